@@ -216,7 +216,7 @@ client birch recover propose decision.json --accept-loss
 for member in alder cedar damson; do
   cp birch/decision.json "$member/decision.json"
   client "$member" recover show decision.json >/dev/null
-  offline "$member" recover approve decision.json --key operator.key </dev/null
+  offline "$member" recover approve decision.json --accept-risk --key operator.key </dev/null
   cp "$member/decision.json" "birch/decision-by-$member.json"
 done
 refusal=$(client birch recover submit decision-by-damson.json --json | jq -r .error || true)

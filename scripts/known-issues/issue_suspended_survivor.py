@@ -59,7 +59,7 @@ with Net(4, "--accounts", 200, port=21100) as net:
     net.restart(OTHERS)
     net.until(40, "no decision", "recover", "propose", decision, "--accept-loss")
     for member in OTHERS:
-        net.until(40, "no approval", "recover", "approve", decision, "--member", member)
+        net.until(40, "no approval", "recover", "approve", decision, "--accept-risk", "--member", member)
     net.until(40, "no recovery", "recover", "submit", decision)
     need(net.gained(5) == 0, "the payment was not undone")
     net.kill(OTHERS)

@@ -98,7 +98,7 @@ impl Chain {
         self.epochs.read().handoffs().recoveries().map(|handoff| handoff.header.clone()).collect()
     }
 
-    pub fn newest_recovery(&self) -> Option<Round> {
+    pub fn newest_recovery(&self) -> Option<RecoveryId> {
         self.epochs.read().newest_recovery()
     }
 
@@ -262,7 +262,8 @@ impl Chain {
             handoffs.extend(decoded?);
             decision = decision_in(&page).or(decision);
             let (before, is_last) = (theirs.current().epoch, handoffs.epoch().0 >= page.epoch);
-            if is_last && !handoffs.recoveries().any(|handoff| handoff.recovery() > known) {
+            let is_passed = |recovery| self.epochs.read().handoffs().has_passed(recovery);
+            if is_last && handoffs.iter().filter_map(Handoff::recovery).all(is_passed) {
                 break;
             }
             handoffs.after(before).iter().try_for_each(|handoff| theirs.extend(handoff))?;
@@ -272,10 +273,10 @@ impl Chain {
         }
         let mut epochs = self.epochs.write();
         if epochs.gives_way_to(&theirs, decision.as_ref()) {
-            self.forget_given_up(epochs.later_recoveries(&theirs).next().expect("it gives way to one"));
+            self.forget_given_up(epochs.missed_recoveries(&theirs).next().expect("it gives way to one"));
             *epochs = adopt(theirs);
         }
-        Ok(epochs.newest_recovery() > known)
+        Ok(epochs.newest_recovery() != known)
     }
 
     /// If `handoff` is a recovery's, what was proved from its height on may no longer stand.

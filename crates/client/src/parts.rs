@@ -25,7 +25,7 @@ pub(crate) struct Jobs {
     old: Generation,
     young_parts: usize,
     /// The newest recovery of the chain on which the jobs rest, and the blocks of all.
-    recovery: Option<Round>,
+    recovery: Option<RecoveryId>,
     recoveries: HashSet<(Height, Digest)>,
 }
 
@@ -255,7 +255,7 @@ impl Client {
     pub(crate) fn job(&self, name: &Name, parts: usize) -> Arc<Mutex<Job>> {
         let recovery = self.shared.chain.newest_recovery();
         let jobs = &mut *self.shared.jobs.lock();
-        if recovery > jobs.recovery {
+        if recovery != jobs.recovery {
             jobs.recovery = recovery;
             jobs.forget_undone(&self.shared.chain.recoveries());
         }

@@ -63,7 +63,7 @@ impl Word {
 #[derive(Clone, Copy)]
 pub(crate) struct Asking {
     since: Instant,
-    recovery: Option<Round>,
+    recovery: Option<RecoveryId>,
 }
 
 impl Client {

@@ -120,7 +120,8 @@ impl Client {
         let test = self.network().genesis.test.ok_or(Error::NotTestNetwork)?;
         let motion = Motion { number: newest.motions, switch, cancel: false };
         let operator = |member| test.key(TestKey::Operator(member));
-        let approve = |member| (member, motion.approve(self.network_id(), &operator(member)));
+        let generation = self.epochs().generation();
+        let approve = |member| (member, motion.approve(generation, &operator(member)));
         let approvals = self.network().committee().validators().map(approve).collect();
         let member = self.ready(None).await?;
         let order = MemberOrder::Switch(Box::new(ApprovedMotion { motion, approvals }));

@@ -30,6 +30,7 @@ mod monitor;
 mod replies;
 mod signals;
 mod start;
+pub mod survey;
 mod watcher;
 mod workers;
 

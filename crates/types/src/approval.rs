@@ -6,17 +6,18 @@ use switchyard_crypto::{Context, Purpose};
 
 use crate::*;
 
-/// A kind of motion. Each has a purpose of its own, so an approval of one is none of another.
+/// A kind of motion. Each has a purpose of its own, so an approval of one is none of another. An approval signs its
+/// generation, so it cannot be used again after a recovery has undone its motion.
 pub trait Approvable: BorshSerialize + Sized {
     const PURPOSE: Purpose;
 
-    fn approve(&self, network: &NetworkId, operator: &SecretKey) -> Signature {
-        operator.sign(&Context::new(Self::PURPOSE, network), &encode(self))
+    fn approve(&self, generation: Generation, operator: &SecretKey) -> Signature {
+        operator.sign(&Context::new(Self::PURPOSE, &generation.0), &encode(self))
     }
 
     #[must_use]
-    fn is_approved_by(&self, network: &NetworkId, operator: &PublicKey, approval: &Signature) -> bool {
-        operator.verifies(&Context::new(Self::PURPOSE, network), &encode(self), approval)
+    fn is_approved_by(&self, generation: Generation, operator: &PublicKey, approval: &Signature) -> bool {
+        operator.verifies(&Context::new(Self::PURPOSE, &generation.0), &encode(self), approval)
     }
 }
 
@@ -29,27 +30,27 @@ pub struct Approved<M> {
 
 impl<M: Approvable> Approved<M> {
     /// Checks for a Byzantine quorum of approvals, whichever protocol runs.
-    pub fn check(&self, network: &NetworkId, operators: &[PublicKey]) -> Result<(), ProofError> {
+    pub fn check(&self, generation: Generation, operators: &[PublicKey]) -> Result<(), ProofError> {
         let needed = Committee::new(operators.len()).quorum(FaultModel::Byzantine);
-        let context = Context::new(M::PURPOSE, network);
+        let context = Context::new(M::PURPOSE, &generation.0);
         statement::check_signatures(context, &encode(&self.motion), &self.approvals, operators, needed)
     }
 
     /// How many members have approved it with these keys. The other approvals may be by other keys, or false.
-    pub fn approvers(&self, network: &NetworkId, operators: &[PublicKey]) -> usize {
+    pub fn approvers(&self, generation: Generation, operators: &[PublicKey]) -> usize {
         let approves = |&(member, operator): &(usize, &PublicKey)| {
             let approval = self.approvals.iter().find(|(approver, _)| approver.index() == member);
-            approval.is_some_and(|(_, approval)| self.motion.is_approved_by(network, operator, approval))
+            approval.is_some_and(|(_, approval)| self.motion.is_approved_by(generation, operator, approval))
         };
         operators.iter().enumerate().filter(approves).count()
     }
 
     pub fn into_verified(
         self,
-        network: &NetworkId,
+        generation: Generation,
         operators: &[PublicKey],
     ) -> Result<Verified<M>, ProofError> {
-        self.check(network, operators).map(|()| Verified::new(self.motion))
+        self.check(generation, operators).map(|()| Verified::new(self.motion))
     }
 }
 

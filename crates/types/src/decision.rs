@@ -14,25 +14,13 @@ use crate::*;
 
 const DECISION: HashDomain = HashDomain::new("switchyard 2 decision");
 const START: HashDomain = HashDomain::new("switchyard 2 start");
-/// Decisions have the rounds from here on, which no protocol reaches.
-const DECIDED_ROUND_MIN: u64 = 1 << 63;
+/// Each generation that a decision comes after counts as so many attempts.
+const ATTEMPTS_PER_GENERATION: u32 = 1 << 12;
 /// Releases up to 0.5.0 used the rounds below this, by whatever the drafter's clock said.
-const RANKED_ROUND_MIN: u64 = DECIDED_ROUND_MIN + (1 << 62);
-/// What a rank has beyond a multiple of this says where the account numbers go on. An odd multiple is a date.
-pub const RANK_STEP: u64 = 1 << 10;
+const RANKED_ROUND_MIN: u64 = 3 << 62;
 /// Nothing proves how far lost blocks took a block time that was ahead. It gains this much in two hours of payments, or
 /// in one while the clocks are still fast.
 pub const LOSS_LEAP: Duration = Duration::from_secs(3600);
-
-/// The least rank that is a date, and no earlier than `time`.
-pub fn rank_at(time: Timestamp) -> u64 {
-    time.0.next_multiple_of(RANK_STEP) | RANK_STEP
-}
-
-/// The least rank that follows a `recovery`, and is no date. It serves where wrong clocks have put that in the future.
-pub fn rank_after(recovery: Option<Round>) -> u64 {
-    recovery.and_then(Round::rank).map_or(0, |rank| (rank + 1).next_multiple_of(2 * RANK_STEP))
-}
 
 /// The furthest that a validator has come: its highest seal that may yet be certified, or else its newest
 /// certified proposal. Among validators with one certified chain, the greatest extends what any has sealed
@@ -71,8 +59,8 @@ pub fn start_id(nonce: u128) -> StartId {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Decision {
-    /// Above that of every earlier recovery, also on a chain that has been given up.
-    pub rank: u64,
+    /// The generations that the chain which it keeps [has passed](Handoffs::generations_passed).
+    pub follows: Vec<GenerationMark>,
     /// The keys that are to seal it, and the epoch that it ends.
     pub validators: Vec<PublicKey>,
     pub epoch: EpochNumber,
@@ -94,6 +82,13 @@ pub struct Decision {
 pub struct Undone {
     /// Lost blocks may have given out the account numbers below this, so those that are free are retired.
     pub next_account: u32,
+    /// The same for members' numbers.
+    pub next_member: u16,
+    /// The generations of other chains that it gives up. There are at most [`SUPERSEDED_MAX`].
+    pub generations: Vec<GenerationMark>,
+    /// One of those chains has come to a crash epoch, in which a majority could go on. So it takes
+    /// [an exit quorum](Committee::exit_quorum) to go back into a Byzantine epoch.
+    pub crash_epoch: bool,
     /// The members whose replaced keys come back into force.
     pub validator_keys: Vec<ValidatorId>,
     pub operator_keys: Vec<ValidatorId>,
@@ -103,36 +98,67 @@ pub struct Undone {
     pub switch: Option<Switch>,
 }
 
+/// Its base's hash fixes its generation. Validators on empty disks do not know that generation, and must check the
+/// approvals, so those are signed in [the first](Generation::first).
 impl Approvable for Decision {
     const PURPOSE: Purpose = Purpose::Decision;
 }
 
 impl Decision {
-    pub fn round(&self) -> Round {
-        Round(RANKED_ROUND_MIN | self.rank)
-    }
-
-    /// When it was drafted, if its rank says so.
-    pub fn date(&self) -> Option<Timestamp> {
-        (self.rank & RANK_STEP != 0).then_some(Timestamp(self.rank))
-    }
-
-    /// The proposal that ends the epoch. If it accepts loss, its block has its date, so that no slow clock can take block
-    /// time back to when the undone ids were valid. Otherwise the block has its parent's time.
-    pub fn proposal(&self) -> Proposal {
-        let mut memo = DECISION.hash_value(self).0.to_vec();
-        if self.accepts_loss {
-            memo.extend(self.undone.next_account.to_le_bytes());
+    /// One that keeps `base`, knows of no earlier recovery, risks nothing and readmits nobody.
+    pub fn on(signers: &Signers, base: Frontier) -> Self {
+        Self {
+            follows: Vec::new(),
+            validators: signers.keys.to_vec(),
+            epoch: signers.epoch,
+            base,
+            starts: Vec::new(),
+            accepts_loss: false,
+            trusts_answers: false,
+            undone: Undone::default(),
         }
-        // Decisions that accept no loss make the same block under every release.
-        let make = if self.accepts_loss { Proposal::new } else { Proposal::unrevised };
-        make(ProposalContent {
+    }
+
+    /// It lies above the base's, which may be that of a decision that too few have sealed. It also lies above those of the
+    /// recoveries that it supersedes, so that a laggard which is shown both certificates follows this one.
+    pub fn round(&self) -> Round {
+        let Self { follows, base, starts, accepts_loss, trusts_answers, undone, .. } = self;
+        let least = ATTEMPTS_PER_GENERATION.saturating_mul((follows.len() + undone.generations.len()) as u32);
+        let attempt = base.round.attempt().map_or(0, |sealed| sealed + 1).max(least);
+        // The lot leaves out what changes when the decision goes on to end a second epoch.
+        let lot = DECISION.hash_value(&(base.block, starts, accepts_loss, trusts_answers, undone));
+        let lot = u32::from_le_bytes(*lot.0.first_chunk().expect("a digest has 32 bytes"));
+        Round::of_decision(attempt, lot, undone.crash_epoch)
+    }
+
+    /// Whether the members knew of `recovery` when they decided. Every recovery of an earlier release came before.
+    pub fn comes_after(&self, recovery: RecoveryId) -> bool {
+        match recovery {
+            RecoveryId::Ranked(_) => true,
+            RecoveryId::Named(mark) => {
+                self.follows.contains(&mark) || self.undone.generations.contains(&mark)
+            }
+        }
+    }
+
+    pub fn loss(&self) -> Option<Loss> {
+        self.accepts_loss.then(|| Loss {
+            decision: DECISION.hash_value(self),
+            next_account: self.undone.next_account.min(ACCOUNTS_MAX),
+            next_member: self.undone.next_member,
+            supersedes: self.undone.generations.iter().copied().take(SUPERSEDED_MAX).collect(),
+        })
+    }
+
+    /// The proposal that ends the epoch. It has no time, so its block has its parent's.
+    pub fn proposal(&self) -> Proposal {
+        Proposal::new(ProposalContent {
             parent: self.base.proposal,
             sequence: self.base.sequence.next(),
             round: self.round(),
             proposer: ValidatorId(0),
-            time: self.date().filter(|_| self.accepts_loss).unwrap_or_default(),
-            memo,
+            time: Timestamp(0),
+            memo: self.loss().map_or_else(|| encode(&DECISION.hash_value(self)), |loss| encode(&loss)),
             batches: Vec::new(),
         })
     }
@@ -153,7 +179,8 @@ impl Proposal {
     /// For a decision that accepts loss, its rank, which is no less than the time when it was drafted. A quorum of
     /// validators had lost the later blocks by then, so the chain that it gives up had ended.
     pub fn loss_accepted_at(&self) -> Option<Timestamp> {
-        self.round.rank().filter(|_| self.accepts_loss()).map(Timestamp)
+        let rank = self.round.0.checked_sub(RANKED_ROUND_MIN).filter(|_| self.round.attempt().is_none());
+        rank.filter(|_| self.accepts_loss()).map(Timestamp)
     }
 
     /// The time of its blocks, after a block of time `parent`. If that is later than the date of an accepted loss, block
@@ -165,19 +192,10 @@ impl Proposal {
 
     /// The least number that an account may be opened under after it. Releases up to 0.5.0 named none.
     pub fn next_account(&self) -> u32 {
+        if let Some(loss) = self.loss() {
+            return loss.next_account;
+        }
         let named = self.memo.get(size_of::<Digest>()..).filter(|_| self.round.is_decided());
         named.and_then(|bytes| bytes.try_into().ok()).map_or(0, u32::from_le_bytes).min(ACCOUNTS_MAX)
-    }
-}
-
-impl Round {
-    /// Whether it is the round of a [`Decision`], whose proposal makes one block and ends the epoch.
-    pub fn is_decided(self) -> bool {
-        self.0 >= DECIDED_ROUND_MIN
-    }
-
-    /// That of the decision whose round it is, unless an older release made that. Every rank outranks those.
-    pub fn rank(self) -> Option<u64> {
-        self.0.checked_sub(RANKED_ROUND_MIN)
     }
 }

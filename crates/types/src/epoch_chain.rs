@@ -24,10 +24,24 @@ impl Handoff {
         self.header.next_epoch.as_ref().is_some_and(|next| next.begins_era())
     }
 
-    /// The round of the members' decision, if one began an era here. A later decision has a higher round.
-    /// Any block that another chain has from this handoff's height on was given up.
-    pub fn recovery(&self) -> Option<Round> {
-        Some(self.certificate.statement.slot.round).filter(|round| round.is_decided() && self.begins_era())
+    /// Checks that its `next` epoch has the version, the era and the generation that can follow an epoch like `ended`.
+    fn check_succession(&self, ended: &EpochConfig, next: &EpochConfig) -> Result<(), ProofError> {
+        let is_true_era = match (next.begins_era(), self.recovery()) {
+            // Its id may rest on its decision, which no proof holds. A checkpoint's fingerprint covers its keys.
+            (true, Some(RecoveryId::Ranked(_))) => true,
+            (true, recovery) => {
+                next.era == next.era_begun(&self.header.parent)
+                    && recovery.is_some() == next.recovery().is_some()
+            }
+            (false, recovery) => next.era == ended.era && next.has_signers_of(ended) && recovery.is_none(),
+        };
+        if !is_true_era || next.version < ended.version {
+            Err(ProofError::BrokenChain)
+        } else if next.generation != next.generation_after(ended) {
+            Err(ProofError::OtherGeneration { height: self.header.height })
+        } else {
+            Ok(())
+        }
     }
 }
 
@@ -77,6 +91,10 @@ impl Handoffs {
     /// Those of recoveries, oldest first.
     pub fn recoveries(&self) -> impl DoubleEndedIterator<Item = &Handoff> {
         self.iter().filter(|handoff| handoff.recovery().is_some())
+    }
+
+    pub fn newest_recovery(&self) -> Option<RecoveryId> {
+        self.iter().rev().find_map(Handoff::recovery)
     }
 
     /// Those that are news to whoever knows the epochs up to `known`.
@@ -222,8 +240,8 @@ impl EpochChain {
         }
     }
 
-    pub fn newest_recovery(&self) -> Option<Round> {
-        self.handoffs.recoveries().next_back()?.recovery()
+    pub fn newest_recovery(&self) -> Option<RecoveryId> {
+        self.handoffs.newest_recovery()
     }
 
     /// An epoch beyond the current one is taken to be of the current era. If it is not, nothing is signed so.
@@ -258,7 +276,16 @@ impl EpochChain {
         if height < self.epochs[index].first_height || !self.handoffs.get(index).is_none_or(is_up_to) {
             return Err(ProofError::OutsideEpoch { height, epoch });
         }
-        signers.check_certificate(header, certificate)
+        // The certificate comes first, so that no liar can tell a checker that it is out of date.
+        signers.check_certificate(header, certificate)?;
+        let next = header.next_epoch.as_ref();
+        if !header.extensions.are_understood() || next.is_some_and(|next| !next.extensions.are_understood()) {
+            return Err(ProofError::NewerFormat { height });
+        }
+        if header.generation != self.epochs[index].config.generation {
+            return Err(ProofError::OtherGeneration { height });
+        }
+        Ok(())
     }
 
     /// Checks `handoff`, even if its header is known, and goes on to the epoch that it begins unless a later one is known.
@@ -277,15 +304,7 @@ impl EpochChain {
         if next.config.number <= current.number {
             return Ok(());
         }
-        let is_true_era = match handoff.begins_era() {
-            // Its id may rest on its decision, which no proof holds. A checkpoint's fingerprint covers its keys.
-            true if handoff.recovery().is_some() => true,
-            true => next.config.era == next.config.era_begun(&header.parent),
-            false => next.config.era == current.era && next.config.has_signers_of(current),
-        };
-        if !is_true_era {
-            return Err(ProofError::BrokenChain);
-        }
+        handoff.check_succession(current, &next.config)?;
         self.handoffs.extend([handoff.clone()]);
         self.epochs.truncate(self.handoffs.len());
         self.epochs.push(next);

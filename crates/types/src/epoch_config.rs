@@ -9,6 +9,9 @@ use crate::optional::{read_if, write_if};
 use crate::*;
 
 const ERA: HashDomain = HashDomain::new("switchyard 1 era");
+const RECOVERY_SEED: HashDomain = HashDomain::new("switchyard 1 recovery");
+/// The extension that holds a [`Recovery`].
+const RECOVERY: u16 = 2;
 /// No epoch has this number, so where version 1 has the number, it announces a later version.
 const VERSION_FOLLOWS: EpochNumber = EpochNumber(0);
 
@@ -47,21 +50,49 @@ impl EpochConfig {
             == (other.version, other.model, &other.validators, &other.operators)
     }
 
-    /// Makes this epoch the first of an era. `parent` is that of the header that will hold it, or else
-    /// the [seed](Proposal::era_seed) of a recovery.
+    /// Gives this epoch its era and its generation, once all else is set. `proposal` made the last block of `ended`, and
+    /// `parent` is that block's parent.
+    pub fn follow(&mut self, ended: &Self, parent: &Digest, proposal: &Proposal) {
+        self.follow_by(ended, parent, proposal.recovery());
+    }
+
+    /// The same, for a proposal with this `recovery`. A recovery begins an era, since lost disks may have signed under
+    /// the epoch numbers that follow.
+    pub fn follow_by(&mut self, ended: &Self, parent: &Digest, recovery: Option<Recovery>) {
+        assert!(self.version >= FormatVersion::V3, "earlier versions have no generations");
+        match &recovery {
+            Some(recovery) => self.extensions.set(RECOVERY, encode(recovery)),
+            None => self.extensions.remove(RECOVERY),
+        }
+        let goes_on = self.has_signers_of(ended) && recovery.is_none();
+        self.era = if goes_on { ended.era } else { self.era_begun(parent) };
+        self.generation = self.generation_after(ended);
+    }
+
+    /// Makes this epoch the first of an era. `parent` is that of the header that will hold it.
     pub fn begin_era(&mut self, parent: &Digest) {
         self.era = self.era_begun(parent);
     }
 
     pub(crate) fn era_begun(&self, parent: &Digest) -> Option<Era> {
-        let identity = (parent, self.number, self.model, &self.validators, &self.operators);
+        let seed = self.recovery().map_or(*parent, |recovery| RECOVERY_SEED.hash_value(&(parent, recovery)));
+        let identity = (seed, self.number, self.model, &self.validators, &self.operators);
         (self.version >= FormatVersion::V2).then(|| Era { first: self.number, id: ERA.hash_value(&identity) })
     }
 
-    /// Makes this epoch the first of a generation. It must be the first of an era.
-    pub fn begin_generation(&mut self) {
-        self.generation =
-            self.era.filter(|_| self.version >= FormatVersion::V3).map(|era| Generation(era.id));
+    /// A recovery begins a generation, and so does the upgrade to version 3.
+    pub(crate) fn generation_after(&self, ended: &Self) -> Option<Generation> {
+        let begun = self.era.filter(|_| self.version >= FormatVersion::V3).map(|era| Generation(era.id));
+        ended.generation.filter(|_| !self.follows_recovery()).or(begun)
+    }
+
+    pub(crate) fn follows_recovery(&self) -> bool {
+        self.extensions.get(RECOVERY).is_some()
+    }
+
+    /// The recovery that began this very epoch, in version 3.
+    pub fn recovery(&self) -> Option<Recovery> {
+        borsh::from_slice(self.extensions.get(RECOVERY)?).ok()
     }
 
     /// The terms of a submission for this epoch that sets no condition of its own.
@@ -90,9 +121,13 @@ impl BorshSerialize for EpochConfig {
 impl BorshDeserialize for EpochConfig {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (version, number) = match EpochNumber::deserialize_reader(reader)? {
-            VERSION_FOLLOWS => Some(<(FormatVersion, EpochNumber)>::deserialize_reader(reader)?)
-                .filter(|(version, _)| *version > FormatVersion::V1)
-                .ok_or_else(|| io::Error::other("version 1 does not announce itself"))?,
+            VERSION_FOLLOWS => match u8::deserialize_reader(reader)? {
+                0 | 1 => return Err(io::Error::other("version 1 does not announce itself")),
+                later => (
+                    FormatVersion::of(later.into()).ok_or(NewerFormat)?,
+                    EpochNumber::deserialize_reader(reader)?,
+                ),
+            },
             number => (FormatVersion::V1, number),
         };
         let (protocol, model, validators, first_leader, rejoined) =

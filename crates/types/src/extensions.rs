@@ -23,6 +23,10 @@ impl Extensions {
         }
     }
 
+    pub fn remove(&mut self, number: u16) {
+        self.0.retain(|(its, _)| *its != number);
+    }
+
     /// Whether this release can understand what holds them. It knows no field with an odd number.
     pub fn are_understood(&self) -> bool {
         self.0.iter().all(|(number, _)| number % 2 == 0)

@@ -3,6 +3,24 @@
 
 use crate::*;
 
+/// Which of two chains stands, as far as their handoffs show.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Precedence {
+    Own,
+    Theirs,
+    /// Each has a recovery that the other knows nothing of. Only a live quorum or a checkpoint can choose.
+    Open,
+}
+
+impl Handoffs {
+    /// Whether this chain holds `recovery`, or has superseded it. A recovery of version 3 supersedes those that it names,
+    /// and all of earlier releases.
+    pub fn has_passed(&self, recovery: RecoveryId) -> bool {
+        self.newest_recovery().is_some_and(|own| own.is_no_earlier_than(recovery))
+            || self.generations_passed().any(|passed| RecoveryId::Named(passed) == recovery)
+    }
+}
+
 impl EpochChain {
     /// The chain that `handoffs` make of this one, whether they lead on from it or part from it. Each is checked, unless
     /// this chain has its header already.
@@ -18,19 +36,54 @@ impl EpochChain {
         self.handoffs().after(handoff.header.epoch).first().is_some_and(|kept| kept.header == handoff.header)
     }
 
-    /// The recoveries of `theirs` that are later than all of this chain's, oldest first. Two decisions may make one
-    /// block, so a higher round alone is no news.
-    pub fn later_recoveries<'a>(&self, theirs: &'a Self) -> impl DoubleEndedIterator<Item = &'a Handoff> {
-        let is_news =
-            |handoff: &&Handoff| handoff.recovery() > self.newest_recovery() && !self.holds(handoff);
-        theirs.handoffs().recoveries().filter(is_news)
+    /// The recoveries of `theirs` that this chain neither holds nor has superseded, oldest first. Two decisions of an
+    /// earlier release may have made one block, so a higher round alone is no news.
+    pub fn missed_recoveries<'a>(&self, theirs: &'a Self) -> impl DoubleEndedIterator<Item = &'a Handoff> {
+        let is_news = |handoff: &&Handoff| {
+            handoff.recovery().is_some_and(|its| !self.handoffs().has_passed(its)) && !self.holds(handoff)
+        };
+        theirs.handoffs().iter().filter(is_news)
     }
 
-    /// Whether `theirs` stands in place of this chain: it has a later recovery, and more members than can lie vouch for
-    /// it with keys that are still theirs here. So retired keys take nobody back, unless the members' `decision` shows that
-    /// they have gone back to those keys themselves.
+    pub fn has_missed_a_recovery_of(&self, theirs: &Self) -> bool {
+        self.missed_recoveries(theirs).next().is_some()
+    }
+
+    /// Whether each has a recovery that the other knows nothing of.
+    pub fn is_unrelated_to(&self, theirs: &Self) -> bool {
+        self.has_missed_a_recovery_of(theirs) && theirs.has_missed_a_recovery_of(self)
+    }
+
+    /// Whether both chains have recovered since they parted, under earlier releases. Only their ranks then tell which did
+    /// so later, and a wrong clock may have set those. So one peer's proof must not move a validator.
+    pub fn is_ordered_by_clocks_against(&self, theirs: &Self) -> bool {
+        matches!(theirs.newest_recovery(), Some(RecoveryId::Ranked(_)))
+            && !self.handoffs().recoveries().all(|own| theirs.holds(own))
+    }
+
+    /// `decision` is the one that a holder of `theirs` shows for its newest recovery.
+    pub fn precedence(&self, theirs: &Self, decision: Option<&Approved<Decision>>) -> Precedence {
+        match self.missed_recoveries(theirs).next_back() {
+            Some(recovery) if self.is_vouched_for(theirs, recovery, decision) => {
+                if theirs.has_missed_a_recovery_of(self) { Precedence::Open } else { Precedence::Theirs }
+            }
+            _ => Precedence::Own,
+        }
+    }
+
+    /// Whether `theirs` is proved to stand in place of this chain.
     pub fn gives_way_to(&self, theirs: &Self, decision: Option<&Approved<Decision>>) -> bool {
-        let Some(recovery) = self.later_recoveries(theirs).next_back() else { return false };
+        self.precedence(theirs, decision) == Precedence::Theirs
+    }
+
+    /// Whether more members than can lie vouch for a `recovery` of `theirs`, with keys that are still theirs here. So
+    /// retired keys take nobody back, unless the members' `decision` shows that they have gone back to those keys themselves.
+    fn is_vouched_for(
+        &self,
+        theirs: &Self,
+        recovery: &Handoff,
+        decision: Option<&Approved<Decision>>,
+    ) -> bool {
         let (present, liars_max) = (self.current(), self.current().committee().liars_max());
         let keys_of = |handoff: &Handoff| theirs.signers(handoff.header.epoch).expect("it was checked").keys;
         let is_sealed = |handoff: &Handoff| {
@@ -38,13 +91,26 @@ impl EpochChain {
             sealers.filter(|(sealer, _)| keys[sealer.index()] == present.keys[sealer.index()]).count()
                 > liars_max
         };
-        let is_approved = |approved: &Approved<Decision>| {
-            Some(approved.motion.round()) == recovery.recovery()
-                && approved.motion.validators[..] == keys_of(recovery)[..]
-                && approved.approvers(self.network(), self.operators()) > liars_max
+        let is_approved = |approved @ Approved { motion, .. }: &Approved<Decision>| {
+            motion.round() == recovery.certificate.statement.slot.round
+                && self.newest_recovery().is_none_or(|own| motion.comes_after(own))
+                && motion.validators[..] == keys_of(recovery)[..]
+                && approved.approvers(Generation::first(self.network()), self.operators()) > liars_max
         };
         let parting = theirs.handoffs().iter().find(|handoff| !self.holds(handoff));
         is_sealed(recovery) || parting.is_some_and(is_sealed) || decision.is_some_and(is_approved)
+    }
+
+    /// Whether a decision on `base`, which is of the chain `kept`, would [give up a crash epoch](Undone::crash_epoch)
+    /// that this chain has come to, and which no recovery has given up yet.
+    pub fn is_in_a_crash_epoch_beyond(&self, kept: &Self, base: &Frontier) -> bool {
+        let newest = self.current();
+        let is_kept = kept.has_era(newest.era())
+            || self.handoffs().last().is_some_and(|last| last.header.hash() == base.block);
+        let is_superseded = self.has_missed_a_recovery_of(kept) && !kept.has_missed_a_recovery_of(self);
+        (newest.model, kept.current().model) == (FaultModel::Crash, FaultModel::Byzantine)
+            && !is_kept
+            && !is_superseded
     }
 
     /// Whether a `seal` of `epoch` reaches beyond the handoff that ended its era on this chain, or stands for another

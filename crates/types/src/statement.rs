@@ -115,6 +115,10 @@ pub enum ProofError {
     BeforeCheckpoint { epoch: EpochNumber },
     #[error("block {height} does not end the epoch")]
     NotClosing { height: Height },
+    #[error("block {height} names another generation than its chain has there")]
+    OtherGeneration { height: Height },
+    #[error("block {height} is in a newer format than this release reads: upgrade this program")]
+    NewerFormat { height: Height },
     #[error("its headers do not form a chain")]
     BrokenChain,
     #[error("the submission and its outcomes are not in block {height}")]
@@ -147,6 +151,11 @@ impl Signers {
     pub fn signers_needed(&self, statement: &Statement) -> usize {
         let committee = self.committee();
         match statement.claim {
+            Claim::Block { needs: FaultModel::Byzantine, .. }
+                if statement.slot.round.leaves_crash_epoch() =>
+            {
+                committee.exit_quorum()
+            }
             Claim::Block { needs, .. } => self.sealers_needed(needs),
             Claim::Panel(panel) if statement.slot.kind != SEAL => committee.panel_quorum(panel.len()),
             _ => self.quorum(),

@@ -9,9 +9,9 @@ use switchyard_client::{Client, Error, Options};
 use switchyard_harness::bench::{Bench, Plan, Progress};
 use switchyard_harness::processes::Processes;
 use switchyard_harness::summary::{Summary, Wait};
-use switchyard_harness::survey::View;
 use switchyard_harness::testnet::Spec;
 use switchyard_harness::workload::{Shape, Workload};
+use switchyard_node::survey::View;
 use switchyard_types::*;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 

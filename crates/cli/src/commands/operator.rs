@@ -64,10 +64,8 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             MotionFile::propose(&client, &newest, change, &file).await
         }
         Step::Approve(args) => MotionFile::<OperatorChange>::approve(args),
-        Step::Submit { files, options } => {
-            let genesis = options.genesis()?;
-            let approved = MotionFile::load_all(&files, &genesis)?.into_approved(&genesis)?;
-            let order = MemberOrder::ChangeOperator(Box::new(approved));
+        Step::Submit { files, mut options } => {
+            let order = MemberOrder::ChangeOperator(Box::new(options.take_motion(&files)?));
             options.give_made(|_, _| order, |_| Some(ValidatorId(0)), Risks::default()).await
         }
     }

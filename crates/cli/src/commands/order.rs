@@ -3,22 +3,22 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use switchyard_client::{Client, Network, read_genesis};
+use switchyard_client::{Client, Network, read_checkpoint, read_genesis};
 use switchyard_types::*;
 
 use super::{operator, switch, validator};
 use crate::failure::{Exit, Failure};
 use crate::options::NetOptions;
 use crate::report::Report;
+use crate::user::motion_file::{Business, MotionFile, OTHER_GENERATION};
 use crate::user::order_file::OrderFile;
 use crate::user::receipts::Summary;
 use crate::user::sending::{earlier_run, send, send_signed};
-use crate::user::signing::OperatorOptions;
+use crate::user::signing::{OperatorOptions, live_generation};
 use crate::user::values;
 use crate::user::{carried, opened};
 
 const CROWDED_PAUSE: Duration = Duration::from_millis(500);
-const OUTDATED_PAUSE: Duration = Duration::from_secs(1);
 
 /// Send an order that was signed offline with --sign-to
 #[derive(clap::Args)]
@@ -57,7 +57,7 @@ pub struct OrderOptions {
     pub name: Option<String>,
     #[command(flatten)]
     operator: OperatorOptions,
-    /// Sign offline: write the order to this file, for `order send`. Of --net, only genesis.json is read
+    /// Sign offline: write the order to this file, for `order send`. Of --net, only genesis.json and checkpoint.json are read
     #[arg(long, value_name = "FILE")]
     sign_to: Option<PathBuf>,
     /// For how long the file can be sent, by whoever holds it
@@ -65,11 +65,31 @@ pub struct OrderOptions {
     valid_hours: u64,
     #[command(flatten)]
     net: NetOptions,
+    /// The generation that the approvals of its motion sign, if it submits one.
+    #[arg(skip)]
+    approved_in: Option<Generation>,
 }
 
 impl OrderOptions {
     pub fn genesis(&self) -> Result<Genesis, Failure> {
         Ok(read_genesis(&self.net.net.join(Network::GENESIS_FILE))?)
+    }
+
+    /// Joins the approvals on these copies of a motion, which the order is then to submit.
+    pub fn take_motion<M: Business>(&mut self, copies: &[PathBuf]) -> Result<Approved<M>, Failure> {
+        let genesis = self.genesis()?;
+        let file = MotionFile::load_all(copies, &genesis)?;
+        self.approved_in = Some(file.generation());
+        file.into_approved(&genesis)
+    }
+
+    /// A motion's own, or else the newest that the folder proves.
+    fn offline_generation(&self, genesis: &Genesis) -> Result<Generation, Failure> {
+        let path = self.net.net.join(Network::CHECKPOINT_FILE);
+        let epochs = if path.exists() { read_checkpoint(&path, genesis)? } else { EpochChain::new(genesis) };
+        let advice = "signing offline takes a checkpoint from after this network's upgrade to version 3. Write one with \
+                      `switchyard checkpoint`, and copy it here";
+        self.approved_in.or(epochs.current().config.generation).ok_or_else(|| Failure::file(&path, advice))
     }
 
     /// On a test network, the holder of `account` gives the order unless the options say who does.
@@ -89,8 +109,8 @@ impl OrderOptions {
             let genesis = self.genesis()?;
             let (member, key) = self.operator.operator(&genesis, &genesis.operators(), implied(&genesis))?;
             let (network, valid) = (genesis.id(), Duration::from_secs(self.valid_hours * 3600));
-            return OrderFile::sign(network, &key, member, make(&network, member), self.name, valid)
-                .save(path);
+            let chain = (network, self.offline_generation(&genesis)?);
+            return OrderFile::sign(chain, &key, member, make(&network, member), self.name, valid).save(path);
         }
         let client = self.net.connect()?;
         let (member, key) =
@@ -99,6 +119,11 @@ impl OrderOptions {
         let label = self.name.or_else(|| motion_label(member, &order));
         let attempt = async || {
             label.as_deref().map(values::check_new_name).transpose()?;
+            if let Some(generation) = self.approved_in
+                && generation != live_generation(&client).await?
+            {
+                return Err(Failure::refused(Outcome::Lapsed.name(), OTHER_GENERATION));
+            }
             check(&client, member, &order, risks).await?;
             send(&client, &key, label.clone(), Action::Member { member, order: order.clone() }).await
         };
@@ -205,28 +230,23 @@ pub async fn run(Args { step: Step::Send { file: path, risks, net } }: Args) -> 
     let file = OrderFile::load(&path, client.network_id())?;
     let (scope, order) = (Scope::Member(file.member), file.order(&path)?);
     let attempt = async || {
+        require_current(&client, &file).await?;
         file.submission_at(client.id_time(), &path)?;
         check(&client, file.member, &order, risks).await?;
         send_signed(&client, scope, || file.submission_at(client.id_time(), &path)).await
     };
-    let deadline = Instant::now() + net.timeout;
-    let patience = || deadline.saturating_duration_since(Instant::now());
-    // One validator's word does not show that a copy has come to nothing.
-    let mut doubt = None;
-    loop {
-        match carry_out(&client, Some(&file.name), file.member, &order, patience(), &attempt).await {
-            // That is true of one id, as after an accepted loss. The file has later ones.
-            Err(failure) if failure.is_expired() && file.submission_at(client.id_time(), &path).is_ok() => {
-                doubt = Some(failure).filter(|failure| failure.exit() == Exit::Unknown).or(doubt);
-            }
-            Err(failure) if !failure.is_conflict() => return Err(doubt.unwrap_or(failure)),
-            result => return result,
-        }
-        if patience().is_zero() {
-            let message = "the validators take the file's present id for too old, as they do just after a recovery. \
-                           Nothing was done, and the order still holds. Send it again in half a minute";
-            return Err(doubt.unwrap_or_else(|| Failure::not_now("too_soon", message)));
-        }
-        tokio::time::sleep(OUTDATED_PAUSE).await;
+    carry_out(&client, Some(&file.name), file.member, &order, net.timeout, attempt).await
+}
+
+async fn require_current(client: &Client, file: &OrderFile) -> Result<(), Failure> {
+    if file.generation == Some(live_generation(client).await?) {
+        return Ok(());
     }
+    let message = format!(
+        "nothing was sent: the order was signed for another generation than the network's, which each recovery and the \
+         upgrade to version 3 change. Write a new checkpoint.json with `switchyard checkpoint`, put it in the signer's \
+         --net folder, and sign the order again with --name {}",
+        file.name
+    );
+    Err(Failure::refused("expired", message))
 }

@@ -14,17 +14,16 @@ use crate::report::Report;
 use crate::user::document::Document;
 use crate::user::signing::{OperatorOptions, operators_after};
 
+/// Why a motion of another generation than the network's has lapsed.
+pub const OTHER_GENERATION: &str =
+    "a recovery or an upgrade has ended the generation that its approvals sign: propose it again";
+
 /// A kind of motion, as files hold it and commands show it.
 pub trait Business: Approvable + Serialize + DeserializeOwned + Clone + PartialEq {
     const FORMAT: &str;
 
     /// Completes "the motion to".
     fn describe(&self) -> String;
-
-    /// Tells a member what it risks, before it signs. The file's handoffs have `_proved` that chain.
-    fn confirm(&self, _proved: &EpochChain) -> Result<(), Failure> {
-        Ok(())
-    }
 
     fn to_json(&self) -> Value {
         json!(self)
@@ -35,15 +34,15 @@ pub trait Business: Approvable + Serialize + DeserializeOwned + Clone + PartialE
 #[serde(deny_unknown_fields)]
 pub struct MotionFile<M> {
     pub network: NetworkId,
+    /// The one that its approvals sign. Files of earlier releases have none.
+    #[serde(default)]
+    generation: Option<Generation>,
     pub motion: M,
     pub approvals: BTreeMap<ValidatorId, Signature>,
     /// The members' keys when it was written, if any differs from the genesis. They let a member approve
     /// offline, and count for nothing more: validators know the keys for themselves.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     operators: Option<Vec<PublicKey>>,
-    /// Each an encoded [`Handoff`] in hexadecimal, if a member needs them to judge the motion offline.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    handoffs: Vec<String>,
 }
 
 impl<M: Business> Document for MotionFile<M> {
@@ -74,14 +73,15 @@ impl<M: Business> MotionFile<M> {
         motion: M,
         path: &Path,
     ) -> Result<Report, Failure> {
-        Self::draft(client, motion, (operators_after(client, newest).await?, &[]), path)
+        let operators = operators_after(client, newest).await?;
+        Self::draft(client, motion, (client.epochs().generation(), operators), path)
     }
 
-    /// Writes a file without approvals, for the members with these keys.
+    /// Writes a file without approvals, for the members with these keys in this generation.
     pub fn draft(
         client: &Client,
         motion: M,
-        (operators, handoffs): (Vec<PublicKey>, &[Handoff]),
+        (generation, operators): (Generation, Vec<PublicKey>),
         path: &Path,
     ) -> Result<Report, Failure> {
         if path.exists() {
@@ -89,14 +89,21 @@ impl<M: Business> MotionFile<M> {
         }
         let genesis = &client.network().genesis;
         let operators = Some(operators).filter(|keys| *keys != genesis.operators());
-        let handoffs = handoffs.iter().map(|handoff| hex::encode(encode(handoff))).collect();
-        let file =
-            Self { network: *client.network_id(), motion, approvals: BTreeMap::new(), operators, handoffs };
+        let (network, generation) = (*client.network_id(), Some(generation));
+        let file = Self { network, generation, motion, approvals: BTreeMap::new(), operators };
         file.write(path)?;
         Ok(file.report(format!("wrote {}: the motion to", path.display()), genesis))
     }
 
     pub fn approve(args: ApproveArgs) -> Result<Report, Failure> {
+        Self::approve_if(args, |_| Ok(()))
+    }
+
+    /// Signs only if `confirm` passes the motion.
+    pub fn approve_if(
+        args: ApproveArgs,
+        confirm: impl FnOnce(&M) -> Result<(), Failure>,
+    ) -> Result<Report, Failure> {
         let genesis = read_genesis(&args.net.join(Network::GENESIS_FILE))?;
         let mut file = Self::load(&args.file, &genesis)?;
         let operators = file.operators(&genesis);
@@ -104,17 +111,14 @@ impl<M: Business> MotionFile<M> {
         if operators.get(member.index()) != Some(&key.public_key()) {
             return Err(Failure::input("usage", format!("that is not the operator key of member {member}")));
         }
-        let proved =
-            file.proved(&genesis).ok_or_else(|| Failure::file(&args.file, "its handoffs do not hold"))?;
-        file.motion.confirm(&proved)?;
-        file.approvals.insert(member, file.motion.approve(&file.network, &key));
+        confirm(&file.motion)?;
+        file.approvals.insert(member, file.motion.approve(file.generation(), &key));
         file.write(&args.file)?;
         Ok(file.report(format!("member {member} approves the motion to"), &genesis))
     }
 
-    fn proved(&self, genesis: &Genesis) -> Option<EpochChain> {
-        let decode = |text| borsh::from_slice(&hex::decode(text).ok()?).ok();
-        EpochChain::new(genesis).branch(&self.handoffs.iter().map(decode).collect::<Option<Vec<_>>>()?).ok()
+    pub fn generation(&self) -> Generation {
+        self.generation.unwrap_or(Generation::first(&self.network))
     }
 
     fn operators(&self, genesis: &Genesis) -> Vec<PublicKey> {
@@ -141,7 +145,8 @@ impl<M: Business> MotionFile<M> {
         let operators = file.operators(genesis);
         for (member, approval) in &file.approvals {
             let operator = operators.get(member.index());
-            if !operator.is_some_and(|operator| file.motion.is_approved_by(&file.network, operator, approval))
+            if !operator
+                .is_some_and(|operator| file.motion.is_approved_by(file.generation(), operator, approval))
             {
                 let message =
                     format!("{}: the approval of member {member} is not for this motion", path.display());
@@ -156,7 +161,9 @@ impl<M: Business> MotionFile<M> {
         let mut all = Self::load(&paths[0], genesis)?;
         for path in &paths[1..] {
             let copy = Self::load(path, genesis)?;
-            if (&copy.motion, &copy.operators) != (&all.motion, &all.operators) {
+            if (&copy.motion, &copy.operators, copy.generation)
+                != (&all.motion, &all.operators, all.generation)
+            {
                 return Err(Failure::file(
                     path,
                     format!("it holds another motion than {}", paths[0].display()),

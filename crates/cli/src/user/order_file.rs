@@ -26,6 +26,9 @@ const CLOCK_ERROR_MAX: Duration = Duration::from_secs(3600);
 #[serde(deny_unknown_fields)]
 pub struct OrderFile {
     network: NetworkId,
+    /// Files of earlier releases have none. They can no longer be sent, but still find what became of their orders.
+    #[serde(default)]
+    pub generation: Option<Generation>,
     pub member: ValidatorId,
     key: PublicKey,
     pub name: String,
@@ -48,7 +51,7 @@ impl Document for OrderFile {
 
 impl OrderFile {
     pub fn sign(
-        network: NetworkId,
+        (network, generation): (NetworkId, Generation),
         key: &SecretKey,
         member: ValidatorId,
         order: MemberOrder,
@@ -60,6 +63,7 @@ impl OrderFile {
         let (encoded, signatures) = (hex::encode(encode(&order)), Vec::new());
         let mut file = Self {
             network,
+            generation: Some(generation),
             member,
             key: key.public_key(),
             name,
@@ -77,12 +81,15 @@ impl OrderFile {
 
     fn content(&self, order: MemberOrder, step: u32) -> Content {
         let action = Action::Member { member: self.member, order };
-        let name = Name::of_job(&self.name, &action);
+        let mut name = Name::of_job(&self.name, &action);
+        if self.generation.is_none() {
+            name.cut = Cut::Part(0);
+        }
         let id = SubmissionId::new(
             self.from + ID_STEP * step,
             self.salt.as_ref().unwrap_or(name.job.first_chunk().expect("a job has 16 bytes")),
         );
-        Content { id, terms: Terms::of(Generation(self.network)), name: Some(name), action }
+        Content { id, terms: self.generation.map_or(Terms::VERSION_2, Terms::of), name: Some(name), action }
     }
 
     fn until(&self) -> Timestamp {
@@ -134,7 +141,7 @@ impl Signed {
         self.file.write(path)?;
         let (OrderFile { member, name, .. }, until) = (&self.file, show_time(self.file.until()));
         let text = format!(
-            "wrote {}: member {member} {}\nnothing was sent. Anyone with the file can `switchyard order send` it until {until}",
+            "wrote {}: member {member} {}\nnothing was sent. Anyone with the file can `switchyard order send` it until {until}, or the next recovery",
             path.display(),
             describe_order(&self.order)
         );
@@ -155,7 +162,7 @@ mod tests {
         let order = MemberOrder::OpenAccount { key: key.public_key() };
         let sign = |name: &str| {
             let signed = OrderFile::sign(
-                Digest::ZERO,
+                (Digest::ZERO, Generation(Digest::ZERO)),
                 &key,
                 ValidatorId(0),
                 order.clone(),

@@ -73,6 +73,12 @@ pub async fn operators_after(client: &Client, newest: &Header) -> Result<Vec<Pub
     Ok(client.epochs().operators().to_vec())
 }
 
+/// The generation that a live quorum is in.
+pub async fn live_generation(client: &Client) -> Result<Generation, Failure> {
+    operators_after(client, &client.latest_header().await?).await?;
+    Ok(client.epochs().generation())
+}
+
 pub fn check_member(genesis: &Genesis, member: ValidatorId) -> Result<ValidatorId, Failure> {
     let members = genesis.members.len();
     let message =

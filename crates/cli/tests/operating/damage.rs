@@ -77,7 +77,9 @@ fn recover_from_a_standstill_before_new_keys(size: u16, are_new_machines: bool) 
     fs::rename(net.folder.path("old-1.key"), net.folder.path("validator-1/validator.key")).unwrap();
     net.processes.start(ValidatorId(1)).unwrap();
     net.folder.await_status(|_| net.folder.run(propose).exit == 0);
-    (0..size).for_each(|n| _ = net.folder.run(&format!("recover approve decision.json --member {n}")).done());
+    (0..size).for_each(|n| {
+        _ = net.folder.run(&format!("recover approve decision.json --accept-risk --member {n}")).done()
+    });
     net.folder.run("recover submit decision.json --timeout 100").done();
     assert_eq!(net.folder.run("balance 1").done()["balance"], 101);
 }

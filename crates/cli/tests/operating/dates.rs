@@ -1,10 +1,10 @@
-//! Recoveries among wrong clocks, and decisions whose rank has been changed.
+//! Recoveries among wrong clocks.
 
 use std::fs;
 use std::process::{Command, Stdio};
 
 use serde_json::{Value, json};
-use switchyard_client::{Cause, Client, Network, Options, read_genesis};
+use switchyard_client::{Cause, Client, Network, Options};
 use switchyard_harness::testnet::Spec;
 use switchyard_types::*;
 use tokio::runtime::Runtime;
@@ -15,7 +15,6 @@ use crate::recovery::{approve, await_stall_from};
 
 /// The clock of a machine that is put back from an image shows the time of the backups.
 const IMAGE: i64 = -600;
-const HOUR: u64 = 3600 * 1_000_000;
 
 /// A network whose backups are ten minutes old, and hold one payment.
 struct Aged {
@@ -153,30 +152,10 @@ impl Aged {
     #[track_caller]
     fn assert_is_paid_once(&self, undone: &Submission) {
         self.pay(300, &[]);
-        self.assert_is_expired(undone);
-    }
-
-    #[track_caller]
-    fn assert_is_expired(&self, undone: &Submission) {
         let answer = self.runtime.block_on(self.client().submit(undone, None));
         assert_eq!(self.run("balance 1").done()["balance"], 1301, "the undone payment has settled too");
         assert!(answer.as_ref().is_err_and(|error| error.is_refusal(Cause::Expired)), "{answer:?}");
     }
-}
-
-/// Gives a file this rank and every member's approval, which `approve` might refuse.
-pub fn forge(folder: &Folder, file: &str, rank: impl Fn(u64) -> u64) -> Approved<Decision> {
-    let genesis = read_genesis(&folder.path(Network::GENESIS_FILE)).unwrap();
-    let mut json: Value = serde_json::from_str(&folder.read(file)).unwrap();
-    json["motion"]["rank"] = rank(number(&json["motion"]["rank"])).into();
-    let motion: Decision = serde_json::from_value(json["motion"].clone()).unwrap();
-    let sign = |member| {
-        (member, motion.approve(&genesis.id(), &genesis.test.unwrap().key(TestKey::Operator(member))))
-    };
-    let approvals: Vec<_> = genesis.committee().validators().map(sign).collect();
-    json["approvals"] = approvals.iter().map(|(member, its)| (member.to_string(), json!(its))).collect();
-    folder.write(file, &json.to_string());
-    Approved { motion, approvals }
 }
 
 #[test]
@@ -190,7 +169,7 @@ fn an_undone_payment_does_not_settle_again_after_a_recovery_beside_a_slow_clock(
 }
 
 #[test]
-fn a_recovery_beside_a_slow_clock_outranks_one_of_which_no_trace_is_left() {
+fn a_live_quorum_chooses_against_a_recovery_of_which_no_trace_was_left() {
     let mut aged = Aged::start();
     aged.pay(2, &ALL);
     aged.restore(&[0; 4]);
@@ -205,79 +184,37 @@ fn a_recovery_beside_a_slow_clock_outranks_one_of_which_no_trace_is_left() {
     assert_eq!(aged.run("balance 1").done()["balance"], 1778);
 }
 
-/// The validators cannot tell that their clocks are wrong, so the members' clocks must.
+/// Neither the validators' clocks nor the drafter's have a say.
 #[test]
-fn no_recovery_is_dated_by_validators_whose_clocks_are_mostly_wrong() {
+fn a_recovery_among_wrong_clocks_moves_no_block_time_and_ends_the_undone_payment() {
     let mut aged = Aged::start();
     let undone = aged.pay(300, &ALL);
-    aged.restore(&[0, IMAGE, IMAGE, IMAGE]);
-    aged.await_median(&ALL, IMAGE);
-    aged.propose("slow.json");
-    aged.run("recover show slow.json").fails(1, "behind this machine's");
-    approve(&aged.net.folder, "recover approve slow.json");
-    aged.run("recover submit slow.json").fails(1, "it is dated before");
-
-    aged.restore(&[600; 4]);
-    let lead = aged.propose("fast.json")["clocks_ahead_seconds"].as_f64();
-    assert!(lead.is_some_and(|lead| lead > 500.0), "{lead:?}");
-    aged.run("recover show fast.json").fails(1, "ahead of this machine's");
-    aged.run("recover approve fast.json --member 0").fails(1, "dated in the future");
-
-    // One fast clock among the validators and a drafter's slow one do no harm.
-    aged.restore(&[0, 0, 0, 600]);
-    aged.await_median(&ALL, 0);
-    aged.run_at(IMAGE, "recover propose right.json --accept-loss --next-account 100").done();
-    approve(&aged.net.folder, "recover approve right.json");
-    aged.run("recover submit right.json").done();
-    aged.assert_is_paid_once(&undone);
-}
-
-#[test]
-fn a_changed_rank_gets_past_neither_the_commands_nor_the_validators() {
-    let mut aged = Aged::start();
-    let undone = aged.pay(300, &ALL);
-    aged.restore(&[0; 4]);
-    let (folder, client) = (&aged.net.folder, aged.client());
-    aged.propose("true.json");
-    let edited = |by: i64| {
-        folder.write("edited.json", &folder.read("true.json"));
-        forge(folder, "edited.json", |rank| rank.saturating_add_signed(by))
-    };
-    // An odd number of hours also turns a date into a rank that is none.
-    for by in [HOUR as i64, 2 * HOUR as i64, -(HOUR as i64), -(RANK_STEP as i64)] {
-        edited(by);
-        aged.run("recover approve edited.json --member 0").fails(1, "dated in the future");
-        aged.run("recover submit edited.json").fails(1, "dated in the future");
+    for (file, clocks, median) in
+        [("slow.json", [0, IMAGE, IMAGE, IMAGE], IMAGE), ("fast.json", [600; 4], 600)]
+    {
+        aged.restore(&clocks);
+        aged.await_median(&ALL, median);
+        let line = format!("recover propose {file} --accept-loss --next-account 100");
+        let base = Height(number(&aged.run_at(-median, &line).done()["height"]));
+        approve(&aged.net.folder, &format!("recover approve {file}"));
+        aged.run(&format!("recover submit {file}")).done();
+        let time_of = |height| aged.runtime.block_on(aged.client().block(height)).unwrap().block.header.time;
+        assert_eq!(time_of(base.next()), time_of(base));
     }
-    let backdated = edited(-2 * HOUR as i64);
-    aged.run("recover submit edited.json").fails(1, "it is dated before");
-    for validator in ALL {
-        folder.await_status(|_| {
-            aged.runtime.block_on(client.recover(ValidatorId(validator), &backdated)).ok();
-            folder.read(&format!("validator-{validator}/log")).contains("dated before this validator's start")
-        });
-    }
-    approve(folder, "recover approve true.json");
-    aged.run("recover submit true.json").done();
+    aged.back_up();
     aged.assert_is_paid_once(&undone);
 }
 
 /// The undone id is dated by block time, which is later than the decision.
 #[test]
-fn a_loss_outdates_ids_while_block_time_is_ahead() {
+fn a_loss_ends_undone_payments_while_block_time_is_ahead() {
     let mut aged = Aged::start();
     aged.put_block_time_ahead();
     aged.back_up();
     let undone = aged.pay(300, &ALL);
-    // A payer whose own clock is fast ties no id to the era.
-    let mut content = undone.content.clone();
-    content.id = SubmissionId::new(content.id.time(), &[7; 10]);
-    let untied = Submission::sign(aged.client().network_id(), &aged.payers_key(), content);
-    aged.runtime.block_on(aged.client().submit(&untied, None)).unwrap();
     aged.restore(&[0; 4]);
     aged.recover("decision.json");
     aged.assert_is_paid_once(&undone);
-    aged.assert_is_expired(&untied);
 }
 
 #[test]

@@ -183,7 +183,7 @@ fn new_machines_take_part_in_a_recovery_after_an_operator_key_was_replaced() {
     await_answers(&doomed, &[0, 1, 2]);
     doomed.run("recover propose decision.json --accept-loss --next-account 100").done();
     for signer in ["--member 0", "--key new.key", "--member 2"] {
-        doomed.run(&format!("recover approve decision.json {signer}")).done();
+        doomed.run(&format!("recover approve decision.json --accept-risk {signer}")).done();
     }
     doomed.run("recover submit decision.json").done();
     assert_eq!(doomed.run("balance 1").done()["balance"], 1003);
@@ -414,8 +414,11 @@ fn no_account_number_is_given_out_twice_although_nothing_is_left_of_the_first_re
         assert!(!doomed.net.folder.path("guess.json").exists());
         let proposed = decide(&doomed, &format!("{holder}.json"), &format!("--next-account {}", highest + 1));
         assert_eq!(proposed["may_reuse_accounts"], true);
-        let approval =
-            doomed.net.folder.command(&format!("recover approve {holder}.json --member 3")).output();
+        let approval = doomed
+            .net
+            .folder
+            .command(&format!("recover approve {holder}.json --accept-risk --member 3"))
+            .output();
         let shown = String::from_utf8(approval.unwrap().stderr).unwrap();
         let next = format!("below {}", proposed["undone"]["next_account"]);
         assert!(shown.lines().any(|line| line.starts_with("numbers ") && line.ends_with(&next)), "{shown}");

@@ -72,7 +72,8 @@ pub fn assert_nothing_follows(
 }
 
 pub fn approve(folder: &Folder, line: &str) {
-    (0..3).for_each(|member| _ = folder.run(&format!("{line} --member {member}")).done());
+    let flag = if line.starts_with("recover") { " --accept-risk" } else { "" };
+    (0..3).for_each(|member| _ = folder.run(&format!("{line}{flag} --member {member}")).done());
 }
 
 #[test]

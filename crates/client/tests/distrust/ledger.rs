@@ -88,8 +88,9 @@ impl Chain {
 
     pub fn give_up_all(&mut self) {
         let (number, first) = (EpochNumber(2), self.blocks[0].1.header.clone());
-        let era = Some(Era { first: number, id: Digest([7; 32]) });
-        let next_epoch = Some(EpochConfig { number, era, ..self.epoch.config.clone() }.into());
+        let mut next = EpochConfig { number, ..self.epoch.config.clone() };
+        next.follow_by(&self.epoch.config, &first.parent, Some(Recovery::default()));
+        let next_epoch = Some(next.into());
         let header = Header { entries: 0, next_epoch, ..first };
         let certificate = self.seal(&header, Round(1 << 63), VALIDATORS).certificate;
         self.recovery = Some(Handoff { header, certificate });

@@ -225,8 +225,8 @@ pub struct Position {
 /// What lets a validator learn that a recovery has given up its chain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Lineage {
-    /// The round of the newest recovery in the sender's chain.
-    pub recovery: Option<Round>,
+    /// The newest recovery in the sender's chain.
+    pub recovery: Option<RecoveryId>,
     /// The receiver's last position, if the sender's chain rules it out.
     pub disowns: Option<Position>,
     /// The sender would remember any recovery that it took part in, and knows of none that its chain lacks.

@@ -86,7 +86,11 @@ fn samples() -> Vec<Message> {
 fn heartbeat(position: Position, mark: SignedMark, overdue: BatchId) -> Message {
     Message::Heartbeat(Box::new(Heartbeat {
         position,
-        lineage: Lineage { recovery: Some(Round(29)), disowns: Some(position), attests: true },
+        lineage: Lineage {
+            recovery: Some(RecoveryId::Named(GenerationMark([29; 8]))),
+            disowns: Some(position),
+            attests: true,
+        },
         voting: true,
         cramped: false,
         mark: Some(mark),

@@ -164,7 +164,7 @@ impl Connector {
         }
         let mut pinned = self.shared.epochs.lock();
         if epochs.current().config.number > pinned.current().config.number
-            || pinned.later_recoveries(epochs).next().is_some()
+            || pinned.has_missed_a_recovery_of(epochs)
         {
             *pinned = epochs.clone();
         }

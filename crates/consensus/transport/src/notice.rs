@@ -41,13 +41,22 @@ impl Notices {
         Self { noticer, held: Mutex::new(held), turn: Default::default() }
     }
 
-    pub fn newest_recovery(&self) -> Option<Round> {
-        self.held.lock().recoveries().next_back()?.recovery()
+    pub fn newest_recovery(&self) -> Option<RecoveryId> {
+        self.held.lock().newest_recovery()
+    }
+
+    /// The round of the newest recovery that is held, unless a peer whose newest is `theirs` is sure to have passed it.
+    fn round_that_may_be_news_after(&self, theirs: Option<RecoveryId>) -> Option<Round> {
+        let held = self.held.lock();
+        let newest = held.recoveries().next_back()?;
+        let is_passed =
+            theirs.zip(newest.recovery()).is_some_and(|(theirs, ours)| theirs.is_no_earlier_than(ours));
+        (!is_passed).then_some(newest.certificate.statement.slot.round)
     }
 
     pub async fn give(&self, greeting: &mut Greeting<'_>) -> Result<(), LinkError> {
-        let theirs: Option<Round> = greeting.read(size_of::<Option<Round>>()).await?;
-        let Some(round) = self.newest_recovery().filter(|ours| Some(*ours) > theirs) else { return Ok(()) };
+        let theirs: Option<RecoveryId> = greeting.read(size_of::<Option<RecoveryId>>()).await?;
+        let Some(round) = self.round_that_may_be_news_after(theirs) else { return Ok(()) };
         for place in 0.. {
             let handoff = self.held.lock().get(place).cloned();
             greeting.write(&handoff).await?;
@@ -64,7 +73,7 @@ impl Notices {
     pub async fn take(&self, greeting: &mut Greeting<'_>, from: ValidatorId) -> Result<(), LinkError> {
         let bytes_max = handoff_bytes_max(greeting.epochs.lock().current().committee());
         greeting.write(&self.newest_recovery()).await?;
-        // A peer that has no later recovery hangs up.
+        // A peer that has no other recovery hangs up.
         let Ok(mut next) = greeting.read::<Option<Handoff>>(bytes_max).await else { return Ok(()) };
         let _turn = self.turn.lock().await;
         let (mut epochs, mut has_parted) = (greeting.epochs.lock().clone(), false);
@@ -89,9 +98,8 @@ impl Notices {
     }
 }
 
-/// Where both chains have recovered since they parted, one peer's proof is not enough.
 fn leave_given_up_keys(pinned: &mut EpochChain, theirs: &EpochChain, decision: Option<&Approved<Decision>>) {
-    if pinned.handoffs().recoveries().all(|its| theirs.holds(its)) && pinned.gives_way_to(theirs, decision) {
+    if !pinned.is_ordered_by_clocks_against(theirs) && pinned.gives_way_to(theirs, decision) {
         *pinned = theirs.clone();
     }
 }

@@ -20,8 +20,9 @@ async fn deliver(context: Arc<Context>, request: RecoverRequest) -> Result<Recov
         .map_err(|error| context.refusal(Cause::Malformed, error.to_string()))?;
     let (handoffs, Decision { epoch, base, .. }) = (context.view.handoffs(), &approved.motion);
     let height = context.view.height();
-    let decision =
-        approved.clone().into_verified(&context.network, &handoffs.operators(&context.sources.genesis));
+    let decision = approved
+        .clone()
+        .into_verified(Generation::first(&context.network), &handoffs.operators(&context.sources.genesis));
     if decision.is_ok() {
         context.notice.give(&approved.motion, (handoffs.epoch(), height)).await;
     }

@@ -228,7 +228,9 @@ impl<'a> Cutter<'a> {
         if unapproved.iter().filter(|earlier| **earlier == sender).count() == failures_max {
             return Outcome::TooSoon;
         }
-        if approved.check(&self.state.charter.network, self.state.operators()).is_err() {
+        let generation =
+            self.state.governance.epoch.generation.unwrap_or(Generation::first(&self.state.charter.network));
+        if approved.check(generation, self.state.operators()).is_err() {
             unapproved.push(sender);
             return Outcome::NotApproved;
         }

@@ -216,11 +216,10 @@ impl Governance {
             self.epoch.operators[member.index()] = key;
             self.added.rekeys.forgive(member);
         }
-        if !self.epoch.has_signers_of(ended) || proposal.round.is_decided() {
+        if self.epoch.version >= FormatVersion::V3 {
+            self.epoch.follow(ended, parent, proposal);
+        } else if !self.epoch.has_signers_of(ended) || proposal.round.is_decided() {
             self.epoch.begin_era(&proposal.era_seed(parent));
-        }
-        if proposal.round.is_decided() {
-            self.epoch.begin_generation();
         }
     }
 }

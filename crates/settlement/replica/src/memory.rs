@@ -13,11 +13,11 @@ const DRAFT: &str = "epochs.draft";
 /// Several may be under way at once, and any of them may be the one that is certified.
 const DECISIONS_MAX: usize = 4;
 
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, BorshSerialize)]
 struct Stored {
     handoffs: Handoffs,
     accounts: u32,
-    /// The highest rank comes last.
+    /// The highest round comes last.
     decisions: Vec<Approved<Decision>>,
 }
 
@@ -66,11 +66,12 @@ impl Memory {
         self.kept.lock().stored.decisions.iter().find(|kept| kept.motion.round() == round).cloned()
     }
 
+    /// If `own` and the remembered chain have unrelated recoveries, a live quorum must have chosen `own`.
     pub fn note_epochs(&self, own: EpochChain) {
         let mut kept = self.kept.lock();
         let is_further = |old: &EpochChain| {
-            own.later_recoveries(old).next().is_none()
-                && (old.later_recoveries(&own).next().is_some() || own.current().epoch > old.current().epoch)
+            old.has_missed_a_recovery_of(&own)
+                || !own.has_missed_a_recovery_of(old) && own.current().epoch > old.current().epoch
         };
         if kept.epochs.as_ref().is_none_or(is_further) {
             (kept.stored.handoffs, kept.is_unsaved) = (own.handoffs().clone(), true);
@@ -87,7 +88,9 @@ impl Memory {
     /// Its approvals must have been checked.
     pub fn note_decision(&self, approved: Approved<Decision>) {
         let Kept { stored: Stored { decisions, .. }, is_unsaved, .. } = &mut *self.kept.lock();
-        if let Err(place) = decisions.binary_search_by_key(&approved.motion.rank, |kept| kept.motion.rank) {
+        if let Err(place) =
+            decisions.binary_search_by_key(&approved.motion.round(), |kept| kept.motion.round())
+        {
             decisions.insert(place, approved);
             decisions.drain(..decisions.len().saturating_sub(DECISIONS_MAX));
             *is_unsaved = true;
@@ -123,7 +126,10 @@ fn read(disk: &dyn Disk, genesis: &Genesis) -> Option<Kept> {
     let (checksum, stored) = bytes.get(Preamble::BYTES..)?.split_first_chunk()?;
     let is_sound = Preamble::check(&bytes, &genesis.id(), FILE).ok()?
         && *checksum == crc32fast::hash(stored).to_le_bytes();
-    let stored: Stored = borsh::from_slice(is_sound.then_some(stored)?).ok()?;
+    let rest = &mut is_sound.then_some(stored)?;
+    let (handoffs, accounts) = BorshDeserialize::deserialize(rest).ok()?;
+    // The decisions of releases up to 0.6.0 have another form, which nobody reads any more.
+    let stored = Stored { handoffs, accounts, decisions: borsh::from_slice(rest).unwrap_or_default() };
     let epochs = EpochChain::new(genesis).branch(&stored.handoffs).ok()?;
     Some(Kept { epochs: Some(epochs), stored, is_unsaved: false })
 }

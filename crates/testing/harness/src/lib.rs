@@ -16,7 +16,6 @@ pub mod schedule;
 pub mod signer;
 pub mod spans;
 pub mod summary;
-pub mod survey;
 pub mod tally;
 pub mod testnet;
 pub mod tls;

@@ -13,8 +13,8 @@ use switchyard_node::{CONFIG_FILE, Config, NodeError};
 use switchyard_types::{Committee, ValidatorId};
 
 use crate::ports::busy_address;
-use crate::survey::View;
 use crate::testnet::validator_folder;
+use switchyard_node::survey::View;
 
 const POLL: Duration = Duration::from_millis(50);
 /// How long validators have to stop in order before they are killed.

@@ -120,7 +120,7 @@ impl Pen {
         let submission = Submission::sign(
             &self.network,
             key,
-            Content { id, terms: Terms::of(Generation(self.network)), name: None, action },
+            Content { id, terms: self.epoch.config.terms(), name: None, action },
         );
         Batch::of(&[submission]).expect("a batch holds the largest submission")
     }

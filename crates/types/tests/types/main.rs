@@ -3,6 +3,7 @@
 mod batches;
 mod certificates;
 mod decoders;
+mod generations;
 mod merkle;
 mod network;
 mod standing;

@@ -44,8 +44,12 @@ impl Network {
     pub fn motion(&self, approvers: usize) -> ApprovedMotion {
         let switch = Switch { protocol: "second".into(), model: FaultModel::Crash, height: Height(9) };
         let motion = Motion { number: 0, switch, cancel: false };
-        let approve =
-            |member| (member, motion.approve(&self.genesis.id(), &KEYS.key(TestKey::Operator(member))));
+        let approve = |member| {
+            (
+                member,
+                motion.approve(Generation::first(&self.genesis.id()), &KEYS.key(TestKey::Operator(member))),
+            )
+        };
         let approvals = self.epoch.committee().validators().take(approvers).map(approve).collect();
         ApprovedMotion { motion, approvals }
     }
@@ -87,9 +91,18 @@ impl Network {
 }
 
 fn child_of(parent: &Header, epoch: &Epoch) -> Header {
-    let (height, epoch) = (parent.height.next(), epoch.config.number);
+    let (height, epoch, generation) = (parent.height.next(), epoch.config.number, epoch.config.generation);
     let (entries, entries_root) = (0, Digest::ZERO);
-    Header { height, parent: parent.hash(), epoch, entries, entries_root, next_epoch: None, ..parent.clone() }
+    Header {
+        height,
+        parent: parent.hash(),
+        epoch,
+        generation,
+        entries,
+        entries_root,
+        next_epoch: None,
+        ..parent.clone()
+    }
 }
 
 pub fn vote(epoch: &Epoch, signer: u16, statement: Statement) -> Vote {

@@ -10,7 +10,7 @@ use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use serde::Serialize;
 use switchyard_client::{Client, Error};
-use switchyard_harness::survey::{View, survey};
+use switchyard_node::survey::{View, survey};
 use switchyard_types::*;
 use tokio::time::timeout;
 

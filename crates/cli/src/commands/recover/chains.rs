@@ -5,12 +5,10 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use switchyard_api::{HandoffsReply, HandoffsRequest};
-use switchyard_client::{Client, decision_in, now};
-use switchyard_harness::survey::View;
+use switchyard_client::{Client, decision_in};
+use switchyard_node::survey::View;
 use switchyard_types::*;
 use tokio::time::timeout;
-
-use super::ranks::Reading;
 
 /// A validator that takes longer to answer counts as down.
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(2);
@@ -20,7 +18,6 @@ const PAGES_MAX: usize = 64;
 /// One validator's answers. Its chains have been checked from the genesis.
 pub struct Answer {
     pub view: View,
-    pub reading: Reading,
     pub chain: EpochChain,
     pub remembered: EpochChain,
     pub accounts: u32,
@@ -60,14 +57,11 @@ async fn pages(client: &Client, validator: ValidatorId, remembered: bool) -> Opt
 /// Those of the validators that answer, the highest first, and apart from them the validators whose handoffs do not hold.
 pub async fn answers(client: &Client, without: &[ValidatorId]) -> (Vec<Answer>, Vec<ValidatorId>) {
     let hasty = client.with_timeout(ANSWER_WAIT_MAX);
-    let look = async |validator| {
-        let asked = now();
-        View::of(&hasty, validator).await.ok().map(|view| (Reading::of(&view, asked), view))
-    };
+    let look = async |validator| View::of(&hasty, validator).await.ok();
     let heeded = client.validators().filter(|validator| !without.contains(validator));
     let mut views: Vec<_> = join_all(heeded.map(look)).await.into_iter().flatten().collect();
-    views.sort_by_key(|(_, view)| std::cmp::Reverse(view.engine.height));
-    let both = async |(_, view): &(Reading, View)| {
+    views.sort_by_key(|view| std::cmp::Reverse(view.engine.height));
+    let both = async |view: &View| {
         Some((pages(client, view.validator, false).await?, pages(client, view.validator, true).await?))
     };
     let said = join_all(views.iter().map(both)).await;
@@ -81,12 +75,12 @@ pub async fn answers(client: &Client, without: &[ValidatorId]) -> (Vec<Answer>, 
         }
         proved.get(&names).cloned()
     };
-    let answer = |((reading, view), said): ((Reading, View), Option<(Pages, Pages)>)| {
+    let answer = |(view, said): (View, Option<(Pages, Pages)>)| {
         let (held, noted) = said?;
         let (chain, remembered) = (prove(&held.handoffs)?, prove(&noted.handoffs)?);
-        Some(Answer { view, reading, chain, remembered, accounts: noted.accounts, decision: held.decision })
+        Some(Answer { view, chain, remembered, accounts: noted.accounts, decision: held.decision })
     };
-    let mut unproved: Vec<_> = views.iter().map(|(_, view)| view.validator).collect();
+    let mut unproved: Vec<_> = views.iter().map(|view| view.validator).collect();
     let answers: Vec<_> = views.into_iter().zip(said).filter_map(answer).collect();
     unproved.retain(|validator| answers.iter().all(|answer| answer.view.validator != *validator));
     (answers, unproved)
@@ -116,18 +110,18 @@ impl Answer {
 
     /// Only a recovery may part a chain from the user's checkpoint. Anything else is the work of retired keys.
     fn heeds(&self, checkpoint: &EpochChain) -> bool {
-        if checkpoint.later_recoveries(&self.chain).next().is_some() {
+        if checkpoint.has_missed_a_recovery_of(&self.chain) {
             return checkpoint.gives_way_to(&self.chain, self.decision.as_ref());
         }
-        let missed = self.chain.later_recoveries(checkpoint).next();
+        let missed = self.chain.missed_recoveries(checkpoint).next();
         !self.is_ruled_out_by(
             &missed.map_or(checkpoint.clone(), |missed| checkpoint.before(missed.header.epoch)),
         )
     }
 
     fn place(&self, standing: &EpochChain) -> Place {
-        let has_passed = self.chain.later_recoveries(standing).next().is_none();
-        if standing.later_recoveries(&self.chain).next().is_some() {
+        let has_passed = !self.chain.has_missed_a_recovery_of(standing);
+        if standing.has_missed_a_recovery_of(&self.chain) {
             Place::Disputed
         } else if has_passed
             || standing.has_era(self.chain.current().era()) && !self.is_ruled_out_by(standing)
@@ -144,7 +138,8 @@ pub enum Place {
     /// It has passed the recoveries of the chain that stands, or has yet to come to them.
     Standing,
     GivenUp,
-    /// It holds a later recovery still, by keys that the other chain has replaced. Only the members can tell which is true.
+    /// It holds a recovery that the other chain knows nothing of: an unrelated one, or one by keys that the other chain has
+    /// replaced. Only the members can tell which stands.
     Disputed,
 }
 
@@ -154,7 +149,7 @@ pub fn places(answers: &[Answer], checkpoint: Option<&EpochChain>) -> Vec<Place>
     let is_pinned = |recovery: &Handoff| checkpoint.is_some_and(|checkpoint| checkpoint.holds(recovery));
     let standing = answers.iter().filter(|answer| is_credible(answer)).reduce(|best, answer| {
         let gives_way = best.chain.gives_way_to(&answer.chain, answer.decision.as_ref())
-            || best.chain.later_recoveries(&answer.chain).any(is_pinned);
+            || best.chain.missed_recoveries(&answer.chain).any(is_pinned);
         if gives_way { answer } else { best }
     });
     let place = |answer: &Answer| match standing.map(|standing| answer.place(&standing.chain)) {
@@ -177,18 +172,28 @@ pub fn is_past_remembered(answers: &[Answer], checkpoint: Option<&EpochChain>, m
     answers.iter().filter(remembers).count() > committee.size() - weakest.least_quorum() + liars
 }
 
-/// The furthest of the `known` chains that has gone where `kept` does not: to a later recovery, or beyond its `epoch`.
+/// Those of the `known` chains that have gone where `kept` does not: to another recovery, or beyond its `epoch`. The one
+/// that has come furthest is the last.
 pub fn lost<'a>(
     (kept, epoch): (&EpochChain, EpochNumber),
     known: impl Iterator<Item = &'a EpochChain>,
-) -> Option<EpochChain> {
+) -> Vec<EpochChain> {
     let leads_on = |its: &EpochChain| {
-        its.later_recoveries(kept).next().is_none()
+        !its.has_missed_a_recovery_of(kept)
             && its.has_era(kept.current().era())
             && its.current().epoch > epoch
     };
-    let beyond = known.filter(|its| kept.later_recoveries(its).next().is_some() || leads_on(its));
-    beyond.max_by_key(|its| (its.newest_recovery(), its.current().epoch)).cloned()
+    let mut lost: Vec<_> = known.filter(|its| kept.has_missed_a_recovery_of(its) || leads_on(its)).collect();
+    lost.sort_by_key(|its| {
+        let recovery = its.handoffs().recoveries().next_back();
+        (
+            recovery.map(|newest| newest.certificate.statement.slot.round),
+            its.current().epoch,
+            its.current().id,
+        )
+    });
+    lost.dedup_by_key(|its| its.current().id);
+    lost.into_iter().cloned().collect()
 }
 
 #[cfg(test)]
@@ -209,11 +214,12 @@ mod tests {
         (0..new_keys).for_each(|its| {
             next.validators[usize::from(its)] = SecretKey::from_seed(&[its; 32]).public_key()
         });
-        next.begin_era(&parent);
+        next.follow_by(&first.config, &parent, Round(round).is_decided().then(Recovery::default));
         let header = Header {
             height: Height(1),
             parent,
             epoch: first.epoch,
+            generation: first.config.generation,
             next_epoch: Some(next.into()),
             ..genesis.header()
         };
@@ -224,7 +230,7 @@ mod tests {
         let chain = remembered.branch(&[Handoff { header, certificate }]).unwrap();
         let engine = EngineStatus { height: Height(height), ..sample_status() };
         let view = View { validator: ValidatorId(0), node: Default::default(), engine };
-        Answer { reading: Reading::of(&view, now()), view, chain, remembered, accounts: 0, decision: None }
+        Answer { view, chain, remembered, accounts: 0, decision: None }
     }
 
     #[test]
@@ -243,6 +249,6 @@ mod tests {
         let answers = [answer(20, 0, 2), answer(5, 1 << 63, 0)];
         assert_eq!(places(&answers, None), [Place::Standing, Place::Disputed]);
         assert_eq!(places(&answers, Some(&answers[1].chain)), [Place::GivenUp, Place::Standing]);
-        assert!(lost((&answers[0].chain, EpochNumber(2)), [&answers[1].chain].into_iter()).is_some());
+        assert_eq!(lost((&answers[0].chain, EpochNumber(2)), [&answers[1].chain].into_iter()).len(), 1);
     }
 }

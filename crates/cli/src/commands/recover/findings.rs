@@ -3,17 +3,17 @@
 use std::collections::BTreeSet;
 
 use serde_json::json;
-use switchyard_client::{Client, now};
+use switchyard_client::Client;
 use switchyard_engine::{EngineStatus, Phase, Turn};
-use switchyard_harness::survey::View;
+use switchyard_node::survey::View;
 use switchyard_types::*;
 
 use super::chains::{self, Answer, Place};
-use super::ranks::Clocks;
 use crate::failure::Failure;
 use crate::report::Report;
 
-/// So many account numbers are retired beyond the highest that a validator remembers, for those of its last moments.
+/// So many account numbers are retired beyond the highest that a validator remembers. A record of an earlier
+/// release, or one that came back with an image of its machine, may lack the last few.
 const ACCOUNTS_UNSEEN: u32 = 1 << 16;
 /// The word of fewer validators than can lie, or a drafter's guess, retires no more than this.
 const ACCOUNTS_ON_HEARSAY_MAX: u32 = 1 << 20;
@@ -32,15 +32,14 @@ pub struct Findings {
     signers: Signers,
     /// Of the validators on that chain.
     views: Vec<View>,
-    clocks: Clocks,
     /// Those that answer, and may hold more, but have not proved what they say.
     unproved: Vec<ValidatorId>,
     /// The validators on a chain that was given up.
     strays: Vec<ValidatorId>,
-    /// Those with a later recovery, which may or may not be the work of retired keys.
+    /// Those with a recovery that this chain knows nothing of.
     disputed: Vec<ValidatorId>,
-    /// Epochs that are proved, and whose blocks no validator holds.
-    lost: Option<EpochChain>,
+    /// Chains of epochs that are proved, and whose blocks no validator holds. The furthest is the last.
+    lost: Vec<EpochChain>,
     /// The most accounts that each validator has known of, the highest first.
     accounts: Vec<u32>,
     /// The fault models under which so many remember their chains that an honest one of them was in every quorum, also on
@@ -99,7 +98,6 @@ impl Findings {
                 linked: Signers::clone(chain.current()),
                 signers,
                 views,
-                clocks: Clocks(those(Place::Standing).map(|answer| answer.reading).collect()),
                 unproved,
                 disputed: those(Place::Disputed).map(|answer| answer.view.validator).collect(),
                 strays: strays.into_iter().collect(),
@@ -155,11 +153,11 @@ impl Findings {
         let base = self.frontiers().pop_last().expect("one of them proved that height");
         let trusts_answers = self.risk(base) != Risk::RuledOut;
         let accepts_loss = accepts_loss && trusts_answers;
-        let mut undone = self.undone();
+        let mut undone = self.undone(base);
         undone.next_account = (undone.next_account + ACCOUNTS_UNSEEN).max(next_account).min(ACCOUNTS_MAX);
         let undone = if accepts_loss { undone } else { Undone::default() };
         Decision {
-            rank: self.clocks.next_rank(self.newest_recovery()) + stretch_of(&undone),
+            follows: self.epochs.handoffs().generations_passed().collect(),
             validators: self.signers.keys.to_vec(),
             epoch: self.signers.epoch,
             base,
@@ -168,19 +166,6 @@ impl Findings {
             trusts_answers,
             undone,
         }
-    }
-
-    /// The chain with the latest recovery that is proved.
-    pub fn latest(&self) -> &EpochChain {
-        self.lost.iter().chain([&self.epochs]).max_by_key(|its| its.newest_recovery()).unwrap_or(&self.epochs)
-    }
-
-    fn newest_recovery(&self) -> Option<Round> {
-        self.latest().newest_recovery()
-    }
-
-    pub fn require_timely(&self, decision: &Decision) -> Result<(), Failure> {
-        self.clocks.require_timely(decision, self.newest_recovery(), &self.readmitted_by(decision), now())
     }
 
     /// The most accounts that a validator has known of, as far as it is believed.
@@ -217,8 +202,10 @@ impl Findings {
 
     /// Refuses a decision that retires numbers far beyond those that the validators know of, or the user's `highest`.
     pub fn require_numbers_spared(&self, decision: &Decision, highest: Option<u32>) -> Result<(), Failure> {
-        let (known, next) =
-            (self.undone().next_account.max(highest.unwrap_or_default()), decision.undone.next_account);
+        let (known, next) = (
+            self.undone(decision.base).next_account.max(highest.unwrap_or_default()),
+            decision.undone.next_account,
+        );
         if let Some(highest) = highest.filter(|&highest| decision.accepts_loss && next <= highest) {
             let message = format!(
                 "account {highest} would be given out again, since the next would be number {next}. Propose with a \
@@ -237,27 +224,36 @@ impl Findings {
         Err(Failure::input("wastes_accounts", message))
     }
 
-    fn undone(&self) -> Undone {
-        let (committee, known) = (self.signers.committee(), self.accounts_believed());
-        let given_up = self.lost.iter().flat_map(|lost| self.epochs.later_recoveries(lost));
-        let begun = given_up
-            .filter_map(|its| Some((its.recovery()?.rank()? % RANK_STEP) as u32 * ACCOUNTS_UNSEEN))
-            .max();
+    fn gives_up_crash_epoch(&self, base: Frontier) -> bool {
+        self.lost.iter().any(|lost| lost.is_in_a_crash_epoch_beyond(&self.epochs, &base))
+    }
+
+    fn undone(&self, base: Frontier) -> Undone {
+        let (committee, furthest) = (self.signers.committee(), self.lost.last());
+        // Every checkpoint holds these, so a later loss goes past their numbers even if no validator remembers them.
+        let handoffs = || self.lost.iter().flat_map(|lost| self.epochs.missed_recoveries(lost));
+        let passed = |chain: &EpochChain| chain.handoffs().generations_passed().collect::<BTreeSet<_>>();
+        let known: BTreeSet<_> = self.lost.iter().flat_map(passed).collect();
         let protocol = (self.certified.next_epoch.as_ref())
             .map_or(self.epochs.protocol_of(&self.certified), |next| &next.protocol);
         let replaced = |keys: fn(&EpochChain) -> &[PublicKey]| {
             let differs = |member: &ValidatorId| {
-                self.lost
-                    .as_ref()
-                    .is_some_and(|lost| keys(lost)[member.index()] != keys(&self.epochs)[member.index()])
+                furthest.is_some_and(|lost| keys(lost)[member.index()] != keys(&self.epochs)[member.index()])
             };
             committee.validators().filter(differs).collect()
         };
         Undone {
-            next_account: known.max(begun.unwrap_or_default()).min(ACCOUNTS_MAX),
-            protocol: self
-                .lost
-                .as_ref()
+            next_account: handoffs()
+                .map(Handoff::next_account)
+                .fold(self.accounts_believed(), u32::max)
+                .min(ACCOUNTS_MAX),
+            next_member: handoffs()
+                .filter_map(Handoff::loss)
+                .map(|loss| loss.next_member)
+                .fold(committee.size() as u16, u16::max),
+            generations: known.difference(&passed(&self.epochs)).copied().collect(),
+            crash_epoch: self.gives_up_crash_epoch(base),
+            protocol: furthest
                 .filter(|lost| lost.current().config.protocol != protocol)
                 .map(|_| protocol.into()),
             validator_keys: replaced(|epochs| &epochs.current().keys),
@@ -268,7 +264,7 @@ impl Findings {
 
     /// The last block of the lost epochs, unless it is the base itself and no recovery.
     fn lost_block(&self, base: Frontier) -> Option<Height> {
-        let last = self.lost.as_ref()?.handoffs().last()?;
+        let last = self.lost.last()?.handoffs().last()?;
         (last.header.hash() != base.block || last.recovery().is_some()).then_some(last.header.height)
     }
 
@@ -311,7 +307,9 @@ impl Findings {
     /// How many validators must seal a decision on `base`. Too few must be left to bear out a chain that it gives up.
     fn sealers_needed(&self, base: Frontier) -> usize {
         let next = self.model_after(base);
-        self.signers.sealers_needed(next).max(self.lost.as_ref().map_or(0, EpochChain::least_quorum))
+        let exit = self.gives_up_crash_epoch(base).then(|| self.signers.committee().exit_quorum());
+        let others = self.lost.iter().map(EpochChain::least_quorum).chain(exit);
+        others.fold(self.signers.sealers_needed(next), usize::max)
     }
 
     /// A disk that went back with its mark is a fault that a crash epoch has no room for. So there it counts
@@ -396,7 +394,8 @@ impl Findings {
     pub fn has_carried_out(&self, decision: &Decision) -> bool {
         let is_its = |handoff: &Handoff| {
             (handoff.header.parent, handoff.header.entries) == (decision.base.block, 0)
-                && (!decision.accepts_loss || handoff.recovery() == Some(decision.round()))
+                && handoff.recovery().is_some()
+                && (!decision.accepts_loss || handoff.certificate.statement.slot.round == decision.round())
         };
         self.certified.height > decision.base.height && self.epochs.handoffs().iter().any(is_its)
     }
@@ -414,9 +413,9 @@ impl Findings {
         let left_out = self.those(|view| self.frontier_of(view).is_some_and(is_left_out));
         if !self.disputed.is_empty() && !self.has_quorum() {
             let message = format!(
-                "these validators hold a later recovery than validator {}, sealed by keys that its chain has replaced: {}. \
-                 If the members made that recovery, put its checkpoint in this folder as checkpoint.json. If not, go \
-                 --without those validators",
+                "these validators hold a recovery that the chain of validator {} knows nothing of: {}. Only the \
+                 members can tell which stands. Put the checkpoint of the last recovery that they made in this folder as \
+                 checkpoint.json, or go --without the validators that are wrong",
                 self.holder,
                 list(&self.disputed)
             );
@@ -441,7 +440,13 @@ impl Findings {
                 "a validator holds a higher certificate, for block {height}: propose another decision"
             );
             Err(Failure::refused("higher_certificate", message).with("height", height))
-        } else if Some(decision.round()) <= self.newest_recovery() {
+        } else if self
+            .lost
+            .iter()
+            .chain([&self.epochs])
+            .filter_map(EpochChain::newest_recovery)
+            .any(|its| decision.accepts_loss && !decision.comes_after(its))
+        {
             let message = "it was drafted before a recovery that is now known: propose another decision";
             Err(Failure::refused("higher_certificate", message).with("height", height))
         } else if !self.bears_out(decision) {
@@ -497,12 +502,12 @@ impl Findings {
         }
     }
 
-    fn bears_out(&self, Decision { rank, validators, accepts_loss, undone, .. }: &Decision) -> bool {
-        let known = self.undone();
+    fn bears_out(&self, Decision { follows, validators, base, accepts_loss, undone, .. }: &Decision) -> bool {
+        let known = self.undone(*base);
         let expected = Undone { next_account: known.next_account.max(undone.next_account), ..known };
         validators[..] == self.signers.keys[..]
-            && rank % RANK_STEP == stretch_of(undone)
-            && (!accepts_loss || *undone == expected)
+            && self.epochs.handoffs().generations_passed().eq(follows.iter().copied())
+            && *undone == if *accepts_loss { expected } else { Undone::default() }
     }
 
     /// A validator that says that it has sealed the decision no longer shows whether its disk is its own. Only a
@@ -566,16 +571,13 @@ impl Findings {
         let json = json!({
             "certified_height": self.certified.height, "own_disks": self.own_disks(), "no_answer": self.silent(), "given_up": self.strays,
             "may_lose_receipts": self.risk(base) != Risk::RuledOut, "loss_takes_a_liar": self.risk(base) == Risk::Liars,
-            "may_reuse_accounts": doubt.is_some(), "clocks_ahead_seconds": self.clocks.disagreement(),
+            "may_reuse_accounts": doubt.is_some(),
         });
         let next = decision.undone.next_account;
         let check = |doubt| {
             format!("\nnumbers     {doubt}. Approve only if all that you were ever given are below {next}")
         };
-        Report::new(
-            self.describe(base) + &doubt.map(check).unwrap_or_default() + &self.clocks.describe(),
-            json,
-        )
+        Report::new(self.describe(base) + &doubt.map(check).unwrap_or_default(), json)
     }
 
     /// What is known, and what cannot be.
@@ -616,12 +618,6 @@ impl Findings {
     }
 }
 
-/// Where the account numbers go on, in units of [`ACCOUNTS_UNSEEN`]. The rank carries it into every checkpoint, so a later
-/// recovery goes past those numbers even if no validator remembers them.
-fn stretch_of(undone: &Undone) -> u64 {
-    undone.next_account.div_ceil(ACCOUNTS_UNSEEN).into()
-}
-
 /// Whether a laggard's seal lies beyond a certificate that it lacks. One of an earlier round is on a fork that lost.
 fn extends(seal: Frontier, certified: Slot) -> bool {
     seal.round >= certified.round && seal.sequence > certified.sequence
@@ -659,11 +655,10 @@ mod tests {
             holder: ValidatorId(0),
             linked: Signers::clone(EpochChain::new(&genesis).current()),
             views,
-            clocks: Clocks::default(),
             unproved: Vec::new(),
             strays: Vec::new(),
             disputed: Vec::new(),
-            lost: None,
+            lost: Vec::new(),
             accounts: vec![1],
             past_remembered_under: vec![FaultModel::Crash, FaultModel::Byzantine],
             receipted: Vec::new(),

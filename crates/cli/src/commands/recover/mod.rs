@@ -1,6 +1,5 @@
 mod chains;
 mod findings;
-mod ranks;
 mod standstill;
 
 use std::io::{IsTerminal, stderr, stdin};
@@ -62,7 +61,15 @@ enum Step {
         #[command(flatten)]
         copies: Copies,
     },
-    Approve(ApproveArgs),
+    /// Add a member's approval to a decision. Works offline
+    Approve {
+        #[command(flatten)]
+        approval: ApproveArgs,
+        /// Sign without being asked, although the decision may undo payments that have receipts. It is needed for
+        /// such a decision where there is no terminal
+        #[arg(long)]
+        accept_risk: bool,
+    },
     /// Give an approved decision to every validator, and wait until they vote in the new epoch. It takes no key
     Submit {
         /// Where to write the checkpoint under which nothing that was given up verifies
@@ -140,39 +147,41 @@ impl Business for Decision {
         )
     }
 
-    fn confirm(&self, proved: &EpochChain) -> Result<(), Failure> {
-        ranks::require_passed(self, proved.newest_recovery())?;
-        note!("You are about to approve the motion to {}.", self.describe());
-        if self.accepts_loss {
-            // An approver may be offline, and so cannot know whether the validators bear that number out.
-            let next = self.undone.next_account;
-            note!(
-                "numbers     approve only if every account number that you were ever given is below {next}"
-            );
-        }
-        let is_risky = self.accepts_loss || self.trusts_answers;
-        if !(is_risky && stdin().is_terminal() && stderr().is_terminal()) {
-            return Ok(());
-        }
-        note!("`recover show` says how great that risk is. Type yes to take it:");
-        match stdin().lines().next() {
-            Some(Ok(answer)) if answer.trim().eq_ignore_ascii_case("yes") => Ok(()),
-            _ => Err(Failure::refused(Outcome::NotApproved.name(), "nothing was signed")),
-        }
-    }
-
     fn to_json(&self) -> Value {
         let Self { epoch, base, accepts_loss, trusts_answers, undone, .. } = self;
         json!({
             "epoch": epoch, "height": base.height, "block": base.block, "accepts_loss": accepts_loss,
-            "trusts_answers": trusts_answers, "undone": accepts_loss.then_some(undone), "dated": self.date().is_some(),
+            "trusts_answers": trusts_answers, "undone": accepts_loss.then_some(undone),
         })
     }
 }
 
+/// Tells a member what it risks, and has it take that risk in so many words.
+fn confirm(decision: &Decision, accepts_risk: bool) -> Result<(), Failure> {
+    note!("You are about to approve the motion to {}.", decision.describe());
+    if decision.accepts_loss {
+        // An approver may be offline, and so cannot know whether the validators bear that number out.
+        let next = decision.undone.next_account;
+        note!("numbers     approve only if every account number that you were ever given is below {next}");
+    }
+    if accepts_risk || !(decision.accepts_loss || decision.trusts_answers) {
+        return Ok(());
+    }
+    if !(stdin().is_terminal() && stderr().is_terminal()) {
+        let message = "nothing was signed: the decision may undo payments that have receipts, and there is no terminal to \
+                       ask at. `recover show` says how great that risk is. Give --accept-risk to take it";
+        return Err(Failure::input("usage", message));
+    }
+    note!("`recover show` says how great that risk is. Type yes to take it:");
+    match stdin().lines().next() {
+        Some(Ok(answer)) if answer.trim().eq_ignore_ascii_case("yes") => Ok(()),
+        _ => Err(Failure::refused(Outcome::NotApproved.name(), "nothing was signed")),
+    }
+}
+
 /// A line for each thing beside payments that the decision takes back, with no line break after the last.
-fn undone_text(decision @ Decision { accepts_loss, undone, .. }: &Decision) -> String {
-    let Undone { next_account, validator_keys, operator_keys, protocol, switch } = undone;
+fn undone_text(Decision { accepts_loss, undone, .. }: &Decision) -> String {
+    let Undone { next_account, generations, validator_keys, operator_keys, protocol, switch, .. } = undone;
     if !accepts_loss {
         return String::new();
     }
@@ -183,9 +192,12 @@ fn undone_text(decision @ Decision { accepts_loss, undone, .. }: &Decision) -> S
          room        {left} numbers are left for good, and those below take about {mib} MiB of each validator's memory\n\
          orders      later orders and motions are undone too: replaced keys sign again, and frozen accounts pay"
     );
-    if decision.date().is_none() {
-        text += "\nids         it has no date, since an earlier recovery's lies in the future. An undone payment can still \
-                 settle until its minute has passed";
+    if !generations.is_empty() {
+        let marks: Vec<_> = generations.iter().map(ToString::to_string).collect();
+        text += &format!(
+            "\nsupersedes  the chains of these generations are given up whole: {}",
+            marks.join(", ")
+        );
     }
     for (kind, members) in [("validator", validator_keys), ("operator", operator_keys)] {
         if !members.is_empty() {
@@ -225,9 +237,13 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
                 findings.require_numbers_known(&decision)?;
             }
             let found = findings.report(&decision);
-            let proof = if decision.date().is_some() { &[][..] } else { findings.latest().handoffs() };
             let operators = findings.epochs.operators().to_vec();
-            let report = MotionFile::draft(&client, decision, (operators, proof), &file)?;
+            let report = MotionFile::draft(
+                &client,
+                decision,
+                (Generation::first(client.network_id()), operators),
+                &file,
+            )?;
             Ok(report.followed_by(found))
         }
         Step::Show { retiring, copies: Copies { files, asking } } => {
@@ -236,13 +252,14 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             let file = MotionFile::<Decision>::load_all(&files, genesis)?;
             let findings = asking.findings(&client).await?;
             findings.require_sound(&file.motion)?;
-            findings.require_timely(&file.motion)?;
             findings.require_risk_taken(&file.motion)?;
             findings.require_numbers_spared(&file.motion, retiring.highest_account)?;
             let opening = "the validators bear out the motion to".into();
             Ok(file.report(opening, genesis).followed_by(findings.report(&file.motion)))
         }
-        Step::Approve(args) => MotionFile::<Decision>::approve(args),
+        Step::Approve { approval, accept_risk } => {
+            MotionFile::approve_if(approval, |decision| confirm(decision, accept_risk))
+        }
         Step::Submit { checkpoint, copies: Copies { files, asking } } => {
             let client = asking.net.connect()?;
             let genesis = &client.network().genesis;
@@ -267,7 +284,6 @@ async fn submit(
         findings.require_receipts_kept(decision)?;
     } else {
         findings.require_sound(decision)?;
-        findings.require_timely(decision)?;
         findings.require_fit_to_send(decision)?;
         approved.check(client.network_id(), findings.epochs.operators()).map_err(|error| {
             Failure::refused(

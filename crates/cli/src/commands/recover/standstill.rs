@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use switchyard_client::Client;
-use switchyard_harness::survey::{View, survey};
+use switchyard_node::survey::{View, survey};
 use switchyard_types::*;
 use tokio::time::{Instant, sleep};
 

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use serde::Serialize;
 use switchyard_client::{Client, Error};
 use switchyard_engine::{Counters, PeerStatus, Phase, VOUCH_ADVICE};
-use switchyard_harness::survey::{View, survey};
+use switchyard_node::survey::{View, survey};
 use switchyard_types::*;
 
 #[cfg(test)]

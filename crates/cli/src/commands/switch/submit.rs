@@ -12,8 +12,9 @@ use crate::commands::order::{OrderOptions, Risks};
 use crate::failure::Failure;
 use crate::options::NetOptions;
 use crate::report::Report;
-use crate::user::motion_file::{MotionFile, approvals_needed};
+use crate::user::motion_file::{MotionFile, OTHER_GENERATION, approvals_needed};
 use crate::user::receipts::describe_motion;
+use crate::user::signing::live_generation;
 use crate::user::values::show_time;
 
 /// List a motion's approvals, who can run its protocol, and when the switch would come
@@ -42,7 +43,9 @@ pub struct SubmitArgs {
 pub async fn show(args: ShowArgs) -> Result<Report, Failure> {
     let client = args.net.connect()?;
     let genesis = &client.network().genesis;
-    let MotionFile { motion, approvals, .. } = MotionFile::<Motion>::load_all(&args.files, genesis)?;
+    let file = MotionFile::<Motion>::load_all(&args.files, genesis)?;
+    let is_current = file.generation() == live_generation(&client).await?;
+    let MotionFile { motion, approvals, .. } = file;
     let (switch, needed) = (&motion.switch, approvals_needed(genesis));
     let newest = client.latest_header().await?;
     let support = client.support(switch, &newest).await?;
@@ -52,6 +55,7 @@ pub async fn show(args: ShowArgs) -> Result<Report, Failure> {
                 ("pending", "it has been ordered".into())
             }
             Some((outcome, reason)) => (outcome.name(), reason),
+            None if !is_current => (Outcome::Lapsed.name(), OTHER_GENERATION.into()),
             None if approvals.len() < needed => ("open", "it needs more approvals".into()),
             None => ("approved", "any member can submit it".into()),
         };
@@ -89,9 +93,8 @@ pub async fn show(args: ShowArgs) -> Result<Report, Failure> {
     Ok(Report::new(text, json))
 }
 
-pub async fn submit(SubmitArgs { files, options, leave_behind }: SubmitArgs) -> Result<Report, Failure> {
-    let genesis = options.genesis()?;
-    let approved = MotionFile::<Motion>::load_all(&files, &genesis)?.into_approved(&genesis)?;
+pub async fn submit(SubmitArgs { files, mut options, leave_behind }: SubmitArgs) -> Result<Report, Failure> {
+    let approved = options.take_motion::<Motion>(&files)?;
     let switch = Report::new("", json!({"switch": approved.motion.switch}));
     let (order, risks) =
         (MemberOrder::Switch(Box::new(approved)), Risks { leave_behind, ..Risks::default() });

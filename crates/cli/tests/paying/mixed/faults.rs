@@ -263,7 +263,7 @@ impl Run {
             if proposed.exit != 0 {
                 return Err(format!("{proposed:?}"));
             }
-            self.approve("recover", &format!("{file}.json"));
+            self.approve("recover", &format!("{file}.json --accept-risk"));
             let submitted = self.calendar.run(&format!("recover submit {file}.json --timeout 60"));
             match submitted.json["error"].as_str() {
                 None => Ok((number(&proposed.json["height"]), file)),

@@ -22,8 +22,8 @@ pub enum Objection {
     OtherBlock,
     #[error("this validator knows of a recovery that it does not take into account")]
     LaterRecovery,
-    #[error("by the validators' clocks it is dated before this validator's start, which it names")]
-    Backdated,
+    #[error("it does not say that it gives up the crash epoch which this validator remembers")]
+    CrashEpoch,
 }
 
 impl Chain {
@@ -64,7 +64,7 @@ impl Chain {
         if decision.epoch.next() != epoch.config.number || decision.base.block != self.tip.hash() {
             return decision;
         }
-        let base = Frontier { round: Round(0), sequence: Sequence(0), proposal: epoch.id, ..decision.base };
+        let base = Frontier { sequence: Sequence(0), proposal: epoch.id, ..decision.base };
         Decision { epoch: epoch.config.number, base, ..decision }
     }
 

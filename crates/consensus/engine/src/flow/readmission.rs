@@ -181,8 +181,8 @@ impl Core {
             return;
         }
         self.recovery.take_decision(&decision);
-        let ranked = self.rank_decision(&decision);
-        match ranked.and_then(|()| self.chain.take_decision(self.now, &decision, &mut self.mempool.pool)) {
+        let weighed = self.weigh_decision(&decision);
+        match weighed.and_then(|()| self.chain.take_decision(self.now, &decision, &mut self.mempool.pool)) {
             Ok(()) => self.seal_decision(),
             Err(objection) => tracing::warn!(%objection, "refusing the members' decision"),
         }

@@ -6,7 +6,6 @@ use super::*;
 use crate::chain::Objection;
 use crate::peers::{Peer, heartbeat_interval};
 use crate::sync::lineage::is_on_another_chain;
-use crate::tuning::TIME_AHEAD_MAX;
 use crate::wire::{Heartbeat, Position, Request};
 
 /// Members need longer than this to restore their disks and to decide on a recovery.
@@ -14,12 +13,13 @@ const CONFIRMING_SILENCE_MAX: Duration = Duration::from_secs(2);
 
 impl Core {
     pub fn on_remembered(&mut self, epochs: EpochChain) {
-        self.lineages.remembers = true;
-        self.learn_chain(epochs, None);
+        self.lineages.remember(&self.chain.epochs, epochs);
+        self.heed_lineages();
     }
 
+    /// Whether its record should now take in the chain that it holds.
     pub fn remembers(&self) -> bool {
-        self.lineages.remembers
+        self.lineages.remembers && !self.lineages.is_torn(&self.chain.epochs)
     }
 
     /// Takes a peer's proof of the recovery that it names.
@@ -29,9 +29,7 @@ impl Core {
         let checks = news.map(|handoff| handoff.certificate.signatures.len()).sum();
         if self.lineages.lacks_proof_from(from, own) && self.peers.afford_checks(self.now, from, checks) {
             // An honest peer may be answering for an era that this validator has left.
-            if let Ok(theirs) = own.branch(handoffs)
-                && self.lineages.is_enough_for(own, &theirs)
-            {
+            if let Ok(theirs) = own.branch(handoffs) {
                 self.learn_chain(theirs, None);
             }
         }
@@ -48,23 +46,25 @@ impl Core {
         // Of two chains, only the one in the later epoch can rule the other out.
         let has_parted = is_on_another_chain(&theirs, self.chain.position())
             || own.rules_out(newest.era(), newest.epoch, newest.first_height);
-        if has_parted && own.gives_way_to(&theirs, decision.as_ref()) {
+        if has_parted && own.precedence(&theirs, decision.as_ref()) != Precedence::Own {
             self.lineages.note_holder(from, &theirs);
-            if self.lineages.is_enough_for(own, &theirs) {
-                self.learn_chain(theirs, decision.as_ref());
-            }
+            self.learn_chain(theirs, decision.as_ref());
         }
     }
 
     fn learn_chain(&mut self, theirs: EpochChain, decision: Option<&Approved<Decision>>) {
         self.lineages.learn(&self.chain.epochs, theirs, decision);
+        self.heed_lineages();
+    }
+
+    fn heed_lineages(&mut self) {
         let own = self.chain.position();
         self.chain.forget_certificates_if(|seal| self.lineages.rules_out(own, seal));
         self.leave_if_given_up();
     }
 
     fn leave_if_given_up(&mut self) {
-        if self.lineages.is_stranded(self.peers.committee(), self.chain.position()) {
+        if self.lineages.is_stranded(&self.chain.epochs, self.chain.position()) {
             self.halt(Halt::Stranded { height: self.chain.tip.height });
         } else if self.lineages.is_given_up(self.chain.position()) && !self.is_following() {
             self.follow("a recovery has given up its newest block".into());
@@ -98,7 +98,7 @@ impl Core {
         {
             return Some(ValidatorSet::default());
         }
-        self.lineages.guides(epoch.committee(), wary)
+        self.lineages.guides(&self.chain.epochs, wary)
     }
 
     /// It remembers nothing, and those that it hears may all have missed a recovery. They are then too few to go on without
@@ -141,18 +141,19 @@ impl Core {
             && attesters > epoch.committee().size() - self.chain.epochs.least_quorum()
     }
 
-    /// A decision comes after every recovery that is known, and gives one up only if it accepts loss. It also comes after
-    /// the starts that it names, and so after whatever those validators have forgotten.
-    pub(super) fn rank_decision(&mut self, decision: &Decision) -> Result<(), Objection> {
-        let (round, newest) = (Some(decision.round()), self.lineages.newest_recovery(&self.chain.epochs));
-        // One whose base ends an epoch may make two recoveries in its round.
-        let is_later = round > newest || round == newest && !self.lineages.lacks_recovery();
-        if !is_later || self.lineages.lacks_recovery() && !decision.accepts_loss {
+    /// A decision must own up to what this validator knows that it gives up: a recovery, or a crash epoch.
+    pub(super) fn weigh_decision(&mut self, decision: &Decision) -> Result<(), Objection> {
+        let own = &self.chain.epochs;
+        if self
+            .lineages
+            .lacked()
+            .is_some_and(|newest| !(decision.accepts_loss && decision.comes_after(newest)))
+        {
             return Err(Objection::LaterRecovery);
         }
-        let age = self.peers.clock.wall_time(self.now) - Timestamp(decision.rank);
-        if self.recovery.is_named_by(decision) && age > self.recovery.uptime(self.now) + TIME_AHEAD_MAX {
-            return Err(Objection::Backdated);
+        let is_left = |recorded: &EpochChain| recorded.is_in_a_crash_epoch_beyond(own, &decision.base);
+        if !decision.undone.crash_epoch && self.lineages.remembered.as_ref().is_some_and(is_left) {
+            return Err(Objection::CrashEpoch);
         }
         self.lineages.take_decision(decision);
         Ok(())

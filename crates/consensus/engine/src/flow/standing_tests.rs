@@ -2,27 +2,38 @@
 
 use super::batches_tests::{KEYS, laggard};
 use super::*;
+use crate::chain::Objection;
 use crate::wire::{Heartbeat, Lineage, Offer, Position};
 
 const PEERS: [ValidatorId; 3] = [ValidatorId(1), ValidatorId(2), ValidatorId(3)];
 const LATER: Time = Time(5_000_000);
 
-fn decision(core: &Core, rank: u64, accepts_loss: bool) -> Decision {
-    let (validators, starts, undone) = Default::default();
-    let (epoch, base) = (core.epoch_number(), core.frontier());
-    Decision { rank, validators, epoch, base, starts, accepts_loss, trusts_answers: true, undone }
+/// It supersedes the recoveries that are `known`.
+fn decision(core: &Core, known: &[&Handoff], accepts_loss: bool) -> Decision {
+    let generations = known.iter().map(|its| its.generation_begun().unwrap().mark()).collect();
+    let undone = Undone { generations, ..Undone::default() };
+    Decision { accepts_loss, undone, ..Decision::on(core.chain.epochs.current(), core.frontier()) }
 }
 
 /// Of a block that `mark` tells apart from its rivals, with the proposal `subject`.
-fn certify(core: &Core, (round, height): (Round, u64), subject: ProposalId, mark: u8) -> Handoff {
+fn certify(core: &Core, place: (Round, u64), subject: ProposalId, mark: u8) -> Handoff {
+    certify_with(core, place, subject, mark, None)
+}
+
+fn certify_with(
+    core: &Core,
+    (round, height): (Round, u64),
+    subject: ProposalId,
+    mark: u8,
+    next: Option<EpochConfig>,
+) -> Handoff {
     let epoch = core.chain.epochs.current();
-    let mut next = EpochConfig { number: epoch.epoch.next(), ..epoch.config.clone() };
-    next.begin_era(&Digest([mark; 32]));
     let header = Header {
         height: Height(height),
         epoch: epoch.epoch,
         state_root: Digest([mark; 32]),
-        next_epoch: round.is_decided().then(|| next.into()),
+        generation: epoch.config.generation,
+        next_epoch: next.map(Box::new),
         ..core.chain.tip.clone()
     };
     let slot = Slot { kind: SEAL, round, sequence: Sequence(height) };
@@ -35,9 +46,22 @@ fn block(core: &Core, height: u64, mark: u8) -> Certificate {
     certify(core, (Round(0), height), Digest([mark; 32]), mark).certificate
 }
 
-/// One that ends the first epoch with block 1.
-fn recovery(core: &Core, rank: u8) -> Handoff {
-    certify(core, (decision(core, rank.into(), true).round(), 1), Digest([rank; 32]), rank)
+/// It ends the first epoch with block 1.
+fn handoff(core: &Core, round: Round, mark: u8, model: FaultModel, recovery: Option<Recovery>) -> Handoff {
+    let ended = &core.chain.epochs.current().config;
+    let mut next = EpochConfig { number: ended.number.next(), model, ..ended.clone() };
+    next.follow_by(ended, &core.chain.tip.parent, recovery);
+    certify_with(core, (round, 1), Digest([mark; 32]), mark, Some(next))
+}
+
+fn recovery_after(core: &Core, mark: u8, known: &[&Handoff]) -> Handoff {
+    let proposal =
+        Decision { starts: vec![(PEERS[0], Digest([mark; 32]))], ..decision(core, known, true) }.proposal();
+    handoff(core, proposal.round, mark, FaultModel::Byzantine, proposal.recovery())
+}
+
+fn recovery(core: &Core, mark: u8) -> Handoff {
+    recovery_after(core, mark, &[])
 }
 
 fn push(core: &mut Core, proposals: Vec<Proposal>, certificate: Certificate) {
@@ -81,7 +105,7 @@ fn wanted(core: &Core) -> Vec<ProposalId> {
 #[test]
 fn a_decision_displaces_an_uncommitted_certificate_that_it_gave_up_in_either_order() {
     let core = laggard(Height(1));
-    let standing = recovery(&core, 9).certificate;
+    let standing = recovery_after(&core, 9, &[&recovery(&core, 8)]).certificate;
     for given_up in [block(&core, 1, 1), block(&core, 2, 2), recovery(&core, 8).certificate] {
         for order in [[&given_up, &standing], [&standing, &given_up]] {
             let mut core = laggard(Height(1));
@@ -96,14 +120,14 @@ fn a_decision_displaces_an_uncommitted_certificate_that_it_gave_up_in_either_ord
 fn a_laggard_takes_no_certificate_that_a_recovery_which_it_remembers_gave_up() {
     let mut core = laggard(Height(1));
     let (given_up, standing) = (block(&core, 1, 1), recovery(&core, 9));
-    core.on_remembered(core.chain.epochs.branch(&[standing]).unwrap());
+    core.on_remembered(core.chain.epochs.branch(std::slice::from_ref(&standing)).unwrap());
     push(&mut core, Vec::new(), given_up.clone());
     assert_eq!(wanted(&core), []);
 
-    for (rank, accepts_loss) in [(8, true), (9, true), (10, false)] {
-        assert!(core.rank_decision(&decision(&core, rank, accepts_loss)).is_err());
+    for unaware in [decision(&core, &[], true), decision(&core, &[&standing], false)] {
+        assert_eq!(core.weigh_decision(&unaware), Err(Objection::LaterRecovery));
     }
-    core.rank_decision(&decision(&core, 10, true)).unwrap();
+    core.weigh_decision(&decision(&core, &[&standing], true)).unwrap();
     push(&mut core, Vec::new(), given_up.clone());
     assert_eq!(wanted(&core), [given_up.statement.subject]);
 }
@@ -120,16 +144,50 @@ fn one_peers_proof_of_a_recovery_halts_a_survivor_and_its_word_does_not() {
     assert!(matches!(halt_of(&mut core), Some(Halt::Stranded { .. })));
 }
 
-#[test]
-fn one_peer_does_not_halt_a_chain_that_has_a_recovery_of_its_own() {
+/// How many peers must show the recovery `rival` to halt a validator that holds `own`.
+fn peers_that_halt(own: &Handoff, rival: &Handoff) -> Option<usize> {
     let mut core = survivor();
-    let (own, rival) = (recovery(&core, 8), recovery(&core, 9));
-    core.chain.epochs.extend(&own).unwrap();
-    for (peer, halts) in [(PEERS[0], false), (PEERS[1], true)] {
-        hear_of(&mut core, peer, &rival);
-        core.on_recovery(peer, std::slice::from_ref(&rival));
-        assert_eq!(core.halted, halts);
+    core.chain.epochs.extend(own).unwrap();
+    let halts = |peer: &ValidatorId| {
+        hear_of(&mut core, *peer, rival);
+        core.on_recovery(*peer, std::slice::from_ref(rival));
+        core.halted
+    };
+    PEERS.iter().position(halts).map(|place| place + 1)
+}
+
+/// Of two peers, one may lie and the other may have been left behind.
+#[test]
+fn a_recovered_chain_is_halted_by_one_that_supersedes_it_or_else_only_by_a_live_quorum() {
+    let core = survivor();
+    let (first, unrelated) = (recovery(&core, 7), recovery(&core, 8));
+    let second = recovery_after(&core, 9, &[&first]);
+    assert_eq!([peers_that_halt(&first, &second), peers_that_halt(&second, &first)], [Some(1), None]);
+    assert_eq!([peers_that_halt(&second, &unrelated), peers_that_halt(&unrelated, &second)], [Some(3); 2]);
+}
+
+#[test]
+fn a_validator_that_holds_one_recovery_and_remembers_an_unrelated_one_waits_for_a_live_quorum() {
+    let mut core = survivor();
+    let (held, recorded) = (recovery(&core, 8), core.chain.epochs.branch(&[recovery(&core, 9)]).unwrap());
+    core.chain.epochs.extend(&held).unwrap();
+    core.on_remembered(recorded);
+    for peer in PEERS {
+        assert!(!core.attests() && !core.remembers() && !core.may_sign());
+        hear_of(&mut core, peer, &held);
     }
+    assert!(core.attests() && core.remembers() && !core.halted);
+}
+
+#[test]
+fn a_validator_that_remembers_a_crash_epoch_seals_only_a_decision_that_says_it_gives_one_up() {
+    let mut core = laggard(Height(1));
+    let pilot = handoff(&core, Round(0), 1, FaultModel::Crash, None);
+    core.on_remembered(core.chain.epochs.branch(&[pilot]).unwrap());
+    let mut decision = decision(&core, &[], true);
+    assert_eq!(core.weigh_decision(&decision), Err(Objection::CrashEpoch));
+    decision.undone.crash_epoch = true;
+    assert_eq!(core.weigh_decision(&decision), Ok(()));
 }
 
 /// The process may be paused between its last event and the status.
@@ -213,7 +271,7 @@ fn a_certified_rival_of_the_newest_block_is_a_fork_unless_a_decision_certifies_i
             matches!(&halt, Some(Halt::Fork { certificates, .. }) if *certificates == [rival]),
             "{halt:?}"
         );
-        let (halt, _) = halt_for(decision(&survivor(), 9, true).round(), height);
+        let (halt, _) = halt_for(decision(&survivor(), &[], true).round(), height);
         assert!(matches!(halt, Some(Halt::Stranded { .. })), "{halt:?}");
     }
 }

@@ -1,9 +1,12 @@
 //! Tells apart the chains that a recovery leaves: the one that stands, and one whose blocks were given up.
 //!
 //! Both may have a block at one height, and an epoch with one number. But a recovery begins an era, so of two
-//! validators on different chains, the one in the later epoch can rule the other's position out. The chain with
-//! the later recovery stands. That is learnt from its handoffs, which one peer can show, or from what the validator
-//! remembers beside its mark. Where they do not fit a frame, it takes the word of more peers than can lie.
+//! validators on different chains, the one in the later epoch can rule the other's position out. The chain that has
+//! passed all the other's recoveries stands. That is learnt from its handoffs, which one peer can show, or from what
+//! the validator remembers beside its mark.
+//!
+//! Where no proof decides, because it does not fit a frame or the recoveries are unrelated, it takes
+//! [enough peers' word](words_needed).
 
 use std::time::Duration;
 
@@ -19,16 +22,18 @@ const PROOF_REPEAT: Duration = Duration::from_secs(1);
 pub struct Lineages {
     /// Each peer whose last position is on another chain, with that position.
     strays: Vec<(ValidatorId, Position)>,
-    /// The peers whose chains hold a recovery that this validator's lacks, by their word, with its round.
-    recovered: Map<ValidatorId, Option<Round>>,
+    /// The peers whose chains hold a recovery that this validator's lacks, by their word, with their newest.
+    recovered: Map<ValidatorId, RecoveryId>,
     /// Those of them whose chains lack this validator's newest block.
     disowning: ValidatorSet,
     /// The chain with the latest recovery that is proved, if this validator's own lacks that.
     later: Option<EpochChain>,
-    /// The round of the latest decision by which the members give up whatever they cannot find.
-    loss_accepted: Option<Round>,
-    /// Whether each peer that has been heard attests its chain.
-    attesters: Map<ValidatorId, bool>,
+    /// The latest decision by which the members give up whatever they cannot find.
+    loss_accepted: Option<Decision>,
+    /// What each peer has last said of its chain.
+    words: Map<ValidatorId, Lineage>,
+    /// The chain that its record held at this start.
+    pub remembered: Option<EpochChain>,
     /// It has its record from beside the mark, whatever became of its data.
     pub remembers: bool,
     next_request: Map<ValidatorId, Time>,
@@ -36,6 +41,16 @@ pub struct Lineages {
 
 pub fn is_on_another_chain(epochs: &EpochChain, position: Position) -> bool {
     epochs.rules_out(position.era, position.epoch, position.height)
+}
+
+/// How many peers must say that they have gone beyond `chain`. An honest one will do if every recovery that `chain` has not
+/// passed is a later one. Otherwise that peer may itself have been left behind, on an unrelated recovery, so it takes
+/// a live quorum.
+fn words_needed(chain: &EpochChain) -> usize {
+    match chain.newest_recovery() {
+        Some(RecoveryId::Named(_)) => chain.current().quorum(),
+        _ => chain.current().committee().liars_max() + 1,
+    }
 }
 
 /// What proves the newest recovery to a peer in `era`, as far as it fits a frame.
@@ -54,55 +69,89 @@ pub fn proof_of_recovery(epochs: &EpochChain, era: Era) -> Vec<Handoff> {
 impl Lineages {
     /// Takes a chain that has been checked, if it stands in place of `own` and of any that was taken before.
     pub fn learn(&mut self, own: &EpochChain, theirs: EpochChain, decision: Option<&Approved<Decision>>) {
-        if own.gives_way_to(&theirs, decision) && theirs.newest_recovery() > self.newest_recovery(own) {
+        let is_borne_out =
+            !own.is_ordered_by_clocks_against(&theirs) || self.recovered.len() >= words_needed(own);
+        let replaces = |later: &EpochChain| {
+            later.has_missed_a_recovery_of(&theirs)
+                && (!theirs.has_missed_a_recovery_of(later) || self.is_outvoted(later))
+        };
+        if is_borne_out && own.gives_way_to(&theirs, decision) && self.later.as_ref().is_none_or(replaces) {
             self.later = Some(theirs);
         }
     }
 
+    /// Takes the chain of this validator's own record. Its data may be older than that, but never newer, so the record
+    /// also counts against an unrelated recovery of `own`.
+    pub fn remember(&mut self, own: &EpochChain, recorded: EpochChain) {
+        self.remembers = true;
+        if own.precedence(&recorded, None) != Precedence::Own {
+            self.later = Some(recorded.clone());
+        }
+        self.remembered = Some(recorded);
+    }
+
     /// `peer` holds `theirs`, which lacks this validator's newest block.
     pub fn note_holder(&mut self, peer: ValidatorId, theirs: &EpochChain) {
-        self.recovered.insert(peer, theirs.newest_recovery());
+        self.recovered.extend(theirs.newest_recovery().map(|newest| (peer, newest)));
         self.disowning.insert(peer);
     }
 
-    /// Whether the proof of `theirs` will do. Where both chains have recovered since they parted, only their ranks tell
-    /// which did so later, and a clock may have set those. One peer must not then halt a network with an old recovery.
-    pub fn is_enough_for(&self, own: &EpochChain, theirs: &EpochChain) -> bool {
-        own.handoffs().recoveries().all(|recovery| theirs.holds(recovery))
-            || self.recovered.len() > own.current().committee().liars_max()
-    }
-
     pub fn start_epoch(&mut self, own: &EpochChain) {
-        self.later.take_if(|later| own.later_recoveries(later).next().is_none());
-        self.recovered.retain(|_, its| *its > own.newest_recovery());
+        self.review_later(own);
+        self.recovered.retain(|_, its| !own.handoffs().has_passed(*its));
         self.disowning = self.disowning.iter().filter(|peer| self.recovered.contains_key(peer)).collect();
     }
 
-    /// The latest that is proved, on any chain.
-    pub fn newest_recovery(&self, own: &EpochChain) -> Option<Round> {
-        self.later.as_ref().unwrap_or(own).newest_recovery()
+    /// Forgets the later chain once `own` has passed its recoveries, or a live quorum has chosen against it.
+    fn review_later(&mut self, own: &EpochChain) {
+        let is_over = |later: &EpochChain| {
+            !own.has_missed_a_recovery_of(later)
+                || later.has_missed_a_recovery_of(own) && self.is_outvoted(later)
+        };
+        if self.later.as_ref().is_some_and(is_over) {
+            self.later = None;
+        }
+    }
+
+    /// Whether enough peers say that they hold a recovery which `chain` has not passed.
+    fn is_outvoted(&self, chain: &EpochChain) -> bool {
+        let named = self.words.values().filter_map(|word| word.recovery);
+        named.filter(|its| !chain.handoffs().has_passed(*its)).count() >= words_needed(chain)
+    }
+
+    /// Whether it holds one recovery and remembers an unrelated one, and nothing has chosen between them yet.
+    pub fn is_torn(&self, own: &EpochChain) -> bool {
+        self.later.as_ref().is_some_and(|later| later.is_unrelated_to(own))
     }
 
     pub fn lacks_recovery(&self) -> bool {
         self.later.is_some()
     }
 
+    /// The newest recovery of the later chain.
+    pub fn lacked(&self) -> Option<RecoveryId> {
+        self.later.as_ref()?.newest_recovery()
+    }
+
     pub fn take_decision(&mut self, decision: &Decision) {
-        self.loss_accepted = self.loss_accepted.max(decision.accepts_loss.then(|| decision.round()));
+        if decision.accepts_loss {
+            self.loss_accepted = Some(decision.clone());
+        }
     }
 
     /// Whether a validator that remembers nothing has heard all that could tell it of a recovery.
     pub fn is_informed(&self, own: &EpochChain) -> bool {
         let (size, attesters) =
-            (own.current().committee().size(), self.attesters.values().filter(|is| **is).count());
-        self.later.is_some() || attesters > size - own.least_quorum() || self.attesters.len() + 1 == size
+            (own.current().committee().size(), self.words.values().filter(|word| word.attests).count());
+        self.later.is_some() || attesters > size - own.least_quorum() || self.words.len() + 1 == size
     }
 
-    /// The later chain, unless the members have decided to do without it, or an honest peer holds a later one still.
+    /// The later chain, unless the members have decided to do without it, or the peers have gone beyond it.
     fn standing(&self) -> Option<&EpochChain> {
-        let (later, round) = self.later.as_ref().map(|later| (later, later.newest_recovery()))?;
-        let beyond = self.recovered.values().filter(|its| **its > round).count();
-        (round > self.loss_accepted && beyond <= later.current().committee().liars_max()).then_some(later)
+        let later = self.later.as_ref()?;
+        let loss = self.loss_accepted.as_ref().zip(later.newest_recovery());
+        let is_forsaken = loss.is_some_and(|(decision, newest)| decision.comes_after(newest));
+        (!is_forsaken && !self.is_outvoted(later)).then_some(later)
     }
 
     pub fn is_given_up(&self, position: Position) -> bool {
@@ -115,9 +164,10 @@ impl Lineages {
             && self.standing().is_some_and(|standing| standing.rules_out_seal(own.epoch, seal))
     }
 
-    /// Whether `peer` names a recovery that is later than any that is proved.
+    /// Whether `peer` names a recovery that no proved chain has passed.
     pub fn lacks_proof_from(&self, peer: ValidatorId, own: &EpochChain) -> bool {
-        self.recovered.get(&peer).is_some_and(|its| *its > self.newest_recovery(own))
+        let proved = self.later.as_ref().unwrap_or(own).handoffs();
+        self.recovered.get(&peer).is_some_and(|its| !proved.has_passed(*its))
     }
 
     pub fn lacks_any_proof(&self, own: &EpochChain) -> bool {
@@ -154,15 +204,19 @@ impl Lineages {
         self.strays.extend(is_stray.then_some((peer, position)));
         self.recovered.remove(&peer);
         self.disowning.remove(peer);
-        self.attesters.insert(peer, lineage.attests);
-        if !epochs.has_era(position.era) && lineage.recovery > epochs.newest_recovery() {
-            self.recovered.insert(peer, lineage.recovery);
+        self.words.insert(peer, lineage);
+        self.review_later(epochs);
+        let news_to = |chain: &EpochChain| lineage.recovery.filter(|its| !chain.handoffs().has_passed(*its));
+        if let Some(recovery) = news_to(epochs).filter(|_| !epochs.has_era(position.era)) {
+            self.recovered.insert(peer, recovery);
             if is_stray || is_disowned {
                 self.disowning.insert(peer);
             }
         }
         // Validators that are all on a chain that was given up may still level with each other, for a decision.
-        let is_given_up = lineage.recovery < self.newest_recovery(epochs)
+        let is_before =
+            |later: &EpochChain| news_to(later).is_none() && lineage.recovery != later.newest_recovery();
+        let is_given_up = self.later.as_ref().is_some_and(is_before)
             && self.is_given_up(position)
             && !self.is_given_up(own);
         !is_stray && !is_disowned && !is_given_up
@@ -170,10 +224,11 @@ impl Lineages {
 
     /// Whether a recovery has given up this validator's newest block. If nobody holds that recovery any more, the
     /// members may yet go back to this chain.
-    pub fn is_stranded(&self, committee: Committee, own: Position) -> bool {
-        let is_held = |later: &EpochChain| self.recovered.values().any(|its| *its <= later.newest_recovery());
+    pub fn is_stranded(&self, epochs: &EpochChain, own: Position) -> bool {
+        let is_held =
+            |later: &EpochChain| self.recovered.values().any(|its| later.handoffs().has_passed(*its));
         self.is_given_up(own) && self.standing().is_some_and(is_held)
-            || self.disowning.len() > committee.liars_max()
+            || self.disowning.len() >= words_needed(epochs)
     }
 
     pub fn has_later_recovery(&self, peer: ValidatorId) -> bool {
@@ -182,8 +237,8 @@ impl Lineages {
 
     /// The only peers that a laggard may follow, if a recovery lies ahead: the others might lead it onto the chain
     /// that was given up. While it is `wary`, one peer's word for a recovery is enough.
-    pub fn guides(&self, committee: Committee, wary: bool) -> Option<ValidatorSet> {
-        let needed = if wary { 1 } else { committee.liars_max() + 1 };
+    pub fn guides(&self, own: &EpochChain, wary: bool) -> Option<ValidatorSet> {
+        let needed = if wary { 1 } else { words_needed(own) };
         (self.recovered.len() >= needed).then(|| self.recovered.keys().copied().collect())
     }
 }

@@ -62,11 +62,18 @@ impl Network {
                 validators: validators.clone().map(|id| key(id, number + 1).public_key()).collect(),
                 ..epoch.config.clone()
             };
-            next.begin_era(&self.genesis.header().parent);
+            next.follow_by(&epoch.config, &self.genesis.id(), round.is_decided().then(Recovery::default));
+            let generation = epoch.config.generation;
             let (height, next_epoch) = (Height(number), Some(Box::new(next)));
             let (epoch_number, state_root) = (EpochNumber(number), Digest([round.is_decided().into(); 32]));
-            let header =
-                Header { height, epoch: epoch_number, next_epoch, state_root, ..self.genesis.header() };
+            let header = Header {
+                height,
+                epoch: epoch_number,
+                generation,
+                next_epoch,
+                state_root,
+                ..self.genesis.header()
+            };
             let slot = Slot { kind: SEAL, round, sequence: Sequence(0) };
             let statement = Statement { slot, subject: Digest::ZERO, claim: epoch.claim_of(&header) };
             let seal = |id| (id, epoch.sign(id, &key(id, number), statement).signature);

@@ -58,7 +58,8 @@ pub async fn handoffs(
     };
     let page =
         kept.after(EpochNumber(request.known_epoch)).chunks(REPLY_HANDOFFS_MAX).next().unwrap_or_default();
-    let approved = page.iter().rev().find_map(Handoff::recovery).and_then(|round| memory.decision(round));
+    let recovery = page.iter().rfind(|handoff| handoff.recovery().is_some());
+    let approved = recovery.and_then(|handoff| memory.decision(handoff.certificate.statement.slot.round));
     let (decision, approvals) =
         approved.map(|its| (encode(&its.motion), encode(&its.approvals))).unwrap_or_default();
     let bytes = borsh::object_length(page).expect("counting cannot fail")

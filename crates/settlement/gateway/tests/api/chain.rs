@@ -99,7 +99,9 @@ impl Chain {
         let model = PROTOCOLS.iter().find(|known| known.0 == protocol).unwrap().1;
         let switch = Switch { protocol: protocol.into(), model, height: Height(tip.height.0 + 3) };
         let motion = Motion { number: tip.motions, switch, cancel: false };
-        let approve = |member| (member, motion.approve(&network, &TEST.key(TestKey::Operator(member))));
+        let approve = |member| {
+            (member, motion.approve(Generation::first(&network), &TEST.key(TestKey::Operator(member))))
+        };
         let approvals = self.genesis.committee().validators().map(approve).collect();
         self.order(MemberOrder::Switch(Box::new(ApprovedMotion { motion, approvals })))
     }

@@ -16,7 +16,7 @@ fn decision(validator: &Validator, approvers: usize) -> RecoverRequest {
     let base =
         Frontier { round: Round(0), sequence: Sequence(0), proposal, height: tip.height, block: tip.hash() };
     let motion = Decision {
-        rank: 1,
+        follows: Vec::new(),
         validators: Vec::new(),
         epoch: EpochNumber(1),
         base,
@@ -25,7 +25,9 @@ fn decision(validator: &Validator, approvers: usize) -> RecoverRequest {
         trusts_answers: false,
         undone: Undone::default(),
     };
-    let approve = |member| (member, motion.approve(&genesis.id(), &TEST.key(TestKey::Operator(member))));
+    let approve = |member| {
+        (member, motion.approve(Generation::first(&genesis.id()), &TEST.key(TestKey::Operator(member))))
+    };
     let approvals = genesis.committee().validators().take(approvers).map(approve).collect();
     RecoverRequest { decision: encode(&Approved { motion, approvals }).into() }
 }

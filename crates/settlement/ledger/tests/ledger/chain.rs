@@ -151,7 +151,9 @@ impl Chain {
 
     /// By the founding keys of the first so many members.
     pub fn approved<M: Approvable>(&self, motion: M, approvers: u16) -> Box<Approved<M>> {
-        let approve = |member| (member, motion.approve(&self.network, &TEST.key(TestKey::Operator(member))));
+        let approve = |member| {
+            (member, motion.approve(Generation::first(&self.network), &TEST.key(TestKey::Operator(member))))
+        };
         let approvals = (0..approvers).map(ValidatorId).map(approve).collect();
         Box::new(Approved { motion, approvals })
     }

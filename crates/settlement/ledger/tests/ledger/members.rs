@@ -78,7 +78,7 @@ fn the_proposal_of_a_decision_makes_one_block_and_ends_the_epoch() {
         let decision = Decision {
             epoch: header.epoch,
             base,
-            rank: 1,
+            follows: Vec::new(),
             validators: Vec::new(),
             undone: Undone::default(),
             starts: Vec::new(),
@@ -104,7 +104,7 @@ fn an_accepted_loss_retires_account_numbers_but_not_one_of_an_older_release() {
     let (validators, starts) = Default::default();
     let (epoch, undone) = (header.epoch, Undone { next_account: 20_000, ..Undone::default() });
     let closing = Decision {
-        rank: 1,
+        follows: Vec::new(),
         validators,
         epoch,
         base,

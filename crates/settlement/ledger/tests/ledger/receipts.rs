@@ -22,7 +22,8 @@ fn a_proposal_of_lapsed_motions_executes_within_a_view_timeout() {
     let (network, accounts) = (genesis.id(), (0..8).map(|id| genesis.account(AccountId(id)).unwrap()));
     let mut ledger = Ledger::new(&genesis, accounts, PROTOCOLS);
     let motion = Motion { number: 0, switch: switch("hotstuff", 1_000_000), cancel: false };
-    let approve = |member| (member, motion.approve(&network, &KEYS.key(TestKey::Operator(member))));
+    let approve =
+        |member| (member, motion.approve(Generation::first(&network), &KEYS.key(TestKey::Operator(member))));
     let approvals = genesis.committee().validators().take(33).map(approve).collect();
     let order = MemberOrder::Switch(Box::new(ApprovedMotion { motion: motion.clone(), approvals }));
     let transfer = Action::Transfers(vec![transfer(0, 1, 1)]);
@@ -106,8 +107,13 @@ impl Certified {
     fn switch_to(&mut self, protocol: &str) {
         let Header { motions: number, height, .. } = *self.ledger.certified();
         let motion = Motion { number, switch: switch(protocol, height.0 + 2), cancel: false };
-        let approve =
-            |member| (member, motion.approve(self.epochs.network(), &KEYS.key(TestKey::Operator(member))));
+        let approve = |member| {
+            (
+                member,
+                motion
+                    .approve(Generation::first(self.epochs.network()), &KEYS.key(TestKey::Operator(member))),
+            )
+        };
         let approvals = self.genesis.committee().validators().take(33).map(approve).collect();
         self.order(0, MemberOrder::Switch(Box::new(ApprovedMotion { motion, approvals })));
     }
@@ -165,8 +171,12 @@ fn seal(epoch: &Signers, header: &Header, subject: &Anchor, signers: usize) -> C
 fn forged_after_a_pilot() -> (Certified, Receipt) {
     let mut chain = Certified::new(among_49("raft", FaultModel::Crash));
     let motion = Motion { number: 0, switch: switch("pbft", 2), cancel: false };
-    let approve =
-        |member| (member, motion.approve(chain.epochs.network(), &KEYS.key(TestKey::Operator(member))));
+    let approve = |member| {
+        (
+            member,
+            motion.approve(Generation::first(chain.epochs.network()), &KEYS.key(TestKey::Operator(member))),
+        )
+    };
     let approvals = chain.genesis.committee().validators().map(approve).collect();
     let (member, order) =
         (ValidatorId(0), MemberOrder::Switch(Box::new(ApprovedMotion { motion, approvals })));

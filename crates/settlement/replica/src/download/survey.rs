@@ -71,7 +71,7 @@ impl Survey {
                 if reached > known {
                     self.until = now + self.patience;
                 }
-                if is_sound && (reached > told || epochs.newest_recovery() > recovery) {
+                if is_sound && (reached > told || epochs.newest_recovery() != recovery) {
                     self.ask(peer, reached, requests);
                 }
             }
@@ -81,7 +81,7 @@ impl Survey {
             }
             _ => {}
         }
-        if epochs.newest_recovery() > recovery {
+        if epochs.newest_recovery() != recovery {
             self.offers.retain(|_, proof| proof.check(epochs).is_ok());
         }
     }

@@ -432,14 +432,10 @@ impl Mender {
     fn take_handoff(&mut self, handoff: &Handoff) -> Result<(), Flaw> {
         let (own, end, epoch) = (self.history.handoffs(), self.history.end(), handoff.header.epoch);
         let has_passed = own.epoch() > epoch || end.epoch == epoch && end.sequence >= handoff.header.sequence;
-        if has_passed && handoff.recovery() > self.own_recovery() {
+        if has_passed && handoff.recovery().is_some_and(|its| !own.has_passed(its)) {
             return Err(StoreError::GivenUp { height: self.history.tip().height }.into());
         }
         Ok(self.epochs.extend(handoff)?)
-    }
-
-    fn own_recovery(&self) -> Option<Round> {
-        self.history.handoffs().recoveries().filter_map(Handoff::recovery).max()
     }
 
     /// The peer has proved a commit.
@@ -494,10 +490,12 @@ impl Mender {
     fn finish(&mut self, Job { patch, from, .. }: Job) -> Result<(), StoreError> {
         let Reach { point, height, .. } = patch.reach();
         patch.finish()?;
-        let own_recovery = self.own_recovery();
+        let logged = self.history.handoffs();
         if let Some(tip) = &mut self.readable {
             for commit in self.history.commits_after(Point::of(tip)).map_while(Result::ok) {
-                if !follows(tip, &commit) && self.epochs.newest_recovery() > own_recovery {
+                if !follows(tip, &commit)
+                    && self.epochs.newest_recovery().is_some_and(|its| !logged.has_passed(its))
+                {
                     return Err(StoreError::GivenUp { height: self.history.tip().height });
                 }
                 commit.handoff().iter().try_for_each(|handoff| self.epochs.extend(handoff))?;

@@ -139,7 +139,8 @@ impl Cluster {
         };
         let motion = Motion { number: self.newest().motions, switch, cancel: false };
         let operator = |member| self.clients.keys.key(TestKey::Operator(member));
-        let approve = |member| (member, motion.approve(&self.network_id, &operator(member)));
+        let generation = self.epoch().config.generation.unwrap_or(Generation::first(&self.network_id));
+        let approve = |member| (member, motion.approve(generation, &operator(member)));
         let approvals = self.genesis.committee().validators().map(approve).collect();
         self.order(0, MemberOrder::Switch(Box::new(ApprovedMotion { motion, approvals })))
     }

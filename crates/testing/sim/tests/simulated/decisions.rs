@@ -12,7 +12,7 @@ pub fn decide(cluster: &Cluster, asked: &[MachineId]) -> Verified<Decision> {
     let motion = Decision {
         epoch: statuses[0].1.epoch,
         base: statuses.iter().map(|(_, status)| status.frontier).max().unwrap(),
-        rank: cluster.true_wall_clock().0,
+        follows: Vec::new(),
         validators: cluster.epoch().keys.to_vec(),
         starts: statuses.iter().map(|(validator, status)| (*validator, status.start)).collect(),
         accepts_loss: false,
@@ -26,9 +26,13 @@ fn approve(cluster: &Cluster, motion: Decision) -> Verified<Decision> {
     let (network, keys) = (cluster.genesis.id(), cluster.genesis.test.unwrap());
     let members = cluster.genesis.committee().validators();
     let approvals = members
-        .map(|member| (member, motion.approve(&network, &keys.key(TestKey::Operator(member)))))
+        .map(|member| {
+            (member, motion.approve(Generation::first(&network), &keys.key(TestKey::Operator(member))))
+        })
         .collect();
-    Approved { motion, approvals }.into_verified(&network, &cluster.genesis.operators()).unwrap()
+    Approved { motion, approvals }
+        .into_verified(Generation::first(&network), &cluster.genesis.operators())
+        .unwrap()
 }
 
 pub fn deliver(cluster: &mut Cluster, decision: &Verified<Decision>, machines: &[MachineId]) {

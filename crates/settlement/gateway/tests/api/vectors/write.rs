@@ -60,8 +60,9 @@ fn submissions(chain: &mut Chain) -> Value {
         ("rejoin", chain.sign(&TEST.key(TestKey::Validator(ValidatorId(1))), rejoin)),
     ];
     let motion = OperatorChange { number: 0, member: ValidatorId(1), key };
-    let approve =
-        |member| (member, motion.approve(&chain.genesis.id(), &TEST.key(TestKey::Operator(member))));
+    let approve = |member| {
+        (member, motion.approve(Generation::first(&chain.genesis.id()), &TEST.key(TestKey::Operator(member))))
+    };
     let approvals = chain.genesis.committee().validators().map(approve).collect();
     let change = MemberOrder::ChangeOperator(Box::new(Approved { motion, approvals }));
     // These use the last order's id, so the vectors that are made after them keep theirs.
