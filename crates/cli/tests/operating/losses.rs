@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use switchyard_api::{Cause, Refusal, Span};
+use switchyard_client::{read_checkpoint, read_genesis};
 use switchyard_types::*;
 use tokio::runtime::Runtime;
 
 use crate::damage::replace_key;
-use crate::dates::forge;
 use crate::fixture::*;
 use crate::given_up::{ALL, Doomed};
 use crate::recovery::{approve, await_stall_from};
@@ -277,24 +277,20 @@ fn a_survivor_that_hears_no_peer_is_not_passed_over_by_a_recovery() {
 }
 
 #[test]
-fn a_recovery_outranks_one_from_the_future_that_only_the_validators_remember() {
+fn a_recovery_names_one_that_only_the_validators_remember_and_one_peer_can_prove_that() {
     let mut doomed = Doomed::start();
+    let genesis = read_genesis(&doomed.net.folder.path("genesis.json")).unwrap();
+    let pinned = |doomed: &Doomed| {
+        read_checkpoint(&doomed.net.folder.path("decision.checkpoint.json"), &genesis).unwrap()
+    };
     doomed.await_height(&doomed.pay(2)["height"]);
-    doomed.net.processes.kill_all();
-    doomed.restore(&ALL);
-    await_stall_from(&doomed.net.folder, &ALL, &json!(1));
-    doomed.run("recover propose first.json --accept-loss").done();
-    // The commands refuse this rank. Earlier releases gave it among fast clocks.
-    let first = forge(&doomed.net.folder, "first.json", |rank| rank + 3600 * 1_000_000);
-    let runtime = Runtime::new().unwrap();
-    let client = doomed.client(&runtime);
-    doomed.net.folder.await_status(|status| {
-        ALL.into_iter().for_each(|its| _ = runtime.block_on(client.recover(ValidatorId(its), &first)));
-        status["voters"] == 4
-    });
+    doomed.recover(&ALL);
+    let first = pinned(&doomed).generation();
     doomed.await_height(&doomed.pay(500)["height"]);
     await_noted_recovery(&doomed, &ALL);
     doomed.recover(&[1, 2, 3]);
+    assert_eq!(pinned(&doomed).place_of(first.mark()), GenerationPlace::Superseded);
+    [2, 3].into_iter().for_each(|its| doomed.net.processes.kill(ValidatorId(its)));
     start(&mut doomed, &[0]);
     await_halt_of_validator_0(&doomed);
 }

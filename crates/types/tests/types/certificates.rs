@@ -114,7 +114,7 @@ fn a_switch_needs_33_distinct_operators_even_in_a_crash_epoch() {
     let approved = network.motion(33);
     assert_eq!(check(&approved), Ok(()));
     assert_eq!(check(&network.motion(32)), too_few(32, 33));
-    assert_eq!(approved.check(&Digest::ZERO, &operators), Err(ProofError::BadSignature));
+    assert_eq!(approved.check(Generation(Digest::ZERO), &operators), Err(ProofError::BadSignature));
     for (approvals, refusal) in padded_lists(&approved.approvals) {
         assert_eq!(check(&ApprovedMotion { approvals, ..approved.clone() }), Err(refusal));
     }

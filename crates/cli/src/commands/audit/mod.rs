@@ -140,7 +140,7 @@ pub async fn audit(client: &Client, only: Option<ValidatorId>, patience: Duratio
 }
 
 /// The audit would otherwise hold the chain that stands against the one that was given up.
-fn require_no_recovery_since(client: &Client, newest: Option<Round>) -> Result<(), Failure> {
+fn require_no_recovery_since(client: &Client, newest: Option<RecoveryId>) -> Result<(), Failure> {
     let message = "there was a recovery during the audit: run it again";
     (client.epochs().newest_recovery() == newest)
         .then_some(())

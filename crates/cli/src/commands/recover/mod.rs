@@ -285,12 +285,14 @@ async fn submit(
     } else {
         findings.require_sound(decision)?;
         findings.require_fit_to_send(decision)?;
-        approved.check(client.network_id(), findings.epochs.operators()).map_err(|error| {
-            Failure::refused(
-                Outcome::NotApproved.name(),
-                format!("the members' present keys do not approve it: {error}"),
-            )
-        })?;
+        approved.check(Generation::first(client.network_id()), findings.epochs.operators()).map_err(
+            |error| {
+                Failure::refused(
+                    Outcome::NotApproved.name(),
+                    format!("the members' present keys do not approve it: {error}"),
+                )
+            },
+        )?;
     }
     let mut recovered_at = None;
     loop {

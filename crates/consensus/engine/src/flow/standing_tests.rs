@@ -1,5 +1,7 @@
 //! What a validator makes of the certificates and the claims that a recovery leaves behind.
 
+use switchyard_types::Recovery;
+
 use super::batches_tests::{KEYS, laggard};
 use super::*;
 use crate::chain::Objection;
