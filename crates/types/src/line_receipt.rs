@@ -27,7 +27,8 @@ impl Receipt {
     /// The receipt of the submission's line with this `number`, from 0. There is none if that is its only line, or if
     /// the submission is of version 1 or 2, whose lines can only be proved together.
     pub fn of_line(&self, number: u32) -> Option<LineReceipt> {
-        let Inclusion { height, position, entry: Entry { submission, index, outcomes }, path } = &self.inclusion;
+        let Inclusion { height, position, entry: Entry { submission, index, outcomes }, path } =
+            &self.inclusion;
         let (head, tree) = ListHead::of(submission, &encode(submission), *index, outcomes)?;
         let line = submission.content.lines().nth(number as usize)?.to_line();
         Some(LineReceipt {

@@ -45,7 +45,14 @@ impl Inclusion {
 }
 
 /// Checks that the block at `height` holds the `leaf` of the submission with this `id`.
-pub(crate) fn check_leaf(finality: &Verified<Finality>, height: Height, id: SubmissionId, leaf: Digest, position: u32, path: &[Digest]) -> Result<(), ProofError> {
+pub(crate) fn check_leaf(
+    finality: &Verified<Finality>,
+    height: Height,
+    id: SubmissionId,
+    leaf: Digest,
+    position: u32,
+    path: &[Digest],
+) -> Result<(), ProofError> {
     let root = |header: &Header| MerkleTree::root_from(leaf, position, header.entries, path);
     // Keys that have retired can then vouch for no later submission, even in a block of their own time.
     let is_timely = |header: &Header| id.time() <= header.time + ID_EARLY_MAX;
@@ -85,7 +92,11 @@ impl Receipt {
     }
 }
 
-pub(crate) fn prove_final(mut epochs: EpochChain, handoffs: &[Handoff], finality: &Finality) -> Result<(Verified<Finality>, Provenance), ProofError> {
+pub(crate) fn prove_final(
+    mut epochs: EpochChain,
+    handoffs: &[Handoff],
+    finality: &Finality,
+) -> Result<(Verified<Finality>, Provenance), ProofError> {
     handoffs.iter().try_for_each(|handoff| epochs.extend(handoff))?;
     let finality = finality.clone().check(&epochs)?;
     let header = &finality.headers[0];

@@ -30,6 +30,9 @@ pub struct Args {
     /// For a payment file, which 2,000 of the payer's lines, from 0
     #[arg(long, value_name = "N", default_value_t = 0, conflicts_with = "id")]
     part: u32,
+    /// Only the line with this `index` in a job's results. Its receipt shows no other line, so it suits the payee
+    #[arg(long, value_name = "I", requires = "id")]
+    index: Option<u32>,
     /// Save the receipt, which `verify` checks offline
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
@@ -53,5 +56,8 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         }
         (result, _) => result?,
     };
-    Ok(Summary::of(confirmation).saved(&client, destination))
+    match args.index {
+        Some(index) => crate::user::line_receipt::report(&client, confirmation, index, destination),
+        None => Ok(Summary::of(confirmation).saved(&client, destination)),
+    }
 }

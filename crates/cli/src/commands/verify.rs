@@ -8,6 +8,7 @@ use switchyard_types::*;
 use crate::failure::Failure;
 use crate::report::Report;
 use crate::user::document::Document;
+use crate::user::line_receipt::{self, LineReceiptFile};
 use crate::user::receipts::{ReceiptFile, Summary};
 
 /// Check a receipt offline, and say what it proves. The exit status is 0 only if all in it settled
@@ -28,10 +29,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let checkpoint = args.checkpoint.as_ref().map(|path| read_checkpoint(path, &genesis)).transpose()?;
     let fingerprint = checkpoint.as_ref().map(EpochChain::fingerprint);
     let known = checkpoint.unwrap_or_else(|| EpochChain::new(&genesis));
-    let (receipt, provenance) = check(&args.receipt, known)?;
-    let Receipt { finality, inclusion, .. } = &receipt;
-    let header = finality.header(inclusion.height).expect("the inclusion has been checked");
-    let mut summary = Summary::new(&inclusion.entry, header, finality.certificate.signatures.len());
+    let (mut summary, provenance) = check_either(&args.receipt, known)?;
     summary.text = format!("valid\n{}{}", summary.text, backing(&genesis, &provenance, fingerprint));
     let json = &mut summary.json;
     json["valid"] = json!(true);
@@ -45,17 +43,35 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     Ok(summary.report())
 }
 
-pub fn check(path: &Path, known: EpochChain) -> Result<(Receipt, Provenance), Failure> {
-    prove(&ReceiptFile::read(path)?, known).map_err(|reason| {
-        let message = format!("the receipt proves nothing on this network: {reason}");
-        Failure::refused("invalid", message).with("valid", false).with("status", "invalid")
-    })
+fn check_either(path: &Path, known: EpochChain) -> Result<(Summary, Provenance), Failure> {
+    let bytes = std::fs::read(path).map_err(|error| Failure::file(path, error))?;
+    if let Ok(file) = LineReceiptFile::parse(path, &bytes) {
+        let (receipt, provenance) = prove(&file.receipt, known, LineReceipt::check_from)?;
+        return Ok((line_receipt::summarise(&receipt), provenance));
+    }
+    let (Receipt { finality, inclusion, .. }, provenance) =
+        prove(&ReceiptFile::parse(path, &bytes)?.receipt, known, Receipt::check_from)?;
+    let header = finality.header(inclusion.height).expect("the inclusion has been checked");
+    Ok((Summary::new(&inclusion.entry, header, finality.certificate.signatures.len()), provenance))
 }
 
-fn prove(file: &ReceiptFile, known: EpochChain) -> Result<(Receipt, Provenance), Box<dyn std::error::Error>> {
-    let receipt: Receipt = borsh::from_slice(&hex::decode(&file.receipt)?)?;
-    let provenance = receipt.check_from(known)?;
+pub fn check(path: &Path, known: EpochChain) -> Result<(Receipt, Provenance), Failure> {
+    prove(&ReceiptFile::read(path)?.receipt, known, Receipt::check_from)
+}
+
+fn prove<R: borsh::BorshDeserialize>(
+    encoded: &str,
+    known: EpochChain,
+    check: fn(&R, EpochChain) -> Result<Provenance, ProofError>,
+) -> Result<(R, Provenance), Failure> {
+    let receipt = borsh::from_slice(&hex::decode(encoded).map_err(invalid)?).map_err(invalid)?;
+    let provenance = check(&receipt, known).map_err(invalid)?;
     Ok((receipt, provenance))
+}
+
+fn invalid(reason: impl std::fmt::Display) -> Failure {
+    let message = format!("the receipt proves nothing on this network: {reason}");
+    Failure::refused("invalid", message).with("valid", false).with("status", "invalid")
 }
 
 fn backing(genesis: &Genesis, provenance: &Provenance, fingerprint: Option<Digest>) -> String {

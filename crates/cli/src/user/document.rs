@@ -15,10 +15,13 @@ pub trait Document: Serialize + DeserializeOwned {
     const PLACEMENT: Placement = Placement::Replace;
 
     fn read(path: &Path) -> Result<Self, Failure> {
-        let bytes = std::fs::read(path).map_err(|error| Failure::file(path, error))?;
+        Self::parse(path, &std::fs::read(path).map_err(|error| Failure::file(path, error))?)
+    }
+
+    fn parse(path: &Path, bytes: &[u8]) -> Result<Self, Failure> {
         let unreadable = |error| Failure::file(path, format!("not a {} file: {error}", Self::FORMAT));
         let Envelope { format, version, body } =
-            serde_json::from_slice::<Envelope<serde_json::Value>>(&bytes).map_err(unreadable)?;
+            serde_json::from_slice::<Envelope<serde_json::Value>>(bytes).map_err(unreadable)?;
         if format != Self::FORMAT {
             return Err(Failure::file(path, format!("it is a {format:?} file, not a {} file", Self::FORMAT)));
         }

@@ -31,7 +31,12 @@ pub fn summarise(receipt: &LineReceipt) -> Summary {
 }
 
 /// Reports the line at `index` in the confirmed block, and saves a receipt that shows no other line.
-pub fn report(client: &Client, confirmation: Confirmation, index: u32, to: Option<Destination>) -> Result<Report, Failure> {
+pub fn report(
+    client: &Client,
+    confirmation: Confirmation,
+    index: u32,
+    to: Option<Destination>,
+) -> Result<Report, Failure> {
     let Entry { index: first, ref outcomes, .. } = *confirmation.entry();
     let last = first + outcomes.len() as u32 - 1;
     if !(first..=last).contains(&index) {
@@ -46,7 +51,8 @@ pub fn report(client: &Client, confirmation: Confirmation, index: u32, to: Optio
         return Err(Failure::refused("not_found", message));
     };
     let file = LineReceiptFile { receipt: hex::encode(encode(&receipt)) };
-    let (mut summary, saved) = (summarise(&receipt), to.map(|destination| destination.write(&file.to_text())));
+    let (mut summary, saved) =
+        (summarise(&receipt), to.map(|destination| destination.write(&file.to_text())));
     if let Some(saved) = &saved {
         summary.json["receipt_saved"] = saved.is_ok().into();
     }

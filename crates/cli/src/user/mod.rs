@@ -6,6 +6,7 @@ pub mod destination;
 pub mod document;
 pub mod holder;
 pub mod job;
+pub mod line_receipt;
 pub mod money_file;
 pub mod motion_file;
 pub mod opened;

@@ -63,11 +63,22 @@ pub struct Summary {
 
 impl Summary {
     pub fn new(entry: &Entry, header: &Header, signatures: usize) -> Self {
-        let warrant = format!("under {signatures} signatures");
-        let place = (header.height, entry.index, header.time);
         let Content { id, name, action, .. } = &entry.submission.content;
         let label = name.as_ref().map(|name| &name.label[..]);
-        let mut summary = Self::vouched(label, Some(action), *id, &entry.outcomes, place, &warrant);
+        Self::proved(label, action, *id, &entry.outcomes, (header, entry.index), signatures)
+    }
+
+    pub fn proved(
+        label: Option<&str>,
+        action: &Action,
+        id: SubmissionId,
+        outcomes: &[Outcome],
+        (header, index): (&Header, u32),
+        signatures: usize,
+    ) -> Self {
+        let (place, warrant) =
+            ((header.height, index, header.time), format!("under {signatures} signatures"));
+        let mut summary = Self::vouched(label, Some(action), id, outcomes, place, &warrant);
         (summary.json["epoch"], summary.json["signatures"]) = (json!(header.epoch), json!(signatures));
         summary
     }

@@ -5,10 +5,12 @@ use crate::network::*;
 const PAYEES: [&str; 5] = ["Payee-A", "Payee-B", "Payee-C", "Payee-D", "Payee-E"];
 
 fn wages(network: &Network) -> Receipt {
-    let pay = |payee: &str| Transfer { from: AccountId(0), to: AccountId(1), amount: 7, reference: payee.into() };
+    let pay =
+        |payee: &str| Transfer { from: AccountId(0), to: AccountId(1), amount: 7, reference: payee.into() };
     let (id, terms) = (SubmissionId::new(network.genesis.time, &[1; 10]), network.epoch.config.terms());
     let content = Content { id, terms, name: None, action: Action::Transfers(PAYEES.map(pay).into()) };
-    let submission = Submission::sign(&network.genesis.id(), &KEYS.key(TestKey::Account(AccountId(0))), content);
+    let submission =
+        Submission::sign(&network.genesis.id(), &KEYS.key(TestKey::Account(AccountId(0))), content);
     let mut outcomes = vec![Outcome::Settled; PAYEES.len()];
     outcomes[2] = Outcome::Frozen;
     let entry = Entry { submission, index: 0, outcomes };

@@ -4,6 +4,7 @@ mod batches;
 mod certificates;
 mod decoders;
 mod generations;
+mod line_receipts;
 mod merkle;
 mod network;
 mod standing;
