@@ -23,8 +23,6 @@ use crate::replies::ReplyRoom;
 
 /// What a record is taken to hold beside its batches.
 const RECORD_BYTES: usize = 4 << 10;
-/// How often the number of accounts is noted beside the mark.
-const COUNT_INTERVAL: Duration = Duration::from_secs(1);
 /// When cores are short, a vote goes before a signature check. Checks still get a third as much as other threads.
 #[cfg(target_os = "linux")]
 const VERIFIER_NICENESS: i32 = 5;
@@ -46,8 +44,6 @@ pub struct Workers {
     log: Sender<Job<Write>>,
     history: Sender<(ValidatorId, Request)>,
     chores: Sender<DownloadInput>,
-    /// Its thread ends when it is dropped.
-    counting: Sender<()>,
     replies: Arc<Mutex<ReplyRoom>>,
     log_backlog_bytes: Arc<AtomicUsize>,
     /// Disconnected once every thread has ended.
@@ -79,6 +75,7 @@ impl Workers {
         monitor: Arc<Monitor>,
     ) -> io::Result<Self> {
         let Storage { executor, writer, reader, chores, memory } = storage;
+        memory.note_accounts(reader.ledger().read().accounts_executed());
         let (counter, counted) = (reader.clone(), memory.clone());
         let (_running, running) = channel();
         let worker = Worker { mailbox, monitor, _running };
@@ -90,11 +87,12 @@ impl Workers {
             checks: worker.spawn_many("verifier", verifiers, move |worker, jobs| {
                 worker.verify(&names, &network, jobs)
             })?,
-            ledger: worker.spawn("executor", move |worker, jobs| worker.execute(executor, jobs))?,
+            ledger: worker.spawn("executor", move |worker, jobs| {
+                worker.execute(executor, (&counter, &counted), jobs)
+            })?,
             log: worker.spawn("log", move |worker, jobs| worker.write(writer, &memory, &backlog, jobs))?,
             history: worker.spawn("history", move |worker, jobs| worker.serve(&reader, jobs))?,
             chores: worker.spawn("chores", move |worker, jobs| worker.do_chores(chores, &room, jobs))?,
-            counting: worker.spawn("memory", move |_, stop| note_accounts(&counted, &counter, stop))?,
             replies,
             log_backlog_bytes,
             running,
@@ -155,7 +153,7 @@ impl Workers {
 
     /// Lets the threads finish what they were given. Returns whether they did so within `patience`.
     pub fn stop(self, patience: Duration) -> bool {
-        drop((self.checks, self.ledger, self.log, self.history, self.chores, self.counting));
+        drop((self.checks, self.ledger, self.log, self.history, self.chores));
         self.running.recv_timeout(patience) == Err(RecvTimeoutError::Disconnected)
     }
 }
@@ -216,10 +214,17 @@ impl Worker {
         Ok(())
     }
 
-    fn execute(&self, mut executor: Executor, jobs: Receiver<Job<LedgerJob>>) -> Result<(), NodeError> {
+    /// A seal follows its execution, and then waits for a write. So none leaves before its block's accounts are remembered.
+    fn execute(
+        &self,
+        mut executor: Executor,
+        (reader, memory): (&Reader, &Memory),
+        jobs: Receiver<Job<LedgerJob>>,
+    ) -> Result<(), NodeError> {
         let mut allocations = self.monitor.allocations("executor");
         for (asked, job) in jobs {
             if let Some(execution) = executor.run(job) {
+                memory.note_accounts(reader.ledger().read().accounts_executed());
                 self.answer(Input::Executed(execution), Stage::Execute, asked);
             }
             allocations.publish();
@@ -237,7 +242,7 @@ impl Worker {
     ) -> Result<(), NodeError> {
         let mut allocations = self.monitor.allocations("log");
         for first in &jobs {
-            let (mut bytes, mut first_asked, mut has_epochs) = (0, None, false);
+            let (mut bytes, mut first_asked) = (0, None);
             let waiting: Vec<_> = jobs.try_iter().collect();
             for (asked, write) in [first].into_iter().chain(waiting) {
                 match write {
@@ -246,15 +251,10 @@ impl Worker {
                         bytes += weigh(&records);
                         first_asked = first_asked.or(ticket.map(|_| asked));
                     }
-                    Write::Epochs(epochs) => {
-                        memory.note_epochs(*epochs);
-                        has_epochs = true;
-                    }
+                    Write::Epochs(epochs) => memory.note_epochs(*epochs),
                 }
             }
-            if has_epochs {
-                memory.save()?;
-            }
+            memory.save()?;
             if let Some((ticket, asked)) = writer.finish()?.zip(first_asked) {
                 self.answer(Input::Durable { ticket }, Stage::Fsync, asked);
             }
@@ -306,17 +306,6 @@ impl Worker {
         }
         self.mailbox.post(Letter::SnapshotInstalled);
         Ok(())
-    }
-}
-
-fn note_accounts(memory: &Memory, reader: &Reader, stop: Receiver<()>) -> Result<(), NodeError> {
-    loop {
-        let accounts = reader.ledger().read().accounts();
-        memory.note_accounts(accounts);
-        memory.save()?;
-        if stop.recv_timeout(COUNT_INTERVAL) == Err(RecvTimeoutError::Disconnected) {
-            return Ok(());
-        }
     }
 }
 

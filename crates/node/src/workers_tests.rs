@@ -2,6 +2,7 @@
 
 use switchyard_replica::{Disks, MemoryDisk, Replica, Settings, StoreError};
 use switchyard_store::{Disk, File};
+use switchyard_types::limits::OPENED_AT_ONCE_MAX;
 
 use super::*;
 use crate::{Config, Listen};
@@ -42,8 +43,8 @@ fn genesis() -> Arc<Genesis> {
     KEYS.genesis(Committee::new(4), "pbft", FaultModel::Byzantine, Timestamp(0)).into()
 }
 
-/// Has the workers remember an epoch on `disk`, and then write what a vote would wait for. Returns their first answer.
-fn vote_in_a_new_epoch(disk: &MemoryDisk) -> Letter {
+/// Starts workers that are to remember an epoch on `disk`. The function waits for their next answer.
+fn start_in_a_new_epoch(disk: &MemoryDisk) -> (Workers, impl FnMut() -> Letter + use<>) {
     let (genesis, disks) = (genesis(), Disks::memory(&MemoryDisk::new(), &MemoryDisk::new()));
     let accounts = || genesis.account(AccountId(0)).into_iter();
     let Replica { executor, writer, reader, chores, recovered } =
@@ -58,13 +59,65 @@ fn vote_in_a_new_epoch(disk: &MemoryDisk) -> Letter {
     let storage = Storage { executor, writer, reader, chores, memory };
     let workers = Workers::start(&genesis, 1, storage, mailbox.clone(), monitor.into()).unwrap();
     workers.remember(recovered.epochs);
+    let answer = move || {
+        let mut letters = Vec::new();
+        while letters.is_empty() {
+            poll.poll(&mut mio::Events::with_capacity(1), None).unwrap();
+            mailbox.collect(&mut letters);
+        }
+        letters.remove(0)
+    };
+    (workers, answer)
+}
+
+/// Has the workers write what a vote would wait for, and returns their first answer.
+fn vote_in_a_new_epoch(disk: &MemoryDisk) -> Letter {
+    let (workers, mut answer) = start_in_a_new_epoch(disk);
     workers.write(Vec::new(), Some(1));
-    let mut letters = Vec::new();
-    while letters.is_empty() {
-        poll.poll(&mut mio::Events::with_capacity(1), None).unwrap();
-        mailbox.collect(&mut letters);
-    }
-    letters.remove(0)
+    answer()
+}
+
+fn opening_in_bulk() -> LedgerJob {
+    let (genesis, member) = (genesis(), ValidatorId(0));
+    let (epoch, key) = (EpochChain::new(&genesis).current().clone(), KEYS.key(TestKey::Operator(member)));
+    let order = MemberOrder::OpenAccounts {
+        key: key.public_key(),
+        currency: CurrencyId(0),
+        count: OPENED_AT_ONCE_MAX,
+    };
+    let (id, action) = (SubmissionId::new(genesis.time, &[0; 10]), Action::Member { member, order });
+    let order = Submission::sign(
+        &genesis.id(),
+        &key,
+        Content { id, terms: epoch.config.terms(), name: None, action },
+    );
+    let batch = Batch::of(&[order]).unwrap();
+    let proposal = Proposal::new(ProposalContent {
+        parent: epoch.id,
+        sequence: Sequence(1),
+        round: Round(0),
+        proposer: member,
+        time: genesis.time,
+        memo: Vec::new(),
+        batches: vec![BatchRef { id: batch.id(), source: member }],
+    });
+    LedgerJob::Execute { proposal, batches: vec![batch] }
+}
+
+#[test]
+fn no_seal_leaves_before_the_accounts_of_its_block_are_noted_beside_the_mark() {
+    let disk = MemoryDisk::new();
+    let (workers, mut answer) = start_in_a_new_epoch(&disk);
+    workers.write(Vec::new(), Some(1));
+    assert!(matches!(answer(), Letter::Input(Input::Durable { ticket: 1 })));
+    workers.run(opening_in_bulk());
+    assert!(matches!(answer(), Letter::Input(Input::Executed(_))));
+    workers.write(Vec::new(), Some(2));
+    assert!(matches!(answer(), Letter::Input(Input::Durable { ticket: 2 })));
+    disk.crash(None);
+    assert!(
+        Memory::open(&Disks::memory(&MemoryDisk::new(), &disk), &genesis()).accounts() > OPENED_AT_ONCE_MAX
+    );
 }
 
 #[test]

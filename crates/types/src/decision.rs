@@ -84,7 +84,8 @@ pub struct Undone {
     pub next_account: u32,
     /// The same for members' numbers.
     pub next_member: u16,
-    /// The generations of other chains that it gives up. There are at most [`SUPERSEDED_MAX`].
+    /// The generations of other chains that it gives up. The chain records the first [`SUPERSEDED_MAX`], and any others
+    /// stay unrelated to it.
     pub generations: Vec<GenerationMark>,
     /// One of those chains has come to a crash epoch, in which a majority could go on. So it takes
     /// [an exit quorum](Committee::exit_quorum) to go back into a Byzantine epoch.

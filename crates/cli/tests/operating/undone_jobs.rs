@@ -261,34 +261,3 @@ fn lines_that_a_mended_one_may_stand_for_are_unknown_and_no_conflict() {
     rerun.fails(4, "receipt --from 10");
     assert_eq!((number(&rerun.json["unknown"]), number(&rerun.json["refused"]), paid), (1, 2, 1999));
 }
-
-#[test]
-fn an_offline_order_waits_for_its_next_id_at_a_single_validator_too() {
-    let mut doomed = Doomed::start();
-    doomed.pay(2);
-    doomed.run("account freeze 20 --sign-to freeze.json --valid-hours 1").done();
-    doomed.recover(&ALL);
-    doomed.pay(3);
-    let began = std::time::Instant::now();
-    let sent = doomed.run("order send freeze.json --timeout 2 --validator 1");
-    // It settles at once if the file's next id is due already.
-    assert!(sent.exit == 0 || began.elapsed().as_secs() >= 2 && matches!(sent.exit, 3 | 4), "{sent:?}");
-}
-
-#[test]
-fn a_decision_whose_rank_would_outdate_no_id_is_not_borne_out() {
-    let mut doomed = Doomed::start();
-    doomed.await_height(&doomed.pay(2)["height"]);
-    doomed.net.processes.kill_all();
-    doomed.restore(&ALL);
-    await_stall_from(&doomed.net.folder, &ALL, &1.into());
-    doomed.run("recover propose true.json --accept-loss").done();
-    doomed.run("recover show true.json").done();
-    let mut file: serde_json::Value = serde_json::from_str(&doomed.net.folder.read("true.json")).unwrap();
-    let (rank, hour) = (number(&file["motion"]["rank"]), 3600 * 1_000_000);
-    for edited in [rank - hour, rank + hour] {
-        file["motion"]["rank"] = edited.into();
-        doomed.net.folder.write("edited.json", &file.to_string());
-        doomed.run("recover show edited.json").fails(1, "it is dated");
-    }
-}

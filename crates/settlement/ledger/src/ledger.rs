@@ -135,6 +135,11 @@ impl Ledger {
         execution
     }
 
+    /// How many accounts there are after the proposal that was executed last.
+    pub fn accounts_executed(&self) -> u32 {
+        self.newest().outline.accounts
+    }
+
     fn go_back_to(&mut self, parent: ProposalId) {
         while self.uncommitted.pop_back_if(|step| step.proposal != parent).is_some() {}
         let target = *self.uncommitted.back().unwrap_or(&self.committed);

@@ -10,6 +10,8 @@ use switchyard_types::*;
 
 const FILE: &str = "epochs";
 const DRAFT: &str = "epochs.draft";
+/// The number of accounts is rounded up to a multiple of this, so that few votes wait for the file to be written.
+const ACCOUNTS_STEP: u32 = 1 << 10;
 /// Several may be under way at once, and any of them may be the one that is certified.
 const DECISIONS_MAX: usize = 4;
 
@@ -57,7 +59,7 @@ impl Memory {
         self.kept.lock().stored.handoffs.clone()
     }
 
-    /// The most that any of its chains has had.
+    /// No block that this validator has executed, on any chain, has had more.
     pub fn accounts(&self) -> u32 {
         self.kept.lock().stored.accounts
     }
@@ -80,6 +82,7 @@ impl Memory {
     }
 
     pub fn note_accounts(&self, count: u32) {
+        let count = count.checked_next_multiple_of(ACCOUNTS_STEP).unwrap_or(count);
         let mut kept = self.kept.lock();
         kept.is_unsaved |= count > kept.stored.accounts;
         kept.stored.accounts = kept.stored.accounts.max(count);

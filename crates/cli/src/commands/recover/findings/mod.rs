@@ -1,0 +1,221 @@
+//! What the validators of a stalled network say and can prove, and what follows for a decision.
+
+mod report;
+mod risk;
+mod soundness;
+#[cfg(test)]
+mod tests;
+mod undone;
+
+use std::collections::BTreeSet;
+
+use switchyard_client::Client;
+use switchyard_engine::{EngineStatus, Phase};
+use switchyard_node::survey::View;
+use switchyard_types::*;
+
+use self::risk::Risk;
+use self::undone::ACCOUNTS_UNSEEN;
+use super::chains::{self, Answer, Place};
+use crate::failure::Failure;
+
+pub struct Findings {
+    /// The highest block whose certificate some validator has shown.
+    pub certified: Header,
+    /// The slot of that certificate, unless the block ends its epoch.
+    slot: Option<Slot>,
+    /// The epochs of its chain as far as that block, and the validator that showed them.
+    pub epochs: EpochChain,
+    holder: ValidatorId,
+    /// The newest in that validator's log, whose keys its links take.
+    pub linked: Signers,
+    /// Those of the epoch that follows that block.
+    signers: Signers,
+    /// Of the validators on that chain.
+    views: Vec<View>,
+    /// Those that answer, and may hold more, but have not proved what they say.
+    unproved: Vec<ValidatorId>,
+    /// The validators on a chain that was given up.
+    strays: Vec<ValidatorId>,
+    /// Those with a recovery that this chain knows nothing of.
+    disputed: Vec<ValidatorId>,
+    /// Chains of epochs that are proved, and whose blocks no validator holds. The furthest is the last.
+    lost: Vec<EpochChain>,
+    /// The most accounts that each validator has known of, the highest first.
+    accounts: Vec<u32>,
+    /// The fault models under which so many remember their chains that an honest one of them was in every quorum, also on
+    /// a chain that was given up.
+    past_remembered_under: Vec<FaultModel>,
+    /// The blocks of the user's receipts that are not known to lie at or before `certified`.
+    receipted: Vec<Header>,
+}
+
+impl Findings {
+    pub async fn gather(client: &Client, without: &[ValidatorId]) -> Result<Self, Failure> {
+        let (answers, mut unproved) = chains::answers(client, without).await;
+        let checkpoint = client.network().checkpoint.as_ref();
+        let places = chains::places(&answers, checkpoint);
+        let those = |place| {
+            answers.iter().zip(&places).filter(move |(_, its)| **its == place).map(|(answer, _)| answer)
+        };
+        for Answer { view: View { validator: holder, engine, .. }, chain, .. } in those(Place::Standing) {
+            let Some((certified, certificate)) =
+                chains::header(client, (*holder, chain), engine.height).await
+            else {
+                continue;
+            };
+            let slot = certificate.filter(|_| certified.next_epoch.is_none()).map(|its| its.statement.slot);
+            let epoch = certified.next_epoch.as_ref().map_or(certified.epoch, |next| next.number);
+            let Ok(signers) = chain.signers(epoch) else { continue };
+            // A validator in a standstill shows the handoffs of its whole log, also those beyond the hole.
+            let epochs = if chain.current().epoch > epoch { chain.before(epoch) } else { chain.clone() };
+            let mut views: Vec<_> = those(Place::Standing).map(|answer| answer.view.clone()).collect();
+            unproved.extend(
+                views.extract_if(.., |view| view.engine.height > certified.height).map(|view| view.validator),
+            );
+            unproved.sort();
+            views.sort_by_key(|view| view.validator);
+            let strays = those(Place::GivenUp).map(|answer| answer.view.validator).collect::<BTreeSet<_>>();
+            let known = answers.iter().flat_map(|answer| [&answer.chain, &answer.remembered]);
+            let mut accounts: Vec<_> = answers.iter().map(|answer| answer.accounts).collect();
+            accounts.sort_unstable_by(|a, b| b.cmp(a));
+            let mut past_remembered_under = vec![FaultModel::Crash, FaultModel::Byzantine];
+            past_remembered_under.retain(|model| chains::is_past_remembered(&answers, checkpoint, *model));
+            return Ok(Self {
+                certified,
+                slot,
+                holder: *holder,
+                linked: Signers::clone(chain.current()),
+                signers,
+                views,
+                unproved,
+                disputed: those(Place::Disputed).map(|answer| answer.view.validator).collect(),
+                strays: strays.into_iter().collect(),
+                lost: chains::lost((&epochs, epoch), known.chain(checkpoint)),
+                epochs,
+                accounts,
+                past_remembered_under,
+                receipted: Vec::new(),
+            });
+        }
+        let hint =
+            if those(Place::GivenUp).next().is_some() { ", under this folder's checkpoint.json" } else { "" };
+        Err(Failure::not_now(
+            "unavailable",
+            format!("no validator answers with a block that it can prove{hint}"),
+        ))
+    }
+
+    /// Takes the proofs of receipts that have been checked. The last block of each stands for those before it.
+    pub async fn with_receipts(mut self, client: &Client, proofs: Vec<Finality>) -> Self {
+        for Finality { mut headers, certificate } in proofs {
+            let block = headers.pop().expect("a proof that has been checked has a header");
+            let is_certified = block.height <= self.certified.height
+                && match chains::header(client, (self.holder, &self.epochs), block.height).await {
+                    Some((header, _)) => header == block,
+                    // The block may be pruned. Handoffs never are, and they tell whether a recovery gave it up.
+                    None => self.epochs.check_header(&block, &certificate).is_ok(),
+                };
+            self.receipted.extend((!is_certified).then_some(block));
+        }
+        self
+    }
+
+    fn those(&self, condition: impl Fn(&View) -> bool) -> Vec<ValidatorId> {
+        self.views.iter().filter(|view| condition(view)).map(|view| view.validator).collect()
+    }
+
+    /// How far the validator has come, unless the highest certificate has overtaken that.
+    fn frontier_of(&self, view: &View) -> Option<Frontier> {
+        let EngineStatus { height, epoch, frontier, .. } = view.engine;
+        let is_sealed_ahead =
+            epoch == self.signers.epoch && self.slot.is_some_and(|slot| extends(frontier, slot));
+        (height == self.certified.height || is_sealed_ahead).then_some(frontier)
+    }
+
+    fn frontiers(&self) -> BTreeSet<Frontier> {
+        self.views.iter().filter_map(|view| self.frontier_of(view)).collect()
+    }
+
+    /// `accepts_loss` is recorded unless the answers rule a loss out. `next_account` is the least that the user asks for.
+    pub fn draft(&self, accepts_loss: bool, next_account: u32) -> Decision {
+        let starts = self.views.iter().map(|view| (view.validator, view.engine.start)).collect();
+        let base = self.frontiers().pop_last().expect("one of them proved that height");
+        let trusts_answers = self.risk(base) != Risk::RuledOut;
+        let accepts_loss = accepts_loss && trusts_answers;
+        let mut undone = self.undone(base);
+        undone.next_account = (undone.next_account + ACCOUNTS_UNSEEN).max(next_account).min(ACCOUNTS_MAX);
+        let undone = if accepts_loss { undone } else { Undone::default() };
+        Decision {
+            follows: self.epochs.handoffs().generations_passed().collect(),
+            validators: self.signers.keys.to_vec(),
+            epoch: self.signers.epoch,
+            base,
+            starts,
+            accepts_loss,
+            trusts_answers,
+            undone,
+        }
+    }
+
+    /// The validators that cannot seal, since they run with other keys than those of the epoch.
+    fn unlisted(&self) -> Vec<ValidatorId> {
+        self.those(|view| view.engine.key.is_some_and(|key| key != self.signers.keys[view.validator.index()]))
+    }
+
+    fn silent(&self) -> Vec<ValidatorId> {
+        let answered = [self.those(|_| true), self.strays.clone(), self.disputed.clone()].concat();
+        self.signers.committee().validators().filter(|validator| !answered.contains(validator)).collect()
+    }
+
+    fn voters(&self) -> Vec<ValidatorId> {
+        self.those(|view| view.engine.phase == Phase::Voting && view.engine.epoch == self.signers.epoch)
+    }
+
+    pub fn has_quorum(&self) -> bool {
+        self.voters().len() >= self.signers.quorum()
+    }
+
+    /// The validators that have not restarted since `decision` was drafted, and could vote after it.
+    fn readmitted_by(&self, decision: &Decision) -> Vec<ValidatorId> {
+        let unlisted = self.unlisted();
+        self.those(|view| {
+            decision.starts.contains(&(view.validator, view.engine.start))
+                && !unlisted.contains(&view.validator)
+                && !view.engine.stands_still
+        })
+    }
+
+    /// The validators that `decision` may yet readmit. One that does not answer may only be slow.
+    pub fn stragglers(&self, decision: &Decision) -> Vec<ValidatorId> {
+        let (possible, voters) = ([self.readmitted_by(decision), self.silent()].concat(), self.voters());
+        let named = decision.starts.iter().map(|(validator, _)| *validator);
+        named.filter(|its| possible.contains(its) && !voters.contains(its)).collect()
+    }
+
+    pub fn epoch(&self) -> EpochNumber {
+        self.signers.epoch
+    }
+
+    /// Whether an empty block has ended an epoch just after the decision's base. One that accepts loss makes its own.
+    pub fn has_carried_out(&self, decision: &Decision) -> bool {
+        let is_its = |handoff: &Handoff| {
+            (handoff.header.parent, handoff.header.entries) == (decision.base.block, 0)
+                && handoff.recovery().is_some()
+                && (!decision.accepts_loss || handoff.certificate.statement.slot.round == decision.round())
+        };
+        self.certified.height > decision.base.height && self.epochs.handoffs().iter().any(is_its)
+    }
+}
+
+/// Whether a laggard's seal lies beyond a certificate that it lacks. One of an earlier round is on a fork that lost.
+fn extends(seal: Frontier, certified: Slot) -> bool {
+    seal.round >= certified.round && seal.sequence > certified.sequence
+}
+
+pub fn list(validators: &[ValidatorId]) -> String {
+    match validators {
+        [] => "none".into(),
+        _ => validators.iter().map(ToString::to_string).collect::<Vec<_>>().join(", "),
+    }
+}

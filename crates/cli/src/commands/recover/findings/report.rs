@@ -1,0 +1,74 @@
+//! The findings in words.
+
+use serde_json::json;
+use switchyard_types::*;
+
+use super::risk::Risk;
+use super::{Findings, list};
+use crate::report::Report;
+
+impl Findings {
+    pub fn report(&self, decision: &Decision) -> Report {
+        let (base, doubt) = (decision.base, self.doubt_of_numbers(decision));
+        let json = json!({
+            "certified_height": self.certified.height, "own_disks": self.own_disks(), "no_answer": self.silent(), "given_up": self.strays,
+            "may_lose_receipts": self.risk(base) != Risk::RuledOut, "loss_takes_a_liar": self.risk(base) == Risk::Liars,
+            "may_reuse_accounts": doubt.is_some(),
+        });
+        let next = decision.undone.next_account;
+        let check = |doubt| {
+            format!("\nnumbers     {doubt}. Approve only if all that you were ever given are below {next}")
+        };
+        Report::new(self.describe(base) + &doubt.map(check).unwrap_or_default(), json)
+    }
+
+    /// What is known, and what cannot be.
+    pub(super) fn describe(&self, base: Frontier) -> String {
+        let height = self.certified.height;
+        let mut text =
+            format!("proved      block {height} has the highest certificate that any validator shows\n");
+        text += &self.seals();
+        text += &format!("own disks   {}\nno answer   {}\n", list(&self.own_disks()), list(&self.silent()));
+        if !self.strays.is_empty() {
+            text += &format!("given up    {}\n", list(&self.strays));
+        }
+        if let Some(height) = self.lost_block(base) {
+            text += &format!(
+                "lost        an epoch ended with a block {height} that no validator holds any more\n"
+            );
+        }
+        if let Some(height) = self.receipt_left_out(base) {
+            return text
+                + &format!(
+                    "risk        your receipt proves block {height}, which the decision is not known to keep. If it \
+                     does not, its payments are undone"
+                );
+        }
+        text + match self.risk(base) {
+            Risk::RuledOut => {
+                "risk        none with as many liars as the protocol allows for: every receipt is kept"
+            }
+            Risk::Liars => {
+                "risk        if a validator with its own disk is lying, a later block may have receipts, and its payments \
+                 would be undone. The answers cannot rule that out, so check your newest receipt with --receipt"
+            }
+            Risk::Open => {
+                "risk        validators that have lost their disks or did not answer may have certified a later block. Its \
+                 payments would be undone, so check your newest receipt with --receipt"
+            }
+        }
+    }
+
+    /// A line for each block beyond the certified one that is some validator's highest seal.
+    pub(super) fn seals(&self) -> String {
+        let frontiers = self.frontiers();
+        let line = |frontier: &Frontier| {
+            let sealers = list(&self.those(|view| view.engine.frontier == *frontier));
+            format!(
+                "sealed      block {} in round {}, by the word of: {sealers}\n",
+                frontier.height, frontier.round
+            )
+        };
+        frontiers.iter().rev().filter(|frontier| frontier.height > self.certified.height).map(line).collect()
+    }
+}

@@ -1,0 +1,150 @@
+//! Whether a decision is needed, keeps all that is known, and can end the stall.
+
+use switchyard_node::survey::View;
+use switchyard_types::*;
+
+use super::{Findings, list};
+use crate::failure::Failure;
+
+impl Findings {
+    /// Refuses a decision that is needless, would drop a block, or could not end the stall.
+    pub fn require_sound(&self, decision: &Decision) -> Result<(), Failure> {
+        self.require_one_stalled_chain()?;
+        self.require_all_kept(decision)?;
+        self.require_enough_validators(decision)
+    }
+
+    fn require_one_stalled_chain(&self) -> Result<(), Failure> {
+        if !self.disputed.is_empty() && !self.has_quorum() {
+            let message = format!(
+                "these validators hold a recovery that the chain of validator {} knows nothing of: {}. Only the \
+                 members can tell which stands. Put the checkpoint of the last recovery that they made in this folder as \
+                 checkpoint.json, or go --without the validators that are wrong",
+                self.holder,
+                list(&self.disputed)
+            );
+            Err(Failure::not_now("unproved", message).with("validators", self.disputed.clone()))
+        } else if self.has_quorum() {
+            Err(Failure::refused(
+                "not_stalled",
+                "a quorum of validators votes, so there is nothing to recover from",
+            ))
+        } else if !self.unproved.is_empty() {
+            let message = format!(
+                "these validators answer, and may hold later blocks, but have shown no proof of their chains: {}. Try again \
+                 once they run this release and answer promptly, or go --without them",
+                list(&self.unproved)
+            );
+            Err(Failure::not_now("unproved", message).with("validators", self.unproved.clone()))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn require_all_kept(&self, decision: &Decision) -> Result<(), Failure> {
+        let (height, base) = (self.certified.height, decision.base);
+        // Once the decision is under way, its own proposal is the furthest.
+        let closing = decision.proposal().id();
+        let is_left_out = |its: Frontier| its.proposal != closing && (its > base || its.height > base.height);
+        let left_out = self.those(|view| self.frontier_of(view).is_some_and(is_left_out));
+        let mut recoveries = self.lost.iter().chain([&self.epochs]).filter_map(EpochChain::newest_recovery);
+        if decision.epoch != self.signers.epoch
+            || base.height < height
+            || base.height == height && base.block != self.certified.hash()
+        {
+            let message = format!(
+                "a validator holds a higher certificate, for block {height}: propose another decision"
+            );
+            Err(Failure::refused("higher_certificate", message).with("height", height))
+        } else if decision.accepts_loss && !recoveries.all(|its| decision.comes_after(its)) {
+            let message = "it was drafted before a recovery that is now known: propose another decision";
+            Err(Failure::refused("higher_certificate", message).with("height", height))
+        } else if !self.bears_out(decision) {
+            let message = "it misstates the keys, or what a loss undoes: propose another decision";
+            Err(Failure::refused("not_borne_out", message))
+        } else if !left_out.is_empty() {
+            let message = format!(
+                "these validators have sealed more than the decision keeps, and it may have receipts: {}. Propose \
+                 another. If they contradict the others, settle by the members' receipts whom to go --without\n{}",
+                list(&left_out),
+                self.seals()
+            );
+            Err(Failure::refused("higher_seal", message).with("validators", left_out))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn require_enough_validators(&self, decision: &Decision) -> Result<(), Failure> {
+        let (height, quorum) = (self.certified.height, self.sealers_needed(decision.base));
+        let (unlisted, standing_still) = (self.unlisted(), self.those(|view| view.engine.stands_still));
+        let readmitted = self.readmitted_by(decision).len();
+        if readmitted < quorum {
+            let mut message = format!(
+                "{readmitted} validators would vote, and it takes {quorum}. Start more, on empty disks if need be, and \
+                 then propose a decision. One that restarts after that is not readmitted by it"
+            );
+            if !unlisted.is_empty() {
+                message += &format!(
+                    "\nThese run with a key that epoch {} does not list, as when the backups are older than their keys: \
+                     {}. Start each with the validator key that it had at block {height}, and replace that again afterwards",
+                    self.signers.epoch,
+                    list(&unlisted)
+                );
+            }
+            if !standing_still.is_empty() {
+                message += &format!(
+                    "\nThese are in a standstill, and seal nothing: {}. Leave one running until the others have caught up, \
+                     and start the rest with their data moved away",
+                    list(&standing_still)
+                );
+            }
+            if !self.strays.is_empty() {
+                message += &format!(
+                    "\nThese hold a chain that a recovery gave up: {}. Move the data of each away, and start it again",
+                    list(&self.strays)
+                );
+            }
+            Err(Failure::not_now("not_enough_validators", message).with("other_key", unlisted))
+        } else if !self.cut_off().is_empty() {
+            let message = format!(
+                "these validators cannot fetch block {height}, since they have no link to any that holds it: {}. Mend \
+                 their links to validator {}",
+                list(&self.cut_off()),
+                self.holder
+            );
+            Err(Failure::not_now("not_enough_validators", message)
+                .with("cut_off", self.cut_off())
+                .with("height", height))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn bears_out(&self, Decision { follows, validators, base, accepts_loss, undone, .. }: &Decision) -> bool {
+        let known = self.undone(*base);
+        let expected = Undone { next_account: known.next_account.max(undone.next_account), ..known };
+        validators[..] == self.signers.keys[..]
+            && self.epochs.handoffs().generations_passed().eq(follows.iter().copied())
+            && *undone == if *accepts_loss { expected } else { Undone::default() }
+    }
+
+    /// How many validators must seal a decision on `base`. Too few must be left to bear out a chain that it gives up.
+    fn sealers_needed(&self, base: Frontier) -> usize {
+        let next = self.model_after(base);
+        let exit = self.gives_up_crash_epoch(base).then(|| self.signers.committee().exit_quorum());
+        let others = self.lost.iter().map(EpochChain::least_quorum).chain(exit);
+        others.fold(self.signers.sealers_needed(next), usize::max)
+    }
+
+    /// The validators that lack the certified block, and hear nobody who has it, if the rest are no quorum.
+    pub fn cut_off(&self) -> Vec<ValidatorId> {
+        let holders = self.those(|view| view.engine.height == self.certified.height);
+        let hears_one =
+            |view: &View| view.engine.peers.iter().any(|peer| peer.live && holders.contains(&peer.validator));
+        let cut_off = self.those(|view| !holders.contains(&view.validator) && !hears_one(view));
+        let quorum = self.signers.quorum();
+        let matters = (quorum..quorum + cut_off.len()).contains(&self.views.len());
+        if matters { cut_off } else { Vec::new() }
+    }
+}

@@ -1,0 +1,231 @@
+use switchyard_engine::Turn;
+
+use super::undone::ACCOUNTS_ON_HEARSAY_MAX;
+use super::*;
+use crate::commands::status::sample_status;
+
+/// A validator that votes, holds the block `certified`, and has sealed the block `sealed` in `round`.
+fn view(validator: u16, certified: u64, round: u64, sealed: u64) -> View {
+    let mut engine = EngineStatus { height: Height(certified), phase: Phase::Voting, ..sample_status() };
+    let (round, sequence, height) = (Round(round), Sequence(sealed), Height(sealed));
+    engine.frontier = Frontier { round, sequence, height, ..engine.frontier };
+    View { validator: ValidatorId(validator), node: Default::default(), engine }
+}
+
+/// Block 9 is proved in round 2.
+fn findings(validators: usize, model: FaultModel, views: Vec<View>) -> Findings {
+    let keys = TestNetwork { seed: 1, accounts: 1, opening_balance: 0 };
+    let genesis = keys.genesis(Committee::new(validators), "any", model, Timestamp(0));
+    Findings {
+        certified: Header { height: Height(9), ..genesis.header() },
+        slot: Some(Slot { kind: SEAL, round: Round(2), sequence: Sequence(9) }),
+        signers: EpochChain::new(&genesis).signers(EpochNumber(1)).unwrap(),
+        epochs: EpochChain::new(&genesis),
+        holder: ValidatorId(0),
+        linked: Signers::clone(EpochChain::new(&genesis).current()),
+        views,
+        unproved: Vec::new(),
+        strays: Vec::new(),
+        disputed: Vec::new(),
+        lost: Vec::new(),
+        accounts: vec![1],
+        past_remembered_under: vec![FaultModel::Crash, FaultModel::Byzantine],
+        receipted: Vec::new(),
+    }
+}
+
+fn risk_of(findings: &Findings) -> Risk {
+    findings.risk(findings.draft(false, 0).base)
+}
+
+#[test]
+fn a_decision_keeps_a_higher_seal_behind_an_older_certificate_unless_its_fork_has_lost() {
+    let base_with_a_laggards_seal_in = |round| {
+        let views = vec![view(0, 9, 0, 9), view(1, 8, round, 10)];
+        findings(4, FaultModel::Byzantine, views).draft(false, 0).base.height
+    };
+    assert_eq!([1, 2, 3].map(base_with_a_laggards_seal_in), [9, 10, 10].map(Height));
+}
+
+/// Tries every quorum that may have sealed a later block.
+#[test]
+fn a_loss_is_ruled_out_exactly_when_no_liars_could_hide_a_block() {
+    for (validators, model) in (1..=10).flat_map(|n| [(n, FaultModel::Byzantine), (n, FaultModel::Crash)]) {
+        let committee = Committee::new(validators);
+        let liars = if model == FaultModel::Byzantine { committee.liars_max() } else { 0 };
+        for answering in 1..=validators as u16 {
+            let quorums =
+                (0u32..1 << validators).filter(|set| set.count_ones() as usize == committee.quorum(model));
+            let must_lie = quorums.map(|set| (set % (1 << answering)).count_ones() as usize).min().unwrap();
+            let expected = match must_lie {
+                0 => Risk::Open,
+                _ if must_lie <= liars => Risk::Liars,
+                _ => Risk::RuledOut,
+            };
+            let views = (0..answering).map(|validator| view(validator, 9, 0, 9)).collect();
+            assert_eq!(risk_of(&findings(validators, model, views)), expected, "{answering} of {validators}");
+        }
+    }
+}
+
+#[test]
+fn a_seal_that_the_base_may_be_a_rival_of_is_no_witness() {
+    let with_last_seal_in = |round| {
+        risk_of(&findings(
+            5,
+            FaultModel::Byzantine,
+            vec![view(0, 9, 0, 9), view(1, 9, 2, 10), view(2, 9, round, 10)],
+        ))
+    };
+    assert_eq!([2, 3].map(with_last_seal_in), [Risk::RuledOut, Risk::Liars]);
+    assert_eq!(
+        risk_of(&findings(4, FaultModel::Crash, vec![view(0, 9, 0, 9), view(1, 9, 2, 10)])),
+        Risk::Liars
+    );
+}
+
+#[test]
+fn a_sealed_switch_to_a_crash_epoch_is_judged_by_that_epochs_quorum() {
+    let with = |turn| {
+        let mut views = vec![view(3, 9, 2, 10), view(4, 9, 0, 9)];
+        views[0].engine.turn = turn;
+        risk_of(&findings(5, FaultModel::Byzantine, views))
+    };
+    assert_eq!(
+        [None, Some(Turn::Next), Some(Turn::Sealed)].map(with),
+        [Risk::Liars, Risk::Liars, Risk::Open]
+    );
+}
+
+#[test]
+fn a_decision_that_leaves_a_crash_epoch_waits_for_the_exit_quorum() {
+    for turn in [Turn::Next, Turn::Sealed] {
+        let is_sound = |running| {
+            let mut views: Vec<_> = (0..running).map(|validator| view(validator, 9, 2, 10)).collect();
+            for view in &mut views {
+                (view.engine.turn, view.engine.phase) =
+                    (Some(turn), Phase::Following { reason: String::new() });
+            }
+            let findings = findings(7, FaultModel::Crash, views);
+            findings.require_sound(&findings.draft(true, 0)).is_ok()
+        };
+        assert_eq!([5, 6].map(is_sound), [false, true]);
+    }
+}
+
+#[test]
+fn own_disks_rule_no_loss_out_if_a_raft_majority_may_have_recovered_without_them() {
+    let with_attesting_empty_disks = |count: u16| {
+        let mut views: Vec<_> = (1..5).map(|validator| view(validator, 9, 0, 9)).collect();
+        for (place, view) in (0..).zip(&mut views[..2]) {
+            (view.engine.phase, view.engine.attests) =
+                (Phase::Following { reason: String::new() }, place < count);
+        }
+        let epochs = findings(5, FaultModel::Crash, Vec::new()).epochs;
+        risk_of(&Findings { epochs, ..findings(5, FaultModel::Byzantine, views) })
+    };
+    assert_eq!([0, 1].map(with_attesting_empty_disks), [Risk::Open, Risk::Liars]);
+}
+
+#[test]
+fn a_validator_that_has_not_proved_its_height_is_not_passed_over() {
+    let following = |validator| {
+        let mut view = view(validator, 9, 0, 9);
+        view.engine.phase = Phase::Following { reason: String::new() };
+        view
+    };
+    let mut findings = findings(4, FaultModel::Byzantine, (0..3).map(following).collect());
+    findings.views.iter_mut().for_each(|view| view.engine.frontier.block = findings.certified.hash());
+    assert!(findings.require_sound(&findings.draft(true, 0)).is_ok());
+    findings.unproved.push(ValidatorId(3));
+    assert!(findings.require_sound(&findings.draft(true, 0)).is_err());
+}
+
+#[test]
+fn one_validators_word_retires_few_account_numbers_and_that_of_two_any() {
+    let next_with = |accounts: [u32; 3]| {
+        let mut findings = findings(4, FaultModel::Byzantine, vec![view(0, 9, 0, 9)]);
+        findings.accounts = accounts.into();
+        findings.draft(true, 0).undone.next_account - ACCOUNTS_UNSEEN
+    };
+    let claims = [[500, 100, 100], [u32::MAX, 100, 100], [9_000_000, 9_000_000, 100]];
+    assert_eq!(claims.map(next_with), [500, 100 + ACCOUNTS_ON_HEARSAY_MAX, 9_000_000]);
+}
+
+#[test]
+fn a_count_of_accounts_that_is_not_believed_is_left_to_the_members() {
+    let is_known = |accounts: [u32; 3]| {
+        let mut findings = findings(4, FaultModel::Byzantine, vec![view(0, 9, 0, 9)]);
+        findings.accounts = accounts.into();
+        findings.require_numbers_known(&findings.draft(true, 0)).is_ok()
+    };
+    let claims = [[500, 100, 100], [9_000_000, 100, 100], [9_000_000, 9_000_000, 100]];
+    assert_eq!(claims.map(is_known), [true, false, true]);
+}
+
+#[test]
+fn account_numbers_are_not_taken_on_trust_where_the_decision_leaves_raft() {
+    let is_known = |turn| {
+        let mut findings = findings(7, FaultModel::Crash, vec![view(0, 9, 2, 10)]);
+        (findings.views[0].engine.turn, findings.past_remembered_under) = (turn, vec![FaultModel::Crash]);
+        findings.require_numbers_known(&findings.draft(true, 0)).is_ok()
+    };
+    assert_eq!([None, Some(Turn::Next), Some(Turn::Sealed)].map(is_known), [true, false, false]);
+}
+
+/// Of six that it names, 0 votes, 1 has yet to, 2 is in an earlier epoch, 3 has restarted, 4 has another key, and 5 is silent.
+#[test]
+fn a_decision_is_given_to_all_that_it_may_yet_readmit() {
+    let mut findings = findings(7, FaultModel::Byzantine, (0..6).map(|its| view(its, 9, 0, 9)).collect());
+    let decision = findings.draft(true, 0);
+    for view in &mut findings.views {
+        let engine = &mut view.engine;
+        (engine.epoch, engine.key) = (findings.signers.epoch, None);
+        match view.validator.0 {
+            0 => continue,
+            2 => {
+                engine.epoch = EpochNumber(0);
+                continue;
+            }
+            3 => engine.start = start_id(77),
+            4 => engine.key = Some(findings.signers.keys[0]),
+            _ => {}
+        }
+        engine.phase = Phase::Following { reason: String::new() };
+    }
+    findings.views.pop();
+    assert_eq!(findings.stragglers(&decision), [1, 2, 5].map(ValidatorId));
+}
+
+#[test]
+fn a_decision_must_state_the_risk_that_the_answers_leave() {
+    let findings = findings(4, FaultModel::Byzantine, vec![view(0, 9, 0, 9), view(1, 9, 0, 9)]);
+    let decision = findings.draft(false, 0);
+    assert!(decision.trusts_answers && findings.require_risk_taken(&decision).is_ok());
+    assert!(findings.require_risk_taken(&Decision { trusts_answers: false, ..decision }).is_err());
+}
+
+#[test]
+fn a_liar_that_says_it_has_sealed_the_decision_hides_no_risk() {
+    let mut findings = findings(4, FaultModel::Byzantine, vec![view(0, 9, 0, 9)]);
+    let decision = findings.draft(false, 0);
+    findings.views[0].engine.frontier.proposal = decision.proposal().id();
+    assert!(findings.require_risk_taken(&decision).is_err());
+    assert!(findings.require_fit_to_send(&decision).is_ok());
+    findings.receipted.push(Header { height: Height(10), ..findings.certified.clone() });
+    assert!(findings.require_fit_to_send(&decision).is_err());
+}
+
+#[test]
+fn a_decision_that_goes_back_from_raft_waits_for_the_exit_quorum() {
+    let is_sound = |running| {
+        let mut views: Vec<_> = (0..running).map(|validator| view(validator, 9, 2, 10)).collect();
+        views.iter_mut().for_each(|view| view.engine.phase = Phase::Following { reason: String::new() });
+        let lost = vec![findings(7, FaultModel::Crash, Vec::new()).epochs];
+        let findings = Findings { lost, ..findings(7, FaultModel::Byzantine, views) };
+        let decision = findings.draft(true, 0);
+        assert!(decision.undone.crash_epoch);
+        findings.require_sound(&decision).is_ok()
+    };
+    assert_eq!([5, 6].map(is_sound), [false, true]);
+}

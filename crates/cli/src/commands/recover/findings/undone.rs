@@ -1,0 +1,110 @@
+//! What a loss takes back beside payments: account numbers, other recoveries, keys and switches.
+
+use std::collections::BTreeSet;
+
+use switchyard_types::*;
+
+use super::Findings;
+use crate::failure::Failure;
+
+/// So many account numbers are retired beyond the highest that a validator remembers. A record of an earlier
+/// release, or one that came back with an image of its machine, may lack the last few.
+pub(super) const ACCOUNTS_UNSEEN: u32 = 1 << 16;
+/// The word of fewer validators than can lie, or a drafter's guess, retires no more than this.
+pub(super) const ACCOUNTS_ON_HEARSAY_MAX: u32 = 1 << 20;
+
+impl Findings {
+    pub(super) fn undone(&self, base: Frontier) -> Undone {
+        let (committee, furthest) = (self.signers.committee(), self.lost.last());
+        // Every checkpoint holds these, so a later loss goes past their numbers even if no validator remembers them.
+        let handoffs = || self.lost.iter().flat_map(|lost| self.epochs.missed_recoveries(lost));
+        let passed = |chain: &EpochChain| chain.handoffs().generations_passed().collect::<BTreeSet<_>>();
+        let known: BTreeSet<_> = self.lost.iter().flat_map(passed).collect();
+        let protocol = (self.certified.next_epoch.as_ref())
+            .map_or(self.epochs.protocol_of(&self.certified), |next| &next.protocol);
+        let replaced = |keys: fn(&EpochChain) -> &[PublicKey]| {
+            let differs = |member: &ValidatorId| {
+                furthest.is_some_and(|lost| keys(lost)[member.index()] != keys(&self.epochs)[member.index()])
+            };
+            committee.validators().filter(differs).collect()
+        };
+        Undone {
+            next_account: handoffs()
+                .map(Handoff::next_account)
+                .fold(self.accounts_believed(), u32::max)
+                .min(ACCOUNTS_MAX),
+            next_member: handoffs()
+                .filter_map(Handoff::loss)
+                .map(|loss| loss.next_member)
+                .fold(committee.size() as u16, u16::max),
+            generations: known.difference(&passed(&self.epochs)).copied().collect(),
+            crash_epoch: self.gives_up_crash_epoch(base),
+            protocol: furthest
+                .filter(|lost| lost.current().config.protocol != protocol)
+                .map(|_| protocol.into()),
+            validator_keys: replaced(|epochs| &epochs.current().keys),
+            operator_keys: replaced(EpochChain::operators),
+            switch: self.certified.pending_switch.clone(),
+        }
+    }
+
+    pub(super) fn gives_up_crash_epoch(&self, base: Frontier) -> bool {
+        self.lost.iter().any(|lost| lost.is_in_a_crash_epoch_beyond(&self.epochs, &base))
+    }
+
+    /// The most accounts that a validator has known of, as far as it is believed.
+    fn accounts_believed(&self) -> u32 {
+        let liars_max = self.signers.committee().liars_max();
+        let sure = self.accounts.get(liars_max).or(self.accounts.last()).copied().unwrap_or_default();
+        self.accounts.first().map_or(0, |most| sure.saturating_add(ACCOUNTS_ON_HEARSAY_MAX).min(*most))
+    }
+
+    /// Why only the members can know which account numbers the lost blocks have given out, if that is so.
+    pub(super) fn doubt_of_numbers(&self, decision: &Decision) -> Option<String> {
+        let most = self.accounts.first().copied().unwrap_or_default();
+        let doubt = if !self.past_remembered_under.contains(&self.model_after(decision.base)) {
+            "too few validators have their own disks or their files `epochs` to know which account numbers were given out"
+                .into()
+        } else if most > self.accounts_believed() {
+            format!("a validator says that there were {most} accounts, and too few bear that out")
+        } else {
+            return None;
+        };
+        decision.accepts_loss.then_some(doubt)
+    }
+
+    /// For a decision for which the members have named no next account.
+    pub fn require_numbers_known(&self, decision: &Decision) -> Result<(), Failure> {
+        let Some(doubt) = self.doubt_of_numbers(decision) else { return Ok(()) };
+        let message = format!(
+            "{doubt}, so a new account could get an undone one's number, and its payments. Bring back more validators. If \
+             none can come back, ask every member for the highest account number that it has ever been given, on any chain, \
+             and propose with --next-account above all of those"
+        );
+        Err(Failure::not_now("may_reuse_accounts", message).with("no_answer", self.silent()))
+    }
+
+    /// Refuses a decision that retires numbers far beyond those that the validators know of, or the user's `highest`.
+    pub fn require_numbers_spared(&self, decision: &Decision, highest: Option<u32>) -> Result<(), Failure> {
+        let (known, next) = (
+            self.undone(decision.base).next_account.max(highest.unwrap_or_default()),
+            decision.undone.next_account,
+        );
+        if let Some(highest) = highest.filter(|&highest| decision.accepts_loss && next <= highest) {
+            let message = format!(
+                "account {highest} would be given out again, since the next would be number {next}. Propose with a \
+                 --next-account just above it"
+            );
+            return Err(Failure::input("reuses_accounts", message));
+        }
+        if next <= known.saturating_add(ACCOUNTS_ON_HEARSAY_MAX) {
+            return Ok(());
+        }
+        let message = format!(
+            "the next account would be number {next}, and none above {known} is known to have been given out. Those \
+             between would be used up for good, and fill every validator's memory. Propose with a --next-account just \
+             above the members' highest number. If that really is so high, name it with --highest-account"
+        );
+        Err(Failure::input("wastes_accounts", message))
+    }
+}
