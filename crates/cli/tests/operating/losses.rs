@@ -189,6 +189,35 @@ fn new_machines_take_part_in_a_recovery_after_an_operator_key_was_replaced() {
     assert_eq!(doomed.run("balance 1").done()["balance"], 1003);
 }
 
+/// The motion's new key has leaked meanwhile, and the loss has put the motion's number back.
+#[test]
+fn neither_approvals_nor_an_offline_order_outlive_their_generation() {
+    let (mut doomed, runtime) = (Doomed::start(), Runtime::new().unwrap());
+    let key = doomed.run("keygen --out leaked.key").done()["public_key"].clone();
+    doomed
+        .run(&format!("operator propose change.json --member 1 --public-key {}", key.as_str().unwrap()))
+        .done();
+    approve(&doomed.net.folder, "operator approve change.json");
+    let carried = Height(number(&doomed.run("operator submit change.json --member 0").done()["height"]));
+    let mut block = runtime.block_on(doomed.client(&runtime).block(carried)).unwrap().block;
+    let sign_freeze = "account freeze 20 --name freeze --sign-to freeze.json --valid-hours 1";
+    doomed.run(sign_freeze).done();
+    doomed.recover(&ALL);
+
+    doomed.run("operator submit change.json --member 0").fails(1, "propose it again");
+    let client = doomed.client(&runtime);
+    runtime.block_on(client.epoch(EpochNumber(2))).unwrap();
+    let operator = client.network().genesis.test.unwrap().key(TestKey::Operator(ValidatorId(0)));
+    let replay = client.sign(&operator, None, block.entries.remove(0).submission.content.action);
+    assert_eq!(runtime.block_on(client.submit(&replay, None)).unwrap().outcomes(), [Outcome::NotApproved]);
+
+    doomed.run("order send freeze.json").fails(1, "another generation");
+    doomed.run("checkpoint --out checkpoint.json").done();
+    doomed.run(sign_freeze).done();
+    assert_eq!(doomed.run("order send freeze.json").done()["repeat"], false);
+    assert_eq!(doomed.run("balance 20").done()["frozen"], true);
+}
+
 #[test]
 fn no_guess_of_the_next_account_uses_up_the_ledger() {
     let mut doomed = Doomed::start();

@@ -90,6 +90,7 @@ fn two_of_four_lose_their_disks_and_the_members_recover_with_every_receipt() {
     assert_eq!(proposed["own_disks"], json!([2, 3]));
     assert_eq!((&proposed["may_lose_receipts"], &proposed["accepts_loss"]), (&json!(true), &json!(false)));
     assert_eq!(folder.run("recover show decision.json").done()["loss_takes_a_liar"], true);
+    folder.run("recover approve decision.json --member 0").fails(2, "--accept-risk");
     folder.run("recover submit decision.json").fails(1, "0 of the 3 approvals");
     approve(folder, "recover approve decision.json");
     for _run in 0..2 {

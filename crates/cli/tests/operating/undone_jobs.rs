@@ -85,17 +85,6 @@ fn an_idle_client_trusts_its_receipts_for_parts_only_if_a_recovery_has_kept_them
 }
 
 #[test]
-fn an_offline_order_is_not_called_expired_although_a_loss_has_outdated_its_present_id() {
-    let mut doomed = Doomed::start();
-    doomed.pay(2);
-    doomed.run("account freeze 20 --sign-to freeze.json --valid-hours 1").done();
-    doomed.recover(&ALL);
-    // It settles at once if the file's next id is due already.
-    let sent = doomed.run("order send freeze.json --timeout 3");
-    assert!(matches!(sent.exit, 0 | 3 | 4), "{sent:?}");
-}
-
-#[test]
 fn a_job_that_waits_through_a_recovery_calls_no_undone_line_settled() {
     let mut doomed = Doomed::start();
     // Each payer has enough for half of its lines.

@@ -126,7 +126,7 @@ impl Findings {
         let expected = Undone { next_account: known.next_account.max(undone.next_account), ..known };
         validators[..] == self.signers.keys[..]
             && self.epochs.handoffs().generations_passed().eq(follows.iter().copied())
-            && *undone == if *accepts_loss { expected } else { Undone::default() }
+            && (!accepts_loss || *undone == expected)
     }
 
     /// How many validators must seal a decision on `base`. Too few must be left to bear out a chain that it gives up.
