@@ -184,6 +184,8 @@ fn a_validator_that_holds_one_recovery_and_remembers_an_unrelated_one_waits_for_
 #[test]
 fn a_validator_that_remembers_a_crash_epoch_seals_only_a_decision_that_says_it_gives_one_up() {
     let mut core = laggard(Height(1));
+    let genesis = KEYS.genesis(Committee::new(4), "pbft", FaultModel::Byzantine, Timestamp(0));
+    core.chain.epochs = EpochChain::new(&genesis);
     let pilot = handoff(&core, Round(0), 1, FaultModel::Crash, None);
     core.on_remembered(core.chain.epochs.branch(&[pilot]).unwrap());
     let mut decision = decision(&core, &[], true);
