@@ -70,6 +70,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }}'s certificate expires within 30 days."
 
+      - alert: SwitchyardClientAuthorityExpires
+        expr: switchyard_client_authority_valid_seconds < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "A client or an authority that {{ $labels.instance }} lists expires within 30 days, or has expired."
+
       - alert: SwitchyardFilesNotInForce
         expr: switchyard_files_not_in_force == 1
         for: 5m

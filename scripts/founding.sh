@@ -165,7 +165,7 @@ expect "a payment under the old key" "$refusal" unauthorised
 
 step "Alder loses its whole machine, and sets up another from its key and the signed genesis"
 crash alder
-rm -r alder/{config.toml,genesis.json,mark,data,api.key,api.pem,clients.pem,client}
+rm -r alder/{config.toml,genesis.json,mark,data,api.key,api.pem,clients.pem,readers.pem,client}
 at alder init --net founding --dir . --replace 0 --tls >/dev/null
 exchange_certificates
 start alder

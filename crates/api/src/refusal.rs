@@ -28,7 +28,7 @@ impl Cause {
             Self::Expired | Self::Early | Self::UnknownPayer | Self::OutOfOrder | Self::HistoryUnknown => {
                 Code::FailedPrecondition
             }
-            Self::Unauthorised => Code::PermissionDenied,
+            Self::Unauthorised | Self::ReadOnly => Code::PermissionDenied,
             Self::OutcomeUnknown | Self::Unspecified => Code::Unknown,
         }
     }

@@ -8,12 +8,13 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioIo;
 use switchyard_api::{REPLY_HANDOFFS_MAX, ValidatorClient};
 use switchyard_types::ValidatorId;
-use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
-use tower::ServiceExt;
+use tokio_rustls::rustls::pki_types::ServerName;
+use tonic::transport::{Channel, Endpoint};
+use tower::{BoxError, ServiceExt};
 
-use crate::file::read_text;
 use crate::line::{Line, Watched};
-use crate::{Credentials, Error, Network};
+use crate::tls::Tls;
+use crate::{Error, Network};
 
 const CONNECT_WAIT_MAX: Duration = Duration::from_secs(5);
 /// Only clears away connections to machines that have vanished: failing over does not wait for it.
@@ -28,7 +29,7 @@ pub(crate) type Api = ValidatorClient<Channel>;
 
 /// One for each validator. Needs a Tokio runtime.
 pub(crate) fn open_all(network: &Network) -> Result<Vec<(Api, Arc<Line>)>, Error> {
-    let tls = network.tls.as_ref().map(tls_config).transpose()?;
+    let tls = network.tls.as_ref().map(Tls::new).transpose()?;
     let reply_bytes_max =
         SHORT_REPLY_BYTES_MAX.max(HANDOFF_PAGE_BYTES_PER_VALIDATOR * network.committee().size());
     let open = |validator: ValidatorId| {
@@ -40,46 +41,49 @@ pub(crate) fn open_all(network: &Network) -> Result<Vec<(Api, Arc<Line>)>, Error
     network.committee().validators().map(open).collect()
 }
 
-fn tls_config(credentials: &Credentials) -> Result<ClientTlsConfig, Error> {
-    let identity = Identity::from_pem(read_text(&credentials.certificate)?, read_text(&credentials.key)?);
-    let authorities = Certificate::from_pem(read_text(&credentials.ca)?);
-    Ok(ClientTlsConfig::new().ca_certificate(authorities).identity(identity))
-}
-
-fn open(address: &str, tls: Option<ClientTlsConfig>) -> Result<(Api, Arc<Line>), String> {
-    let scheme = if tls.is_some() { "https" } else { "http" };
-    let endpoint = Endpoint::from_shared(format!("{scheme}://{address}"))
+fn open(address: &str, tls: Option<Arc<Tls>>) -> Result<(Api, Arc<Line>), String> {
+    // The dialler adds TLS itself, because the library's settings for it are fixed when a channel is made.
+    let endpoint = Endpoint::from_shared(format!("http://{address}"))
         .ok()
         .filter(|endpoint| endpoint.uri().port().is_some())
         .ok_or("it is not of the form host:port")?
         .connect_timeout(CONNECT_WAIT_MAX)
         .http2_keep_alive_interval(KEEP_ALIVE)
         .keep_alive_timeout(KEEP_ALIVE);
-    let endpoint = match tls {
-        Some(tls) => endpoint.tls_config(tls).map_err(
-            |_| "api-ca.pem, client.pem and client.key must be PEM, with a key that fits the certificate",
-        )?,
-        None if endpoint.uri().host().is_some_and(is_loopback) => endpoint,
-        None => {
-            return Err(
-                "off loopback, the network's folder needs api-ca.pem, client.pem and client.key".into()
-            );
-        }
-    };
+    let host = endpoint.uri().host().unwrap_or_default().trim_matches(['[', ']']).to_owned();
     let (mut dialler, line) = (HttpConnector::new(), Arc::<Line>::default());
     dialler.enforce_http(false);
     dialler.set_nodelay(true);
     // It shares this time among a name's addresses.
     dialler.set_connect_timeout(Some(CONNECT_WAIT_MAX));
     let watched = line.clone();
-    let watch =
-        move |socket: TokioIo<_>| TokioIo::new(Watched { socket: socket.into_inner(), line: watched });
-    let channel = endpoint.connect_with_connector_lazy(dialler.map_response(watch));
+    let dialler = dialler
+        .map_response(move |socket: TokioIo<_>| Watched { socket: socket.into_inner(), line: watched });
+    let channel = match tls {
+        Some(tls) => {
+            let name = ServerName::try_from(host).map_err(|error| error.to_string())?;
+            let secure = move |socket| async move {
+                Ok::<_, BoxError>(TokioIo::new(tls.connector()?.connect(name, socket).await?))
+            };
+            let origin = format!("https://{address}").parse().expect("only the scheme differs");
+            endpoint
+                .origin(origin)
+                .connect_with_connector_lazy(dialler.map_err(BoxError::from).and_then(secure))
+        }
+        None if is_loopback(&host) => {
+            endpoint.connect_with_connector_lazy(dialler.map_response(TokioIo::new))
+        }
+        None => {
+            return Err(
+                "off loopback, the network's folder needs api-ca.pem, client.pem and client.key".into()
+            );
+        }
+    };
     Ok((ValidatorClient::new(channel), line))
 }
 
 fn is_loopback(host: &str) -> bool {
-    host == "localhost" || host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+    host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
 }
 
 #[cfg(test)]

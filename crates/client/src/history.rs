@@ -96,7 +96,7 @@ impl Client {
         // Only a time near the validators' clocks ends a hold on block time. But this machine's clock may be fast, and
         // they close nothing that is still to come, so it asks for each in turn.
         let present = Timestamp(crate::now().0.saturating_sub(limits::ID_EARLY_MAX.as_micros() as u64));
-        let mut ends = [time.max(present), time];
+        let (mut ends, mut is_reader) = ([time.max(present), time], false);
         loop {
             let newest = self.latest_header().await?;
             if newest.time >= time {
@@ -104,12 +104,16 @@ impl Client {
             }
             let is_to_come = time > crate::now() + limits::ID_EARLY_MAX && time.0 > newest.time.0 + 1;
             if Instant::now() >= deadline || is_to_come {
-                return Err(Error::Behind { detail: "the period has not ended on the chain".into() });
+                let why = if is_reader { ", and a client that may only read cannot close it" } else { "" };
+                return Err(Error::Behind { detail: format!("the period has not ended on the chain{why}") });
             }
             // If this validator fails, another is asked in the next round.
             let request = HeightAtRequest { time_us: ends[0].0, close: true };
             let close = |link: Arc<Link>| async move { Ok(link.api.clone().get_height_at(request).await?) };
-            self.read(Some(self.any_validator()), close).await.ok();
+            if !is_reader {
+                let asked = self.read(Some(self.any_validator()), close).await;
+                is_reader = matches!(asked, Err(Error::Unknown { last: Some(Cause::ReadOnly), .. }));
+            }
             ends.reverse();
             sleep(CLOSING_POLL_INTERVAL).await;
         }

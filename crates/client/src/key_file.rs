@@ -1,4 +1,4 @@
-//! A key file holds an Ed25519 seed in hexadecimal and a newline, and only its owner may read it.
+//! A key file holds an Ed25519 seed in hexadecimal and a newline, and is not for other users to read.
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
@@ -27,7 +27,8 @@ pub fn read_seed(path: &Path) -> Result<[u8; 32], FileError> {
     let seed = hex::FromHex::from_hex(read_text(path)?.trim())
         .map_err(|_| FileError::new(path, "not a key file, which holds 64 hexadecimal digits"))?;
     let mode = fs::metadata(path).map_err(|error| FileError::new(path, error))?.permissions().mode();
-    if mode & 0o077 != 0 {
+    // Kubernetes mounts a secret read-only, owned by root, and lets the pod read it through a group.
+    if mode & 0o077 != 0 && mode & 0o777 != 0o440 {
         return Err(FileError::new(path, "other users can read or change this key: run `chmod 600` on it"));
     }
     Ok(seed)
@@ -51,7 +52,18 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("key");
         generate(&path).unwrap();
-        fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
-        assert!(read_seed(&path).unwrap_err().reason.contains("chmod 600"));
+        for mode in [0o640, 0o460, 0o444, 0o604] {
+            fs::set_permissions(&path, fs::Permissions::from_mode(mode)).unwrap();
+            assert!(read_seed(&path).unwrap_err().reason.contains("chmod 600"));
+        }
+    }
+
+    #[test]
+    fn a_key_that_is_mounted_read_only_for_a_group_is_read() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("key");
+        write(&path, &[7; 32]).unwrap();
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o440)).unwrap();
+        assert_eq!(read_seed(&path).unwrap(), [7; 32]);
     }
 }

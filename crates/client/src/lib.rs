@@ -35,6 +35,7 @@ mod status;
 mod stream;
 mod submit;
 mod switch;
+mod tls;
 mod trail;
 mod unsent;
 mod whole_list;

@@ -173,11 +173,15 @@ impl Link {
             Setback::Unreachable { reason, .. } => reason.clone(),
             other => format!("it {other}"),
         };
+        let failure = |sent| match setback.cause() {
+            Some(switchyard_api::Cause::ReadOnly) => setback.clone(),
+            _ => Setback::Unreachable { reason: reason.clone(), sent },
+        };
         for waiting in ended.sent.into_values() {
-            let _ = waiting.send(Err(Setback::Unreachable { reason: reason.clone(), sent: true }));
+            let _ = waiting.send(Err(failure(true)));
         }
         for (_, waiting) in ended.queued {
-            let _ = waiting.send(Err(Setback::Unreachable { reason: reason.clone(), sent: false }));
+            let _ = waiting.send(Err(failure(false)));
         }
         ended.writer.into_iter().for_each(Waker::wake);
         ended.reader.iter().for_each(AbortHandle::abort);

@@ -11,14 +11,19 @@ use crate::race::is_final;
 /// A validator's text is cut to this length.
 const DETAIL_CHARS_MAX: usize = 300;
 /// The libraries' words, which are all that reaches us, and what they mean.
-const TLS_FAILURES: [(&str, &str); 5] = [
-    ("certificate expired", "its certificate has expired"),
-    ("CertificateExpired", "this client's certificate has expired"),
+const TLS_FAILURES: [(&str, &str); 10] = [
+    ("certificate expired", "its certificate, or an authority's above it, has expired"),
+    ("certificate not valid yet", "its certificate, or an authority's above it, is not valid yet"),
+    ("certificate: Revoked", "its certificate, or an authority's above it, is revoked"),
+    ("certificate not valid for name", "its certificate is not for this address"),
+    ("certificate: UnknownIssuer", "its certificate is not in api-ca.pem"),
     (
-        "received fatal alert",
-        "it does not admit this client: its member must add client.pem to its clients.pem",
+        "CertificateExpired",
+        "this client's certificate, or an authority's above it, has expired or is not valid yet",
     ),
-    ("invalid peer certificate", "its certificate is not in api-ca.pem, or is not for this address"),
+    ("CertificateRevoked", "this client's certificate, or an authority's above it, is revoked"),
+    ("alert: UnknownCA", "it does not admit this client: its member must add client.pem to its clients.pem"),
+    ("received fatal alert", "it does not admit this client, whose certificate it cannot use"),
     ("frame with invalid size", "it may want TLS, which needs api-ca.pem, client.pem and client.key"),
 ];
 

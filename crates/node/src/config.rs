@@ -75,8 +75,11 @@ pub enum LogLevel {
 pub struct ApiTls {
     pub certificate: PathBuf,
     pub key: PathBuf,
-    /// The authorities whose clients are admitted.
+    /// The clients that are admitted, or their authorities, and any revocation lists.
     pub client_authority: PathBuf,
+    /// The same for clients that may only read.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reader_authority: Option<PathBuf>,
 }
 
 /// Refused unless the genesis is that of a test network.
@@ -171,7 +174,11 @@ impl Config {
     pub(crate) fn within(mut self, folder: &Path) -> Self {
         let own = [&mut self.genesis, &mut self.key, &mut self.mark_folder, &mut self.data, &mut self.pid];
         let tls = self.api_tls.iter_mut();
-        let tls = tls.flat_map(|tls| [&mut tls.certificate, &mut tls.key, &mut tls.client_authority]);
+        let tls = tls.flat_map(|tls| {
+            [&mut tls.certificate, &mut tls.key, &mut tls.client_authority]
+                .into_iter()
+                .chain(&mut tls.reader_authority)
+        });
         let test = self.test.iter_mut().flat_map(|test| test.account_keys.iter_mut().chain(&mut test.wan));
         for path in own.into_iter().chain(tls).chain(test) {
             *path = folder.join(&path);

@@ -91,20 +91,23 @@ pub(crate) fn read_wan(path: &Path) -> Result<Wan, NodeError> {
 
 /// The contents of the files of [`ApiTls`], in its order.
 #[derive(Clone, PartialEq)]
-pub(crate) struct TlsFiles([Vec<u8>; 3]);
+pub(crate) struct TlsFiles([Vec<u8>; 4]);
 
 impl TlsFiles {
     pub fn read(files: &ApiTls) -> Result<Self, NodeError> {
         let read = |action, path: &Path| fs::read(path).map_err(NodeError::file(action, path));
+        let readers =
+            files.reader_authority.as_ref().map(|path| read("read the API's reader authority", path));
         Ok(Self([
             read("read the API's certificate", &files.certificate)?,
             read("read the API's key", &files.key)?,
             read("read the API's client authority", &files.client_authority)?,
+            readers.transpose()?.unwrap_or_default(),
         ]))
     }
 
     pub fn parse(&self) -> Result<Tls, NodeError> {
-        let [certificate, key, client_authority] = &self.0;
-        Ok(Tls::new(certificate, key, client_authority)?)
+        let [certificate, key, client_authority, reader_authority] = &self.0;
+        Ok(Tls::new(certificate, key, client_authority, reader_authority)?)
     }
 }

@@ -88,6 +88,9 @@ pub struct Surroundings {
     pub disks: Vec<DiskSpace>,
     /// When the client API's certificate is valid, in seconds since 1970.
     pub certificate: Option<Range<i64>>,
+    /// For how long every listed client and authority stays valid.
+    pub listed_valid_seconds: Option<i64>,
+    pub access_warnings: Vec<String>,
     /// Why the validator's files say something else than it does.
     pub file_trouble: Option<String>,
 }

@@ -60,9 +60,12 @@ impl Live {
                 taken = Some(files);
             }
             let folders = [("data", &config.data), ("mark", &config.mark_folder)];
+            let tls = self.tls.as_ref().map(|tls| tls.borrow().clone());
             monitor.set_surroundings(Surroundings {
                 disks: folders.into_iter().filter_map(|(folder, path)| space(folder, path)).collect(),
-                certificate: self.tls.as_ref().map(|tls| tls.borrow().validity.clone()),
+                certificate: tls.as_ref().map(|tls| tls.validity.clone()),
+                listed_valid_seconds: tls.as_ref().and_then(Tls::listed_valid_seconds),
+                access_warnings: tls.iter().flat_map(Tls::warnings).collect(),
                 file_trouble: trouble.clone(),
             });
             if !monitor.health().hung {

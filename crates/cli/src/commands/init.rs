@@ -17,6 +17,7 @@ use crate::report::Report;
 
 /// Within the validator's folder: a `--net` folder for the member's own clients.
 pub const CLIENT_FOLDER: &str = "client";
+const READERS_FILE: &str = "readers.pem";
 
 /// Set up a member's validator from a genesis that every member has signed
 #[derive(clap::Args)]
@@ -130,12 +131,13 @@ fn write_client_folder(home: &Path, network: &Network, config: &Config) -> Resul
 }
 
 /// The validator admits the member's first client, which trusts the validator. Others are added by appending
-/// their certificates to the two lists.
+/// their certificates to the lists.
 fn write_credentials(home: &Path, member: ValidatorId, host: &Host) -> Result<ApiTls, Failure> {
     let tls = ApiTls {
         certificate: "api.pem".into(),
         key: "api.key".into(),
         client_authority: "clients.pem".into(),
+        reader_authority: Some(READERS_FILE.into()),
     };
     let files = ApiTls { certificate: home.join(&tls.certificate), key: home.join(&tls.key), ..tls.clone() };
     write_api_identity(home, &files, member, &[host.bare_name()])?;
@@ -145,6 +147,11 @@ fn write_credentials(home: &Path, member: ValidatorId, host: &Host) -> Result<Ap
         write_client_identity(&home.join(CLIENT_FOLDER))?;
     }
     copy(&certificate, &home.join(&tls.client_authority))?;
+    write_file(
+        &home.join(READERS_FILE),
+        "# Append the certificates of clients that may only read.\n",
+        Placement::Replace,
+    )?;
     Ok(tls)
 }
 

@@ -12,8 +12,14 @@ use crate::failure::Failure;
 /// Enough of a file to tell what it is, even below a certificate's readable summary.
 const HEAD_BYTES: u64 = 16 << 10;
 /// What describes a network or a validator.
-const SETTINGS: [&str; 4] =
-    [Network::GENESIS_FILE, Network::ADDRESS_FILE, Network::LOCAL_FILE, switchyard_node::CONFIG_FILE];
+const SETTINGS: [&str; 6] = [
+    Network::GENESIS_FILE,
+    Network::ADDRESS_FILE,
+    Network::LOCAL_FILE,
+    switchyard_node::CONFIG_FILE,
+    "clients.pem",
+    "readers.pem",
+];
 
 /// Reserving it before anything is sent finds a bad path while that is still harmless.
 pub struct Destination {
@@ -103,7 +109,10 @@ fn check_not_precious(path: &Path) -> Result<(), Failure> {
     let text = String::from_utf8_lossy(&head);
     let holds = if hex::decode(text.trim()).is_ok_and(|seed| seed.len() == 32) {
         "a key"
-    } else if text.lines().any(|line| line.starts_with("-----BEGIN ")) {
+    } else if text
+        .lines()
+        .any(|line| line.trim_start_matches([' ', '\t', '\u{feff}']).starts_with("-----BEGIN "))
+    {
         "a key or a certificate"
     } else if text.starts_with("SWYDDISK") {
         "a validator's data"

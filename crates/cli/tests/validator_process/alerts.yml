@@ -8,6 +8,7 @@ tests:
       - { series: 'switchyard_voters', values: 4+0x60 }
       - { series: 'switchyard_quorum', values: 3+0x60 }
       - { series: 'switchyard_certificate_valid_seconds', values: 90000000+0x60 }
+      - { series: 'switchyard_client_authority_valid_seconds', values: 90000000+0x60 }
       - { series: 'switchyard_disk_free_bytes', values: 400+0x60 }
       - { series: 'switchyard_disk_size_bytes', values: 1000+0x60 }
     promql_expr_test:
@@ -74,9 +75,11 @@ tests:
       - { series: 'switchyard_disk_free_bytes', values: 80+0x60 }
       - { series: 'switchyard_disk_size_bytes', values: 1000+0x60 }
       - { series: 'switchyard_certificate_valid_seconds', values: 604800+0x60 }
+      - { series: 'switchyard_client_authority_valid_seconds', values: 604800+0x60 }
     promql_expr_test:
       - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples:
           - { labels: '{alertname="SwitchyardDiskLow", severity="warning"}', value: 1 }
           - { labels: '{alertname="SwitchyardCertificateExpiresSoon", severity="warning"}', value: 1 }
+          - { labels: '{alertname="SwitchyardClientAuthorityExpires", severity="warning"}', value: 1 }

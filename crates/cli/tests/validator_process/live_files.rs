@@ -101,6 +101,89 @@ fn a_change_that_cannot_be_taken_is_reported_and_the_old_settings_stay() {
     }
 }
 
+impl Validator {
+    /// Gives the network's folder a client of a new authority, which expires in a week. Returns the authority's
+    /// certificate, and a list that revokes the client.
+    fn issue_client(&self) -> (String, String) {
+        use rcgen::*;
+        let (now, week) = (std::time::SystemTime::now(), Duration::from_secs(7 * 24 * 60 * 60));
+        let (mut authority, mut client) = (CertificateParams::default(), CertificateParams::default());
+        authority.distinguished_name.push(DnType::CommonName, "bank");
+        (authority.is_ca, authority.not_after) =
+            (IsCa::Ca(BasicConstraints::Unconstrained), (now + week).into());
+        let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate().unwrap()).unwrap();
+        client.serial_number = Some(7.into());
+        let key = KeyPair::generate().unwrap();
+        let chain = client.signed_by(&key, &authority).unwrap().pem() + &authority.pem();
+        fs::write(self.net.path().join("client.pem"), chain).unwrap();
+        fs::write(self.net.path().join("client.key"), key.serialize_pem()).unwrap();
+        let entry = RevokedCertParams {
+            serial_number: 7.into(),
+            revocation_time: now.into(),
+            reason_code: None,
+            invalidity_date: None,
+        };
+        let list = CertificateRevocationListParams {
+            this_update: now.into(),
+            next_update: (now + week).into(),
+            crl_number: 1.into(),
+            issuing_distribution_point: None,
+            revoked_certs: vec![entry],
+            key_identifier_method: KeyIdMethod::Sha256,
+        };
+        (authority.pem(), list.signed_by(&authority).unwrap().pem().unwrap())
+    }
+}
+
+#[test]
+fn a_running_client_is_shut_out_when_revoked_and_comes_back_with_renewed_files() {
+    use switchyard_client::{Client, Network, Options};
+    let (validator, runtime) = (with_tls(), tokio::runtime::Runtime::new().unwrap());
+    let (authority, revocation) = validator.issue_client();
+    validator.edit("clients.pem", |_| authority);
+    let (_running, _context) = (validator.start(""), runtime.enter());
+    let options = Options { only: None, timeout: Duration::from_secs(1) };
+    let client = Client::new(Network::load(validator.net.path()).unwrap(), options).unwrap();
+    let read = || runtime.block_on(client.latest_header());
+    eventually(|| read().ok());
+
+    validator.edit("clients.pem", |text| text + &revocation);
+    eventually(|| read().err().filter(|error| error.to_string().contains("is revoked")));
+
+    reissue(&validator);
+    trust(&validator);
+    validator.edit("clients.pem", |text| text + &validator.issue_client().0);
+    eventually(|| read().ok());
+}
+
+#[test]
+fn a_reader_reads_but_does_not_pay_and_its_authoritys_expiry_is_announced() {
+    let validator = with_tls();
+    fs::write(validator.home.join("readers.pem"), validator.issue_client().0).unwrap();
+    validator.edit("config.toml", |text| text + "reader_authority = 'readers.pem'\n");
+    let _running = validator.start("");
+    validator.await_output(BALANCE, 0, "");
+    let before = validator.run("balance 0");
+
+    let (code, text) = validator.run("transfer --from 0 --to 1 --amount 5");
+    assert!(code != Some(0) && text.contains("read_only"), "{text}");
+    validator.await_output(
+        "statement --member 0 --since 2020-01-01 --until now --timeout 1",
+        3,
+        "may only read",
+    );
+    assert_eq!(validator.run("balance 0"), before);
+
+    for file in ["`api_tls.reader_authority`", "client.pem"] {
+        validator.await_output(
+            "status",
+            0,
+            &format!("{file}, the certificate of `CN=bank` expires within 7 days"),
+        );
+    }
+    validator.await_page("/metrics", "switchyard_client_authority_valid_seconds 60");
+}
+
 #[test]
 fn a_peers_new_address_is_dialled_without_a_restart() {
     let (validator, moved) = (Validator::among(2), TcpListener::bind("127.0.0.1:0").unwrap());

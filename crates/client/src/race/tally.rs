@@ -63,6 +63,13 @@ impl Tally {
         self.setbacks.retain(|(other, _)| *other != validator);
         self.setbacks.push((validator, setback.clone()));
         let Setback::Refused { cause, detail } = setback else { return Ok(0) };
+        // Each validator sets the role for itself. Even if all refuse, a liar may have passed the submission on.
+        if cause == Cause::ReadOnly
+            && (self.sole_source || self.saying(cause).count() == self.committee.size())
+        {
+            let detail = "read_only: every validator that was asked lets this client only read".into();
+            return Err(Error::Unknown { last: Some(cause), detail });
+        }
         if !is_final(cause) {
             return Ok(0);
         }

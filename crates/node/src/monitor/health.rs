@@ -70,7 +70,7 @@ impl Surroundings {
             .file_trouble
             .iter()
             .map(|trouble| format!("a change to its files is not in force: {trouble}"));
-        disks.chain(expiry).chain(files).collect()
+        disks.chain(expiry).chain(self.access_warnings.iter().cloned()).chain(files).collect()
     }
 }
 

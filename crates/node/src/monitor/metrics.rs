@@ -72,6 +72,12 @@ impl Page<'_> {
         self.gauges("disk_size_bytes", "The size of a folder's disk", "folder", size);
         let left = surroundings.certificate_seconds().map_or(f64::INFINITY, |left| left as f64);
         self.gauge("certificate_valid_seconds", "How long the client API's certificate stays valid", left);
+        let left = surroundings.listed_valid_seconds.map_or(f64::INFINITY, |left| left as f64);
+        self.gauge(
+            "client_authority_valid_seconds",
+            "How long every listed client and authority stays valid",
+            left,
+        );
         let trouble = u8::from(surroundings.file_trouble.is_some());
         self.gauge("files_not_in_force", "1 if a change to its files has not been taken", trouble);
     }

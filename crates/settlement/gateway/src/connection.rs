@@ -11,10 +11,12 @@ use std::task::{Context, Poll, ready};
 
 use hyper::server::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use rustls::pki_types::CertificateDer;
+use switchyard_trust::{Admission, Role, now};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use tonic::service::Routes;
@@ -31,21 +33,36 @@ pub async fn serve(
 ) {
     let flow = Arc::new(Flow { clogged: false.into(), turn_bytes_left: usize::MAX.into() });
     let socket = Socket { stream, caller: caller.clone(), flow: flow.clone() };
-    let Some(mut tls) = tls else { return serve_calls(socket, routes, &caller, &flow).await };
-    let acceptor = tls.borrow_and_update().acceptor.clone();
+    let Some(mut tls) = tls else { return serve_calls(socket, routes, Role::Writer, &caller, &flow).await };
+    let acceptor = tls.borrow().acceptor.clone();
     let Ok(Some(secured)) = timeout(HANDSHAKE_TIME_MAX, secure(socket, acceptor)).await else { return };
     let chain = secured.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
-    let shut_out = async {
-        while tls.changed().await.is_ok() {
-            if !tls.borrow().admits(&chain) {
-                return true;
-            }
-        }
-        false
-    };
+    let Some(admission) = tls.borrow_and_update().admit(&chain) else { return };
+    let role = admission.role;
     tokio::select! {
-        () = serve_calls(secured, routes, &caller, &flow) => {}
-        true = shut_out => tracing::info!("closed the connection of a client that is no longer admitted"),
+        () = serve_calls(secured, routes, role, &caller, &flow) => {}
+        () = lapse(admission, &chain, tls) => {
+            tracing::info!(?role, "closed the connection of a client that is no longer admitted in its role");
+        }
+    }
+}
+
+/// Returns once the client has been removed, revoked or given another role, or a certificate of its chain has expired.
+async fn lapse(mut admission: Admission, chain: &[CertificateDer<'_>], mut tls: watch::Receiver<Tls>) {
+    loop {
+        let expiry = async {
+            while admission.validity.contains(&now()) {
+                sleep(EXPIRY_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            Ok(()) = tls.changed() => {}
+            () = expiry => {}
+        }
+        match tls.borrow_and_update().admit(chain) {
+            Some(renewed) if renewed.role == admission.role => admission = renewed,
+            _ => return,
+        }
     }
 }
 
@@ -66,10 +83,12 @@ async fn secure(socket: Socket, tls: TlsAcceptor) -> Option<TlsStream<Socket>> {
 async fn serve_calls(
     io: impl AsyncRead + AsyncWrite + Unpin,
     routes: Routes,
+    role: Role,
     caller: &Arc<Caller>,
     flow: &Flow,
 ) {
-    let service = hyper::service::service_fn(|request| {
+    let service = hyper::service::service_fn(|mut request: hyper::Request<_>| {
+        request.extensions_mut().insert(role);
         let response = meter::serve(routes.clone(), caller, request);
         async { Ok::<_, Infallible>(response.await) }
     });

@@ -80,7 +80,7 @@ pub enum StartError {
     #[error("the client API may listen on {address}, which is not loopback, only with TLS: set [api_tls]")]
     TlsRequired { address: SocketAddr },
     #[error("the file that `api_tls.{setting}` names is unusable: {cause}")]
-    Tls { setting: &'static str, cause: Box<dyn std::error::Error + Send + Sync> },
+    Tls { setting: &'static str, cause: switchyard_trust::Unusable },
     #[error("the client API cannot start: {0}")]
     Io(#[from] io::Error),
 }

@@ -31,6 +31,8 @@ pub const STOCK_REQUEST_BYTES_MAX: usize = 512;
 pub const CODEC_BUFFER_BYTES: usize = 8 << 10;
 /// After a failure to accept, such as for want of file descriptors.
 pub const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+/// How often a connection compares the clock with its certificates' dates. One long timer would miss a step of the clock.
+pub const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
 pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
 /// On a slow line, a ping waits behind the replies that are on their way.

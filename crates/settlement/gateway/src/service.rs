@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use switchyard_api::validator_server::Validator;
 use switchyard_api::*;
+use switchyard_trust::Role;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::context::Context;
@@ -24,6 +25,16 @@ fn caller<T>(request: &Request<T>) -> Arc<Caller> {
     request.extensions().get::<Arc<Caller>>().expect("each call is metered").clone()
 }
 
+impl Service {
+    /// Every call that can change anything begins with this. `Witness` makes its calls through the same table.
+    fn require_writer<T>(&self, request: &Request<T>) -> Result<(), Refusal> {
+        match request.extensions().get() {
+            Some(Role::Writer) => Ok(()),
+            _ => Err(self.0.refusal(Cause::ReadOnly, "this validator lets this client only read")),
+        }
+    }
+}
+
 #[tonic::async_trait]
 impl Validator for Service {
     type SubmitStreamStream = Replies<Answers>;
@@ -32,10 +43,12 @@ impl Validator for Service {
     type FollowMovementsStream = Replies<Movements>;
 
     async fn submit(&self, request: Request<SubmitRequest>) -> Reply<ReceiptReply> {
+        self.require_writer(&request)?;
         reply(submit::call::one(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn submit_stream(&self, request: Request<Streaming<Submissions>>) -> Reply<Replies<Answers>> {
+        self.require_writer(&request)?;
         reply(submit::call::stream(&self.0, caller(&request), request))
     }
 
@@ -78,6 +91,9 @@ impl Validator for Service {
     }
 
     async fn get_height_at(&self, request: Request<HeightAtRequest>) -> Reply<HeightAtReply> {
+        if request.get_ref().close {
+            self.require_writer(&request)?;
+        }
         self.0.require_confirmed().await?;
         reply(read::height_at(&self.0, request.into_inner()).await)
     }
@@ -87,6 +103,7 @@ impl Validator for Service {
     }
 
     async fn recover(&self, request: Request<RecoverRequest>) -> Reply<RecoverReply> {
+        self.require_writer(&request)?;
         reply(decision::recover(&self.0, request.into_inner()).await)
     }
 

@@ -100,7 +100,12 @@ impl Spec {
         config.verifiers = self.verifiers.unwrap_or(fitting);
         config.prune_after_seconds = self.prune_after_seconds;
         let Credentials { ca, certificate, .. } = Credentials::in_folder(&shared(""));
-        let api_tls = ApiTls { certificate: ca, key: shared(API_KEY_FILE), client_authority: certificate };
+        let api_tls = ApiTls {
+            certificate: ca,
+            key: shared(API_KEY_FILE),
+            client_authority: certificate,
+            reader_authority: None,
+        };
         config.api_tls = network.tls.is_some().then_some(api_tls);
         let wan = self.wan.as_ref().map(|_| shared(WAN_FILE));
         config.test = Some(TestSettings { account_keys: Some(shared(ACCOUNT_KEYS_FILE)), wan });

@@ -87,6 +87,9 @@ struct Row {
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
     let client = args.net.connect()?;
+    if let Some(files) = &client.network().tls {
+        files.warnings()?.iter().for_each(|warning| note!("warning: {warning}"));
+    }
     let mut answers = BTreeMap::new();
     if let Some(validator) = args.net.validator {
         answers.insert(validator, Ok(View::of(&client, validator).await?));

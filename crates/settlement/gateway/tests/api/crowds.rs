@@ -84,7 +84,7 @@ async fn thousands_of_clients_are_admitted_and_one_that_is_struck_off_loses_its_
         (0..3_000).map(|number| identity(format!("switchyard client {number:016x}"))).collect();
     let admitting = |clients: &[(String, String)]| {
         let list: String = clients.iter().map(|(certificate, _)| certificate.as_str()).collect();
-        Tls::new(certificate.as_bytes(), key.as_bytes(), list.as_bytes()).unwrap()
+        Tls::new(certificate.as_bytes(), key.as_bytes(), list.as_bytes(), b"").unwrap()
     };
     let (change, tls) = watch::channel(admitting(&clients));
     let validator = Validator::start("127.0.0.1:0", Some(tls)).unwrap();

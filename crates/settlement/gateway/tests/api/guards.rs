@@ -4,15 +4,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
-use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
 use switchyard_api::*;
 use switchyard_engine::budget::CLIENT_BYTES_MAX;
-use switchyard_gateway::{StartError, Tls};
 use switchyard_types::limits::BATCH_BYTES_MAX;
 use switchyard_types::*;
 use tonic::body::Body;
 use tonic::codegen::http;
-use tonic::transport::{Certificate, Channel, ClientTlsConfig, Identity};
+use tonic::transport::Channel;
 use tonic::{Code, Status};
 use tonic_health::pb::HealthCheckRequest;
 use tonic_health::pb::health_check_response::ServingStatus;
@@ -121,55 +119,7 @@ async fn requests_that_are_never_finished_make_only_that_connection_busy() {
     validator.api().get_block(BlockRequest { height: 0 }).await.unwrap();
 }
 
-#[test]
-fn off_loopback_it_does_not_start_without_tls() {
-    assert!(matches!(Validator::start("0.0.0.0:0", None), Err(StartError::TlsRequired { .. })));
-    assert!(matches!(Tls::new(b"none", b"none", b"none"), Err(StartError::Tls { .. })));
-}
-
-struct Authority(CertifiedIssuer<'static, KeyPair>);
-
-impl Authority {
-    fn new() -> Self {
-        let mut parameters = CertificateParams::default();
-        parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-        Self(CertifiedIssuer::self_signed(parameters, KeyPair::generate().unwrap()).unwrap())
-    }
-
-    /// A certificate and its key.
-    fn issue(&self) -> (String, String) {
-        let (key, parameters) = (KeyPair::generate().unwrap(), CertificateParams::new(["127.0.0.1".into()]));
-        (parameters.unwrap().signed_by(&key, &self.0).unwrap().pem(), key.serialize_pem())
-    }
-
-    fn client(&self) -> Identity {
-        let (certificate, key) = self.issue();
-        Identity::from_pem(certificate, key)
-    }
-}
-
-#[tokio::test]
-async fn with_tls_only_authorised_clients_are_admitted() {
-    let (servers, clients, strangers) = (Authority::new(), Authority::new(), Authority::new());
-    let (certificate, key) = servers.issue();
-    let tls = Tls::new(certificate.as_bytes(), key.as_bytes(), clients.0.pem().as_bytes()).unwrap();
-    let validator = Validator::start("127.0.0.1:0", Some(tokio::sync::watch::channel(tls).1)).unwrap();
-    let anonymous = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(servers.0.pem()));
-    let secure = |tls| {
-        let endpoint = Channel::from_shared(format!("https://{}", validator.address)).unwrap();
-        endpoint.tls_config(tls).unwrap().connect_lazy()
-    };
-
-    assert!(health(validator.channel()).await.is_err());
-    for unadmitted in [anonymous.clone(), anonymous.clone().identity(strangers.client())] {
-        let status = health(secure(unadmitted)).await.unwrap_err();
-        assert!(format!("{status:?}").to_lowercase().contains("alert"), "{status:?}");
-    }
-    let mut admitted = ValidatorClient::new(secure(anonymous.identity(clients.client())));
-    assert_eq!(admitted.get_block(BlockRequest { height: 0 }).await.unwrap().get_ref().height, 0);
-}
-
-async fn health(channel: Channel) -> Result<ServingStatus, Status> {
+pub async fn health(channel: Channel) -> Result<ServingStatus, Status> {
     Ok(HealthClient::new(channel).check(HealthCheckRequest::default()).await?.get_ref().status())
 }
 

@@ -1,5 +1,6 @@
 //! The gateway over real sockets, on a real ledger and log. Each test plays the engine.
 
+mod access;
 mod chain;
 mod crowds;
 mod epochs;

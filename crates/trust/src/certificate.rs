@@ -1,0 +1,59 @@
+//! What the rules need to know of one certificate.
+
+use std::ops::Range;
+
+use x509_parser::prelude::{FromDer, X509Certificate, X509Version};
+
+use crate::Unusable;
+
+const DAY_SECONDS: i64 = 24 * 60 * 60;
+const NOTICE_SECONDS: i64 = 30 * DAY_SECONDS;
+const WARNINGS_MAX: usize = 5;
+
+pub fn parse(der: &[u8]) -> Result<X509Certificate<'_>, Unusable> {
+    let (_, certificate) = X509Certificate::from_der(der)
+        .map_err(|error| Unusable(format!("a certificate cannot be decoded: {error}")))?;
+    if certificate.version() != X509Version::V3 {
+        return Err(Unusable(format!(
+            "the certificate of `{}` is not of X.509 version 3: issue it again with basicConstraints",
+            certificate.subject()
+        )));
+    }
+    Ok(certificate)
+}
+
+pub fn is_authority(certificate: &X509Certificate) -> bool {
+    certificate.is_ca()
+        && certificate.key_usage().is_ok_and(|usage| usage.is_none_or(|usage| usage.value.key_cert_sign()))
+}
+
+pub fn validity(certificate: &X509Certificate) -> Range<i64> {
+    certificate.validity.not_before.timestamp()..certificate.validity.not_after.timestamp()
+}
+
+pub fn overlap(one: Range<i64>, other: Range<i64>) -> Range<i64> {
+    one.start.max(other.start)..one.end.min(other.end)
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Expiry {
+    pub at: i64,
+    subject: String,
+}
+
+impl Expiry {
+    pub fn of(certificate: &X509Certificate) -> Self {
+        Self { at: validity(certificate).end, subject: certificate.subject().to_string() }
+    }
+
+    /// Those that are still to come go first, so that old entries cannot hide them.
+    pub fn warnings(expiries: &[Self], now: i64) -> Vec<String> {
+        let mut due: Vec<_> = expiries.iter().filter(|expiry| expiry.at < now + NOTICE_SECONDS).collect();
+        due.sort_by_key(|&expiry| (expiry.at <= now, expiry));
+        let describe = |Self { at, subject }: &Self| match at - now {
+            ..=0 => format!("the certificate of `{subject}` has expired"),
+            left => format!("the certificate of `{subject}` expires within {} days", left / DAY_SECONDS + 1),
+        };
+        due.into_iter().take(WARNINGS_MAX).map(describe).collect()
+    }
+}

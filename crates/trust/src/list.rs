@@ -1,0 +1,195 @@
+//! A file that says whom to trust.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, HashSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustls::pki_types::pem::SectionKind;
+use rustls::pki_types::{CertificateDer, TrustAnchor, UnixTime};
+use rustls::{CertificateError, OtherError};
+use webpki::{EndEntityCert, Error, KeyUsage, VerifiedPath};
+use x509_parser::prelude::X509Certificate;
+
+use crate::certificate::{self, Expiry, is_authority, overlap};
+use crate::revocation::Revocations;
+use crate::{Unusable, handshake, pem};
+
+/// The certificates and revocation lists of `clients.pem`, `readers.pem` or `api-ca.pem`.
+///
+/// 1. A listed certificate is trusted as itself.
+/// 2. Only an authority, whose certificate says `CA:TRUE`, vouches for the certificates that it signs.
+/// 3. A certificate that a listed authority has signed stands or falls with that authority, even if it is listed too.
+/// 4. Every certificate from the peer's up to the listed one must be valid now, and in no revocation list.
+#[derive(Debug, Default)]
+pub struct TrustList {
+    /// The signed part of each certificate that rule 1 covers.
+    trusted: HashSet<Vec<u8>>,
+    anchors: Vec<TrustAnchor<'static>>,
+    /// The certificate of each anchor, since an anchor has no dates and no serial number.
+    roots: Vec<CertificateDer<'static>>,
+    intermediates: Vec<CertificateDer<'static>>,
+    revocations: Vec<Revocations>,
+    expiries: Vec<Expiry>,
+}
+
+/// What a peer has shown, and the terms on which it is judged.
+pub(crate) struct Claim<'a> {
+    pub own: &'a CertificateDer<'a>,
+    pub intermediates: &'a [CertificateDer<'a>],
+    pub usage: KeyUsage,
+    pub now: i64,
+    /// The files whose revocation lists count.
+    pub revokers: &'a [&'a TrustList],
+}
+
+impl TrustList {
+    pub fn parse(file: &[u8]) -> Result<Self, Unusable> {
+        let items = pem::items(file)?;
+        if let Some(item) =
+            items.iter().find(|item| !matches!(item.kind, SectionKind::Certificate | SectionKind::Crl))
+        {
+            return Err(Unusable(format!(
+                "it may hold only certificates and revocation lists, and has an item of the kind {:?}",
+                item.kind
+            )));
+        }
+        let all = |kind| items.iter().filter(move |item| item.kind == kind).map(|item| &item.der[..]);
+        let listed = all(SectionKind::Certificate).map(certificate::parse).collect::<Result<Vec<_>, _>>()?;
+        let revocations =
+            all(SectionKind::Crl).map(|der| Revocations::parse(der, &listed)).collect::<Result<_, _>>()?;
+        let mut list = Self { revocations, expiries: last_expiries(&listed), ..Self::default() };
+        let authorities: Vec<_> = listed.iter().filter(|one| is_authority(one)).collect();
+        for (one, der) in listed.iter().zip(all(SectionKind::Certificate)) {
+            let der = CertificateDer::from(der.to_vec());
+            if authorities.iter().any(|authority| has_issued(authority, one)) {
+                list.intermediates.extend(is_authority(one).then_some(der));
+                continue;
+            }
+            list.trusted.insert(one.tbs_certificate.as_ref().into());
+            if is_authority(one) {
+                let unusable =
+                    |error| Unusable(format!("the authority `{}` cannot be used: {error}", one.subject()));
+                list.anchors.push(webpki::anchor_from_trusted_cert(&der).map_err(unusable)?.to_owned());
+                list.roots.push(der);
+            }
+        }
+        Ok(list)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.trusted.is_empty()
+    }
+
+    /// When the first of its certificates expires, or did.
+    pub fn first_expiry(&self) -> Option<i64> {
+        self.expiries.iter().map(|expiry| expiry.at).min()
+    }
+
+    /// What the file's keeper should see to.
+    pub fn warnings(&self, now: i64) -> Vec<String> {
+        let mut warnings = Expiry::warnings(&self.expiries, now);
+        warnings.extend(self.revocations.iter().filter_map(|list| list.warning(&self.revocations, now)));
+        warnings
+    }
+
+    /// Returns the time for which the verdict holds.
+    pub(crate) fn check(&self, claim: &Claim) -> Result<Range<i64>, CertificateError> {
+        self.find_path(claim).map_err(|error| match error {
+            // Each of these says that neither the certificate nor an authority that has signed it is listed.
+            Error::UnknownIssuer
+            | Error::EndEntityUsedAsCa
+            | Error::InvalidSignatureForPublicKey
+            | Error::UnsupportedSignatureAlgorithmForPublicKeyContext(_) => CertificateError::UnknownIssuer,
+            Error::CertExpired { time, not_after } => CertificateError::ExpiredContext { time, not_after },
+            Error::CertNotValidYet { time, not_before } => {
+                CertificateError::NotValidYetContext { time, not_before }
+            }
+            Error::CertRevoked => CertificateError::Revoked,
+            other => CertificateError::Other(OtherError(Arc::new(other))),
+        })
+    }
+
+    fn find_path(&self, claim: &Claim) -> Result<Range<i64>, Error> {
+        let own = decode(claim.own)?;
+        let own_validity = claim.require_in_force(&own)?;
+        if self.trusted.contains(own.tbs_certificate.as_ref()) {
+            return Ok(own_validity);
+        }
+        let intermediates = [claim.intermediates, &self.intermediates].concat();
+        let validity = Cell::new(0..0);
+        let judge =
+            |path: &VerifiedPath| self.check_authorities(path, claim).map(|range| validity.set(range));
+        EndEntityCert::try_from(claim.own)?.verify_for_usage(
+            handshake::PROVIDER.signature_verification_algorithms.all,
+            &self.anchors,
+            &intermediates,
+            unix_time(claim.now),
+            claim.usage,
+            None,
+            Some(&judge),
+        )?;
+        Ok(overlap(own_validity, validity.take()))
+    }
+
+    /// Rules 2 and 4, of which the path builder checks nothing for the anchor.
+    fn check_authorities(&self, path: &VerifiedPath, claim: &Claim) -> Result<Range<i64>, Error> {
+        // A renewed authority has an equal anchor, so only the address tells which of the two is being tried.
+        let anchor = self.anchors.iter().position(|anchor| std::ptr::eq(anchor, path.anchor()));
+        let root = self.roots[anchor.ok_or(Error::UnknownIssuer)?].clone();
+        let authorities = path.intermediate_certificates().map(|one| one.der()).chain([root]);
+        authorities.zip(0..).try_fold(i64::MIN..i64::MAX, |validity, (der, authorities_below)| {
+            let authority = decode(&der)?;
+            let constraints = authority.basic_constraints().ok().flatten();
+            if constraints
+                .and_then(|of| of.value.path_len_constraint)
+                .is_some_and(|most| authorities_below > most)
+            {
+                return Err(Error::PathLenConstraintViolated);
+            }
+            if !is_authority(&authority) {
+                return Err(Error::EndEntityUsedAsCa);
+            }
+            Ok(overlap(validity, claim.require_in_force(&authority)?))
+        })
+    }
+}
+
+impl Claim<'_> {
+    /// Rule 4.
+    fn require_in_force(&self, certificate: &X509Certificate) -> Result<Range<i64>, Error> {
+        let (validity, time) = (certificate::validity(certificate), unix_time(self.now));
+        if self.revokers.iter().flat_map(|file| &file.revocations).any(|list| list.contains(certificate)) {
+            Err(Error::CertRevoked)
+        } else if self.now < validity.start {
+            Err(Error::CertNotValidYet { time, not_before: unix_time(validity.start) })
+        } else if self.now >= validity.end {
+            Err(Error::CertExpired { time, not_after: unix_time(validity.end) })
+        } else {
+            Ok(validity)
+        }
+    }
+}
+
+fn has_issued(authority: &X509Certificate, certificate: &X509Certificate) -> bool {
+    certificate.issuer().as_raw() != certificate.subject().as_raw()
+        && certificate.issuer().as_raw() == authority.subject().as_raw()
+        && certificate.verify_signature(Some(authority.public_key())).is_ok()
+}
+
+/// Leaves out a certificate that has been renewed with the same name and key, since its end changes nothing.
+fn last_expiries(listed: &[X509Certificate]) -> Vec<Expiry> {
+    let mut all: Vec<_> =
+        listed.iter().map(|one| ((one.subject().as_raw(), one.public_key().raw), Expiry::of(one))).collect();
+    all.sort();
+    BTreeMap::from_iter(all).into_values().collect()
+}
+
+fn decode(der: &[u8]) -> Result<X509Certificate<'_>, Error> {
+    certificate::parse(der).map_err(|_| Error::BadDer)
+}
+
+fn unix_time(seconds: i64) -> UnixTime {
+    UnixTime::since_unix_epoch(Duration::from_secs(seconds.max(0) as u64))
+}
