@@ -1,0 +1,269 @@
+//! One table of accounts with its Merkle tree, now and as it was some blocks ago.
+//!
+//! Cells lie in copy-on-write pages, each a whole subtree. A block's [`Undo`] keeps the old cells, and the
+//! old nodes from the pages' roots upwards. Old nodes within a page are hashed again when asked for.
+
+use std::borrow::Cow;
+
+use switchyard_crypto::hash_each;
+
+use crate::formats::*;
+use crate::pages::Pages;
+
+/// Four siblings, in two cache lines.
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct Family([[u8; 32]; 4]);
+
+impl Family {
+    fn bytes(&self) -> &[u8; 128] {
+        self.0.as_flattened().try_into().expect("four digests have 128 bytes")
+    }
+
+    fn without(&self, position: usize) -> Siblings {
+        std::array::from_fn(|i| Digest(self.0[i + usize::from(i >= position % 4)]))
+    }
+}
+
+type Level = Vec<Family>;
+
+/// What one block overwrote.
+#[derive(Default)]
+pub struct Undo<const CELL: usize> {
+    /// By ascending account.
+    cells: Vec<(u32, [u8; CELL])>,
+    /// By ascending [`node_key`].
+    nodes: Vec<(u32, [u8; 32])>,
+}
+
+/// Those of the newest blocks, oldest first. A method named `before` answers as if they were undone.
+pub trait Undos<'a, const CELL: usize>: DoubleEndedIterator<Item = &'a Undo<CELL>> + Clone {}
+impl<'a, const CELL: usize, T: DoubleEndedIterator<Item = &'a Undo<CELL>> + Clone> Undos<'a, CELL> for T {}
+
+fn node_key(level: usize, position: usize) -> u32 {
+    (level << 24 | position) as u32
+}
+
+/// The entries of a sorted list whose keys are among the `count` from `first`.
+fn within<T>(sorted: &[(u32, T)], first: u32, count: usize) -> impl Iterator<Item = &(u32, T)> {
+    let start = sorted.partition_point(|(key, _)| *key < first);
+    sorted[start..].iter().take_while(move |(key, _)| ((key - first) as usize) < count)
+}
+
+impl<const CELL: usize> Undo<CELL> {
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.cells[..]) + size_of_val(&self.nodes[..])
+    }
+}
+
+/// A leaf has `LEAF` bytes, and a page `4^PAGE_DEPTH` leaves. A node with no page below it is zero.
+pub struct Column<const CELL: usize, const LEAF: usize, const PAGE_DEPTH: usize> {
+    pages: Pages,
+    /// From the leaves' hashes up to the root.
+    levels: Vec<Level>,
+    /// How many pages the tree covers. The rest were added by the open block.
+    pages_hashed: usize,
+    /// Each cell that the open block has written, with the value before, in the order of writing.
+    written: Vec<(u32, [u8; CELL])>,
+}
+
+impl<const CELL: usize, const LEAF: usize, const PAGE_DEPTH: usize> Column<CELL, LEAF, PAGE_DEPTH> {
+    const LEAF_CELLS: usize = LEAF / CELL;
+    const PAGE_LEAVES: usize = 1 << (2 * PAGE_DEPTH);
+    pub const PAGE_CELLS: usize = Self::PAGE_LEAVES * Self::LEAF_CELLS;
+    pub const PAGE_BYTES: usize = Self::PAGE_LEAVES * LEAF;
+
+    pub fn new(table: Table, pages: Pages) -> Self {
+        let levels = vec![Level::new(); table.depth + 1];
+        let mut column = Self { pages, levels, pages_hashed: 0, written: Vec::new() };
+        column.close_block();
+        column
+    }
+
+    pub fn pages_for(cells: u32) -> usize {
+        (cells as usize).div_ceil(Self::PAGE_CELLS)
+    }
+
+    pub fn root(&self) -> Digest {
+        Digest(self.levels[self.levels.len() - 1][0].0[0])
+    }
+
+    pub fn get(&self, account: AccountId) -> &[u8; CELL] {
+        let index = account.0 as usize;
+        &self.pages.get(index / Self::PAGE_CELLS).as_chunks().0[index % Self::PAGE_CELLS]
+    }
+
+    /// `account` may be the first of a new page.
+    pub fn set(&mut self, account: AccountId, cell: [u8; CELL]) {
+        if account.0 as usize == self.pages.len() * Self::PAGE_CELLS {
+            self.pages.push(vec![0; Self::PAGE_BYTES].into());
+        }
+        let before = std::mem::replace(self.cell_mut(account.0 as usize), cell);
+        self.written.push((account.0, before));
+    }
+
+    fn cell_mut(&mut self, index: usize) -> &mut [u8; CELL] {
+        let page = self.pages.get_mut(index / Self::PAGE_CELLS);
+        &mut page.as_chunks_mut().0[index % Self::PAGE_CELLS]
+    }
+
+    /// Brings the tree up to date with all that was written since the last call.
+    pub fn close_block(&mut self) -> Undo<CELL> {
+        // Stable, so that the oldest value of each cell survives.
+        self.written.sort_by_key(|(account, _)| *account);
+        self.written.dedup_by_key(|(account, _)| *account);
+        let cells = self.written.to_vec();
+        self.written.clear();
+
+        let new_leaves = self.pages_hashed * Self::PAGE_LEAVES..self.pages.len() * Self::PAGE_LEAVES;
+        let old_leaves = Self::leaves_of(&cells).take_while(|leaf| *leaf < new_leaves.start);
+        let leaves = old_leaves.chain(new_leaves.clone()).collect();
+        self.fit_levels();
+        Undo { nodes: self.rehash(leaves), cells }
+    }
+
+    /// Undoes the newest block, before which there were `accounts`.
+    pub fn undo(&mut self, undo: &Undo<CELL>, accounts: u32) {
+        for (account, cell) in &undo.cells {
+            *self.cell_mut(*account as usize) = *cell;
+        }
+        for (key, node) in &undo.nodes {
+            let (level, position) = (*key as usize >> 24, *key as usize & 0xff_ffff);
+            self.levels[level][position / 4].0[position % 4] = *node;
+        }
+        self.pages.truncate(Self::pages_for(accounts));
+        self.fit_levels();
+        let leaves = self.pages.len() * Self::PAGE_LEAVES;
+        self.rehash(Self::leaves_of(&undo.cells).take_while(|leaf| *leaf < leaves).collect());
+    }
+
+    fn leaves_of(cells: &[(u32, [u8; CELL])]) -> impl Iterator<Item = usize> {
+        cells.iter().map(|(account, _)| *account as usize / Self::LEAF_CELLS)
+    }
+
+    fn fit_levels(&mut self) {
+        self.pages_hashed = self.pages.len();
+        let mut nodes = self.pages.len() * Self::PAGE_LEAVES;
+        for level in &mut self.levels {
+            nodes = nodes.div_ceil(4);
+            level.resize(nodes.max(1), Family::default());
+        }
+    }
+
+    /// Hashes the `dirty` leaves, which ascend, and all above them. Returns the nodes for an [`Undo`].
+    fn rehash(&mut self, mut dirty: Vec<usize>) -> Vec<(u32, [u8; 32])> {
+        let mut overwritten = Vec::new();
+        dirty.dedup();
+        let (pages, leaves) = (&self.pages, &mut self.levels[0]);
+        hash_each::<LEAF>(
+            &STATE_LEAF,
+            dirty.len(),
+            |i| &pages.get(dirty[i] / Self::PAGE_LEAVES).as_chunks().0[dirty[i] % Self::PAGE_LEAVES],
+            |i, digest| leaves[dirty[i] / 4].0[dirty[i] % 4] = digest,
+        );
+        for level in 1..self.levels.len() {
+            dirty.iter_mut().for_each(|position| *position /= 4);
+            dirty.dedup();
+            let [children, parents] = &mut self.levels[level - 1..=level] else { unreachable!() };
+            let store = |i: usize, digest| {
+                let node = &mut parents[dirty[i] / 4].0[dirty[i] % 4];
+                if level >= PAGE_DEPTH {
+                    overwritten.push((node_key(level, dirty[i]), *node));
+                }
+                *node = digest;
+            };
+            hash_each(&STATE_NODE, dirty.len(), |i| children[dirty[i]].bytes(), store);
+        }
+        overwritten.shrink_to_fit();
+        overwritten
+    }
+
+    /// The levels of one page's tree, below its root.
+    fn hash_page(page: &[u8]) -> Vec<Level> {
+        let leaves = page.as_chunks::<LEAF>().0;
+        let mut levels = vec![vec![Family::default(); leaves.len() / 4]];
+        hash_each(&STATE_LEAF, leaves.len(), |i| &leaves[i], |i, leaf| levels[0][i / 4].0[i % 4] = leaf);
+        for level in 1..PAGE_DEPTH {
+            let children = &levels[level - 1];
+            let mut parents = vec![Family::default(); children.len() / 4];
+            let store = |i: usize, digest| parents[i / 4].0[i % 4] = digest;
+            hash_each(&STATE_NODE, children.len(), |i| children[i].bytes(), store);
+            levels.push(parents);
+        }
+        levels
+    }
+
+    /// Whether `page` is the one at `position` in the table that has this `root`.
+    pub fn is_page(table: Table, root: Digest, position: usize, page: &[u8], path: &[Siblings]) -> bool {
+        let page_root = || STATE_NODE.hash(Self::hash_page(page)[PAGE_DEPTH - 1][0].bytes());
+        page.len() == Self::PAGE_BYTES
+            && path.len() == table.depth - PAGE_DEPTH
+            && Table::climb(page_root(), position, path) == root
+    }
+
+    /// A copy that shares the pages, and serves only [`Self::page_before`] and [`Self::page_path_before`].
+    pub fn share_pages(&self) -> Self {
+        let upper = self.levels[PAGE_DEPTH..].iter().cloned();
+        let levels = std::iter::repeat_n(Level::new(), PAGE_DEPTH).chain(upper).collect();
+        Self { pages: self.pages.share(), levels, pages_hashed: self.pages_hashed, written: Vec::new() }
+    }
+
+    pub fn release_page(&mut self, position: usize) {
+        self.pages.release(position);
+    }
+
+    pub fn get_before<'a>(&self, account: AccountId, mut undos: impl Undos<'a, CELL>) -> [u8; CELL] {
+        let first_change = undos.find_map(|undo| within(&undo.cells, account.0, 1).next());
+        first_change.map_or(*self.get(account), |(_, cell)| *cell)
+    }
+
+    /// Borrowed if those blocks left the page alone.
+    pub fn page_before<'a>(&self, position: usize, undos: impl Undos<'a, CELL>) -> Cow<'_, [u8]> {
+        let mut page = Cow::Borrowed(self.pages.get(position));
+        let first = (position * Self::PAGE_CELLS) as u32;
+        let changes = undos.rev().flat_map(|undo| within(&undo.cells, first, Self::PAGE_CELLS));
+        for (account, cell) in changes {
+            page.to_mut().as_chunks_mut().0[(account - first) as usize] = *cell;
+        }
+        page
+    }
+
+    /// From the page's root upwards.
+    pub fn page_path_before<'a>(&self, position: usize, undos: impl Undos<'a, CELL>) -> Vec<Siblings> {
+        let siblings = |level: usize| {
+            let position = position >> (2 * (level - PAGE_DEPTH));
+            let now = self.levels[level][position / 4];
+            // A node that is zero now has always been.
+            let mut known: [bool; 4] = std::array::from_fn(|i| i == position % 4 || now.0[i] == [0; 32]);
+            let mut family = now;
+            for undo in undos.clone() {
+                if known == [true; 4] {
+                    break;
+                }
+                for (key, node) in within(&undo.nodes, node_key(level, position & !3), 4) {
+                    if !std::mem::replace(&mut known[*key as usize % 4], true) {
+                        family.0[*key as usize % 4] = *node;
+                    }
+                }
+            }
+            family.without(position)
+        };
+        (PAGE_DEPTH..self.levels.len() - 1).map(siblings).collect()
+    }
+
+    pub fn prove_before<'a>(&self, account: AccountId, undos: impl Undos<'a, CELL>) -> LeafProof {
+        let leaf = account.0 as usize / Self::LEAF_CELLS;
+        let (position, leaf_in_page) = (leaf / Self::PAGE_LEAVES, leaf % Self::PAGE_LEAVES);
+        let page = self.page_before(position, undos.clone());
+        let climb = |levels: &[Level], leaf: usize| -> Vec<_> {
+            let siblings = |level: usize| levels[level][leaf >> (2 * level + 2)].without(leaf >> (2 * level));
+            (0..PAGE_DEPTH).map(siblings).collect()
+        };
+        let mut path = match &page {
+            Cow::Borrowed(_) => climb(&self.levels, leaf),
+            Cow::Owned(page) => climb(&Self::hash_page(page), leaf_in_page),
+        };
+        path.extend(self.page_path_before(position, undos));
+        LeafProof { leaf: page.as_chunks::<LEAF>().0[leaf_in_page].to_vec(), path }
+    }
+}
