@@ -41,9 +41,6 @@ pub struct Config {
     pub proposal_interval_ms: u8,
     /// Without it, history is kept whole.
     pub prune_after_seconds: Option<NonZeroU64>,
-    /// Takes new names although no validator has all those of release 0.3.0, which may then pay again.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub accept_lost_names: bool,
     #[serde(default)]
     pub log_level: LogLevel,
     pub listen: Listen,
@@ -109,7 +106,6 @@ impl Config {
             verifiers: verifiers_default(),
             proposal_interval_ms: 0,
             prune_after_seconds: None,
-            accept_lost_names: false,
             log_level: LogLevel::default(),
             listen,
             api_tls: None,

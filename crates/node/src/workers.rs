@@ -85,11 +85,9 @@ impl Workers {
         let log_backlog_bytes = Arc::new(AtomicUsize::new(0));
         let replies = Arc::new(Mutex::new(ReplyRoom::new(genesis.committee())));
         let (network, backlog, room) = (genesis.id(), log_backlog_bytes.clone(), replies.clone());
-        let names = reader.clone();
         Ok(Self {
-            checks: worker.spawn_many("verifier", verifiers, move |worker, jobs| {
-                worker.verify(&names, &network, jobs)
-            })?,
+            checks: worker
+                .spawn_many("verifier", verifiers, move |worker, jobs| worker.verify(&network, jobs))?,
             ledger: worker.spawn("executor", move |worker, jobs| worker.execute(executor, jobs))?,
             log: worker.spawn("log", move |worker, jobs| worker.write(writer, &memory, &backlog, jobs))?,
             history: worker.spawn("history", move |worker, jobs| worker.serve(&reader, jobs))?,
@@ -199,18 +197,14 @@ impl Worker {
         self.monitor.observe(stage, asked.elapsed());
     }
 
-    fn verify(
-        &self,
-        reader: &Reader,
-        network: &NetworkId,
-        jobs: &Shared<Job<Check>>,
-    ) -> Result<(), NodeError> {
+    fn verify(&self, network: &NetworkId, jobs: &Shared<Job<Check>>) -> Result<(), NodeError> {
         // Linux gives each thread its own niceness, and anybody may raise it.
         #[cfg(target_os = "linux")]
         rustix::process::nice(VERIFIER_NICENESS).ok();
         let mut allocations = self.monitor.allocations("verifier");
         for (asked, (job, batches)) in std::iter::from_fn(|| jobs.lock().ok()?.recv().ok()) {
-            self.answer(reader.check(network, job, &batches), Stage::Check, asked);
+            let verdicts = Batch::check_all(network, &batches);
+            self.answer(Input::Checked { job, verdicts }, Stage::Check, asked);
             allocations.publish();
         }
         Ok(())

@@ -90,6 +90,12 @@ impl Header {
         HEADER.hash_value(self)
     }
 
+    /// Whether the next block belongs to an epoch of version 1 or 2. It is false from the upgrade's own block on.
+    pub fn is_before_upgrade(&self) -> bool {
+        self.generation.is_none()
+            && self.next_epoch.as_ref().is_none_or(|next| next.version < FormatVersion::V3)
+    }
+
     /// Whether the next proposal makes a block even if it is empty.
     pub fn allows_empty_successor(&self) -> bool {
         self.pending_switch.is_some() || self.epoch_ending
@@ -100,7 +106,7 @@ impl Header {
     pub fn wants_successor(&self) -> bool {
         let is_near =
             |switch: &Switch| switch.height.0.saturating_sub(self.height.0) <= limits::EMPTY_BLOCKS_MAX;
-        self.pending_switch.as_ref().is_some_and(is_near) || self.epoch_ending
+        self.pending_switch.as_ref().is_some_and(is_near) || self.epoch_ending || self.is_before_upgrade()
     }
 }
 

@@ -65,6 +65,13 @@ pub struct Execution {
     pub starts: Vec<BatchStart>,
 }
 
+impl Execution {
+    pub fn without_blocks(proposal: &Proposal) -> Self {
+        let (headers, fates, outcomes, trees, starts) = Default::default();
+        Self { proposal: proposal.id(), headers, fates, outcomes, batches_used: 0, trees, starts }
+    }
+}
+
 /// How many of a proposal's fates, included submissions and outcomes come before a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BatchStart {

@@ -124,9 +124,7 @@ impl Decision {
         if self.accepts_loss {
             memo.extend(self.undone.next_account.to_le_bytes());
         }
-        // Decisions that accept no loss make the same block under every release.
-        let make = if self.accepts_loss { Proposal::new } else { Proposal::unrevised };
-        make(ProposalContent {
+        Proposal::new(ProposalContent {
             parent: self.base.proposal,
             sequence: self.base.sequence.next(),
             round: self.round(),

@@ -11,8 +11,20 @@ use crate::limits::*;
 use crate::*;
 
 const PROPOSAL: HashDomain = HashDomain::new("switchyard 1 proposal");
-/// Set in the length of a revised proposal's memo. Releases up to 0.5.0 refuse such a length, so none has ordered one.
-const REVISED: u32 = 1 << 31;
+/// A proposal's [`Rules`] stand in the two highest bits of its memo's length. Each release refuses the lengths of later
+/// releases, so none has ordered a proposal whose rules it does not know.
+const RULES_SHIFT: u32 = 30;
+
+/// The rules that a proposal's release would have the ledger follow. They matter only in an epoch of version 1 or 2.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rules {
+    /// Releases up to 0.5.0 followed those of the epoch's version.
+    Original = 0b00,
+    /// Release 0.6.0 revised those of version 2.
+    Revised = 0b10,
+    /// The proposal ends the old epoch, and upgrades the chain.
+    Version3 = 0b11,
+}
 
 /// A proposal's hash. An epoch's own id stands for its proposal 0.
 pub type ProposalId = Digest;
@@ -44,32 +56,30 @@ pub struct Proposal(Arc<(ProposalId, Body)>);
 #[derive(Debug, PartialEq, Eq)]
 struct Body {
     content: ProposalContent,
-    is_revised: bool,
+    rules: Rules,
 }
 
 impl Proposal {
     pub fn new(content: ProposalContent) -> Self {
-        Self::of(Body { content, is_revised: true })
+        Self::under(Rules::Version3, content)
     }
 
-    /// As releases up to 0.5.0 made it.
-    pub fn unrevised(content: ProposalContent) -> Self {
-        Self::of(Body { content, is_revised: false })
+    pub fn under(rules: Rules, content: ProposalContent) -> Self {
+        Self::of(Body { content, rules })
     }
 
-    /// Another proposal, which is revised if this one is.
+    /// Another proposal with the same rules.
     #[must_use]
     pub fn with_content(&self, content: ProposalContent) -> Self {
-        Self::of(Body { content, is_revised: self.is_revised() })
+        Self::under(self.rules(), content)
     }
 
     fn of(body: Body) -> Self {
         Self(Arc::new((PROPOSAL.hash_value(&body), body)))
     }
 
-    /// Whether it puts the ledger's revised rules in force.
-    pub fn is_revised(&self) -> bool {
-        self.0.1.is_revised
+    pub fn rules(&self) -> Rules {
+        self.0.1.rules
     }
 
     pub fn id(&self) -> ProposalId {
@@ -97,7 +107,7 @@ impl Deref for Proposal {
 impl BorshSerialize for Body {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let ProposalContent { parent, sequence, round, proposer, time, memo, batches } = &self.content;
-        let length = memo.len() as u32 | if self.is_revised { REVISED } else { 0 };
+        let length = memo.len() as u32 | (self.rules as u32) << RULES_SHIFT;
         (parent, sequence, round, proposer, time, length).serialize(writer)?;
         writer.write_all(memo)?;
         batches.serialize(writer)
@@ -116,13 +126,18 @@ impl BorshDeserialize for Proposal {
             |holds: bool| holds.then_some(()).ok_or_else(|| io::Error::other("the proposal exceeds a limit"));
         let (parent, sequence, round, proposer, time) = BorshDeserialize::deserialize_reader(reader)?;
         let length = u32::deserialize_reader(reader)?;
-        let (memo_bytes, is_revised) = ((length & !REVISED) as usize, length & REVISED != 0);
+        let is_named = |rules: &Rules| *rules as u32 == length >> RULES_SHIFT;
+        let rules = [Rules::Original, Rules::Revised, Rules::Version3]
+            .into_iter()
+            .find(is_named)
+            .ok_or(NewerFormat)?;
+        let memo_bytes = (length % (1 << RULES_SHIFT)) as usize;
         require(memo_bytes <= MEMO_BYTES_MAX)?;
         let mut memo = vec![0; memo_bytes];
         reader.read_exact(&mut memo)?;
         let batches = Vec::deserialize_reader(reader)?;
         let content = ProposalContent { parent, sequence, round, proposer, time, memo, batches };
-        let proposal = Self::of(Body { content, is_revised });
+        let proposal = Self::of(Body { content, rules });
         require(
             proposal.batches.len() <= PROPOSAL_BATCHES_MAX && proposal.batch_bytes() <= PROPOSAL_BYTES_MAX,
         )?;

@@ -46,7 +46,7 @@ impl Engine {
             }
             Input::Submit(batch) => core.on_submit(batch),
             Input::Read { token } => core.on_read(token),
-            Input::Checked { job, verdicts, doubted } => core.on_checked(job, verdicts, &doubted),
+            Input::Checked { job, verdicts } => core.on_checked(job, verdicts),
             Input::Executed(execution) => core.on_executed(execution),
             Input::Durable { ticket } => core.on_durable(ticket),
             Input::Served { peer, frames, read_bytes } => core.on_served(peer, frames, read_bytes),

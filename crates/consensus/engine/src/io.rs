@@ -46,9 +46,8 @@ pub enum Input {
     Submit(Verified<Batch>),
     /// Asks how high a read of the latest state must be. Tokens must rise.
     Read { token: u64 },
-    /// Answers [`Output::Check`], in any order, with the verdicts of [`Batch::check_all`]. The `doubted` are well
-    /// signed, but may pay under a name that the ledger has forgotten.
-    Checked { job: u64, verdicts: Vec<Option<Verified<Batch>>>, doubted: Vec<Doubt> },
+    /// Answers [`Output::Check`], in any order, with the verdicts of [`Batch::check_all`].
+    Checked { job: u64, verdicts: Vec<Option<Verified<Batch>>> },
     /// Answers [`LedgerJob::Execute`].
     Executed(Arc<Execution>),
     /// The write with this ticket, and all before it, are on disk.
@@ -67,21 +66,6 @@ pub enum Input {
     Remembered(Box<EpochChain>),
     /// A peer with which there is no link holds this chain, which has been checked, and gives this decision for its newest recovery.
     Notice { from: ValidatorId, proof: Box<(EpochChain, Option<Approved<Decision>>)> },
-}
-
-/// A batch that may pay under a name which the ledger has forgotten.
-#[derive(Clone, Debug)]
-pub struct Doubt {
-    pub batch: BatchId,
-    pub ground: Ground,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Ground {
-    /// This validator lacks old names, which others may have.
-    Ignorance,
-    /// It has a record of a use, which others may lack.
-    Record,
 }
 
 #[derive(Debug)]

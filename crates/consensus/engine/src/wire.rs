@@ -24,8 +24,6 @@ pub const FETCH_BYTES_MAX: usize = BATCH_BYTES_MAX;
 pub const STRETCH_BATCH_BYTES: usize = 4 << 20;
 /// or past this many bytes of proposals.
 pub const STRETCH_PROPOSAL_BYTES: usize = 64 << 10;
-/// The most proposals that a validator asks about at once.
-pub const UNSURE_PROPOSALS_MAX: usize = 64;
 /// The proposals that fit one frame beside a certificate.
 const FRAME_PROPOSAL_BYTES_MAX: usize = BATCH_BYTES_MAX - (8 << 10);
 
@@ -106,10 +104,6 @@ pub enum Message {
     },
     /// Answers [`Request::Recovery`]: handoffs up to the sender's newest recovery.
     Recovery(Vec<Handoff>),
-    /// The sender lacks the old names by which to judge these proposals.
-    Unsure(Vec<ProposalId>),
-    /// Answers `Unsure` with those in which the sender doubts nothing.
-    Cleared(Vec<ProposalId>),
 }
 
 /// A batch's place among those of its origin, by which a leader proposes them in the order made. The default is none.
@@ -161,11 +155,6 @@ pub enum Request {
     Names {
         number: u64,
     },
-    /// The editions of the names of version 1, which ended with the block `upgrade`; or a page of one of them.
-    OldNames {
-        upgrade: Digest,
-        page: Option<(Digest, u64)>,
-    },
     /// A manifest that the receiver's [`Holdings`] name.
     Manifest {
         origin: ValidatorId,
@@ -186,8 +175,6 @@ pub enum Request {
     Anchor {
         since: Timestamp,
     },
-    /// A question about the names of further payers, which is written and read outside the engine.
-    FurtherPayers(Vec<u8>),
 }
 
 impl Request {

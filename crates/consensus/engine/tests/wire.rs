@@ -77,9 +77,6 @@ fn samples() -> Vec<Message> {
         Message::Request(Request::Recovery { era }),
         Message::Recovery(Vec::new()),
         Message::Request(Request::Anchor { since: Timestamp(15) }),
-        Message::Request(Request::FurtherPayers(vec![16])),
-        Message::Unsure(vec![subject]),
-        Message::Cleared(vec![subject]),
     ]
 }
 

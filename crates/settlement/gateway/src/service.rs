@@ -67,10 +67,8 @@ impl Validator for Service {
         reply(read::names(&self.0, request.into_inner(), is_from_rust).await)
     }
 
-    async fn get_old_names(&self, request: Request<OldNamesRequest>) -> Reply<OldNamesReply> {
-        let _held = read::lists::hold(&self.0, &caller(&request), request.get_ref())?;
-        self.0.require_confirmed().await?;
-        reply(read::old_names(&self.0, request.into_inner()).await)
+    async fn get_old_names(&self, _: Request<OldNamesRequest>) -> Reply<OldNamesReply> {
+        reply(Err(self.0.refusal(Cause::Malformed, "the ledger holds the old names: use GetNames")))
     }
 
     async fn get_handoffs(&self, request: Request<HandoffsRequest>) -> Reply<HandoffsReply> {

@@ -66,8 +66,8 @@ impl Governance {
         Self {
             epoch,
             epoch_began: genesis.time,
-            motions: 0,
-            pending_switch: None,
+            motions: genesis.motions,
+            pending_switch: genesis.pending_switch.clone(),
             seats,
             added: Additions::default(),
         }

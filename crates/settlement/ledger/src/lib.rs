@@ -6,10 +6,12 @@
 
 mod accounts;
 mod admission;
+mod application;
 mod column;
 mod cutter;
 mod genesis;
 mod governance;
+mod inherit;
 mod junk;
 mod ledger;
 mod memo;
@@ -27,6 +29,7 @@ mod state;
 
 pub use genesis::{GenesisError, check_addition, check_genesis};
 pub use governance::EPOCH_SPAN_MIN;
+pub use inherit::Inheritance;
 pub use ledger::Ledger;
 pub use memo::name_key;
 pub use names::{

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
+pub use switchyard_application::PieceError;
 use switchyard_types::*;
 
 use crate::Ledger;
@@ -14,14 +15,6 @@ use crate::pages::Page;
 use crate::register::{Extent, Register, Segment};
 use crate::snapshot::{PIECE_BYTES_MAX, PagePiece, Part};
 use crate::state::{Charter, Outline, State};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum PieceError {
-    #[error("piece {piece} is not part of the certified state")]
-    Wrong { piece: u32 },
-    #[error("the snapshot lacks piece {piece}")]
-    Missing { piece: u32 },
-}
 
 fn decode<T: BorshDeserialize>(piece: &[u8]) -> Option<T> {
     Some(piece).filter(|piece| piece.len() <= PIECE_BYTES_MAX).and_then(|piece| borsh::from_slice(piece).ok())

@@ -47,7 +47,7 @@ impl State {
     /// Opens a block of `proposal`, whose time is `now`.
     pub fn revise(&mut self, proposal: &Proposal, now: Timestamp) {
         let is_due = self.version() >= FormatVersion::V2 || proposal.loss_accepted_at().is_some();
-        if proposal.is_revised() && is_due {
+        if proposal.rules() >= Rules::Revised && is_due {
             self.added.revision.0.get_or_insert_default();
         }
         let Some(Revised { ids_from, .. }) = &mut self.added.revision.0 else { return };

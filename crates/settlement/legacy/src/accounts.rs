@@ -2,8 +2,8 @@
 
 use std::hint::black_box;
 
-use crate::formats::*;
 use crate::column::{Column, Undo};
+use crate::formats::*;
 use crate::pages::{Page, Pages};
 
 const BALANCE_BYTES: usize = Table::BALANCES.cell_bytes;
@@ -19,12 +19,6 @@ pub struct AccountsUndo {
     pub balances: Undo<BALANCE_BYTES>,
     pub holders: Undo<HOLDER_BYTES>,
     pub name_counts: Undo<BALANCE_BYTES>,
-}
-
-impl AccountsUndo {
-    pub fn bytes(&self) -> usize {
-        self.balances.bytes() + self.holders.bytes() + self.name_counts.bytes()
-    }
 }
 
 /// The balances always add up to the genesis's total, which fits 64 bits.

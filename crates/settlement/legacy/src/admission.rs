@@ -1,7 +1,6 @@
 //! Whether a submission enters a block. One that does not leaves no trace in the state.
 
 use crate::formats::*;
-use crate::governance::Governance;
 use crate::memo::{Candidate, NameMemo};
 use crate::register::Stamp;
 use crate::shares::Turn;
@@ -18,8 +17,8 @@ impl State {
     pub fn admit(&self, candidate: &Candidate, now: Timestamp) -> Result<Admission, Fate> {
         let content = &candidate.submission.content;
         if content.terms.generation.is_some() {
- return Err(Fate::OtherGeneration);
-}
+            return Err(Fate::OtherGeneration);
+        }
         let authority = self.authorise(&candidate.submission);
         let name = candidate.name_memo(authority.unwrap_or_default());
         let clash = self.clash(candidate, name.as_ref());

@@ -50,12 +50,6 @@ fn within<T>(sorted: &[(u32, T)], first: u32, count: usize) -> impl Iterator<Ite
     sorted[start..].iter().take_while(move |(key, _)| ((key - first) as usize) < count)
 }
 
-impl<const CELL: usize> Undo<CELL> {
-    pub fn bytes(&self) -> usize {
-        size_of_val(&self.cells[..]) + size_of_val(&self.nodes[..])
-    }
-}
-
 /// A leaf has `LEAF` bytes, and a page `4^PAGE_DEPTH` leaves. A node with no page below it is zero.
 pub struct Column<const CELL: usize, const LEAF: usize, const PAGE_DEPTH: usize> {
     pages: Pages,
@@ -212,11 +206,6 @@ impl<const CELL: usize, const LEAF: usize, const PAGE_DEPTH: usize> Column<CELL,
         self.pages.release(position);
     }
 
-    pub fn get_before<'a>(&self, account: AccountId, mut undos: impl Undos<'a, CELL>) -> [u8; CELL] {
-        let first_change = undos.find_map(|undo| within(&undo.cells, account.0, 1).next());
-        first_change.map_or(*self.get(account), |(_, cell)| *cell)
-    }
-
     /// Borrowed if those blocks left the page alone.
     pub fn page_before<'a>(&self, position: usize, undos: impl Undos<'a, CELL>) -> Cow<'_, [u8]> {
         let mut page = Cow::Borrowed(self.pages.get(position));
@@ -249,21 +238,5 @@ impl<const CELL: usize, const LEAF: usize, const PAGE_DEPTH: usize> Column<CELL,
             family.without(position)
         };
         (PAGE_DEPTH..self.levels.len() - 1).map(siblings).collect()
-    }
-
-    pub fn prove_before<'a>(&self, account: AccountId, undos: impl Undos<'a, CELL>) -> LeafProof {
-        let leaf = account.0 as usize / Self::LEAF_CELLS;
-        let (position, leaf_in_page) = (leaf / Self::PAGE_LEAVES, leaf % Self::PAGE_LEAVES);
-        let page = self.page_before(position, undos.clone());
-        let climb = |levels: &[Level], leaf: usize| -> Vec<_> {
-            let siblings = |level: usize| levels[level][leaf >> (2 * level + 2)].without(leaf >> (2 * level));
-            (0..PAGE_DEPTH).map(siblings).collect()
-        };
-        let mut path = match &page {
-            Cow::Borrowed(_) => climb(&self.levels, leaf),
-            Cow::Owned(page) => climb(&Self::hash_page(page), leaf_in_page),
-        };
-        path.extend(self.page_path_before(position, undos));
-        LeafProof { leaf: page.as_chunks::<LEAF>().0[leaf_in_page].to_vec(), path }
     }
 }

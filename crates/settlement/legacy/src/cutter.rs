@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use crate::formats::*;
 use crate::admission::Admission;
+use crate::formats::*;
 use crate::governance::Governance;
 use crate::losses;
 use crate::memo::Candidate;
@@ -52,7 +52,6 @@ pub struct Cutter<'a> {
     known: &'a [Header],
     execution: Execution,
 }
-
 
 fn newest(versions: &VecDeque<Version>) -> &Header {
     &versions.back().expect("there is always a version").header
@@ -228,8 +227,7 @@ impl<'a> Cutter<'a> {
 
     fn close_block(&mut self, last_of_proposal: bool) {
         let stamp = self.block.stamp;
-        let EpochConfig { number: epoch, version, ref protocol, .. } =
-            self.state.governance.epoch;
+        let EpochConfig { number: epoch, version, ref protocol, .. } = self.state.governance.epoch;
         let protocol = (version >= FormatVersion::V2).then(|| protocol.clone());
         let parent = newest(self.versions).hash();
         let ends_epoch = self.state.governance.ends_with(stamp, last_of_proposal)

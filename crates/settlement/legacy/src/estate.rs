@@ -26,7 +26,11 @@ impl Ledger {
         let is_open = self.go_back_to(proposal.parent);
         self.reach(proposal, true);
         let (state, parent) = (&self.state, &self.newest().header);
-        is_open.then(|| Estate { header: last_header(state, parent, proposal), state, next_account: next_account(proposal) })
+        is_open.then(|| Estate {
+            header: last_header(state, parent, proposal),
+            state,
+            next_account: next_account(proposal),
+        })
     }
 }
 

@@ -150,7 +150,9 @@ pub fn transfers_of(content: &Content) -> &[Transfer] {
 /// The parts of its name that a submission takes beyond its own scope. Each further payer gives the same part, and part 0,
 /// where any other job would begin.
 pub fn further_parts(content: &Content) -> BTreeSet<(AccountId, u32)> {
-    let (Some(name), [first, rest @ ..]) = (&content.name, transfers_of(content)) else { return BTreeSet::new() };
+    let (Some(name), [first, rest @ ..]) = (&content.name, transfers_of(content)) else {
+        return BTreeSet::new();
+    };
     let payers = rest.iter().map(|transfer| transfer.from).filter(|payer| *payer != first.from);
     payers.flat_map(|payer| [(payer, 0), (payer, part_of(name))]).collect()
 }

@@ -82,7 +82,10 @@ impl Ledger {
         } else {
             Execution::without_blocks(proposal)
         };
-        self.reach(proposal, !is_open || execution.headers.last().is_some_and(|last| last.next_epoch.is_some()));
+        self.reach(
+            proposal,
+            !is_open || execution.headers.last().is_some_and(|last| last.next_epoch.is_some()),
+        );
         execution
     }
 

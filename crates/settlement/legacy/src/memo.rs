@@ -37,7 +37,6 @@ fn padded_id(scope: Scope, id: &SubmissionId) -> Padded {
     padded
 }
 
-
 /// A member's orders and its validator's rejoins take turns apart, since different keys sign them.
 pub fn turn_key(scope: Scope, is_order: bool, second: u64) -> Key {
     prefix(TURN.hash_value(&(scope, is_order, second)))

@@ -6,16 +6,15 @@ use std::sync::Arc;
 use borsh::BorshDeserialize;
 use switchyard_application::{PieceError, Restore};
 
-use crate::formats::*;
 use crate::Ledger;
 use crate::accounts::{Accounts, Balances, Holders};
+use crate::formats::*;
 use crate::memo::{ID_MEMO_BYTES, NAME_MEMO_BYTES};
 use crate::names::{Book, NamePage, Quota};
 use crate::pages::Page;
 use crate::register::{Extent, Register, Segment};
 use crate::snapshot::{PIECE_BYTES_MAX, PagePiece, Part};
 use crate::state::{Charter, Outline, State};
-
 
 fn decode<T: BorshDeserialize>(piece: &[u8]) -> Option<T> {
     Some(piece).filter(|piece| piece.len() <= PIECE_BYTES_MAX).and_then(|piece| borsh::from_slice(piece).ok())
@@ -127,7 +126,6 @@ impl Restore for Restorer {
         self.next_piece
     }
 
-
     fn closed_pages(&self) -> Option<(u64, Digest)> {
         let assembly = self.assembly.as_ref().filter(|assembly| assembly.missing.is_empty())?;
         Some((assembly.outline.added.book.closed_pages, assembly.open_name_page.before))
@@ -142,7 +140,6 @@ impl Restore for Restorer {
         self.next_piece += 1;
         Ok(())
     }
-
 }
 
 /// Checks pieces as a [`Restorer`] does, but keeps none, so a download does not hold a second ledger.

@@ -10,10 +10,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_application::Snapshot;
 
-use crate::formats::*;
 use crate::Ledger;
 use crate::accounts::{AccountsUndo, Balances, Holders};
 use crate::column::{Column, Undos};
+use crate::formats::*;
 use crate::memo::{ID_MEMO_BYTES, NAME_MEMO_BYTES};
 use crate::names::NamePage;
 use crate::register::{Extent, Segment};

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_crypto::HashDomain;
 
-use crate::formats::*;
 use crate::accounts::{Accounts, AccountsUndo};
+use crate::formats::*;
 use crate::governance::Governance;
 use crate::memo::{ID_MEMO_BYTES, NAME_MEMO_BYTES};
 use crate::names::{Book, BookEnd, NamePage, Quota, QuotaOutline};

@@ -4,15 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::RwLock;
-use switchyard_ledger::Ledger;
 use switchyard_store::{History, StoreError, Upkeep};
 use switchyard_types::{Time, ValidatorSet};
 
-use crate::Settings;
-use crate::archive::{Keeper, OldNames, Repair};
+use crate::archive::{Keeper, Repair};
 use crate::download::{Download, DownloadInput, Reply, Requests};
 use crate::mend::{Anchorer, Mender, Scrub};
 use crate::snapshot::{Catalog, Taker};
+use crate::{AnyLedger, Settings};
 
 pub(crate) const STEP_INTERVAL: Duration = Duration::from_millis(50);
 /// How far the mark file may lag behind the log.
@@ -23,9 +22,8 @@ pub struct Chores {
     pub(crate) history: History,
     pub(crate) catalog: Arc<Catalog>,
     pub(crate) upkeep: Upkeep,
-    pub(crate) ledger: Arc<RwLock<Ledger>>,
+    pub(crate) ledger: Arc<RwLock<AnyLedger>>,
     pub(crate) keeper: Keeper,
-    pub(crate) old_names: OldNames,
     pub(crate) repair: Repair,
     pub(crate) taker: Taker,
     pub(crate) download: Download,
@@ -55,7 +53,6 @@ impl Chores {
     fn keep_up(&mut self, now: Time) -> Result<(), StoreError> {
         self.upkeep.prepare_segment()?;
         self.keeper.step(&self.ledger)?;
-        self.old_names.step(now, &self.ledger, &mut self.download.requests)?;
         if let Some(snapshot) = self.taker.step(STEP_INTERVAL, &self.history, &self.keeper.archive)? {
             tracing::debug!(height = %snapshot.height, "wrote a snapshot");
             if let Some(base) = self.catalog.add(snapshot, self.history.oldest(), &self.settings)? {
@@ -91,23 +88,6 @@ impl Chores {
             self.repair.take(now, &page, &mut self.download.requests)?;
         }
         if let DownloadInput::Reply { peer, bytes } = &input
-            && self.old_names.awaited() == Some(*peer)
-            && let Ok(Reply::OldNames(reply)) = borsh::from_slice(bytes)
-        {
-            return self.old_names.fetch(now, Some(reply), &mut self.download.requests);
-        }
-        if let DownloadInput::Reply { peer, bytes } = &input
-            && let Ok(Reply::FurtherPayers(answer)) = borsh::from_slice(bytes)
-        {
-            let requests = &mut self.download.requests;
-            return self.old_names.further_payers.ask_peers(
-                now,
-                Some((*peer, answer)),
-                &self.ledger,
-                requests,
-            );
-        }
-        if let DownloadInput::Reply { peer, bytes } = &input
             && self.anchorer.awaited().contains(*peer)
         {
             match borsh::from_slice(bytes) {
@@ -126,11 +106,10 @@ impl Chores {
 
     /// The peers that have been asked for names or for history, whose replies are wanted even if no snapshot is.
     pub fn awaited(&self) -> ValidatorSet {
-        [self.repair.awaited(), self.old_names.awaited(), self.mender.awaited()]
+        [self.repair.awaited(), self.mender.awaited()]
             .into_iter()
             .flatten()
             .chain(self.anchorer.awaited().iter())
-            .chain(self.old_names.further_payers.awaited().iter())
             .collect()
     }
 
@@ -155,7 +134,6 @@ impl Chores {
         self.download.is_installed()
             || self.mender.has_cleared_the_way()
             || self.keeper.archive.must_restart()
-            || self.old_names.must_reopen
     }
 
     /// The pieces of a download, and of history, that wait to be checked.

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use parking_lot::RwLock;
+use switchyard_application::{Application, Unreadable};
 use switchyard_engine::LedgerJob;
-use switchyard_ledger::{Fetched, Ledger, Unreadable};
 use switchyard_types::*;
 
-use crate::ReplicaError;
+use crate::any_ledger::Fetched;
 use crate::archive::Archive;
 use crate::snapshot::Trigger;
+use crate::{AnyLedger, ReplicaError};
 
 /// A replay executes its last blocks in full, since clients may be reading at their heights.
 const UNSKIMMED_BLOCKS: u64 = 64;
@@ -17,7 +18,7 @@ const UNSKIMMED_BLOCKS: u64 = 64;
 const SKIMMED_TRANSFERS_MAX: u32 = 100_000;
 
 pub struct Executor {
-    pub(crate) ledger: Arc<RwLock<Ledger>>,
+    pub(crate) ledger: Arc<RwLock<AnyLedger>>,
     pub(crate) archive: Arc<Archive>,
     pub(crate) trigger: Trigger,
     is_stopped: bool,
@@ -26,7 +27,7 @@ pub struct Executor {
 }
 
 impl Executor {
-    pub(crate) fn new(ledger: Arc<RwLock<Ledger>>, archive: Arc<Archive>, trigger: Trigger) -> Self {
+    pub(crate) fn new(ledger: Arc<RwLock<AnyLedger>>, archive: Arc<Archive>, trigger: Trigger) -> Self {
         Self { ledger, archive, trigger, is_stopped: false, skimmed_transfers: 0 }
     }
 
@@ -57,13 +58,13 @@ impl Executor {
 
     /// Reads of the ledger go on while the disk is awaited.
     fn fetch_names(&self, batches: &[Batch]) -> Result<Fetched, Unreadable> {
-        let shelved = self.ledger.read().shelved();
-        shelved.fetch(batches)
+        let fetch = self.ledger.read().fetcher();
+        fetch(batches)
     }
 
     fn execute(&self, proposal: &Proposal, batches: &[Batch]) -> Result<Execution, Unreadable> {
         let names = self.fetch_names(batches)?;
-        Ok(self.ledger.write().execute_with(proposal, batches, names))
+        Ok(self.ledger.write().execute(proposal, batches, names))
     }
 
     fn commit(&mut self, commit: &Commit, is_snapshot_due: bool) {

@@ -4,6 +4,7 @@
 //! when it runs. An error from any of them must stop the validator.
 
 mod activity;
+mod any_ledger;
 mod archive;
 mod bookmark;
 mod chores;
@@ -21,11 +22,10 @@ mod settings;
 mod slots;
 mod snapshot;
 mod sorted;
-mod verdicts;
 mod writer;
 
 pub use activity::Activity;
-pub use archive::{NameError, OldUses};
+pub use any_ledger::AnyLedger;
 pub use chores::Chores;
 pub use download::DownloadInput;
 pub use executor::Executor;
@@ -35,5 +35,6 @@ pub use open::{Replica, ReplicaError, make_room, open};
 pub use reader::Reader;
 pub use serve::Served;
 pub use settings::Settings;
+pub use switchyard_application::{Application, Unreadable};
 pub use switchyard_store::{Disks, History, MemoryDisk, ReadError, Search, StoreError, set_up};
 pub use writer::Writer;

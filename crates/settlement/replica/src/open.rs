@@ -6,20 +6,20 @@
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use switchyard_ledger::{Ledger, Unreadable};
+use switchyard_ledger::Unreadable;
 use switchyard_store::{
     Base, Disks, History, Point, ReadError, Scan, Store, StoreError, follows, has_room, prune_before_start,
     tip_after,
 };
 use switchyard_types::*;
 
-use crate::archive::{Keeper, OldNames, PAGES_FILE, Repair};
+use crate::archive::{Keeper, PAGES_FILE, Repair};
 use crate::bookmark::Bookmark;
 use crate::download::Download;
 use crate::mend::{Anchorer, Mender, Scrub};
 use crate::origin::{Origin, Origins};
 use crate::snapshot::{Catalog, Listed, SnapshotFile, Trigger, take_expired};
-use crate::{Activity, Chores, Executor, FoundingFile, Reader, Settings, Writer};
+use crate::{Activity, AnyLedger, Chores, Executor, FoundingFile, Reader, Settings, Writer};
 
 /// A replay that meets damaged names drops them and is tried again, and each try may meet more.
 const REPLAYS_MAX: usize = 16;
@@ -90,7 +90,9 @@ fn start<Accounts: Iterator<Item = Account>>(
         scan.open(settings.me, base.clone(), settings.segment_bytes)?;
     let (start, handoffs, ledger) = match snapshot {
         Some((manifest, ledger)) => (Listed::of(&manifest), manifest.handoffs, ledger),
-        None => (Listed::genesis(genesis), Handoffs::default(), Ledger::new(genesis, accounts(), protocols)),
+        None => {
+            (Listed::genesis(genesis), Handoffs::default(), AnyLedger::new(genesis, accounts(), protocols))
+        }
     };
     listed.retain(|snapshot| snapshot.height <= start.height);
 
@@ -110,7 +112,6 @@ fn start<Accounts: Iterator<Item = Account>>(
         keeper.drop_doubted()?;
     }
 
-    let old_names = OldNames::open(disks, genesis, history.clone(), &ledger, &settings)?;
     let listed = Arc::new(Mutex::new(listed));
     let catalog = Arc::new(Catalog { disk: disks.data.clone(), network: origins.network, listed });
     let taker = executor.trigger.taker(catalog.clone());
@@ -120,7 +121,6 @@ fn start<Accounts: Iterator<Item = Account>>(
         founding: founding.map(Arc::new),
         ledger: ledger.clone(),
         archive: archive.clone(),
-        old_names: old_names.library.clone(),
         activity: Activity::open(
             disks.data.clone(),
             origins.network,
@@ -153,7 +153,6 @@ fn start<Accounts: Iterator<Item = Account>>(
         upkeep,
         ledger,
         keeper,
-        old_names,
         repair,
         taker,
         download,
@@ -200,7 +199,8 @@ fn prune(
     settings: &Settings,
 ) -> Result<(), StoreError> {
     // Old names may have yet to be copied from an earlier release's blocks. The next snapshot prunes them, unless it cannot wait.
-    let is_upgrading = settings.retain.is_some() && listed.last().is_some_and(|newest| !newest.is_revised);
+    let is_upgrading =
+        settings.retain.is_some() && listed.last().is_some_and(|newest| newest.is_before_upgrade);
     if is_upgrading && has_room(disks, settings.segment_bytes) {
         return Ok(());
     }

@@ -1,16 +1,16 @@
 //! Chooses what a start replays from: the newest sound snapshot, or the genesis.
 
-use switchyard_ledger::{Ledger, Restorer};
 use switchyard_store::{Base, Disks, StoreError};
 use switchyard_types::*;
 
+use crate::AnyLedger;
 use crate::archive::Archive;
 use crate::snapshot::{Listed, Manifest, SnapshotFile};
 
 pub(crate) struct Origin {
     pub base: Base,
     /// None for the genesis.
-    pub snapshot: Option<(Manifest, Ledger)>,
+    pub snapshot: Option<(Manifest, AnyLedger)>,
     /// A newer snapshot lacks nothing but names: so many pages, of which the last has this digest.
     pub lacks_names: Option<(u64, Digest)>,
 }
@@ -23,7 +23,7 @@ enum Flaw {
     #[error(transparent)]
     Unproved(#[from] ProofError),
     #[error("some of its names are lost")]
-    LacksNames(Option<(u64, Digest)>),
+    LacksNames((u64, Digest)),
 }
 
 pub(crate) struct Origins<'a> {
@@ -55,7 +55,7 @@ impl Origins<'_> {
                 }
                 Err(flaw) => {
                     if let Flaw::LacksNames(pages) = flaw {
-                        lacks_names = lacks_names.or(pages);
+                        lacks_names = lacks_names.or(Some(pages));
                     }
                     pass_over(height, flaw)?;
                 }
@@ -71,21 +71,26 @@ impl Origins<'_> {
         if manifest.proof.header.height == height { Ok((file, manifest)) } else { Err(damaged()) }
     }
 
-    fn load(&self, height: Height, archive: &Archive) -> Result<(Base, Manifest, Ledger), Flaw> {
+    fn load(&self, height: Height, archive: &Archive) -> Result<(Base, Manifest, AnyLedger), Flaw> {
         let (file, manifest) = self.open(height)?;
         let (base, proof) = (manifest.base(self.genesis)?, &manifest.proof);
         if base.epochs.current().config.number != proof.point().epoch {
             return Err(ProofError::UnknownEpoch { epoch: proof.point().epoch }.into());
         }
-        let mut restorer = Restorer::new(self.genesis, &base.tip, self.protocols);
-        while !restorer.is_complete() {
-            let number = restorer.next_piece();
-            restorer.push(&file.piece(number)?).map_err(|_| file.bad_piece(number))?;
-        }
-        if !restorer.name_pages().map_or(Ok(false), |(pages, digest)| archive.holds(pages, digest))? {
-            return Err(Flaw::LacksNames(restorer.name_pages()));
-        }
-        Ok((base, manifest, restorer.finish().expect("every piece is there")))
+        let ledger = AnyLedger::restore(self.genesis, &base.tip, self.protocols, |restorer| {
+            loop {
+                if let Some((pages, digest)) = restorer.closed_pages() {
+                    return if archive.holds(pages, digest)? {
+                        Ok(())
+                    } else {
+                        Err(Flaw::LacksNames((pages, digest)))
+                    };
+                }
+                let number = restorer.next_piece();
+                restorer.push(&file.piece(number)?).map_err(|_| file.bad_piece(number))?;
+            }
+        })?;
+        Ok((base, manifest, ledger))
     }
 }
 

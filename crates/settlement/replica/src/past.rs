@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use switchyard_ledger::{PieceError, account_after, account_in_snapshot};
+use switchyard_ledger::{PieceError, account_after};
 use switchyard_store::{ReadError, StoreError};
 use switchyard_types::*;
 
-use crate::Reader;
-use crate::snapshot::SnapshotFile;
+use crate::snapshot::{Listed, SnapshotFile};
+use crate::{AnyLedger, Reader};
 
 /// The outline, a page of balances and a page of holders.
 const PIECES_CACHED: usize = 3;
@@ -56,7 +56,8 @@ impl Reader {
     /// Fills `accounts` from the newest sound snapshot up to `height`, or the genesis, and returns its height.
     fn starting_point(&self, accounts: &mut Accounts, mut height: Height) -> Result<Height, StoreError> {
         while let Some(snapshot) = self.catalog.newest_up_to(height) {
-            if self.catalog.read(snapshot.height, |file| read_snapshot(&file, accounts))?.is_some() {
+            if self.catalog.read(snapshot.height, |file| read_snapshot(&snapshot, &file, accounts))?.is_some()
+            {
                 return Ok(snapshot.height);
             }
             height = Height(snapshot.height.0 - 1);
@@ -93,7 +94,7 @@ impl From<PieceError> for Unreadable {
 }
 
 /// Accounts come in order, so neighbours share their pieces.
-fn read_snapshot(file: &SnapshotFile, accounts: &mut Accounts) -> Result<(), StoreError> {
+fn read_snapshot(listed: &Listed, file: &SnapshotFile, accounts: &mut Accounts) -> Result<(), StoreError> {
     let mut cache: Vec<(u32, Vec<u8>)> = Vec::new();
     let mut piece = |number| {
         let cached = cache.iter().position(|(held, _)| *held == number).map(|at| cache.remove(at).1);
@@ -103,12 +104,15 @@ fn read_snapshot(file: &SnapshotFile, accounts: &mut Accounts) -> Result<(), Sto
         Ok(bytes)
     };
     for (id, account) in accounts {
-        *account = account_in_snapshot(*id, &mut piece).map_err(|error| match error {
-            Unreadable::Store(error) => error,
-            Unreadable::Piece(PieceError::Wrong { piece } | PieceError::Missing { piece }) => {
-                file.bad_piece(piece)
-            }
-        })?;
+        *account =
+            AnyLedger::account_in_snapshot(listed.is_before_upgrade, *id, &mut piece).map_err(|error| {
+                match error {
+                    Unreadable::Store(error) => error,
+                    Unreadable::Piece(PieceError::Wrong { piece } | PieceError::Missing { piece }) => {
+                        file.bad_piece(piece)
+                    }
+                }
+            })?;
     }
     Ok(())
 }

@@ -55,13 +55,6 @@ impl Reader {
             Request::Anchor { since } => stored(Reply::Anchor(
                 Anchor::read(&self.catalog, &self.history, since).unwrap_or(Anchor::None),
             )),
-            Request::OldNames { upgrade, page } => {
-                stored(Reply::OldNames(self.old_names.serve(upgrade, page, meter)))
-            }
-            Request::FurtherPayers(ref question) => match self.answer_inquiry(question, meter) {
-                Some(answer) => stored(Reply::FurtherPayers(answer)),
-                None => Ok(Vec::new()),
-            },
             Request::Names { number } => {
                 stored(Reply::Names { number, bytes: self.archive.serve(number, meter).as_ref().map(encode) })
             }

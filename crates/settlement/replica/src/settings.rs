@@ -18,8 +18,6 @@ pub struct Settings {
     pub activity_marks_per_run: usize,
     /// How much history to keep, in block time. None keeps all.
     pub retain: Option<Duration>,
-    /// A name of version 1 that no validator has a record of counts as unused.
-    pub accept_lost_names: bool,
 }
 
 impl Default for Settings {
@@ -32,7 +30,6 @@ impl Default for Settings {
             name_pages_per_run: 64,
             activity_marks_per_run: 1_000_000,
             retain: None,
-            accept_lost_names: false,
         }
     }
 }

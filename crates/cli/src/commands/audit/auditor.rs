@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::BorshDeserialize;
 use switchyard_harness::testnet::account_keys;
-use switchyard_ledger::Ledger;
+use switchyard_replica::{AnyLedger, Application};
 use switchyard_types::*;
 
 #[derive(Debug, thiserror::Error)]
@@ -53,7 +53,7 @@ pub struct Totals {
 }
 
 pub struct Auditor {
-    ledger: Ledger,
+    ledger: AnyLedger,
     pub epochs: EpochChain,
     /// The proposal that made the newest block.
     anchor: Anchor,
@@ -77,7 +77,7 @@ impl Auditor {
                 .zip(account_keys(test))
                 .map(move |(id, key)| test.account(committee, AccountId(id), PublicKey(key)))
         });
-        let ledger = Ledger::new(genesis, genesis.accounts.iter().copied().chain(derived), &protocols);
+        let ledger = AnyLedger::new(genesis, genesis.accounts.iter().copied().chain(derived), &protocols);
         let epochs = EpochChain::new(genesis);
         let (anchor, hashes) = (epochs.current().origin(), vec![genesis.header().hash()]);
         let pins = standing.map(|header| (header.height, header.hash())).collect();
@@ -114,7 +114,9 @@ impl Auditor {
             commit.handoff().map_or(Ok(()), |handoff| self.epochs.extend(&handoff).map_err(Flaw::from))
         });
         if let Err(flaw) = executed {
-            self.loose[kept..].iter().for_each(|step| _ = self.ledger.execute(&step.proposal, &step.batches));
+            self.loose[kept..]
+                .iter()
+                .for_each(|step| _ = self.ledger.fetch_and_execute(&step.proposal, &step.batches));
             return Err(flaw);
         }
         self.loose.truncate(kept);
@@ -146,7 +148,9 @@ impl Auditor {
         let (mut newest, mut differing) = (self.newest().clone(), None);
         for step @ Step { proposal, batches, execution } in &commit.steps {
             // What was left out of the blocks is not certified, and in mended history is a peer's word.
-            let own = Step { execution: self.ledger.execute(proposal, batches).into(), ..step.clone() };
+            let again =
+                self.ledger.fetch_and_execute(proposal, batches).expect("its names are all in memory");
+            let own = Step { execution: again.into(), ..step.clone() };
             if own.execution.proposal != execution.proposal || step.blocks_if_whole() != Some(own.blocks()) {
                 differing.get_or_insert(proposal.sequence);
             }

@@ -97,13 +97,10 @@ impl Core {
         }
     }
 
-    pub fn on_checked(&mut self, job: u64, verdicts: Vec<Option<Verified<Batch>>>, doubted: &[Doubt]) {
+    pub fn on_checked(&mut self, job: u64, verdicts: Vec<Option<Verified<Batch>>>) {
         for (sent, verdict) in self.mempool.checker.finish(self.now, job).into_iter().zip(verdicts) {
             match verdict {
-                Some(_) => {
-                    self.mark_checked(sent.id);
-                    self.take_doubt(sent.id, doubted.iter().find(|doubt| doubt.batch == sent.id));
-                }
+                Some(_) => self.mark_checked(sent.id),
                 None => {
                     self.mempool.pool.remove(sent.id);
                     self.peers.bar(self.now, sent.from);

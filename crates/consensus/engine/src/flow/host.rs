@@ -90,11 +90,10 @@ impl Host for Core {
     fn held(&self, proposal: ProposalId) -> Option<switchyard_protocol::Held<'_>> {
         let (tree, clock) = (&self.chain.tree, &self.peers.clock);
         let proposal = &tree.get(proposal)?.proposal;
-        // One that is not revised is from before the upgrade, or from a liar that would put the ledger's rules off.
-        let is_timely = proposal.is_revised()
+        // One with older rules is from an earlier release, or from a liar that would put the upgrade off.
+        let is_timely = proposal.rules() == Rules::Version3
             && !clock.is_ahead(self.now, proposal.time)
-            && clock.time(self.now) - proposal.time <= TIME_BEHIND_MAX
-            && !self.has_doubts(proposal);
+            && clock.time(self.now) - proposal.time <= TIME_BEHIND_MAX;
         Some(switchyard_protocol::Held { proposal, is_ready: tree.is_ready(proposal.id()), is_timely })
     }
 

@@ -72,8 +72,6 @@ impl Core {
             Message::Fetched(batch, rank) => self.on_fetched(from, batch, rank),
             Message::Manifest(batches) => self.mempool.take_manifest(from, batches, Some(self.now)),
             Message::FetchedManifest { origin, batches } => self.mempool.take_manifest(origin, batches, None),
-            Message::Unsure(proposals) => self.on_unsure(from, proposals),
-            Message::Cleared(proposals) => self.on_cleared(from, &proposals),
             Message::Evidence(evidence) => self.on_evidence(from, &evidence),
             Message::Heartbeat(mut heartbeat) => {
                 self.compare_chains(from, &mut heartbeat);

@@ -4,7 +4,6 @@ mod batches;
 #[cfg(test)]
 mod batches_tests;
 mod chain;
-mod doubts;
 mod exit;
 mod heartbeats;
 mod host;
@@ -68,10 +67,6 @@ pub struct EpochState {
     /// The module's last checkpoint, until the module starts.
     saved_module: Option<WireNote>,
     exit: exit::Exit,
-    /// Who has cleared each proposal that this validator cannot judge.
-    clearances: BTreeMap<ProposalId, ValidatorSet>,
-    /// The peers whose question about proposals has been answered in this tick.
-    cleared_for: ValidatorSet,
     pub events: VecDeque<Event>,
 }
 
@@ -88,8 +83,6 @@ impl EpochState {
             opened_by: None,
             saved_module: None,
             exit: exit::Exit::new(committee),
-            clearances: BTreeMap::new(),
-            cleared_for: ValidatorSet::default(),
             events: VecDeque::new(),
         }
     }

@@ -100,9 +100,7 @@ impl Core {
                 Amnesia::Bounded(reason, alibi) => core.resume_with(reason, alibi),
             }
         }
-        let logged: Vec<_> = uncertified.iter().flat_map(|(_, batches)| batches.clone()).collect();
         core.chain.restore(now, uncertified, &mut core.mempool.pool, &mut core.outbox);
-        core.doubt_logged_names(&logged);
         core.chain.restore_sealed(saved.sealed);
         core.peers.clock.note_block(now, core.chain.tip.time);
         core

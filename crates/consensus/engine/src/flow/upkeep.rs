@@ -20,7 +20,6 @@ impl Core {
             let (certified, quorum) = (self.chain.tree.anchor.sequence, self.chain.epochs.current().quorum());
             self.epoch.attendance.review(now, certified, quorum, self.peers.round_trip());
             self.watch_senders();
-            self.ask_for_clearance();
             self.watch_leader();
             self.review_held_seals();
             self.fetcher.wake(now, ms(0));
@@ -39,7 +38,6 @@ impl Core {
             self.chain.stirred = true;
             self.resend_own_batches();
             self.mempool.sweep(now);
-            self.review_doubts();
             self.ask_to_upgrade();
             self.greet();
             self.ask_to_rejoin();

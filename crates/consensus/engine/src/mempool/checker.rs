@@ -60,11 +60,6 @@ impl Checker {
         self.urgent = !self.waiting.is_empty();
     }
 
-    pub fn has(&self, id: BatchId) -> bool {
-        let running = self.running.values().flat_map(|(_, batches)| batches);
-        self.waiting.iter().chain(running).any(|batch| batch.id == id)
-    }
-
     /// Whether there is more to check than a quiet network ever has.
     pub fn is_busy(&self) -> bool {
         let running = self.running.values().flat_map(|(_, batches)| batches);
@@ -92,7 +87,7 @@ impl Checker {
             && let Some(next) = self.waiting.pop_front_if(|next| next.id.bytes as usize <= room)
         {
             self.waiting_bytes -= next.id.bytes as usize;
-            if let Some(held) = pool.get(next.id).filter(|held| !held.checked || held.doubt.is_some()) {
+            if let Some(held) = pool.get(next.id).filter(|held| !held.checked) {
                 room -= next.id.bytes as usize;
                 batches.push(held.batch.clone());
                 senders.push(next);

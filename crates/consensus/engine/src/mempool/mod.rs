@@ -263,11 +263,6 @@ impl Mempool {
             | self.pool.release(|batch, before| self.reports.goes_without(batch, before))
     }
 
-    /// Whether an honest validator reports the batch, and so has checked it.
-    pub fn is_vouched(&self, id: BatchId, outlook: &Outlook) -> bool {
-        !self.reports.vouched(id, outlook).is_empty()
-    }
-
     pub fn manifests(&self) -> &Manifests {
         &self.reports.manifests
     }
@@ -312,13 +307,13 @@ impl Mempool {
                     // So a batch becomes available no sooner than the one before it.
                     let is_met = |before| {
                         due_ids.contains(&before)
-                            || progress.proposed.contains(&before) && pool.doubt(before).is_none()
+                            || progress.proposed.contains(&before)
                             || self.pool.committed_after(before).is_some()
                     };
                     let is_late = is_late(source, queued);
                     if (is_late || is_kept_out(queued))
                         && (source == self.me
-                            || leads && !pool.may_have_doubted_gap(outlook.now, source)
+                            || leads
                             || queued.available
                             || queued.rank.after.is_none_or(is_met))
                     {

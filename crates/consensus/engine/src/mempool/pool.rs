@@ -6,9 +6,6 @@
 //! Each origin's batches are proposed in the order of their [`Rank`]s, however they arrive. One waits for the batch
 //! before it, and no timer ends that wait. A lying origin could name one that never comes, so a batch is *released* once
 //! the [reports](super::reports) show that there is nothing to wait for.
-//!
-//! A *doubted* batch may pay under a name that the ledger has forgotten. Where validators can lie it is in no queue, so
-//! it is neither proposed nor reported. It stays while it is pinned, since others may know better and certify it.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -16,9 +13,9 @@ use switchyard_types::limits::PROPOSAL_BATCHES_MAX;
 use switchyard_types::*;
 
 use super::manifests;
-use crate::tuning::{LOOSE_LIFETIME, RESEND_MAX};
+use crate::tuning::LOOSE_LIFETIME;
 use crate::wire::Rank;
-use crate::{Ground, Map, Set};
+use crate::{Map, Set};
 
 const COMMITTED_REMEMBERED_MAX: usize = 16 << 10;
 /// What a batch costs beside its bytes, so that tiny ones cannot outgrow a share.
@@ -35,7 +32,6 @@ const WAITING_PASSED_MAX: usize = 64;
 pub struct Pooled {
     pub batch: Batch,
     pub checked: bool,
-    pub doubt: Option<Ground>,
     /// Whose queues it is in. A liar that copies a batch cannot keep it out of its true origin's queue.
     pub origins: ValidatorSet,
     /// An origin that says it has sent the batch to everybody.
@@ -66,8 +62,6 @@ struct Share {
     /// In the order of their ranks, or else of arrival.
     queue: VecDeque<Queued>,
     loose_bytes: usize,
-    /// When the origin last sent a batch that is doubted here.
-    sent_doubted: Option<Time>,
 }
 
 struct Committed {
@@ -188,7 +182,6 @@ impl Pool {
         let new = Pooled {
             batch,
             checked: self.vouched.contains(&id),
-            doubt: None,
             origins: ValidatorSet::default(),
             spread_by: None,
             rank: Rank::default(),
@@ -196,11 +189,7 @@ impl Pool {
         };
         let held = self.held.entry(id).or_insert(new);
         held.refreshed = now;
-        // This validator's own door has judged its own batches.
-        held.doubt.take_if(|_| origin == Some(self.me));
-        if let Some(origin) = origin.filter(|_| held.doubt.is_some()) {
-            self.shares[origin.index()].sent_doubted = Some(now);
-        } else if let Some(origin) = origin.filter(|&origin| !held.origins.contains(origin)) {
+        if let Some(origin) = origin.filter(|&origin| !held.origins.contains(origin)) {
             held.origins.insert(origin);
             held.rank.number = held.rank.number.max(1);
             // Self-clocked fair queuing: a batch's turn is its origin's backlog in bytes, from the present turn.
@@ -317,25 +306,6 @@ impl Pool {
     /// Takes the batch out of every queue. Only a pin keeps it then.
     pub fn set_aside(&mut self, id: BatchId) {
         self.origins(id).iter().for_each(|origin| self.dequeue(id, origin));
-    }
-
-    /// The same for one that is doubted.
-    pub fn set_aside_doubted(&mut self, now: Time, id: BatchId) {
-        self.origins(id).iter().for_each(|origin| self.shares[origin.index()].sent_doubted = Some(now));
-        self.set_aside(id);
-    }
-
-    /// Whether a gap in the origin's queue may be that of a doubted batch, which it still offers.
-    pub fn may_have_doubted_gap(&self, now: Time, origin: ValidatorId) -> bool {
-        self.shares[origin.index()].sent_doubted.is_some_and(|sent| now - sent <= RESEND_MAX)
-    }
-
-    pub fn doubt(&self, id: BatchId) -> Option<Ground> {
-        self.get(id)?.doubt
-    }
-
-    pub fn doubted(&self) -> Vec<BatchId> {
-        self.held.iter().filter(|(_, held)| held.doubt.is_some()).map(|(id, _)| *id).collect()
     }
 
     pub fn remove(&mut self, id: BatchId) {

@@ -19,7 +19,6 @@ const ANSWER_BYTES_MIN: usize = 8 << 10;
 fn bytes_of(request: &Request) -> usize {
     let listed = match request {
         Request::Batches { batches, .. } => size_of_val(&batches[..]),
-        Request::FurtherPayers(question) => question.len(),
         _ => 0,
     };
     size_of::<Request>() + listed

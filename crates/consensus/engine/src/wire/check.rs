@@ -7,7 +7,7 @@
 use switchyard_protocol::{NOTE_BODY_BYTES_MAX, NOTE_PROPOSALS_MAX, NOTE_QUORUMS_MAX};
 use switchyard_types::*;
 
-use super::{FETCH_BYTES_MAX, Heartbeat, Message, Request, UNSURE_PROPOSALS_MAX, WireNote};
+use super::{FETCH_BYTES_MAX, Heartbeat, Message, Request, WireNote};
 
 /// What no honest validator sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -54,9 +54,6 @@ impl Message {
             Self::Request(Request::Batches { batches, .. }) => {
                 let asked_bytes: usize = batches.iter().map(|id| id.bytes as usize).sum();
                 (asked_bytes <= FETCH_BYTES_MAX).then_some(()).ok_or(Unsound::LongRequest)
-            }
-            Self::Unsure(proposals) | Self::Cleared(proposals) => {
-                (proposals.len() <= UNSURE_PROPOSALS_MAX).then_some(()).ok_or(Unsound::LongRequest)
             }
             Self::Request(_)
             | Self::Batch(..)

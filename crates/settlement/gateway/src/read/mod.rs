@@ -23,7 +23,7 @@ pub use activity::keep_index;
 pub use chain::{block, handoffs, height_at};
 pub use freshness::{Freshness, Questions, channel as freshness_channel};
 pub use movements::{movements, movements_digest};
-pub use names::{names, old_names};
+pub use names::names;
 pub use receipt::receipt;
 pub use status::status;
 pub use turns::{Source, Turns};

@@ -108,6 +108,7 @@ fn held(context: &Context, block: &Block, holder: Holder) -> Result<HashSet<Acco
     let mut held = HashSet::default();
     for ids in named.chunks(LOOKUPS_PER_LOCK_MAX) {
         let ledger = context.sources.reader.ledger().read();
+        let ledger = ledger.live().map_err(|_| behind(ledger.certified().height))?;
         if ledger.certified().height < block.header.height {
             return Err(behind(ledger.certified().height));
         }

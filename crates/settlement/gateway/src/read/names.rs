@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use switchyard_api::*;
-use switchyard_replica::{NameError, OldUses};
 use switchyard_types::*;
 
 use super::turns::Source;
@@ -50,30 +49,9 @@ pub async fn names(
         let reader = &context.sources.reader;
         Ok(NamesReply {
             oldest_height: reader.history().oldest().0,
-            upgrade_height: reader.upgrade_height().0,
+            upgrade_height: reader.history().handoffs().upgrade().map_or(0, |last| last.height.next().0),
             ..reply
         })
-    };
-    context.read(Source::Disk, read).await
-}
-
-/// Version 1 has ended for good, so this needs no word from a quorum.
-pub async fn old_names(
-    context: &Arc<Context>,
-    OldNamesRequest { names }: OldNamesRequest,
-) -> Result<OldNamesReply, Refusal> {
-    let count = names.len();
-    let parse = |old: OldName| Ok((old.name, parse(old.part.unwrap_or_default())?));
-    let names: Result<Vec<_>, &str> = names.into_iter().map(parse).collect();
-    let names = names.map_err(|detail| context.refusal(Cause::Malformed, detail))?;
-    let _turn = context.turns.reads.turn(context, 1 + count / PARTS_PER_TURN).await?;
-    let read = move |context: &Context| {
-        let uses =
-            names.iter().map(|(label, (scope, part))| context.sources.reader.old_uses(*scope, label, *part));
-        let may_be_used: Result<_, _> =
-            uses.map(|uses| uses.map(|uses| uses != OldUses::default())).collect();
-        let busy = |error: NameError| context.refusal(Cause::Busy, error.to_string());
-        Ok(OldNamesReply { may_be_used: may_be_used.map_err(busy)? })
     };
     context.read(Source::Disk, read).await
 }
@@ -93,7 +71,7 @@ pub(super) fn member(number: u32) -> Result<Scope, &'static str> {
 pub(super) fn first_uses(
     context: &Context,
     label: &str,
-    job: Option<[u8; 8]>,
+    _job: Option<[u8; 8]>,
     parts: &[(Scope, u32)],
     needed: Height,
 ) -> Result<impl Iterator<Item = Result<Option<(FirstUse, UsedBy)>, Refusal>>, Refusal> {
@@ -103,18 +81,11 @@ pub(super) fn first_uses(
         return Err(behind(height));
     }
     let first_use = move |&(scope, part): &(Scope, u32)| {
-        let record =
-            reader.name_record(scope, label, part, |used| job.is_none_or(|job| used.first.job == job));
-        let cause = |error| {
-            if matches!(error, NameError::Unconfirmed { .. } | NameError::Lost) {
-                Cause::Pruned
-            } else {
-                Cause::Busy
-            }
-        };
-        let refusal = |error| context.refusal(cause(error), error.to_string());
-        let Some(record) = record.map_err(refusal)? else { return Ok(None) };
-        let is_further_payer = reader.is_further_payer((scope, part), label, &record).map_err(refusal)?;
+        let record = reader
+            .name_record(scope, label, part)
+            .map_err(|error| context.refusal(Cause::Busy, error.to_string()))?;
+        let Some(record) = record else { return Ok(None) };
+        let is_further_payer = record.first.result.is_none();
         let contents = Bytes::copy_from_slice(&record.contents);
         Ok(Some((record.first, UsedBy { contents, is_further_payer })))
     };

@@ -105,6 +105,7 @@ fn locate_id(
     let history = context.sources.reader.history();
     let (found, height, time) = {
         let ledger = context.sources.reader.ledger().read();
+        let ledger = ledger.live().map_err(|_| behind(ledger.certified().height))?;
         (ledger.find_id(scope, &id), ledger.certified().height, ledger.certified().time)
     };
     if found.is_some() {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use switchyard_api::{Cause, Refusal};
 use switchyard_ledger::NameRecord;
-use switchyard_replica::{NameError, OldUses};
+use switchyard_replica::{Application, Unreadable};
 use switchyard_types::*;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
@@ -76,13 +76,14 @@ fn fate(
     submission: &Submission,
     fresh: Height,
 ) -> Result<Option<(Fate, Height)>, Refusal> {
-    let ledger = context.sources.reader.ledger().read();
+    let guard = context.sources.reader.ledger().read();
+    let ledger = guard.live().map_err(|_| behind(guard.certified().height))?;
     let (height, content) = (ledger.certified().height, &submission.content);
     if height < fresh {
         return Err(behind(height));
     }
     let (fate, by_id) = (ledger.junk_fate(submission), ledger.find_id(content.scope(), &content.id));
-    drop(ledger);
+    drop(guard);
     if let Some(first) = by_id {
         return Ok(Some((Fate::Duplicate { first }, height)));
     }
@@ -95,18 +96,15 @@ fn fate(
 
 /// A part that follows one which the ledger holds is the ledger's to judge, whatever other jobs of its first payer once had the name.
 /// It can never be ordered once the ledger has forgotten the part before, so that is a conflict too.
-fn fate_by_name(context: &Context, submission: &Submission, name: &Name) -> Result<Option<Fate>, NameError> {
+fn fate_by_name(context: &Context, submission: &Submission, name: &Name) -> Result<Option<Fate>, Unreadable> {
     let (reader, scope) = (&context.sources.reader, submission.content.scope());
-    let in_ledger = |part| {
-        let recall = reader.ledger().read().recall(scope, &name.label, part);
-        recall.record()
-    };
+    let in_ledger = |part| reader.name_record(scope, &name.label, part);
     let before = name.part().checked_sub(1);
     let previous = before.map(in_ledger).transpose()?.flatten();
     let goes_on = previous.as_ref().is_some_and(|previous| previous.first.job == job_mark(&name.job))
         && in_ledger(name.part())?.is_none();
     let is_repeated = |used: &NameRecord| used.is_repeated_by(submission);
-    if !goes_on && let Some(used) = reader.name_record(scope, &name.label, name.part(), is_repeated)? {
+    if !goes_on && let Some(used) = reader.name_record(scope, &name.label, name.part())? {
         let first = used.first.height;
         return Ok(Some(if is_repeated(&used) {
             Fate::Duplicate { first }
@@ -125,15 +123,7 @@ fn fate_by_name(context: &Context, submission: &Submission, name: &Name) -> Resu
     Ok(forgotten.map(|old| Fate::Conflict { first: old.height }))
 }
 
-/// Whether it looks like junk, or rests on an old name that the ledger may lack.
+/// Whether it looks like junk.
 pub(super) fn is_suspect(context: &Context, submission: &Submission) -> bool {
-    let (reader, content) = (&context.sources.reader, &submission.content);
-    let is_old = |name: &Name| {
-        let may_be_old = |(scope, part)| reader.old_uses(scope, &name.label, part) != Ok(OldUses::default());
-        let own = (name.part().saturating_sub(1)..=name.part()).map(|part| (content.scope(), part));
-        let further = content.further_parts().into_iter().map(|(payer, part)| (Scope::Account(payer), part));
-        own.chain(further).any(may_be_old) && fate_by_name(context, submission, name) != Ok(None)
-    };
-    let is_junk = reader.ledger().read().junk_fate(submission).is_some();
-    is_junk || content.name.as_ref().is_some_and(is_old)
+    context.sources.reader.ledger().read().check(submission).is_some()
 }

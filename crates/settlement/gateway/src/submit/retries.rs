@@ -153,7 +153,7 @@ impl Finder {
         let Header { height, time, .. } = *ledger.certified();
         height >= late_at
             && time <= content.id.time() + limits::ID_LATE_MAX
-            && ledger.find_id(content.scope(), &content.id).is_none()
+            && ledger.live().is_ok_and(|ledger| ledger.find_id(content.scope(), &content.id).is_none())
     }
 
     /// Names are never pruned, so a named submission is in a block only if its name has these contents.
@@ -161,7 +161,7 @@ impl Finder {
         let Some(name @ Name { label, .. }) = &submission.content.name else { return Search::Unsure };
         let part = &name.part();
         let is_repeated = |used: &NameRecord| used.is_repeated_by(submission);
-        match self.context.sources.reader.name_record(submission.content.scope(), label, *part, is_repeated) {
+        match self.context.sources.reader.name_record(submission.content.scope(), label, *part) {
             Ok(used) => {
                 used.filter(is_repeated).map_or(Search::Absent, |used| Search::Found(used.first.height))
             }

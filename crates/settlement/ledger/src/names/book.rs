@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
+pub use switchyard_application::Unreadable;
 use switchyard_types::*;
 
 use super::page::{NamePage, NameRecord};
@@ -19,10 +20,6 @@ pub trait Shelf: Send + Sync {
     /// The records under any of `keys` in the first so many `pages`.
     fn find(&self, keys: &[Key], pages: u64) -> Result<Vec<(Key, NameRecord)>, Unreadable>;
 }
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the stored names cannot be read")]
-pub struct Unreadable;
 
 /// Where the book ends. The last page is the open one, which is empty only if the book is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -113,6 +110,16 @@ impl Book {
         let index = open.records_from(0).map(|(key, at)| (*key, (end.closed_pages, at as u32))).collect();
         let (fetched, pages) = (Fetched::default(), [Arc::new(open)].into());
         Self { shelf: None, fetched, first: end.closed_pages, pages, index, end }
+    }
+
+    /// Goes on with an earlier version's book, of which these are the `pages` from number `first` on.
+    pub fn inherit(first: u64, pages: Vec<NamePage>) -> Self {
+        let mut book = Self::new(BookEnd::default(), NamePage::default());
+        for (number, page) in (first..).zip(&pages) {
+            book.index.extend(page.records_from(0).map(|(key, at)| (*key, (number, at as u32))));
+        }
+        (book.first, book.pages) = (first, pages.into_iter().map(Arc::new).collect());
+        book
     }
 
     pub fn shelved(&self) -> Shelved {

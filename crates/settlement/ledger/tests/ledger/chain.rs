@@ -172,7 +172,8 @@ impl Chain {
         let batches: Vec<_> = batches.iter().map(|batch| Batch::of(batch).unwrap()).collect();
         let parent = self.uncommitted.last().map_or(self.committed.clone(), |step| step.proposal.anchor());
         self.serial += 1;
-        let make = if self.is_revised { Proposal::new } else { Proposal::unrevised };
+        let make =
+            if self.is_revised { Proposal::new } else { |content| Proposal::under(Rules::Original, content) };
         let proposal = make(ProposalContent {
             parent: parent.id,
             sequence: parent.sequence.next(),

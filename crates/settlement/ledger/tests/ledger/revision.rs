@@ -169,7 +169,10 @@ fn only_a_recovery_of_this_release_that_accepts_loss_ends_what_was_signed_before
         let mut signed = vec![chain.pay(0, 1, 5), chain.order(1, freeze(5, true)), chain.rejoin(1, 1), kept];
         chain.wait(SECOND);
         let closing = decision(&chain, chain.now, accepts_loss);
-        recover(&mut chain, if is_revised { closing } else { Proposal::unrevised((*closing).clone()) });
+        recover(
+            &mut chain,
+            if is_revised { closing } else { Proposal::under(Rules::Original, (*closing).clone()) },
+        );
         restart(&mut chain);
         signed.push(chain.pay(0, 1, 5));
         // A liar may date its block so far back.
@@ -188,7 +191,10 @@ fn a_loss_that_goes_back_to_version_1_ends_what_was_signed_before_it_in_both_ver
         let [early, late] = [(); 2].map(|()| chain.pay(0, 1, 5));
         chain.wait(SECOND);
         let closing = decision(&chain, chain.now, true);
-        recover(&mut chain, if is_revised { closing } else { Proposal::unrevised((*closing).clone()) });
+        recover(
+            &mut chain,
+            if is_revised { closing } else { Proposal::under(Rules::Original, (*closing).clone()) },
+        );
         restart(&mut chain);
         assert_eq!(chain.fate(&early), fate);
         // The other revised rules still wait for version 2.

@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use switchyard_application::Unreadable;
 
-use crate::formats::*;
 use super::page::{NamePage, NameRecord};
+use crate::formats::*;
 use crate::memo::name_key;
 use crate::register::Key;
 
@@ -20,7 +20,6 @@ pub trait Shelf: Send + Sync {
     /// The records under any of `keys` in the first so many `pages`.
     fn find(&self, keys: &[Key], pages: u64) -> Result<Vec<(Key, NameRecord)>, Unreadable>;
 }
-
 
 /// Where the book ends. The last page is the open one, which is empty only if the book is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -33,8 +32,6 @@ pub struct BookEnd {
 
 /// A page's number, and an offset in it.
 type Place = (u64, u32);
-
-
 
 /// The shelf as it is for one ledger until its next commit. It needs no lock on the ledger.
 pub struct Shelved {

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::formats::*;
 use super::NameLimits;
+use crate::formats::*;
 
 const PURPOSES: usize = 3;
 

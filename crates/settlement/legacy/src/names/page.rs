@@ -40,7 +40,6 @@ impl NameRecord {
         let with_key = |(payer, part)| (name_key(Scope::Account(payer), &name.label, part), record.clone());
         parts.into_iter().map(with_key).collect()
     }
-
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::formats::*;
 use crate::accounts::Balances;
 use crate::column::Undo;
+use crate::formats::*;
 use crate::pages::{Page, Pages};
 
 const DAY_MICROS: u64 = 24 * 3600 * 1_000_000;

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::formats::*;
-use super::quota::day_of;
 use super::NameRecord;
+use super::quota::day_of;
+use crate::formats::*;
 use crate::memo::{NameMemo, name_key};
 use crate::register::{Extent, Key, Stamp};
 use crate::state::State;
@@ -19,7 +19,6 @@ fn is_idle(outcome: &Outcome) -> bool {
 }
 
 impl State {
-
     fn in_register(&self, key: &Key, extent: &Extent) -> Option<NameRecord> {
         self.names.find(key, extent).map(|(memo, stamp)| NameMemo(*memo).record(stamp, None))
     }

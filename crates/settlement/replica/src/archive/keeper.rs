@@ -4,15 +4,15 @@ use std::borrow::Borrow;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use switchyard_ledger::{Ledger, NamePage, Shelf, Unreadable};
+use switchyard_ledger::{NamePage, Shelf, Unreadable};
 use switchyard_store::{Disks, StoreError};
 use switchyard_types::*;
 
 use super::run::{Run, RunWriter, entry};
 use super::{Archive, Index, PAGE_SLOT_BYTES, digest_in};
-use crate::ReplicaError;
 use crate::slots::{Slots, unless_damaged};
 use crate::sorted::merge;
+use crate::{AnyLedger, ReplicaError};
 
 pub(crate) struct Keeper {
     pub archive: Arc<Archive>,
@@ -56,13 +56,13 @@ impl Keeper {
 
     /// Begins a replay. The file may be newer than the log, or come from a chain that was given up. So the pages
     /// beyond those that `ledger` rests on are in doubt, until the replay has made the same.
-    pub fn doubt_beyond(&self, ledger: &Ledger) {
+    pub fn doubt_beyond(&self, ledger: &AnyLedger) {
         let mut index = self.archive.index.write();
         index.doubted = index.pages - ledger.closed_name_page_count();
     }
 
     /// Follows each commit of a replay.
-    pub fn confirm(&mut self, ledger: &RwLock<Ledger>) -> Result<(), ReplicaError> {
+    pub fn confirm(&mut self, ledger: &RwLock<AnyLedger>) -> Result<(), ReplicaError> {
         for page in ledger.read().closed_name_pages(self.archive.pages()) {
             if self.archive.index.read().doubted == 0 {
                 break;
@@ -94,15 +94,10 @@ impl Keeper {
         if archive.pages() < end { Err(Unreadable.into()) } else { Ok(()) }
     }
 
-    pub fn step(&mut self, ledger: &RwLock<Ledger>) -> Result<(), StoreError> {
+    pub fn step(&mut self, ledger: &RwLock<AnyLedger>) -> Result<(), StoreError> {
         let first = self.archive.pages();
         let pages: Vec<_> = ledger.read().closed_name_pages(first).take(self.run_pages as usize).collect();
         self.append(&pages)
-    }
-
-    /// An empty page that follows on from those held.
-    pub(super) fn next_page(&self) -> NamePage {
-        NamePage::after(self.archive.end().1)
     }
 
     pub(super) fn append(&mut self, pages: &[impl Borrow<NamePage>]) -> Result<(), StoreError> {

@@ -7,7 +7,6 @@
 
 mod filter;
 mod keeper;
-mod old;
 mod repair;
 mod run;
 
@@ -17,16 +16,16 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 pub(crate) use keeper::Keeper;
-pub(crate) use old::{InquiryAnswer, Library, OldNames, OldNamesReply};
-pub use old::{NameError, OldUses};
 use parking_lot::{Mutex, RwLock};
 pub(crate) use repair::Repair;
 use run::{Entry, Run, entry, page_of};
 use switchyard_crypto::HashDomain;
 use switchyard_ledger::{NAME_PAGE_BYTES_MAX, NameKey, NamePage, NameRecord, Shelf, Unreadable};
+use switchyard_legacy as legacy;
 use switchyard_store::{Disk, Meter, StoreError};
 use switchyard_types::*;
 
+use crate::any_ledger::same_page;
 use crate::slots::{SLOT_HEAD_BYTES, Slots, unless_damaged};
 
 /// Holds the pages of the ledger's book.
@@ -223,6 +222,21 @@ impl Shelf for Archive {
         let mut found = Vec::new();
         for (number, place) in self.candidates(keys, pages)? {
             found.extend(self.cached_page(number)?.find(&keys[place]).map(|record| (keys[place], record)));
+        }
+        Ok(found)
+    }
+}
+
+impl legacy::Shelf for Archive {
+    fn pages(&self) -> u64 {
+        Shelf::pages(self)
+    }
+
+    fn find(&self, keys: &[NameKey], pages: u64) -> Result<Vec<(NameKey, legacy::NameRecord)>, Unreadable> {
+        let mut found = Vec::new();
+        for (number, place) in self.candidates(keys, pages)? {
+            let page: legacy::NamePage = same_page(&self.cached_page(number)?);
+            found.extend(page.find(&keys[place]).map(|record| (keys[place], record)));
         }
         Ok(found)
     }

@@ -3,8 +3,9 @@
 
 use std::sync::Arc;
 
+use switchyard_application::Restore;
 use switchyard_engine::wire::Request;
-use switchyard_ledger::{NamePage, PieceChecker, Shelf};
+use switchyard_ledger::{NamePage, Shelf};
 use switchyard_store::StoreError;
 use switchyard_types::*;
 
@@ -16,7 +17,7 @@ const UNSYNCED_PAGES_MAX: u32 = 8;
 
 pub(super) struct Landing {
     height: Height,
-    checker: PieceChecker,
+    checker: Box<dyn Restore>,
     writer: SnapshotWriter,
     archive: Arc<Archive>,
     pages_taken: u32,
@@ -26,7 +27,12 @@ pub(super) struct Landing {
 }
 
 impl Landing {
-    pub fn new(height: Height, checker: PieceChecker, writer: SnapshotWriter, archive: Arc<Archive>) -> Self {
+    pub fn new(
+        height: Height,
+        checker: Box<dyn Restore>,
+        writer: SnapshotWriter,
+        archive: Arc<Archive>,
+    ) -> Self {
         Self { height, checker, writer, archive, pages_taken: 0, owed: None }
     }
 
@@ -62,7 +68,7 @@ impl Landing {
             if self.checker.push(&bytes).is_err() {
                 return Ok(false);
             }
-            self.owed = self.checker.name_pages();
+            self.owed = self.checker.closed_pages();
             return self.writer.push(bytes).map(|()| true);
         };
         let page = borsh::from_slice::<NamePage>(&bytes).ok().filter(|page| page.digest() == digest);

@@ -21,12 +21,12 @@ use landing::Landing;
 use parking_lot::RwLock;
 pub(crate) use serve::{newest_snapshot, snapshot_piece};
 use survey::{Survey, learn};
-use switchyard_ledger::{Ledger, PieceChecker};
 use switchyard_store::{History, StoreError};
 use switchyard_types::*;
 use transfer::Transfer;
 pub(crate) use wire::Reply;
 
+use crate::AnyLedger;
 use crate::archive::Archive;
 use crate::snapshot::{Catalog, Manifest, SnapshotWriter, TipProof};
 
@@ -62,7 +62,7 @@ pub(crate) struct Download {
     catalog: Arc<Catalog>,
     history: History,
     /// In a standstill it falls short of the history.
-    ledger: Arc<RwLock<Ledger>>,
+    ledger: Arc<RwLock<AnyLedger>>,
     epochs: EpochChain,
     peers: ValidatorSet,
     failures: u32,
@@ -179,7 +179,7 @@ impl Download {
         let offerers =
             offers.iter().filter(|(_, its)| its.header.height == height).map(|(peer, _)| *peer).collect();
         tracing::info!(%height, "downloading a snapshot");
-        let checker = PieceChecker::new(&self.genesis, &proof.tip());
+        let checker = AnyLedger::piece_checker(&self.genesis, &proof.tip());
         let writer = SnapshotWriter::new(&self.catalog.disk, DRAFT, &self.catalog.network)?;
         let landing = Landing::new(height, checker, writer, self.archive.clone());
         let heard = self.peers.iter().filter(|peer| !unheard.contains(*peer)).collect();

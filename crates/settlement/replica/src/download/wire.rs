@@ -4,7 +4,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_engine::wire::Offer;
 use switchyard_types::*;
 
-use crate::archive::{InquiryAnswer, OldNamesReply};
 use crate::mend::{Anchor, Page};
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -31,8 +30,6 @@ pub(crate) enum Reply {
         number: u64,
         bytes: Option<Vec<u8>>,
     },
-    OldNames(OldNamesReply),
     Resumption(Option<Box<(Certificate, Header)>>),
     Anchor(Anchor),
-    FurtherPayers(InquiryAnswer),
 }

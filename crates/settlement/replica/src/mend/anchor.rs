@@ -10,12 +10,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use switchyard_application::Restore;
 use switchyard_engine::wire::{Offer, Request};
-use switchyard_ledger::PieceChecker;
 use switchyard_store::{History, Reach, StoreError};
 use switchyard_types::*;
 
 use super::{BYTES_PER_SECOND, BYTES_PER_SECOND_MIN, Mender, PATIENCE, QUIET_START, time_for};
+use crate::AnyLedger;
 use crate::chores::STEP_INTERVAL;
 use crate::download::Requests;
 use crate::snapshot::{Catalog, Listed, Manifest, SnapshotWriter, TipProof};
@@ -69,7 +70,7 @@ struct Survey {
 struct Transfer {
     peer: ValidatorId,
     manifest: Manifest,
-    checker: PieceChecker,
+    checker: Box<dyn Restore>,
     writer: SnapshotWriter,
     began: Time,
     bytes: usize,
@@ -236,7 +237,7 @@ impl Anchorer {
             mender.floor = Some(reach_of(place));
             return Ok(());
         };
-        let checker = PieceChecker::new(&self.genesis, &manifest.proof.tip());
+        let checker = AnyLedger::piece_checker(&self.genesis, &manifest.proof.tip());
         let writer = SnapshotWriter::new(&self.catalog.disk, DRAFT, &self.catalog.network)?;
         let transfer =
             Transfer { peer, manifest, checker, writer, began: now, bytes: 0, asked: None, next_ask: now };
@@ -262,7 +263,7 @@ impl Anchorer {
         (transfer.bytes, transfer.asked) = (transfer.bytes + bytes.len(), None);
         transfer.next_ask = transfer.began + time_for(transfer.bytes, BYTES_PER_SECOND);
         transfer.writer.push(bytes)?;
-        if transfer.checker.name_pages().is_some()
+        if transfer.checker.closed_pages().is_some()
             && let Phase::Transfer(transfer) = std::mem::replace(&mut self.phase, Phase::Idle)
         {
             let place = Listed::of(&transfer.manifest);

@@ -21,8 +21,8 @@ pub(crate) struct Listed {
     pub point: Point,
     pub transfers: u64,
     pub downloaded: bool,
-    /// Its block was made by this release.
-    pub is_revised: bool,
+    /// Its state is of version 1 or 2.
+    pub is_before_upgrade: bool,
 }
 
 impl Listed {
@@ -38,11 +38,11 @@ impl Listed {
     pub fn of(manifest: &Manifest) -> Self {
         let Manifest { proof, transfers, downloaded, .. } = manifest;
         let Header { height, time, .. } = proof.header;
-        let is_revised = proof.proposal.is_revised();
+        let is_before_upgrade = proof.header.is_before_upgrade();
         Self {
             height,
             time,
-            is_revised,
+            is_before_upgrade,
             point: proof.point(),
             transfers: *transfers,
             downloaded: *downloaded,

@@ -7,13 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use switchyard_ledger::{Ledger, Shelf, Snapshot};
+use switchyard_application::{Application, Snapshot};
+use switchyard_ledger::Shelf;
 use switchyard_store::{History, StoreError};
 use switchyard_types::*;
 
 use super::{Catalog, Listed, Manifest, SnapshotWriter, TipProof};
-use crate::Settings;
 use crate::archive::Archive;
+use crate::{AnyLedger, Settings};
 
 const GROUPS: u32 = 4;
 /// More than a transfer takes in the log, with a signature of its own and its part of a busy block.
@@ -63,7 +64,7 @@ impl Trigger {
     }
 
     /// Does nothing while the last one is still being written.
-    pub fn take(&mut self, commit: &Commit, ledger: &RwLock<Ledger>) {
+    pub fn take(&mut self, commit: &Commit, ledger: &RwLock<AnyLedger>) {
         let mut baton = self.baton.lock();
         if !matches!(*baton, Baton::Writing)
             && let Some(proof) = TipProof::of(commit)
@@ -146,8 +147,8 @@ impl Taker {
         drop(baton);
         let (snapshot, manifest) = *taken;
         let writer = SnapshotWriter::new(&self.catalog.disk, DRAFT, &self.catalog.network)?;
-        let (piece_count, name_pages) = (snapshot.piece_count(), snapshot.name_pages());
-        let (pieces, haste) = (Box::new(snapshot.into_pieces()), if is_overdue { HASTE } else { 1 });
+        let Snapshot { piece_count, pieces, closed_pages: name_pages } = snapshot;
+        let haste = if is_overdue { HASTE } else { 1 };
         self.job =
             Some(Job { manifest, pieces, name_pages, pieces_left: piece_count, piece_count, haste, writer });
         Ok(())

@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use switchyard_ledger::Ledger;
-use switchyard_replica::Reader;
+use switchyard_replica::{AnyLedger, Application, Reader};
 use switchyard_store::{Base, tip_after};
 use switchyard_types::*;
 
@@ -38,7 +37,7 @@ pub struct Chain {
     /// A peer that holds all of it, made when one is first needed.
     pub holder: OnceLock<Reader>,
     test: TestNetwork,
-    ledger: Ledger,
+    ledger: AnyLedger,
     random: ChaCha8Rng,
     time: Timestamp,
     round: Round,
@@ -48,7 +47,7 @@ pub struct Chain {
     /// That of each named payment.
     amount: u64,
     has_rejoins: bool,
-    is_revised: bool,
+    rules: Rules,
     /// For the next batch.
     waiting: Vec<Submission>,
 }
@@ -62,66 +61,10 @@ impl Chain {
         Self::in_version(FormatVersion::NEWEST, seed, commits, count)
     }
 
-    pub fn in_version_1(seed: u64, commits: usize) -> Self {
-        Self::in_version(FormatVersion::V1, seed, commits, PAYERS)
-    }
-
     /// As an earlier release made it. This release makes whatever follows.
     pub fn of_earlier_release(version: FormatVersion, seed: u64, commits: usize) -> Self {
-        let chain = Self { is_revised: false, ..Self::in_version(version, seed, 0, PAYERS) };
-        Self { is_revised: true, ..chain.continued(commits) }
-    }
-
-    /// Under an earlier release, account 0 pays first and account [`PAYERS`] further, under each of the `labels` in turn. So
-    /// many `commits` of that release follow each.
-    pub fn with_further_payers(version: FormatVersion, labels: &[&str], commits: usize) -> Self {
-        let mut chain =
-            Self { is_revised: false, has_rejoins: false, ..Self::in_version(version, 3, 0, 2 * PAYERS) };
-        for label in labels {
-            chain.pay(label, &[&[0, PAYERS]]);
-            chain = chain.continued(commits);
-        }
-        chain.is_revised = true;
-        if version == FormatVersion::V1 {
-            let (validator, version) = (ValidatorId(0), FormatVersion::V2);
-            chain.begin_era(TestKey::Validator(validator), Action::Upgrade { validator, version });
-        }
-        chain
-    }
-
-    /// Under an earlier release, account [`PAYERS`] is a further payer of `wages`. Then it pays under `fees` by itself, and
-    /// as a further payer too.
-    pub fn with_a_reused_name(in_one_block: bool) -> Self {
-        let mut chain =
-            Self { is_revised: false, ..Self::with_further_payers(FormatVersion::V2, &["wages"], 3) };
-        let lists: [&[u32]; 2] = [&[PAYERS], &[0, PAYERS]];
-        lists.chunks(if in_one_block { 2 } else { 1 }).for_each(|lists| chain.pay("fees", lists));
-        Self { is_revised: true, ..chain.continued(3) }
-    }
-
-    /// One batch gets a submission for each of the `lists` of payers.
-    fn pay(&mut self, label: &str, lists: &[&[u32]]) {
-        let line = |from: &u32| Transfer {
-            from: AccountId(*from),
-            to: AccountId(1),
-            amount: 1,
-            reference: String::new(),
-        };
-        let key = self.test.key(TestKey::Account(AccountId(0)));
-        let sign = |payers: &&[u32]| {
-            let action = Action::Transfers(payers.iter().map(line).collect());
-            let (id, name) = (SubmissionId::new(self.time, &[1; 10]), Some(Name::of_job(label, &action)));
-            Submission::sign(
-                self.epochs.network(),
-                &key,
-                Content { id, terms: Terms::VERSION_2, name, action },
-            )
-        };
-        let submissions: Vec<_> = lists.iter().map(sign).collect();
-        while self.ledger.recall(submissions[0].content.scope(), label, 0).record().unwrap().is_none() {
-            self.waiting = submissions.clone();
-            self.grow();
-        }
+        let chain = Self { rules: Rules::Original, ..Self::in_version(version, seed, 0, PAYERS) };
+        Self { rules: Rules::Version3, ..chain.continued(commits) }
     }
 
     fn in_version(version: FormatVersion, seed: u64, commits: usize, count: u32) -> Self {
@@ -140,7 +83,7 @@ impl Chain {
         let genesis = Genesis { version: version as u32, ..genesis };
         let payers: Vec<_> = (0..PAYERS).filter_map(|id| genesis.account(AccountId(id))).collect();
         let accounts: Vec<_> = payers.into_iter().cycle().take(count as usize).collect();
-        let ledger = Ledger::new(&genesis, accounts.iter().copied(), PROTOCOLS);
+        let ledger = AnyLedger::new(&genesis, accounts.iter().copied(), PROTOCOLS);
         let (Base { epochs, tip }, random) = (Base::genesis(&genesis), ChaCha8Rng::seed_from_u64(seed));
         let (turns, states, time) = (Vec::new(), Vec::new(), genesis.time);
         let mut chain = Self {
@@ -161,7 +104,7 @@ impl Chain {
             names_used: 0,
             amount: 1,
             has_rejoins: true,
-            is_revised: true,
+            rules: Rules::Version3,
             waiting: Vec::new(),
         };
         chain.note_states();
@@ -213,7 +156,7 @@ impl Chain {
     fn begin_era(&mut self, key: TestKey, action: Action) {
         let content = Content {
             id: SubmissionId::new(self.time, &[0; 10]),
-            terms: Terms::VERSION_2,
+            terms: self.epochs.current().config.terms(),
             name: None,
             action,
         };
@@ -227,37 +170,6 @@ impl Chain {
             }
         }
         panic!("the era does not end");
-    }
-
-    /// Version 1 uses names `0` and up in each of two weeks, for other amounts. A week later it upgrades.
-    pub fn with_lapsed_names(seed: u64, commits_a_week: usize, names_per_batch: usize) -> Self {
-        Self::with_names_of_version_1(
-            seed,
-            commits_a_week,
-            names_per_batch,
-            Duration::from_secs(8 * 24 * 3600),
-        )
-    }
-
-    /// The same with another `pause` after each of the two spells.
-    pub fn with_names_of_version_1(
-        seed: u64,
-        commits: usize,
-        names_per_batch: usize,
-        pause: Duration,
-    ) -> Self {
-        let mut chain = Self { names_per_batch, ..Self::in_version_1(seed, 0) };
-        for _ in 0..2 {
-            (0..commits).for_each(|_| chain.grow());
-            (chain.time, chain.names_used) = (chain.time + pause, 0);
-            chain.amount += 1;
-        }
-        chain.names_per_batch = 0;
-        (0..10).for_each(|_| chain.grow());
-        let (validator, version) = (ValidatorId(0), FormatVersion::V2);
-        chain.begin_era(TestKey::Validator(validator), Action::Upgrade { validator, version });
-        (0..60).for_each(|_| chain.grow());
-        chain
     }
 
     pub fn watched(&self) -> Vec<AccountId> {
@@ -343,18 +255,21 @@ impl Chain {
     fn vote(&mut self, parent: &Anchor, batches: Vec<Batch>) -> Step {
         self.time = self.time + Duration::from_millis(self.random.random_range(1..1000));
         let source = ValidatorId(0);
-        let make = if self.is_revised { Proposal::new } else { Proposal::unrevised };
-        let proposal = make(ProposalContent {
-            parent: parent.id,
-            sequence: parent.sequence.next(),
-            round: self.round,
-            proposer: source,
-            time: self.time,
-            memo: vec![7],
-            batches: batches.iter().map(|batch| BatchRef { id: batch.id(), source }).collect(),
-        });
+        let proposal = Proposal::under(
+            self.rules,
+            ProposalContent {
+                parent: parent.id,
+                sequence: parent.sequence.next(),
+                round: self.round,
+                proposer: source,
+                time: self.time,
+                memo: vec![7],
+                batches: batches.iter().map(|batch| BatchRef { id: batch.id(), source }).collect(),
+            },
+        );
         // Only what is stored is kept, so that steps read back compare equal.
-        let execution = borsh::from_slice(&encode(&self.ledger.execute(&proposal, &batches))).unwrap();
+        let execution =
+            borsh::from_slice(&encode(&self.ledger.fetch_and_execute(&proposal, &batches).unwrap())).unwrap();
         let (epoch, serial) = (self.epochs.current().config.number, self.turns.len() as u64);
         let checkpoint = Checkpoint {
             mark: Mark { epoch, serial },
@@ -383,7 +298,7 @@ impl Chain {
         let name = Some(Name { label: number.to_string(), cut: Cut::Part(0), job: [0; 16] });
         let content = Content {
             id: SubmissionId::new(self.time, &self.random.random()),
-            terms: Terms::VERSION_2,
+            terms: self.epochs.current().config.terms(),
             name,
             action,
         };
@@ -412,7 +327,7 @@ impl Chain {
         Submission::sign(
             self.epochs.network(),
             &self.test.key(key),
-            Content { id, terms: Terms::VERSION_2, name, action },
+            Content { id, terms: self.epochs.current().config.terms(), name, action },
         )
     }
 }

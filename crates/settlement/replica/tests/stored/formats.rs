@@ -202,8 +202,6 @@ fn garbage_from_a_peer_gets_at_most_one_bounded_reply() {
             Request::Names { number },
             Request::Resumption { epoch, after: sequence, since: Timestamp(number) },
             Request::Anchor { since: Timestamp(number) },
-            Request::FurtherPayers(encode(&(piece as u8 % 4, number))),
-            Request::OldNames { upgrade: Digest::ZERO, page: Some((Digest::ZERO, number)) },
             Request::Stretch { epoch, after: sequence, gap: Some(Sequence(number)) },
             Request::Batches { epoch, sequence, batches },
         ] {

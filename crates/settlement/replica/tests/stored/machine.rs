@@ -18,10 +18,7 @@ pub const SETTINGS: Settings = Settings {
     name_pages_per_run: 2,
     activity_marks_per_run: 40,
     retain: None,
-    accept_lost_names: false,
 };
-/// The first byte of an answer about further payers. The second is that of its question.
-pub const REPLY_FURTHER_PAYERS: u8 = 10;
 pub const NO_SNAPSHOTS: Settings = Settings { snapshot_every_transfers: u64::MAX, ..SETTINGS };
 pub const PRUNING: Settings = Settings { retain: Some(Duration::from_secs(10)), ..SETTINGS };
 
@@ -190,25 +187,9 @@ impl<'a> Process<'a> {
             assert_eq!(held, *epochs.handoffs());
         }
         let height = tip.header.height;
-        let mut process = Self { replica, chain, next_turn, now: Time(0) };
+        let process = Self { replica, chain, next_turn, now: Time(0) };
         process.check_accounts(height).unwrap();
-        if settings.retain.is_none()
-            && chain.commits.first().is_some_and(|first| first.steps[0].proposal.is_revised())
-        {
-            process.hear_of_no_further_payers()?;
-        }
         Ok(process)
-    }
-
-    /// What every peer says on a chain that this release began. All that is asked from then on is for the history.
-    fn hear_of_no_further_payers(&mut self) -> Result<(), StoreError> {
-        let (chores, bytes) =
-            (&mut self.replica.chores, encode(&([REPLY_FURTHER_PAYERS, 0], 0u64, Digest::ZERO)));
-        for peer in self.chain.genesis.committee().validators() {
-            chores.download(self.now, DownloadInput::Reply { peer, bytes: bytes.clone() })?;
-        }
-        chores.take_frames();
-        Ok(())
     }
 
     pub fn history(&self) -> &History {

@@ -5,7 +5,7 @@ use std::panic::{self, AssertUnwindSafe};
 use std::time::Duration;
 
 use switchyard_engine::wire::Lane;
-use switchyard_engine::{Doubt, EngineStatus, Input, Output, Phase, Recipient};
+use switchyard_engine::{EngineStatus, Input, Output, Phase, Recipient};
 use switchyard_replica::{DownloadInput, Served};
 use switchyard_types::*;
 
@@ -40,18 +40,8 @@ impl Cluster {
             Job::Download(input) => self.run_download(machine, input),
             Job::Check { job, batches } => {
                 self.machines[machine].batches_checked += batches.len();
-                let network = self.network_id;
-                let mut answer = self.process(machine).reader.check(&network, job, &batches);
-                if let (Input::Checked { doubted, .. }, Some(ground)) =
-                    (&mut answer, self.machines[machine].doubts_names)
-                {
-                    let has_name =
-                        |batch: &&Batch| batch.submissions().any(|(its, _)| its.content.name.is_some());
-                    doubted.extend(
-                        batches.iter().filter(has_name).map(|batch| Doubt { batch: batch.id(), ground }),
-                    );
-                }
-                self.give(machine, answer);
+                let verdicts = Batch::check_all(&self.network_id, &batches);
+                self.give(machine, Input::Checked { job, verdicts });
             }
             Job::Serve { peer, request } => {
                 let Served { frames, read_bytes } = self.process(machine).reader.serve(&request);

@@ -35,8 +35,6 @@ pub struct Machine {
     pub ignores_locks: bool,
     /// If it is a liar, it claims to be next to everybody.
     pub is_ambitious: bool,
-    /// Its verifiers doubt every named submission, as if version 1 had paid it or its copy of those names were lacking.
-    pub doubts_names: Option<switchyard_engine::Ground>,
     /// Why its last process stopped by itself.
     pub failure: Option<String>,
     /// How many snapshots it has taken from its peers.
@@ -144,7 +142,6 @@ impl Machine {
             vouched: false,
             ignores_locks: false,
             is_ambitious: false,
-            doubts_names: None,
             failure: None,
             downloads: 0,
             batches_checked: 0,

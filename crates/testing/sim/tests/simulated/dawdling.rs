@@ -114,24 +114,27 @@ fn a_prompt_leader_of_this_kind_holds_nobody_up() {
 
 #[test]
 fn a_leader_cannot_put_off_the_ledgers_revised_rules() {
-    for make in [Proposal::new, Proposal::unrevised] {
+    for rules in [Rules::Version3, Rules::Revised, Rules::Original] {
         let mut cluster = seven("pbft");
         let honest = cluster.others(&[LEADER]);
         lie_with(&mut cluster, LEADER, |_, message| matches!(message, Message::Note { .. }).then(Vec::new));
         let (seal, epoch, payment) =
             (last_seal(&cluster), cluster.epoch().config.number, cluster.pay(honest[0]));
-        let proposal = make(ProposalContent {
-            parent: seal.subject,
-            sequence: seal.slot.sequence.next(),
-            round: Round(0),
-            proposer: id(LEADER),
-            time: cluster.true_wall_clock(),
-            memo: Vec::new(),
-            batches: vec![BatchRef { id: batch_of(&payment).id(), source: id(honest[0]) }],
-        });
+        let proposal = Proposal::under(
+            rules,
+            ProposalContent {
+                parent: seal.subject,
+                sequence: seal.slot.sequence.next(),
+                round: Round(0),
+                proposer: id(LEADER),
+                time: cluster.true_wall_clock(),
+                memo: Vec::new(),
+                batches: vec![BatchRef { id: batch_of(&payment).id(), source: id(honest[0]) }],
+            },
+        );
         honest.iter().for_each(|&to| cluster.inject(LEADER, id(to), &offer(epoch, &proposal)));
         cluster.expect("the payment is committed", SOON, |cluster| cluster.is_final(&payment));
-        assert_eq!(last_seal(&cluster).subject == proposal.id(), proposal.is_revised());
+        assert_eq!(last_seal(&cluster).subject == proposal.id(), rules == Rules::Version3);
     }
 }
 

@@ -19,7 +19,6 @@ mod far_holders;
 mod fixture;
 mod floods;
 mod forgeries;
-mod forgotten_names;
 mod forks;
 mod fuzz;
 mod growth;
