@@ -40,7 +40,7 @@ fn last_header(state: &State, parent: &Header, proposal: &Proposal) -> Header {
     let mut next = Governance::clone(&state.governance);
     (next.epoch.version, next.epoch.operators) = (FormatVersion::V3, state.operators().to_vec());
     next.begin_epoch(ended, stamp, &parent_hash, proposal);
-    next.epoch.begin_generation();
+    next.epoch.follow(ended, &parent_hash, proposal);
     Header {
         height: stamp.height,
         parent: parent_hash,

@@ -12,6 +12,7 @@ use crate::download::{Download, DownloadInput, Reply, Requests};
 use crate::mend::{Anchorer, Mender, Scrub};
 use crate::snapshot::{Catalog, Taker};
 use crate::{AnyLedger, Settings};
+use crate::tenure::Tenure;
 
 pub(crate) const STEP_INTERVAL: Duration = Duration::from_millis(50);
 /// How far the mark file may lag behind the log.
@@ -30,6 +31,7 @@ pub struct Chores {
     pub(crate) mender: Mender,
     pub(crate) anchorer: Anchorer,
     pub(crate) scrub: Scrub,
+    pub(crate) tenure: Tenure,
     pub(crate) mark_due: Time,
 }
 
@@ -39,6 +41,7 @@ impl Chores {
         if now >= self.mark_due {
             self.mark_due = now + MARK_INTERVAL;
             self.upkeep.raise_mark()?;
+            self.tenure.note(now, self.history.tip().height)?;
         }
         if !self.mender.stands_still() {
             self.keep_up(now)?;
@@ -55,7 +58,9 @@ impl Chores {
         self.keeper.step(&self.ledger)?;
         if let Some(snapshot) = self.taker.step(STEP_INTERVAL, &self.history, &self.keeper.archive)? {
             tracing::debug!(height = %snapshot.height, "wrote a snapshot");
-            if let Some(base) = self.catalog.add(snapshot, self.history.oldest(), &self.settings)? {
+            if let Some(base) =
+                self.catalog.add(snapshot, self.history.oldest(), &self.settings, &self.tenure)?
+            {
                 self.upkeep.prune(base)?;
             }
         }

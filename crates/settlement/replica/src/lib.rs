@@ -22,6 +22,7 @@ mod settings;
 mod slots;
 mod snapshot;
 mod sorted;
+mod tenure;
 mod writer;
 
 pub use activity::Activity;

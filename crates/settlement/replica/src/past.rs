@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use switchyard_ledger::{PieceError, account_after};
+use switchyard_legacy::next_account;
 use switchyard_store::{ReadError, StoreError};
 use switchyard_types::*;
 
@@ -47,7 +48,7 @@ impl Reader {
             }
         }
         for recovery in self.history.handoffs().recoveries().filter(|its| span.contains(&its.header.height)) {
-            let next = AccountId(self.history.step(recovery.header.height)?.0.proposal.next_account());
+            let next = AccountId(next_account(&self.history.step(recovery.header.height)?.0.proposal));
             accounts.range_mut(..next).for_each(|(_, account)| _ = account.get_or_insert(Account::RETIRED));
         }
         Ok(ids.iter().map(|id| accounts[id]).collect())
