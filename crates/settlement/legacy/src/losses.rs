@@ -32,8 +32,8 @@ pub fn block_time(proposal: &Proposal, parent: Timestamp) -> Timestamp {
 /// The least number that an account may be opened under after the proposal. Releases up to 0.5.0 named none.
 pub fn next_account(proposal: &Proposal) -> u32 {
     if proposal.rules() == Rules::Version3 {
- return proposal.loss().map_or(0, |loss| loss.next_account);
-}
+        return proposal.loss().map_or(0, |loss| loss.next_account);
+    }
     let named = proposal.memo.get(size_of::<Digest>()..).filter(|_| proposal.round.is_decided());
     named.and_then(|bytes| bytes.try_into().ok()).map_or(0, u32::from_le_bytes).min(ACCOUNTS_MAX)
 }

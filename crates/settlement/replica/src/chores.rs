@@ -11,8 +11,8 @@ use crate::archive::{Keeper, Repair};
 use crate::download::{Download, DownloadInput, Reply, Requests};
 use crate::mend::{Anchorer, Mender, Scrub};
 use crate::snapshot::{Catalog, Taker};
-use crate::{AnyLedger, Settings};
 use crate::tenure::Tenure;
+use crate::{AnyLedger, Settings};
 
 pub(crate) const STEP_INTERVAL: Duration = Duration::from_millis(50);
 /// How far the mark file may lag behind the log.

@@ -19,8 +19,8 @@ use crate::download::Download;
 use crate::mend::{Anchorer, Mender, Scrub};
 use crate::origin::{Origin, Origins};
 use crate::snapshot::{Catalog, Listed, SnapshotFile, Trigger, take_expired};
-use crate::{Activity, AnyLedger, Chores, Executor, FoundingFile, Reader, Settings, Writer};
 use crate::tenure::Tenure;
+use crate::{Activity, AnyLedger, Chores, Executor, FoundingFile, Reader, Settings, Writer};
 
 /// A replay that meets damaged names drops them and is tried again, and each try may meet more.
 const REPLAYS_MAX: usize = 16;

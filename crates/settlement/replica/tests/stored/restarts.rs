@@ -30,7 +30,7 @@ fn a_long_replay_computes_only_the_last_state_roots_and_every_height_reads_as_it
     let process = machine.start().unwrap();
     (0..=chain.tip.header.height.0).for_each(|height| process.check_accounts(Height(height)).unwrap());
     let (blocks, ledger) = (chain.blocks(), process.replica.reader.ledger().read());
-    let readable = ledger.oldest_readable().0..=chain.tip.header.height.0;
+    let readable = ledger.live().unwrap().oldest_readable().0..=chain.tip.header.height.0;
     assert!((64..70).contains(&readable.clone().count()), "{readable:?}");
     for height in readable {
         let summary = ledger.read(chain.watched()[0], Some(Height(height))).unwrap().proof.summary;

@@ -17,7 +17,7 @@ fn a_start_replays_from_the_newest_snapshot_and_not_from_the_genesis() {
     let accounts = || -> std::iter::Empty<Account> { panic!("the genesis accounts were asked for") };
     let replica = open(&machine.disks(), &chain.genesis, accounts, PROTOCOLS, SETTINGS).unwrap();
     assert_eq!(replica.recovered.tip, chain.tip);
-    let oldest = replica.reader.ledger().read().oldest_readable();
+    let oldest = replica.reader.ledger().read().live().unwrap().oldest_readable();
     assert_eq!(machine.files(".snapshot").pop().unwrap(), format!("{:020}.snapshot", oldest.0));
 }
 

@@ -39,7 +39,11 @@ fn steps(amounts: &[u64]) -> Vec<Step> {
                 .collect(),
         });
         anchor = proposal.anchor();
-        Step { execution: Arc::new(ledger.execute(&proposal, &batches)), proposal, batches }
+        Step {
+            execution: Arc::new(ledger.fetch_and_execute(&proposal, &batches).unwrap()),
+            proposal,
+            batches,
+        }
     };
     amounts.iter().map(step).collect()
 }
