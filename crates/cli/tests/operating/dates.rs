@@ -73,13 +73,17 @@ impl Aged {
         self.net.processes.start_as(ValidatorId(validator), command).unwrap();
     }
 
-    /// Pays account 1, and waits until these validators have the block.
-    fn pay(&self, amount: u64, holders: &[u16]) -> Submission {
-        let (client, from) = (self.client(), AccountId(0));
-        let transfer = Transfer { from, to: AccountId(1), amount, reference: String::new() };
+    fn sign(&self, client: &Client, amount: u64) -> Submission {
+        let transfer = Transfer { from: AccountId(0), to: AccountId(1), amount, reference: String::new() };
         // An id is dated by the newest block, if that is ahead.
         self.runtime.block_on(client.latest_header()).unwrap();
-        let payment = client.sign(&self.payers_key(), None, Action::Transfers(vec![transfer]));
+        client.sign(&self.payers_key(), None, Action::Transfers(vec![transfer]))
+    }
+
+    /// Pays account 1, and waits until these validators have the block.
+    fn pay(&self, amount: u64, holders: &[u16]) -> Submission {
+        let client = self.client();
+        let payment = self.sign(&client, amount);
         self.runtime.block_on(client.submit(&payment, None)).unwrap();
         holders.iter().for_each(|its| _ = self.run(&format!("balance 1 --validator {its}")).done());
         payment
@@ -175,6 +179,9 @@ fn a_live_quorum_chooses_against_a_recovery_of_which_no_trace_was_left() {
     aged.restore(&[0; 4]);
     aged.recover("first.json");
     aged.pay(300, &ALL);
+    let running = aged.client();
+    let balance = |aged: &Aged| aged.runtime.block_on(running.account(AccountId(1), None)).unwrap().1.balance;
+    assert_eq!(balance(&aged), 1301);
     aged.restore(&[0, 0, IMAGE]);
     aged.await_hold(&[1, 2, 3]);
     aged.recover("second.json");
@@ -182,6 +189,14 @@ fn a_live_quorum_chooses_against_a_recovery_of_which_no_trace_was_left() {
     aged.launch(0, 0);
     aged.net.folder.await_status(|_| aged.net.folder.path("validator-0/data/given-up").exists());
     assert_eq!(aged.run("balance 1").done()["balance"], 1778);
+    assert_eq!(balance(&aged), 1778, "a client that had proved the first recovery");
+
+    // Its file `epochs` still holds the first recovery.
+    aged.net.processes.kill(ValidatorId(0));
+    fs::remove_dir_all(aged.net.folder.path("validator-0/data")).unwrap();
+    aged.launch(0, 0);
+    aged.net.folder.await_status(|status| status["voters"] == 4);
+    assert_eq!(aged.run("balance 1 --validator 0").done()["balance"], 1778);
 }
 
 /// Neither the validators' clocks nor the drafter's have a say.
@@ -225,4 +240,19 @@ fn a_loss_ends_the_ids_of_a_payer_with_a_right_clock_although_no_kept_block_is_a
     aged.restore(&[0; 4]);
     aged.recover("decision.json");
     aged.assert_is_paid_once(&undone);
+}
+
+#[test]
+fn the_payment_of_a_payer_whose_clock_is_slow_outlasts_a_switch_to_or_from_raft() {
+    let mut aged = Aged::start();
+    aged.put_block_time_ahead();
+    let client = aged.client();
+    for protocol in ["raft", "pbft"] {
+        let in_flight = aged.sign(&client, 5);
+        aged.run_at(600, &format!("switch now --to {protocol} --in-blocks 3")).done();
+        assert_eq!(
+            aged.runtime.block_on(client.submit(&in_flight, None)).unwrap().outcomes(),
+            [Outcome::Settled]
+        );
+    }
 }
