@@ -1,7 +1,6 @@
 //! Switches, rejoins and new keys: all that ends an epoch.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -14,7 +13,7 @@ use crate::seats::{Debts, REJOINS, REKEYS, Seat, VALIDATOR_REST_MIN};
 /// Rejoins and new keys wait until the epoch is this old in block time, so that they go in groups.
 pub const EPOCH_SPAN_MIN: Duration = Duration::from_secs(3);
 
-/// The protocols whose fault models version 2 fixes.
+/// The protocols whose fault models are fixed.
 const MODELS: [(&str, FaultModel); 4] = [
     ("raft", FaultModel::Crash),
     ("pbft", FaultModel::Byzantine),
@@ -22,16 +21,7 @@ const MODELS: [(&str, FaultModel); 4] = [
     ("hotstuff", FaultModel::Byzantine),
 ];
 
-/// The part of the governance that version 2 added. It has its default value throughout version 1.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct Additions {
-    /// The operator keys that hold from the next epoch on.
-    operators_waiting: BTreeMap<ValidatorId, PublicKey>,
-    rejoins: Debts,
-    rekeys: Debts,
-}
-
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Governance {
     /// The epoch of the next block.
     pub epoch: EpochConfig,
@@ -39,24 +29,10 @@ pub struct Governance {
     pub motions: u64,
     pub pending_switch: Option<Switch>,
     seats: Vec<Seat>,
-    pub added: Additions,
-}
-
-impl BorshSerialize for Governance {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { epoch, epoch_began, motions, pending_switch, seats, added } = self;
-        (epoch, epoch_began, motions, pending_switch, seats).serialize(writer)?;
-        epoch.version.write_added(added, writer)
-    }
-}
-
-impl BorshDeserialize for Governance {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let epoch = EpochConfig::deserialize_reader(reader)?;
-        let (epoch_began, motions, pending_switch, seats) = BorshDeserialize::deserialize_reader(reader)?;
-        let added = epoch.version.read_added(reader)?;
-        Ok(Self { epoch, epoch_began, motions, pending_switch, seats, added })
-    }
+    /// The operator keys that hold from the next epoch on.
+    operators_waiting: BTreeMap<ValidatorId, PublicKey>,
+    rejoins: Debts,
+    rekeys: Debts,
 }
 
 impl Governance {
@@ -69,7 +45,9 @@ impl Governance {
             motions: genesis.motions,
             pending_switch: genesis.pending_switch.clone(),
             seats,
-            added: Additions::default(),
+            operators_waiting: BTreeMap::new(),
+            rejoins: Debts::default(),
+            rekeys: Debts::default(),
         }
     }
 
@@ -78,7 +56,7 @@ impl Governance {
     }
 
     pub fn rejoin(&mut self, rejoin: &Rejoin, now: Timestamp) -> Outcome {
-        if !self.added.rejoins.allows(REJOINS, rejoin.validator, now) {
+        if !self.rejoins.allows(REJOINS, rejoin.validator, now) {
             return Outcome::TooSoon;
         }
         self.seats[rejoin.validator.index()].rejoin.make(rejoin.nonce, now)
@@ -90,7 +68,7 @@ impl Governance {
         if taken || key.is_weak() {
             return Outcome::WeakKey;
         }
-        if !self.added.rekeys.allows(REKEYS, member, now) {
+        if !self.rekeys.allows(REKEYS, member, now) {
             return Outcome::TooSoon;
         }
         self.seats[member.index()].key.make(key, now)
@@ -105,12 +83,12 @@ impl Governance {
     }
 
     /// The outcome that the motion would have with enough approvals, in the block at `height`.
-    pub fn weigh(&self, motion: &Motion, height: Height, protocols: &[(String, FaultModel)]) -> Outcome {
+    pub fn weigh(&self, motion: &Motion, height: Height) -> Outcome {
         let Motion { number, switch, cancel } = motion;
         if *number != self.motions {
             return Outcome::Lapsed;
         }
-        let known = self.may_run(switch, protocols);
+        let known = may_run(switch);
         match (cancel, &self.pending_switch) {
             (true, Some(pending)) if pending == switch => Outcome::Settled,
             (true, _) => Outcome::NoSuchSwitch,
@@ -127,26 +105,11 @@ impl Governance {
         self.motions += 1;
     }
 
-    /// From version 2 on the answer does not depend on the `protocols` that this build has, or a validator
-    /// that lacks one would compute another block than its peers.
-    fn may_run(&self, Switch { protocol, model, .. }: &Switch, protocols: &[(String, FaultModel)]) -> bool {
-        match self.epoch.version {
-            version @ FormatVersion::V1 => {
-                version.admits(protocol) && protocols.contains(&(protocol.clone(), *model))
-            }
-            _ => {
-                (1..=PROTOCOL_NAME_BYTES_MAX).contains(&protocol.len())
-                    && MODELS.iter().all(|(name, its)| name != protocol || its == model)
-            }
-        }
-    }
-
     /// The outcome that the motion would have with enough approvals.
     pub fn weigh_operator_change(&self, change: &OperatorChange) -> Outcome {
         let keys = [&self.epoch.operators, &self.epoch.validators].into_iter().flatten();
-        let is_taken = keys.chain(self.added.operators_waiting.values()).any(|key| *key == change.key);
+        let is_taken = keys.chain(self.operators_waiting.values()).any(|key| *key == change.key);
         match () {
-            // Version 1 lists no operators, so nobody can approve a change there.
             _ if change.member.index() >= self.epoch.operators.len() => Outcome::NotApproved,
             _ if change.number != self.motions => Outcome::Lapsed,
             _ if is_taken || change.key.is_weak() => Outcome::WeakKey,
@@ -156,13 +119,13 @@ impl Governance {
 
     /// Applies a motion that a quorum has approved, and that [`Self::weigh_operator_change`] has passed.
     pub fn change_operator(&mut self, change: &OperatorChange) {
-        self.added.operators_waiting.insert(change.member, change.key);
+        self.operators_waiting.insert(change.member, change.key);
         self.motions += 1;
     }
 
     /// Whether a rejoin or a new key waits for the epoch to end.
     pub fn is_ending(&self) -> bool {
-        !self.added.operators_waiting.is_empty()
+        !self.operators_waiting.is_empty()
             || self.seats.iter().any(|seat| seat.rejoin.waiting.is_some() || seat.key.waiting.is_some())
     }
 
@@ -197,29 +160,29 @@ impl Governance {
         self.epoch.first_leader = ValidatorId(proposal.proposer.0 % committee.size() as u16);
         self.epoch.rejoined.clear();
         self.epoch_began = last_block.time;
-        let is_rationed = ended.version >= FormatVersion::V2;
         for (validator, seat) in committee.validators().zip(&mut self.seats) {
             let nonce = seat.rejoin.grant(last_block.time);
             self.epoch.rejoined.extend(nonce.map(|nonce| Rejoin { validator, nonce }));
-            if nonce.is_some() && is_rationed {
-                self.added.rejoins.draw(REJOINS, validator, last_block.time);
+            if nonce.is_some() {
+                self.rejoins.draw(REJOINS, validator, last_block.time);
             }
             if let Some(key) = seat.key.grant(last_block.time) {
                 self.epoch.validators[validator.index()] = key;
-                self.added.rejoins.forgive(validator);
-                if is_rationed {
-                    self.added.rekeys.draw(REKEYS, validator, last_block.time);
-                }
+                self.rejoins.forgive(validator);
+                self.rekeys.draw(REKEYS, validator, last_block.time);
             }
         }
-        for (member, key) in std::mem::take(&mut self.added.operators_waiting) {
+        for (member, key) in std::mem::take(&mut self.operators_waiting) {
             self.epoch.operators[member.index()] = key;
-            self.added.rekeys.forgive(member);
+            self.rekeys.forgive(member);
         }
-        if self.epoch.version >= FormatVersion::V3 {
-            self.epoch.follow(ended, parent, proposal);
-        } else if !self.epoch.has_signers_of(ended) || proposal.round.is_decided() {
-            self.epoch.begin_era(&proposal.era_seed(parent));
-        }
+        self.epoch.follow(ended, parent, proposal);
     }
+}
+
+/// The answer does not depend on the protocols that this build has, or a validator that lacks one would compute
+/// another block than its peers.
+fn may_run(Switch { protocol, model, .. }: &Switch) -> bool {
+    (1..=PROTOCOL_NAME_BYTES_MAX).contains(&protocol.len())
+        && MODELS.iter().all(|(name, its)| name != protocol || its == model)
 }

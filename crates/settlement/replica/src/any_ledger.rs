@@ -127,6 +127,11 @@ impl AnyLedger {
         }
     }
 
+    /// As [`Ledger::accounts_executed`]. This release opens no account in an earlier version.
+    pub fn accounts_executed(&self) -> u32 {
+        self.live().map_or_else(|_| self.accounts(), Ledger::accounts_executed)
+    }
+
     /// As [`Ledger::account_at`].
     pub fn account_at(&self, id: AccountId, height: Height) -> Result<Option<Account>, ReadError> {
         self.holding(height)?.account_at(id, height)
