@@ -190,7 +190,7 @@ impl<'a> Cutter<'a> {
     }
 
     fn obey(&mut self, member: ValidatorId, order: &MemberOrder) -> Outcome {
-        let State { accounts, governance, charter, .. } = self.state;
+        let State { accounts, governance, .. } = self.state;
         let stamp = self.block.stamp;
         match *order {
             MemberOrder::OpenAccount { key } => self.state.open_account(member, key),
@@ -201,7 +201,7 @@ impl<'a> Cutter<'a> {
                 Arc::make_mut(governance).rekey(member, key, stamp.time)
             }
             MemberOrder::Switch(ref approved) => {
-                let weighed = governance.weigh(&approved.motion, stamp.height, &charter.protocols);
+                let weighed = governance.weigh(&approved.motion, stamp.height);
                 self.vote_on(member, approved, weighed, Governance::carry)
             }
             MemberOrder::ChangeOperator(ref approved) => {
