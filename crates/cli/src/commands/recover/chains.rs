@@ -152,8 +152,11 @@ pub fn places(answers: &[Answer], checkpoint: Option<&EpochChain>) -> Vec<Place>
             || best.chain.missed_recoveries(&answer.chain).any(is_pinned);
         if gives_way { answer } else { best }
     });
+    let is_chosen_against =
+        |answer: &Answer| checkpoint.is_some_and(|its| its.is_unrelated_to(&answer.chain));
     let place = |answer: &Answer| match standing.map(|standing| answer.place(&standing.chain)) {
         Some(Place::Standing) if !is_credible(answer) => Place::GivenUp,
+        Some(Place::Disputed) if is_chosen_against(answer) => Place::GivenUp,
         place => place.unwrap_or(Place::GivenUp),
     };
     answers.iter().map(place).collect()
@@ -242,6 +245,14 @@ mod tests {
         };
         assert_eq!([0, 2, 3].map(|count| with_attesters(count, FaultModel::Byzantine)), [false, false, true]);
         assert_eq!([1, 2].map(|count| with_attesters(count, FaultModel::Crash)), [false, true]);
+    }
+
+    #[test]
+    fn unrelated_recoveries_are_disputed_until_a_checkpoint_chooses() {
+        let answers = [answer(20, 1 << 63, 1), answer(5, 1 << 63, 0)];
+        assert_eq!(places(&answers, None), [Place::Standing, Place::Disputed]);
+        assert_eq!(places(&answers, Some(&answers[0].chain)), [Place::Standing, Place::GivenUp]);
+        assert_eq!(places(&answers, Some(&answers[1].chain)), [Place::GivenUp, Place::Standing]);
     }
 
     #[test]
