@@ -106,7 +106,16 @@ impl BorshSerialize for Name {
 
 impl BorshSerialize for Content {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { id, terms: Terms { generation, after, not_after, fence }, name, action } = self;
+        (BeforeAction(self), &self.action).serialize(writer)
+    }
+}
+
+/// All of a content's encoding that comes before its action.
+struct BeforeAction<'a>(&'a Content);
+
+impl BorshSerialize for BeforeAction<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Content { id, terms: Terms { generation, after, not_after, fence }, name, .. } = self.0;
         id.serialize(writer)?;
         write_if(&generation.map(|generation| (FormatVersion::V3, generation)), writer)?;
         flags_of([name.is_some(), after.is_some(), not_after.is_some(), fence.is_some()])
@@ -114,8 +123,7 @@ impl BorshSerialize for Content {
         write_if(name, writer)?;
         write_if(after, writer)?;
         write_if(not_after, writer)?;
-        write_if(fence, writer)?;
-        action.serialize(writer)
+        write_if(fence, writer)
     }
 }
 
@@ -199,6 +207,14 @@ impl Content {
     /// Panics on a content that fails [`Self::check_limits`].
     pub fn scope(&self) -> Scope {
         self.action.scope()
+    }
+
+    /// Fills `bytes` with what [`contents_mark`] hashes. Its own `encoding` spares encoding the action again.
+    pub fn copy_name_and_action(&self, encoding: &[u8], bytes: &mut Vec<u8>) {
+        const INFALLIBLE: &str = "writing to memory cannot fail";
+        bytes.clear();
+        self.name.serialize(bytes).expect(INFALLIBLE);
+        bytes.extend_from_slice(&encoding[borsh::object_length(&BeforeAction(self)).expect(INFALLIBLE)..]);
     }
 
     /// Whether a look-up in `scope` may be answered with this submission.

@@ -4,46 +4,69 @@ use switchyard_types::limits::{ID_EARLY_MAX, ID_LATE_MAX};
 use switchyard_types::*;
 
 use crate::governance::Governance;
-use crate::memo::{Candidate, NameMemo};
+use crate::memo::{Candidate, id_key};
+use crate::names::fate_by_name;
 use crate::register::Stamp;
 use crate::shares::Turn;
 use crate::state::State;
 
 /// Leave to include a submission.
 pub struct Admission {
-    name: Option<NameMemo>,
     turn: Option<Turn>,
 }
 
+/// Whether the submission signs the generation of `epoch`. The bytes of versions 1 and 2 sign none.
+pub fn is_of_generation(content: &Content, epoch: &EpochConfig) -> bool {
+    content.terms.generation.is_some() && content.terms.generation == epoch.generation.map(|its| its.mark())
+}
+
+/// For a submission that has authority. Only the keys of accounts have fences.
+pub fn is_fenced(content: &Content, account: impl Fn(AccountId) -> Option<Account>) -> bool {
+    let (Some(signed), Scope::Account(actor)) = (content.terms.fence, content.scope()) else { return false };
+    account(actor).is_some_and(|actor| signed < actor.fence)
+}
+
 impl State {
-    /// A retry learns of its first inclusion even if it has since become late or lost its authority.
+    /// A retry learns of its first inclusion even if it has since become late, fenced or unauthorised.
+    ///
+    /// Authority is checked before every fate that the engine does not charge as junk. So whoever can have such a
+    /// submission ordered could have had a payment included instead.
     pub fn admit(&self, candidate: &Candidate, now: Timestamp) -> Result<Admission, Fate> {
         let content = &candidate.submission.content;
-        let authority = self.authorise(&candidate.submission, &self.governance, |id| self.accounts.get(id));
-        let name = candidate.name_memo(authority.unwrap_or_default());
-        let clash = self.clash(candidate, name.as_ref());
+        if !is_of_generation(content, &self.governance.epoch) {
+            return Err(Fate::OtherGeneration);
+        }
+        let clash = self.clash(candidate);
         if let Some(duplicate @ Fate::Duplicate { .. }) = clash {
             return Err(duplicate);
         }
-        if now > content.id.time() + ID_LATE_MAX || self.is_outdated(content) {
+        if now > content.last_time() {
             return Err(Fate::Late);
         }
         if now + ID_EARLY_MAX < content.id.time() {
             return Err(Fate::Early);
         }
-        let member = authority?;
-        if let Some(conflict) = clash {
-            return Err(conflict);
+        let member = self.authorise(&candidate.submission, &self.governance, |id| self.accounts.get(id))?;
+        if is_fenced(content, |id| self.accounts.get(id)) {
+            return Err(Fate::Fenced);
+        }
+        if let Some(fate) = clash {
+            return Err(fate);
+        }
+        if let Some(After { scope, id }) = &content.terms.after
+            && self.ids.find(&id_key(*scope, id), &self.ids.extent()).is_none()
+        {
+            return Err(Fate::OutOfOrder);
         }
         if let Action::Member { order: MemberOrder::RekeyValidatorAlone { .. }, .. } = content.action
             && self.governance.is_rekeying_other_than(member, content.id.time())
         {
             return Err(Fate::Crowded);
         }
-        if let Some(name) = &name {
-            self.admit_name(content, name, now)?;
+        if content.name.is_some() {
+            self.check_name_quota(content, now)?;
         }
-        Ok(Admission { name, turn: self.admit_id(content, member, now)? })
+        Ok(Admission { turn: self.admit_id(content, member, now)? })
     }
 
     /// The member that answers for the submission, if its key owns all that it acts on. `governance` and `account`
@@ -79,18 +102,17 @@ impl State {
         }
     }
 
-    /// The fate that an earlier use of the id, or else of the name, gives it.
-    fn clash(&self, candidate: &Candidate, name: Option<&NameMemo>) -> Option<Fate> {
-        let fate = |same_contents, first| match same_contents {
-            true => Fate::Duplicate { first },
-            false => Fate::Conflict { first },
+    /// The fate that an earlier use of its id, or the state of its name, gives it.
+    fn clash(&self, candidate: &Candidate) -> Option<Fate> {
+        let by_name = || fate_by_name(self, &candidate.submission.content).expect("its names have been fetched");
+        let Some((memo, Stamp { height: first, .. })) = self.ids.find(&candidate.id_key, &self.ids.extent()) else {
+            return by_name();
         };
-        if let Some((first, stamp)) = self.ids.find(&candidate.id_key, &self.ids.extent()) {
-            return Some(fate(*first == candidate.id_memo(), stamp.height));
+        if *memo == candidate.id_memo() {
+            return Some(Fate::Duplicate { first });
         }
-        let name = name?;
-        let earlier = self.name_in_force(name.key(), &candidate.submission.content.id)?;
-        Some(fate(earlier.contents == name.contents(), earlier.first.height))
+        let is_paid = |fate: &Fate| matches!(fate, Fate::Duplicate { .. } | Fate::Overtaken);
+        by_name().filter(is_paid).or(Some(Fate::Conflict { first }))
     }
 
     /// Uses up the id and the name of a submission that stands at `index` in its block.
@@ -106,9 +128,7 @@ impl State {
         if let Some(turn) = admission.turn {
             self.take_turn(turn, stamp);
         }
-        if let Some(name) = admission.name {
-            self.use_name(&candidate.submission.content, name, stamp, index, outcomes);
-        }
+        self.use_name(candidate, stamp, index, outcomes);
     }
 
     /// Forgets the ids that can bear on no submission that is still in its window.

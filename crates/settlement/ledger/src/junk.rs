@@ -1,20 +1,24 @@
 //! Tells ahead of execution which submissions no block could include.
 
-use switchyard_types::limits::ID_LATE_MAX;
 use switchyard_types::*;
 
 use crate::Ledger;
+use crate::admission::{is_fenced, is_of_generation};
 
 impl Ledger {
-    /// Why the submission would be left out at the certified height, if its window has passed or its key lacks
+    /// Why the submission would be left out at the certified height, if its terms have lapsed or its key lacks
     /// authority. What has only been executed may be undone, and so plays no part. It reads no disk, and so does not
     /// tell whether it is a retry.
     pub fn junk_fate(&self, submission: &Submission) -> Option<Fate> {
-        let certified = self.certified_version();
-        if certified.header.time > submission.content.id.time() + ID_LATE_MAX {
+        let (certified, content) = (self.certified_version(), &submission.content);
+        if !is_of_generation(content, &certified.outline.governance.epoch) {
+            return Some(Fate::OtherGeneration);
+        }
+        if certified.header.time > content.last_time() {
             return Some(Fate::Late);
         }
-        self.state.authorise(submission, &certified.outline.governance, |id| self.holder(id)).err()
+        let authority = self.state.authorise(submission, &certified.outline.governance, |id| self.holder(id));
+        authority.err().or_else(|| is_fenced(content, |id| self.account(id)).then_some(Fate::Fenced))
     }
 
     /// An account at the certified height, without its balance, which costs far more to trace back.

@@ -28,9 +28,8 @@ mod state;
 pub use genesis::{GenesisError, check_addition, check_genesis};
 pub use governance::EPOCH_SPAN_MIN;
 pub use ledger::Ledger;
-pub use memo::name_key;
 pub use names::{
-    Fetched, NAME_PAGE_BYTES_MAX, NameLimits, NamePage, NameRecord, Recall, Shelf, Shelved, Unreadable,
+    BookRecord, CutRecord, Fetched, NAME_PAGE_BYTES_MAX, NameLimits, NamePage, NameReader, Names, Recall, Shelf, Shelved, Unreadable, Wanted, end_key, fate_by_name, name_key, rival_key,
 };
 pub use reads::{ReadError, Reading};
 pub use register::Key as NameKey;

@@ -1,4 +1,4 @@
-//! The short hashes by which ids and names are remembered.
+//! The short hashes by which ids are remembered.
 //!
 //! Keys have 112 bits, so nobody can hit another's id or name. The other hashes only tell a retry from a
 //! conflict, and neither of those moves money.
@@ -6,22 +6,15 @@
 use switchyard_crypto::{HashDomain, hash_each};
 use switchyard_types::*;
 
-use crate::names::NameRecord;
-use crate::register::{KEY_BYTES, Key, Stamp};
+use crate::register::{KEY_BYTES, Key};
 
 const ID: HashDomain = HashDomain::new("switchyard 1 id memo");
 const TURN: HashDomain = HashDomain::new("switchyard 1 turn memo");
-const NAME: HashDomain = HashDomain::new("switchyard 1 name memo");
 
 /// The key, and 6 bytes for the contents.
 pub const ID_MEMO_BYTES: usize = 20;
-/// The key, 8 bytes for the contents, 8 for the job, and the member whose quota it uses.
-pub const NAME_MEMO_BYTES: usize = 32;
 
-const JOB_OFFSET: usize = KEY_BYTES + 8;
-const MEMBER_OFFSET: usize = JOB_OFFSET + 8;
-
-fn prefix<const BYTES: usize>(digest: Digest) -> [u8; BYTES] {
+pub fn prefix<const BYTES: usize>(digest: Digest) -> [u8; BYTES] {
     std::array::from_fn(|i| digest.0[i])
 }
 
@@ -43,41 +36,6 @@ pub fn turn_key(scope: Scope, is_order: bool, second: u64) -> Key {
     prefix(TURN.hash_value(&(scope, is_order, second)))
 }
 
-pub fn name_key(scope: Scope, label: &str, part: u32) -> Key {
-    prefix(NAME.hash_value(&(scope, label, part)))
-}
-
-pub struct NameMemo(pub [u8; NAME_MEMO_BYTES]);
-
-impl NameMemo {
-    /// That of a submission that has a name, charged to no member in particular.
-    pub fn of(submission: &Submission) -> Option<Self> {
-        submission.content.name.as_ref()?;
-        let encoding = encode(submission);
-        Candidate::of_all([(submission.clone(), &encoding[..], 0)].into_iter())[0].name_memo(ValidatorId(0))
-    }
-
-    pub fn key(&self) -> &Key {
-        self.0.first_chunk().expect("a memo starts with its key")
-    }
-
-    pub fn contents(&self) -> [u8; 8] {
-        std::array::from_fn(|i| self.0[KEY_BYTES + i])
-    }
-
-    pub fn job(&self) -> [u8; 8] {
-        std::array::from_fn(|i| self.0[JOB_OFFSET + i])
-    }
-
-    pub fn record(&self, Stamp { height, time }: Stamp, result: Option<FirstResult>) -> NameRecord {
-        NameRecord { contents: self.contents(), first: FirstUse { height, time, job: self.job(), result } }
-    }
-
-    pub fn member(&self) -> ValidatorId {
-        ValidatorId(u16::from_le_bytes([self.0[MEMBER_OFFSET], self.0[MEMBER_OFFSET + 1]]))
-    }
-}
-
 /// A submission whose signature has been checked, with the hashes that admission needs.
 pub struct Candidate<'a> {
     pub submission: Submission,
@@ -85,8 +43,8 @@ pub struct Candidate<'a> {
     /// The place of its batch in the proposal.
     pub batch: u32,
     pub id_key: Key,
-    /// Covers the name and the action, so it is the same under another id, key or signature.
-    contents: [u8; 8],
+    /// Covers the name and the action, so it is the same under another id, key or signature, and under other terms.
+    pub contents: [u8; 8],
 }
 
 impl<'a> Candidate<'a> {
@@ -100,9 +58,10 @@ impl<'a> Candidate<'a> {
             contents: [0; 8],
         };
         let mut all: Vec<_> = submissions.map(unhashed).collect();
+        let mut scratch = Vec::new();
         let pad = |Self { submission: Submission { content, .. }, encoding, .. }: &Self| {
-            let contents = &encoding[Submission::CONTENT_OFFSET + size_of::<SubmissionId>()..];
-            (padded_id(content.scope(), &content.id), padded_contents(contents))
+            content.copy_name_and_action(&encoding[Submission::CONTENT_OFFSET..], &mut scratch);
+            (padded_id(content.scope(), &content.id), padded_contents(&scratch))
         };
         let padded: Vec<_> = all.iter().map(pad).collect();
         hash_each(&ID, all.len(), |i| &padded[i].0, |i, hash| all[i].id_key = prefix(Digest(hash)));
@@ -120,16 +79,5 @@ impl<'a> Candidate<'a> {
         memo[..KEY_BYTES].copy_from_slice(&self.id_key);
         memo[KEY_BYTES..].copy_from_slice(&self.contents[..ID_MEMO_BYTES - KEY_BYTES]);
         memo
-    }
-
-    pub fn name_memo(&self, member: ValidatorId) -> Option<NameMemo> {
-        let name = self.submission.content.name.as_ref()?;
-        let key = name_key(self.submission.content.scope(), &name.label, name.part());
-        let mut memo = [0; NAME_MEMO_BYTES];
-        memo[..KEY_BYTES].copy_from_slice(&key);
-        memo[KEY_BYTES..JOB_OFFSET].copy_from_slice(&self.contents);
-        memo[JOB_OFFSET..MEMBER_OFFSET].copy_from_slice(&job_mark(&name.job));
-        memo[MEMBER_OFFSET..].copy_from_slice(&member.0.to_le_bytes());
-        Some(NameMemo(memo))
     }
 }

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use switchyard_types::*;
 
 use crate::Ledger;
-use crate::memo::{id_key, name_key};
-use crate::names::{NamePage, Recall};
+use crate::memo::id_key;
+use crate::names::{BookRecord, NamePage, Names, Recall, Unreadable};
+use crate::register::Key;
 use crate::state::Version;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -74,9 +75,9 @@ impl Ledger {
         Some(self.state.ids.find(&id_key(scope, id), &self.certified_version().outline.ids)?.1.height)
     }
 
-    /// Begins to look up a name in the certified chain.
-    pub fn recall(&self, scope: Scope, label: &str, part: u32) -> Recall {
-        self.state.recall(&name_key(scope, label, part), &self.certified_version().outline)
+    /// Begins to look up records of the book in the certified chain.
+    pub fn recall(&self, keys: &[Key]) -> Recall {
+        self.state.book.recall(keys, &self.certified_version().outline.added.book)
     }
 
     /// How many names version 1 has included in all. None until the certified chain has left that version.
@@ -98,5 +99,16 @@ impl Ledger {
     /// The pages of names that can never change, from number `first` on, for a shelf that holds those before.
     pub fn closed_name_pages(&self, first: u64) -> impl Iterator<Item = Arc<NamePage>> {
         (first..self.closed_name_page_count()).map_while(|number| self.state.book.page(number).cloned())
+    }
+}
+
+/// The certified chain's view. It may wait for the disk, so use [`Ledger::recall`] where others wait for the ledger.
+impl Names for Ledger {
+    fn records(&self, keys: &[Key]) -> Result<Vec<BookRecord>, Unreadable> {
+        self.recall(keys).records()
+    }
+
+    fn is_history_unknown(&self, _: Scope) -> bool {
+        false
     }
 }

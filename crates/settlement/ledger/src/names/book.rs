@@ -8,8 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use switchyard_types::*;
 
-use super::page::{NamePage, NameRecord};
-use crate::memo::name_key;
+use super::{BookRecord, Fetched, NamePage, Shelved};
 use crate::register::Key;
 
 /// Holds the book's closed pages from the first on, outside the ledger.
@@ -17,7 +16,7 @@ pub trait Shelf: Send + Sync {
     /// How many pages it holds. It may be ahead of the ledger, and never falls back.
     fn pages(&self) -> u64;
     /// The records under any of `keys` in the first so many `pages`.
-    fn find(&self, keys: &[Key], pages: u64) -> Result<Vec<(Key, NameRecord)>, Unreadable>;
+    fn find(&self, keys: &[Key], pages: u64) -> Result<Vec<(Key, BookRecord)>, Unreadable>;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -37,60 +36,17 @@ pub struct BookEnd {
 type Place = (u64, u32);
 
 /// A look-up whose part in memory is done. The rest needs no lock on the ledger.
-pub enum Recall {
-    Known(Option<NameRecord>),
-    Shelved { shelf: Arc<dyn Shelf>, key: Key, pages: u64 },
+pub struct Recall {
+    found: Vec<BookRecord>,
+    sought: Vec<Key>,
+    shelved: Shelved,
 }
 
 impl Recall {
     /// It may wait for the disk.
-    pub fn record(self) -> Result<Option<NameRecord>, Unreadable> {
-        match self {
-            Self::Known(record) => Ok(record),
-            Self::Shelved { shelf, key, pages } => {
-                Ok(shelf.find(&[key], pages)?.pop().map(|(_, record)| record))
-            }
-        }
-    }
-
-    pub fn first_use(self) -> Result<Option<FirstUse>, Unreadable> {
-        Ok(self.record()?.map(|record| record.first))
-    }
-}
-
-/// The shelf as it is for one ledger until its next commit. It needs no lock on the ledger.
-pub struct Shelved {
-    shelf: Option<Arc<dyn Shelf>>,
-    pages: u64,
-}
-
-/// What the shelf has under the names that some batches need.
-#[derive(Default)]
-pub struct Fetched {
-    pages: u64,
-    records: HashMap<Key, NameRecord>,
-}
-
-impl Shelved {
-    /// Makes every read that the execution of `batches` will need.
-    pub fn fetch(self, batches: &[Batch]) -> Result<Fetched, Unreadable> {
-        let Self { shelf, pages } = self;
-        if pages == 0 {
-            return Ok(Fetched::default());
-        }
-        let mut keys = Vec::new();
-        for (Submission { content, .. }, _) in batches.iter().flat_map(Batch::submissions) {
-            if let Some(name @ Name { label, .. }) = &content.name {
-                let part = &name.part();
-                keys.extend(
-                    (part.saturating_sub(1)..=*part).map(|part| name_key(content.scope(), label, part)),
-                );
-                let further = content.further_parts().into_iter();
-                keys.extend(further.map(|(payer, part)| name_key(Scope::Account(payer), label, part)));
-            }
-        }
-        let found = shelf.expect("a ledger that lacks pages has been given a shelf").find(&keys, pages)?;
-        Ok(Fetched { pages, records: found.into_iter().collect() })
+    pub fn records(mut self) -> Result<Vec<BookRecord>, Unreadable> {
+        self.found.extend(self.shelved.find(self.sought)?.into_iter().map(|(_, record)| record));
+        Ok(self.found)
     }
 }
 
@@ -126,7 +82,7 @@ impl Book {
     }
 
     /// Looks into the open block, for a name of the batches that have been fetched for.
-    pub fn find(&self, key: &Key) -> Option<NameRecord> {
+    pub fn find(&self, key: &Key) -> Option<BookRecord> {
         match self.index.get(key) {
             Some(&(page, offset)) => self.page(page).map(|its| its.record_at(offset as usize)),
             None => self.fetched.records.get(key).cloned(),
@@ -158,20 +114,20 @@ impl Book {
     }
 
     /// Looks as far as `end`, which is no older than the last commit's.
-    pub fn recall(&self, key: &Key, end: &BookEnd) -> Recall {
-        match self.index.get(key) {
-            Some(&place) if place >= (end.closed_pages, end.open_bytes) => Recall::Known(None),
-            Some(_) => Recall::Known(self.find(key)),
-            None if self.first == 0 => Recall::Known(None),
-            None => {
-                let shelf = self.shelf.clone().expect("a ledger that lacks pages has been given a shelf");
-                Recall::Shelved { shelf, key: *key, pages: self.first }
+    pub fn recall(&self, keys: &[Key], end: &BookEnd) -> Recall {
+        let mut recall = Recall { found: Vec::new(), sought: Vec::new(), shelved: self.shelved() };
+        for key in keys {
+            match self.index.get(key) {
+                Some(&place) if place >= (end.closed_pages, end.open_bytes) => {}
+                Some(_) => recall.found.extend(self.find(key)),
+                None => recall.sought.push(*key),
             }
         }
+        recall
     }
 
     /// The book must not have `key` yet.
-    pub fn push(&mut self, key: Key, record: &NameRecord) {
+    pub fn push(&mut self, key: Key, record: &BookRecord) {
         loop {
             let place = self.next_place();
             if Arc::make_mut(self.pages.back_mut().expect("there is always an open page")).add(&key, record) {

@@ -1,15 +1,20 @@
-//! Names. From version 2 on, each is written into the book with its result, and binds for good.
-//!
-//! Version 1 kept a name in a register for a week. After the upgrade, each block moves some of the names that
-//! the register still holds into the book, and until then they bind from where they are.
+//! Names. Each included submission is written into the book with its results, for every actor, and binds for good.
 
 mod book;
+mod fetch;
+mod keys;
 mod orders;
 mod page;
 mod quota;
+mod reading;
+mod record;
 mod rules;
 
-pub use book::{Book, BookEnd, Fetched, Recall, Shelf, Shelved, Unreadable};
+pub use book::{Book, BookEnd, Recall, Shelf, Unreadable};
+pub use fetch::{Fetched, Shelved};
+pub use keys::{end_key, name_key, rival_key};
 pub use orders::OrderQuota;
-pub use page::{NAME_PAGE_BYTES_MAX, NamePage, NameRecord};
+pub use page::{NAME_PAGE_BYTES_MAX, NamePage};
 pub use quota::{NameLimits, Quota, QuotaOutline};
+pub use reading::{NameReader, Names, Wanted, fate_by_name};
+pub use record::{BookRecord, CutRecord};

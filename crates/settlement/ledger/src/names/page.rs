@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_crypto::HashDomain;
 use switchyard_types::*;
 
-use crate::memo::{NameMemo, name_key};
-use crate::register::{KEY_BYTES, Key, Stamp};
+use super::BookRecord;
+use crate::register::{KEY_BYTES, Key};
 
 const PAGE: HashDomain = HashDomain::new("switchyard 2 name page");
 
@@ -14,38 +14,6 @@ pub const NAME_PAGE_BYTES_MAX: usize = (64 << 10) - 16;
 const RECORDS_BYTES_MAX: usize = NAME_PAGE_BYTES_MAX - size_of::<Digest>() - size_of::<u32>();
 /// A record starts with its key and the length of the rest.
 const HEAD_BYTES: usize = KEY_BYTES + size_of::<u16>();
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct NameRecord {
-    /// A short hash of the name and the action, which tells a rerun from a conflict.
-    pub contents: [u8; 8],
-    pub first: FirstUse,
-}
-
-impl NameRecord {
-    /// The key and the record of an entry that has a name, in the block that has this `header`.
-    pub fn of(entry: &Entry, header: &Header) -> Option<(Key, Self)> {
-        let memo = NameMemo::of(&entry.submission)?;
-        let result = FirstResult::new(entry.submission.content.id, entry.index, &entry.outcomes);
-        Some((*memo.key(), memo.record(Stamp { height: header.height, time: header.time }, Some(result))))
-    }
-
-    /// What the revised rules would have written for its further payers.
-    pub fn of_further_payers(entry: &Entry, header: &Header) -> Vec<(Key, Self)> {
-        let (content, stamp) =
-            (&entry.submission.content, Stamp { height: header.height, time: header.time });
-        let parts = content.further_parts();
-        let Some(name) = content.name.as_ref().filter(|_| !parts.is_empty()) else { return Vec::new() };
-        let record = NameMemo::of(&entry.submission).expect("it has a name").record(stamp, None);
-        let with_key = |(payer, part)| (name_key(Scope::Account(payer), &name.label, part), record.clone());
-        parts.into_iter().map(with_key).collect()
-    }
-
-    /// Whether a `submission` under this record's name is a rerun, and not a conflict.
-    pub fn is_repeated_by(&self, submission: &Submission) -> bool {
-        NameMemo::of(submission).is_some_and(|memo| memo.contents() == self.contents)
-    }
-}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct NamePage {
@@ -68,7 +36,7 @@ impl NamePage {
     }
 
     /// False if the page has no room for it.
-    pub fn add(&mut self, key: &Key, record: &NameRecord) -> bool {
+    pub fn add(&mut self, key: &Key, record: &BookRecord) -> bool {
         let body = encode(record);
         if self.bytes() + HEAD_BYTES + body.len() > RECORDS_BYTES_MAX {
             return false;
@@ -92,21 +60,21 @@ impl NamePage {
         })
     }
 
-    pub(super) fn record_at(&self, offset: usize) -> NameRecord {
+    pub(super) fn record_at(&self, offset: usize) -> BookRecord {
         let body = &mut &self.records[offset + HEAD_BYTES..];
-        NameRecord::deserialize(body).expect("the ledger wrote this record")
+        BookRecord::deserialize(body).expect("the ledger wrote this record")
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &Key> {
         self.records_from(0).map(|(key, _)| key)
     }
 
-    pub fn records(&self) -> impl Iterator<Item = (Key, NameRecord)> {
+    pub fn records(&self) -> impl Iterator<Item = (Key, BookRecord)> {
         self.records_from(0).map(|(key, offset)| (*key, self.record_at(offset)))
     }
 
     /// The ledger's own book has at most one record under a key.
-    pub fn find(&self, key: &Key) -> impl Iterator<Item = NameRecord> {
+    pub fn find(&self, key: &Key) -> impl Iterator<Item = BookRecord> {
         self.records_from(0).filter(move |(its, _)| *its == key).map(|(_, offset)| self.record_at(offset))
     }
 
@@ -115,7 +83,7 @@ impl NamePage {
         let mut rest = &self.records[..];
         let mut record = || {
             <(Key, u16)>::deserialize(&mut rest).ok().and_then(|(_, length)| {
-                borsh::from_slice::<NameRecord>(rest.split_off(..usize::from(length))?).ok()?;
+                borsh::from_slice::<BookRecord>(rest.split_off(..usize::from(length))?).ok()?;
                 Some(rest.is_empty())
             })
         };

@@ -1,166 +1,84 @@
-//! What a name does to its submission's fate, and what an included one leaves behind.
+//! The daily names that a submission needs, and what an included one leaves in the book.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
-use std::time::Duration;
-
-use switchyard_types::limits::{ID_LATE_MAX, VERSION_1_NAME_LIFETIME};
+use foldhash::HashMap;
 use switchyard_types::*;
 
+use super::keys::{anchor, cut_key};
 use super::quota::day_of;
-use super::{NameRecord, Recall};
-use crate::memo::{NameMemo, name_key};
-use crate::register::{Extent, Key, Stamp};
-use crate::state::{Outline, State};
+use super::{BookRecord, CutRecord, Names, Unreadable};
+use crate::memo::Candidate;
+use crate::register::{Key, Stamp};
+use crate::state::State;
 
-/// How many names a member may hold in a version 1 epoch.
-const V1_NAMES_PER_MEMBER: u32 = 1_000_000;
-
-fn is_idle(outcome: &Outcome) -> bool {
+fn is_idle(outcome: Outcome) -> bool {
     matches!(outcome, Outcome::ZeroAmount | Outcome::Frozen)
 }
 
+/// The open block's view, for the batches that have been fetched for. It never fails.
+impl Names for State {
+    fn records(&self, keys: &[Key]) -> Result<Vec<BookRecord>, Unreadable> {
+        Ok(keys.iter().filter_map(|key| self.book.find(key)).collect())
+    }
+
+    fn is_history_unknown(&self, _: Scope) -> bool {
+        false
+    }
+}
+
+/// Each actor in the order of its name's offsets, with its own lines' results. The first line stands at `index`.
+fn results_by_actor(action: &Action, index: u32, outcomes: &[Outcome]) -> Vec<(Scope, LineResults)> {
+    let (actors, results) = (action.actors(), (index..).zip(outcomes.iter().copied()));
+    if let [(only, _)] = actors[..] {
+        return vec![(only, results.collect())];
+    }
+    let mut own = HashMap::<_, LineResults>::default();
+    for (line, (index, outcome)) in action.lines().zip(results) {
+        own.entry(Scope::Account(line.actor())).or_default().push(index, outcome);
+    }
+    actors.into_iter().map(|(actor, _)| (actor, own.remove(&actor).expect("an actor has a line"))).collect()
+}
+
 impl State {
-    /// The first use of a name in the committed state that has this `outline`.
-    pub fn recall(&self, key: &Key, outline: &Outline) -> Recall {
-        match self.in_register(key, &outline.names) {
-            Some(record) => Recall::Known(Some(record)),
-            None => self.book.recall(key, &outline.added.book),
-        }
-    }
-
-    fn in_register(&self, key: &Key, extent: &Extent) -> Option<NameRecord> {
-        self.names.find(key, extent).map(|(memo, stamp)| NameMemo(*memo).record(stamp, None))
-    }
-
-    /// In version 1 a name lapses by the time in the asker's id, not by block time. Otherwise a rerun that was
-    /// called a duplicate just before the lapse could be ordered again just after it.
-    pub fn name_in_force(&self, key: &Key, asker: &SubmissionId) -> Option<NameRecord> {
-        let record = self.in_register(key, &self.names.extent()).or_else(|| self.book.find(key));
-        let binds = |record: &NameRecord| {
-            self.version() > FormatVersion::V1 || asker.time() <= record.first.time + VERSION_1_NAME_LIFETIME
-        };
-        record.filter(binds)
-    }
-
-    /// For a name that has not been used in the submission's own scope.
-    pub fn admit_name(&self, content: &Content, memo: &NameMemo, now: Timestamp) -> Result<(), Fate> {
-        let name @ Name { label, .. } = content.name.as_ref().expect("it has a name's memo");
-        let part = &name.part();
-        let mut new_payers = Vec::new();
-        for (payer, its_part, key) in self.further_keys(content) {
-            match self.name_in_force(&key, &content.id) {
-                Some(NameRecord { first, .. }) if its_part == *part || first.job != memo.job() => {
-                    return Err(Fate::Conflict { first: first.height });
-                }
-                Some(_) => {}
-                None => new_payers.push(payer),
-            }
-        }
-        if let Some(before) = part.checked_sub(1) {
-            let key = name_key(content.scope(), label, before);
-            let previous = self.name_in_force(&key, &content.id).ok_or(Fate::OutOfOrder)?.first;
-            if previous.job != memo.job() {
-                return Err(Fate::Conflict { first: previous.height });
-            }
-        }
-        if self.version() == FormatVersion::V1 {
-            let has_room = self.names_held[memo.member().index()] < V1_NAMES_PER_MEMBER;
-            return if has_room { Ok(()) } else { Err(Fate::Full) };
-        }
+    /// Each actor needs one of its daily names.
+    pub fn check_name_quota(&self, content: &Content, now: Timestamp) -> Result<(), Fate> {
         let (day, limits) = (day_of(now), &self.charter.capacity.names);
-        let has_room = |payer: &AccountId| self.quota.has_room(*payer, self.member_of(*payer), day, limits);
-        let has_room = match (&content.action, self.revised()) {
-            (Action::Transfers(transfers), _) => {
-                has_room(&transfers[0].from) && new_payers.iter().all(has_room)
-            }
-            (_, None) => true,
-            (Action::Member { member, order }, Some(revised)) => {
-                revised.orders.has_room(*member, order, day, limits)
-            }
+        let has_room = |(actor, _)| match (actor, &content.action) {
+            (Scope::Account(account), _) => self.quota.has_room(account, self.member_of(account), day, limits),
+            (Scope::Member(member), Action::Member { order, .. }) => self.added.orders.has_room(member, order, day, limits),
             // A validator's key must not spend its operator's names, and needs none.
-            (_, Some(_)) => false,
+            (Scope::Member(_), _) => false,
         };
-        // A submission that is still valid tomorrow may be included then, so its refusal is not final.
-        let lives_on = day_of(content.id.time() + ID_LATE_MAX) != day;
-        has_room.then_some(()).ok_or(if lives_on { Fate::Full } else { Fate::OutOfNames })
-    }
-
-    /// Each of the [further parts](Content::further_parts) with its key, once the revised rules hold.
-    fn further_keys<'a>(
-        &self,
-        content: &'a Content,
-    ) -> impl Iterator<Item = (AccountId, u32, Key)> + use<'a> {
-        let name = content.name.as_ref().filter(|_| self.revised().is_some());
-        name.into_iter().flat_map(|Name { label, .. }| {
-            let with_key = |(payer, part)| (payer, part, name_key(Scope::Account(payer), label, part));
-            content.further_parts().into_iter().map(with_key)
-        })
-    }
-
-    fn member_of(&self, payer: AccountId) -> ValidatorId {
-        self.accounts.get(payer).expect("the payer has been authorised").member
-    }
-
-    /// Uses up the name of a submission that stands at `index` in its block.
-    pub fn use_name(
-        &mut self,
-        content: &Content,
-        memo: NameMemo,
-        stamp: Stamp,
-        index: u32,
-        outcomes: &[Outcome],
-    ) {
-        if self.version() == FormatVersion::V1 {
-            Arc::make_mut(&mut self.names_held)[memo.member().index()] += 1;
-            return self.names.push(memo.0, stamp);
-        }
-        self.book.push(*memo.key(), &memo.record(stamp, Some(FirstResult::new(content.id, index, outcomes))));
-        let (day, limits) = (day_of(stamp.time), self.charter.capacity.names);
-        match (&content.action, &mut self.added.revision.0) {
-            (Action::Transfers(transfers), None) => {
-                self.quota.charge(
-                    (transfers[0].from, memo.member()),
-                    day,
-                    outcomes.iter().all(is_idle),
-                    &limits,
-                );
-            }
-            (Action::Transfers(transfers), Some(_)) => {
-                let tried = transfers.iter().zip(outcomes).filter(|(_, outcome)| !is_idle(outcome));
-                let active: BTreeSet<_> = tried.map(|(transfer, _)| transfer.from).collect();
-                let mut payers = vec![transfers[0].from];
-                for (payer, _, key) in self.further_keys(content) {
-                    if self.name_in_force(&key, &content.id).is_none() {
-                        // The result can take kilobytes, so it is not repeated for each of 2,000 payers.
-                        self.book.push(key, &memo.record(stamp, None));
-                        payers.push(payer);
-                    }
-                }
-                // A payer has been found to have room for one.
-                payers.dedup();
-                for payer in payers {
-                    self.quota.charge((payer, self.member_of(payer)), day, !active.contains(&payer), &limits);
-                }
-            }
-            (Action::Member { member, order }, Some(revised)) => {
-                revised.orders.charge((*member, order), day, outcomes[0], &limits);
-            }
-            _ => {}
+        match content.action.actors().into_iter().all(has_room) {
+            true => Ok(()),
+            // A submission that is still valid tomorrow may be included then, so its refusal is not final.
+            false if day_of(content.last_time()) != day => Err(Fate::Full),
+            false => Err(Fate::OutOfNames),
         }
     }
 
-    /// Takes some names out of the register: in version 1 those that have lapsed, and later any, for the book.
-    pub fn retire_names(&mut self, now: Timestamp) {
-        let (held, is_v1) = (self.names.extent(), self.version() == FormatVersion::V1);
-        let lifetime = if is_v1 { VERSION_1_NAME_LIFETIME + ID_LATE_MAX } else { Duration::ZERO };
-        for position in self.names.forget(now, lifetime) {
-            let memo = NameMemo(*self.names.memo(position));
-            Arc::make_mut(&mut self.names_held)[memo.member().index()] -= 1;
-            // A name that had lapsed may have been used again, and then only its newest use binds.
-            if !is_v1 && self.names.newest(memo.key(), &held) == Some(position) {
-                self.book.push(*memo.key(), &memo.record(self.names.stamp(position), None));
+    fn member_of(&self, actor: AccountId) -> ValidatorId {
+        self.accounts.get(actor).expect("the actor has been authorised").member
+    }
+
+    /// Counts the lines of a submission that stands at `index` in its block, if it has a name.
+    pub fn use_name(&mut self, candidate: &Candidate, Stamp { height, time }: Stamp, index: u32, outcomes: &[Outcome]) {
+        let content @ Content { id, name, action, .. } = &candidate.submission.content;
+        let Some(Name { label, job, cut: Cut::Offsets(offsets) }) = name else { return };
+        let (day, limits) = (day_of(time), self.charter.capacity.names);
+        let (contents, job) = (candidate.contents, job_mark(job));
+        for ((actor, results), &Offset { first, total }) in results_by_actor(action, index, outcomes).into_iter().zip(offsets) {
+            match (actor, action) {
+                (Scope::Account(account), _) => {
+                    self.quota.charge((account, self.member_of(account)), day, results.outcomes().all(is_idle), &limits);
+                }
+                (Scope::Member(member), Action::Member { order, .. }) => {
+                    self.added.orders.charge((member, order), day, outcomes[0], &limits);
+                }
+                (Scope::Member(_), _) => unreachable!("a validator's key has no names"),
             }
+            let cut = IncludedCut { height, time, id: *id, scope: content.scope(), index, first, results };
+            let key = cut_key(actor, label, anchor(cut.offsets()));
+            self.book.push(key, &BookRecord::Cut(CutRecord { contents, job, total, cut }));
         }
     }
 }

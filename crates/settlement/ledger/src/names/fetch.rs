@@ -1,0 +1,74 @@
+//! Reads from the shelf, ahead of an execution, all that the execution will look up.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use switchyard_types::*;
+
+use super::keys::{end_key, name_key, rival_key};
+use super::reading::keys_near;
+use super::{BookRecord, Shelf, Unreadable};
+use crate::register::Key;
+
+/// The shelf as it is for one ledger until its next commit. It needs no lock on the ledger.
+pub struct Shelved {
+    pub(super) shelf: Option<Arc<dyn Shelf>>,
+    pub(super) pages: u64,
+}
+
+/// What the shelf has under the keys that some batches need.
+#[derive(Default)]
+pub struct Fetched {
+    pub(super) pages: u64,
+    pub(super) records: HashMap<Key, BookRecord>,
+}
+
+/// The keys that an action looks up beside those of its name.
+fn keys_needed(action: &Action) -> impl Iterator<Item = Key> {
+    action.lines().filter_map(|line| match &line.detail.operation {
+        Operation::Accept { hold, .. } | Operation::Reject { hold, .. } => Some(end_key(hold)),
+        Operation::Join(deal) | Operation::Cancel(deal) => Some(end_key(&deal.id())),
+        _ => None,
+    })
+}
+
+impl Shelved {
+    /// Makes every read that the execution of `batches` will need. A name's other records follow its first in the book,
+    /// so they are sought only if the shelf has that one.
+    pub fn fetch(self, batches: &[Batch]) -> Result<Fetched, Unreadable> {
+        if self.pages == 0 {
+            return Ok(Fetched::default());
+        }
+        let (mut keys, mut names) = (Vec::new(), Vec::new());
+        for (Submission { content, .. }, _) in batches.iter().flat_map(Batch::submissions) {
+            keys.extend(keys_needed(&content.action));
+            if let Some(Name { label, job, cut: Cut::Offsets(offsets) }) = content.name {
+                let with_head = |((scope, _), offset)| (scope, name_key(scope, &label, 0), offset);
+                let actors: Vec<_> = content.action.actors().into_iter().zip(offsets).map(with_head).collect();
+                keys.extend(actors.iter().map(|(_, head, _)| *head));
+                names.push((label, job, actors));
+            }
+        }
+        let (mut records, mut further) = (HashMap::from_iter(self.find(keys)?), Vec::new());
+        for (label, job, actors) in names {
+            for (scope, head, Offset { first, total }) in actors {
+                match records.get(&head) {
+                    Some(BookRecord::Old(_)) => further.push(rival_key(&head, job_mark(&job))),
+                    Some(_) if first > 0 => further.extend(keys_near(scope, &label, first - 1, total)),
+                    _ => {}
+                }
+            }
+        }
+        records.extend(self.find(further)?);
+        Ok(Fetched { pages: self.pages, records })
+    }
+
+    pub(super) fn find(&self, mut keys: Vec<Key>) -> Result<Vec<(Key, BookRecord)>, Unreadable> {
+        if self.pages == 0 || keys.is_empty() {
+ return Ok(Vec::new());
+ }
+        keys.sort_unstable();
+        keys.dedup();
+        self.shelf.as_ref().expect("a ledger that lacks pages has been given a shelf").find(&keys, self.pages)
+    }
+}
