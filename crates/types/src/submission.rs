@@ -42,6 +42,10 @@ pub enum Lookup {
 pub enum SubmissionError {
     #[error("the submission cannot be decoded: {reason}")]
     Malformed { reason: String },
+    #[error(
+        "the submission is in a newer format than this release reads: upgrade the validator or the tool that reads it"
+    )]
+    NewerFormat,
     #[error("a submission holds 1 to {SUBMISSION_TRANSFERS_MAX} transfers, not {count}")]
     TransferCount { count: usize },
     #[error("a reference holds up to {REFERENCE_BYTES_MAX} bytes, not {bytes}")]
@@ -71,8 +75,10 @@ impl Submission {
 
     /// Reads one submission off the front of `bytes` and checks its limits, but not its signature.
     pub fn read(bytes: &mut &[u8]) -> Result<Self, SubmissionError> {
-        let submission = Self::deserialize(bytes)
-            .map_err(|error| SubmissionError::Malformed { reason: error.to_string() })?;
+        let submission = Self::deserialize(bytes).map_err(|error| match error.downcast::<NewerFormat>() {
+            Ok(NewerFormat) => SubmissionError::NewerFormat,
+            Err(error) => SubmissionError::Malformed { reason: error.to_string() },
+        })?;
         submission.content.check_limits()?;
         Ok(submission)
     }

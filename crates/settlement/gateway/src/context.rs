@@ -15,7 +15,7 @@ use crate::limits::SUBMIT_STREAMS_MAX;
 use crate::notice::Notice;
 use crate::read::{Freshness, Turns};
 use crate::room::Room;
-use crate::submit::{Door, Pending};
+use crate::submit::{Door, Pending, Waiting};
 use crate::view::View;
 use crate::{Config, Sources};
 
@@ -34,6 +34,7 @@ pub struct Context {
     pub door: Door,
     pub batch_interval_us: AtomicU64,
     pub pending: Pending,
+    pub waiting: Waiting,
     pub freshness: Freshness,
     pub turns: Turns,
 }
@@ -52,6 +53,7 @@ impl Context {
             door: Door::default(),
             batch_interval_us: AtomicU64::new(0),
             pending: Pending::default(),
+            waiting: Waiting::new(),
             turns: Turns::new(),
             config,
             sources,

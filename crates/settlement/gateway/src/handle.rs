@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, watch};
 use crate::context::Context;
 use crate::events::{Event, Events};
 use crate::limits::{DISK_READS_MAX, LEDGER_READS_MAX};
-use crate::submit::{Intake, Junk, Retries};
+use crate::submit::{Intake, Junk, Retries, Waiting};
 use crate::{Tls, read, server};
 
 pub struct Config {
@@ -109,6 +109,7 @@ impl Gateway {
             .build()?;
         runtime.spawn(serve);
         runtime.spawn(answer_junk);
+        runtime.spawn(Waiting::run(context.clone()));
         runtime.spawn(read::keep_index(context.clone()));
         let server = thread::Builder::new().name("gateway".into()).spawn(move || {
             runtime.block_on(handler.run(received, asked));

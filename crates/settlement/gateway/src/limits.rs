@@ -73,6 +73,13 @@ pub const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// The engine ends every batch sooner. This frees the room of one that it never does.
 pub const PENDING_TIME_MAX: Duration = Duration::from_secs(90);
 
+/// Submissions that wait for another, or for the earlier lines of their job.
+pub const OUT_OF_ORDER_BYTES_MAX: usize = CLIENT_BYTES_MAX / 4;
+/// They wait at least this long, since what they need may be on its way through another validator.
+pub const ORDER_WAIT_MIN: Duration = Duration::from_secs(2);
+/// The least time between two looks at what they need.
+pub const ORDER_REVIEW_INTERVAL: Duration = Duration::from_millis(10);
+
 /// Retries whose block is known, and those for which a whole window must be searched.
 pub const RETRY_BYTES_MAX: usize = CLIENT_BYTES_MAX / 4;
 pub const SEARCH_BYTES_MAX: usize = CLIENT_BYTES_MAX / 32;

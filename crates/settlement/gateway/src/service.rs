@@ -62,9 +62,7 @@ impl Validator for Service {
     async fn get_names(&self, request: Request<NamesRequest>) -> Reply<NamesReply> {
         let _held = read::lists::hold(&self.0, &caller(&request), request.get_ref())?;
         self.0.require_confirmed().await?;
-        let is_from_rust =
-            request.metadata().get("user-agent").is_some_and(|agent| agent.as_bytes().starts_with(b"tonic/"));
-        reply(read::names(&self.0, request.into_inner(), is_from_rust).await)
+        reply(read::names(&self.0, request.into_inner()).await)
     }
 
     async fn get_old_names(&self, request: Request<OldNamesRequest>) -> Reply<OldNamesReply> {

@@ -1,6 +1,7 @@
 //! Proofs, and how they are rebuilt from a commit on disk.
 
 use std::cell::OnceCell;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -56,7 +57,37 @@ pub struct StoredBlock {
     pub block: Block,
     pub finality: Arc<EncodedFinality>,
     tree: OnceCell<MerkleTree>,
-    positions: OnceCell<HashMap<(Scope, Lookup), usize>>,
+    positions: OnceCell<Positions>,
+}
+
+/// Where each entry stands in a block.
+#[derive(Default)]
+struct Positions {
+    by_id: HashMap<(Scope, SubmissionId), usize>,
+    /// For each actor, by the offset of its first line, or by the part of an earlier version.
+    by_name: BTreeMap<(Scope, String, u32), usize>,
+}
+
+impl Positions {
+    fn of(block: &Block) -> Self {
+        let mut all = Self::default();
+        for (position, Entry { submission: Submission { content, .. }, .. }) in
+            block.entries.iter().enumerate()
+        {
+            all.by_id.insert((content.scope(), content.id), position);
+            let Some(Name { label, cut, .. }) = &content.name else { continue };
+            for (place, (actor, _)) in content.action.actors().into_iter().enumerate() {
+                let starts = match cut {
+                    Cut::Offsets(offsets) => [offsets.get(place).map(|offset| offset.first), None],
+                    Cut::Part(part) => [Some(*part), Some(0)],
+                };
+                for start in starts.into_iter().flatten() {
+                    all.by_name.entry((actor, label.clone(), start)).or_insert(position);
+                }
+            }
+        }
+        all
+    }
 }
 
 impl StoredBlock {
@@ -95,17 +126,15 @@ impl StoredBlock {
     }
 
     /// The place of the entry with this id or name.
-    pub fn find(&self, scope: Scope, lookup: Lookup) -> Option<usize> {
-        let index = || {
-            let mut positions = HashMap::default();
-            for (position, entry) in self.block.entries.iter().enumerate() {
-                let content = &entry.submission.content;
-                positions.insert((content.scope(), Lookup::Id(content.id)), position);
-                positions.extend(name_of(content).map(|name| ((content.scope(), name), position)));
+    pub fn find(&self, scope: Scope, lookup: &Lookup) -> Option<usize> {
+        let positions = self.positions.get_or_init(|| Positions::of(&self.block));
+        let position = *match lookup {
+            Lookup::Id(id) => positions.by_id.get(&(scope, *id))?,
+            Lookup::Name { label, part: start } | Lookup::Line { label, line: start } => {
+                positions.by_name.range(..=(scope, label.clone(), *start)).next_back()?.1
             }
-            positions
         };
-        self.positions.get_or_init(index).get(&(scope, lookup)).copied()
+        self.block.entries[position].submission.content.is_found_by(scope, lookup).then_some(position)
     }
 
     pub fn prove(&self, position: usize) -> Proof {
@@ -114,10 +143,6 @@ impl StoredBlock {
         let inclusion = Inclusion { height: self.height(), position: position as u32, entry, path };
         Proof { height: self.height(), inclusion: encode(&inclusion).into(), finality: self.finality.clone() }
     }
-}
-
-pub fn name_of(content: &Content) -> Option<Lookup> {
-    content.name.as_ref().map(|name| Lookup::Name { label: name.label.clone(), part: name.part() })
 }
 
 pub fn refusal(error: ReadError) -> Refusal {

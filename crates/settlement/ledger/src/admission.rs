@@ -104,8 +104,10 @@ impl State {
 
     /// The fate that an earlier use of its id, or the state of its name, gives it.
     fn clash(&self, candidate: &Candidate) -> Option<Fate> {
-        let by_name = || fate_by_name(self, &candidate.submission.content).expect("its names have been fetched");
-        let Some((memo, Stamp { height: first, .. })) = self.ids.find(&candidate.id_key, &self.ids.extent()) else {
+        let by_name =
+            || fate_by_name(self, &candidate.submission.content).expect("its names have been fetched");
+        let Some((memo, Stamp { height: first, .. })) = self.ids.find(&candidate.id_key, &self.ids.extent())
+        else {
             return by_name();
         };
         if *memo == candidate.id_memo() {

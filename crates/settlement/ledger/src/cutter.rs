@@ -26,13 +26,9 @@ struct OpenBlock {
 }
 
 impl OpenBlock {
-    fn after(parent: &Header, proposal: &Proposal, state: &mut State, keeps_names: bool) -> Self {
+    fn after(parent: &Header, proposal: &Proposal, state: &mut State) -> Self {
         let stamp = Stamp { height: parent.height.next(), time: proposal.block_time(parent.time) };
-        state.revise(proposal, stamp.time);
         state.forget_ids(stamp.time);
-        if !keeps_names {
-            state.retire_names(stamp.time);
-        }
         Self { stamp, leaves: Leaves::default(), transfers: 0, unapproved: Vec::new() }
     }
 }
@@ -42,9 +38,6 @@ pub struct Cutter<'a> {
     versions: &'a mut VecDeque<Version>,
     proposal: &'a Proposal,
     block: OpenBlock,
-    /// No name lapses in the proposal of an upgrade, however long the network was down before it. No older
-    /// release can have executed that proposal.
-    keeps_names: bool,
     /// An upgrade has been included, so the epoch ends with this proposal.
     upgrading: bool,
     /// The sender of each motion that lacked its approvals.
@@ -75,26 +68,11 @@ impl<'a> Cutter<'a> {
         state: &'a mut State,
         versions: &'a mut VecDeque<Version>,
         proposal: &'a Proposal,
-        batches: &[Batch],
         known: &'a [Header],
     ) -> Self {
-        let is_upgrade =
-            |(submission, _): (Submission, _)| matches!(submission.content.action, Action::Upgrade { .. });
-        let keeps_names = state.version() == FormatVersion::V1
-            && batches.iter().flat_map(Batch::submissions).any(is_upgrade);
-        let block = OpenBlock::after(newest(versions), proposal, state, keeps_names);
+        let block = OpenBlock::after(newest(versions), proposal, state);
         let execution = execution_without_blocks(proposal);
-        Self {
-            state,
-            versions,
-            proposal,
-            block,
-            keeps_names,
-            upgrading: false,
-            unapproved: Vec::new(),
-            known,
-            execution,
-        }
+        Self { state, versions, proposal, block, upgrading: false, unapproved: Vec::new(), known, execution }
     }
 
     /// Makes at least one block.
@@ -155,7 +133,7 @@ impl<'a> Cutter<'a> {
             if parent.next_epoch.is_some() {
                 return None;
             }
-            self.block = OpenBlock::after(parent, self.proposal, self.state, self.keeps_names);
+            self.block = OpenBlock::after(parent, self.proposal, self.state);
         }
         self.include(candidate, admission);
         Some(Fate::Included)
@@ -254,9 +232,10 @@ impl<'a> Cutter<'a> {
                 self.state.upgrade();
             }
             Arc::make_mut(&mut self.state.governance).begin_epoch(&ended, stamp, &parent, self.proposal);
-            if let Some(revised) = &mut self.state.added.revision.0 {
-                revised.orders.forgive_replaced(&ended.operators, &self.state.governance.epoch.operators);
-            }
+            self.state
+                .added
+                .orders
+                .forgive_replaced(&ended.operators, &self.state.governance.epoch.operators);
         }
         let known_root = self.known.get(self.execution.headers.len()).map(|header| header.state_root);
         let undo = Arc::new(self.state.close_block(known_root.is_none()));

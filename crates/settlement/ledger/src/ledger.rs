@@ -42,7 +42,7 @@ pub struct Ledger {
 /// Counts the governance and the quotas as if no version shared them.
 fn bytes_of(version: &Version) -> usize {
     const SEAT_BYTES: usize = 128;
-    size_of::<Version>() + version.undo.bytes() + version.outline.names_held.len() * SEAT_BYTES
+    size_of::<Version>() + version.undo.bytes() + version.outline.governance.validators().len() * SEAT_BYTES
 }
 
 impl Ledger {
@@ -127,7 +127,7 @@ impl Ledger {
         let execution = if epoch_ended || batches.is_empty() && !wants_block {
             execution_without_blocks(proposal)
         } else {
-            Cutter::new(&mut self.state, &mut self.versions, proposal, batches, known).run(batches)
+            Cutter::new(&mut self.state, &mut self.versions, proposal, known).run(batches)
         };
         self.versions_bytes +=
             self.versions.iter().rev().take(execution.headers.len()).map(bytes_of).sum::<usize>();
@@ -158,9 +158,8 @@ impl Ledger {
             (self.epoch, self.committed.proposal) = (next.config.number, next.id);
         }
         let outline = &self.certified_version().outline;
-        let (ids, names, book) = (outline.ids, outline.names, outline.added.book);
+        let (ids, book) = (outline.ids, outline.added.book);
         self.state.ids.release(&ids);
-        self.state.names.release(&names);
         self.state.book.release(&book);
         self.drop_old_versions();
     }

@@ -19,7 +19,6 @@ mod reads;
 mod register;
 mod replay;
 mod restore;
-mod revision;
 mod seats;
 mod shares;
 mod snapshot;
@@ -29,7 +28,8 @@ pub use genesis::{GenesisError, check_addition, check_genesis};
 pub use governance::EPOCH_SPAN_MIN;
 pub use ledger::Ledger;
 pub use names::{
-    BookRecord, CutRecord, Fetched, NAME_PAGE_BYTES_MAX, NameLimits, NamePage, NameReader, Names, Recall, Shelf, Shelved, Unreadable, Wanted, end_key, fate_by_name, name_key, rival_key,
+    BookRecord, CutRecord, Fetched, NAME_PAGE_BYTES_MAX, NameLimits, NamePage, NameReader, Names, Recall,
+    Shelf, Shelved, Unreadable, Wanted, end_key, fate_by_name, name_key, rival_key,
 };
 pub use reads::{ReadError, Reading};
 pub use register::Key as NameKey;

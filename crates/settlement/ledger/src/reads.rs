@@ -8,7 +8,6 @@ use crate::Ledger;
 use crate::memo::id_key;
 use crate::names::{BookRecord, NamePage, Names, Recall, Unreadable};
 use crate::register::Key;
-use crate::state::Version;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Reading {
@@ -78,18 +77,6 @@ impl Ledger {
     /// Begins to look up records of the book in the certified chain.
     pub fn recall(&self, keys: &[Key]) -> Recall {
         self.state.book.recall(keys, &self.certified_version().outline.added.book)
-    }
-
-    /// How many names version 1 has included in all. None until the certified chain has left that version.
-    pub fn old_name_count(&self) -> Option<u64> {
-        let outline = &self.certified_version().outline;
-        (outline.governance.epoch.version > FormatVersion::V1).then_some(outline.names.end)
-    }
-
-    /// Whether the revised rules hold in the certified chain.
-    pub fn is_revised(&self) -> bool {
-        let Version { header, outline, .. } = self.certified_version();
-        header.protocol.is_some() && outline.added.revision.0.is_some()
     }
 
     pub fn closed_name_page_count(&self) -> u64 {

@@ -1,4 +1,4 @@
-//! What the ledger remembers of ids, or of version 1 names: a queue of fixed-size memos in the order of inclusion.
+//! What the ledger remembers of ids: a queue of fixed-size memos in the order of inclusion.
 //!
 //! One hash chain runs through the queue, so a block pays only for the memos that it adds. Forgetting moves
 //! the queue's start. The index is each validator's own, and no part of the state.

@@ -8,7 +8,7 @@ use switchyard_types::*;
 
 use crate::Ledger;
 use crate::accounts::{Accounts, Balances, Holders};
-use crate::memo::{ID_MEMO_BYTES, NAME_MEMO_BYTES};
+use crate::memo::ID_MEMO_BYTES;
 use crate::names::{Book, NamePage, Quota};
 use crate::pages::Page;
 use crate::register::{Extent, Register, Segment};
@@ -34,7 +34,6 @@ struct Assembly {
     balances: Vec<Page>,
     holders: Vec<Page>,
     ids: VecDeque<Arc<Segment<ID_MEMO_BYTES>>>,
-    names: VecDeque<Arc<Segment<NAME_MEMO_BYTES>>>,
     name_counts: Vec<Page>,
     open_name_page: NamePage,
 }
@@ -42,14 +41,13 @@ struct Assembly {
 impl Assembly {
     fn begin(piece: &[u8], state_root: Digest) -> Option<Self> {
         let outline = decode::<Outline>(piece).filter(|outline| outline.summary().root() == state_root)?;
-        let (balances, holders, ids, names, name_counts, open_name_page) = Default::default();
+        let (balances, holders, ids, name_counts, open_name_page) = Default::default();
         Some(Self {
             missing: outline.parts().collect(),
             outline,
             balances,
             holders,
             ids,
-            names,
             name_counts,
             open_name_page,
         })
@@ -69,7 +67,6 @@ impl Assembly {
                     .then(|| self.holders.push(page.into()))
             }
             Part::Ids(number) => add_segment(&mut self.ids, &outline.ids, number, piece),
-            Part::Names(number) => add_segment(&mut self.names, &outline.names, number, piece),
             Part::NameCounts(position) => {
                 let PagePiece { page, path } = decode(piece)?;
                 Balances::is_page(Table::BALANCES, outline.added.quota.root, position, &page, &path)
@@ -136,14 +133,12 @@ impl Restorer {
 
     pub fn finish(self) -> Result<Ledger, PieceError> {
         let complete = self.assembly.filter(|assembly| assembly.missing.is_empty());
-        let Assembly { outline, balances, holders, ids, names, name_counts, open_name_page, .. } =
+        let Assembly { outline, balances, holders, ids, name_counts, open_name_page, .. } =
             complete.ok_or(PieceError::Missing { piece: self.next_piece })?;
         let state = State {
             charter: self.charter,
             accounts: Accounts::from_pages(outline.accounts, balances, holders),
             ids: Register::new(outline.ids, ids),
-            names: Register::new(outline.names, names),
-            names_held: outline.names_held,
             book: Book::new(outline.added.book, open_name_page),
             quota: Quota::new(outline.added.quota.clone(), name_counts),
             governance: outline.governance,
@@ -172,14 +167,13 @@ impl PieceChecker {
 
     pub fn push(&mut self, piece: &[u8]) -> Result<(), PieceError> {
         self.0.push(piece)?;
-        let Assembly { balances, holders, ids, names, name_counts, .. } =
+        let Assembly { balances, holders, ids, name_counts, .. } =
             self.0.assembly.as_mut().expect("a piece was taken");
         balances.clear();
         holders.clear();
         name_counts.clear();
         // The segment taken last checks the next one.
         ids.truncate(1);
-        names.truncate(1);
         Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! The committed state in pieces, made on another thread while execution goes on.
 //!
 //! The pieces are the outline, the pages of balances, the pages of holders, the segments of ids, newest
-//! first, the segments of version 1 names, newest first, the pages of name counts, and the open page of the book
+//! first, the pages of name counts, and the open page of the book
 //! of names. Each is checked by the state root and those before it. The book's closed pages never change, so
 //! no snapshot repeats them.
 
@@ -13,7 +13,7 @@ use switchyard_types::*;
 use crate::Ledger;
 use crate::accounts::{AccountsUndo, Balances, Holders};
 use crate::column::{Column, Undos};
-use crate::memo::{ID_MEMO_BYTES, NAME_MEMO_BYTES};
+use crate::memo::ID_MEMO_BYTES;
 use crate::names::NamePage;
 use crate::register::{Extent, Segment};
 use crate::state::Outline;
@@ -31,7 +31,6 @@ pub(crate) enum Part {
     Balances(usize),
     Holders(usize),
     Ids(u64),
-    Names(u64),
     NameCounts(usize),
     OpenNamePage,
 }
@@ -42,10 +41,9 @@ impl Outline {
         let balances = (0..Balances::pages_for(self.accounts)).map(Part::Balances);
         let holders = (0..Holders::pages_for(self.accounts)).map(Part::Holders);
         let ids = self.ids.segments().rev().map(Part::Ids);
-        let names = self.names.segments().rev().map(Part::Names);
         let counts = (0..Balances::pages_for(self.added.quota.cells)).map(Part::NameCounts);
         let open_page = (self.added.book.open_bytes > 0).then_some(Part::OpenNamePage);
-        balances.chain(holders).chain(ids).chain(names).chain(counts).chain(open_page)
+        balances.chain(holders).chain(ids).chain(counts).chain(open_page)
     }
 }
 
@@ -58,7 +56,6 @@ pub struct Snapshot {
     /// Those of the blocks that were executed but not committed, oldest first.
     undos: Vec<Arc<AccountsUndo>>,
     ids: Vec<Arc<Segment<ID_MEMO_BYTES>>>,
-    names: Vec<Arc<Segment<NAME_MEMO_BYTES>>>,
     name_counts: Balances,
     open_name_page: NamePage,
 }
@@ -74,7 +71,6 @@ impl Ledger {
             holders: state.accounts.holders.share_pages(),
             undos: self.versions_after(version.header.height).map(|later| later.undo.clone()).collect(),
             ids: state.ids.share_segments(&version.outline.ids),
-            names: state.names.share_segments(&version.outline.names),
             name_counts: state.quota.counts.share_pages(),
             open_name_page: state.book.open_page_at(&version.outline.added.book),
         })
@@ -106,7 +102,6 @@ impl Snapshot {
             Part::Balances(page) => take_page(&mut self.balances, page, undos.map(|undo| &undo.balances)),
             Part::Holders(page) => take_page(&mut self.holders, page, undos.map(|undo| &undo.holders)),
             Part::Ids(number) => take_segment(&mut self.ids, &self.outline.ids, number),
-            Part::Names(number) => take_segment(&mut self.names, &self.outline.names, number),
             Part::NameCounts(page) => {
                 take_page(&mut self.name_counts, page, undos.map(|undo| &undo.name_counts))
             }

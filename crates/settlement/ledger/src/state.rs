@@ -10,10 +10,9 @@ use switchyard_types::*;
 
 use crate::accounts::{Accounts, AccountsUndo};
 use crate::governance::Governance;
-use crate::memo::{ID_MEMO_BYTES, NAME_MEMO_BYTES};
-use crate::names::{Book, BookEnd, NamePage, Quota, QuotaOutline};
+use crate::memo::ID_MEMO_BYTES;
+use crate::names::{Book, BookEnd, NamePage, OrderQuota, Quota, QuotaOutline};
 use crate::register::{Extent, Register};
-use crate::revision::Revision;
 use crate::shares::{Capacity, Shares};
 
 const REST: HashDomain = HashDomain::new("switchyard 1 state rest");
@@ -38,15 +37,13 @@ impl Charter {
     }
 }
 
-/// The small parts of the state that version 2 added. All but the revision have their default values throughout version 1.
+/// The small parts of the state that version 2 added.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Additions {
     pub book: BookEnd,
     pub quota: QuotaOutline,
     pub shares: Shares,
-    /// It follows the rest in an outline of either version.
-    #[borsh(skip)]
-    pub revision: Revision,
+    pub orders: OrderQuota,
 }
 
 /// The small parts of a state, with the hashes of the large. The state root covers all of it.
@@ -56,8 +53,6 @@ pub struct Outline {
     pub balances: Digest,
     pub holders: Digest,
     pub ids: Extent,
-    pub names: Extent,
-    pub names_held: Arc<Vec<u32>>,
     pub governance: Arc<Governance>,
     pub added: Additions,
 }
@@ -67,10 +62,8 @@ struct Rest<'a>(&'a Outline);
 
 impl BorshSerialize for Rest<'_> {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Outline { ids, names, names_held, governance, added, .. } = self.0;
-        (ids, names, names_held, governance).serialize(writer)?;
-        governance.epoch.version.write_added(added, writer)?;
-        added.revision.serialize(writer)
+        let Outline { ids, governance, added, .. } = self.0;
+        (ids, governance, added).serialize(writer)
     }
 }
 
@@ -82,12 +75,9 @@ impl BorshSerialize for Outline {
 
 impl BorshDeserialize for Outline {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (accounts, balances, holders, ids, names, names_held) =
+        let (accounts, balances, holders, ids, governance, added) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let governance = Arc::<Governance>::deserialize_reader(reader)?;
-        let added = governance.epoch.version.read_added(reader)?;
-        let added = Additions { revision: Revision::deserialize_reader(reader)?, ..added };
-        Ok(Self { accounts, balances, holders, ids, names, names_held, governance, added })
+        Ok(Self { accounts, balances, holders, ids, governance, added })
     }
 }
 
@@ -112,10 +102,6 @@ pub struct State {
     pub charter: Charter,
     pub accounts: Accounts,
     pub ids: Register<ID_MEMO_BYTES>,
-    /// The names of version 1 that are not in the book yet,
-    pub names: Register<NAME_MEMO_BYTES>,
-    /// and how many of them each member holds.
-    pub names_held: Arc<Vec<u32>>,
     pub book: Book,
     pub quota: Quota,
     pub governance: Arc<Governance>,
@@ -127,8 +113,6 @@ impl State {
         let mut state = Self {
             accounts,
             ids: Register::new(Extent::EMPTY, VecDeque::new()),
-            names: Register::new(Extent::EMPTY, VecDeque::new()),
-            names_held: Arc::new(vec![0; charter.operators.len()]),
             book: Book::new(BookEnd::default(), NamePage::default()),
             quota: Quota::new(QuotaOutline::default(), Vec::new()),
             governance: Arc::new(Governance::new(genesis)),
@@ -170,8 +154,6 @@ impl State {
             balances: self.accounts.balances.root(),
             holders: self.accounts.holders.root(),
             ids: self.ids.extent(),
-            names: self.names.extent(),
-            names_held: self.names_held.clone(),
             governance: self.governance.clone(),
             added: self.added.clone(),
         }
@@ -180,7 +162,6 @@ impl State {
     /// Unless it `hashes_accounts`, their trees and their undo are left to the next block that does.
     pub fn close_block(&mut self, hashes_accounts: bool) -> AccountsUndo {
         self.ids.close_run();
-        self.names.close_run();
         self.book.close_block();
         let name_counts = self.quota.counts.close_block();
         (self.added.book, self.added.quota) = (self.book.end(), self.quota.outline());
@@ -192,8 +173,6 @@ impl State {
     pub fn undo(&mut self, undo: &AccountsUndo, before: &Outline) {
         self.accounts.undo(undo, before.accounts);
         self.ids.rewind(before.ids);
-        self.names.rewind(before.names);
-        self.names_held = before.names_held.clone();
         self.book.rewind(before.added.book);
         self.quota.undo(&undo.name_counts, &before.added.quota);
         self.governance = before.governance.clone();

@@ -34,7 +34,8 @@ impl List for AccountsRequest {
 
 impl List for NamesRequest {
     fn bytes(&self) -> Result<usize, String> {
-        names_bytes(self.parts.len(), self.name.len())
+        let (count, longest) = (self.queries.len(), self.queries.iter().map(|query| query.name.len()).max());
+        Ok(names_bytes(count, longest.unwrap_or(0))? + count * NAME_BYTES_MAX)
     }
 }
 

@@ -1,122 +1,85 @@
-//! The first uses of a name, from the ledger's book, which pruning does not touch.
+//! What the chain has made of names, from the ledger's book, which pruning does not touch.
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use switchyard_api::*;
-use switchyard_replica::{NameError, OldUses};
+use switchyard_ledger::{NameReader, Names, Wanted};
 use switchyard_types::*;
 
 use super::turns::Source;
 use crate::context::Context;
 use crate::stored::behind;
 
-/// This many parts count as one read.
-const PARTS_PER_TURN: usize = 32;
-/// The `submit` of release 0.4.0 asks without a job before it sends anything, so this refusal keeps it from a new name.
-/// A name that has been used is answered for, since a rerun would take the refusal for its payment's.
-const NO_JOB: &str =
-    "upgrade this command or client: it may be of release 0.4.0, which could pay a refused line twice";
+/// This many names, or results of submissions, count as one read.
+const RECORDS_PER_TURN: usize = 32;
+/// Releases up to 0.6.0 asked in other fields, and must not take an empty reply for unused names.
+const NO_QUERY: &str = "give at least one query. If this program is of release 0.6.0 or earlier, upgrade it";
 
-/// `is_from_rust` says that the call was made with the library which the command uses.
-pub async fn names(
-    context: &Arc<Context>,
-    request: NamesRequest,
-    is_from_rust: bool,
-) -> Result<NamesReply, Refusal> {
-    let (count, label) = (request.parts.len(), request.name);
-    let parts: Result<Vec<_>, _> = request.parts.into_iter().map(parse).collect();
-    let parts = parts.map_err(|detail| context.refusal(Cause::Malformed, detail))?;
-    let job = Some(&request.job[..]).filter(|job| !job.is_empty()).map(<[u8; 16]>::try_from).transpose();
-    let job = job.map_err(|_| context.refusal(Cause::Malformed, "a job has 16 bytes"))?;
-    let may_be_old_command = is_from_rust && job.is_none();
-    let job = job.filter(|job| *job != [0; 16]).map(|job| job_mark(&job));
-    let _turn = context.turns.reads.turn(context, 1 + count / PARTS_PER_TURN).await?;
-    let needed = context.fresh_height().await?;
-    let read = move |context: &Context| {
-        let (mut reply, mut bytes) = (NamesReply::default(), 0);
-        let mut uses = first_uses(context, &label, job, &parts, needed)?;
-        while bytes < REPLY_NAMES_BYTES
-            && let Some(first) = uses.next()
-        {
-            let (first, by) = first?.map(|(first, by)| (Bytes::from(encode(&first)), by)).unwrap_or_default();
-            if first.is_empty() && may_be_old_command {
-                return Err(context.refusal(Cause::Malformed, NO_JOB));
-            }
-            bytes += first.len();
-            reply.first_uses.push(first);
-            reply.used_by.push(by);
-        }
-        let reader = &context.sources.reader;
-        Ok(NamesReply {
-            oldest_height: reader.history().oldest().0,
-            upgrade_height: reader.upgrade_height().0,
-            ..reply
-        })
-    };
-    context.read(Source::Disk, read).await
+struct Query {
+    scope: Scope,
+    label: String,
+    wanted: Wanted,
 }
 
-/// Version 1 has ended for good, so this needs no word from a quorum.
-pub async fn old_names(
-    context: &Arc<Context>,
-    OldNamesRequest { names }: OldNamesRequest,
-) -> Result<OldNamesReply, Refusal> {
-    let count = names.len();
-    let parse = |old: OldName| Ok((old.name, parse(old.part.unwrap_or_default())?));
-    let names: Result<Vec<_>, &str> = names.into_iter().map(parse).collect();
-    let names = names.map_err(|detail| context.refusal(Cause::Malformed, detail))?;
-    let _turn = context.turns.reads.turn(context, 1 + count / PARTS_PER_TURN).await?;
-    let read = move |context: &Context| {
-        let uses =
-            names.iter().map(|(label, (scope, part))| context.sources.reader.old_uses(*scope, label, *part));
-        let may_be_used: Result<_, _> =
-            uses.map(|uses| uses.map(|uses| uses != OldUses::default())).collect();
-        let busy = |error: NameError| context.refusal(Cause::Busy, error.to_string());
-        Ok(OldNamesReply { may_be_used: may_be_used.map_err(busy)? })
-    };
-    context.read(Source::Disk, read).await
-}
-
-fn parse(NamePart { scope, part }: NamePart) -> Result<(Scope, u32), &'static str> {
-    match scope.ok_or("give an account or a member")? {
-        name_part::Scope::Account(account) => Ok((Scope::Account(AccountId(account)), part)),
-        name_part::Scope::Member(number) => Ok((member(number)?, part)),
+impl Context {
+    /// The names at the certified height, which must have reached `needed`. They may wait for the disk.
+    pub(crate) fn names(&self, needed: Height) -> Result<impl Names, Refusal> {
+        let names = self.sources.reader.names().map_err(|_| behind(self.view.height()))?;
+        if names.height() < needed { Err(behind(names.height())) } else { Ok(names) }
     }
+
+    pub(super) fn name_state(
+        &self,
+        name: NameReader<impl Names>,
+        wanted: Wanted,
+    ) -> Result<NameState, Refusal> {
+        name.state(wanted).map_err(|error| self.refusal(Cause::Busy, error.to_string()))
+    }
+}
+
+pub async fn names(context: &Arc<Context>, request: NamesRequest) -> Result<NamesReply, Refusal> {
+    let queries: Result<Vec<_>, _> = request.queries.into_iter().map(parse).collect();
+    let queries = queries.and_then(|queries| if queries.is_empty() { Err(NO_QUERY) } else { Ok(queries) });
+    let queries = queries.map_err(|detail| context.refusal(Cause::Malformed, detail))?;
+    let _turn = context.turns.reads.turn(context, 1 + queries.len() / RECORDS_PER_TURN).await?;
+    let needed = context.fresh_height().await?;
+    let (reply, results) = context.read(Source::Disk, move |context| read(context, &queries, needed)).await?;
+    // The work is done, so this only slows the reads that follow.
+    context.turns.reads.turn(context, results / RECORDS_PER_TURN).await.ok();
+    Ok(reply)
+}
+
+/// The reply, and how many submissions' results it holds.
+fn read(context: &Context, queries: &[Query], needed: Height) -> Result<(NamesReply, usize), Refusal> {
+    let (names, mut states, mut bytes, mut results) = (&context.names(needed)?, Vec::new(), 0, 0);
+    for Query { scope, label, wanted } in queries {
+        let state = context.name_state(NameReader { names, scope: *scope, label }, *wanted)?;
+        results += match &state {
+            NameState::Job(job) => job.cuts.len(),
+            NameState::Closed(closed) => closed.parts.len(),
+            NameState::Unused | NameState::HistoryUnknown => 0,
+        };
+        let state = encode(&state);
+        bytes += state.len();
+        states.push(state.into());
+        if bytes >= REPLY_NAMES_BYTES {
+            break;
+        }
+    }
+    let oldest_height = context.sources.reader.history().oldest().0;
+    Ok((NamesReply { states, oldest_height, ..NamesReply::default() }, results))
+}
+
+fn parse(NameQuery { scope, name: label, start, job }: NameQuery) -> Result<Query, &'static str> {
+    let scope = match scope.ok_or("give an account or a member")? {
+        name_query::Scope::Account(account) => Scope::Account(AccountId(account)),
+        name_query::Scope::Member(number) => member(number)?,
+    };
+    let job = (!job.is_empty()).then(|| job[..].try_into().map(job_mark)).transpose();
+    let job = job.map_err(|_| "a job has 16 bytes")?;
+    Ok(Query { scope, label, wanted: Wanted { job, start, submissions_max: REPLY_CUTS_MAX } })
 }
 
 pub(super) fn member(number: u32) -> Result<Scope, &'static str> {
     number.try_into().map(ValidatorId).map(Scope::Member).map_err(|_| "there is no such member")
-}
-
-/// Those of `parts` in turn, in a chain that reaches `needed`. Of several uses, one with the `job` mark goes first.
-pub(super) fn first_uses(
-    context: &Context,
-    label: &str,
-    job: Option<[u8; 8]>,
-    parts: &[(Scope, u32)],
-    needed: Height,
-) -> Result<impl Iterator<Item = Result<Option<(FirstUse, UsedBy)>, Refusal>>, Refusal> {
-    let reader = &context.sources.reader;
-    let height = reader.ledger().read().certified().height;
-    if height < needed {
-        return Err(behind(height));
-    }
-    let first_use = move |&(scope, part): &(Scope, u32)| {
-        let record =
-            reader.name_record(scope, label, part, |used| job.is_none_or(|job| used.first.job == job));
-        let cause = |error| {
-            if matches!(error, NameError::Unconfirmed { .. } | NameError::Lost) {
-                Cause::Pruned
-            } else {
-                Cause::Busy
-            }
-        };
-        let refusal = |error| context.refusal(cause(error), error.to_string());
-        let Some(record) = record.map_err(refusal)? else { return Ok(None) };
-        let is_further_payer = reader.is_further_payer((scope, part), label, &record).map_err(refusal)?;
-        let contents = Bytes::copy_from_slice(&record.contents);
-        Ok(Some((record.first, UsedBy { contents, is_further_payer })))
-    };
-    Ok(parts.iter().map(first_use))
 }

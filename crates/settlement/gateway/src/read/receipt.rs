@@ -4,15 +4,17 @@ use std::sync::Arc;
 
 use switchyard_api::receipt_request as wire;
 use switchyard_api::{Cause, ReceiptReply, ReceiptRequest, Refusal};
+use switchyard_ledger::{NameReader, Wanted};
 use switchyard_replica::Search;
 use switchyard_types::limits::ID_LATE_MAX;
 use switchyard_types::*;
 
-use super::names::{first_uses, member};
+use super::names::member;
 use super::turns::Source;
 use crate::context::Context;
 use crate::room::Caller;
 use crate::stored::{self, StoredBlock, at_odds, behind, pruned};
+use crate::submit::HISTORY_UNKNOWN;
 
 /// A receipt counts as this many reads.
 const RECEIPT_TURNS: usize = 8;
@@ -30,11 +32,8 @@ pub async fn receipt(
         let lookup = lookup.clone();
         context.read(Source::Disk, move |context| match &lookup {
             Lookup::Id(id) => locate_id(context, scope, *id, needed),
-            Lookup::Name { label, part } | Lookup::Line { label, line: part } => {
-                let first =
-                    first_uses(context, label, None, &[(scope, *part)], needed)?.next().transpose()?;
-                Ok(first.flatten().map(|(first, _)| first.height))
-            }
+            Lookup::Name { label, part } => locate_name(context, (scope, label), *part, 0, needed),
+            Lookup::Line { label, line } => locate_name(context, (scope, label), 0, *line, needed),
         })
     };
     let height = match locate(Height(0)).await? {
@@ -52,32 +51,36 @@ pub async fn receipt(
             refusal.detail = format!("it is final in block {height}, but {}", refusal.detail);
             refusal
         })?;
-        let position = stored.find(scope, lookup.clone());
-        let lacking = || match first_payer(&stored.block, scope, &lookup) {
-            Some(payer) => {
-                let detail = format!(
-                    "the name is used, in block {height}, by a submission whose first payer is account {payer}: ask for \
-                     that account's receipt"
-                );
-                context.refusal(Cause::NotFound, detail)
-            }
-            None => at_odds(height),
-        };
-        position.map(|position| stored.prove(position)).ok_or_else(lacking)
+        stored.find(scope, &lookup).map(|position| stored.prove(position)).ok_or_else(|| at_odds(height))
     };
     let proof = context.read(Source::Disk, prove).await?;
     let receipt = proof.receipt(&context.view, caller, known).await;
     receipt.ok_or_else(|| context.refusal(Cause::Busy, "this connection has no room for the receipt"))
 }
 
-/// That of the submission which has taken the name from a further payer. Its receipt goes by the first.
-fn first_payer(block: &Block, scope: Scope, lookup: &Lookup) -> Option<AccountId> {
-    let (Scope::Account(payer), Lookup::Name { label, part }) = (scope, lookup) else { return None };
-    let takes_it = |content: &&Content| {
-        content.name.as_ref().is_some_and(|name| name.label == *label)
-            && content.further_parts().contains(&(payer, *part))
-    };
-    Some(block.entries.iter().map(|entry| &entry.submission.content).find(takes_it)?.transfers()[0].from)
+/// The block that holds a `line` of a job, or a `part` of an earlier version's, in a chain that reaches `needed`.
+fn locate_name(
+    context: &Context,
+    (scope, label): (Scope, &str),
+    part: u32,
+    line: u32,
+    needed: Height,
+) -> Result<Option<Height>, Refusal> {
+    let name = NameReader { names: &context.names(needed)?, scope, label };
+    let refusal = |cause, detail| Err(context.refusal(cause, detail));
+    match context.name_state(name, Wanted { job: None, start: part.max(line), submissions_max: 1 })? {
+        NameState::Unused => Ok(None),
+        NameState::HistoryUnknown => refusal(Cause::HistoryUnknown, HISTORY_UNKNOWN),
+        NameState::Job(_) if part > 0 => {
+            refusal(Cause::Malformed, "this job has no parts: ask by the offset of a line")
+        }
+        NameState::Job(job) => Ok(job.cuts.first().map(|cut| cut.height)),
+        NameState::Closed(_) if line > 0 => refusal(
+            Cause::Malformed,
+            "an earlier version has used this name, and counted no lines: ask by part",
+        ),
+        NameState::Closed(closed) => Ok(closed.parts.first().map(|part| part.first.height)),
+    }
 }
 
 fn parse(request: ReceiptRequest) -> Result<(Scope, Lookup), &'static str> {
@@ -89,7 +92,9 @@ fn parse(request: ReceiptRequest) -> Result<(Scope, Lookup), &'static str> {
         wire::Lookup::Id(id) => {
             Lookup::Id(SubmissionId(id[..].try_into().map_err(|_| "an id has 16 bytes")?))
         }
-        wire::Lookup::Name(label) => Lookup::Name { label, part: request.part },
+        wire::Lookup::Name(label) if request.line == 0 => Lookup::Name { label, part: request.part },
+        wire::Lookup::Name(label) if request.part == 0 => Lookup::Line { label, line: request.line },
+        wire::Lookup::Name(_) => return Err("give a line or a part, and not both"),
     };
     Ok((scope, lookup))
 }

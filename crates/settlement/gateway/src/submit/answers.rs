@@ -6,9 +6,9 @@ use std::time::Instant;
 use switchyard_api::{Cause, Refusal};
 use switchyard_types::*;
 
-use super::Retries;
 use super::pending::PendingBatch;
 use super::ticket::{Ticket, conflict};
+use super::{HISTORY_UNKNOWN, Retries};
 use crate::Stage;
 use crate::context::Context;
 use crate::stored::Proof;
@@ -72,16 +72,20 @@ pub(super) fn answer_excluded(
     let refusal = match fate {
         Fate::Included => unreachable!("an included submission has a proof"),
         Fate::Duplicate { first } => return retries.duplicate(context, ticket, first),
+        Fate::OtherGeneration if !is_generation_over(context, &ticket.decode().content, certified) => {
+            refusal(Cause::Behind, "this validator does not know the generation that it signs")
+        }
         Fate::Late | Fate::OtherGeneration | Fate::Fenced => return retries.late(context, ticket, certified),
         Fate::Conflict { first } => conflict(first),
         Fate::Early => refusal(Cause::Early, "the time in its id is ahead of the network's: check the clock"),
-        Fate::UnknownPayer => refusal(Cause::UnknownPayer, "an account that it debits does not exist"),
+        Fate::UnknownPayer => refusal(Cause::UnknownPayer, "an account for which it acts does not exist"),
         Fate::Unauthorised => refusal(Cause::Unauthorised, "its key does not own all that it acts on"),
-        Fate::OutOfOrder => refusal(Cause::OutOfOrder, "the part before it is not in a block"),
-        Fate::Overtaken => refusal(Cause::Overtaken, "other submissions have taken its job further"),
-        Fate::HistoryUnknown => {
-            refusal(Cause::HistoryUnknown, "the members have not imported the names of earlier versions")
-        }
+        Fate::OutOfOrder => return context.waiting.push(context, Ticket { was_ordered: true, ..ticket }),
+        Fate::Overtaken => refusal(
+            Cause::Overtaken,
+            "other submissions hold lines of this job: read the name's results, and send only the rest",
+        ),
+        Fate::HistoryUnknown => refusal(Cause::HistoryUnknown, HISTORY_UNKNOWN),
         Fate::Full => refusal(Cause::Full, "there is no room for its id or its name just now"),
         Fate::Crowded => refusal(Cause::Conflict, "another member's validator is getting a new key"),
         Fate::OutOfNames => {
@@ -89,6 +93,17 @@ pub(super) fn answer_excluded(
         }
     };
     ticket.refuse(refusal);
+}
+
+/// Whether this chain is known to have left the submission's generation behind by the height `certified`.
+pub(super) fn is_generation_over(context: &Context, content: &Content, certified: Height) -> bool {
+    content.terms.generation.is_none_or(|mark| {
+        match context.view.handoffs().place_of(&context.network, mark) {
+            GenerationPlace::Earlier { last } => last.height <= certified,
+            GenerationPlace::Superseded => true,
+            GenerationPlace::Current | GenerationPlace::Unknown => false,
+        }
+    })
 }
 
 /// Walks the included submissions of one execution.

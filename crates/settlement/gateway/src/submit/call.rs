@@ -152,7 +152,7 @@ impl<'a> Entrance<'a> {
             submission,
             held,
             replies: self.replies.clone(),
-            hold: None,
+            was_ordered: false,
         })
     }
 }

@@ -3,16 +3,14 @@
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use foldhash::HashMap;
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Condvar, Mutex};
 use switchyard_engine::Room;
 use switchyard_types::limits::BATCH_BYTES_MAX;
 
 use super::ticket::Ticket;
-use crate::context::Context;
 use crate::limits::*;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -31,8 +29,6 @@ pub struct Door {
 struct Queues {
     backlogs: HashMap<StreamId, Backlog>,
     bytes: usize,
-    /// Those of streams that are under a [`Hold`].
-    held: HashMap<StreamId, Backlog>,
     /// A batch is due, and the intake waits for its first submission.
     is_idle: bool,
     closed: bool,
@@ -52,25 +48,6 @@ pub struct Cut {
     pub first_arrival: Option<Instant>,
     /// Those that have waited too long for room.
     pub overdue: Vec<Ticket>,
-}
-
-/// While it lives, nothing more of a stream is cut.
-pub struct Hold {
-    context: Weak<Context>,
-    stream: StreamId,
-}
-
-impl Hold {
-    pub fn new(context: &Arc<Context>, stream: StreamId) -> Arc<Self> {
-        context.door.hold(stream);
-        Arc::new(Self { context: Arc::downgrade(context), stream })
-    }
-}
-
-impl Drop for Hold {
-    fn drop(&mut self) {
-        self.context.upgrade().inspect(|context| context.door.release(self.stream));
-    }
 }
 
 impl Door {
@@ -104,48 +81,18 @@ impl Door {
     pub fn push(&self, stream: StreamId, tickets: Vec<Ticket>) -> Vec<Ticket> {
         let bytes: usize = tickets.iter().map(|ticket| ticket.submission.len()).sum();
         let mut queues = self.queues.lock();
-        let backlog = queues.held.get(&stream).or(queues.backlogs.get(&stream));
+        let backlog = queues.backlogs.get(&stream);
         if tickets.is_empty() || backlog.map_or(0, |backlog| backlog.bytes) + bytes > BACKLOG_BYTES_MAX {
             return tickets;
         }
-        if let Some(held) = queues.held.get_mut(&stream) {
-            held.extend(tickets);
-        } else {
-            queues.backlogs.entry(stream).or_default().extend(tickets);
-            self.add_bytes(queues, bytes);
-        }
-        Vec::new()
-    }
-
-    fn add_bytes(&self, mut queues: MutexGuard<Queues>, bytes: usize) {
+        queues.backlogs.entry(stream).or_default().extend(tickets);
         queues.bytes += bytes;
         let wake = std::mem::take(&mut queues.is_idle) || queues.bytes >= BATCH_BYTES_MAX;
         drop(queues);
         if wake {
             self.changed.notify_one();
         }
-    }
-
-    fn hold(&self, stream: StreamId) {
-        let mut queues = self.queues.lock();
-        let backlog = queues.backlogs.remove(&stream).unwrap_or_default();
-        queues.bytes -= backlog.bytes;
-        queues.held.insert(stream, backlog);
-    }
-
-    /// Takes back a ticket that was cut. Its stream must be held.
-    pub fn put_back(&self, ticket: Ticket) {
-        self.queues.lock().held.get_mut(&ticket.stream).expect("its stream is held").extend([ticket]);
-    }
-
-    fn release(&self, stream: StreamId) {
-        let mut queues = self.queues.lock();
-        if let Some(mut backlog) = queues.held.remove(&stream).filter(|held| !held.waiting.is_empty()) {
-            backlog.waiting.make_contiguous().sort_by_key(|(_, ticket)| ticket.number);
-            let bytes = backlog.bytes;
-            queues.backlogs.insert(stream, backlog);
-            self.add_bytes(queues, bytes);
-        }
+        Vec::new()
     }
 
     /// Waits until `due` or a full batch, and then for a submission. In that order, a busy door wakes the intake
@@ -230,7 +177,7 @@ mod tests {
             submission: submission.clone(),
             held: allowance.charge(0),
             replies: replies.clone(),
-            hold: None,
+            was_ordered: false,
         };
         numbers.map(ticket).collect()
     }

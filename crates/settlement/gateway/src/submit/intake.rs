@@ -8,7 +8,7 @@ use switchyard_api::Cause;
 use switchyard_engine::Input;
 use switchyard_types::*;
 
-use super::door::{Cut, Hold};
+use super::door::Cut;
 use super::junk::is_suspect;
 use super::ticket::Ticket;
 use super::{BEHIND, BUSY, Junk};
@@ -48,33 +48,14 @@ impl Intake {
     }
 
     /// Refuses the malformed. Returns those that a block could include now, and those that look like junk.
-    ///
-    /// The stream keeps its order. What follows a suspect waits at the door for the verdict. A suspect that follows an
-    /// order waits there for the order's answer, since the order may open its account or change its key.
     fn sort(&self, run: Vec<Ticket>) -> (Vec<Ticket>, Vec<Ticket>) {
         let (mut sound, mut suspects) = (Vec::with_capacity(run.len()), Vec::new());
-        let (mut hold, mut follows_suspect, mut follows_order) = (None, false, false);
-        for mut ticket in run {
-            let submission = match read_whole(&ticket.submission) {
-                Ok(submission) => submission,
-                Err(error) => {
-                    self.refuse(ticket, &error);
-                    continue;
-                }
-            };
-            let is_suspect = is_suspect(&self.context, &submission);
-            let is_order = !matches!(submission.content.action, Action::Transfers(_));
-            let must_wait = if is_suspect { follows_order } else { follows_suspect };
-            if must_wait {
-                self.context.door.put_back(ticket);
-            } else {
-                if is_suspect || is_order {
-                    let new = || Hold::new(&self.context, ticket.stream);
-                    ticket.hold = Some(hold.get_or_insert_with(new).clone());
-                }
-                if is_suspect { suspects.push(ticket) } else { sound.push(ticket) }
+        for ticket in run {
+            match read_whole(&ticket.submission) {
+                Ok(submission) if is_suspect(&self.context, &submission) => suspects.push(ticket),
+                Ok(_) => sound.push(ticket),
+                Err(error) => self.refuse(ticket, &error),
             }
-            (follows_suspect, follows_order) = (follows_suspect || is_suspect, follows_order || is_order);
         }
         (sound, suspects)
     }
@@ -135,6 +116,7 @@ fn read_whole(mut rest: &[u8]) -> Result<Submission, SubmissionError> {
 fn cause_of(error: &SubmissionError) -> Cause {
     match error {
         SubmissionError::BadSignature => Cause::BadSignature,
+        SubmissionError::NewerFormat => Cause::NewerFormat,
         SubmissionError::Size { .. } | SubmissionError::TransferCount { count: 1.. } => Cause::TooLarge,
         _ => Cause::Malformed,
     }

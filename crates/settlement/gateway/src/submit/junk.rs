@@ -1,18 +1,16 @@
 //! Answers submissions that no block could or should include, without having them ordered and stored.
 //!
 //! The intake goes by this validator's own state, which may lag. So the verdict waits for a state that holds all
-//! that any validator had acknowledged, such as the opening of the payer's account. Meanwhile the rest of the
-//! suspect's stream is held at the door, so that a suspect that is cleared keeps its place.
+//! that any validator had acknowledged, such as the opening of the payer's account.
 
 use std::sync::Arc;
 
 use switchyard_api::{Cause, Refusal};
-use switchyard_ledger::NameRecord;
-use switchyard_replica::{NameError, OldUses};
+use switchyard_ledger::{Names, fate_by_name};
 use switchyard_types::*;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
-use super::answers::answer_excluded;
+use super::answers::{answer_excluded, is_generation_over};
 use super::ticket::Ticket;
 use super::{BUSY, Retries};
 use crate::allowance::{Allowance, Charge};
@@ -58,11 +56,14 @@ async fn run(context: Arc<Context>, retries: Retries, mut received: UnboundedRec
             }
             Err(refusal) => Err(refusal),
         };
-        for (place, (mut ticket, _held)) in suspects.drain(..).enumerate() {
-            let _hold = ticket.hold.take();
+        for (place, (ticket, _held)) in suspects.drain(..).enumerate() {
             match fates.as_ref().map(|fates| fates[place]) {
                 Ok(Some((fate, height))) => answer_excluded(&context, &retries, ticket, fate, height),
-                Ok(None) => context.door.put_back(ticket),
+                Ok(None) => {
+                    for unplaced in context.door.push(ticket.stream, vec![ticket]) {
+                        unplaced.refuse(context.refusal(Cause::Busy, BUSY));
+                    }
+                }
                 Err(refusal) => ticket.refuse(refusal.clone()),
             }
         }
@@ -76,64 +77,38 @@ fn fate(
     submission: &Submission,
     fresh: Height,
 ) -> Result<Option<(Fate, Height)>, Refusal> {
-    let ledger = context.sources.reader.ledger().read();
-    let (height, content) = (ledger.certified().height, &submission.content);
+    let (ledger, content) = (context.sources.reader.ledger().read(), &submission.content);
+    let (height, fate) = (ledger.certified().height, ledger.junk_fate(submission));
+    let by_id = ledger.find_id(content.scope(), &content.id).map(|first| Fate::Duplicate { first });
+    let is_too_soon =
+        content.terms.after.is_some_and(|after| ledger.find_id(after.scope, &after.id).is_none());
+    drop(ledger);
     if height < fresh {
         return Err(behind(height));
     }
-    let (fate, by_id) = (ledger.junk_fate(submission), ledger.find_id(content.scope(), &content.id));
-    drop(ledger);
-    if let Some(first) = by_id {
-        return Ok(Some((Fate::Duplicate { first }, height)));
+    if fate == Some(Fate::OtherGeneration) && !is_generation_over(context, content, height) {
+        return Ok(fate.zip(Some(height)));
     }
-    let by_name = content.name.as_ref().map(|name| fate_by_name(context, submission, name)).transpose();
-    let by_name =
-        by_name.map_err(|error| context.refusal(Cause::OutcomeUnknown, error.to_string()))?.flatten();
-    let duplicate = by_name.filter(|fate| matches!(fate, Fate::Duplicate { .. }));
-    Ok(duplicate.or(fate).or(by_name).map(|fate| (fate, height)))
-}
-
-/// A part that follows one which the ledger holds is the ledger's to judge, whatever other jobs of its first payer once had the name.
-/// It can never be ordered once the ledger has forgotten the part before, so that is a conflict too.
-fn fate_by_name(context: &Context, submission: &Submission, name: &Name) -> Result<Option<Fate>, NameError> {
-    let (reader, scope) = (&context.sources.reader, submission.content.scope());
-    let in_ledger = |part| {
-        let recall = reader.ledger().read().recall(scope, &name.label, part);
-        recall.record()
+    let by_name = fate_by_name(&context.names(height)?, content);
+    let by_name = by_name.map_err(|error| context.refusal(Cause::OutcomeUnknown, error.to_string()))?;
+    let fate = match fate {
+        // What it comes after may open its account, or change its key.
+        Some(Fate::UnknownPayer | Fate::Unauthorised) if is_too_soon => Some(Fate::OutOfOrder),
+        _ => fate.or(by_name.filter(|fate| *fate != Fate::OutOfOrder)),
     };
-    let before = name.part().checked_sub(1);
-    let previous = before.map(in_ledger).transpose()?.flatten();
-    let goes_on = previous.as_ref().is_some_and(|previous| previous.first.job == job_mark(&name.job))
-        && in_ledger(name.part())?.is_none();
-    let is_repeated = |used: &NameRecord| used.is_repeated_by(submission);
-    if !goes_on && let Some(used) = reader.name_record(scope, &name.label, name.part(), is_repeated)? {
-        let first = used.first.height;
-        return Ok(Some(if is_repeated(&used) {
-            Fate::Duplicate { first }
-        } else {
-            Fate::Conflict { first }
-        }));
-    }
-    for (payer, part) in submission.content.further_parts() {
-        let used = reader.first_use(Scope::Account(payer), &name.label, part)?;
-        if let Some(used) = used.filter(|used| part == name.part() || used.job != job_mark(&name.job)) {
-            return Ok(Some(Fate::Conflict { first: used.height }));
-        }
-    }
-    let Some(before) = before.filter(|_| previous.is_none()) else { return Ok(None) };
-    let forgotten = reader.first_use(scope, &name.label, before)?.filter(|_| in_ledger(before) == Ok(None));
-    Ok(forgotten.map(|old| Fate::Conflict { first: old.height }))
+    let rerun = by_name.filter(|fate| matches!(fate, Fate::Duplicate { .. }));
+    Ok(rerun.or(by_id).or(fate).zip(Some(height)))
 }
 
-/// Whether it looks like junk, or rests on an old name that the ledger may lack.
+/// Whether it looks like junk. Only before the import of old names does this wait for the disk.
 pub(super) fn is_suspect(context: &Context, submission: &Submission) -> bool {
-    let (reader, content) = (&context.sources.reader, &submission.content);
-    let is_old = |name: &Name| {
-        let may_be_old = |(scope, part)| reader.old_uses(scope, &name.label, part) != Ok(OldUses::default());
-        let own = (name.part().saturating_sub(1)..=name.part()).map(|part| (content.scope(), part));
-        let further = content.further_parts().into_iter().map(|(payer, part)| (Scope::Account(payer), part));
-        own.chain(further).any(may_be_old) && fate_by_name(context, submission, name) != Ok(None)
+    let content = &submission.content;
+    let has_unknown_history = || {
+        context.names(Height(0)).is_ok_and(|names| {
+            content.action.actors().iter().any(|(actor, _)| names.is_history_unknown(*actor))
+                && fate_by_name(&names, content) == Ok(Some(Fate::HistoryUnknown))
+        })
     };
-    let is_junk = reader.ledger().read().junk_fate(submission).is_some();
-    is_junk || content.name.as_ref().is_some_and(is_old)
+    let is_junk = context.sources.reader.ledger().read().junk_fate(submission).is_some();
+    is_junk || content.name.is_some() && has_unknown_history()
 }

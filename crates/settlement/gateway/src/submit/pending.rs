@@ -45,6 +45,11 @@ impl Pending {
         self.0.lock().get_mut(&batch).map(visit);
     }
 
+    /// When the oldest batch was made.
+    pub fn oldest(&self) -> Option<Instant> {
+        self.0.lock().values().map(|batch| batch.since).min()
+    }
+
     pub fn overdue(&self) -> Vec<BatchId> {
         let batches = self.0.lock();
         let overdue = batches.iter().filter(|(_, batch)| batch.since.elapsed() > PENDING_TIME_MAX);

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use switchyard_api::{Cause, Refusal};
-use switchyard_ledger::NameRecord;
+use switchyard_ledger::{NameReader, Wanted, fate_by_name};
 use switchyard_replica::Search;
 use switchyard_types::*;
 
@@ -50,7 +50,7 @@ impl Retries {
         self.duplicates.push(context, ticket, first);
     }
 
-    /// The block at `certified` is past the submission's window.
+    /// No block after `certified` can include the submission.
     pub(super) fn late(&self, context: &Context, ticket: Ticket, certified: Height) {
         self.searches.push(context, ticket, certified);
     }
@@ -116,57 +116,80 @@ impl Finder {
             return Err(self.context.refusal(Cause::OutcomeUnknown, UNCONFIRMED));
         }
         let stored = self.block(first).map_err(|refusal| without_receipt(content, first, refusal))?;
-        let mut lookups = [Lookup::Id(content.id)].into_iter().chain(stored::name_of(content));
-        let position = lookups.find_map(|lookup| stored.find(content.scope(), lookup));
-        let position = position.ok_or_else(|| without_receipt(content, first, stored::at_odds(first)))?;
-        let held = &stored.block.entries[position].submission.content;
-        let is_same = held.name == content.name && held.action == content.action;
-        if is_same { Ok(stored.prove(position)) } else { Err(conflict(first)) }
+        let lookups = [Lookup::Id(content.id)].into_iter().chain(by_name(content));
+        let positions: Vec<_> = lookups.filter_map(|lookup| stored.find(content.scope(), &lookup)).collect();
+        let is_repeated =
+            |position: &&usize| content.repeats(&stored.block.entries[**position].submission.content);
+        match positions.iter().find(is_repeated) {
+            Some(position) => Ok(stored.prove(*position)),
+            None if positions.is_empty() => Err(without_receipt(content, first, stored::at_odds(first))),
+            None => Err(conflict(first)),
+        }
     }
 
+    /// It is `expired` only on the word of a source that covers every block which could have included it.
     fn late(&mut self, submission: &Submission, certified: Height) -> Result<Proof, Refusal> {
-        let refusal = |cause, detail| Refusal::new(cause, certified.0, detail);
         let content = &submission.content;
-        if self.is_outdated(content, certified) {
-            return Err(refusal(
-                Cause::Expired,
-                "it is from before a recovery, or tied to another era, and no block holds it",
-            ));
-        }
-        let found = match self.context.sources.reader.history().find(content.scope(), content.id) {
-            Ok(Search::Unsure) | Err(_) => self.find_by_name(submission),
-            Ok(found) => found,
-        };
-        match found {
-            Search::Found(first) => self.duplicate(submission, first),
-            Search::Absent => Err(refusal(Cause::Expired, "its window has passed, and no block holds it")),
-            Search::Unsure => Err(refusal(
+        let refusal =
+            |cause, rest| Refusal::new(cause, certified.0, format!("{}, and {rest}", self.lapse(submission)));
+        let sources = [Self::search_names, Self::search_ids, Self::search_history, Self::search_generations];
+        let mut searches = sources.into_iter().filter_map(|search| search(self, content, certified));
+        match searches.find(|search| *search != Search::Unsure) {
+            Some(Search::Found(first)) => self.duplicate(submission, first),
+            Some(_) => Err(refusal(Cause::Expired, "no block holds it")),
+            None => Err(refusal(
                 Cause::OutcomeUnknown,
-                "its window has passed, and this validator lacks some of the window's blocks",
+                "this validator lacks some of the blocks that may hold it",
             )),
         }
     }
 
-    /// Whether it was late within its minute, in which the ledger remembers every id.
-    fn is_outdated(&self, content: &Content, late_at: Height) -> bool {
-        let ledger = self.context.sources.reader.ledger().read();
-        let Header { height, time, .. } = *ledger.certified();
-        height >= late_at
-            && time <= content.id.time() + limits::ID_LATE_MAX
-            && ledger.find_id(content.scope(), &content.id).is_none()
+    /// Why no further block can include it.
+    fn lapse(&self, submission: &Submission) -> &'static str {
+        match self.context.sources.reader.ledger().read().junk_fate(submission) {
+            _ if submission.content.terms.generation.is_none() => {
+                "it is in the format of an earlier version (upgrade the program that signs)"
+            }
+            Some(Fate::OtherGeneration) => "it was signed before a recovery or an upgrade",
+            Some(Fate::Fenced) => "the fence of its key has been raised",
+            _ => "its window or its deadline has passed",
+        }
     }
 
-    /// Names are never pruned, so a named submission is in a block only if its name has these contents.
-    fn find_by_name(&self, submission: &Submission) -> Search {
-        let Some(name @ Name { label, .. }) = &submission.content.name else { return Search::Unsure };
-        let part = &name.part();
-        let is_repeated = |used: &NameRecord| used.is_repeated_by(submission);
-        match self.context.sources.reader.name_record(submission.content.scope(), label, *part, is_repeated) {
-            Ok(used) => {
-                used.filter(is_repeated).map_or(Search::Absent, |used| Search::Found(used.first.height))
-            }
-            Err(_) => Search::Unsure,
-        }
+    /// Names are never pruned, so a named submission is in a block only if the book says so. But the book may lack
+    /// names of earlier versions.
+    fn search_names(&self, content: &Content, certified: Height) -> Option<Search> {
+        let (name, names) = (content.name.as_ref()?, &self.context.names(certified).ok()?);
+        let Cut::Part(start) = name.cut else {
+            return Some(match fate_by_name(names, content).ok()? {
+                Some(Fate::Duplicate { first }) => Search::Found(first),
+                _ => Search::Absent,
+            });
+        };
+        let wanted = Wanted { job: Some(job_mark(&name.job)), start, submissions_max: 1 };
+        let state = NameReader { names, scope: content.scope(), label: &name.label }.state(wanted);
+        let NameState::Closed(mut closed) = state.ok()? else { return None };
+        let part = closed.parts.pop().filter(|part| part.contents == contents_mark(name, &content.action))?;
+        Some(Search::Found(part.first.height))
+    }
+
+    /// The ledger remembers every id until the end of its window, even at a validator that has none of the blocks.
+    fn search_ids(&self, content: &Content, certified: Height) -> Option<Search> {
+        let ledger = self.context.sources.reader.ledger().read();
+        let Header { height, time, .. } = *ledger.certified();
+        let is_whole = height >= certified && time <= content.id.time() + limits::ID_LATE_MAX;
+        ledger.find_id(content.scope(), &content.id).map(Search::Found).or(is_whole.then_some(Search::Absent))
+    }
+
+    fn search_history(&self, content: &Content, _: Height) -> Option<Search> {
+        self.context.sources.reader.history().find(content.scope(), content.id).ok()
+    }
+
+    /// No block of this chain is of a generation that it has superseded.
+    fn search_generations(&self, content: &Content, _: Height) -> Option<Search> {
+        let handoffs = self.context.view.handoffs();
+        let place = handoffs.place_of(&self.context.network, content.terms.generation?);
+        (place == GenerationPlace::Superseded).then_some(Search::Absent)
     }
 
     fn block(&mut self, height: Height) -> Result<&StoredBlock, Refusal> {
@@ -175,6 +198,15 @@ impl Finder {
         }
         self.blocks.iter().find(|stored| stored.height() == height).ok_or_else(|| stored::at_odds(height))
     }
+}
+
+/// How its first actor finds it by its name.
+fn by_name(content: &Content) -> Option<Lookup> {
+    let Name { label, cut, .. } = content.name.clone()?;
+    Some(match cut {
+        Cut::Offsets(offsets) => Lookup::Line { label, line: offsets[0].first },
+        Cut::Part(part) => Lookup::Name { label, part },
+    })
 }
 
 /// The submission is known to be in the block at `first`, so this must not read as if it had had no effect.

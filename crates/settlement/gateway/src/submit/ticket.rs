@@ -1,13 +1,11 @@
 //! A submission that is owed an answer.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use switchyard_api::{Cause, Refusal};
 use switchyard_types::{Height, Submission};
 use tokio::sync::mpsc::UnboundedSender;
 
-use super::door::{Hold, StreamId};
+use super::door::StreamId;
 use crate::allowance::Charge;
 use crate::stored::Proof;
 
@@ -19,8 +17,8 @@ pub struct Ticket {
     pub held: Charge,
     /// Bounded by `held`.
     pub replies: UnboundedSender<Reply>,
-    /// Present if the rest of its stream waits for it.
-    pub hold: Option<Arc<Hold>>,
+    /// Other validators have seen it, so it may yet be included whatever this one does.
+    pub was_ordered: bool,
 }
 
 pub struct Reply {
@@ -35,7 +33,10 @@ impl Ticket {
         self.replies.send(Reply { number: self.number, result, _held: self.held }).ok();
     }
 
-    pub fn refuse(self, refusal: Refusal) {
+    pub fn refuse(self, mut refusal: Refusal) {
+        if self.was_ordered && matches!(refusal.cause(), Cause::Busy | Cause::Behind) {
+            refusal.set_cause(Cause::OutcomeUnknown);
+        }
         self.answer(Err(refusal));
     }
 

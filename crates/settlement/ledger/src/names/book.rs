@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use switchyard_types::*;
 
-use super::{BookRecord, Fetched, NamePage, Shelved};
+use super::{BookRecord, Fetched, NamePage, Shelved, end_key};
 use crate::register::Key;
 
 /// Holds the book's closed pages from the first on, outside the ledger.
@@ -136,6 +136,11 @@ impl Book {
             }
             self.pages.push_back(Arc::new(NamePage::after(self.open_page().digest())));
         }
+    }
+
+    /// Keeps for good how the hold or the deal with this `id` has ended. Call it only once for an id.
+    pub fn record_end(&mut self, id: &Digest, end: &impl BorshSerialize) {
+        self.push(end_key(id), &BookRecord::End(encode(end)));
     }
 
     pub fn close_block(&mut self) {

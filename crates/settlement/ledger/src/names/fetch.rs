@@ -5,7 +5,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use switchyard_types::*;
 
-use super::keys::{end_key, name_key, rival_key};
+use super::keys::{name_key, rival_key};
 use super::reading::keys_near;
 use super::{BookRecord, Shelf, Unreadable};
 use crate::register::Key;
@@ -23,15 +23,6 @@ pub struct Fetched {
     pub(super) records: HashMap<Key, BookRecord>,
 }
 
-/// The keys that an action looks up beside those of its name.
-fn keys_needed(action: &Action) -> impl Iterator<Item = Key> {
-    action.lines().filter_map(|line| match &line.detail.operation {
-        Operation::Accept { hold, .. } | Operation::Reject { hold, .. } => Some(end_key(hold)),
-        Operation::Join(deal) | Operation::Cancel(deal) => Some(end_key(&deal.id())),
-        _ => None,
-    })
-}
-
 impl Shelved {
     /// Makes every read that the execution of `batches` will need. A name's other records follow its first in the book,
     /// so they are sought only if the shelf has that one.
@@ -41,10 +32,10 @@ impl Shelved {
         }
         let (mut keys, mut names) = (Vec::new(), Vec::new());
         for (Submission { content, .. }, _) in batches.iter().flat_map(Batch::submissions) {
-            keys.extend(keys_needed(&content.action));
             if let Some(Name { label, job, cut: Cut::Offsets(offsets) }) = content.name {
                 let with_head = |((scope, _), offset)| (scope, name_key(scope, &label, 0), offset);
-                let actors: Vec<_> = content.action.actors().into_iter().zip(offsets).map(with_head).collect();
+                let actors: Vec<_> =
+                    content.action.actors().into_iter().zip(offsets).map(with_head).collect();
                 keys.extend(actors.iter().map(|(_, head, _)| *head));
                 names.push((label, job, actors));
             }
@@ -65,8 +56,8 @@ impl Shelved {
 
     pub(super) fn find(&self, mut keys: Vec<Key>) -> Result<Vec<(Key, BookRecord)>, Unreadable> {
         if self.pages == 0 || keys.is_empty() {
- return Ok(Vec::new());
- }
+            return Ok(Vec::new());
+        }
         keys.sort_unstable();
         keys.dedup();
         self.shelf.as_ref().expect("a ledger that lacks pages has been given a shelf").find(&keys, self.pages)

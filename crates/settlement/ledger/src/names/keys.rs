@@ -55,7 +55,10 @@ pub fn anchor(lines: Range<u32>) -> u32 {
 /// Every anchor that a cut can have which holds `line` or the line after it.
 pub fn anchors_near(line: u32) -> impl Iterator<Item = u32> {
     let start = line - line % SPAN;
-    (0..SPAN.ilog2()).map(move |zeros| (line >> zeros | 1) << zeros).chain([start]).chain(start.checked_add(SPAN))
+    (0..SPAN.ilog2())
+        .map(move |zeros| (line >> zeros | 1) << zeros)
+        .chain([start])
+        .chain(start.checked_add(SPAN))
 }
 
 #[cfg(test)]

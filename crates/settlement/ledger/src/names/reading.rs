@@ -1,5 +1,6 @@
 //! What the book says of a name. Admission and clients' reads use the same code, on different views of the book.
 
+use borsh::BorshDeserialize;
 use switchyard_types::*;
 
 use super::keys::*;
@@ -13,6 +14,14 @@ pub trait Names {
 
     /// Whether an earlier version may have used names of `scope` that the book lacks.
     fn is_history_unknown(&self, scope: Scope) -> bool;
+
+    /// How the named hold or deal with this `id` has ended, once that is in the book.
+    fn end_of<End: BorshDeserialize>(&self, id: &Digest) -> Result<Option<End>, Unreadable> {
+        match self.records(&[end_key(id)])?.pop() {
+            Some(BookRecord::End(end)) => borsh::from_slice(&end).map(Some).map_err(|_| Unreadable),
+            _ => Ok(None),
+        }
+    }
 }
 
 /// Which results of a name a reader wants.
@@ -50,9 +59,16 @@ impl<N: Names> NameReader<'_, N> {
         Ok(match self.head(wanted.job)? {
             Head::Unused => NameState::Unused,
             Head::Unknown => NameState::HistoryUnknown,
-            Head::Old(OldPart { first: FirstUse { job, .. }, .. }) => NameState::Closed(self.closed(job, wanted)?),
+            Head::Old(OldPart { first: FirstUse { job, .. }, .. }) => {
+                NameState::Closed(self.closed(job, wanted)?)
+            }
             Head::Cut(head) => NameState::Job(self.progress(&head, wanted)?),
         })
+    }
+
+    /// Whether the line with this offset has been included, whatever the job.
+    pub fn is_done(&self, line: u32) -> Result<bool, Unreadable> {
+        Ok(self.cuts_near(line, u32::MAX)?.iter().any(|its| its.cut.offsets().contains(&line)))
     }
 
     fn record(&self, key: Key) -> Result<Option<BookRecord>, Unreadable> {
@@ -64,10 +80,12 @@ impl<N: Names> NameReader<'_, N> {
         let is_unknown = self.names.is_history_unknown(self.scope);
         Ok(match (self.record(name_key(self.scope, self.label, 0))?, job) {
             (Some(BookRecord::Cut(head)), _) => Head::Cut(head),
-            (Some(BookRecord::Old(other)), Some(job)) if other.first.job != job => match self.old_part(0, job)? {
-                None if is_unknown => Head::Unknown,
-                own => Head::Old(own.unwrap_or(other)),
-            },
+            (Some(BookRecord::Old(other)), Some(job)) if other.first.job != job => {
+                match self.old_part(0, job)? {
+                    None if is_unknown => Head::Unknown,
+                    own => Head::Old(own.unwrap_or(other)),
+                }
+            }
             (Some(BookRecord::Old(part)), _) => Head::Old(part),
             _ if is_unknown => Head::Unknown,
             _ => Head::Unused,

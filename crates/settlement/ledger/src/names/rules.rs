@@ -43,8 +43,12 @@ impl State {
     pub fn check_name_quota(&self, content: &Content, now: Timestamp) -> Result<(), Fate> {
         let (day, limits) = (day_of(now), &self.charter.capacity.names);
         let has_room = |(actor, _)| match (actor, &content.action) {
-            (Scope::Account(account), _) => self.quota.has_room(account, self.member_of(account), day, limits),
-            (Scope::Member(member), Action::Member { order, .. }) => self.added.orders.has_room(member, order, day, limits),
+            (Scope::Account(account), _) => {
+                self.quota.has_room(account, self.member_of(account), day, limits)
+            }
+            (Scope::Member(member), Action::Member { order, .. }) => {
+                self.added.orders.has_room(member, order, day, limits)
+            }
             // A validator's key must not spend its operator's names, and needs none.
             (Scope::Member(_), _) => false,
         };
@@ -61,15 +65,28 @@ impl State {
     }
 
     /// Counts the lines of a submission that stands at `index` in its block, if it has a name.
-    pub fn use_name(&mut self, candidate: &Candidate, Stamp { height, time }: Stamp, index: u32, outcomes: &[Outcome]) {
+    pub fn use_name(
+        &mut self,
+        candidate: &Candidate,
+        Stamp { height, time }: Stamp,
+        index: u32,
+        outcomes: &[Outcome],
+    ) {
         let content @ Content { id, name, action, .. } = &candidate.submission.content;
         let Some(Name { label, job, cut: Cut::Offsets(offsets) }) = name else { return };
         let (day, limits) = (day_of(time), self.charter.capacity.names);
         let (contents, job) = (candidate.contents, job_mark(job));
-        for ((actor, results), &Offset { first, total }) in results_by_actor(action, index, outcomes).into_iter().zip(offsets) {
+        for ((actor, results), &Offset { first, total }) in
+            results_by_actor(action, index, outcomes).into_iter().zip(offsets)
+        {
             match (actor, action) {
                 (Scope::Account(account), _) => {
-                    self.quota.charge((account, self.member_of(account)), day, results.outcomes().all(is_idle), &limits);
+                    self.quota.charge(
+                        (account, self.member_of(account)),
+                        day,
+                        results.outcomes().all(is_idle),
+                        &limits,
+                    );
                 }
                 (Scope::Member(member), Action::Member { order, .. }) => {
                     self.added.orders.charge((member, order), day, outcomes[0], &limits);
