@@ -20,15 +20,10 @@ pub enum Search {
     Unsure,
 }
 
-fn fingerprint(scope: Scope, lookup: &Lookup, scratch: &mut Vec<u8>) -> u32 {
+fn fingerprint(scope: Scope, id: SubmissionId, scratch: &mut Vec<u8>) -> u32 {
     scratch.clear();
-    (scope, lookup).serialize(scratch).expect("writing to memory cannot fail");
+    (scope, Lookup::Id(id)).serialize(scratch).expect("writing to memory cannot fail");
     crc32fast::hash(scratch)
-}
-
-fn lookups(content: Content) -> impl Iterator<Item = Lookup> {
-    let name = content.name.map(|name| Lookup::Name { part: name.part(), label: name.label });
-    std::iter::once(Lookup::Id(content.id)).chain(name)
 }
 
 /// The included submissions' contents, each with the height of its block.
@@ -41,7 +36,7 @@ fn included(step: &Step) -> impl Iterator<Item = (Content, Height)> {
         .zip(step.execution.headers.iter().flat_map(heights))
 }
 
-/// What a commit stores of its steps' ids and names.
+/// What a commit stores of its steps' ids.
 pub(crate) struct Keys {
     pub range: KeyRange,
     pub fingerprints: Vec<u32>,
@@ -61,7 +56,7 @@ impl Keys {
             let (scope, time) = (content.scope(), content.id.time());
             (range.earliest, range.latest) = (range.earliest.min(time), range.latest.max(time));
             range.has_names |= content.name.is_some();
-            fingerprints.extend(lookups(content).map(|lookup| fingerprint(scope, &lookup, &mut scratch)));
+            fingerprints.push(fingerprint(scope, content.id, &mut scratch));
         }
     }
 }
@@ -70,15 +65,15 @@ fn look_in(
     cursor: &mut Cursor,
     entry: IndexEntry,
     scope: Scope,
-    lookup: &Lookup,
+    id: SubmissionId,
 ) -> Result<Option<Height>, ReadError> {
     let stored = cursor.stored(entry)?;
-    if !stored.fingerprints.contains(&fingerprint(scope, lookup, &mut Vec::new())) {
+    if !stored.fingerprints.contains(&fingerprint(scope, id, &mut Vec::new())) {
         return Ok(None);
     }
     let commit = cursor.read(|reader| reader.commit(stored))?;
     let mut in_scope = commit.steps.iter().flat_map(included).filter(|(content, _)| content.scope() == scope);
-    Ok(in_scope.find_map(|(content, height)| lookups(content).any(|its| its == *lookup).then_some(height)))
+    Ok(in_scope.find_map(|(content, height)| (content.id == id).then_some(height)))
 }
 
 impl History {
@@ -113,7 +108,7 @@ impl History {
         while let Some((entry, skipped)) = cursor.next_held()? {
             incomplete |= skipped;
             if (entry.keys.earliest..=entry.keys.latest).contains(&time)
-                && let Some(height) = look_in(&mut cursor, entry, scope, &Lookup::Id(id))?
+                && let Some(height) = look_in(&mut cursor, entry, scope, id)?
             {
                 return Ok(Search::Found(height));
             }

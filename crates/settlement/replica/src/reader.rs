@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use switchyard_ledger::{NameRecord, ReadError as LedgerError, Unreadable};
+use switchyard_ledger::ReadError as LedgerError;
 use switchyard_store::{History, ReadError};
 use switchyard_types::*;
 
@@ -57,22 +57,6 @@ impl Reader {
             Err(LedgerError::Behind { certified }) => Err(ReadError::Behind { newest: certified }),
             Err(LedgerError::Forgotten { .. }) => self.old_accounts(ids, height),
         }
-    }
-
-    /// What the certified chain has made of a name, at any age. It waits for the disk, but holds no lock meanwhile.
-    pub fn first_use(&self, scope: Scope, label: &str, part: u32) -> Result<Option<FirstUse>, Unreadable> {
-        Ok(self.name_record(scope, label, part)?.map(|record| record.first))
-    }
-
-    /// The same, with what tells a rerun from a conflict.
-    pub fn name_record(
-        &self,
-        scope: Scope,
-        label: &str,
-        part: u32,
-    ) -> Result<Option<NameRecord>, Unreadable> {
-        let recall = self.ledger.read().live().map_err(|_| Unreadable)?.recall(scope, label, part);
-        recall.record()
     }
 
     /// The proof that the block at `height` is final. A downloaded snapshot's block has one too.

@@ -23,7 +23,8 @@ pub fn ask_for_block(context: &Context, end: Timestamp) {
     // Any batch makes a block. This one's only submission has no payer, so it enters none and changes nothing.
     let (nobody, reference) = (AccountId(u32::MAX), format!("{} {}", context.config.me, now.0));
     let action = Action::Transfers(vec![Transfer { from: nobody, to: nobody, amount: 0, reference }]);
-    let content = Content { id, terms: Terms::VERSION_2, name: None, action };
+    let terms = Terms::of(context.view.handoffs().generation(&context.network));
+    let content = Content { id, terms, name: None, action };
     let void = Submission::sign(&context.network, &SecretKey::from_seed(&[0; 32]), content);
     let batch = Batch::of(&[void]).ok().and_then(|batch| batch.check(&context.network));
     (context.sources.engine)(Input::Submit(batch.expect("the batch is well formed and signed")));

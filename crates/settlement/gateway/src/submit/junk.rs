@@ -77,12 +77,13 @@ fn fate(
     submission: &Submission,
     fresh: Height,
 ) -> Result<Option<(Fate, Height)>, Refusal> {
-    let (ledger, content) = (context.sources.reader.ledger().read(), &submission.content);
+    let (guard, content) = (context.sources.reader.ledger().read(), &submission.content);
+    let ledger = guard.live().map_err(|_| behind(guard.certified().height))?;
     let (height, fate) = (ledger.certified().height, ledger.junk_fate(submission));
     let by_id = ledger.find_id(content.scope(), &content.id).map(|first| Fate::Duplicate { first });
     let is_too_soon =
         content.terms.after.is_some_and(|after| ledger.find_id(after.scope, &after.id).is_none());
-    drop(ledger);
+    drop(guard);
     if height < fresh {
         return Err(behind(height));
     }
@@ -109,6 +110,7 @@ pub(super) fn is_suspect(context: &Context, submission: &Submission) -> bool {
                 && fate_by_name(&names, content) == Ok(Some(Fate::HistoryUnknown))
         })
     };
-    let is_junk = context.sources.reader.ledger().read().junk_fate(submission).is_some();
-    is_junk || content.name.is_some() && has_unknown_history()
+    let is_sound =
+        context.sources.reader.ledger().read().live().is_ok_and(|its| its.junk_fate(submission).is_none());
+    !is_sound || content.name.is_some() && has_unknown_history()
 }

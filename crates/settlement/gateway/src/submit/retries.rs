@@ -7,7 +7,7 @@ use std::{io, thread};
 
 use switchyard_api::{Cause, Refusal};
 use switchyard_ledger::{NameReader, Wanted, fate_by_name};
-use switchyard_replica::Search;
+use switchyard_replica::{Application, Search};
 use switchyard_types::*;
 
 use super::ticket::{Ticket, conflict};
@@ -146,7 +146,7 @@ impl Finder {
 
     /// Why no further block can include it.
     fn lapse(&self, submission: &Submission) -> &'static str {
-        match self.context.sources.reader.ledger().read().junk_fate(submission) {
+        match self.context.sources.reader.ledger().read().check(submission) {
             _ if submission.content.terms.generation.is_none() => {
                 "it is in the format of an earlier version (upgrade the program that signs)"
             }
@@ -178,7 +178,12 @@ impl Finder {
         let ledger = self.context.sources.reader.ledger().read();
         let Header { height, time, .. } = *ledger.certified();
         let is_whole = height >= certified && time <= content.id.time() + limits::ID_LATE_MAX;
-        ledger.find_id(content.scope(), &content.id).map(Search::Found).or(is_whole.then_some(Search::Absent))
+        ledger
+            .live()
+            .ok()?
+            .find_id(content.scope(), &content.id)
+            .map(Search::Found)
+            .or(is_whole.then_some(Search::Absent))
     }
 
     fn search_history(&self, content: &Content, _: Height) -> Option<Search> {

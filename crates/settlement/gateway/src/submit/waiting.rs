@@ -129,7 +129,7 @@ fn true_among(context: &Context, facts: &HashSet<Fact>, needed: Height) -> Resul
     let names = &context.names(needed)?;
     let holds = |fact: &&Fact| match fact {
         Fact::Included(After { scope, id }) => {
-            context.sources.reader.ledger().read().find_id(*scope, id).is_some()
+            context.sources.reader.ledger().read().live().is_ok_and(|its| its.find_id(*scope, id).is_some())
         }
         Fact::Done(scope, label, lines) => {
             NameReader { names, scope: *scope, label }.is_done(lines - 1) == Ok(true)

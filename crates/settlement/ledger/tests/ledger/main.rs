@@ -9,7 +9,6 @@ mod names;
 mod payments;
 mod random_runs;
 mod receipts;
-mod revision;
 mod shares;
 mod snapshots;
 mod workload;

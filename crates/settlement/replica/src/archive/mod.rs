@@ -20,7 +20,7 @@ use parking_lot::{Mutex, RwLock};
 pub(crate) use repair::Repair;
 use run::{Entry, Run, entry, page_of};
 use switchyard_crypto::HashDomain;
-use switchyard_ledger::{NAME_PAGE_BYTES_MAX, NameKey, NamePage, NameRecord, Shelf, Unreadable};
+use switchyard_ledger::{BookRecord, NAME_PAGE_BYTES_MAX, NameKey, NamePage, Shelf, Unreadable};
 use switchyard_legacy as legacy;
 use switchyard_store::{Disk, Meter, StoreError};
 use switchyard_types::*;
@@ -218,7 +218,7 @@ impl Shelf for Archive {
         index.pages - index.doubted
     }
 
-    fn find(&self, keys: &[NameKey], pages: u64) -> Result<Vec<(NameKey, NameRecord)>, Unreadable> {
+    fn find(&self, keys: &[NameKey], pages: u64) -> Result<Vec<(NameKey, BookRecord)>, Unreadable> {
         let mut found = Vec::new();
         for (number, place) in self.candidates(keys, pages)? {
             found.extend(self.cached_page(number)?.find(&keys[place]).map(|record| (keys[place], record)));
