@@ -25,9 +25,12 @@ impl Cause {
             Self::NotFound => Code::NotFound,
             Self::Malformed | Self::TooLarge | Self::BadSignature => Code::InvalidArgument,
             Self::Conflict | Self::Used | Self::Overtaken => Code::AlreadyExists,
-            Self::Expired | Self::Early | Self::UnknownPayer | Self::OutOfOrder | Self::HistoryUnknown | Self::NewerFormat => {
-                Code::FailedPrecondition
-            }
+            Self::Expired
+            | Self::Early
+            | Self::UnknownPayer
+            | Self::OutOfOrder
+            | Self::HistoryUnknown
+            | Self::NewerFormat => Code::FailedPrecondition,
             Self::Unauthorised | Self::ReadOnly => Code::PermissionDenied,
             Self::OutcomeUnknown | Self::Unspecified => Code::Unknown,
         }

@@ -44,6 +44,7 @@ fn resident_mb() -> u64 {
 }
 
 struct Driver {
+    terms: Terms,
     ledger: Ledger,
     random: ChaCha8Rng,
     parent: Anchor,
@@ -64,7 +65,7 @@ impl Driver {
         let transfer = |_| Transfer { from, to: self.account(), amount: 1, reference: String::new() };
         let content = Content {
             id,
-            terms: Terms::VERSION_2,
+            terms: self.terms,
             name: None,
             action: Action::Transfers((0..transfers).map(transfer).collect()),
         };
@@ -166,7 +167,8 @@ fn main() {
 
     let parent = EpochChain::new(&genesis).current().origin();
     let random = ChaCha8Rng::seed_from_u64(1);
-    let mut driver = Driver { ledger, random, parent, time: genesis.time, uncommitted: Vec::new() };
+    let terms = Terms::of(Generation::first(&genesis.id()));
+    let mut driver = Driver { terms, ledger, random, parent, time: genesis.time, uncommitted: Vec::new() };
     driver.run(&REFERENCE);
     let (newest, oldest) = (driver.ledger.certified().height, driver.ledger.oldest_readable());
     driver.read("certified height", newest);

@@ -20,6 +20,7 @@ const COLD_BLOCKS: usize = 300;
 struct Bench {
     replica: Replica,
     key: PublicKey,
+    terms: Terms,
     parent: Anchor,
     time: Timestamp,
     serial: u64,
@@ -36,9 +37,9 @@ impl Bench {
             self.time,
             &std::array::from_fn(|i| u128::from(self.serial).to_be_bytes()[i + 6]),
         );
-        let name = is_named.then(|| Name { label: number.to_string(), cut: Cut::Part(0), job: [0; 16] });
-        let content =
-            Content { id, terms: Terms::VERSION_2, name, action: Action::Transfers(vec![transfer]) };
+        let action = Action::Transfers(vec![transfer]);
+        let name = is_named.then(|| Name::of_job(number.to_string(), &action));
+        let content = Content { id, terms: self.terms, name, action };
         Submission { key: self.key, signature: Signature([0; 64]), content }
     }
 
@@ -130,7 +131,8 @@ fn main() {
     };
     let replica = start();
     let (parent, chores) = (replica.recovered.tip.anchor.clone(), Default::default());
-    let mut bench = Bench { replica, key: account.key, parent, time: genesis.time, serial: 0, chores };
+    let terms = Terms::of(Generation::first(&genesis.id()));
+    let mut bench = Bench { replica, terms, key: account.key, parent, time: genesis.time, serial: 0, chores };
     let is_new = |fate: &Fate| *fate == Fate::Included;
     let is_rerun = |fate: &Fate| matches!(fate, Fate::Duplicate { .. });
     // This fills the table of ids, so that every block that is timed also forgets some.

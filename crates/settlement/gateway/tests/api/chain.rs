@@ -71,7 +71,12 @@ impl Chain {
     pub fn content(&mut self, name: Option<Name>, action: Action) -> Content {
         self.ids += 1;
         let random = u128::from(self.ids).to_be_bytes()[6..].try_into().unwrap();
-        Content { id: SubmissionId::new(self.now, &random), terms: Terms::VERSION_2, name, action }
+        Content {
+            id: SubmissionId::new(self.now, &random),
+            terms: self.epochs.current().config.terms(),
+            name,
+            action,
+        }
     }
 
     pub fn sign(&self, key: &SecretKey, content: Content) -> Submission {

@@ -43,8 +43,17 @@ pub fn transfer(from: u32, to: u32, amount: u64) -> Transfer {
     Transfer { from: AccountId(from), to: AccountId(to), amount, reference: String::new() }
 }
 
-pub fn named(mut submission: Submission, label: &str, part: u32, job: u8) -> Submission {
-    submission.content.name = Some(Name { label: label.into(), cut: Cut::Part(part), job: [job; 16] });
+/// As cut number `nth` of a long job, all of whose cuts are like this one.
+pub fn named(submission: Submission, label: &str, nth: u32, job: u8) -> Submission {
+    let actors = submission.content.action.actors();
+    let offsets: Vec<_> = actors.iter().map(|(_, lines)| (nth * lines, 1 << 20)).collect();
+    cut_at(submission, label, job, &offsets)
+}
+
+/// `offsets` has each actor's first line and total.
+pub fn cut_at(mut submission: Submission, label: &str, job: u8, offsets: &[(u32, u32)]) -> Submission {
+    let cut = Cut::Offsets(offsets.iter().map(|&(first, total)| Offset { first, total }).collect());
+    submission.content.name = Some(Name { label: label.into(), cut, job: [job; 16] });
     submission
 }
 
@@ -72,7 +81,7 @@ impl Shelf for Pages {
         self.0.lock().unwrap().len() as u64
     }
 
-    fn find(&self, keys: &[NameKey], pages: u64) -> Result<Vec<(NameKey, NameRecord)>, Unreadable> {
+    fn find(&self, keys: &[NameKey], pages: u64) -> Result<Vec<(NameKey, BookRecord)>, Unreadable> {
         let find = |key: &NameKey| {
             let number =
                 self.1.lock().unwrap().get(key).copied().filter(|number| (*number as u64) < pages)?;
@@ -122,12 +131,18 @@ impl Chain {
         self.now = self.now + span;
     }
 
+    /// Those that sign the committed chain's generation.
+    pub fn terms(&self) -> Terms {
+        let newest = self.ledger.certified();
+        newest.next_epoch.as_ref().map_or_else(|| Terms::of(newest.generation.unwrap()), |next| next.terms())
+    }
+
     /// Under a new id.
     pub fn submission(&mut self, key: PublicKey, action: Action) -> Submission {
         self.serial += 1;
         let random = std::array::from_fn(|i| u128::from(self.serial).to_be_bytes()[i + 6]);
         let content =
-            Content { id: SubmissionId::new(self.now, &random), terms: Terms::VERSION_2, name: None, action };
+            Content { id: SubmissionId::new(self.now, &random), terms: self.terms(), name: None, action };
         Submission { key, signature: Signature([0; 64]), content }
     }
 

@@ -1,10 +1,12 @@
 //! The ledger through its public interface: short scenarios, and random runs against a model.
 
 mod chain;
+mod cuts;
 mod epochs;
 mod founding;
 mod members;
 mod model;
+mod name_limits;
 mod names;
 mod payments;
 mod random_runs;

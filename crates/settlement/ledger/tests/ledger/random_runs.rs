@@ -146,13 +146,13 @@ impl Run {
                 let scope = content.scope();
                 let found = match &lookup {
                     Lookup::Id(id) => self.chain.ledger.find_id(scope, id),
-                    Lookup::Name { label, part } | Lookup::Line { label, line: part } => self
-                        .chain
-                        .ledger
-                        .recall(scope, label, *part)
-                        .first_use()
-                        .unwrap()
-                        .map(|first| first.height),
+                    Lookup::Name { label, part: start } | Lookup::Line { label, line: start } => {
+                        let name = NameReader { names: &self.chain.ledger, scope, label };
+                        match name.state(Wanted { job: None, start: *start, submissions_max: 1 }).unwrap() {
+                            NameState::Job(job) => job.cuts.first().map(|cut| cut.height),
+                            _ => None,
+                        }
+                    }
                 };
                 assert_eq!(found, self.models[0].find(scope, &lookup));
             }

@@ -288,6 +288,13 @@ impl Chain {
         Batch::of(&submissions).unwrap()
     }
 
+    fn name(&self, label: String, action: &Action) -> Name {
+        match self.epochs.current().config.generation {
+            Some(_) => Name::of_job(label, action),
+            None => Name { label, cut: Cut::Part(0), job: [0; 16] },
+        }
+    }
+
     fn named_payment(&mut self) -> Submission {
         self.names_used += 1;
         let is_rerun = self.random.random_ratio(1, 10);
@@ -295,7 +302,7 @@ impl Chain {
         let [from, to] = [number, number / PAYERS].map(|account| AccountId(account % PAYERS));
         let action =
             Action::Transfers(vec![Transfer { from, to, amount: self.amount, reference: String::new() }]);
-        let name = Some(Name { label: number.to_string(), cut: Cut::Part(0), job: [0; 16] });
+        let name = Some(self.name(number.to_string(), &action));
         let content = Content {
             id: SubmissionId::new(self.time, &self.random.random()),
             terms: self.epochs.current().config.terms(),
@@ -323,7 +330,7 @@ impl Chain {
         let age = self.random.random_range(0..60_000_000) >> self.random.random_range(0..12);
         let id = SubmissionId::new(Timestamp(self.time.0 + 3_000_000 - age), &self.random.random());
         let is_named = matches!(action, Action::Transfers(_)) && self.random.random_ratio(1, 10);
-        let name = is_named.then(|| Name { label: id.to_string(), cut: Cut::Part(0), job: [0; 16] });
+        let name = is_named.then(|| self.name(id.to_string(), &action));
         Submission::sign(
             self.epochs.network(),
             &self.test.key(key),

@@ -55,9 +55,8 @@ fn every_submission_is_found_and_absence_is_claimed_only_past_the_window() {
                 if is_past { Search::Absent } else { Search::Unsure }
             );
             if let Some(Name { label, .. }) = name {
-                let height = |part| {
-                    process.replica.reader.first_use(scope, &label, part).unwrap().map(|first| first.height)
-                };
+                let height =
+                    |line| crate::names::height_of(&process.replica.reader, scope, &label, line).unwrap();
                 assert_eq!([0, 1].map(height), [Some(header.height), None]);
             }
         }

@@ -8,6 +8,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use switchyard_engine::LedgerJob;
 use switchyard_engine::wire::Message;
+use switchyard_ledger::{NameReader, Wanted};
 use switchyard_replica::*;
 use switchyard_store::Disk;
 use switchyard_types::*;
@@ -32,14 +33,28 @@ static USES: LazyLock<Vec<(Scope, String, Height)>> = LazyLock::new(|| {
 });
 static PEER: LazyLock<Reader> = LazyLock::new(|| Machine::at_tip(&CHAIN, FORGETTING).1.replica.reader);
 
+/// The block that holds the line with this offset under a name.
+pub fn height_of(
+    reader: &Reader,
+    scope: Scope,
+    label: &str,
+    line: u32,
+) -> Result<Option<Height>, Unreadable> {
+    let name = NameReader { names: &reader.names().unwrap(), scope, label };
+    Ok(match name.state(Wanted { job: None, start: line, submissions_max: 1 })? {
+        NameState::Job(job) => job.cuts.first().map(|cut| cut.height),
+        NameState::Unused => None,
+        other => panic!("the name is {other:?}"),
+    })
+}
+
 /// Checks the process's state, and one name in `step`.
 #[track_caller]
 fn assert_whole(process: &Process, step: usize) {
     let reader = &process.replica.reader;
     assert_eq!(*reader.ledger().read().certified(), CHAIN.tip.header);
     for (scope, label, height) in USES.iter().step_by(step) {
-        let heights =
-            [0, 1].map(|part| reader.first_use(*scope, label, part).unwrap().map(|first| first.height));
+        let heights = [0, 1].map(|line| height_of(reader, *scope, label, line).unwrap());
         assert_eq!(heights, [Some(*height), None], "{label}");
     }
 }
@@ -260,7 +275,7 @@ fn no_page_and_no_index_outlives_the_chain_that_it_came_from() {
             assert_whole(&process, 5);
             for label in (1_010_000..1_010_100).map(|number: u32| (number % 8, number.to_string())) {
                 let scope = Scope::Account(AccountId(label.0));
-                assert_eq!(process.replica.reader.first_use(scope, &label.1, 0), Ok(None));
+                assert_eq!(height_of(&process.replica.reader, scope, &label.1, 0), Ok(None));
             }
             machine.crash(None);
             assert_whole(&machine.run_to(all), 5);
@@ -296,7 +311,7 @@ fn no_file_is_removed_for_an_error_that_is_not_damage() {
         let opened =
             open(&machine.disks(), &CHAIN.genesis, || CHAIN.accounts.iter().copied(), PROTOCOLS, FORGETTING);
         let (scope, label, _) = &USES[0];
-        let found = opened.map(|replica| replica.reader.first_use(*scope, label, 0));
+        let found = opened.map(|replica| height_of(&replica.reader, *scope, label, 0));
         assert_eq!(kept(&machine), kept(&original), "after {reads} reads");
         if let Ok(Ok(found)) = found {
             return assert!(found.is_some());
