@@ -61,11 +61,12 @@ impl Driver {
     }
 
     fn submission(&mut self, transfers: usize) -> Submission {
+        let terms = self.terms;
         let (from, id) = (self.account(), SubmissionId::new(self.time, &self.random.random()));
         let transfer = |_| Transfer { from, to: self.account(), amount: 1, reference: String::new() };
         let content = Content {
             id,
-            terms: self.terms,
+            terms,
             name: None,
             action: Action::Transfers((0..transfers).map(transfer).collect()),
         };

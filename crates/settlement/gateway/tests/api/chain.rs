@@ -26,7 +26,16 @@ pub fn transfer(from: u32, to: u32, amount: u64) -> Transfer {
 }
 
 pub fn name(label: &str) -> Option<Name> {
-    Some(Name { label: label.into(), cut: Cut::Part(0), job: [0; 16] })
+    name_from(label, 0)
+}
+
+/// That of one payer's lines of a long job, from the offset `first` on.
+pub fn name_from(label: &str, first: u32) -> Option<Name> {
+    Some(Name {
+        label: label.into(),
+        cut: Cut::Offsets(vec![Offset { first, total: 100_000 }]),
+        job: [0; 16],
+    })
 }
 
 pub fn account_key(account: u32) -> SecretKey {
