@@ -1,7 +1,7 @@
 //! How long bytes wait in a TCP connection, most of which they spend in the kernel.
 
 use std::collections::VecDeque;
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::AsFd;
 use std::time::Instant;
 
 use switchyard_types::link::Delivery;
@@ -19,6 +19,11 @@ pub(crate) struct Backlog {
 }
 
 impl Backlog {
+    /// Whether a sample has shown that all is acknowledged.
+    pub fn is_empty(&self) -> bool {
+        self.delivered_bytes == self.written_bytes
+    }
+
     /// Its time runs from the oldest sample at which something was waiting that still is, until the peer was `heard`.
     pub fn sample(
         &mut self,
@@ -26,8 +31,7 @@ impl Backlog {
         socket: impl AsFd,
         unwritten_bytes: usize,
     ) -> Delivery {
-        let is_quiet = self.delivered_bytes == self.written_bytes;
-        let [in_kernel, unsent] = if is_quiet { [0; 2] } else { kernel_bytes(socket) };
+        let [in_kernel, unsent] = if self.is_empty() { [0; 2] } else { crate::kernel::queued_bytes(socket) };
         let delivered = self.written_bytes.saturating_sub(in_kernel).max(self.delivered_bytes);
         let end = self.written_bytes + unwritten_bytes as u64;
         // What is unwritten is an estimate, so a mark may lie beyond the end.
@@ -43,17 +47,6 @@ impl Backlog {
             flying_bytes: in_kernel.saturating_sub(unsent) as usize,
         }
     }
-}
-
-/// Those that are not acknowledged, and those of them that are not even sent.
-#[allow(unsafe_code)]
-fn kernel_bytes(socket: impl AsFd) -> [u64; 2] {
-    [libc::TIOCOUTQ, libc::SIOCOUTQNSD as libc::Ioctl].map(|request| {
-        let mut bytes: libc::c_int = 0;
-        // SAFETY: The descriptor is open, and each request writes one `int` through the pointer, or fails.
-        unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), request, &raw mut bytes) };
-        bytes.unsigned_abs().into()
-    })
 }
 
 #[cfg(test)]

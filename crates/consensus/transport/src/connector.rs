@@ -19,7 +19,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use crate::hello::{Greeting, Hello, LinkError, Metered, Refusal, check_key, handshake_bytes, metered};
 use crate::lobby::Lobby;
 use crate::notice::{Noticer, Notices};
-use crate::route::{Resolver, Route, system_resolver};
+use crate::route::{Resolver, Route, Source, system_resolver};
 use crate::twins::Clashes;
 
 const BACKLOG: i32 = 1_024;
@@ -80,6 +80,7 @@ struct Shared {
     process: u64,
     committee: Committee,
     addresses: Mutex<watch::Receiver<Vec<String>>>,
+    listening: SocketAddr,
     resolver: Resolver,
     client: TlsConnector,
     server: TlsAcceptor,
@@ -138,6 +139,7 @@ impl Connector {
             lobby: Mutex::new(Lobby::new(lobby_places(committee))),
             peers: peers.iter().map(|_| Mutex::default()).collect(),
             addresses: Mutex::new(watch::channel(peers).1),
+            listening: listener.local_addr()?,
             resolver,
             stranger_logged: Mutex::default(),
             on_link: Box::new(on_link),
@@ -218,6 +220,10 @@ impl Shared {
         Greeting { stream, me: self.me, process: self.process, epochs: &self.epochs, may_learn }
     }
 
+    fn source(&self) -> Source {
+        Source::new(self.listening, &self.addresses.lock().borrow()[self.me.index()])
+    }
+
     async fn keep_dialling(self: Arc<Self>, peer: ValidatorId) {
         let address = || self.addresses.lock().borrow()[peer.index()].clone();
         let mut route = Route::new(address(), self.resolver.clone());
@@ -251,7 +257,7 @@ impl Shared {
     }
 
     async fn dial(&self, peer: ValidatorId, route: &mut Route) -> Result<(), LinkError> {
-        let ((address, [votes, bulk]), attempt) = (route.connect().await?, rand::random());
+        let ((address, [votes, bulk]), attempt) = (route.connect(self.source()).await?, rand::random());
         self.lobby.lock().expect(peer, address.ip());
         let both = async {
             tokio::try_join!(self.open(peer, votes, false, attempt), self.open(peer, bulk, true, attempt))
@@ -266,7 +272,7 @@ impl Shared {
         let Some(notices) = self.notices.get().filter(|its| its.newest_recovery().is_some()) else {
             return Ok(());
         };
-        let (_, [mut socket, _]) = route.connect().await?;
+        let (_, [mut socket, _]) = route.connect(self.source()).await?;
         let mut greeting = self.greet(&mut socket).await?;
         greeting.open_notice(peer).await?;
         notices.give(&mut greeting).await

@@ -5,6 +5,9 @@
 
 #[cfg(test)]
 mod fixture;
+mod gauge;
+#[cfg(test)]
+mod gauge_tests;
 mod inflow;
 mod outflow;
 mod pace;
@@ -23,11 +26,12 @@ use bytes::Bytes;
 use switchyard_types::Committee;
 use switchyard_types::link::{Delivery, Lane};
 
+use self::gauge::Gauge;
 use self::inflow::{Held, Inflow};
 use self::outflow::Outflow;
 use self::pace::{Pace, RoundTrip};
 use self::packet::{Head, Receipt, Reliable, take_item};
-pub(crate) use self::packet::{ITEM_OVERHEAD_BYTES, Packet};
+pub(crate) use self::packet::{ITEM_OVERHEAD_BYTES, Packet, padding};
 use self::passage::{Passage, Rest, Tally};
 use self::unreliable::{Joiner, Queue};
 use crate::LinkError;
@@ -64,7 +68,9 @@ pub(crate) enum Message<B> {
 
 pub(crate) struct Flow {
     began: Instant,
-    body_bytes_max: usize,
+    gauge: Gauge,
+    /// The last datagram was a probe, whose loss only a small one behind it can show.
+    owes_call: bool,
     signals: Queue,
     pieces: Queue,
     splits: u32,
@@ -92,17 +98,17 @@ pub(crate) struct Flow {
 
 impl Flow {
     pub fn new(now: Instant, datagram_bytes: usize, committee: Committee) -> Self {
-        let body_bytes_max = datagram_bytes - ENVELOPE_BYTES;
         let ack_wait =
             REPORT_WAIT * crate::scale(committee).min(ACK_SLOWDOWN_MAX * committee.groups() as u32);
         Self {
             began: now,
-            body_bytes_max,
+            gauge: Gauge::new(now, datagram_bytes),
+            owes_call: false,
             signals: Queue::default(),
             pieces: Queue::default(),
             splits: 0,
             joiner: Joiner::default(),
-            outflows: Reliable::ALL.map(|lane| Outflow::new(now, lane, payload_bytes_max(body_bytes_max))),
+            outflows: Reliable::ALL.map(|lane| Outflow::new(now, lane, payload_bytes_max(datagram_bytes))),
             inflows: Reliable::ALL
                 .map(|lane| Inflow::new(lane, lane.lane().frame_bytes_among(committee), ack_wait)),
             sent: 0,
@@ -135,7 +141,8 @@ impl Flow {
         let unpaced = [
             self.passage.deadline(),
             self.report_due(),
-            (is_open && !self.signals.is_empty()).then_some(now),
+            self.gauge.deadline().filter(|_| is_open),
+            (self.owes_call || is_open && !self.signals.is_empty()).then_some(now),
         ];
         let pieces = (!is_urgent && !self.pieces.is_empty()).then_some(now);
         let paced = self.outflows[class as usize].deadline(now, &self.pace).into_iter().chain(pieces).min();
@@ -146,12 +153,20 @@ impl Flow {
     /// Fills `body` and returns its number, if a datagram of `class` is due. Anything else may share it.
     pub fn next_datagram(&mut self, now: Instant, class: Class, body: &mut Packet) -> Option<u64> {
         self.deadline(now, class).filter(|due| *due <= now)?;
-        body.begin(self.body_bytes_max);
+        let follows_probe = std::mem::take(&mut self.owes_call);
+        let calls = follows_probe || self.passage.calls(now, self.pace.round_trip(), self.sent);
+        let is_open = self.passage.is_open();
+        let probe_bytes = if follows_probe { None } else { self.probe(now, calls) };
+        body.begin(probe_bytes.unwrap_or(self.gauge.bytes) - ENVELOPE_BYTES);
         body.bytes.extend_from_slice(&self.stamp(now).to_le_bytes());
-        let (calls, is_open) =
-            (self.passage.calls(now, self.pace.round_trip(), self.sent), self.passage.is_open());
+        if probe_bytes.is_some() {
+            body.pad();
+            self.owes_call = true;
+            self.passage.expect(now, self.pace.round_trip(), self.confirmed.end, self.sent + 1);
+            return Some(self.count(body));
+        }
         if calls {
-            body.put(Head::Call, &vec![0; if is_open { 0 } else { body.room() - ITEM_OVERHEAD_BYTES }]);
+            body.put(Head::Call, &[]);
         }
         if is_open {
             self.put_reports(now, body, false);
@@ -165,9 +180,8 @@ impl Flow {
         if is_open {
             self.put_reports(now, body, true);
         }
-        self.sent += 1;
-        self.flying_bytes += body.bytes.len() + ENVELOPE_BYTES;
-        self.unsampled_bytes += body.bytes.len() + ENVELOPE_BYTES;
+        let number = self.count(body);
+        self.gauge.on_sent(number, body.bytes.len() + ENVELOPE_BYTES);
         if self.outflows.iter_mut().any(Outflow::take_exhausted) {
             self.passage = Passage::closed(now, self.sent);
         } else if is_open && self.pace.is_starving(now) {
@@ -175,13 +189,32 @@ impl Flow {
         } else if is_open && self.pace.is_overflowing() && self.overtaken() > JAM {
             self.passage = Passage::closed_until(now, self.sent, self.rest.begin_at_relapse(now));
         }
-        Some(self.sent - 1)
+        Some(number)
+    }
+
+    /// The size of the probe that is due, if any. A closed passage probes when it `calls`, and an open one in between.
+    fn probe(&mut self, now: Instant, calls: bool) -> Option<usize> {
+        match (self.passage.is_open(), calls) {
+            (false, true) => self.gauge.check(now),
+            (true, false) => {}
+            _ => return None,
+        }
+        self.gauge.probe(now, self.pace.round_trip(), self.sent)
+    }
+
+    /// Returns the number of a datagram that is leaving.
+    fn count(&mut self, body: &Packet) -> u64 {
+        self.sent += 1;
+        self.flying_bytes += body.bytes.len() + ENVELOPE_BYTES;
+        self.unsampled_bytes += body.bytes.len() + ENVELOPE_BYTES;
+        self.sent - 1
     }
 
     /// The next message for the TCP connection of `class`. Frames that may be lost wait while it is blocked.
     pub fn divert(&mut self, now: Instant, class: Class, is_blocked: bool) -> Option<Message<Bytes>> {
         if self.passage.is_open() {
-            return None;
+            let outflow = Some(&mut self.outflows[class as usize]).filter(|outflow| outflow.needs_tcp());
+            return outflow?.pop_whole().map(Message::Packet);
         }
         if class == Class::Urgent && self.report_due().is_some_and(|due| due <= now) {
             let mut packet = Packet::default();
@@ -247,7 +280,7 @@ impl Flow {
                 {
                     return Ok(frame);
                 }
-                (Head::Whole { .. }, _) => {}
+                (Head::Whole { .. } | Head::Call, _) => {}
                 (head, payload) => self.take_report(now, head, payload, Duration::ZERO)?,
             }
         }
@@ -272,6 +305,31 @@ impl Flow {
     /// Since when frames have gone by TCP.
     pub fn diverted_since(&self) -> Option<Instant> {
         if let Passage::Closed { since, .. } = self.passage { Some(since) } else { None }
+    }
+
+    /// The size of the largest datagrams, while frames go by them.
+    pub fn datagram_bytes(&self) -> Option<usize> {
+        self.passage.is_open().then_some(self.gauge.bytes)
+    }
+
+    /// Lets datagrams grow to this size, if the path carries them.
+    pub fn allow(&mut self, datagram_bytes: usize) {
+        self.gauge.ceiling = self.gauge.ceiling.max(datagram_bytes);
+    }
+
+    /// The size of datagram that is safe, if there is reason to think that the path drops larger ones.
+    pub fn safe_bytes(&self, now: Instant) -> Option<usize> {
+        let Gauge { bytes, ceiling, .. } = self.gauge;
+        if self.gauge.is_in_doubt(now) {
+            return Some(DATAGRAM_BYTES_MIN);
+        }
+        // A path that loses even the least harms datagrams for another reason than their size.
+        (bytes < ceiling && (bytes > DATAGRAM_BYTES_MIN || self.passage.is_open())).then_some(bytes)
+    }
+
+    /// When the path last ceased to carry the size in use.
+    pub fn narrowed(&self) -> Option<Instant> {
+        self.gauge.fell
     }
 
     /// Its time is the round trip, and the time by which later datagrams have overtaken the oldest frame.
@@ -311,7 +369,7 @@ impl Flow {
 
     /// Returns whether there were any.
     fn put_frames(&mut self, now: Instant, body: &mut Packet) -> bool {
-        let (start, payload_bytes_max) = (body.bytes.len(), payload_bytes_max(self.body_bytes_max));
+        let (start, payload_bytes_max) = (body.bytes.len(), payload_bytes_max(self.gauge.bytes));
         self.signals.fill(body, payload_bytes_max, &mut self.splits);
         let unpaced = body.bytes.len();
         if !self.pace.bucket.is_empty(now) {
@@ -374,12 +432,26 @@ impl Flow {
         let flying_part = (self.sent - receipt.end) as f64 / (self.sent - self.confirmed.end) as f64;
         self.flying_bytes = (self.flying_bytes as f64 * flying_part) as usize;
         let receipts = [std::mem::replace(&mut self.confirmed, receipt), receipt];
+        let (before, largest) = (self.gauge.bytes, usize::from(receipt.largest));
+        let lost_probes = self.gauge.on_receipt(now, receipt.end, largest);
         if !self.passage.is_open() {
             self.pace.restart(now, round_trip);
-        } else if !self.pace.on_receipt(now, receipts, round_trip, self.sent) {
+        } else if !self.pace.on_receipt(now, receipts, round_trip, self.sent, lost_probes) {
             self.passage = Passage::closed(now, self.sent);
         }
-        self.passage.confirm(now, self.pace.round_trip(), receipt.end);
+        if self.gauge.bytes != before {
+            self.resize();
+        }
+        if self.passage.is_open() || largest >= self.gauge.bytes {
+            self.passage.confirm(now, self.pace.round_trip(), receipt.end);
+        }
+    }
+
+    fn resize(&mut self) {
+        self.signals.resize();
+        self.pieces.resize();
+        self.outflows.iter_mut().for_each(|outflow| outflow.resize(payload_bytes_max(self.gauge.bytes)));
+        self.pace.resize(self.gauge.bytes);
     }
 
     fn stamp(&self, now: Instant) -> u32 {
@@ -387,6 +459,6 @@ impl Flow {
     }
 }
 
-fn payload_bytes_max(body_bytes_max: usize) -> usize {
-    body_bytes_max - STAMP_BYTES - ITEM_OVERHEAD_BYTES
+fn payload_bytes_max(datagram_bytes: usize) -> usize {
+    datagram_bytes - ENVELOPE_BYTES - STAMP_BYTES - ITEM_OVERHEAD_BYTES
 }

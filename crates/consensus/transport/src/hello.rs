@@ -6,15 +6,19 @@
 //!    them, and judges again. So a validator with only the genesis can reach peers that all have new keys.
 
 use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use switchyard_types::link::WIRE_VERSION;
 use switchyard_types::*;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, Join, Take};
+use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt, Interest, Join, Take};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio_rustls::TlsStream;
+
+use crate::clamp::{Cutter, PAYLOAD_BYTES_MIN};
 
 const HELLO_BYTES_MAX: usize = 1 << 10;
 /// What a stranger may make TLS buffer beyond the message that is expected of it.
@@ -25,11 +29,37 @@ const TLS_STATE_BYTES: usize = 4 << 10;
 const HANDOFF_BYTES_PER_VALIDATOR: usize = 160;
 
 /// A socket from which only a set number of bytes can be read.
-pub(crate) type Metered<'a> = Join<Take<ReadHalf<'a>>, WriteHalf<'a>>;
+pub(crate) type Metered<'a> = Join<Take<ReadHalf<'a>>, SmallPackets<'a>>;
 
 pub(crate) fn metered(socket: &mut TcpStream) -> Metered<'_> {
     let (reader, writer) = socket.split();
-    tokio::io::join(reader.take(TLS_BYTES_MAX as u64), writer)
+    tokio::io::join(reader.take(TLS_BYTES_MAX as u64), SmallPackets(writer, Cutter::default()))
+}
+
+/// Writes packets that fit any path, since a handshake comes before the path is measured.
+pub(crate) struct SmallPackets<'a>(WriteHalf<'a>, Cutter);
+
+impl AsyncWrite for SmallPackets<'_> {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        let Self(writer, cutter) = self.get_mut();
+        let socket: &TcpStream = writer.as_ref();
+        loop {
+            ready!(socket.poll_write_ready(context))?;
+            match socket.try_io(Interest::WRITABLE, || cutter.send(&socket.into(), bytes, PAYLOAD_BYTES_MIN))
+            {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                written => return Poll::Ready(written),
+            }
+        }
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(context)
+    }
 }
 
 /// The memory that one unauthenticated connection may hold.
@@ -101,6 +131,8 @@ pub enum LinkError {
     Silent,
     #[error("the peer does not read what it is sent")]
     Deaf,
+    #[error("large packets do not reach the peer, so the path's MTU may have fallen")]
+    Stuck,
     #[error("the peer closed the connection")]
     Closed,
     #[error("the peer connected anew")]

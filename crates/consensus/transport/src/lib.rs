@@ -10,12 +10,14 @@
 mod alarm;
 mod backlog;
 mod bucket;
+mod clamp;
 mod connector;
 mod envelope;
 mod fairness;
 mod flow;
 mod hello;
 mod inbox;
+mod kernel;
 mod link;
 mod lobby;
 mod notice;

@@ -11,8 +11,9 @@ use switchyard_types::link::{Delivery, Lane};
 use switchyard_types::{Committee, PublicKey, ValidatorId};
 use tokio::sync::oneshot;
 
+use crate::clamp::{self, Clamp, PAYLOAD_BYTES_MIN};
 use crate::envelope::{self, ENVELOPE_BYTES, Opener, Sealer};
-use crate::flow::{Class, DATAGRAM_BYTES_MAX, DATAGRAM_BYTES_MIN, Flow, Message, Packet};
+use crate::flow::{Class, DATAGRAM_BYTES_MAX, DATAGRAM_BYTES_MIN, Flow, Message, Packet, padding};
 use crate::stream::{Stream, TURN_BYTES};
 use crate::udp::{SLOT_BYTES, Train, Udp};
 use crate::wan::Path;
@@ -29,6 +30,11 @@ const CONNECTION_KEEPALIVE: Duration = Duration::from_secs(10);
 const CONNECTION_SILENCE_MAX: Duration = Duration::from_secs(30);
 /// A UDP header is so much shorter than the shortest TCP header.
 const HEADER_SAVING_BYTES: usize = 12;
+/// A connection is given up when a large packet has timed out so many times in a row, which takes 3 s or more.
+const STUCK_TIMEOUTS: u8 = 4;
+/// So many are enough if the link ends anyway, or if datagrams have shown the path to narrow within this time.
+const SUSPECT_TIMEOUTS: u8 = 2;
+const LATELY: Duration = Duration::from_secs(5);
 /// A peer's turn ends with the first frame past this.
 const TURN: Duration = Duration::from_micros(100);
 /// A slot holds fewer of an honest peer's pieces. Frames that may be lost cannot wait for another turn.
@@ -56,7 +62,11 @@ pub(crate) struct OpenLink {
     sealer: Sealer,
     opener: Opener,
     pub flow: Flow,
-    datagram_heard: Instant,
+    datagram_heard: Option<Instant>,
+    path: Path,
+    /// The size of a datagram that fits wherever the kernel's TCP packets do.
+    kernel_bytes: usize,
+    clamp: Clamp,
     _lease: oneshot::Sender<()>,
 }
 
@@ -66,6 +76,7 @@ impl OpenLink {
         link: Link,
         [me, peer]: [End; 2],
         path: Path,
+        clamp: Clamp,
         committee: Committee,
     ) -> Result<Self, LinkError> {
         let Link { key, votes, bulk, lease, .. } = link;
@@ -74,8 +85,7 @@ impl OpenLink {
         };
         let (local, remote) = (votes.socket.local_addr()?, votes.socket.peer_addr()?);
         let udp = at(local, me).and_then(|local| Udp::open(local, at(remote, peer)?, path));
-        // TCP's segments fit the path.
-        let datagram_bytes = SockRef::from(&votes.socket).tcp_mss()? as usize + HEADER_SAVING_BYTES;
+        let kernel_bytes = kernel_bytes(SockRef::from(&votes.socket), path)?;
         Ok(Self {
             key,
             peer_port: peer.1,
@@ -87,12 +97,11 @@ impl OpenLink {
             streams: [(votes, Lane::Votes), (bulk, Lane::Bulk)].map(|(connection, lane)| {
                 Stream::new(now, connection, lane.frame_bytes_among(committee), path)
             }),
-            flow: Flow::new(
-                now,
-                path.packet_bytes(datagram_bytes).clamp(DATAGRAM_BYTES_MIN, DATAGRAM_BYTES_MAX),
-                committee,
-            ),
-            datagram_heard: now,
+            flow: Flow::new(now, kernel_bytes, committee),
+            datagram_heard: None,
+            path,
+            kernel_bytes,
+            clamp,
             _lease: lease,
         })
     }
@@ -157,7 +166,11 @@ impl OpenLink {
     }
 
     pub fn write(&mut self, now: Instant, class: Class, scratch: &mut Scratch) -> io::Result<()> {
-        self.streams[class as usize].write(now, now + DELAY_SLACK, &mut scratch.bytes)
+        let measured = self.flow.safe_bytes(now).filter(|bytes| *bytes < self.kernel_bytes);
+        let limits = [measured.map(clamp::payload_bytes), self.clamp.payload_bytes_max(class)];
+        let stream = &mut self.streams[class as usize];
+        stream.payload_bytes_max = limits.into_iter().flatten().min();
+        stream.write(now, now + DELAY_SLACK, &mut scratch.bytes)
     }
 
     /// When it next has something urgent to send, heavy datagrams, and something for the bulk connection.
@@ -187,7 +200,8 @@ impl OpenLink {
             for (sealed, unread) in datagrams {
                 counters.bytes_received += sealed.len() as u64;
                 let Some(datagram) = self.opener.open(sealed) else { continue };
-                (self.datagram_heard, counters.datagrams_received) = (now, counters.datagrams_received + 1);
+                (self.datagram_heard, counters.datagrams_received) =
+                    (Some(now), counters.datagrams_received + 1);
                 flow.take_datagram(now, datagram, unread, held_bytes_max, &mut deliver)?;
             }
         }
@@ -215,10 +229,12 @@ impl OpenLink {
     /// A peer that lost power or is cut off sends no reset, so only time tells. Any byte from it keeps the link up.
     pub fn inspect(&mut self, now: Instant, committee: Committee) -> Result<(), LinkError> {
         let groups = committee.groups() as u32;
+        self.follow_path(now)?;
         let [votes, bulk] = &mut self.streams;
         let silences = [votes.inspect(now)?, bulk.inspect(now)?];
         let is_unread = self.udp.as_ref().is_some_and(|udp| udp.readable);
-        let silence = silences[0].min(silences[1]).min(now - self.datagram_heard);
+        let silence =
+            silences[0].min(silences[1]).min(self.datagram_heard.map_or(Duration::MAX, |heard| now - heard));
         if silence > LINK_SILENCE_MAX * groups && !is_unread
             || silences[0].max(silences[1]) > CONNECTION_SILENCE_MAX * groups
         {
@@ -233,9 +249,34 @@ impl OpenLink {
         Ok(())
     }
 
+    fn follow_path(&mut self, now: Instant) -> Result<(), LinkError> {
+        let has_narrowed = self.flow.narrowed().is_some_and(|then| now < then + LATELY);
+        let timeouts = if has_narrowed { SUSPECT_TIMEOUTS } else { STUCK_TIMEOUTS };
+        if self.streams.iter().any(|stream| stream.stuck_bytes(timeouts) > PAYLOAD_BYTES_MIN) {
+            return Err(LinkError::Stuck);
+        }
+        let [votes, bulk] = &mut self.streams;
+        self.kernel_bytes = kernel_bytes(SockRef::from(&votes.socket), self.path)?;
+        self.flow.allow(self.kernel_bytes);
+        if self.clamp.advance(now) {
+            bulk.push(now, Message::Packet(padding()));
+        }
+        Ok(())
+    }
+
+    /// Returns the clamp for the next link to this peer.
+    pub fn end(self, now: Instant, committee: Committee) -> Clamp {
+        // If datagrams of every size stopped coming at the same time, the path was cut.
+        let (silence, groups) = (self.datagram_heard.map(|heard| now - heard), committee.groups() as u32);
+        let was_cut = silence.is_some_and(|silence| (LINK_KEEPALIVE..LATELY).contains(&(silence / groups)));
+        let stuck = |stream: &Stream| if was_cut { 0 } else { stream.stuck_bytes(SUSPECT_TIMEOUTS) };
+        self.clamp.after(now, self.streams.each_ref().map(stuck))
+    }
+
     /// Time in which the peer has not been heard does not count, since a pause or a cut is no queue.
     pub fn sample(&mut self, now: Instant) -> Delivery {
-        let heard = self.streams.iter().map(|stream| stream.heard).fold(self.datagram_heard, Instant::max);
+        let [votes, bulk] = &self.streams;
+        let heard = self.datagram_heard.into_iter().fold(votes.heard.max(bulk.heard), Instant::max);
         let streams = self.streams.iter_mut().map(|stream| stream.sample(now, heard));
         streams.fold(self.flow.sample(), |all, one| Delivery {
             time: all.time.max(one.time),
@@ -252,6 +293,11 @@ impl OpenLink {
     pub fn outbound_bytes(&self) -> usize {
         self.flow.outbound_bytes() + self.streams.iter().map(Stream::outbound_bytes).sum::<usize>()
     }
+}
+
+fn kernel_bytes(socket: SockRef<'_>, path: Path) -> io::Result<usize> {
+    let bytes = path.packet_bytes(socket.tcp_mss()? as usize + HEADER_SAVING_BYTES);
+    Ok(bytes.clamp(DATAGRAM_BYTES_MIN, DATAGRAM_BYTES_MAX))
 }
 
 #[cfg(test)]
@@ -282,7 +328,7 @@ mod tests {
             let ends = ids.map(|id| (ValidatorId(id), None));
             let link =
                 Link { peer: ends[1].0, key: PublicKey([0; 32]), votes, bulk, lease: oneshot::channel().0 };
-            OpenLink::new(Instant::now(), link, ends, Path::default(), Committee::new(2)).unwrap()
+            OpenLink::new(Instant::now(), link, ends, Path::default(), Clamp::Off, Committee::new(2)).unwrap()
         })
     }
 

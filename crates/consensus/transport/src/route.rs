@@ -8,11 +8,11 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
-use crate::LinkError;
+use crate::{LinkError, kernel};
 
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
 /// The head start of each address over the next, as in RFC 8305.
@@ -27,8 +27,41 @@ pub(crate) fn system_resolver() -> Resolver {
     Arc::new(|name| Ok(name.to_socket_addrs()?.collect()))
 }
 
+/// The address from which a validator dials, and so sends its datagrams. Its peers' firewalls may admit no other.
+#[derive(Clone, Copy)]
+pub(crate) struct Source {
+    address: Option<SocketAddr>,
+    /// The validator listens on every address, so some peer may know it by another.
+    is_one_of_many: bool,
+}
+
+impl Source {
+    /// `published` is the validator's own entry in its list of peers.
+    pub fn new(listening: SocketAddr, published: &str) -> Self {
+        let is_one_of_many = listening.ip().is_unspecified();
+        let mut address = if is_one_of_many { published.parse().ok() } else { Some(listening) };
+        address.iter_mut().for_each(|address| address.set_port(0));
+        Self { address, is_one_of_many }
+    }
+}
+
+async fn dial(from: Option<SocketAddr>, to: SocketAddr) -> io::Result<TcpStream> {
+    let socket = if to.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let can_reach = |from: &SocketAddr| {
+        from.is_ipv4() == to.is_ipv4() && (to.ip().is_loopback() || !from.ip().is_loopback())
+    };
+    if let Some(from) = from.filter(can_reach) {
+        kernel::choose_port_late(&socket);
+        // Behind address translation the published address is not this machine's, and the kernel chooses.
+        socket.bind(from).ok();
+    }
+    socket.connect(to).await
+}
+
 pub(crate) struct Route {
     pub name: String,
+    /// The last dial came from one of many addresses and had no answer, so the kernel chooses for the next.
+    tries_any_source: bool,
     resolver: Resolver,
     /// In the order in which they are tried.
     addresses: Vec<SocketAddr>,
@@ -39,19 +72,20 @@ pub(crate) struct Route {
 impl Route {
     pub fn new(name: String, resolver: Resolver) -> Self {
         let addresses = Vec::from_iter(name.parse().ok());
-        Self { name, resolver, addresses, lookup: None, next_lookup: Instant::now() }
+        Self { name, tries_any_source: false, resolver, addresses, lookup: None, next_lookup: Instant::now() }
     }
 
     /// Both sockets lead to the first address that takes them.
-    pub async fn connect(&mut self) -> Result<(SocketAddr, [TcpStream; 2]), LinkError> {
+    pub async fn connect(&mut self, source: Source) -> Result<(SocketAddr, [TcpStream; 2]), LinkError> {
         if self.name.parse::<SocketAddr>().is_err() {
             self.look_up().await?;
         }
+        let from = if std::mem::take(&mut self.tries_any_source) { None } else { source.address };
         let attempt = |(place, &address): (u32, &SocketAddr)| async move {
             if place > 0 {
                 sleep(HEAD_START * place).await;
             }
-            let both = async { tokio::try_join!(TcpStream::connect(address), TcpStream::connect(address)) };
+            let both = async { tokio::try_join!(dial(from, address), dial(from, address)) };
             let sockets = timeout(CONNECT_TIMEOUT, both).await.unwrap_or(Err(io::ErrorKind::TimedOut.into()));
             (address, sockets)
         };
@@ -63,7 +97,11 @@ impl Route {
                     self.addresses.sort_by_key(|other| *other != address);
                     return Ok((address, sockets.into()));
                 }
-                Err(cause) => failures.push(format!("{address}: {cause}")),
+                Err(cause) => {
+                    let is_unanswered = cause.kind() != io::ErrorKind::ConnectionRefused;
+                    self.tries_any_source |= is_unanswered && from.is_some() && source.is_one_of_many;
+                    failures.push(format!("{address}: {cause}"));
+                }
             }
         }
         failures.sort();

@@ -9,12 +9,13 @@ use socket2::SockRef;
 use switchyard_types::link::Delivery;
 
 use crate::backlog::Backlog;
+use crate::clamp::Cutter;
 use crate::flow::Message;
 use crate::inbox::{self, Inbox};
 use crate::send_queue::SendQueue;
 use crate::stalls::Stalls;
 use crate::wan::Path;
-use crate::{Connection, LinkError};
+use crate::{Connection, LinkError, kernel};
 
 /// The most that one turn reads, and about the most that it writes.
 pub(crate) const TURN_BYTES: usize = 64 << 10;
@@ -30,6 +31,9 @@ pub(crate) struct Stream {
     send_queue: SendQueue,
     stalls: Stalls,
     backlog: Backlog,
+    cutter: Cutter,
+    /// The most that a packet may carry, if the kernel would put in more than the path takes.
+    pub payload_bytes_max: Option<usize>,
     /// Encrypted, and not yet taken by the socket.
     unwritten_bytes: usize,
     /// The socket may have more to read.
@@ -54,6 +58,8 @@ impl Stream {
             send_queue: SendQueue::new(path),
             stalls: Stalls::new(path),
             backlog: Backlog::default(),
+            cutter: Cutter::default(),
+            payload_bytes_max: None,
             unwritten_bytes: 0,
             readable: true,
             hung_up: false,
@@ -169,7 +175,8 @@ impl Stream {
 
     fn transmit(&mut self, now: Instant) -> io::Result<()> {
         while self.tls.wants_write() {
-            match self.tls.write_tls(&mut Sender(SockRef::from(&self.socket))) {
+            let cut = self.payload_bytes_max.map(|bytes| (&mut self.cutter, bytes));
+            match self.tls.write_tls(&mut Sender { socket: SockRef::from(&self.socket), cut }) {
                 Ok(bytes) => {
                     self.unwritten_bytes = self.unwritten_bytes.saturating_sub(bytes);
                     self.backlog.written_bytes += bytes as u64;
@@ -203,6 +210,15 @@ impl Stream {
         self.backlog.sample([now, heard], &self.socket, self.outbound_bytes())
     }
 
+    /// The bytes that are on their way, if the oldest packet has timed out so many times in a row.
+    pub fn stuck_bytes(&self, timeouts: u8) -> usize {
+        if self.backlog.is_empty() || kernel::timeouts(&self.socket) < timeouts {
+            return 0;
+        }
+        let [unacknowledged, unsent] = kernel::queued_bytes(&self.socket);
+        unacknowledged.saturating_sub(unsent) as usize
+    }
+
     /// Returns for how long the peer has sent nothing.
     pub fn inspect(&mut self, now: Instant) -> Result<Duration, LinkError> {
         if self.blocked_since.is_some_and(|since| now - since > BLOCKED_MAX) {
@@ -219,17 +235,24 @@ impl Stream {
 }
 
 /// Writes with `send` and `sendmsg`, which skip the file layer that `writev` goes through.
-struct Sender<'a>(SockRef<'a>);
+struct Sender<'a> {
+    socket: SockRef<'a>,
+    cut: Option<(&'a mut Cutter, usize)>,
+}
 
 impl Write for Sender<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.send(bytes)
+        match &mut self.cut {
+            Some((cutter, payload_bytes_max)) => cutter.send(&self.socket, bytes, *payload_bytes_max),
+            None => self.socket.send(bytes),
+        }
     }
 
     fn write_vectored(&mut self, records: &[IoSlice<'_>]) -> io::Result<usize> {
         match records {
             [record] => self.write(record),
-            _ => self.0.send_vectored(records),
+            [record, ..] if self.cut.is_some() => self.write(record),
+            _ => self.socket.send_vectored(records),
         }
     }
 

@@ -15,6 +15,7 @@ use switchyard_types::{Committee, EpochChain, ValidatorId, ValidatorSet};
 use self::receiving::Receiving;
 use self::sending::Sending;
 use crate::alarm::Alarm;
+use crate::clamp::Clamp;
 use crate::flow::Class;
 use crate::link::{OpenLink, SOCKETS};
 use crate::wan::Path;
@@ -84,6 +85,8 @@ pub struct Transport {
 struct Links {
     committee: Committee,
     open: Vec<Option<OpenLink>>,
+    /// What each peer's last link has handed on.
+    clamps: Vec<Clamp>,
     /// Closed, and not yet reported.
     lost: Vec<ValidatorId>,
     /// What all the flows hold of frames that are incomplete or out of turn.
@@ -94,13 +97,15 @@ struct Links {
 impl Links {
     fn new(committee: Committee) -> Self {
         let open = committee.validators().map(|_| None).collect();
-        Self { committee, open, lost: Vec::new(), held_bytes: 0, counters: Counters::default() }
+        let clamps = vec![Clamp::Off; committee.size()];
+        Self { committee, open, clamps, lost: Vec::new(), held_bytes: 0, counters: Counters::default() }
     }
 
     fn close(&mut self, peer: ValidatorId, error: &LinkError) {
         if let Some(link) = self.open[peer.index()].take() {
             tracing::info!(%peer, %error, "link down");
             self.held_bytes -= link.flow.held_bytes();
+            self.clamps[peer.index()] = link.end(Instant::now(), self.committee);
             self.counters.links_lost += 1;
             self.lost.push(peer);
         }
@@ -212,6 +217,11 @@ impl Transport {
         }
     }
 
+    /// For each validator, the size of the largest datagrams that are sent to it, if any are.
+    pub fn datagram_bytes(&self) -> Vec<Option<usize>> {
+        self.links.open.iter().map(|link| link.as_ref()?.flow.datagram_bytes()).collect()
+    }
+
     /// Samples each link that is up. Call it several times a second.
     pub fn sample(&mut self) -> impl Iterator<Item = (ValidatorId, Delivery)> {
         let (now, peers) = (Instant::now(), self.links.committee.validators());
@@ -268,8 +278,9 @@ impl Transport {
         self.links.report_lost(deliver);
         let path = self.wan.as_ref().map_or_else(Path::default, |wan| wan.path(self.me, peer));
         let ends = [(self.me, Some(self.port)), (peer, self.connector.port(peer))];
-        let watched = OpenLink::new(self.woke, link, ends, path, self.links.committee)
-            .and_then(|mut link| Ok(link.watch(self.poll.registry(), peer).map(|()| link)?));
+        let watched =
+            OpenLink::new(self.woke, link, ends, path, self.links.clamps[peer.index()], self.links.committee)
+                .and_then(|mut link| Ok(link.watch(self.poll.registry(), peer).map(|()| link)?));
         match watched {
             Ok(link) => self.links.open[peer.index()] = Some(link),
             Err(error) => return tracing::warn!(%peer, %error, "cannot use a new link"),

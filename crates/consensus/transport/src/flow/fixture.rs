@@ -68,11 +68,15 @@ pub struct Pair {
 impl Pair {
     /// Datagrams get through by the time it returns, if the weather lets them.
     pub fn new(weather: Weather, seed: u64) -> Self {
+        Self::with_ceiling(DATAGRAM_BYTES, weather, seed)
+    }
+
+    pub fn with_ceiling(datagram_bytes: usize, weather: Weather, seed: u64) -> Self {
         let now = Instant::now();
         let mut pair = Self {
             now,
             weather,
-            ends: [(); 2].map(|()| Flow::new(now, DATAGRAM_BYTES, Committee::new(2))),
+            ends: [(); 2].map(|()| Flow::new(now, datagram_bytes, Committee::new(2))),
             arrived: Vec::new(),
             sent: Vec::new(),
             datagrams: [0; 2],
@@ -149,7 +153,7 @@ impl Pair {
     }
 
     fn arrival(&mut self, from: usize, bytes: usize) -> Option<Instant> {
-        assert!(bytes <= DATAGRAM_BYTES);
+        assert!(bytes <= self.ends[from].gauge.ceiling);
         let Weather { one_way, jitter, loss, datagram_bytes_max, bottleneck, .. } = self.weather;
         let mut leaves = self.now;
         if let Some((bytes_per_s, queue_max)) = bottleneck.filter(|_| from == 0) {

@@ -46,6 +46,8 @@ pub(super) struct Outflow {
     segments: VecDeque<Segment>,
     first: u64,
     first_unsent: u64,
+    /// Segments before this one may fit no datagram any more, so their frames are left to TCP.
+    first_fitting: u64,
     /// When segments were last sent, oldest first.
     flights: VecDeque<(Instant, u64)>,
     /// Segments to be repeated in later packets: when to stop waiting for one, and how many times.
@@ -68,6 +70,7 @@ impl Outflow {
             segments: VecDeque::new(),
             first: 0,
             first_unsent: 0,
+            first_fitting: 0,
             flights: VecDeque::new(),
             copies: VecDeque::new(),
             group: None,
@@ -92,6 +95,19 @@ impl Outflow {
             is_acknowledged: false,
         };
         self.segments.extend(ranges.map(segment));
+    }
+
+    pub fn resize(&mut self, payload_bytes_max: usize) {
+        let before = std::mem::replace(&mut self.segment_bytes_max, payload_bytes_max - SHARD_OVERHEAD_BYTES);
+        if self.segment_bytes_max < before {
+            (self.first_fitting, self.group) = (self.first + self.segments.len() as u64, None);
+            self.parity.clear();
+        }
+    }
+
+    /// Whether it sends no datagram until [`Self::pop_whole`] has taken the oldest frame.
+    pub fn needs_tcp(&self) -> bool {
+        self.first < self.first_fitting
     }
 
     pub fn on_ack(&mut self, now: Instant, next: u64, bits: &[u8]) {
@@ -141,6 +157,9 @@ impl Outflow {
 
     /// When it next needs a packet.
     pub fn deadline(&self, now: Instant, pace: &Pace) -> Option<Instant> {
+        if self.needs_tcp() {
+            return None;
+        }
         if self.has_unsent() {
             return Some(now);
         }
@@ -151,6 +170,9 @@ impl Outflow {
 
     /// Nothing that it puts in one packet guards anything else in that packet.
     pub fn fill(&mut self, now: Instant, pace: &Pace, packet: &mut Packet) {
+        if self.needs_tcp() {
+            return;
+        }
         if self.group.as_ref().is_some_and(|open| open.closes <= now) {
             self.close_group(now, pace);
         }

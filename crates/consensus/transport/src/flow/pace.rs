@@ -91,11 +91,15 @@ pub(super) struct Pace {
     delays: u32,
 }
 
+fn bytes_per_s_max(datagram_bytes: usize) -> f64 {
+    BYTES_PER_S_MAX.min(DATAGRAMS_PER_S_MAX * datagram_bytes as f64)
+}
+
 impl Pace {
     /// A `wary` path is taken to lose 1% until it shows otherwise. A large network's links are too quiet to show
     /// that soon, and their needless parity would double the packets that its leader takes.
     pub fn new(now: Instant, datagram_bytes: usize, ack_wait: Duration, wary: bool) -> Self {
-        let bytes_per_s_max = BYTES_PER_S_MAX.min(DATAGRAMS_PER_S_MAX * datagram_bytes as f64);
+        let bytes_per_s_max = bytes_per_s_max(datagram_bytes);
         Self {
             bucket: Bucket::full(now, BURST),
             is_line_full: false,
@@ -112,6 +116,13 @@ impl Pace {
             overflows: 0,
             delays: 0,
         }
+    }
+
+    /// A link that congestion has not slowed stays at the highest rate.
+    pub fn resize(&mut self, datagram_bytes: usize) {
+        let slowed = if self.bytes_per_s < self.bytes_per_s_max { self.bytes_per_s } else { f64::MAX };
+        self.bytes_per_s_max = bytes_per_s_max(datagram_bytes);
+        self.bytes_per_s = slowed.min(self.bytes_per_s_max);
     }
 
     /// While frames wait, a late turn makes up for lost time, by up to a burst at the highest rate.
@@ -162,13 +173,15 @@ impl Pace {
             (Duration::ZERO, round_trip.on_line, 0, 0);
     }
 
-    /// `sent` is the number of the next datagram. Returns whether datagrams are of any use on this path.
+    /// `sent` is the number of the next datagram. Probes may be lost for their size, so their loss is left out.
+    /// Returns whether datagrams are of any use on this path.
     pub fn on_receipt(
         &mut self,
         now: Instant,
         [old, new]: [Receipt; 2],
         RoundTrip { whole, on_line }: RoundTrip,
         sent: u64,
+        lost_probes: u32,
     ) -> bool {
         let round_trip = whole.min(ROUND_TRIP_MAX);
         self.variation = (3 * self.variation + self.round_trip.abs_diff(round_trip)) / 4;
@@ -177,6 +190,7 @@ impl Pace {
         // An overtaken datagram counts as lost, and is taken off again when it comes.
         let covered = (new.end - old.end) as f64;
         let lost = covered - f64::from(new.datagrams.wrapping_sub(old.datagrams));
+        let lost = lost - lost.clamp(0.0, lost_probes.into());
         let fading = (-covered / LOSS_MEMORY).exp();
         self.recent.sent = self.recent.sent * fading + covered;
         self.recent.lost = (self.recent.lost * fading + lost).max(0.0);

@@ -51,7 +51,7 @@ pub(crate) enum Head {
         next: u64,
     },
     Receipt(Receipt),
-    /// Asks for a receipt at once. The payload is padding.
+    /// Asks for a receipt at once. The payload is padding. By TCP it asks for nothing.
     Call,
     /// By TCP: a reliable lane's frame, whose last segment comes before `end`. It has no length, and is the last item.
     Whole {
@@ -79,6 +79,8 @@ pub(crate) struct Receipt {
     pub held_us: u32,
     pub datagrams: u32,
     pub bytes: u32,
+    /// The size of the largest datagram since the last receipt.
+    pub largest: u16,
 }
 
 /// A packet that is being filled.
@@ -94,8 +96,10 @@ impl Packet {
         self.bytes_max = bytes_max;
     }
 
-    pub fn room(&self) -> usize {
-        self.bytes_max - self.bytes.len()
+    /// Fills the packet to its last byte with a call.
+    pub fn pad(&mut self) {
+        const CALL_BYTES: usize = 3;
+        self.put(Head::Call, &vec![0; self.bytes_max - self.bytes.len() - CALL_BYTES]);
     }
 
     /// Returns whether the item fitted.
@@ -114,6 +118,13 @@ impl Packet {
 
 pub(crate) fn whole(lane: Reliable, end: u64, frame: &[u8]) -> Bytes {
     [&switchyard_types::encode(&Head::Whole { lane, end }), frame].concat().into()
+}
+
+/// A packet for TCP that fills the largest segment and means nothing.
+pub(crate) fn padding() -> Bytes {
+    let mut packet = Packet { bytes: Vec::new(), bytes_max: usize::MAX };
+    packet.put(Head::Call, &vec![0; u16::MAX.into()]);
+    packet.bytes.into()
 }
 
 /// Takes the first item off `items`.

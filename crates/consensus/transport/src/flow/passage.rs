@@ -66,6 +66,7 @@ impl Tally {
         let receipt = &mut self.receipt;
         receipt.datagrams = receipt.datagrams.wrapping_add(1);
         receipt.bytes = receipt.bytes.wrapping_add(bytes as u32);
+        receipt.largest = receipt.largest.max(bytes as u16);
         if number >= receipt.end {
             (receipt.end, receipt.stamp, self.newest_came) = (number.saturating_add(1), stamp, now);
             receipt.unread_us = unread.as_micros() as u32;
@@ -84,13 +85,12 @@ impl Tally {
     pub fn put(&mut self, now: Instant, packet: &mut Packet) {
         let held_us = (now - self.newest_came).as_micros() as u32;
         if packet.put(Head::Receipt(Receipt { held_us, ..self.receipt }), &[]) {
-            (self.reported, self.due) = ((now, self.receipt.end), None);
+            (self.reported, self.due, self.receipt.largest) = ((now, self.receipt.end), None, 0);
         }
     }
 }
 
-/// While it is closed, frames go by TCP, and the only datagrams are calls of full size. So it opens only on a path
-/// that carries those.
+/// While it is closed, frames go by TCP, and each call is a probe of the size in use. It opens only when one has come.
 pub(super) enum Passage {
     Open {
         /// A receipt is owed for the datagrams before this number.

@@ -19,7 +19,7 @@ fn slowest(pair: &Pair) -> Duration {
 #[test]
 fn items_keep_their_layout() {
     let (lane, mut packet) = (Reliable::Batches, Packet::default());
-    let receipt = Receipt { end: 1, stamp: 2, unread_us: 3, held_us: 4, datagrams: 5, bytes: 6 };
+    let receipt = Receipt { end: 1, stamp: 2, unread_us: 3, held_us: 4, datagrams: 5, bytes: 6, largest: 7 };
     for (head, expected) in [
         (Head::Frame, "00"),
         (Head::Part { frame: 1, index: 2, count: 3 }, "01 01000000 02 03"),
@@ -29,7 +29,7 @@ fn items_keep_their_layout() {
             "03 01 0200000000000000 03 04 05",
         ),
         (Head::Ack { lane, next: 2 }, "04 01 0200000000000000"),
-        (Head::Receipt(receipt), "05 0100000000000000 02000000 03000000 04000000 05000000 06000000"),
+        (Head::Receipt(receipt), "05 0100000000000000 02000000 03000000 04000000 05000000 06000000 0700"),
         (Head::Call, "06"),
     ] {
         packet.begin(100);
@@ -286,7 +286,15 @@ fn hostile_item() -> impl Strategy<Value = Vec<u8>> {
                     Head::Parity { lane, group: Group { first: number, count: a, spares: b }, index: c }
                 }
                 28..33 => Head::Ack { lane, next: number },
-                33..39 => Head::Receipt(Receipt { end: number, stamp, unread_us, held_us, datagrams, bytes }),
+                33..39 => Head::Receipt(Receipt {
+                    end: number,
+                    stamp,
+                    unread_us,
+                    held_us,
+                    datagrams,
+                    bytes,
+                    largest: bytes as u16 % 2_000,
+                }),
                 _ => Head::Call,
             };
             packet.put(head, &payload);

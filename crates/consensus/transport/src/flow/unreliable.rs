@@ -40,6 +40,11 @@ impl Queue {
         Some(frame)
     }
 
+    /// Has the first frame split anew, since its parts are to have another size.
+    pub fn resize(&mut self) {
+        self.parts_sent = None;
+    }
+
     pub fn oldest(&self) -> Option<Instant> {
         self.frames.front().map(|(queued, _)| *queued)
     }

@@ -121,3 +121,14 @@ fn the_link_to_a_peer_that_has_moved_gets_udp_once_its_new_port_is_known() {
         Instant::now() > later && a.is_linked(1) && !lacks_udp(a) && !lacks_udp(b)
     });
 }
+
+#[test]
+fn a_validator_dials_from_the_address_on_which_it_listens() {
+    let network = Network::new(2);
+    let listener = TcpListener::bind("127.0.0.2:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let (_dialler, (_peer, links)) =
+        (Node::start(Options { listener, ..network.options(0) }), network.start_raw(1));
+    let Link { votes, bulk, .. } = links.recv_timeout(PATIENCE).unwrap();
+    assert_eq!([votes, bulk].map(|its| its.socket.peer_addr().unwrap().ip()), [address.ip(); 2]);
+}
