@@ -77,16 +77,17 @@ fn samples() -> Vec<Message> {
         Message::Request(Request::Recovery { era }),
         Message::Recovery(Vec::new()),
         Message::Request(Request::Anchor { since: Timestamp(15) }),
-        Message::Request(Request::FurtherPayers(vec![16])),
-        Message::Unsure(vec![subject]),
-        Message::Cleared(vec![subject]),
     ]
 }
 
 fn heartbeat(position: Position, mark: SignedMark, overdue: BatchId) -> Message {
     Message::Heartbeat(Box::new(Heartbeat {
         position,
-        lineage: Lineage { recovery: Some(Round(29)), disowns: Some(position), attests: true },
+        lineage: Lineage {
+            recovery: Some(RecoveryId::Named(GenerationMark([29; 8]))),
+            disowns: Some(position),
+            attests: true,
+        },
         voting: true,
         cramped: false,
         mark: Some(mark),

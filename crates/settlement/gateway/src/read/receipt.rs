@@ -30,7 +30,7 @@ pub async fn receipt(
         let lookup = lookup.clone();
         context.read(Source::Disk, move |context| match &lookup {
             Lookup::Id(id) => locate_id(context, scope, *id, needed),
-            Lookup::Name { label, part } => {
+            Lookup::Name { label, part } | Lookup::Line { label, line: part } => {
                 let first =
                     first_uses(context, label, None, &[(scope, *part)], needed)?.next().transpose()?;
                 Ok(first.flatten().map(|(first, _)| first.height))
@@ -105,6 +105,7 @@ fn locate_id(
     let history = context.sources.reader.history();
     let (found, height, time) = {
         let ledger = context.sources.reader.ledger().read();
+        let ledger = ledger.live().map_err(|_| behind(ledger.certified().height))?;
         (ledger.find_id(scope, &id), ledger.certified().height, ledger.certified().time)
     };
     if found.is_some() {

@@ -151,7 +151,9 @@ impl Chain {
 
     /// By the founding keys of the first so many members.
     pub fn approved<M: Approvable>(&self, motion: M, approvers: u16) -> Box<Approved<M>> {
-        let approve = |member| (member, motion.approve(&self.network, &TEST.key(TestKey::Operator(member))));
+        let approve = |member| {
+            (member, motion.approve(Generation::first(&self.network), &TEST.key(TestKey::Operator(member))))
+        };
         let approvals = (0..approvers).map(ValidatorId).map(approve).collect();
         Box::new(Approved { motion, approvals })
     }
@@ -172,7 +174,8 @@ impl Chain {
         let batches: Vec<_> = batches.iter().map(|batch| Batch::of(batch).unwrap()).collect();
         let parent = self.uncommitted.last().map_or(self.committed.clone(), |step| step.proposal.anchor());
         self.serial += 1;
-        let make = if self.is_revised { Proposal::new } else { Proposal::unrevised };
+        let make =
+            if self.is_revised { Proposal::new } else { |content| Proposal::under(Rules::Original, content) };
         let proposal = make(ProposalContent {
             parent: parent.id,
             sequence: parent.sequence.next(),

@@ -18,10 +18,7 @@ pub const SETTINGS: Settings = Settings {
     name_pages_per_run: 2,
     activity_marks_per_run: 40,
     retain: None,
-    accept_lost_names: false,
 };
-/// The first byte of an answer about further payers. The second is that of its question.
-pub const REPLY_FURTHER_PAYERS: u8 = 10;
 pub const NO_SNAPSHOTS: Settings = Settings { snapshot_every_transfers: u64::MAX, ..SETTINGS };
 pub const PRUNING: Settings = Settings { retain: Some(Duration::from_secs(10)), ..SETTINGS };
 
@@ -47,6 +44,8 @@ pub struct Process<'a> {
     pub chain: &'a Chain,
     pub next_turn: usize,
     pub now: Time,
+    /// Commits come at once, whatever their times say.
+    pub is_block_time_leaping: bool,
 }
 
 impl<'a> Machine<'a> {
@@ -190,25 +189,9 @@ impl<'a> Process<'a> {
             assert_eq!(held, *epochs.handoffs());
         }
         let height = tip.header.height;
-        let mut process = Self { replica, chain, next_turn, now: Time(0) };
+        let process = Self { replica, chain, next_turn, now: Time(0), is_block_time_leaping: false };
         process.check_accounts(height).unwrap();
-        if settings.retain.is_none()
-            && chain.commits.first().is_some_and(|first| first.steps[0].proposal.is_revised())
-        {
-            process.hear_of_no_further_payers()?;
-        }
         Ok(process)
-    }
-
-    /// What every peer says on a chain that this release began. All that is asked from then on is for the history.
-    fn hear_of_no_further_payers(&mut self) -> Result<(), StoreError> {
-        let (chores, bytes) =
-            (&mut self.replica.chores, encode(&([REPLY_FURTHER_PAYERS, 0], 0u64, Digest::ZERO)));
-        for peer in self.chain.genesis.committee().validators() {
-            chores.download(self.now, DownloadInput::Reply { peer, bytes: bytes.clone() })?;
-        }
-        chores.take_frames();
-        Ok(())
     }
 
     pub fn history(&self) -> &History {
@@ -223,7 +206,7 @@ impl<'a> Process<'a> {
 
     /// Returns the turn's number if it ended in a sync. Like an engine, it never lowers its checkpoint.
     pub fn take_turn(&mut self) -> Result<Option<usize>, StoreError> {
-        let Replica { executor, writer, recovered, .. } = &mut self.replica;
+        let Replica { executor, writer, recovered, reader, .. } = &mut self.replica;
         match self.chain.turns[self.next_turn].clone() {
             Turn::Vote { epoch, step: Step { proposal, batches, .. }, checkpoint } => {
                 let job = LedgerJob::Execute { proposal: proposal.clone(), batches: batches.clone() };
@@ -234,6 +217,10 @@ impl<'a> Process<'a> {
                 writer.append(&records, Some(self.next_turn as u64))?;
             }
             Turn::Commit(commit) => {
+                let (before, newest) = (reader.history().tip().time, commit.headers().next_back());
+                let elapsed =
+                    newest.map(|newest| newest.time - before).filter(|_| !self.is_block_time_leaping);
+                self.now = self.now + elapsed.unwrap_or_default();
                 executor.run(LedgerJob::Commit(commit.clone()));
                 writer.append(&[Record::Commit(commit)], None)?;
             }
