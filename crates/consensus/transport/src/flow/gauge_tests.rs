@@ -56,7 +56,8 @@ fn one_lost_signal_is_enough_to_show_that_the_path_has_narrowed() {
         pair.send(Lane::Signals, 1_200);
         pair.stream((Lane::Signals, 100, 1), ms(100), 15);
     }
-    assert_all_arrived_from(&mut pair, 1);
+    // The first two signals shared the datagram that was lost.
+    assert_all_arrived_from(&mut pair, 2);
 }
 
 #[test]

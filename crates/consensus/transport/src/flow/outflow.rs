@@ -19,6 +19,7 @@ const GROUP_BYTES_MAX: usize = 44 << 10;
 struct Segment {
     frame: Bytes,
     queued: Instant,
+    first_sent: Instant,
     range: Range<usize>,
     place: u8,
     resends: u8,
@@ -55,6 +56,8 @@ pub(super) struct Outflow {
     group: Option<OpenGroup>,
     parity: VecDeque<(Head, Vec<u8>)>,
     answered: Instant,
+    /// When the newest segment that is acknowledged was first sent.
+    newest_arrival: Instant,
     /// The last resend to a silent receiver, and how many there have been.
     probed: (Instant, u8),
     is_exhausted: bool,
@@ -76,6 +79,7 @@ impl Outflow {
             group: None,
             parity: VecDeque::new(),
             answered: now,
+            newest_arrival: now,
             probed: (now, 0),
             is_exhausted: false,
             bytes: 0,
@@ -89,6 +93,7 @@ impl Outflow {
         let segment = |range| Segment {
             frame: frame.clone(),
             queued: now,
+            first_sent: now,
             range,
             place: 0,
             resends: 0,
@@ -116,7 +121,10 @@ impl Outflow {
             |offset: u64| bits.get(offset as usize / 8).is_some_and(|byte| byte >> (offset % 8) & 1 == 1);
         let end = self.first_unsent.min(next.saturating_add(8 * bits.len() as u64));
         for (number, segment) in (self.first..end).zip(&mut self.segments) {
-            segment.is_acknowledged |= number.checked_sub(next).is_none_or(has_come);
+            if number.checked_sub(next).is_none_or(has_come) {
+                segment.is_acknowledged = true;
+                self.newest_arrival = self.newest_arrival.max(segment.first_sent);
+            }
         }
         while self.segments.front().is_some_and(|segment| segment.is_acknowledged) {
             self.pop();
@@ -193,6 +201,7 @@ impl Outflow {
     fn send_new(&mut self, now: Instant, pace: &Pace, packet: &mut Packet) -> bool {
         let number = self.first_unsent;
         let Some(segment) = self.segments.get_mut((number - self.first) as usize) else { return false };
+        segment.first_sent = now;
         segment.place = self.group.as_ref().map_or(0, |open| open.originals.len() as u8);
         let (frame, range, is_last) = (segment.frame.clone(), segment.range.clone(), segment.is_last());
         if !self.put(number, packet) {
@@ -250,6 +259,10 @@ impl Outflow {
 
     fn resend_at(&self, pace: &Pace) -> Option<Instant> {
         let &(sent, _) = self.flights.front()?;
+        // On a congested line an early resend would only lengthen the queue.
+        if self.newest_arrival > sent + 2 * pace.parity_wait() && !pace.is_congested() {
+            return Some(self.answered);
+        }
         let since = if self.is_silent_since(sent, pace) { sent.max(self.probed.0) } else { sent };
         Some(since + pace.resend_wait())
     }

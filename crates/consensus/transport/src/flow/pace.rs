@@ -139,6 +139,10 @@ impl Pace {
         self.overflows > 0
     }
 
+    pub fn is_congested(&self) -> bool {
+        self.is_line_full || self.bytes_per_s < self.bytes_per_s_max
+    }
+
     pub fn is_starving(&self, now: Instant) -> bool {
         self.bytes_per_s < STARVATION.0 && self.behind_since.is_some_and(|since| now - since > STARVATION.1)
     }

@@ -225,9 +225,9 @@ fn a_longer_route_is_not_taken_for_congestion() {
 }
 
 #[test]
-fn frames_go_by_tcp_while_all_datagrams_or_the_large_ones_are_lost() {
+fn frames_go_by_tcp_while_all_datagrams_or_those_of_the_least_size_are_lost() {
     for (datagram_bytes_max, lane, patience) in
-        [(0, Lane::Pieces, 1), (1_000, Lane::Pieces, 2), (1_000, Lane::Batches, 2)]
+        [(0, Lane::Pieces, 1), (500, Lane::Pieces, 2), (500, Lane::Batches, 2)]
     {
         let mut pair = Pair::new(OCEAN, 7);
         let run = |pair: &mut Pair, seconds: usize| {
