@@ -74,6 +74,8 @@ pub struct Snapshot {
     links: switchyard_transport::Counters,
     /// Why dialling failed, for each peer.
     link_failures: Vec<Option<String>>,
+    datagram_bytes: Vec<(ValidatorId, usize)>,
+    other_wire_version: Vec<ValidatorId>,
     /// The peers whose keys two processes hold.
     cloned: Vec<ValidatorId>,
     /// The terms of the buffer cap that are neither the engine's nor the gateway's.

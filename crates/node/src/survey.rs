@@ -7,6 +7,9 @@ use switchyard_engine::EngineStatus;
 use switchyard_types::ValidatorId;
 use tokio::task::JoinSet;
 
+const RELEASE: &str = env!("CARGO_PKG_VERSION");
+const UPGRADE: &str = ", which cannot read its status: upgrade the older";
+
 #[derive(Clone, Debug)]
 pub struct View {
     pub validator: ValidatorId,
@@ -17,11 +20,22 @@ pub struct View {
 impl View {
     pub async fn of(client: &Client, validator: ValidatorId) -> Result<Self, Error> {
         let node = client.status(validator).await?;
-        let engine = serde_json::from_str(&node.engine_json).map_err(|error| Error::Wrong {
-            detail: format!("the status of validator {validator} cannot be read: {error}"),
+        let engine = serde_json::from_str(&node.engine_json).map_err(|error| {
+            let detail = match node.version.as_str() {
+                RELEASE => format!("the status of validator {validator} cannot be read: {error}"),
+                its => {
+                    format!("validator {validator} runs release {its:.20}, and this is {RELEASE}{UPGRADE}")
+                }
+            };
+            Error::Wrong { detail }
         })?;
         Ok(Self { validator, node, engine })
     }
+}
+
+/// Whether [`View::of`] failed on the answer of a validator that runs another release.
+pub fn is_over_releases(error: &Error) -> bool {
+    matches!(error, Error::Wrong { detail } if detail.ends_with(UPGRADE))
 }
 
 /// Asks every validator at once, and gives each `patience`. The answers are in the order of the validators.

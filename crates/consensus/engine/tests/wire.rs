@@ -4,7 +4,7 @@ use switchyard_engine::wire::*;
 use switchyard_types::*;
 
 /// A change to a line is a new [`WIRE_VERSION`].
-const VERSION_6: &str = include_str!("wire-6.hex");
+const VERSION_7: &str = include_str!("wire-7.hex");
 
 fn samples() -> Vec<Message> {
     let (epoch, sequence, round, height, nonce) = (EpochNumber(1), Sequence(2), Round(3), Height(4), 5);
@@ -115,7 +115,7 @@ fn heartbeat(position: Position, mark: SignedMark, overdue: BatchId) -> Message 
 #[test]
 fn version_5_keeps_its_layout() {
     let frames: String = samples().iter().map(|message| hex::encode(message.encode()) + "\n").collect();
-    assert!((WIRE_VERSION, &frames[..]) == (6, VERSION_6), "the frames are now:\n{frames}");
+    assert!((WIRE_VERSION, &frames[..]) == (7, VERSION_7), "the frames are now:\n{frames}");
 }
 
 #[test]

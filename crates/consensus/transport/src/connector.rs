@@ -101,6 +101,8 @@ struct Peer {
     /// The peer's hello on the link that is up.
     up: watch::Sender<Option<Hello>>,
     failure: Option<String>,
+    /// That failure was over the wire version.
+    speaks_otherwise: bool,
     clashes: Clashes,
 }
 
@@ -206,6 +208,11 @@ impl Connector {
     /// Why the last attempt to dial `peer` failed, if there has been no link since.
     pub fn failure(&self, peer: ValidatorId) -> Option<String> {
         self.shared.peers[peer.index()].lock().failure.clone()
+    }
+
+    /// Whether `peer` answered the last dial in another wire version.
+    pub fn speaks_otherwise(&self, peer: ValidatorId) -> bool {
+        self.shared.peers[peer.index()].lock().speaks_otherwise
     }
 
     /// The memory that unauthenticated connections may be holding.
@@ -316,7 +323,7 @@ impl Shared {
             }
         }
         let ([votes, bulk], (lease, ended)) = (lanes, oneshot::channel());
-        peer.failure = None;
+        (peer.failure, peer.speaks_otherwise) = (None, false);
         peer.up.send_replace(Some(hello));
         let up = peer.up.clone();
         tokio::spawn(async move {
@@ -330,6 +337,7 @@ impl Shared {
         let failure = Some(error.to_string());
         let mut state = self.peers[peer.index()].lock();
         let is_down = state.up.borrow().is_none();
+        state.speaks_otherwise = is_down && matches!(error, LinkError::Version { .. });
         if is_down && std::mem::replace(&mut state.failure, failure.clone()) != failure {
             tracing::warn!(%peer, address, %error, "cannot connect to a peer");
         }

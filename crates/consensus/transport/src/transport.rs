@@ -217,9 +217,10 @@ impl Transport {
         }
     }
 
-    /// For each validator, the size of the largest datagrams that are sent to it, if any are.
-    pub fn datagram_bytes(&self) -> Vec<Option<usize>> {
-        self.links.open.iter().map(|link| link.as_ref()?.flow.datagram_bytes()).collect()
+    /// The size of the largest datagrams on each link that has any.
+    pub fn datagram_bytes(&self) -> Vec<(ValidatorId, usize)> {
+        let links = self.links.committee.validators().zip(&self.links.open);
+        links.filter_map(|(peer, link)| Some((peer, link.as_ref()?.flow.datagram_bytes()?))).collect()
     }
 
     /// Samples each link that is up. Call it several times a second.

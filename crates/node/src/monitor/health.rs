@@ -44,7 +44,15 @@ impl Monitor {
             .is_none_or(|snapshot| !snapshot.engine.chain_confirmed || snapshot.taken.elapsed() > LAG_MAX);
         let has_sealed_decision =
             snapshot.is_some_and(|snapshot| snapshot.engine.frontier.round.is_decided());
-        Health { hung: fault(snapshot).is_some(), unconfirmed, has_sealed_decision, problems, warnings }
+        Health {
+            hung: fault(snapshot).is_some(),
+            unconfirmed,
+            has_sealed_decision,
+            problems,
+            warnings,
+            datagram_bytes: snapshot.map(|its| its.datagram_bytes.clone()).unwrap_or_default(),
+            other_wire_version: snapshot.map(|its| its.other_wire_version.clone()).unwrap_or_default(),
+        }
     }
 }
 

@@ -187,6 +187,8 @@ impl Page<'_> {
         );
         self.counter("links_lost", "Links that went down", links.links_lost);
         self.gauge("links_without_udp", "Links that use TCP alone", links.without_udp.len() as f64);
+        let sizes = snapshot.datagram_bytes.iter().map(|(peer, bytes)| (peer.to_string(), *bytes as f64));
+        self.gauges("peer_datagram_bytes", "The largest datagrams that reach it", "peer", sizes);
         self.counter("datagrams_sent", "Datagrams for peers", links.datagrams_sent);
         self.counter("datagrams_received", "Datagrams from peers", links.datagrams_received);
         self.counter("segments_mended", "Lost parts of frames that parity restored", links.segments_mended);

@@ -128,6 +128,8 @@ impl Recorder {
             totals: self.totals,
             links: transport.counters(),
             link_failures: peers.clone().map(|peer| connector.failure(peer)).collect(),
+            datagram_bytes: transport.datagram_bytes(),
+            other_wire_version: peers.clone().filter(|&peer| connector.speaks_otherwise(peer)).collect(),
             cloned: peers.filter(|&peer| connector.is_cloned(peer)).collect(),
             node_bytes: transport
                 .buffered_bytes()

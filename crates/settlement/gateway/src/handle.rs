@@ -63,6 +63,10 @@ pub struct Health {
     pub problems: Vec<String>,
     /// What else its operator should see to.
     pub warnings: Vec<String>,
+    /// The size of the largest datagrams on each link that has any.
+    pub datagram_bytes: Vec<(ValidatorId, usize)>,
+    /// The peers that speak another wire version.
+    pub other_wire_version: Vec<ValidatorId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -18,6 +18,9 @@ use crate::room::Room;
 use crate::service::Service;
 use crate::{StartError, Tls, connection};
 
+/// Packets to and from clients then have at most 1,280 bytes, so they pass a tunnel that silently drops larger ones.
+const SEGMENT_BYTES_MAX: u32 = 1_220;
+
 /// Checks the settings, and returns the task that serves.
 pub fn prepare(
     listener: TcpListener,
@@ -30,6 +33,9 @@ pub fn prepare(
     let (reporter, health_service) = health_reporter();
     let routes = routes(&context).add_service(health_service).prepare();
     listener.set_nonblocking(true)?;
+    if !address.ip().is_loopback() {
+        socket2::SockRef::from(&listener).set_tcp_mss(SEGMENT_BYTES_MAX)?;
+    }
     Ok(async move {
         let accepting = accept(listener, context.config.tls.clone(), routes, context.room.clone());
         tokio::join!(biased; report_health(&context, reporter), accepting);

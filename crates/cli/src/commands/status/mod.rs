@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
-use switchyard_client::{Client, Error};
+use switchyard_client::{Client, Error, StatusReply};
 use switchyard_engine::{Counters, PeerStatus, Phase, VOUCH_ADVICE};
-use switchyard_node::survey::{View, survey};
+use switchyard_node::survey::{View, is_over_releases, survey};
 use switchyard_types::*;
 
 #[cfg(test)]
@@ -81,6 +81,8 @@ struct Row {
     version: Option<String>,
     clock_skew_ms: Option<f64>,
     round_trip_ms: Option<f64>,
+    /// The size of the largest datagrams that the viewer sends it.
+    datagram_bytes: Option<u32>,
     offences: u64,
     buffered_bytes: Option<u64>,
 }
@@ -203,7 +205,7 @@ impl Status {
         let (genesis, View { validator, node, engine }) = (&client.network().genesis, viewer);
         let row = |(id, member): (ValidatorId, &Member)| {
             let seen = engine.peers.iter().find(|peer| peer.validator == id);
-            Row::new(id, member, answers.get(&id), seen)
+            Row::new(id, member, answers.get(&id), seen, &node)
         };
         Self {
             network: *client.network_id(),
@@ -242,14 +244,26 @@ impl Row {
         member: &Member,
         answer: Option<&Result<View, Error>>,
         seen: Option<&PeerStatus>,
+        viewer: &StatusReply,
     ) -> Self {
         let (own, live) = (answer.and_then(|answer| answer.as_ref().ok()), seen.filter(|peer| peer.live));
         let trouble = answer.and_then(|answer| match answer {
             Ok(own) => (!own.node.problems.is_empty()).then(|| clipped(&own.node.problems.join("; "))),
             Err(error) => Some(error.to_string()),
         });
+        let speaks_otherwise = viewer.other_wire_version.contains(&validator.0.into())
+            || own.is_some_and(|own| own.node.other_wire_version.contains(&viewer.validator));
+        let is_unreadable = answer.is_some_and(|answer| answer.as_ref().is_err_and(is_over_releases));
         let (state, detail) = match (own.map(|own| &own.engine.phase), live) {
             _ if own.is_some_and(|own| own.node.hung) => ("hung", trouble),
+            (_, None) if speaks_otherwise => {
+                let peer = viewer.validator;
+                (
+                    "other_release",
+                    Some(format!("validator {peer} has another wire version: upgrade the older")),
+                )
+            }
+            (_, None) if is_unreadable => ("other_release", trouble),
             (Some(Phase::Recovering { reports, reports_needed, .. }), _) => {
                 ("recovering", Some(format!("{reports} of the {reports_needed} reports that it needs")))
             }
@@ -269,6 +283,7 @@ impl Row {
             version: own.map(|own| &own.node.version).or(live.map(|peer| &peer.version)).cloned(),
             clock_skew_ms: live.map(|peer| peer.clock_skew_us as f64 / 1000.0),
             round_trip_ms: live.and_then(|peer| peer.round_trip_us).map(|micros| micros as f64 / 1000.0),
+            datagram_bytes: viewer.datagram_bytes.get(&validator.0.into()).copied(),
             offences: seen.map_or(0, |peer| peer.offences),
             buffered_bytes: own.map(|own| own.node.buffered_bytes),
         }

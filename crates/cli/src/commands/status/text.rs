@@ -56,7 +56,8 @@ pub fn render(status: &Status) -> String {
         _ => format!("warning   from {} validators: {warning}", speakers.len()),
     }));
     lines.push(String::new());
-    let heading = ["", "member", "state", "height", "version", "clock ms", "trip ms", "offences", ""];
+    let heading =
+        ["", "member", "state", "height", "version", "clock ms", "trip ms", "datagram", "offences", ""];
     lines.extend(table(
         std::iter::once(heading.map(String::from)).chain(status.validators.iter().map(cells)).collect(),
     ));
@@ -64,7 +65,7 @@ pub fn render(status: &Status) -> String {
     lines.iter().map(|line| line.replace(char::is_control, "?") + "\n").collect()
 }
 
-fn cells(row: &Row) -> [String; 9] {
+fn cells(row: &Row) -> [String; 10] {
     [
         row.validator.to_string(),
         row.name.clone(),
@@ -73,6 +74,7 @@ fn cells(row: &Row) -> [String; 9] {
         or_dash(row.version.as_ref()),
         or_dash(row.clock_skew_ms.map(|skew| format!("{skew:+.1}"))),
         or_dash(row.round_trip_ms.map(|trip| format!("{trip:.1}"))),
+        or_dash(row.datagram_bytes),
         row.offences.to_string(),
         row.detail.clone().unwrap_or_default(),
     ]

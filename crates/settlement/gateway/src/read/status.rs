@@ -15,7 +15,8 @@ pub async fn status(context: &Context) -> Result<StatusReply, Refusal> {
     let own = context.buffered_bytes().map(|(owner, bytes)| (owner.to_owned(), bytes));
     let terms = engine.buffered_bytes.iter().cloned().chain(buffers).chain(own);
     let buffers: HashMap<_, _> = terms.map(|(owner, bytes)| (owner, bytes as u64)).collect();
-    let Health { hung, problems, warnings, .. } = (context.sources.health)();
+    let Health { hung, problems, warnings, datagram_bytes, other_wire_version, .. } =
+        (context.sources.health)();
     Ok(StatusReply {
         validator: context.config.me.0.into(),
         network: Bytes::copy_from_slice(&context.network.0),
@@ -29,5 +30,7 @@ pub async fn status(context: &Context) -> Result<StatusReply, Refusal> {
         hung,
         problems,
         warnings,
+        datagram_bytes: datagram_bytes.iter().map(|&(peer, bytes)| (peer.0.into(), bytes as u32)).collect(),
+        other_wire_version: other_wire_version.iter().map(|peer| peer.0.into()).collect(),
     })
 }
