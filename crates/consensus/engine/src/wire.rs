@@ -43,7 +43,7 @@ pub enum Message {
         mark: Option<SignedMark>,
     },
     /// The sender's own batch.
-    Batch(#[borsh(serialize_with = "pack_batch", deserialize_with = "unpack_batch")] Batch, Rank),
+    Batch(#[borsh(serialize_with = "pack_batch", deserialize_with = "unpack_batch")] Batch, BatchNumber),
     Heartbeat(Box<Heartbeat>),
     Request(Request),
     /// Consecutive proposals, oldest first, and perhaps the certificate of the last. The proposals of a
@@ -72,7 +72,7 @@ pub enum Message {
     /// Answers a request for a snapshot, history or names. Those are fetched, and read, outside the engine.
     Stored(Vec<u8>),
     /// Answers [`Request::Batches`]. It differs from `Batch` so that a late answer is not taken for new work.
-    Fetched(Batch, Rank),
+    Fetched(Batch, BatchNumber),
     /// The sender has caught a validator signing twice, which may have fooled too few to replace it.
     Evidence(Box<Equivocation>),
     /// From a relay, in place of the votes.
@@ -94,7 +94,7 @@ pub enum Message {
         nonce: u64,
     },
     /// As `Batch`, to a leader that need not carry it, since everybody is sent it.
-    Spread(#[borsh(serialize_with = "pack_batch", deserialize_with = "unpack_batch")] Batch, Rank),
+    Spread(#[borsh(serialize_with = "pack_batch", deserialize_with = "unpack_batch")] Batch, BatchNumber),
     /// The sender's own batches that have long been waiting, all of which it has sent to everybody.
     Manifest(Vec<BatchId>),
     /// Answers [`Request::Manifest`].
@@ -106,14 +106,10 @@ pub enum Message {
     Recovery(Vec<Handoff>),
 }
 
-/// A batch's place among those of its origin, by which a leader proposes them in the order made. The default is none.
+/// Counts an origin's batches from 1, in each of its processes. The default is none. A leader sorts by it, so that few
+/// submissions come before what they depend on. It is only a hint, and no batch waits for another.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Rank {
-    /// From 1, in each process of the origin's.
-    pub number: u64,
-    /// The batch before it, unless the origin has seen that committed.
-    pub after: Option<BatchId>,
-}
+pub struct BatchNumber(pub u64);
 
 /// What a validator asks of one peer.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

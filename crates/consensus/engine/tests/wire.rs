@@ -34,7 +34,7 @@ fn samples() -> Vec<Message> {
     vec![
         Message::Vote { epoch, statement: statement(Claim::None), signature, mark },
         Message::Note { epoch, note, mark: Some(mark) },
-        Message::Batch(batch.clone(), Rank { number: 40, after: Some(batch.id()) }),
+        Message::Batch(batch.clone(), BatchNumber(40)),
         heartbeat(position, mark, batch.id()),
         Message::Request(Request::Stretch { epoch, after: sequence, gap: Some(Sequence(15)) }),
         Message::Request(Request::Batches { epoch, sequence, batches: vec![batch.id()] }),
@@ -51,7 +51,7 @@ fn samples() -> Vec<Message> {
         Message::Probe { nonce },
         Message::Sealed { nonce, height, era },
         Message::Stored(vec![16]),
-        Message::Fetched(batch.clone(), Rank::default()),
+        Message::Fetched(batch.clone(), BatchNumber::default()),
         Message::Evidence(Box::new(Equivocation {
             epoch,
             first: vote,
@@ -70,7 +70,7 @@ fn samples() -> Vec<Message> {
             circles,
         })),
         Message::Pong { nonce: 22 },
-        Message::Spread(batch.clone(), Rank::default()),
+        Message::Spread(batch.clone(), BatchNumber::default()),
         Message::Manifest(vec![batch.id()]),
         Message::Request(Request::Manifest { origin: signer, digest: subject }),
         Message::FetchedManifest { origin: signer, batches: vec![batch.id()] },

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use switchyard_engine::wire::{Lane, Message, Rank, SignedMark};
+use switchyard_engine::wire::{BatchNumber, Lane, Message, SignedMark};
 use switchyard_types::limits::REFERENCE_BYTES_MAX;
 use switchyard_types::*;
 
@@ -136,7 +136,7 @@ impl Pen {
 
     /// Offers a batch as the liar's own.
     pub fn offer(&mut self, to: &[ValidatorId], batch: Batch) {
-        self.send(to, &Message::Batch(batch.clone(), Rank::default()));
+        self.send(to, &Message::Batch(batch.clone(), BatchNumber::default()));
         self.offered = Some(batch);
     }
 

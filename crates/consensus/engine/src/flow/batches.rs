@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::*;
 use crate::mempool::pool::Arrival;
 use crate::tuning::{LINK_SETTLED, WITHHELD_SLACK};
-use crate::wire::Rank;
+use crate::wire::BatchNumber;
 
 /// Further behind its peers than this, a validator sends its clients elsewhere.
 const BEHIND_BLOCKS: u64 = 200;
@@ -48,11 +48,11 @@ impl Core {
         }
     }
 
-    pub(super) fn on_fetched(&mut self, from: ValidatorId, batch: Batch, rank: Rank) {
+    pub(super) fn on_fetched(&mut self, from: ValidatorId, batch: Batch, number: BatchNumber) {
         let id = batch.id();
         if !self.mempool.pool.is_pinned(id) {
             self.counters.batches_fetched +=
-                u64::from(self.mempool.add_reported(&self.outlook(), &batch, from, rank));
+                u64::from(self.mempool.add_reported(&self.outlook(), &batch, from, number));
         } else if self.mempool.pool.get(id).is_none() {
             self.counters.batches_fetched += 1;
             // A laggard names nobody, and a search of its backlog for each batch would keep it behind.
@@ -75,15 +75,15 @@ impl Core {
         }
     }
 
-    pub(super) fn on_origins_batch(&mut self, source: ValidatorId, batch: Batch, rank: Rank) {
+    pub(super) fn on_origins_batch(&mut self, source: ValidatorId, batch: Batch, number: BatchNumber) {
         let id = batch.id();
         self.on_batch(source, batch, Some(source));
-        self.mempool.pool.rank(BatchRef { id, source }, rank);
+        self.mempool.pool.sort_in(BatchRef { id, source }, number);
     }
 
-    pub(super) fn on_spread(&mut self, from: ValidatorId, batch: Batch, rank: Rank) {
+    pub(super) fn on_spread(&mut self, from: ValidatorId, batch: Batch, number: BatchNumber) {
         let id = batch.id();
-        self.on_origins_batch(from, batch, rank);
+        self.on_origins_batch(from, batch, number);
         self.mempool.pool.get_mut(id).into_iter().for_each(|held| held.spread_by = Some(from));
     }
 

@@ -3,7 +3,7 @@
 use super::*;
 use crate::budget::{Budget, CAP_BYTES_DEFAULT};
 use crate::chain::tree::Backing;
-use crate::wire::{Circle, Heartbeat, Plan, Position, Rank};
+use crate::wire::{BatchNumber, Circle, Heartbeat, Plan, Position};
 
 pub(super) const KEYS: TestNetwork = TestNetwork { seed: 1, accounts: 1, opening_balance: 0 };
 const NOW: Time = Time(0);
@@ -81,7 +81,7 @@ fn passes_to_take_backlog(core: &mut Core) -> usize {
     tree.passes.set(0);
     for batch in batches {
         let id = batch.id();
-        core.on_frame(LEADER, &Message::Fetched(batch, Rank::default()).encode());
+        core.on_frame(LEADER, &Message::Fetched(batch, BatchNumber::default()).encode());
         assert!(core.mempool.pool.get(id).is_some());
     }
     core.chain.tree.passes.get()

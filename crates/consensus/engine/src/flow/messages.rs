@@ -67,9 +67,9 @@ impl Core {
             Message::Proposals { proposals, certificate, .. } => {
                 self.on_proposals(from, proposals, certificate)
             }
-            Message::Batch(batch, rank) => self.on_origins_batch(from, batch, rank),
-            Message::Spread(batch, rank) => self.on_spread(from, batch, rank),
-            Message::Fetched(batch, rank) => self.on_fetched(from, batch, rank),
+            Message::Batch(batch, number) => self.on_origins_batch(from, batch, number),
+            Message::Spread(batch, number) => self.on_spread(from, batch, number),
+            Message::Fetched(batch, number) => self.on_fetched(from, batch, number),
             Message::Manifest(batches) => self.mempool.take_manifest(from, batches, Some(self.now)),
             Message::FetchedManifest { origin, batches } => self.mempool.take_manifest(origin, batches, None),
             Message::Evidence(evidence) => self.on_evidence(from, &evidence),

@@ -9,7 +9,7 @@ use crate::mempool::manifests;
 use crate::pace::Route;
 use crate::peers::heartbeat_interval;
 use crate::tuning::{REPORT_AFTER, RESEND_FIRST, RESEND_MAX};
-use crate::wire::Rank;
+use crate::wire::BatchNumber;
 
 /// So many of its oldest batches are all that an origin can report, and so all that it need show.
 const SHOWN_MAX: usize = 8;
@@ -26,7 +26,7 @@ const CUT_OFF_PATIENCE: Duration = Duration::from_secs(1);
 
 struct Own {
     batch: Batch,
-    rank: Rank,
+    number: BatchNumber,
     submitted: Time,
     resend: Time,
     reach: Reach,
@@ -77,10 +77,10 @@ impl Own {
         let batch = self.batch.clone();
         match self.reach {
             Reach::Leader(leader) if leader != me => {
-                outbox.send_to(leader, &Message::Batch(batch, self.rank))
+                outbox.send_to(leader, &Message::Batch(batch, self.number))
             }
-            Reach::Everybody => outbox.send(Recipient::Others, &Message::Batch(batch, self.rank)),
-            Reach::Spread => outbox.send(Recipient::Others, &Message::Spread(batch, self.rank)),
+            Reach::Everybody => outbox.send(Recipient::Others, &Message::Batch(batch, self.number)),
+            Reach::Spread => outbox.send(Recipient::Others, &Message::Spread(batch, self.number)),
             Reach::Leader(_) | Reach::Nobody => {}
         }
     }
@@ -91,12 +91,11 @@ impl OwnBatches {
         if !self.numbers.contains_key(&batch.id()) {
             self.last_number += 1;
             self.numbers.insert(batch.id(), self.last_number);
-            let after = self.by_age.values().next_back().map(|newest| newest.batch.id());
             self.by_age.insert(
                 self.last_number,
                 Own {
                     batch,
-                    rank: Rank { number: self.last_number, after },
+                    number: BatchNumber(self.last_number),
                     submitted: now,
                     resend: now + RESEND_FIRST,
                     reach: Reach::Nobody,
@@ -107,11 +106,7 @@ impl OwnBatches {
     }
 
     fn remove(&mut self, id: BatchId) -> Option<Own> {
-        let own = self.by_age.remove(&self.numbers.remove(&id)?)?;
-        if let Some((_, next)) = self.by_age.range_mut(own.rank.number..).next() {
-            next.rank.after = own.rank.after;
-        }
-        Some(own)
+        self.by_age.remove(&self.numbers.remove(&id)?)
     }
 
     pub fn commit(&mut self, now: Time, id: BatchId) {
@@ -133,13 +128,13 @@ impl Core {
             }
             _ => {
                 if self.peers.line.is_full() {
-                    let packed = Message::Batch((*batch).clone(), Rank::default()).encode();
+                    let packed = Message::Batch((*batch).clone(), BatchNumber::default()).encode();
                     self.peers.line.charge(self.now, [batch.bytes().len(), packed.len()], self.copies());
                 }
                 self.own_batches.add(self.now, (*batch).clone());
                 let own = BatchRef { id: batch.id(), source: self.me() };
                 self.add_checked(batch, Some(self.me()));
-                self.mempool.pool.rank(own, self.own_batches.by_age[&self.own_batches.numbers[&own.id]].rank);
+                self.mempool.pool.sort_in(own, BatchNumber(self.own_batches.numbers[&own.id]));
                 self.route_own_batches();
             }
         }
@@ -254,7 +249,7 @@ impl Core {
     }
 
     pub(super) fn broadcast_batch(&mut self, batch: Verified<Batch>) {
-        self.outbox.send(Recipient::Others, &Message::Batch((*batch).clone(), Rank::default()));
+        self.outbox.send(Recipient::Others, &Message::Batch((*batch).clone(), BatchNumber::default()));
         self.add_checked(batch, Some(self.me()));
     }
 
@@ -262,7 +257,7 @@ impl Core {
     pub(super) fn send_own_batches(&mut self, peer: ValidatorId) {
         let is_for_peer = |own: &&Own| own.reach.is_everybody() || own.reach == Reach::Leader(peer);
         for own in self.own_batches.by_age.values().filter(is_for_peer) {
-            self.outbox.send_to(peer, &Message::Batch(own.batch.clone(), own.rank));
+            self.outbox.send_to(peer, &Message::Batch(own.batch.clone(), own.number));
         }
         if let Some((batches, _)) = &self.own_batches.manifest {
             self.outbox.send_to(peer, &Message::Manifest(batches.clone()));
@@ -290,7 +285,7 @@ impl Core {
                 // It may have been in a peer's share first, and have been dropped from there.
                 self.mempool.pool.add(now, own.batch.clone(), Some(me));
                 self.mempool.pool.get_mut(id).expect("an own batch always has room").checked = true;
-                self.mempool.pool.rank(BatchRef { id, source: me }, own.rank);
+                self.mempool.pool.sort_in(BatchRef { id, source: me }, own.number);
             }
         }
         for batch in expired {

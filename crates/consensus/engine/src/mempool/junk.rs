@@ -1,5 +1,8 @@
 //! Limits *junk*: submissions that no block can include, and that their validator's gateway should have refused.
 //! A validator that has had too much of it ordered gets no batches taken for a while.
+//!
+//! No gateway can foresee `OutOfOrder` or `Overtaken`, since a lying leader can bring them about by its choice of order.
+//! So they are never charged. They take a key with authority, and their origin's turns, just as a payment does.
 
 use std::time::Duration;
 
@@ -26,16 +29,25 @@ pub struct Rations {
     next_known: (Timestamp, Time),
     /// Until when an honest validator may keep a batch that passed its door under an account's old key,
     stale_account_keys: Vec<Time>,
-    /// or under a validator's or an operator's.
+    /// or under a validator's or an operator's,
     stale_member_keys: Time,
+    /// or before a key's fence was raised,
+    stale_fences: Vec<Time>,
+    /// or in the generation before.
+    stale_generation: Time,
 }
 
 fn key_record(account: AccountId) -> usize {
     account.0 as usize % KEY_RECORDS
 }
 
+fn fence_record(key: &PublicKey) -> usize {
+    usize::from(u16::from_le_bytes([key.0[0], key.0[1]])) % KEY_RECORDS
+}
+
 fn may_be_junk(fate: &Fate) -> bool {
-    matches!(fate, Fate::UnknownPayer | Fate::Unauthorised | Fate::Late)
+    use Fate::*;
+    matches!(fate, UnknownPayer | Unauthorised | Late | OtherGeneration | Fenced | HistoryUnknown)
 }
 
 fn price(bytes: usize) -> Duration {
@@ -51,6 +63,8 @@ impl Rations {
             next_known: (Timestamp(0), Time(0)),
             stale_account_keys: vec![Time(0); KEY_RECORDS],
             stale_member_keys: Time(0),
+            stale_fences: vec![Time(0); KEY_RECORDS],
+            stale_generation: Time(0),
         }
     }
 
@@ -65,28 +79,34 @@ impl Rations {
                 Action::Member { order: MemberOrder::ChangeOperator(_), .. } => {
                     self.stale_member_keys = until
                 }
+                Action::Account { order: AccountOrder::RaiseFence { .. }, .. } => {
+                    self.stale_fences[fence_record(&submission.key)] = until;
+                }
                 _ => {}
             }
         }
-        if step.execution.headers.iter().any(|header| header.next_epoch.is_some()) {
+        if let Some(Header { generation, next_epoch: Some(next), .. }) = step.execution.headers.last() {
             self.stale_member_keys = until;
+            if next.generation != *generation {
+                self.stale_generation = until;
+            }
         }
     }
 
     /// Whoever can change a key can make a submission lose the race from the door to the ledger, as often as it likes.
     fn may_have_lost_its_key(&self, now: Time, submission: &Submission) -> bool {
-        match &submission.content.action {
-            Action::Transfers(transfers) => {
-                transfers.iter().any(|transfer| now < self.stale_account_keys[key_record(transfer.from)])
-            }
-            _ => now < self.stale_member_keys,
-        }
+        submission.content.action.actors().into_iter().any(|(actor, _)| match actor {
+            Scope::Account(account) => now < self.stale_account_keys[key_record(account)],
+            Scope::Member(_) => now < self.stale_member_keys,
+        })
     }
 
-    /// What became late or lost its key while it waited is not its validator's fault.
+    /// What lapsed or lost its key while it waited is not its validator's fault.
     fn is_junk(&self, now: Time, submission: &Submission, fate: &Fate) -> bool {
         match fate {
-            Fate::Late => submission.content.id.time() + ID_LATE_MAX < self.known_to_doors,
+            Fate::Late => submission.content.last_time() < self.known_to_doors,
+            Fate::OtherGeneration => now >= self.stale_generation,
+            Fate::Fenced => now >= self.stale_fences[fence_record(&submission.key)],
             Fate::Unauthorised => !self.may_have_lost_its_key(now, submission),
             fate => may_be_junk(fate),
         }

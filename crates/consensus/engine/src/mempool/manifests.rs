@@ -96,12 +96,11 @@ impl Manifests {
         });
     }
 
-    /// Rule 1. `held_of` an origin and its sorted manifest gives the batches that this validator holds, and whether it
-    /// calls each available.
-    pub fn holdings(&self, held_of: impl Fn(ValidatorId, &[BatchId]) -> Map<BatchId, bool>) -> Vec<Holdings> {
+    /// Rule 1. `held_of` an origin gives the batches that this validator holds, and whether each is available.
+    pub fn holdings(&self, held_of: impl Fn(ValidatorId) -> Map<BatchId, bool>) -> Vec<Holdings> {
         let holdings = |(&origin, &(manifest, _)): (&ValidatorId, &(Digest, Time))| {
             let batches = &self.kept[&(origin, manifest)];
-            let states = held_of(origin, batches);
+            let states = held_of(origin);
             let [mut held, mut available] = [(); 2].map(|()| vec![0; batches.len().div_ceil(8)]);
             for (place, id) in batches.iter().enumerate() {
                 let state = states.get(id).copied();

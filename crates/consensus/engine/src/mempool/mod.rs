@@ -32,8 +32,8 @@ use self::reports::Reports;
 use self::window::Window;
 use crate::budget::PIPELINE_BYTES_MAX;
 use crate::tuning::{LATE_BATCH_INTERVAL_MAX, QUEUEING_MAX, REPORT_AFTER};
-use crate::wire::{Heartbeat, Holdings, Overdue, Rank, Request};
-use crate::{Map, Room, Set};
+use crate::wire::{BatchNumber, Heartbeat, Holdings, Overdue, Request};
+use crate::{Room, Set};
 
 const PIPELINE_BYTES_MIN: usize = 1 << 20;
 /// About 130,000 transfers a second. Four cores check that many with some to spare, and a dealer's link carries them.
@@ -179,19 +179,23 @@ impl Mempool {
     }
 
     /// Takes a reported batch that the leader has fetched. It displaces its origin's others if need be.
-    pub fn add_reported(&mut self, outlook: &Outlook, batch: &Batch, from: ValidatorId, rank: Rank) -> bool {
+    pub fn add_reported(
+        &mut self,
+        outlook: &Outlook,
+        batch: &Batch,
+        from: ValidatorId,
+        number: BatchNumber,
+    ) -> bool {
         let mut lacking = self.reports.vouched(batch.id(), outlook);
-        // The answer may be a late one to a proposal's request, from a validator that never heard the rank.
-        lacking.retain(|&named| !self.pool.is_queued(named) && rank.number > 0);
+        lacking.retain(|&named| !self.pool.is_queued(named));
         for &named in &lacking {
-            let is_available = self.reports.is_available(named, outlook);
-            self.pool.make_room(named, is_available);
+            self.pool.make_room(named);
             self.add(outlook.now, batch.clone(), from, Some(named.source));
             // Otherwise the next one to come would displace it.
-            if is_available {
+            if self.reports.is_available(named, outlook) {
                 self.pool.mark_newest_available(named);
             }
-            self.pool.rank(named, rank);
+            self.pool.sort_in(named, number);
         }
         !lacking.is_empty()
     }
@@ -254,13 +258,12 @@ impl Mempool {
         self.quarantine.take_names(from, heartbeat.withholders);
     }
 
-    /// Weighs what the `live` validators have said. True if a further batch may be proposed.
+    /// Weighs what the `live` validators have said. True if a batch has become available.
     pub fn review(&mut self, outlook: &Outlook, live: ValidatorSet) -> bool {
         self.quarantine.take_names(self.me, self.quarantine.named(outlook.now));
         self.quarantine.review(outlook.now, live, &self.pool);
         self.reports.count(live, |id| self.pool.committed_after(id));
         self.pool.mark_available(|batch| self.reports.is_available(batch, outlook))
-            | self.pool.release(|batch, before| self.reports.goes_without(batch, before))
     }
 
     pub fn manifests(&self) -> &Manifests {
@@ -279,11 +282,9 @@ impl Mempool {
         progress: &Progress,
         height: Height,
     ) -> (Vec<Overdue>, Vec<Holdings>) {
-        let holdings = self.reports.manifests.holdings(|origin, manifest| {
-            let is_checked = |id| self.pool.checked(id).is_some();
-            let ripe = self.pool.ripe(origin, |id| is_checked(id) && manifest.binary_search(&id).is_ok());
-            let checked = self.pool.queue(origin).filter(|queued| is_checked(queued.id));
-            checked.map(|queued| (queued.id, ripe.contains(&queued.id))).collect()
+        let holdings = self.reports.manifests.holdings(|origin| {
+            let checked = self.pool.queue(origin).filter(|queued| self.pool.checked(queued.id).is_some());
+            checked.map(|queued| (queued.id, queued.available)).collect()
         });
         let is_late = |source, queued: &Queued| {
             let patience = if progress.proposed.contains(&queued.id) { PROPOSED_PATIENCE } else { 1 };
@@ -293,8 +294,6 @@ impl Mempool {
                     false => self.reports.is_reported_by_origin(BatchRef { id: queued.id, source }),
                 }
         };
-        // A leader may have a batch's rank from a liar, and its own report may be needed to make the batch available.
-        let leads = self.deadline.leader == Some(self.me);
         let mut overdue = self.reports.merge(
             (self.me, outlook.network_time),
             self.committee.validators().map(|source| {
@@ -302,25 +301,9 @@ impl Mempool {
                 let is_kept_out = move |queued: &Queued| {
                     quarantine.applies(source, queued.id, queued.since) && !pool.is_pinned(queued.id)
                 };
-                let (mut due, mut due_ids) = (Vec::new(), Set::default());
-                for queued in self.pool.queue(source) {
-                    // So a batch becomes available no sooner than the one before it.
-                    let is_met = |before| {
-                        due_ids.contains(&before)
-                            || progress.proposed.contains(&before)
-                            || self.pool.committed_after(before).is_some()
-                    };
-                    let is_late = is_late(source, queued);
-                    if (is_late || is_kept_out(queued))
-                        && (source == self.me
-                            || leads
-                            || queued.available
-                            || queued.rank.after.is_none_or(is_met))
-                    {
-                        due.push((queued, is_late));
-                        due_ids.insert(queued.id);
-                    }
-                }
+                let judged = self.pool.queue(source).map(|queued| (queued, is_late(source, queued)));
+                let mut due: Vec<_> =
+                    judged.filter(|(queued, is_late)| *is_late || is_kept_out(queued)).collect();
                 // Validators may have got an origin's batches in different orders, so the origin's own choice goes first.
                 due.sort_by_cached_key(|&(queued, is_late)| {
                     let batch = BatchRef { id: queued.id, source };
@@ -338,23 +321,9 @@ impl Mempool {
             }),
         );
         overdue.truncate(self.reports.list_len_beside(&holdings));
-        self.call_only_ripe(&mut overdue);
         self.reports.take(self.me, &overdue, height);
         self.reports.manifests.take_holdings(self.me, &holdings, height);
         (overdue, holdings)
-    }
-
-    /// Rule 5 of the [reports], for a list that has been cut to its length.
-    fn call_only_ripe(&self, overdue: &mut [Overdue]) {
-        let called = overdue.iter().filter(|its| its.available);
-        let listed: Set<_> = called.map(|its| (its.batch.source, its.batch.id)).collect();
-        let mut ripe = Map::default();
-        for Overdue { batch: BatchRef { id, source }, available } in
-            overdue.iter_mut().filter(|its| its.available)
-        {
-            let of_origin = || self.pool.ripe(*source, |id| listed.contains(&(*source, id)));
-            *available = ripe.entry(*source).or_insert_with(of_origin).contains(id);
-        }
     }
 
     /// How many of its late batches this validator should show everybody. Any more would not be reported.
@@ -453,10 +422,10 @@ impl Mempool {
         self.reports.waiting_origins().len() > self.committee.liars_max()
     }
 
-    /// When the oldest available batch came, unless it waits for one that is not.
+    /// When the oldest available batch came.
     pub fn oldest_available(&self) -> Option<Time> {
         let oldest = self.committee.validators().filter_map(|origin| self.pool.queue(origin).next());
-        oldest.filter(|queued| queued.is_ripe).map(|queued| queued.since).min()
+        oldest.filter(|queued| queued.available).map(|queued| queued.since).min()
     }
 
     pub fn sweep(&mut self, now: Time) {

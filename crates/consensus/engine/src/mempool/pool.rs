@@ -3,9 +3,7 @@
 //! A batch is *loose*, and counts against the share of each validator that sent it, until a proposal *pins* it;
 //! then it counts against the proposals' room. A pinned batch is taken from anybody, since its id proves it.
 //!
-//! Each origin's batches are proposed in the order of their [`Rank`]s, however they arrive. One waits for the batch
-//! before it, and no timer ends that wait. A lying origin could name one that never comes, so a batch is *released* once
-//! the [reports](super::reports) show that there is nothing to wait for.
+//! Each origin's batches that are here are proposed in the order of their [numbers](BatchNumber), however they arrived.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -14,7 +12,7 @@ use switchyard_types::*;
 
 use super::manifests;
 use crate::tuning::LOOSE_LIFETIME;
-use crate::wire::Rank;
+use crate::wire::BatchNumber;
 use crate::{Map, Set};
 
 const COMMITTED_REMEMBERED_MAX: usize = 16 << 10;
@@ -25,9 +23,6 @@ const PINNED_ORIGINS_MAX: usize = 2;
 /// It also joins any queue that is this short or fits a manifest, or liars could take those places and keep it from
 /// being reported.
 const SHORT_QUEUE_MAX: usize = 64;
-/// A leader looks past so many batches that wait for another, such as those that an origin left when it crashed.
-/// Beyond them it looks only at available ones.
-const WAITING_PASSED_MAX: usize = 64;
 
 pub struct Pooled {
     pub batch: Batch,
@@ -36,8 +31,8 @@ pub struct Pooled {
     pub origins: ValidatorSet,
     /// An origin that says it has sent the batch to everybody.
     pub spread_by: Option<ValidatorId>,
-    /// The last that a sender gave it, for a leader that fetches it. Its number is 0 only if it has been in no queue.
-    pub rank: Rank,
+    /// The last that a sender gave it, for a leader that fetches it.
+    pub number: BatchNumber,
     refreshed: Time,
 }
 
@@ -48,18 +43,14 @@ pub struct Queued {
     pub since: Time,
     /// A quorum is known to hold the batch.
     pub available: bool,
-    pub rank: Rank,
-    /// It waits for no other batch, whatever its rank says.
-    is_released: bool,
-    /// It is available, and so are all that it waits for. None is put before it, and none displaces it.
-    pub is_ripe: bool,
+    number: BatchNumber,
     /// Lower turns are checked and proposed first.
     turn: u64,
 }
 
 #[derive(Clone, Default)]
 struct Share {
-    /// In the order of their ranks, or else of arrival.
+    /// In the order of their numbers, or else of arrival.
     queue: VecDeque<Queued>,
     loose_bytes: usize,
 }
@@ -184,14 +175,13 @@ impl Pool {
             checked: self.vouched.contains(&id),
             origins: ValidatorSet::default(),
             spread_by: None,
-            rank: Rank::default(),
+            number: BatchNumber::default(),
             refreshed: now,
         };
         let held = self.held.entry(id).or_insert(new);
         held.refreshed = now;
         if let Some(origin) = origin.filter(|&origin| !held.origins.contains(origin)) {
             held.origins.insert(origin);
-            held.rank.number = held.rank.number.max(1);
             // Self-clocked fair queuing: a batch's turn is its origin's backlog in bytes, from the present turn.
             let turn = self.last_turn(origin).max(self.turn_served) + cost(id) as u64;
             let share = &mut self.shares[origin.index()];
@@ -199,9 +189,7 @@ impl Pool {
                 id,
                 since: now,
                 available: false,
-                rank: Rank::default(),
-                is_released: false,
-                is_ripe: false,
+                number: BatchNumber::default(),
                 turn,
             });
             share.loose_bytes += if pinned { 0 } else { cost(id) };
@@ -209,16 +197,17 @@ impl Pool {
         arrival
     }
 
-    /// Moves a batch that has just come to its place in its origin's queue. The turns stay where they are.
-    pub fn rank(&mut self, batch: BatchRef, rank: Rank) {
+    /// Moves a batch that has just come to its place in its origin's queue. The turns stay where they are. It passes no
+    /// available batch, so a lying origin cannot push back one that the leader owes.
+    pub fn sort_in(&mut self, batch: BatchRef, number: BatchNumber) {
         let queue = &mut self.shares[batch.source.index()].queue;
-        let found = queue.iter().rposition(|queued| queued.id == batch.id).filter(|_| rank.number > 0);
+        let found = queue.iter().rposition(|queued| queued.id == batch.id).filter(|_| number.0 > 0);
         let Some(mut place) = found else { return };
-        queue[place].rank = rank;
-        self.held.get_mut(&batch.id).expect("a queued batch is held").rank = rank;
-        let is_earlier = |queued: &Queued| queued.is_ripe || (1..=rank.number).contains(&queued.rank.number);
+        queue[place].number = number;
+        self.held.get_mut(&batch.id).expect("a queued batch is held").number = number;
+        let is_earlier = |queued: &Queued| queued.available || (1..=number.0).contains(&queued.number.0);
         let later = queue.range(..place).rev().take_while(|queued| !is_earlier(queued));
-        let steps = (1..).zip(later).filter(|(_, queued)| queued.rank.number > 0).last();
+        let steps = (1..).zip(later).filter(|(_, queued)| queued.number.0 > 0).last();
         for _ in 0..steps.map_or(0, |(steps, _)| steps) {
             (queue[place - 1].turn, queue[place].turn) = (queue[place].turn, queue[place - 1].turn);
             queue.swap(place - 1, place);
@@ -226,61 +215,11 @@ impl Pool {
         }
     }
 
-    /// The batch that must be in the chain before this one, unless that is known to be committed.
-    fn awaited(&self, queued: &Queued) -> Option<BatchId> {
-        queued.rank.after.filter(|before| !queued.is_released && !self.committed.contains_key(before))
-    }
-
-    /// Those of the origin's available batches that are `listed`, and wait for none but each other.
-    pub fn ripe(&self, origin: ValidatorId, is_listed: impl Fn(BatchId) -> bool) -> Set<BatchId> {
-        let mut listed: Vec<_> =
-            self.queue(origin).filter(|its| its.available && is_listed(its.id)).collect();
-        listed.sort_by_key(|queued| queued.rank.number);
-        let mut ripe = Set::default();
-        for queued in listed {
-            if self.awaited(queued).is_none_or(|before| ripe.contains(&before)) {
-                ripe.insert(queued.id);
-            }
-        }
-        ripe
-    }
-
-    /// Releases each available batch that `goes_without` the one that it waits for, and notes which are ripe. Ranks
-    /// whose numbers do not rise could form a ring, and bind nobody. True if any batch was released.
-    pub fn release(&mut self, goes_without: impl Fn(BatchRef, BatchId) -> bool) -> bool {
-        let mut is_news = false;
-        for source in (0..self.shares.len() as u16).map(ValidatorId) {
-            let available = || self.queue(source).filter(|queued| queued.available);
-            let numbers: Map<_, _> = available().map(|queued| (queued.id, queued.rank.number)).collect();
-            let is_void = |queued: &&Queued| {
-                self.awaited(queued).is_some_and(|before| {
-                    numbers.get(&before).is_some_and(|number| *number >= queued.rank.number)
-                        || goes_without(BatchRef { id: queued.id, source }, before)
-                })
-            };
-            let released: Set<_> = available().filter(is_void).map(|queued| queued.id).collect();
-            is_news |= !released.is_empty();
-            for queued in self.shares[source.index()].queue.iter_mut().filter(|queued| queued.available) {
-                queued.is_released |= released.contains(&queued.id);
-            }
-            let ripe = self.ripe(source, |_| true);
-            for queued in self.shares[source.index()].queue.iter_mut().filter(|queued| queued.available) {
-                queued.is_ripe = ripe.contains(&queued.id);
-            }
-        }
-        is_news
-    }
-
-    /// Drops the origin's newest batches until `batch` fits, but none that is pinned or available. For one that
-    /// `is_available` itself, those go next that have waited longest for a batch which is not.
-    pub fn make_room(&mut self, batch: BatchRef, is_available: bool) {
+    /// Drops the origin's newest batches until `batch` fits, but none that is pinned or available.
+    pub fn make_room(&mut self, batch: BatchRef) {
         while !self.fits(batch.source, batch.id) {
-            let loose = || self.queue(batch.source).filter(|queued| !self.is_pinned(queued.id));
-            let is_stuck =
-                |queued: &&Queued| is_available && !queued.is_ripe && self.awaited(queued).is_some();
-            let stuck = || loose().filter(is_stuck).min_by_key(|queued| queued.since);
-            let spare = loose().rfind(|queued| !queued.available).or_else(stuck);
-            let Some(id) = spare.map(|queued| queued.id) else { return };
+            let is_spare = |queued: &&Queued| !queued.available && !self.is_pinned(queued.id);
+            let Some(id) = self.queue(batch.source).rfind(is_spare).map(|queued| queued.id) else { return };
             self.dequeue(id, batch.source);
         }
     }
@@ -411,39 +350,24 @@ impl Pool {
         mut bytes_max: usize,
         eligible: impl Fn(ValidatorId, &Queued) -> bool,
     ) -> Vec<BatchRef> {
-        // Those that were passed over, each under the batch that it waits for.
-        let mut passed = Map::default();
-        let next = |source: ValidatorId, from: usize, taken: &Set<BatchId>, passed: &mut Map<_, _>| {
-            let mut waiting = 0;
-            for (place, queued) in (from..).zip(self.shares[source.index()].queue.range(from..)) {
-                let is_in_sight = waiting < WAITING_PASSED_MAX || queued.available;
-                if is_in_sight && !taken.contains(&queued.id) && eligible(source, queued) {
-                    let Some(before) = self.awaited(queued).filter(|before| !taken.contains(before)) else {
-                        return self.checked(queued.id).map(|_| (queued.turn, source, place, queued.id));
-                    };
-                    waiting += 1;
-                    passed.entry((source, before)).or_insert_with(Vec::new).push(queued.id);
-                }
-            }
-            None
+        let next = |source: ValidatorId, from: usize, taken: &Set<BatchId>| {
+            let mut rest = (from..).zip(self.shares[source.index()].queue.range(from..));
+            let (place, queued) =
+                rest.find(|(_, queued)| !taken.contains(&queued.id) && eligible(source, queued))?;
+            self.checked(queued.id).map(|_| (queued.turn, source, place, queued.id))
         };
         let sources = (0..self.shares.len() as u16).map(ValidatorId);
-        let mut heads: BTreeSet<_> =
-            sources.filter_map(|source| next(source, 0, &taken, &mut passed)).collect();
+        let mut heads: BTreeSet<_> = sources.filter_map(|source| next(source, 0, &taken)).collect();
         let mut selected = Vec::new();
-        while let Some((_, source, place, head)) = heads.pop_first() {
-            let mut free = vec![head];
-            while let Some(id) = free.pop() {
-                if self.checked(id).is_some() && taken.insert(id) {
-                    if id.bytes as usize > bytes_max || selected.len() == PROPOSAL_BATCHES_MAX {
-                        return selected;
-                    }
-                    bytes_max -= id.bytes as usize;
-                    selected.push(BatchRef { id, source });
-                    free.extend(passed.remove(&(source, id)).into_iter().flatten());
-                }
+        while let Some((_, source, place, id)) =
+            heads.pop_first().filter(|_| selected.len() < PROPOSAL_BATCHES_MAX)
+        {
+            if taken.insert(id) {
+                let Some(left) = bytes_max.checked_sub(id.bytes as usize) else { break };
+                bytes_max = left;
+                selected.push(BatchRef { id, source });
             }
-            heads.extend(next(source, place + 1, &taken, &mut passed));
+            heads.extend(next(source, place + 1, &taken));
         }
         selected
     }

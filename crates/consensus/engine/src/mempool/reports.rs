@@ -8,10 +8,6 @@
 //!    quarantine, rule 2 waits for that.
 //! 4. The leader *owes* a batch while a quorum calls it available. More than f of those are honest and tell the
 //!    leader the same, so rules 2 and 3 hold there, whatever liars say to whom.
-//! 5. A validator calls a batch available only beside the one before it, unless it knows that to be committed. A leader
-//!    that hears a batch called available without the one that it waits for [releases](super::pool) it: that one is
-//!    committed or given up, or somebody lies. So a leader that owes a batch either releases it, or hears the one before
-//!    called available by more than f honest validators, as if it owed that too.
 //!
 //! The same rules apply to the holdings in a [manifest](super::manifests), by which a long queue is reported.
 
@@ -241,19 +237,6 @@ impl Reports {
     pub fn vouched(&self, id: BatchId, outlook: &Outlook) -> Vec<BatchRef> {
         let named = self.committee.validators().map(|source| BatchRef { id, source });
         named.filter(|&batch| self.is_vouched(batch, outlook)).collect()
-    }
-
-    /// Rule 5: whether anybody calls the batch available and not the one `before`, in one list or one manifest's holdings.
-    pub fn goes_without(&self, batch: BatchRef, before: BatchId) -> bool {
-        let before = BatchRef { id: before, ..batch };
-        let exceeds = |count: Count, other: Count| {
-            count.available_at.iter().any(|its| !other.available_at.contains(its))
-        };
-        exceeds(self.count_of(batch), self.count_of(before))
-            || self.manifests.counts_of(batch).any(|(count, manifest, _)| {
-                let beside = self.manifests.counts_of(before).find(|(_, its, _)| *its == manifest);
-                exceeds(count, beside.map(|(count, ..)| count).unwrap_or_default())
-            })
     }
 
     /// Whom a leader should ask for which manifest.

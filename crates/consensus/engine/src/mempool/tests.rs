@@ -11,7 +11,7 @@ const OTHER: ValidatorId = ValidatorId(2);
 const LIAR: ValidatorId = ValidatorId(3);
 const SHARE_BYTES: usize = 1 << 20;
 const TRIP: Duration = ms(100);
-const FIRST: Rank = Rank { number: 1, after: None };
+const FIRST: BatchNumber = BatchNumber(1);
 
 fn committee() -> Committee {
     Committee::new(4)
@@ -148,111 +148,26 @@ fn whatever_a_follower_counts_as_owed_the_leader_fetches_and_proposes_despite_li
     assert!(leader.pool.loose_bytes() <= SHARE_BYTES);
 }
 
-/// Holds batches of the `source` that each follow the one before, and the first follows `after`.
-fn hold_chain(
-    mempool: &mut Mempool,
-    source: ValidatorId,
-    mut after: Option<BatchId>,
-    batches: &[Batch],
-) -> Vec<BatchRef> {
-    let link = |(number, batch): (u64, &Batch)| {
-        let held = hold(mempool, source, batch.clone());
-        mempool.pool.rank(held, Rank { number, after: after.replace(held.id) });
-        held
-    };
-    (10..).zip(batches).map(link).collect()
-}
-
-fn hear_all(mempool: &mut Mempool, from: &[ValidatorId], batches: &[BatchRef], available: bool) {
-    let overdue = batches.iter().map(|&batch| Overdue { batch, available }).collect();
-    let heartbeat = Heartbeat { overdue, ..Heartbeat::default() };
-    from.iter().for_each(|&from| mempool.take_heartbeat(from, &heartbeat));
-    mempool.review(&outlook(Time(0)), committee().validators().collect());
-}
-
-/// Its one honest holder may be the farthest of all, while the leader's deadline goes by the nearest quorum.
-#[test]
-fn a_leader_that_owes_a_batch_waits_for_none_that_only_liars_and_one_other_call_available() {
-    let (committee, now) = (Committee::new(7), Time(0));
-    let outlook = Outlook { quorum: 5, liars_max: 2, ..outlook(now) };
-    let hidden = BatchRef { id: batch(0, 100).id(), source: LIAR };
-    for (holders, is_awaited) in [(1, false), (2, false), (3, false), (4, false), (5, true)] {
-        let mut leader = Mempool::new(ME, committee, SHARE_BYTES, 1);
-        let owed = hold_chain(&mut leader, LIAR, Some(hidden.id), &[batch(1, 100)])[0];
-        for caller in 1..=5 {
-            let called = [owed].into_iter().chain((caller <= holders).then_some(hidden));
-            let overdue = called.map(|batch| Overdue { batch, available: true }).collect();
-            leader.take_heartbeat(ValidatorId(caller), &Heartbeat { overdue, ..Heartbeat::default() });
-        }
-        leader.review(&outlook, committee.validators().collect());
-        assert_eq!(leader.select(Set::default(), 0, None).is_empty(), is_awaited, "{holders} holders");
-    }
+fn hold_numbered(mempool: &mut Mempool, source: ValidatorId, number: u16) -> BatchRef {
+    let held = hold(mempool, source, batch(number, 100));
+    mempool.pool.sort_in(held, BatchNumber(number.into()));
+    held
 }
 
 #[test]
-fn no_time_ends_the_wait_for_the_batch_before() {
-    let (mut leader, first) = (mempool(), batch(0, 100));
-    let second = hold_chain(&mut leader, ORIGIN, Some(first.id()), &[batch(1, 100)])[0];
-    hear(&mut leader, &[ORIGIN, OTHER, LIAR], second, false);
-    let proposed = time_until(|now| {
-        leader.review(&outlook(now), committee().validators().collect());
-        !leader.select(Set::default(), 0, None).is_empty()
-    });
-    assert_eq!(proposed, None);
-    let first = hold(&mut leader, ORIGIN, first);
-    assert_eq!(leader.select(Set::default(), 0, None), [first, second]);
+fn batches_are_proposed_by_their_numbers_and_none_waits_for_one_that_is_missing() {
+    let mut leader = mempool();
+    let [fifth, second, third] = [5, 2, 3].map(|number| hold_numbered(&mut leader, ORIGIN, number));
+    assert_eq!(leader.select(Set::default(), 0, None), [second, third, fifth]);
 }
 
 #[test]
-fn a_batch_is_called_available_only_beside_the_one_before_or_after_its_commit() {
-    let mut follower = mempool();
-    let batches =
-        hold_chain(&mut follower, ORIGIN, None, &Vec::from_iter((0..9).map(|number| batch(number, 100))));
-    follower.take_manifest(ORIGIN, batches[1..].iter().map(|batch| batch.id).collect(), Some(Time(0)));
-    // The origin's own choice pushes the first out of the list, and the manifest leaves it out too.
-    hear_all(&mut follower, &[ORIGIN, OTHER, LIAR], &batches, false);
-    hear_all(&mut follower, &[ORIGIN], &batches[1..], false);
-    let called = |follower: &mut Mempool| {
-        let (overdue, holdings) = follower.report(&outlook(Time(0)), &idle(), Height(0));
-        (overdue.iter().filter(|its| its.available).count(), holdings[0].available[0].count_ones())
-    };
-    assert_eq!(called(&mut follower), (0, 0));
-    commit(&mut follower.pool, batches[0]);
-    assert_eq!(called(&mut follower), (8, 8));
-}
-
-#[test]
-fn ranks_that_form_a_ring_hold_up_no_batch_that_is_owed() {
-    let (mut leader, ring) = (mempool(), [batch(0, 100), batch(1, 100)]);
-    let ring = hold_chain(&mut leader, LIAR, Some(ring[1].id()), &ring);
-    hear_all(&mut leader, &[ORIGIN, OTHER], &ring, true);
-    assert_eq!(leader.select(Set::default(), 0, None), ring);
-}
-
-#[test]
-fn batches_that_wait_for_ever_keep_an_owed_one_neither_out_of_sight_nor_out_of_the_share() {
-    let (mut leader, owed) = (mempool(), batch(999, BATCH_BYTES_MAX));
-    let stuck: Vec<_> = (1..=200).map(|number| batch(number, SHARE_BYTES / 200 - 400)).collect();
-    let stuck = hold_chain(&mut leader, LIAR, Some(batch(0, 100).id()), &stuck);
-    hear_all(&mut leader, &[ORIGIN, OTHER, LIAR], &stuck, false);
-    let named = BatchRef { id: owed.id(), source: LIAR };
-    hear(&mut leader, &[ORIGIN, OTHER], named, true);
-    assert!(leader.add_reported(&outlook(Time(0)), &owed, OTHER, Rank { number: 999, after: None }));
-    leader.pool.get_mut(named.id).unwrap().checked = true;
-    assert_eq!(leader.select(Set::default(), 0, None), [named]);
-    assert!(leader.pool.loose_bytes() <= SHARE_BYTES);
-}
-
-#[test]
-fn a_leader_takes_a_reported_batch_only_from_one_that_has_had_it_from_its_origin() {
-    let (mut leader, mut holder, late) = (mempool(), mempool(), batch(0, 100));
-    hear(&mut leader, &[ORIGIN, OTHER], BatchRef { id: late.id(), source: ORIGIN }, false);
-    holder.pool.pin(late.id());
-    let taken = [None, Some(ORIGIN)].map(|origin| {
-        holder.add(Time(0), late.clone(), ORIGIN, origin);
-        leader.add_reported(&outlook(Time(0)), &late, OTHER, holder.pool.get(late.id()).unwrap().rank)
-    });
-    assert_eq!(taken, [false, true]);
+fn no_number_puts_a_batch_before_one_that_the_leader_may_owe() {
+    let mut leader = mempool();
+    let owed = hold_numbered(&mut leader, LIAR, 999);
+    hear(&mut leader, &[ORIGIN, OTHER], owed, true);
+    let pushy = hold_numbered(&mut leader, LIAR, 1);
+    assert_eq!(leader.select(Set::default(), 0, None), [owed, pushy]);
 }
 
 #[test]
@@ -531,27 +446,4 @@ fn missing_pieces_give_a_leader_one_fetch_more_and_no_longer() {
         time_until(|now| follower.is_neglected(&outlook(now), &Progress { lacks_pieces, ..idle() }))
     };
     assert_eq!((missed_after(false), missed_after(true)), (Some(ms(500)), Some(ms(650))));
-}
-
-/// The search that this guards against took hundreds of times as long. The best of five runs leaves out any pauses.
-#[test]
-#[allow(clippy::disallowed_methods, clippy::disallowed_types)]
-fn ranks_add_little_to_the_work_of_reporting_a_liars_long_queue() {
-    let [plain, ranked] = [false, true].map(|has_ranks| {
-        let mut mempool = Mempool::new(ME, committee(), 16 << 20, 1);
-        quarantine(&mut mempool, LIAR);
-        let (proposed, now) = (batch(0, 9).id(), outlook(Time(0)));
-        for number in 1..=20_000 {
-            let held = hold(&mut mempool, LIAR, batch(number, 2));
-            mempool.pool.rank(held, Rank { number: number.into(), after: has_ranks.then_some(proposed) });
-        }
-        let progress = Progress { proposed: [proposed].into_iter().collect(), ..idle() };
-        let run = |_| {
-            let start = std::time::Instant::now();
-            assert_eq!(mempool.report(&now, &progress, Height(0)).0.len(), REPORTS_PER_ORIGIN_MAX);
-            start.elapsed()
-        };
-        (0..5).map(run).min().unwrap()
-    });
-    assert!(ranked < plain * 20 + ms(100), "{ranked:?} against {plain:?}");
 }

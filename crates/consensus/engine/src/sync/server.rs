@@ -41,7 +41,7 @@ pub fn answer_from_memory(request: &Request, chain: &Chain, mempool: &Mempool) -
                 batches
                     .iter()
                     .filter_map(|&id| mempool.pool.get(id).filter(|held| held.checked))
-                    .map(|held| Message::Fetched(held.batch.clone(), held.rank))
+                    .map(|held| Message::Fetched(held.batch.clone(), held.number))
                     .collect(),
             )
         }

@@ -14,7 +14,7 @@ use switchyard_types::link::PIECE_FRAME_BYTES;
 use switchyard_types::*;
 
 use super::packing::{EXPANSION_MAX, pack, unpack};
-use super::{Message, Rank, SignedMark, WireNote};
+use super::{BatchNumber, Message, SignedMark, WireNote};
 
 const LEAF: HashDomain = HashDomain::new("switchyard 3 piece");
 const BRANCH: HashDomain = HashDomain::new("switchyard 3 pieces");
@@ -241,6 +241,6 @@ impl Parcel {
     /// The same, as its author would send it directly. The batches come first.
     pub fn messages(&self, epoch: EpochNumber) -> impl Iterator<Item = Message> {
         let note = Message::Note { epoch, note: self.note.clone(), mark: self.mark };
-        self.batches.iter().cloned().map(|batch| Message::Batch(batch, Rank::default())).chain([note])
+        self.batches.iter().cloned().map(|batch| Message::Batch(batch, BatchNumber::default())).chain([note])
     }
 }

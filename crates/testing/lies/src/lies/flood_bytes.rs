@@ -2,7 +2,7 @@
 //!
 //! Among them are well-signed batches that no other validator gets, and that pay nobody.
 
-use switchyard_engine::wire::{Message, Rank};
+use switchyard_engine::wire::{BatchNumber, Message};
 use switchyard_types::limits::*;
 
 use super::Lie;
@@ -19,8 +19,8 @@ impl Lie for FloodBytes {
         let honest = pen.honest();
         let message = match pen.dice.below(4) {
             0 => Message::Stored(vec![0; BATCH_BYTES_MAX]),
-            1 => Message::Fetched(pen.junk(SUBMISSION_TRANSFERS_MAX), Rank::default()),
-            _ => Message::Batch(pen.junk(SUBMISSION_TRANSFERS_MAX), Rank::default()),
+            1 => Message::Fetched(pen.junk(SUBMISSION_TRANSFERS_MAX), BatchNumber::default()),
+            _ => Message::Batch(pen.junk(SUBMISSION_TRANSFERS_MAX), BatchNumber::default()),
         };
         pen.send(&[honest[self.turn % honest.len()]], &message);
     }

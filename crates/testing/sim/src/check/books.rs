@@ -25,7 +25,11 @@ impl Books {
     }
 
     pub fn height_of(&self, submission: &Submission) -> Option<Height> {
-        self.included.get(&(submission.content.scope(), submission.content.id)).copied()
+        self.height_of_id(submission.content.scope(), submission.content.id)
+    }
+
+    pub fn height_of_id(&self, scope: Scope, id: SubmissionId) -> Option<Height> {
+        self.included.get(&(scope, id)).copied()
     }
 
     pub fn check_balance(&self, height: Height, account: AccountId, found: u64) -> Result<(), Violation> {
@@ -44,6 +48,14 @@ impl Books {
             let (id, second) = (submission.content.id, block.header.height);
             if let Some(first) = self.included.insert((submission.content.scope(), id), second) {
                 return Err(Violation::AppliedTwice { id, first, second });
+            }
+            if submission
+                .content
+                .terms
+                .after
+                .is_some_and(|after| self.height_of_id(after.scope, after.id).is_none())
+            {
+                return Err(Violation::OutOfOrder { id });
             }
             if !self.is_authorised(submission) {
                 return Err(Violation::Forged { id });

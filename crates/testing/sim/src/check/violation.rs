@@ -28,6 +28,8 @@ pub enum Violation {
     AppliedTwice { id: SubmissionId, first: Height, second: Height },
     #[error("submission {id} moves money without its owner's signature")]
     Forged { id: SubmissionId },
+    #[error("submission {id} was included before the one that it comes after")]
+    OutOfOrder { id: SubmissionId },
     #[error("submission {id} has the outcome {outcome:?}, which the balances do not bear out")]
     WrongOutcome { id: SubmissionId, outcome: Outcome },
     #[error("account {account} holds {found} at height {height}, not {expected}")]

@@ -113,6 +113,18 @@ impl Cluster {
         self.payment_with_reference(transfers, "")
     }
 
+    /// Signs a `payment` anew, to come after another.
+    pub fn after(&self, before: &Submission, payment: Submission) -> Submission {
+        let Scope::Account(payer) = payment.content.scope() else { panic!("it is no payment") };
+        let mut content = payment.content;
+        content.terms.after = Some(After { scope: before.content.scope(), id: before.content.id });
+        Submission::sign(&self.network_id, self.account_key(payer), content)
+    }
+
+    pub fn account_key(&self, account: AccountId) -> &SecretKey {
+        &self.clients.account_keys[account.0 as usize]
+    }
+
     /// Nearly fills a batch.
     pub fn largest_payment(&mut self) -> Submission {
         self.payment_with_reference(SUBMISSION_TRANSFERS_MAX, &"r".repeat(REFERENCE_BYTES_MAX))

@@ -151,11 +151,7 @@ impl Cluster {
         let source = &self.machines[machine];
         let verdict = self.witness.saw_commit(source.validator, &source.saved, commit);
         self.enforce(machine, verdict);
-        for Step { batches, execution, .. } in &commit.steps {
-            for batch in &batches[..execution.batches_used as usize] {
-                self.process(machine).own_batches.remove(&batch.id());
-            }
-        }
+        self.end_own_batches(machine, commit);
         let Some(last) = commit.headers().next_back() else { return };
         self.process(machine).height = last.height;
         if let Some(next) = &last.next_epoch {

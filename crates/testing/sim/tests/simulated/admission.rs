@@ -1,6 +1,6 @@
 //! Validators that send junk, floods or private batches, and what that costs the others.
 
-use switchyard_engine::wire::{Message, Overdue, Rank};
+use switchyard_engine::wire::{BatchNumber, Message, Overdue};
 
 use crate::fixture::*;
 
@@ -10,7 +10,7 @@ fn a_validator_that_sends_junk_is_rationed_and_the_others_are_not() {
     let (liar, honest) = (3, [0, 1, 2]);
     let before = cluster.machines[1].data_disk.used();
     for _ in 0..200 {
-        let junk = Message::Batch(batch_of(&junk(&mut cluster, 2000)), Rank::default());
+        let junk = Message::Batch(batch_of(&junk(&mut cluster, 2000)), BatchNumber::default());
         honest.iter().for_each(|&to| cluster.inject(liar, id(to), &junk));
         cluster.run_for(millis(25));
     }
@@ -39,7 +39,7 @@ fn floods_of_private_batches_neither_depose_a_leader_nor_hide_a_member_from_it()
                 for batch in private.into_iter().chain([hidden.clone()]) {
                     let named = BatchRef { id: batch.id(), source: id(liar) };
                     sent[to].insert(0, Overdue { batch: named, available: true });
-                    cluster.inject(liar, id(to), &Message::Batch(batch, Rank::default()));
+                    cluster.inject(liar, id(to), &Message::Batch(batch, BatchNumber::default()));
                 }
             }
             let lie = move |_: &mut liars::Pen, to: ValidatorId, mut message| {
@@ -84,7 +84,7 @@ fn batches_that_only_the_leader_gets_do_not_make_it_look_late() {
         for turn in 0..300 {
             everyone.iter().for_each(|&machine| drop(cluster.pay(machine)));
             if turn % 20 == 10 {
-                let private = Message::Batch(batch_of(&cluster.payment(transfers)), Rank::default());
+                let private = Message::Batch(batch_of(&cluster.payment(transfers)), BatchNumber::default());
                 cluster.inject(liars[turn / 100 % 2], id(leader), &private);
             }
             cluster.run_for(millis(20));
@@ -162,4 +162,43 @@ fn payments_that_lose_a_race_with_a_new_key_use_up_no_ration() {
     }
     assert!(!payments.iter().any(|payment| cluster.is_final(payment)));
     assert!(cluster.takes_submissions(3));
+}
+
+/// Whether a validator is shut out for passing on 4 MB that account 0 has signed under these `terms`.
+fn is_rationed_for(cluster: &mut Cluster, terms: Terms) -> bool {
+    for _ in 0..40 {
+        let content = Content { terms, ..junk(cluster, 2000).content };
+        let lapsed = Submission::sign(&cluster.genesis.id(), cluster.account_key(AccountId(0)), content);
+        cluster.submit(3, &lapsed);
+        cluster.run_for(millis(25));
+        assert!(!cluster.is_final(&lapsed));
+    }
+    !cluster.takes_submissions(3)
+}
+
+#[test]
+fn what_signs_another_generation_or_none_is_rationed() {
+    for terms in [Terms::of(Generation(Digest([9; 32]))), Terms::VERSION_2] {
+        assert!(is_rationed_for(&mut quiet(lean("pbft", 4)), terms));
+    }
+}
+
+#[test]
+fn a_fence_or_a_deadline_uses_up_a_ration_only_once_every_door_must_have_known_of_it() {
+    for has_fence in [true, false] {
+        let mut cluster = quiet(lean("pbft", 4));
+        let action = Action::Account { account: AccountId(0), order: AccountOrder::RaiseFence { number: 2 } };
+        let content = Content { action, ..junk(&mut cluster, 1).content };
+        let not_after = (!has_fence).then(|| Timestamp(content.id.time().0 - 1_000_000));
+        let terms = Terms { fence: has_fence.then_some(1), not_after, ..content.terms };
+        let raise = Submission::sign(&cluster.genesis.id(), cluster.account_key(AccountId(0)), content);
+        cluster.submit(0, &raise);
+        cluster.expect("the fence is raised", SOON, |cluster| cluster.is_final(&raise));
+        assert!(!is_rationed_for(&mut cluster, terms));
+        for _ in 0..2 {
+            cluster.run_for(seconds(125));
+            cluster.settle(0, &[0, 1, 2, 3], SOON);
+        }
+        assert!(is_rationed_for(&mut cluster, terms));
+    }
 }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use switchyard_engine::wire::{Message, Rank};
+use switchyard_engine::wire::{BatchNumber, Message};
 use switchyard_sim::liars::Starved;
 
 use crate::fixture::*;
@@ -345,7 +345,7 @@ fn one_withholder_makes_leaders_wary_of_large_batches_from_all() {
         keep_paying(cluster, 1);
         cluster.corrupt(6, liars::truthful());
         let (before, junk) = (fetched(cluster), batch_of(&cluster.largest_payment()));
-        cluster.inject(6, id(cluster.leader().unwrap()), &Message::Batch(junk, Rank::default()));
+        cluster.inject(6, id(cluster.leader().unwrap()), &Message::Batch(junk, BatchNumber::default()));
         let large = cluster.largest_payment();
         cluster.submit(1, &large);
         cluster.expect("an honest one commits", millis(600), |cluster| cluster.is_final(&large));

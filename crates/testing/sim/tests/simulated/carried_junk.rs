@@ -1,6 +1,6 @@
 //! A leader carries a liar's junk, and its proposals are then lost. The junk must not count as that leader's own.
 
-use switchyard_engine::wire::{Message, Rank};
+use switchyard_engine::wire::{BatchNumber, Message};
 
 use crate::fixture::*;
 
@@ -23,7 +23,7 @@ fn wait_of_the_last_leaders_client(junk_batches: usize) -> std::time::Duration {
     // The network loses the prepares for a moment, and then the leader.
     cluster.impose(Rule::one_way(&everyone, &everyone, Effect::Lose).only(&[Topic::Vote]));
     for _ in 0..junk_batches {
-        let junk = Message::Batch(batch_of(&junk(&mut cluster, 70)), Rank::default());
+        let junk = Message::Batch(batch_of(&junk(&mut cluster, 70)), BatchNumber::default());
         cluster.inject(liar, id(leader), &junk);
     }
     cluster.run_for(millis(150));

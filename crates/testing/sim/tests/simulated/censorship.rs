@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use switchyard_engine::wire::{Message, Rank};
+use switchyard_engine::wire::{BatchNumber, Message};
 
 use crate::fixture::*;
 
@@ -61,7 +61,7 @@ fn censor(mut cluster: Cluster, liars: &[MachineId], ends_epochs: bool, span: Du
         parent = (proposal.id(), proposal.sequence);
         for to in cluster.others(&[LEADER]) {
             for batch in &batches[119..] {
-                cluster.inject(LEADER, id(to), &Message::Batch(batch.clone(), Rank::default()));
+                cluster.inject(LEADER, id(to), &Message::Batch(batch.clone(), BatchNumber::default()));
             }
             cluster.inject(LEADER, id(to), &offer(epoch, &proposal));
         }

@@ -4,7 +4,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use switchyard_engine::wire::{Message, Overdue, Rank};
+use switchyard_engine::wire::{BatchNumber, Message, Overdue};
 
 use crate::fixture::*;
 use crate::summonses::COMPLAINT;
@@ -42,7 +42,7 @@ fn depose(
     }
     // The sender gets itself quarantined, and stays so by giving each validator a batch of its own.
     let leader = cluster.leader().unwrap();
-    let private = Message::Batch(batch_of(&junk(&mut cluster, 1)), Rank::default());
+    let private = Message::Batch(batch_of(&junk(&mut cluster, 1)), BatchNumber::default());
     cluster.inject(sender, id(leader), &private);
     cluster.run_for(seconds(1));
     let view = cluster.status(honest[0]).unwrap().round;
@@ -51,7 +51,7 @@ fn depose(
     for turn in 0..300 {
         if turn % 20 == 0 {
             for &machine in &honest {
-                let private = Message::Batch(batch_of(&junk(&mut cluster, 1)), Rank::default());
+                let private = Message::Batch(batch_of(&junk(&mut cluster, 1)), BatchNumber::default());
                 cluster.inject(sender, id(machine), &private);
             }
         }
@@ -62,7 +62,7 @@ fn depose(
             let bait = batch_of(&junk(&mut cluster, 1));
             let followers = honest.iter().filter(|&&machine| machine != now_leading).take(liars.len() + 1);
             for &machine in followers.chain([&now_leading]) {
-                cluster.inject(sender, id(machine), &Message::Batch(bait.clone(), Rank::default()));
+                cluster.inject(sender, id(machine), &Message::Batch(bait.clone(), BatchNumber::default()));
             }
             *baits.borrow_mut() = vec![(bait.id(), now_leading)];
         }

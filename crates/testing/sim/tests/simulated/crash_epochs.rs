@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use switchyard_engine::Input;
-use switchyard_engine::wire::{Heartbeat, Message, Rank, Report};
+use switchyard_engine::wire::{BatchNumber, Heartbeat, Message, Report};
 
 use crate::fixture::*;
 
@@ -90,7 +90,7 @@ fn liars_offer_laggards_a_rival(validators: usize, sealer_restarts: bool) {
             .collect();
     let rival = fork.last().unwrap();
     for &laggard in laggards {
-        cluster.inject(0, id(laggard), &Message::Batch(batch.clone(), Rank::default()));
+        cluster.inject(0, id(laggard), &Message::Batch(batch.clone(), BatchNumber::default()));
         fork.iter().for_each(|entry| cluster.inject(0, id(laggard), &offer(PILOT, entry)));
         for &liar in liars {
             let ack = vote(&mut cluster, liar, PILOT, acknowledgement(rival));
@@ -237,7 +237,7 @@ fn one_entry_from_the_future_does_not_end_the_ledger() {
     let entry = entry(last_seal(&cluster), 3, Timestamp(u64::MAX), &batch);
     cluster.kill(3);
     for to in 0..3 {
-        cluster.inject(3, id(to), &Message::Batch(batch.clone(), Rank::default()));
+        cluster.inject(3, id(to), &Message::Batch(batch.clone(), BatchNumber::default()));
         cluster.inject(3, id(to), &offer(PILOT, &entry));
     }
     cluster.run_for(seconds(10));
@@ -393,7 +393,10 @@ fn laggard_refuses_forged_payment(keys: usize, is_spliced: bool) {
         cluster.run_for(millis(20));
     }
     assert_eq!(cluster.status(6).unwrap().peers[0].offences, 0);
-    cluster.give(6, Input::Frame { from: id(0), frame: Message::Fetched(batch, Rank::default()).encode() });
+    cluster.give(
+        6,
+        Input::Frame { from: id(0), frame: Message::Fetched(batch, BatchNumber::default()).encode() },
+    );
     cluster.run_for(millis(200));
     assert_eq!((cluster.status(6).unwrap().peers[0].offences, cluster.height(6)), (1, height));
 }
@@ -468,7 +471,7 @@ fn a_false_log_cannot_stall_a_switch_after_a_power_cut_just_as_it_is_final() {
         let first = entry(base, 6, cluster.true_wall_clock(), &batch);
         cluster.pause(6);
         for &to in &honest {
-            cluster.inject(6, id(to), &Message::Batch(batch.clone(), Rank::default()));
+            cluster.inject(6, id(to), &Message::Batch(batch.clone(), BatchNumber::default()));
             for entry in std::iter::successors(Some(first.clone()), after).take(20) {
                 cluster.inject(6, id(to), &offer(PILOT, &entry));
             }

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use switchyard_engine::wire::{Message, Overdue, Rank};
+use switchyard_engine::wire::{BatchNumber, Message, Overdue};
 
 use crate::fixture::*;
 
@@ -58,7 +58,7 @@ impl Plot {
     }
 
     /// The first liar gives the `holders` a batch, and all the liars report it.
-    fn give(&mut self, holders: &[MachineId], payment: &Submission, rank: Rank, available: bool) {
+    fn give(&mut self, holders: &[MachineId], payment: &Submission, rank: BatchNumber, available: bool) {
         let (origin, batch) = (self.liars[0], batch_of(payment));
         for &to in holders {
             self.cluster.inject(origin, id(to), &Message::Batch(batch.clone(), rank));
@@ -72,7 +72,7 @@ impl Plot {
     /// The near followers get it, and so do the liars' engines, which then join in any complaint.
     fn show(&mut self, payment: &Submission) {
         self.cluster.submit(self.liars[0], payment);
-        self.give(&[&self.near, &self.liars[1..]].concat(), payment, Rank::default(), true);
+        self.give(&[&self.near, &self.liars[1..]].concat(), payment, BatchNumber::default(), true);
     }
 
     fn expect_the_leader_to_order(&mut self, payment: &Submission) {
@@ -89,17 +89,16 @@ fn with_far_validators(scenario: impl Fn(&mut Plot)) {
     }
 }
 
-/// One batch stays a report short of a quorum. The leader alone is told that another follows one that never comes.
+/// One batch stays a report short of a quorum. The leader alone is told that another follows eight that never come.
 #[test]
 fn a_batch_that_is_sought_far_away_does_not_cost_the_leader_its_place() {
     with_far_validators(|plot| {
         let (hidden, shown) = (plot.bait(), plot.cluster.payment(1));
         let rest = plot.near[..plot.liars.len() - plot.far.len()].to_vec();
-        plot.give(&plot.far.clone(), &hidden, Rank::default(), false);
+        plot.give(&plot.far.clone(), &hidden, BatchNumber::default(), false);
         plot.cluster.run_for(millis(1300));
-        plot.give(&rest, &hidden, Rank::default(), false);
-        let never = batch_of(&plot.cluster.payment(1)).id();
-        plot.give(&[plot.leader], &shown, Rank { number: 9, after: Some(never) }, true);
+        plot.give(&rest, &hidden, BatchNumber::default(), false);
+        plot.give(&[plot.leader], &shown, BatchNumber(9), true);
         plot.show(&shown);
         plot.expect_the_leader_to_order(&shown);
     });
@@ -109,7 +108,7 @@ fn a_batch_that_is_sought_far_away_does_not_cost_the_leader_its_place() {
 fn a_leader_asks_near_holders_for_a_batch_that_it_owes() {
     with_far_validators(|plot| {
         let withheld = plot.bait();
-        plot.give(&plot.far.clone(), &withheld, Rank::default(), true);
+        plot.give(&plot.far.clone(), &withheld, BatchNumber::default(), true);
         plot.cluster.run_for(millis(1300));
         plot.show(&withheld);
         plot.expect_the_leader_to_order(&withheld);

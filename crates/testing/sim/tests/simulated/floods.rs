@@ -1,7 +1,7 @@
 //! Liars and clients that try to fill an honest validator's memory.
 
 use switchyard_engine::budget::{Budget, CAP_BYTES_DEFAULT};
-use switchyard_engine::wire::{Message, Rank, Request, WireNote};
+use switchyard_engine::wire::{BatchNumber, Message, Request, WireNote};
 use switchyard_types::limits::SUBMISSION_TRANSFERS_MAX;
 
 use crate::fixture::*;
@@ -64,7 +64,7 @@ fn a_flood_of_large_batches_and_requests_neither_breaks_the_cap_nor_starves_a_la
             let payments: Vec<_> = (0..3).map(|_| cluster.payment(SUBMISSION_TRANSFERS_MAX)).collect();
             let batch = Batch::of(&payments).unwrap();
             sent += batch.bytes().len();
-            cluster.inject(LIAR, id(2), &Message::Batch(batch, Rank::default()));
+            cluster.inject(LIAR, id(2), &Message::Batch(batch, BatchNumber::default()));
             cluster.inject(LIAR, id(0), &request);
             cluster.inject(LIAR, id(1), &request);
         }

@@ -1,6 +1,6 @@
 //! Votes and certificates that must not count.
 
-use switchyard_engine::wire::{Message, Rank};
+use switchyard_engine::wire::{BatchNumber, Message};
 use switchyard_sim::liars::Pen;
 
 use crate::fixture::*;
@@ -144,7 +144,7 @@ fn a_batch_is_obtained_although_a_liar_answers_with_other_bytes() {
         let other = batch_of(&cluster.payment(1));
         lie_with(cluster, 2, move |_, message| {
             matches!(message, Message::Fetched(..))
-                .then(|| vec![Message::Fetched(other.clone(), Rank::default())])
+                .then(|| vec![Message::Fetched(other.clone(), BatchNumber::default())])
         });
         cluster.impose(Rule::one_way(&[1], &[3], Effect::Lose).only(&[Topic::Batch]));
         cluster.impose(Rule::one_way(&[0], &[3], Effect::Delay(millis(150))).only(&[Topic::Batch]));

@@ -1,7 +1,7 @@
 //! Leaders that fill their followers' room with forks, and then fall silent.
 
 use switchyard_engine::budget::{PINNED_BYTES_MAX, PINNED_OR_UNWRITTEN_BYTES_MAX, PROPOSALS_BYTES_MAX};
-use switchyard_engine::wire::{Message, Rank, WireNote};
+use switchyard_engine::wire::{BatchNumber, Message, WireNote};
 use switchyard_types::limits::{MEMO_BYTES_MAX, PROPOSAL_BYTES_MAX};
 
 use crate::fixture::*;
@@ -48,7 +48,7 @@ fn fill_with_offers(cluster: &mut Cluster, liar: MachineId, victim: MachineId) {
         offer(cluster, victim, &proposal);
     }
     cluster.run_for(millis(20));
-    cluster.inject(liar, id(victim), &Message::Fetched(ballast, Rank::default()));
+    cluster.inject(liar, id(victim), &Message::Fetched(ballast, BatchNumber::default()));
     cluster.run_for(millis(20));
 }
 
@@ -82,7 +82,7 @@ pub fn show_backed_forks(cluster: &mut Cluster, liar: MachineId, victim: Machine
         let note = WireNote { body, quorums, proposals: vec![last.clone()], ..WireNote::default() };
         let note = Message::Note { epoch, note, mark: None };
         let proposals = Message::Proposals { epoch, proposals, certificate: None };
-        for message in [note, proposals, Message::Fetched(ballast.clone(), Rank::default())] {
+        for message in [note, proposals, Message::Fetched(ballast.clone(), BatchNumber::default())] {
             shown.iter().filter(|&&to| to != liar).for_each(|&to| cluster.inject(liar, id(to), &message));
             cluster.run_for(millis(10));
         }
@@ -90,7 +90,7 @@ pub fn show_backed_forks(cluster: &mut Cluster, liar: MachineId, victim: Machine
     cluster
         .others(&[victim, liar])
         .into_iter()
-        .for_each(|to| cluster.inject(liar, id(to), &Message::Fetched(rare.clone(), Rank::default())));
+        .for_each(|to| cluster.inject(liar, id(to), &Message::Fetched(rare.clone(), BatchNumber::default())));
 }
 
 #[test]

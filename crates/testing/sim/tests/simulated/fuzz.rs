@@ -1,6 +1,6 @@
 //! One validator sends the others arbitrary bytes, and real frames with bytes or fields changed.
 
-use switchyard_engine::wire::{Circle, Label, Message, Parcel, Piece, Plan, Rank, Request};
+use switchyard_engine::wire::{BatchNumber, Circle, Label, Message, Parcel, Piece, Plan, Request};
 
 use crate::fixture::*;
 use crate::relays::among_relays;
@@ -70,7 +70,7 @@ fn no_manifest_or_holdings_stop_a_validator_or_the_chain() {
                 let answer = Message::FetchedManifest { origin: id(liars[0]), batches: batches.clone() };
                 for to in cluster.others(&[liar, leader]) {
                     queue.iter().for_each(|its| {
-                        cluster.inject(liar, id(to), &Message::Batch(its.clone(), Rank::default()))
+                        cluster.inject(liar, id(to), &Message::Batch(its.clone(), BatchNumber::default()))
                     });
                     for mut message in [Message::Manifest(batches.clone()), answer.clone()] {
                         if cluster.dice.percent(30) {

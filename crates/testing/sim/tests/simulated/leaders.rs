@@ -1,6 +1,6 @@
 //! Leaders that are silent, slow, cut off or unfair.
 
-use switchyard_engine::wire::{Message, Overdue, Rank};
+use switchyard_engine::wire::{BatchNumber, Message, Overdue};
 
 use crate::fixture::*;
 
@@ -168,7 +168,7 @@ fn a_batch_proposed_again_moves_money_once() {
         let (liar, everyone) = (cluster.leader().unwrap(), (0..4).map(id).collect());
         cluster.corrupt(liar, liars::equivocator(everyone, move |rival| rival.batches.push(again)));
         (0..4).for_each(|peer| {
-            cluster.inject(liar, id(peer), &Message::Batch(batch_of(&payment), Rank::default()))
+            cluster.inject(liar, id(peer), &Message::Batch(batch_of(&payment), BatchNumber::default()))
         });
         all_settle(cluster, &cluster.honest());
     });
@@ -180,7 +180,7 @@ fn a_committed_batch_shown_to_all_but_the_leader_does_not_depose_it() {
         let payment = cluster.settle(1, &cluster.everyone(), SOON);
         let (leader, round) = (cluster.leader().unwrap(), cluster.status(1).unwrap().round);
         (0..6).filter(|&peer| peer != leader).for_each(|peer| {
-            cluster.inject(6, id(peer), &Message::Batch(batch_of(&payment), Rank::default()))
+            cluster.inject(6, id(peer), &Message::Batch(batch_of(&payment), BatchNumber::default()))
         });
         cluster.run_for(seconds(2));
         assert_eq!(cluster.status(1).unwrap().round, round);
@@ -197,13 +197,13 @@ fn a_flood_of_private_batches_does_not_hide_from_the_leader_one_that_a_quorum_ho
             let followers = cluster.others(&[leader, liar]);
             for holders in followers.chunks(holders_of_each) {
                 for _ in 0..300 * holders.len() {
-                    let private = Message::Batch(batch_of(&cluster.payment(1)), Rank::default());
+                    let private = Message::Batch(batch_of(&cluster.payment(1)), BatchNumber::default());
                     holders.iter().for_each(|&holder| cluster.inject(liar, id(holder), &private));
                 }
             }
             cluster.run_for(millis(300));
             let payment = cluster.payment(1);
-            let hidden = Message::Batch(batch_of(&payment), Rank::default());
+            let hidden = Message::Batch(batch_of(&payment), BatchNumber::default());
             let batch = BatchRef { id: batch_of(&payment).id(), source: id(liar) };
             lie_with(cluster, liar, move |_, message| {
                 let Message::Heartbeat(mut heartbeat) = message else { return None };

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use switchyard_engine::wire::{Message, Rank};
+use switchyard_engine::wire::{BatchNumber, Message};
 use switchyard_protocol::Panel;
 use switchyard_types::limits::SUBMISSION_TRANSFERS_MAX;
 
@@ -41,7 +41,7 @@ fn wait_behind(validators: usize, transfers: usize) -> Duration {
     cluster.run_for(ONE_WAY * 4);
     let batch = batch_of(&junk(&mut cluster, transfers));
     let named = vec![BatchRef { id: batch.id(), source: id(LEADER) }];
-    cluster.inject(LEADER, id(stooge), &Message::Batch(batch, Rank::default()));
+    cluster.inject(LEADER, id(stooge), &Message::Batch(batch, BatchNumber::default()));
     let hidden = propose(&mut cluster, &[stooge], (Some(members), None), named);
     for &liar in &liars {
         let prepare = vote(&mut cluster, liar, epoch, hidden);
@@ -81,7 +81,7 @@ fn a_lone_seal_does_not_keep_an_idle_network_from_answering_reads() {
         batches: vec![BatchRef { id: batch.id(), source: id(LEADER) }],
     });
     for to in [stooge, 2] {
-        cluster.inject(LEADER, id(to), &Message::Batch(batch.clone(), Rank::default()));
+        cluster.inject(LEADER, id(to), &Message::Batch(batch.clone(), BatchNumber::default()));
         cluster.inject(LEADER, id(to), &offer(epoch, &proposal));
     }
     let slot = Slot { kind: PREPARE, round, sequence };

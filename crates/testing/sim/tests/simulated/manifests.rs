@@ -1,7 +1,7 @@
 //! A manifest makes the leader owe a whole queue. Lying origins must not be able to use that against an honest leader,
 //! and honest ones must not send one without need.
 
-use switchyard_engine::wire::{Message, Rank};
+use switchyard_engine::wire::{BatchNumber, Message};
 
 use crate::fixture::*;
 
@@ -33,7 +33,7 @@ fn keep_queues_from_the_leader(protocol: &'static str, validators: usize, queue_
             cluster.inject(liar, id(leader), &Message::Manifest(manifest[..1].to_vec()));
             for message in queue
                 .into_iter()
-                .map(|batch| Message::Batch(batch, Rank::default()))
+                .map(|batch| Message::Batch(batch, BatchNumber::default()))
                 .chain([Message::Manifest(manifest)])
             {
                 let others = followers.iter().filter(|to| **to != liar);
@@ -124,7 +124,7 @@ fn show_queue(
 ) -> Vec<BatchId> {
     submissions
         .iter()
-        .for_each(|its| show(cluster, liar, leader, Message::Batch(batch_of(its), Rank::default())));
+        .for_each(|its| show(cluster, liar, leader, Message::Batch(batch_of(its), BatchNumber::default())));
     submissions.iter().map(|its| batch_of(its).id()).collect()
 }
 
@@ -195,12 +195,12 @@ fn false_holdings_and_rival_manifests_make_nothing_owed_that_the_leader_cannot_f
             let manifest: Vec<_> = queue.iter().map(Batch::id).collect();
             for &to in honest[..holders].iter().chain([&accomplice]) {
                 queue[1..].iter().for_each(|its| {
-                    cluster.inject(liar, id(to), &Message::Batch(its.clone(), Rank::default()))
+                    cluster.inject(liar, id(to), &Message::Batch(its.clone(), BatchNumber::default()))
                 });
                 cluster.inject(liar, id(to), &Message::Manifest(manifest.clone()));
             }
             for &to in &honest[holders..] {
-                cluster.inject(liar, id(to), &Message::Batch(queue[0].clone(), Rank::default()));
+                cluster.inject(liar, id(to), &Message::Batch(queue[0].clone(), BatchNumber::default()));
                 cluster.inject(liar, id(to), &Message::Manifest(manifest[..299].to_vec()));
             }
         }

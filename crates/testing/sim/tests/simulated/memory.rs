@@ -1,6 +1,6 @@
 //! Weighs a flooded engine with the allocator, so that nothing rests on the engine's own count of its buffers.
 
-use switchyard_engine::wire::{Message, Rank, WireNote};
+use switchyard_engine::wire::{BatchNumber, Message, WireNote};
 
 use crate::fixture::*;
 
@@ -40,10 +40,12 @@ fn made_up(cluster: &mut Cluster, turn: u64) -> Statement {
 #[test]
 fn a_flood_of_any_kind_leaves_no_more_in_memory_than_its_senders_share() {
     let floods: [(&str, Flood); 5] = [
-        ("large batches", |cluster, _| Message::Batch(batch_of(&cluster.largest_payment()), Rank::default())),
-        ("small batches", |cluster, _| Message::Batch(batch_of(&cluster.payment(1)), Rank::default())),
+        ("large batches", |cluster, _| {
+            Message::Batch(batch_of(&cluster.largest_payment()), BatchNumber::default())
+        }),
+        ("small batches", |cluster, _| Message::Batch(batch_of(&cluster.payment(1)), BatchNumber::default())),
         ("batches that nobody asked for", |cluster, _| {
-            Message::Fetched(batch_of(&cluster.largest_payment()), Rank::default())
+            Message::Fetched(batch_of(&cluster.largest_payment()), BatchNumber::default())
         }),
         ("votes", |cluster, turn| {
             let statement = made_up(cluster, turn);

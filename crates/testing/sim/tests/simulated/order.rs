@@ -1,15 +1,20 @@
-//! Each origin's batches are ordered as it made them, however they reach the leader.
+//! Payments that each sign the one before are all included, and in that order, however their batches reach the leader.
 
-use switchyard_engine::wire::{Message, Rank};
+use switchyard_engine::wire::{BatchNumber, Message};
 
 use crate::fixture::*;
+
+fn next_payment(cluster: &mut Cluster, earlier: &[Submission]) -> Submission {
+    let payment = cluster.payment(1);
+    earlier.last().map_or(payment.clone(), |before| cluster.after(before, payment))
+}
 
 /// Has the `origin` make a batch every 15 ms. The `fault` is given each one's number.
 fn expect_order(cluster: &mut Cluster, origin: MachineId, mut fault: impl FnMut(&mut Cluster, usize)) {
     let mut payments = Vec::new();
     for number in 0..120 {
         fault(cluster, number);
-        payments.push(cluster.payment(1));
+        payments.push(next_payment(cluster, &payments));
         cluster.submit(origin, &payments[number]);
         cluster.run_for(millis(15));
     }
@@ -36,7 +41,7 @@ fn from_a_follower(scenario: impl Fn(&mut Cluster, MachineId, MachineId)) {
 }
 
 #[test]
-fn batches_keep_their_order_when_some_are_lost_on_the_way() {
+fn payments_keep_their_order_when_some_are_lost_on_the_way() {
     from_a_follower(|cluster, origin, _| {
         let mut cut = None;
         expect_order(cluster, origin, |cluster, number| match number {
@@ -48,7 +53,7 @@ fn batches_keep_their_order_when_some_are_lost_on_the_way() {
 }
 
 #[test]
-fn batches_keep_their_order_when_the_leader_must_fetch_them() {
+fn payments_keep_their_order_when_the_leader_must_fetch_them() {
     from_a_follower(|cluster, origin, leader| {
         cluster.impose(Rule::between(&[origin], &[leader], Effect::Disconnect));
         expect_order(cluster, origin, |_, _| {});
@@ -56,7 +61,7 @@ fn batches_keep_their_order_when_the_leader_must_fetch_them() {
 }
 
 #[test]
-fn batches_keep_their_order_when_the_holders_that_the_leader_asks_are_slow() {
+fn payments_keep_their_order_when_the_holders_that_the_leader_asks_are_slow() {
     for protocol in switchyard_modules::all() {
         let mut cluster = evenly_spread(protocol.name, 5, millis(2));
         println!("{}", protocol.name);
@@ -71,7 +76,7 @@ fn batches_keep_their_order_when_the_holders_that_the_leader_asks_are_slow() {
 
 /// The leader's own report makes a later batch available, while the lost one stays a report short.
 #[test]
-fn batches_keep_their_order_when_just_a_quorum_is_up_and_the_leader_loses_some() {
+fn payments_keep_their_order_when_just_a_quorum_is_up_and_the_leader_loses_some() {
     for (protocol, validators) in [("pbft", 4), ("panel", 7)] {
         let mut cluster = evenly_spread(protocol, validators, millis(40));
         let leader = cluster.leader().unwrap();
@@ -94,7 +99,7 @@ fn batches_keep_their_order_when_just_a_quorum_is_up_and_the_leader_loses_some()
 
 /// Its peers have to fetch its batches, so the origin is put in quarantine. Each lacks other batches than the rest.
 #[test]
-fn batches_keep_their_order_when_each_line_of_their_origins_loses_most() {
+fn payments_keep_their_order_when_each_line_of_their_origins_loses_most() {
     for protocol in switchyard_modules::all() {
         for stride in [2, 3, 5, 7] {
             let mut cluster = evenly_spread(protocol.name, 4, millis(2));
@@ -116,7 +121,7 @@ fn batches_keep_their_order_when_each_line_of_their_origins_loses_most() {
 }
 
 #[test]
-fn batches_keep_their_order_when_the_leader_dies_with_some_proposed() {
+fn payments_keep_their_order_when_the_leader_dies_with_some_proposed() {
     from_a_follower(|cluster, origin, leader| {
         expect_order(cluster, origin, |cluster, number| match number {
             20 => _ = cluster.impose(Rule::one_way(&[leader], &cluster.others(&[origin]), Effect::Lose)),
@@ -126,16 +131,18 @@ fn batches_keep_their_order_when_the_leader_dies_with_some_proposed() {
     });
 }
 
-/// It shows the leader a rank that the others never see, so they come to call its batch owed.
+/// It shows the leader numbers that the others never see: they fall, and leave gaps.
 #[test]
-fn an_origin_that_ranks_a_batch_after_one_that_never_comes_costs_the_leader_nothing() {
+fn an_origin_that_lies_about_its_batches_numbers_costs_the_leader_nothing() {
     for protocol in ["pbft", "panel"] {
         let mut cluster = evenly_spread(protocol, 7, millis(30));
         let leader = cluster.leader().unwrap();
-        let (liar, never) = (cluster.others(&[leader])[0], batch_of(&cluster.payment(1)).id());
+        let liar = cluster.others(&[leader])[0];
         let lie = move |_: &mut liars::Pen, to, mut message| {
-            if let Message::Batch(_, rank) = &mut message {
-                *rank = Rank { after: Some(never).filter(|_| to == id(leader)), ..*rank };
+            if let Message::Batch(_, number) = &mut message
+                && to == id(leader)
+            {
+                number.0 = u64::MAX - 2 * number.0;
             }
             vec![message]
         };
@@ -145,15 +152,14 @@ fn an_origin_that_ranks_a_batch_after_one_that_never_comes_costs_the_leader_noth
     }
 }
 
-/// A known issue. A client gives one payment to two validators, and each makes the same batch of it. That is ordered
-/// for the other validator, which frees the batch that follows it at the stream's.
+/// A client gives one payment to two validators, and each makes the same batch of it.
 #[test]
-#[should_panic(expected = "the second was ordered first")]
 fn a_batch_that_two_origins_make_does_not_let_the_next_one_pass() {
     let mut cluster = evenly_spread("pbft", 4, millis(2));
     let leader = cluster.leader().unwrap();
     let (origin, other) = (cluster.others(&[leader])[0], cluster.others(&[leader])[1]);
     let [first, copied, second] = [(); 3].map(|()| cluster.payment(1));
+    let second = cluster.after(&first, second);
     let cut = cluster.impose(Rule::one_way(&[origin], &[leader], Effect::Lose).only(&[Topic::Batch]));
     cluster.submit(origin, &first);
     cluster.run_for(millis(20));
@@ -168,29 +174,51 @@ fn a_batch_that_two_origins_make_does_not_let_the_next_one_pass() {
     assert!(first <= second, "the second was ordered first");
 }
 
-/// A known issue. The liar needs only the client's signature, which says nothing of what came before.
 #[test]
-#[should_panic(expected = "the second was ordered first")]
 fn a_liar_that_batches_anothers_submission_again_does_not_put_it_ahead() {
     run(lean("pbft", 4), |cluster| {
         let leader = cluster.leader().unwrap();
         let (origin, liar) = (cluster.others(&[leader])[0], cluster.others(&[leader])[1]);
         cluster.impose(Rule::one_way(&[origin], &[leader], Effect::Delay(millis(80))));
-        let payments = [(); 2].map(|()| {
+        let [first, second] = [(); 2].map(|()| cluster.payment(1));
+        let payments = [first.clone(), cluster.after(&first, second)];
+        for payment in &payments {
             cluster.run_for(millis(20));
-            cluster.pay(origin)
-        });
+            cluster.submit(origin, payment);
+        }
         cluster.run_for(millis(10));
         let Some(Message::Batch(seen, _)) = cluster.overheard.about(Topic::Batch).next_back() else {
             panic!("the liar has been sent no batch")
         };
         let mut submissions: Vec<_> = seen.submissions().map(|(submission, _)| submission).collect();
         submissions.push(cluster.payment(1));
-        let own = Message::Batch(Batch::of(&submissions).unwrap(), Rank::default());
+        let own = Message::Batch(Batch::of(&submissions).unwrap(), BatchNumber::default());
         cluster.others(&[liar]).into_iter().for_each(|to| cluster.inject(liar, id(to), &own));
         cluster
             .expect("both are committed", SOON, |cluster| payments.iter().all(|its| cluster.is_final(its)));
         let [first, second] = payments.map(|payment| cluster.witness.books.height_of(&payment));
         assert!(first <= second, "the second was ordered first");
+    });
+}
+
+/// The origin's batches reach the chain last to first, as a lying leader could order them. They are over twice the ration of junk.
+#[test]
+fn an_origin_whose_batches_are_reversed_is_not_shut_out_and_gets_them_all_included() {
+    let mut cluster = quiet(lean("pbft", 4));
+    let origin = cluster.others(&[cluster.leader().unwrap()])[0];
+    let mut payments = vec![cluster.largest_payment()];
+    for before in 0..40 {
+        let payment = cluster.largest_payment();
+        payments.push(cluster.after(&payments[before], payment));
+    }
+    for payment in payments[1..].iter().rev() {
+        cluster.submit(origin, payment);
+        cluster.run_for(millis(25));
+    }
+    cluster.run_for(millis(200));
+    assert!(cluster.takes_submissions(origin) && !payments.iter().any(|payment| cluster.is_final(payment)));
+    cluster.submit(origin, &payments[0]);
+    cluster.expect("all are committed", SOON, |cluster| {
+        payments.iter().all(|payment| cluster.is_final(payment))
     });
 }

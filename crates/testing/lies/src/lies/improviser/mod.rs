@@ -13,7 +13,7 @@ pub use habit::{Deed, Habit};
 use habit::{Subject, size};
 use reuse::Scrapbook;
 use scene::Scene;
-use switchyard_engine::wire::{Message, Rank, WireNote};
+use switchyard_engine::wire::{BatchNumber, Message, WireNote};
 use switchyard_types::*;
 
 use super::{Lie, Metronome};
@@ -130,7 +130,7 @@ impl Lie for Improviser {
                 Deed::Offer { transfers, gap }
                     if memory.metronome.beats(pen.now, *gap * pen.liars().len() as u32) =>
                 {
-                    Some(Message::Batch(pen.junk(*transfers), Rank::default()))
+                    Some(Message::Batch(pen.junk(*transfers), BatchNumber::default()))
                 }
                 _ => None,
             };
