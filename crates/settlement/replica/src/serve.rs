@@ -94,7 +94,7 @@ impl Reader {
             .history
             .batches(point, &asked[..count])?
             .into_iter()
-            .map(|batch| Message::Fetched(batch, Rank::default()))
+            .map(|batch| Message::Fetched(batch, BatchNumber::default()))
             .collect())
     }
 }

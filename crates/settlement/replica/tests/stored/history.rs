@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use switchyard_engine::wire::{Message, Rank, Request};
+use switchyard_engine::wire::{BatchNumber, Message, Request};
 use switchyard_replica::*;
 use switchyard_types::limits::ID_LATE_MAX;
 use switchyard_types::*;
@@ -103,7 +103,7 @@ fn a_peer_gets_the_rest_of_the_epoch_and_each_proposals_batches() {
             assert!(
                 served
                     .into_iter()
-                    .eq(batches.iter().cloned().map(|batch| Message::Fetched(batch, Rank::default())))
+                    .eq(batches.iter().cloned().map(|batch| Message::Fetched(batch, BatchNumber::default())))
             );
         }
         for after in [end_of(last).sequence, Sequence(u64::MAX)] {
