@@ -17,11 +17,9 @@ use crate::chain::Chain;
 use crate::health::Health;
 use crate::line::{Line, TRANSFER_MAX, TRICKLE_MAX};
 use crate::link::Link;
-use crate::parts::Jobs;
 use crate::race::{Kind, Plan, Verdict};
 use crate::roll::{ROLL_INTERVAL, Roll, roll_delay};
 use crate::setback::Setback;
-use crate::sieve::Sieve;
 use crate::silence::Lookout;
 use crate::standing::Witnessed;
 use crate::submit::IN_FLIGHT_MAX;
@@ -57,10 +55,6 @@ pub struct Client {
     pub(crate) overtime_for_one: Duration,
     /// See [`Self::for_bulk`].
     pub(crate) is_bulk: bool,
-    /// See [`Self::for_new_names`].
-    pub(crate) has_new_names: bool,
-    /// See [`Self::for_known_cuts`].
-    pub(crate) has_known_cuts: bool,
     /// A read waits at least this long for the last few validators, although they may all be liars.
     pub(crate) least_wait: Duration,
 }
@@ -80,8 +74,8 @@ pub(crate) struct Shared {
     pub roll: Arc<Mutex<Roll>>,
     /// As it was in the options. A clone's may be a mere patience.
     timeout: Duration,
-    pub sieve: Sieve,
-    pub jobs: Mutex<Jobs>,
+    /// See [`Client::learn_generation`].
+    pub asked_generation: std::sync::Once,
     /// See [`Client::connect_for_roll`].
     pub roll_connected: tokio::sync::OnceCell<()>,
     /// By id, and so oldest first. See [`Error::refusal_for_now`].
@@ -129,8 +123,7 @@ impl Client {
             unsent: Unsent::default(),
             roll: Arc::default(),
             timeout: options.timeout,
-            sieve: Sieve::new(),
-            jobs: Mutex::default(),
+            asked_generation: std::sync::Once::new(),
             roll_connected: Default::default(),
             refused_for_now: Mutex::default(),
             reads: Arc::new(Health::new(committee, READ_WAIT_ASSUMED)),
@@ -144,8 +137,6 @@ impl Client {
             timeout,
             overtime_for_one: TRANSFER_MAX,
             is_bulk: false,
-            has_new_names: false,
-            has_known_cuts: false,
             least_wait: Duration::ZERO,
         };
         only.map(|validator| client.checked_link(validator)).transpose()?;

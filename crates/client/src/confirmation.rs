@@ -36,9 +36,7 @@ impl Confirmation {
     /// same name and action.
     pub fn is_for(&self, content: &Content) -> bool {
         let first = &self.entry().submission.content;
-        first.name == content.name
-            && first.action == content.action
-            && (first.id == content.id || content.name.is_some())
+        content.repeats(first) && (first.id == content.id || content.name.is_some())
     }
 
     pub fn entry(&self) -> &Entry {

@@ -6,6 +6,11 @@ use switchyard_types::*;
 use crate::race::is_for_now;
 use crate::{Bookmark, Confirmation, FileError};
 
+const HAS_SUCCEEDED: &str = "a line that was to be tried again has not been refused, so nothing was sent";
+const NO_REFUSAL: &str = "the chain holds no such refusal under that name, so nothing was sent. If the job is unfinished, \
+                          or a recovery has undone it, run the job itself again first";
+const MAY_BE_PAID: &str = "Some may have been paid: check a statement of that time before you pay any under a new name";
+
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
@@ -18,6 +23,12 @@ pub enum Error {
     Address { validator: ValidatorId, address: String, reason: String },
     #[error("only a test network's keys can be derived")]
     NotTestNetwork,
+    /// The [`Keys`](crate::Keys) lack a key, or their device has failed.
+    #[error("{detail}")]
+    Signing { detail: String },
+    /// A retry has sent nothing, since the chain does not hold the refusal of this `line`, or does not hold the whole job.
+    #[error("{}", if *has_succeeded { HAS_SUCCEEDED } else { NO_REFUSAL })]
+    NotRefused { line: Option<usize>, has_succeeded: bool },
 
     /// More validators say so than can lie. A client bound to one validator takes that one's word for
     /// every cause but [`Cause::Expired`].
@@ -30,6 +41,14 @@ pub enum Error {
         first.height()
     )]
     UsedBeforeUpgrade { first: Confirmation },
+    /// An earlier version began the job, so its name takes no further line. `open` has the places of the lines without a
+    /// result, counted from 0. Unless they `are_unpaid`, the old records do not show whether they were paid.
+    #[error(
+        "an earlier release began this job, and its name has been closed since the upgrade. {} of its lines have no result. {}",
+        open.len(),
+        if *are_unpaid { "They are unpaid: pay just those under a new name" } else { MAY_BE_PAID }
+    )]
+    UnfinishedAtUpgrade { open: Vec<usize>, are_unpaid: bool },
     /// The ledger's refusal of an order, for calls that go on after its receipt.
     #[error("the ledger refused it: {}", outcome.name())]
     Rejected { outcome: Outcome },
@@ -55,6 +74,9 @@ pub enum Error {
     /// Nothing was submitted.
     #[error("{detail}")]
     Unavailable { detail: String },
+    /// Another list is claiming the same name, and neither has won yet. No line was submitted.
+    #[error("{detail}")]
+    Undecided { detail: String },
     /// More validators have pruned it than can lie, but one that gives no answer now may hold it.
     #[error("{detail}")]
     MaybePruned { detail: String },

@@ -6,209 +6,198 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use switchyard_api::question::Call;
-use switchyard_api::{
-    NamePart, NamesReply, NamesRequest, READ_NAMES_MAX, REPLY_NAMES_BYTES, UsedBy, name_part,
-};
+use switchyard_api::{Cause, NameQuery, NamesReply, NamesRequest, REPLY_NAMES_BYTES, name_query};
 use switchyard_types::*;
 
 use crate::link::Link;
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::{Setback, decode};
-use crate::{Client, Confirmation, Error, now};
+use crate::{Client, Error};
 
 const REQUESTS_AT_ONCE: usize = 4;
-const BULK_PARTS_MIN: usize = 100;
-const ANY_JOB: [u8; 16] = [0; 16];
+/// So many fit one request, even under the longest name.
+const QUERIES_PER_REQUEST: usize = 2048;
+const BULK_QUERIES_MIN: usize = 100;
+
+pub(crate) const HISTORY_UNKNOWN: &str = "an earlier release may have used this name, and the members have not imported \
+    the old names yet. Named payments of accounts from before the upgrade wait for that import, which the manual's page \
+    on upgrades describes. Payments without a name go on";
+
+/// A scope, and the line or old part from which its results are wanted.
+type Query = (Scope, u32);
 
 #[derive(Clone, Debug, Default)]
 pub struct FirstUses {
-    /// In the order asked. None stands for a part that has not been used so far.
+    /// In the order asked. None stands for a submission that no block has included so far.
     pub uses: Vec<Option<FirstUse>>,
-    /// One for each of `uses`. It is empty where the validators have not said.
-    pub(crate) used_by: Vec<UsedBy>,
-    /// A validator that answered says that it has no receipts from before this block.
-    pub oldest: Height,
-    /// The blocks before this one are of version 1.
-    upgrade: Height,
-}
-
-fn has_lapsed(used_at: Timestamp) -> bool {
-    now() > used_at + limits::VERSION_1_NAME_LIFETIME
-}
-
-impl Confirmation {
-    /// Whether this is a name's use in version 1 and over a week old. Under that version's rules, the name would
-    /// have been free for a new payment by now.
-    pub fn had_lapsed(&self) -> bool {
-        let (header, name) = (self.header(), &self.entry().submission.content.name);
-        name.is_some() && header.protocol.is_none() && has_lapsed(header.time)
-    }
-}
-
-impl FirstUses {
-    /// Whether the use is in a block of version 1.
-    pub fn is_old(&self, first: &FirstUse) -> bool {
-        first.height < self.upgrade
-    }
-
-    /// As [`Confirmation::had_lapsed`].
-    pub fn had_lapsed(&self, first: &FirstUse) -> bool {
-        self.is_old(first) && has_lapsed(first.time)
-    }
-
-    /// Whether the use at this `place` is of a submission that another payer led. That payer has its result.
-    pub fn is_further_payer(&self, place: usize) -> bool {
-        let is_plainly_so = |first: &FirstUse| first.result.is_none() && !self.is_old(first);
-        self.used_by[place].is_further_payer || self.uses[place].as_ref().is_some_and(is_plainly_so)
-    }
-
-    /// Whether the validators say that the use at this `place` is of a submission with another name or action than those
-    /// whose hash is `mark`.
-    pub fn has_other_contents(&self, place: usize, mark: [u8; 8]) -> bool {
-        let contents = &self.used_by[place].contents;
-        self.is_further_payer(place) || !contents.is_empty() && *contents != mark[..]
-    }
-
-    fn extend(&mut self, more: Self) {
-        self.uses.extend(more.uses);
-        self.used_by.extend(more.used_by);
-        (self.oldest, self.upgrade) = (self.oldest.max(more.oldest), more.upgrade);
-    }
 }
 
 impl Client {
-    /// The first uses of any number of a name's parts, each the same from more validators than can lie.
+    /// The state of the name `label` in each of `scopes`, with all its results. More validators than can lie vouch for each.
+    /// Earlier versions could let several jobs use one name. The state is then that of `job`, if it is one of them.
+    pub async fn name_states(
+        &self,
+        label: &str,
+        job: Option<&[u8; 16]>,
+        scopes: &[Scope],
+    ) -> Result<Vec<NameState>, Error> {
+        let job = job.map(|job| Bytes::copy_from_slice(job)).unwrap_or_default();
+        let name = &NameQuery { name: label.into(), job, ..NameQuery::default() };
+        let client = if scopes.len() >= BULK_QUERIES_MIN { &self.for_bulk() } else { self };
+        loop {
+            let generation = self.generation();
+            let pages: Vec<_> =
+                scopes.chunks(QUERIES_PER_REQUEST).map(|page| client.whole_states(name, page)).collect();
+            let states = stream::iter(pages).buffered(REQUESTS_AT_ONCE).try_concat().await;
+            if self.generation() == generation {
+                return states;
+            }
+        }
+    }
+
+    /// For each scope, the result of its submission with that number under the name `label`, counted from 0.
     pub async fn first_uses(&self, label: &str, parts: &[(Scope, u32)]) -> Result<FirstUses, Error> {
-        self.witnessed_uses(label, &ANY_JOB, parts).await
+        let scopes: Vec<_> = parts.iter().map(|(scope, _)| *scope).collect();
+        let first_use = |(state, (_, part)): (NameState, &Query)| match state {
+            NameState::Unused => Ok(None),
+            NameState::HistoryUnknown => Err(history_unknown()),
+            NameState::Closed(name) => Ok(name.parts.into_iter().nth(*part as usize).map(|old| old.first)),
+            NameState::Job(JobProgress { job, cuts, .. }) => Ok(cuts.get(*part as usize).map(|cut| {
+                let result = FirstResult::new(cut.id, cut.index, &Vec::from_iter(cut.results.outcomes()));
+                FirstUse { height: cut.height, time: cut.time, job, result: Some(result) }
+            })),
+        };
+        let states = self.name_states(label, None, &scopes).await?;
+        Ok(FirstUses { uses: states.into_iter().zip(parts).map(first_use).collect::<Result<_, _>>()? })
     }
 
-    /// The same. But where version 1 let the name be used several times, a use by this `job` goes before a newer one.
-    /// An old use by another job then takes every validator's answer, and the error is [`Error::MaybePruned`] without.
-    pub async fn uses_by_job(
-        &self,
-        label: &str,
-        job: &[u8; 16],
-        parts: &[(Scope, u32)],
-    ) -> Result<FirstUses, Error> {
-        let mut found = self.witnessed_uses(label, job, parts).await?;
-        self.prefer_own_uses(label, job, parts, &mut found).await?;
-        Ok(found)
-    }
-
-    pub(crate) async fn witnessed_uses(
-        &self,
-        label: &str,
-        job: &[u8; 16],
-        parts: &[(Scope, u32)],
-    ) -> Result<FirstUses, Error> {
-        let name =
-            &NamesRequest { name: label.into(), job: Bytes::copy_from_slice(job), ..Default::default() };
-        let prefer = parts.first().and_then(|(scope, _)| self.validator_for(*scope));
-        let plan = Plan { kind: Kind::Read, prefer, width: self.witnesses(), queues: false };
-        let client = if parts.len() >= BULK_PARTS_MIN { &self.for_bulk() } else { self };
-        let pages: Vec<_> =
-            parts.chunks(READ_NAMES_MAX).map(|page| client.agreed_uses(name, page, plan)).collect();
-        let (mut all, mut pages) = (FirstUses::default(), stream::iter(pages).buffered(REQUESTS_AT_ONCE));
-        while let Some(page) = pages.try_next().await? {
-            all.extend(page);
+    async fn whole_states(&self, name: &NameQuery, scopes: &[Scope]) -> Result<Vec<NameState>, Error> {
+        let mut states = vec![NameState::Unused; scopes.len()];
+        let mut wanted: Vec<_> = (0..scopes.len()).map(|place| (place, 0)).collect();
+        while !wanted.is_empty() {
+            let queries: Vec<_> = wanted.iter().map(|(place, start)| (scopes[*place], *start)).collect();
+            let pieces = self.agreed_states(name, &queries).await?;
+            let unanswered = wanted.split_off(pieces.len());
+            for ((place, _), piece) in std::mem::replace(&mut wanted, unanswered).into_iter().zip(pieces) {
+                append(&mut states[place], piece);
+                wanted.extend(next_start(&states[place]).map(|start| (place, start)));
+            }
         }
-        Ok(all)
+        Ok(states)
     }
 
-    /// Each part needs the word of as many validators as `plan` is wide.
-    async fn agreed_uses(
-        &self,
-        name: &NamesRequest,
-        parts: &[(Scope, u32)],
-        plan: Plan,
-    ) -> Result<FirstUses, Error> {
-        let mut all = FirstUses::default();
-        while all.uses.len() < parts.len() {
-            let parts = parts[all.uses.len()..].iter().map(name_part).collect();
-            let (request, mut answers) = (NamesRequest { parts, ..name.clone() }, Vec::new());
-            let judge = |answer| {
-                answers.push(answer);
-                match agreed(&answers, plan.width) {
-                    agreed if agreed.uses.is_empty() => {
-                        Verdict::Needs(plan.width.saturating_sub(answers.len()).max(1))
-                    }
-                    agreed => Verdict::Done(agreed),
-                }
+    /// The states of the first few `queries`, and of one at least.
+    async fn agreed_states(&self, name: &NameQuery, queries: &[Query]) -> Result<Vec<NameState>, Error> {
+        let query = |&(scope, start): &Query| {
+            let scope = match scope {
+                Scope::Account(account) => name_query::Scope::Account(account.0),
+                Scope::Member(member) => name_query::Scope::Member(member.0.into()),
             };
-            all.extend(
-                self.race(plan, |validator| ask(self.link(validator).clone(), request.clone()), judge)
-                    .await?,
-            );
+            NameQuery { scope: Some(scope), start, ..name.clone() }
+        };
+        let mut request = NamesRequest::default();
+        request.queries.extend(queries.iter().map(query));
+        let (witnesses, mut answers) = (self.witnesses(), Vec::new());
+        let judge = |answer| {
+            answers.push(answer);
+            match agreed(&answers, witnesses) {
+                agreed if agreed.is_empty() => Verdict::Needs(witnesses.saturating_sub(answers.len()).max(1)),
+                agreed => Verdict::Done(agreed),
+            }
+        };
+        let plan =
+            Plan { kind: Kind::Read, prefer: self.validator_for(queries[0].0), width: witnesses, queues: false };
+        self.race(plan, |validator| ask(self.link(validator).clone(), request.clone()), judge).await
+    }
+}
+
+pub(crate) fn history_unknown() -> Error {
+    Error::Refused { cause: Cause::HistoryUnknown, detail: HISTORY_UNKNOWN.into() }
+}
+
+fn append(state: &mut NameState, piece: NameState) {
+    match (state, piece) {
+        (NameState::Job(known), NameState::Job(piece)) => {
+            known.cuts.extend(piece.cuts);
+            known.done = piece.done;
         }
-        Ok(all)
+        (NameState::Closed(known), NameState::Closed(piece)) => {
+            known.parts.extend(piece.parts);
+            known.has_more = piece.has_more;
+        }
+        (state, piece) => *state = piece,
     }
 }
 
-/// As far as so many `witnesses` agree on each part. Honest answers differ while a job is running, so whole
-/// answers might never agree.
-fn agreed(answers: &[FirstUses], witnesses: usize) -> FirstUses {
-    fn common<T: PartialEq>(words: impl Iterator<Item = T> + Clone, witnesses: usize) -> Option<T> {
-        words.clone().find(|word| words.clone().filter(|other| other == word).count() >= witnesses)
+/// Where the results go on, if `state` lacks some.
+fn next_start(state: &NameState) -> Option<u32> {
+    match state {
+        NameState::Job(JobProgress { done, cuts, .. }) => {
+            Some(cuts.last().map_or(0, |last| last.offsets().end)).filter(|end| end < done)
+        }
+        NameState::Closed(name) => name.has_more.then_some(name.parts.len() as u32),
+        _ => None,
     }
-    let Some(upgrade) = common(answers.iter().map(|answer| answer.upgrade), witnesses) else {
-        return FirstUses::default();
-    };
+}
+
+/// Whether one chain can show a name as `earlier`, and then as `later`.
+fn leads_to(earlier: &NameState, later: &NameState) -> bool {
+    use NameState::*;
+    match (earlier, later) {
+        (HistoryUnknown, _) | (Unused, Job(_)) => true,
+        (Job(a), Job(b)) => (a.job, a.total) == (b.job, b.total) && a.done <= b.done && b.cuts.starts_with(&a.cuts),
+        _ => earlier == later,
+    }
+}
+
+/// The states that so many `witnesses` bear out, up to the first that they do not. Honest answers differ while a job is
+/// running, so they need not be equal. A state is true if it leads to an honest answer, and fresh if one leads to it.
+fn agreed(answers: &[Vec<NameState>], witnesses: usize) -> Vec<NameState> {
     let agreed = |place: usize| {
-        let words = answers.iter().filter_map(|answer| answer.uses.get(place).zip(answer.used_by.get(place)));
-        common(words, witnesses).map(|(first, by)| (first.clone(), by.clone()))
+        let words = || answers.iter().filter_map(move |answer| answer.get(place));
+        let is_true = |state| words().filter(|word| leads_to(state, word)).count() >= witnesses;
+        let is_fresh = |state| words().filter(|word| leads_to(word, state)).count() >= witnesses;
+        words().find(|state| is_true(state) && is_fresh(state)).cloned()
     };
-    let oldest = answers.iter().map(|answer| answer.oldest).min().unwrap_or_default();
-    let (uses, used_by) = (0..).map_while(agreed).unzip();
-    FirstUses { uses, used_by, oldest, upgrade }
+    (0..).map_while(agreed).collect()
 }
 
-pub(crate) fn name_part(&(scope, part): &(Scope, u32)) -> NamePart {
-    let scope = match scope {
-        Scope::Account(account) => name_part::Scope::Account(account.0),
-        Scope::Member(member) => name_part::Scope::Member(member.0.into()),
-    };
-    NamePart { scope: Some(scope), part }
-}
-
-async fn ask(link: Arc<Link>, request: NamesRequest) -> Result<FirstUses, Setback> {
-    let asked = request.parts.len();
-    let mut reply: NamesReply = link.witness(Call::GetNames(request)).await?;
-    let is_full = reply.first_uses.iter().map(|first| first.len()).sum::<usize>() >= REPLY_NAMES_BYTES;
-    if reply.first_uses.len() > asked || reply.first_uses.len() < asked && !is_full {
+async fn ask(link: Arc<Link>, request: NamesRequest) -> Result<Vec<NameState>, Setback> {
+    let asked = request.queries.len();
+    let NamesReply { states, .. } = link.witness(Call::GetNames(request)).await?;
+    let is_full = states.iter().map(Bytes::len).sum::<usize>() >= REPLY_NAMES_BYTES;
+    if states.len() > asked || states.len() < asked && !is_full {
         return Err(Setback::lie("it answers another question"));
     }
-    reply.used_by.resize(reply.first_uses.len(), UsedBy::default());
-    let uses = reply.first_uses.iter().map(|first| (!first.is_empty()).then(|| decode(first)).transpose());
-    Ok(FirstUses {
-        uses: uses.collect::<Result<_, _>>()?,
-        used_by: reply.used_by,
-        oldest: Height(reply.oldest_height),
-        upgrade: Height(reply.upgrade_height),
-    })
+    states.iter().map(|state| decode(state)).collect()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn answer(heights: &[Option<u64>], oldest: u64) -> FirstUses {
-        let first =
-            |height| FirstUse { height: Height(height), time: Timestamp(0), job: [0; 8], result: None };
-        FirstUses {
-            uses: heights.iter().map(|height| height.map(first)).collect(),
-            used_by: vec![UsedBy::default(); heights.len()],
-            oldest: Height(oldest),
-            upgrade: Height(0),
-        }
+    /// The answer of a validator at which each of a job's first lines, with these outcomes, has a cut of its own.
+    fn answer(outcomes: &[Outcome]) -> Vec<NameState> {
+        let cut = |(first, outcome): (u32, &Outcome)| IncludedCut {
+            height: Height(1),
+            time: Timestamp(0),
+            id: SubmissionId([0; 16]),
+            scope: Scope::Account(AccountId(0)),
+            index: first,
+            first,
+            results: [(first, *outcome)].into_iter().collect(),
+        };
+        let (done, cuts) = (outcomes.len() as u32, (0..).zip(outcomes).map(cut).collect());
+        vec![if done == 0 { NameState::Unused } else { NameState::Job(JobProgress { job: [0; 8], total: 9, done, cuts }) }]
     }
 
     #[test]
-    fn a_liar_decides_no_part_and_honest_answers_need_not_agree_on_all() {
-        let liar = answer(&[None, Some(9), Some(9)], 99);
-        let (earlier, later) =
-            (answer(&[Some(1), Some(2), None], 5), answer(&[Some(1), Some(2), Some(3)], 6));
-        assert_eq!(agreed(&[liar.clone(), earlier.clone()], 2).uses, []);
-        let agreed = agreed(&[liar, earlier, later], 2);
-        assert_eq!((agreed.uses, agreed.oldest), (answer(&[Some(1), Some(2)], 0).uses, Height(5)));
+    fn honest_answers_need_not_be_equal_and_a_liar_neither_adds_nor_hides_a_result() {
+        let [one, two, three, many] = [1, 2, 3, 9].map(|done| answer(&vec![Outcome::Settled; done]));
+        for lie in [answer(&[]), answer(&[Outcome::Frozen]), many] {
+            assert_eq!(agreed(&[lie.clone(), one.clone()], 2), []);
+            let all = agreed(&[lie, one.clone(), two.clone(), three.clone()], 2);
+            assert!([&one, &two, &three].contains(&&all), "{all:?}");
+        }
     }
 }

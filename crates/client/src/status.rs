@@ -102,12 +102,13 @@ impl Client {
     }
 
     /// Opens the stream to every validator that answers promptly, so that no submission waits for a
-    /// handshake. Returns how many did.
+    /// handshake, and learns the generation. Returns how many answered.
     pub async fn connect(&self) -> usize {
         let hasty = &self.with_timeout(CONNECT_WAIT_MAX);
         let connect =
             |validator| async move { hasty.status(validator).await.map(|_| self.link(validator).open()) };
-        join_all(self.validators().map(connect)).await.iter().flatten().count()
+        let (answers, ()) = tokio::join!(join_all(self.validators().map(connect)), hasty.learn_generation());
+        answers.iter().flatten().count()
     }
 
     /// Waits for a validator that says it can have submissions ordered now, and returns it. Once a
@@ -131,6 +132,7 @@ impl Client {
                     if network_time - self.id_time() > ID_LATE_MAX / 2 {
                         self.latest_header().await?;
                     }
+                    self.surveying(validator).with_timeout(CONNECT_WAIT_MAX).learn_generation().await;
                     return Ok(validator);
                 }
             }

@@ -1,12 +1,12 @@
-//! Signing and submitting.
+//! Submitting what has been signed.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
-use std::sync::{Arc, LazyLock};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use switchyard_api::Cause::{Conflict, Expired};
+use switchyard_api::Cause::{Expired, HistoryUnknown};
 use switchyard_api::SubmitRequest;
 use switchyard_api::question::Call;
 use switchyard_types::limits::BATCH_BYTES_MAX;
@@ -17,8 +17,7 @@ use tokio::time::{Instant, timeout};
 use crate::confirmation::judge_receipts;
 use crate::history::check_receipt;
 use crate::link::{Link, Ticket};
-use crate::old_names::Past;
-use crate::parts::{Sending, may_overlap};
+use crate::names::HISTORY_UNKNOWN;
 use crate::race::{Kind, Plan};
 use crate::setback::Setback;
 use crate::{Client, Confirmation, Error, now};
@@ -34,12 +33,6 @@ const SERIES_BYTES_AHEAD: usize = 2 << 20;
 const BULK_BYTES_MIN: usize = 16 << 10;
 /// A call that has taken longer asks the witnesses even about a new submission, as a recovery may have come meanwhile.
 const RECEIPT_DELAY_MAX: Duration = Duration::from_secs(5);
-
-/// A series can do without knowing which of its parts the chain holds.
-const TAKEN_WAIT_MAX: Duration = Duration::from_secs(5);
-
-/// Many tied ids have one time, and too few bits to be drawn singly.
-static SERIAL: LazyLock<AtomicU32> = LazyLock::new(|| AtomicU32::new(rand::random()));
 
 /// A submission within the limits, ready to go to any validator.
 struct Outgoing {
@@ -84,14 +77,6 @@ impl Outgoing {
         confirmation.ok_or_else(|| Setback::lie("the receipt is that of another submission"))
     }
 
-    /// Fails for a rerun that may well be meant as a new payment.
-    fn require_fresh(&self, first: &Confirmation) -> Result<(), Error> {
-        match first.id() != self.content.id && first.had_lapsed() {
-            true => Err(Error::UsedBeforeUpgrade { first: first.clone() }),
-            false => Ok(()),
-        }
-    }
-
     async fn signed_answer(&self, link: &Link) -> Result<Confirmation, Setback> {
         self.is_disputed.store(true, Ordering::Relaxed);
         let call = Call::Submit(SubmitRequest { submission: self.bytes.clone(), known_epoch: u64::MAX });
@@ -106,40 +91,26 @@ fn is_proved(link: &Link, streamed: &Confirmation) -> bool {
     !streamed.sealed.is_before_checkpoint && (link.chain.newest_recovery().is_none() || is_kept())
 }
 
+/// Fails for a rerun that may well be meant as a new payment.
+fn require_fresh(content: &Content, first: &Confirmation) -> Result<(), Error> {
+    match first.id() != content.id && first.had_lapsed() {
+        true => Err(Error::UsedBeforeUpgrade { first: first.clone() }),
+        false => Ok(()),
+    }
+}
+
+/// Whether `next` has signed that no block may include it before `first`: by its id, or by a later offset in the same job.
+fn follows(first: &Content, next: &Content) -> bool {
+    let offset = |content: &Content| {
+        let name = content.name.as_ref()?;
+        let Cut::Offsets(offsets) = &name.cut else { return None };
+        Some(((content.scope(), name.label.clone(), name.job), offsets.first()?.first))
+    };
+    next.terms.after == Some(After { scope: first.scope(), id: first.id })
+        || offset(first).zip(offset(next)).is_some_and(|(first, next)| first.0 == next.0 && first.1 < next.1)
+}
+
 impl Client {
-    /// The time for a new id: this machine's, or that of the newest block which this client has proved if that is later.
-    pub fn id_time(&self) -> Timestamp {
-        let chain = &self.shared.chain;
-        chain.header(chain.highest()).map_or_else(now, |newest| newest.time.max(now()))
-    }
-
-    /// The terms of a submission for the newest generation that this client has proved.
-    pub fn terms(&self) -> Terms {
-        self.shared.chain.terms()
-    }
-
-    /// Signs `action` under a new id, which can be ordered for the next 60 seconds. While block time is ahead of this
-    /// machine's clock, the id of a payment without a name also ends with its era.
-    pub fn sign(&self, key: &SecretKey, name: Option<Name>, action: Action) -> Submission {
-        let time = self.id_time();
-        let id = match self
-            .era_to_tie(time)
-            .filter(|_| name.is_none() && matches!(action, Action::Transfers(_)))
-        {
-            Some(era) => SubmissionId::tied(time, Some(era), SERIAL.fetch_add(1, Ordering::Relaxed)),
-            None => SubmissionId::new(time, &rand::random()),
-        };
-        let submission =
-            Submission::sign(self.network_id(), key, Content { id, terms: self.terms(), name, action });
-        self.declare_unsent(id);
-        submission
-    }
-
-    /// An accepted loss outdates ids by the clocks. One that is dated ahead of them must end with its era instead.
-    fn era_to_tie(&self, time: Timestamp) -> Option<Era> {
-        (time - now() > limits::ID_EARLY_MAX).then(|| self.shared.chain.era())?
-    }
-
     /// For a submission that was not made by [`Self::sign`], and that nobody has ever sent. It spares the receipt a
     /// question to the witnesses, if the submission is sent within a second. Never call it for stored bytes.
     pub fn declare_unsent(&self, id: SubmissionId) {
@@ -148,30 +119,27 @@ impl Client {
 
     /// Sends `submission`, to other validators too if need be, until it has a checked receipt. It starts
     /// at `prefer`, or else at the validator of the payer's member. Calls may run in any number at once.
-    /// A part of a name waits until the chain holds the parts before, and is not sent if those may have paid its lines.
-    pub async fn submit(
-        &self,
-        submission: &Submission,
-        prefer: Option<ValidatorId>,
-    ) -> Result<Confirmation, Error> {
+    ///
+    /// It sends these very bytes, and its refusals concern only them. [`Self::pay`] sees a payment through.
+    pub async fn submit(&self, submission: &Submission, prefer: Option<ValidatorId>) -> Result<Confirmation, Error> {
+        let receipt = self.first_receipt(submission, prefer).await?;
+        require_fresh(&submission.content, &receipt).map(|()| receipt)
+    }
+
+    /// As [`Self::submit`], but it takes the receipt of a name that had lapsed too.
+    pub(crate) async fn first_receipt(&self, submission: &Submission, prefer: Option<ValidatorId>) -> Result<Confirmation, Error> {
         let _place = self.admit().await?;
         let outgoing = Outgoing::new(self, submission)?;
         let prefer = self.first_choice(&outgoing.content, prefer)?;
         let plan = Plan { kind: Kind::Submit, prefer, width: 1, queues: true };
         let client = if outgoing.bytes.len() >= BULK_BYTES_MIN { &self.for_bulk() } else { self };
-        let send = |validator| client.link(validator).send(outgoing.bytes.clone());
-        let sending = Sending::begin(self, &outgoing.content);
-        let answer = client.confirm(&outgoing, plan, false, send).await;
-        sending.into_iter().for_each(|sending| sending.end(&answer));
-        match answer {
-            Ok(receipt) => outgoing.require_fresh(&receipt).map(|()| receipt),
-            Err(error) => Err(Box::pin(self.unless_paid_by_payer(&outgoing.content, error)).await),
-        }
+        client.confirm(&outgoing, plan, |validator| client.link(validator).send(outgoing.bytes.clone())).await
     }
 
-    /// Submits consecutive parts of one name, and passes on their receipts in order. It stops at the first part that fails.
-    /// Full parts of one payer go many at a time, so later ones may have been sent, but cannot settle before its place is
-    /// taken. Others go one by one, since another sender may have cut the list otherwise.
+    /// Has `parts` included in this order, and passes on their receipts. It stops at the first part that fails.
+    ///
+    /// Parts that have signed their order go many at a time. Those are the ones from [`Self::sign_in_order`], and
+    /// consecutive [cuts](crate::Job::cut) of one payer. Any other is sent only once the part before it has its receipt.
     /// [`Error::UsedBeforeUpgrade`] alone comes at the end, after every receipt.
     pub async fn submit_in_order(
         &self,
@@ -183,24 +151,12 @@ impl Client {
         let parts: Vec<_> = parts.iter().map(|part| Outgoing::new(self, part)).collect::<Result<_, _>>()?;
         let Some(first) = parts.first() else { return Ok(()) };
         let mut prefer = self.first_choice(&first.content, prefer)?;
-        let (client, mut pipeline) = (&self.for_bulk(), Pipeline::default());
-        let (mut verdict, mut is_in_front) = (Ok(()), false);
-        let (mut sent, mut taken, mut counted) = (0, 0, self.asking());
+        let (client, mut pipeline, mut verdict) = (&self.for_bulk(), Pipeline::default(), Ok(()));
         for (place, part) in parts.iter().enumerate() {
-            let sending = Sending::begin(self, &part.content);
-            if self.has_news(counted) {
-                taken = 0;
-            }
-            let mut may_go_ahead =
-                place < taken || is_in_front && self.has_only_own_parts_before(&part.content);
+            let mut is_first_attempt = true;
             let send = |validator| {
-                if std::mem::take(&mut may_go_ahead) {
-                    let ticket =
-                        pipeline.advance(client, validator, &parts[place..], taken.saturating_sub(place));
-                    if place >= taken {
-                        sent = sent.max(place + 1 + pipeline.tickets.len());
-                    }
-                    return ticket;
+                if std::mem::take(&mut is_first_attempt) {
+                    return pipeline.advance(client, validator, &parts[place..]);
                 }
                 // Parts that went ahead of a failed one are refused as out of order.
                 pipeline = Pipeline::default();
@@ -208,47 +164,16 @@ impl Client {
             };
             // A series would queue anew for each part, even one that has gone ahead.
             let plan = Plan { kind: Kind::Submit, prefer, width: 1, queues: false };
-            let answer = client.confirm(part, plan, place > 0, send).await;
-            sending.into_iter().for_each(|sending| sending.end(&answer));
-            let confirmation = match answer {
-                Ok(confirmation) => confirmation,
-                Err(error) if error.is_refusal(Conflict) && sent > place + 1 => {
-                    let detail = format!("{error}. Later parts had been sent, and may have settled");
-                    return Err(Error::Unknown { last: Some(Conflict), detail });
-                }
+            let confirmation = match client.confirm(part, plan, send).await {
                 // A copy may have gone ahead.
-                Err(Error::Unavailable { detail }) if place > 0 => {
-                    return Err(Error::Unknown { last: None, detail });
-                }
-                Err(error) => return Err(Box::pin(self.unless_paid_by_payer(&part.content, error)).await),
+                Err(Error::Unavailable { detail }) if place > 0 => return Err(Error::Unknown { last: None, detail }),
+                answer => answer?,
             };
-            (prefer, is_in_front) = (Some(confirmation.validator), confirmation.id() == part.content.id);
-            verdict = verdict.and_then(|()| part.require_fresh(&confirmation));
+            prefer = Some(confirmation.validator);
+            verdict = verdict.and_then(|()| require_fresh(&part.content, &confirmation));
             confirmed(confirmation);
-            if place == 0 && parts.len() > 2 && !(self.has_known_cuts || part.is_new && is_in_front) {
-                counted = self.asking();
-                taken = Box::pin(self.count_taken(&parts)).await;
-            }
         }
         verdict
-    }
-
-    /// How many of the first `parts` have their places taken, as far as is known. The ledger only answers those, so they
-    /// can go at once. One by one, a rerun of a long series would spend the life of its ids on them.
-    async fn count_taken(&self, parts: &[Arc<Outgoing>]) -> usize {
-        let Some(Name { label, .. }) = &parts[0].content.name else { return 0 };
-        let place = |Outgoing { content, .. }: &Outgoing| {
-            content
-                .name
-                .as_ref()
-                .filter(|name| name.label == *label)
-                .map(|name| (content.scope(), name.part()))
-        };
-        let places: Vec<_> = parts.iter().map_while(|part| place(part)).collect();
-        let found = self.with_timeout(TAKEN_WAIT_MAX.min(self.timeout)).first_uses(label, &places).await;
-        let found = found.unwrap_or_default();
-        // Version 1 let a name lapse.
-        found.uses.iter().take_while(|first| first.as_ref().is_some_and(|first| !found.is_old(first))).count()
     }
 
     async fn admit(&self) -> Result<SemaphorePermit<'_>, Error> {
@@ -291,30 +216,27 @@ impl Client {
         }
     }
 
-    /// A part that `follows_receipt` was signed before the call which has just had the receipt of the one before.
+    /// Learns what the next signing needs from the `error` of this one.
+    async fn examine(&self, content: &Content, error: Error) -> Error {
+        match error {
+            Error::Unknown { last: last @ Some(HistoryUnknown), .. } => Error::Unknown { last, detail: HISTORY_UNKNOWN.into() },
+            // Its id is young. So it has met a recovery, its deadline or its fence, or block time is ahead of this clock.
+            Error::Refused { cause: Expired, .. } | Error::Unknown { last: Some(Expired), .. }
+                if self.id_time() - content.id.time() < limits::ID_LATE_MAX =>
+            {
+                self.latest_header().await.ok();
+                error
+            }
+            error => error,
+        }
+    }
+
     async fn confirm(
         &self,
         outgoing: &Arc<Outgoing>,
         plan: Plan,
-        follows_receipt: bool,
         mut send: impl FnMut(ValidatorId) -> Ticket,
     ) -> Result<Confirmation, Error> {
-        let client = match self.past_of(&outgoing.content).await? {
-            Past::Paid(first) => return Ok(first),
-            Past::New if self.may_meet_old_names() => &self.for_new_names(),
-            Past::New | Past::Unknown => self,
-        };
-        let client = match (&outgoing.content.name, outgoing.content.scope()) {
-            (Some(name @ Name { cut: Cut::Part(1..), .. }), Scope::Account(payer))
-                if !self.has_known_cuts =>
-            {
-                let unsure_at = (!follows_receipt).then_some(outgoing.began);
-                let left =
-                    Box::pin(self.require_no_repeat(&outgoing.content, name, payer, unsure_at)).await?;
-                &client.with_timeout(left)
-            }
-            _ => client,
-        };
         let mut has_closed = false;
         loop {
             let ask = |validator| {
@@ -322,16 +244,12 @@ impl Client {
                 outgoing.clone().answer(self.link(validator).clone(), ticket)
             };
             let asking = self.asking_since(outgoing.began);
-            let answer = client.race(plan, ask, judge_receipts(self.witnesses())).await;
-            if matches!(
-                answer,
-                Err(Error::Refused { cause: Expired, .. } | Error::Unknown { last: Some(Expired), .. })
-            ) && self.id_time() - outgoing.content.id.time() < limits::ID_LATE_MAX
-            {
-                // Block time is ahead of this machine's clock, and the next id must be dated by it.
-                self.latest_header().await.ok();
-            }
-            let expiry = outgoing.content.id.time() + limits::ID_LATE_MAX + Duration::from_micros(1);
+            let answer = self.race(plan, ask, judge_receipts(self.witnesses())).await;
+            let answer = match answer {
+                Err(error) => Err(Box::pin(self.examine(&outgoing.content, error)).await),
+                receipt => receipt,
+            };
+            let expiry = outgoing.content.last_time().next();
             if answer.as_ref().is_err_and(|error| error.refusal_for_now().is_some())
                 && expiry < now()
                 && !has_closed
@@ -365,26 +283,18 @@ struct Pipeline {
 }
 
 impl Pipeline {
-    /// Has the front of `parts` on its way to `validator`, and returns the ticket of the first. While some have their
-    /// places `taken`, only those go.
-    fn advance(
-        &mut self,
-        client: &Client,
-        validator: ValidatorId,
-        parts: &[Arc<Outgoing>],
-        taken: usize,
-    ) -> Ticket {
+    /// Has the front of `parts` on its way to `validator`, and returns the ticket of the first.
+    fn advance(&mut self, client: &Client, validator: ValidatorId, parts: &[Arc<Outgoing>]) -> Ticket {
         if self.validator.replace(validator) != Some(validator) {
             self.tickets.clear();
         }
         let (mut bytes, mut before) = (0, None);
-        let parts = if taken > 0 { &parts[..taken] } else { parts };
         let window = parts.iter().take_while(|&part| {
             bytes += part.bytes.len();
             bytes <= SERIES_BYTES_AHEAD
                 && before
                     .replace(&part.content)
-                    .is_none_or(|before| taken > 0 || may_overlap(before, &part.content))
+                    .is_none_or(|before| follows(before, &part.content))
         });
         let unsent = window.skip(self.tickets.len());
         self.tickets.extend(unsent.map(|part| client.link(validator).send(part.bytes.clone())));

@@ -11,8 +11,7 @@
 //!    than can lie answer later ones.
 //! 6. A suspect gets an occasional copy that nobody waits for. A prompt answer clears it.
 //! 7. A refusal stands only when more validators sign it than can lie. A receipt outranks `used`, so
-//!    that stands only once the others have been asked too. `pruned` stands only once all have answered, and so
-//!    does a `conflict` over a name that version 1 may have had.
+//!    that stands only once the others have been asked too. `pruned` stands only once all have answered.
 //! 8. A submission that the network has turned away needs a place in the backlog to try again, and keeps it.
 //!    While none is free, new submissions queue for one too.
 //! 9. An attempt whose bytes are [still arriving](crate::line) is not overdue if it is a bulk one, and outlasts the
@@ -293,7 +292,7 @@ where
         let witnesses_wanted = self.tally.record(validator, setback)?;
         self.owed += 1;
         match (cause, self.kind) {
-            (Some(Cause::Busy | Cause::Full | Cause::Early | Cause::OutOfOrder), kind) => {
+            (Some(Cause::Busy | Cause::Full | Cause::Early | Cause::OutOfOrder | Cause::HistoryUnknown), kind) => {
                 if kind == Kind::Read {
                     self.asked.remove(validator);
                 }

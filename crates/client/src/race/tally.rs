@@ -36,6 +36,7 @@ pub(crate) fn is_final(cause: Cause) -> bool {
             | Unauthorised
             | Used
             | OutOfNames
+            | Overtaken
     )
 }
 
@@ -93,10 +94,6 @@ impl Tally {
     pub fn refusers(&self) -> impl Iterator<Item = ValidatorId> {
         let refusals = self.setbacks.iter().filter(|(_, setback)| setback.cause().is_some_and(is_final));
         refusals.map(|(validator, _)| *validator)
-    }
-
-    pub fn conflicting(&self) -> impl Iterator<Item = ValidatorId> {
-        self.saying(Cause::Conflict).map(|(validator, _)| *validator)
     }
 
     pub fn laggards(&self) -> impl Iterator<Item = ValidatorId> {

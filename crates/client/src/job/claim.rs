@@ -11,14 +11,12 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use indicatif::ProgressBar;
-use switchyard_client::{Cause, Error};
+use switchyard_api::Cause;
 use switchyard_crypto::HashDomain;
 use switchyard_types::*;
 
-use super::{Earlier, Job, Keys, Verdict};
-use crate::connect::refusal_code;
-use crate::failure::Failure;
+use super::{Job, Run, Verdict};
+use crate::{Error, Keys};
 
 const CLAIM: HashDomain = HashDomain::new("switchyard 1 claim");
 const PLACES: [&str; 2] = ["claim", "second claim"];
@@ -87,12 +85,26 @@ fn standing(own: [u8; 8], queues: impl Iterator<Item = Queue>) -> Standing {
     standing
 }
 
-impl Job {
-    /// Succeeds only if no rival that shares a payer can pay.
-    pub async fn claim(&self, keys: &Arc<Keys>) -> Result<(), Failure> {
-        let (mut payers, began): (Vec<_>, _) = (self.claimants().collect(), Instant::now());
+impl Run {
+    /// Reserves the name of a list that no run has begun. It succeeds only if no rival that shares a payer can pay.
+    pub async fn claim(&mut self, keys: &Arc<dyn Keys>) -> Result<(), Error> {
+        if self.is_new() && !self.has_claimed && self.job.action().lines().next().is_some() {
+            self.check(&**keys)?;
+            self.claim_payers(keys).await?;
+            self.has_claimed = true;
+        }
+        Ok(())
+    }
+
+    fn label(&self) -> &str {
+        self.job.label()
+    }
+
+    async fn claim_payers(&self, keys: &Arc<dyn Keys>) -> Result<(), Error> {
+        let account = |actor| if let Scope::Account(account) = actor { Some(account) } else { None };
+        let (mut payers, began): (Vec<_>, _) = (self.job.actors().filter_map(account).collect(), Instant::now());
         payers.sort_by_cached_key(|payer| CLAIM.hash_value(&(self.label(), payer)).0);
-        let place = |place| Name { label: claim_label(self.label(), place), ..self.name.clone() };
+        let place = |place| (claim_label(self.label(), place), self.job.digest);
         let (mut is_contested, mut out_of_names) = (false, Vec::new());
         // Most rivals share the first payer, so it goes alone, and the loser then has no more to send.
         let (first, rest) = payers.split_at(1);
@@ -109,20 +121,20 @@ impl Job {
             self.await_rivals(&payers, Instant::now() + RIVAL_WAIT_MIN + 2 * began.elapsed()).await?;
         }
         match payers.iter().find(|payer| !out_of_names.contains(payer)) {
-            Some(claimed) if !self.claim_ids(&out_of_names, keys).await? => {
+            Some(claimed) if !self.claim_ids(&out_of_names, &**keys).await? => {
                 Err(self.withdraw(*claimed, keys).await)
             }
             _ => Ok(()),
         }
     }
 
-    async fn await_rivals(&self, payers: &[AccountId], deadline: Instant) -> Result<(), Failure> {
+    async fn await_rivals(&self, payers: &[AccountId], deadline: Instant) -> Result<(), Error> {
         loop {
-            match standing(job_mark(&self.name.job), self.queues(payers).await?) {
+            match standing(job_mark(&self.job.digest), self.queues(payers).await?) {
                 Standing::Ahead => return Ok(()),
                 Standing::Behind => return Err(self.lost()),
                 // The rival has won if it pays.
-                Standing::Undecided => _ = self.check_name().await?,
+                Standing::Undecided => _ = self.client.begin(&self.job).await?,
             }
             if Instant::now() >= deadline {
                 return Err(self.undecided());
@@ -133,8 +145,8 @@ impl Job {
 
     /// A payer that is out of names must hold up no other, and yet may be all that two rivals share. So they meet there at
     /// an id, which follows from the name and the time. The loser stops at the first that is taken. True for the winner.
-    async fn claim_ids(&self, payers: &[AccountId], keys: &Keys) -> Result<bool, Failure> {
-        let reference = format!("{} {}", PLACES[0], hex::encode(job_mark(&self.name.job)));
+    async fn claim_ids(&self, payers: &[AccountId], keys: &dyn Keys) -> Result<bool, Error> {
+        let reference = format!("{} {}", PLACES[0], hex::encode(job_mark(&self.job.digest)));
         let claim =
             |payer| Action::Transfers(vec![Transfer { reference: reference.clone(), ..claim_of(payer) }]);
         let label = *CLAIM.hash_value(&self.label()).0.first_chunk().expect("a digest has 32 bytes");
@@ -142,8 +154,8 @@ impl Job {
             let present = (self.client.id_time() - Timestamp(0)).div_duration_f64(ID_PERIOD) as u32;
             for period in [present - 1, present] {
                 let id = SubmissionId::new(Timestamp(0) + ID_PERIOD * period, &label);
-                let content = Content { id, terms: self.client.terms(), name: None, action: claim(payer) };
-                let submission = Submission::sign(self.client.network_id(), &keys.of(payer), content);
+                let content = Content { id, terms: Terms::of(self.generation), name: None, action: claim(payer) };
+                let submission = keys.sign_content(self.client.network_id(), content)?;
                 match self.client.submit(&submission, None).await {
                     Ok(_) => {}
                     Err(error) if error.is_refusal(Cause::Conflict) => return Ok(false),
@@ -155,26 +167,24 @@ impl Job {
     }
 
     /// An id is soon forgotten, so a job that has lost at one makes that final: it spends its name at one `payer`.
-    async fn withdraw(&self, payer: AccountId, keys: &Arc<Keys>) -> Failure {
-        if let Err(failure) =
-            self.use_name(Name { job: WITHDRAWN, ..self.name.clone() }, &[payer], keys).await
-        {
-            return failure;
+    async fn withdraw(&self, payer: AccountId, keys: &Arc<dyn Keys>) -> Error {
+        if let Err(error) = self.use_name((self.label().into(), WITHDRAWN), &[payer], keys).await {
+            return error;
         }
-        match self.check_name().await {
-            Err(failure) if failure.is_conflict() => self.lost(),
+        match self.client.begin(&self.job).await {
+            Err(error) if error.is_refusal(Cause::Conflict) => self.lost(),
             _ => self.undecided(),
         }
     }
 
-    /// Has each of `payers` send nothing under `name`.
-    async fn use_name(&self, name: Name, payers: &[AccountId], keys: &Arc<Keys>) -> Result<Missed, Failure> {
-        let claims = payers.iter().copied().map(claim_of).collect();
-        let job = Arc::new(Self::of(self.client.clone(), self.recoveries.clone(), name, claims));
-        let results = job.run(keys, Earlier::default(), &ProgressBar::hidden()).await;
-        if let Some(error) = results.stopped_by.filter(|error| !error.is_refusal(Cause::OutOfNames)) {
+    /// Has each of `payers` send nothing under this name and digest.
+    async fn use_name(&self, (label, digest): (String, [u8; 16]), payers: &[AccountId], keys: &Arc<dyn Keys>) -> Result<Missed, Error> {
+        let claims = Job { digest, ..Job::new(label, payers.iter().copied().map(claim_of)) };
+        let mut run = Self::unread(&self.client, &claims, self.generation);
+        if let Some(error) = run.send(keys, |_| ()).await.filter(|error| !error.is_refusal(Cause::OutOfNames)) {
             return Err(self.unclaimed(error));
         }
+        let results = run.results(None);
         let mut missed = Missed::default();
         for (payer, verdict) in payers.iter().zip(results.verdicts) {
             match verdict {
@@ -186,7 +196,7 @@ impl Job {
         Ok(missed)
     }
 
-    async fn queues(&self, payers: &[AccountId]) -> Result<impl Iterator<Item = Queue> + use<>, Failure> {
+    async fn queues(&self, payers: &[AccountId]) -> Result<impl Iterator<Item = Queue> + use<>, Error> {
         let parts: Vec<_> = payers.iter().map(|payer| (Scope::Account(*payer), 0)).collect();
         let holders = async |place| {
             let found = self.client.first_uses(&claim_label(self.label(), place), &parts).await;
@@ -196,36 +206,36 @@ impl Job {
         Ok(both.map(|(first, second)| [first, second].map(|claim| claim.map(|claim| claim.job))))
     }
 
-    fn lost(&self) -> Failure {
-        let message = format!(
-            "a file with other contents has been started under the name {:?}, so nothing in this one was paid. See \
+    fn lost(&self) -> Error {
+        let detail = format!(
+            "a list with other contents has been started under the name {:?}, so nothing in this one was paid. See \
              what that job reports before you give this one a new name",
             self.label()
         );
-        Failure::refused("conflict", message)
+        Error::Refused { cause: Cause::Conflict, detail }
     }
 
-    fn undecided(&self) -> Failure {
-        let message = format!(
-            "a file with other contents has been started under the name {:?}, and it is not yet decided which of the two \
+    fn undecided(&self) -> Error {
+        let detail = format!(
+            "a list with other contents has been started under the name {:?}, and it is not yet decided which of the two \
              pays. This run has sent no payment. Let that job finish, and run this one again under the same name. Only if \
-             that job has ended, and will never be run again, does this file need another",
+             that job has ended, and will never be run again, does this list need another",
             self.label()
         );
-        Failure::not_now("undecided", message)
+        Error::Undecided { detail }
     }
 
-    fn unclaimed(&self, error: Error) -> Failure {
+    fn unclaimed(&self, error: Error) -> Error {
         use Cause::{Unauthorised, UnknownPayer};
         match error {
             Error::Refused { cause: cause @ (Unauthorised | UnknownPayer), detail }
             | Error::Unknown { last: Some(cause @ (Unauthorised | UnknownPayer)), detail } => {
-                Failure::refused(refusal_code(cause), format!("this run has sent no payment: {detail}"))
+                Error::Refused { cause, detail: format!("this run has sent no payment: {detail}") }
             }
-            error => Failure::not_now(
-                "unavailable",
-                format!("this run has sent no payment: {error}. Run it again with --name {}", self.label()),
-            ),
+            Error::Signing { .. } => error,
+            error => Error::Unavailable {
+                detail: format!("this run has sent no payment: {error}. Run it again under the name {:?}", self.label()),
+            },
         }
     }
 }

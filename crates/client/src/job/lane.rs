@@ -1,0 +1,216 @@
+//! Sees the lines of one actor through, or those of several that share submissions.
+
+use switchyard_api::Cause;
+use switchyard_types::*;
+use tokio::time::{Duration, Instant, sleep};
+
+use super::{Job, LineResult, Verdict, actor_at};
+use crate::keys::{describe, no_key};
+use crate::names::history_unknown;
+use crate::{Client, Confirmation, Error, Keys};
+
+const IMPORT_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// How far one actor has come.
+#[derive(Clone, Default)]
+pub(super) struct Progress {
+    /// Those of its first lines, none of which is open.
+    pub verdicts: Vec<Verdict>,
+    pub bar: Option<Bar>,
+    /// As in [`super::Results`].
+    pub had_lapsed: bool,
+}
+
+/// Why no further line of an actor can be included under the name.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Bar {
+    /// Another job has had the name since this block.
+    OtherJob(Height),
+    /// An earlier version began this job in this block. Unless `is_read`, it may have paid more lines than are known.
+    Closed { since: Height, is_read: bool },
+}
+
+/// Actors whose lines go in one series of submissions.
+pub(super) struct Lane {
+    /// By the actors' numbers, in ascending order.
+    pub actors: Vec<(usize, Progress)>,
+    /// The ids of all that it has signed.
+    signed: Vec<SubmissionId>,
+    /// Something that it has sent may still be included.
+    pub is_in_doubt: bool,
+}
+
+impl Job {
+    /// Reads how far these `actors` have come. It waits for the import of old names, which mostly follows an upgrade at once.
+    pub(super) async fn read(&self, client: &Client, actors: &[usize]) -> Result<Vec<Progress>, Error> {
+        let scopes: Vec<_> = actors.iter().map(|actor| self.list.actors[*actor].scope).collect();
+        let deadline = Instant::now() + client.timeout;
+        let states = loop {
+            match client.name_states(&self.label, Some(&self.digest), &scopes).await? {
+                states if !states.contains(&NameState::HistoryUnknown) => break states,
+                _ if Instant::now() + IMPORT_POLL_INTERVAL < deadline => sleep(IMPORT_POLL_INTERVAL).await,
+                _ => return Err(history_unknown()),
+            }
+        };
+        if let Some(whole) = self.read_as_one_old_submission(client, actors, &states).await? {
+            return Ok(whole);
+        }
+        let (mark, mut all) = (job_mark(&self.digest), Vec::with_capacity(actors.len()));
+        for (&actor, state) in actors.iter().zip(states) {
+            all.push(match state {
+                NameState::Job(JobProgress { job, total, cuts, .. }) => {
+                    match job == mark && total as usize == self.list.actors[actor].places.len() {
+                        true => {
+                            let results = cuts.iter().flat_map(|cut| LineResult::of_cut(cut, true));
+                            let verdicts = results.take(total as usize).map(Verdict::Final).collect();
+                            Progress { verdicts, ..Progress::default() }
+                        }
+                        false => Progress::taken(cuts.first().map(|first| first.height)),
+                    }
+                }
+                NameState::Closed(name) if name.job == mark => self.read_closed(client, actor, &name).await?,
+                NameState::Closed(name) => Progress::taken(name.parts.first().map(|part| part.first.height)),
+                NameState::Unused | NameState::HistoryUnknown => Progress::default(),
+            });
+        }
+        Ok(all)
+    }
+
+    /// The places of the lines that `actor` has left.
+    pub(super) fn left(&self, actor: usize, progress: &Progress) -> &[usize] {
+        self.list.actors[actor].places.get(progress.verdicts.len()..).unwrap_or_default()
+    }
+
+    /// Fails unless one of `keys` signs for all these `actors`.
+    pub(super) fn require_one_key(&self, keys: &dyn Keys, actors: &[usize]) -> Result<(), Error> {
+        let scopes = || actors.iter().map(|actor| self.list.actors[*actor].scope);
+        if let Some(actor) = scopes().find(|actor| !keys.has_key_of(*actor)) {
+            return Err(no_key(actor));
+        }
+        let Some((one, other)) = scopes().zip(scopes().skip(1)).find(|(a, b)| keys.key_of(*a) != keys.key_of(*b))
+        else {
+            return Ok(());
+        };
+        let (one, other) = (describe(one), describe(other));
+        let detail = format!("lines that go in one submission need one key, but {one} and {other} have different ones");
+        Err(Error::Signing { detail })
+    }
+}
+
+impl Progress {
+    fn taken(since: Option<Height>) -> Self {
+        Self { bar: Some(Bar::OtherJob(since.unwrap_or_default())), ..Self::default() }
+    }
+}
+
+impl Lane {
+    pub fn new(mut actors: Vec<(usize, Progress)>) -> Self {
+        actors.sort_by_key(|(actor, _)| *actor);
+        Self { actors, signed: Vec::new(), is_in_doubt: false }
+    }
+
+    /// The lines that it can still send, in the job's order. A bar on one actor stops all, since they may share groups.
+    pub fn open(&self, job: &Job) -> Vec<usize> {
+        if self.actors.iter().any(|(_, progress)| progress.bar.is_some()) {
+            return Vec::new();
+        }
+        let mut places: Vec<_> =
+            self.actors.iter().flat_map(|(actor, progress)| job.left(*actor, progress)).copied().collect();
+        places.sort();
+        places
+    }
+
+    fn done(&self) -> usize {
+        self.actors.iter().map(|(_, progress)| progress.verdicts.len()).sum()
+    }
+
+    /// Sends until no line is [open](Self::open), and signs only `generation`.
+    pub async fn pay(
+        &mut self,
+        (client, job, generation): (&Client, &Job, Generation),
+        keys: &dyn Keys,
+        mut confirmed: impl FnMut(Confirmation),
+    ) -> Result<(), Error> {
+        loop {
+            let (open, done) = (self.open(job), self.done());
+            if open.is_empty() {
+                return Ok(());
+            }
+            client.require_generation(generation)?;
+            let sign = |(nth, places)| {
+                let (name, action) = job.cut_at(places);
+                // The offsets order the later cuts, when the ledger may have forgotten the id that the first one names.
+                let after = job.terms.after.filter(|_| done == 0 && nth == 0);
+                client.sign_with(Terms { generation: Some(generation.mark()), after, ..job.terms }, keys, Some(name), action)
+            };
+            let cuts: Vec<_> = job.divide(&open)?.into_iter().enumerate().map(sign).collect::<Result<_, _>>()?;
+            self.signed.extend(cuts.iter().map(|cut| cut.content.id));
+            let mut note = |receipt: Confirmation| {
+                self.note(job, &receipt);
+                confirmed(receipt);
+            };
+            let end = match &cuts[..] {
+                [only] => client.first_receipt(only, None).await.map(note),
+                _ => client.submit_in_order(&cuts, None, &mut note).await,
+            };
+            let Err(error) = end else { continue };
+            let cause = match error {
+                Error::Refused { cause, .. } => Some(cause),
+                Error::Unknown { last, .. } => last,
+                _ => return Err(error),
+            };
+            self.is_in_doubt = true;
+            if cause.is_none_or(|cause| !crate::race::is_final(cause)) {
+                return Err(error);
+            }
+            self.read_again((client, job, generation), &error).await?;
+            self.is_in_doubt = matches!(error, Error::Unknown { .. });
+            // The name makes it safe to sign anew on anybody's word. It is of use while the job gets on, or time has passed.
+            let is_stale = cause == Some(Cause::Expired) && client.is_stale(&cuts[0].content);
+            if !(self.done() > done || is_stale && client.has_time(&job.terms) || self.open(job).is_empty()) {
+                return Err(error);
+            }
+        }
+    }
+
+    fn note(&mut self, job: &Job, receipt: &Confirmation) {
+        let action = &receipt.entry().submission.content.action;
+        for (place, result) in LineResult::of_receipt(receipt, !self.signed.contains(&receipt.id())).enumerate() {
+            let number = job.list.numbers[&actor_at(action, place)];
+            let at = self.actors.partition_point(|(actor, _)| *actor < number);
+            self.actors[at].1.verdicts.push(Verdict::Final(result));
+        }
+        self.actors[0].1.had_lapsed |= receipt.had_lapsed();
+    }
+
+    /// After a `refusal` of one signing, only the name's state shows what other signings have done.
+    async fn read_again(
+        &mut self,
+        (client, job, generation): (&Client, &Job, Generation),
+        refusal: &Error,
+    ) -> Result<(), Error> {
+        let actors: Vec<_> = self.actors.iter().map(|(actor, _)| *actor).collect();
+        let unread = |error| Error::Unknown {
+            last: None,
+            detail: format!("{refusal}, and the results under its name could not be read: {error}"),
+        };
+        let mut all = job.read(client, &actors).await.map_err(unread)?;
+        client.require_generation(generation)?;
+        self.signed.sort_unstable();
+        for verdict in all.iter_mut().flat_map(|progress| &mut progress.verdicts) {
+            if let Verdict::Final(result) = verdict {
+                result.repeat = self.signed.binary_search(&result.id).is_err();
+            }
+        }
+        self.actors = actors.into_iter().zip(all).collect();
+        Ok(())
+    }
+}
+
+impl Client {
+    /// Fails once the client has learnt of a later one.
+    pub(super) fn require_generation(&self, generation: Generation) -> Result<(), Error> {
+        let detail = "the members have recovered the network meanwhile, which may have undone payments";
+        (self.generation() == generation).then_some(()).ok_or_else(|| Error::Unknown { last: None, detail: detail.into() })
+    }
+}

@@ -1,0 +1,102 @@
+//! The calls that pay a job exactly once.
+
+use std::sync::Arc;
+
+use switchyard_api::Cause;
+use switchyard_types::*;
+
+use super::lane::{Bar, Lane};
+use super::{Job, Payment, Results, Run};
+use crate::{Client, Confirmation, Error, Keys};
+
+impl Client {
+    /// Pays an invoice, or gives an order, exactly once. The job must fit one submission under one key.
+    ///
+    /// Call it again with the same job after any error or crash, on any machine and at any later time. If the job is final
+    /// already, the call moves no money and returns the first results.
+    pub async fn pay(&self, keys: &dyn Keys, job: &Job) -> Result<Payment, Error> {
+        if job.check()? > 1 {
+            let reason = "the job does not fit one submission, so it must be paid as a list";
+            return Err(SubmissionError::Inconsistent { reason }.into());
+        }
+        job.require_one_key(keys, &Vec::from_iter(0..job.actors().len()))?;
+        self.learn_generation().await;
+        self.in_one_generation(|generation| async move {
+            self.refusals(job).await?;
+            // Most names are new, and the ledger answers a repeat with the first receipt, so nothing is read first.
+            let (mut run, mut receipt) = (Run::unread(self, job, generation), None);
+            let mut lane = Lane::new(run.actors.drain(..).enumerate().collect());
+            lane.pay((self, job, generation), keys, |one| receipt = Some(one)).await?;
+            run.actors.extend(lane.actors.into_iter().map(|(_, progress)| progress));
+            let receipt = receipt.filter(|one| one.outcomes().len() == job.action().weight());
+            let payment = run.payment(receipt)?.expect("a lane ends well only if no line is open");
+            if run.actors.iter().any(|actor| actor.had_lapsed) {
+                return Err(self.lapse(payment).await);
+            }
+            Ok(payment)
+        })
+        .await
+    }
+
+    /// The results of `job`, or None unless all its lines are final. It sends nothing and needs no key.
+    pub async fn payment(&self, job: &Job) -> Result<Option<Payment>, Error> {
+        let run = self.begin(job).await?;
+        match run.payment(None)? {
+            Some(payment) if run.actors.iter().any(|actor| actor.had_lapsed) => Err(self.lapse(payment).await),
+            payment => Ok(payment),
+        }
+    }
+
+    /// Pays each line of a list exactly once, however many lines and payers it has. A payer's lines are included in order,
+    /// and different payers do not wait for each other unless linked lines connect them.
+    ///
+    /// An error means that this call has had no line included. Otherwise the results say what is known of each line. In
+    /// either case, call it again with the same job to pay what is left.
+    pub async fn pay_list(&self, keys: Arc<dyn Keys>, job: &Job) -> Result<Results, Error> {
+        let mut stopped = None;
+        loop {
+            let attempt = async {
+                let run = self.begin(job).await?;
+                Ok::<_, Error>((run.generation, run.pay(&keys, |_| ()).await?))
+            };
+            match attempt.await {
+                Ok((generation, results)) if generation == self.generation() => return Ok(results),
+                Ok((_, results)) => stopped = Some(results),
+                Err(error) => {
+                    let stopped_by = Some(error.clone());
+                    return stopped.map(|results| Results { stopped_by, ..results }).ok_or(error);
+                }
+            }
+        }
+    }
+
+    /// The error for a rerun that may well be meant as a new payment.
+    async fn lapse(&self, Payment { results, receipt }: Payment) -> Error {
+        let first = match receipt {
+            Some(receipt) => Ok(receipt),
+            None => self.receipt(results[0].scope, &Lookup::Id(results[0].id)).await,
+        };
+        first.map_or_else(|_| used(results[0].height), |first| Error::UsedBeforeUpgrade { first })
+    }
+}
+
+fn used(height: Height) -> Error {
+    let detail = format!(
+        "an earlier run under this name is final in block {height}, from before the upgrade, whose result is pruned. Only a \
+         statement of that time shows whether it settled: do not pay it again without one"
+    );
+    Error::Refused { cause: Cause::Used, detail }
+}
+
+impl Run {
+    /// None if some lines can still be sent.
+    pub(super) fn payment(&self, receipt: Option<Confirmation>) -> Result<Option<Payment>, Error> {
+        self.conflict().or_else(|| self.unfinished_at_upgrade()).map_or(Ok(()), Err)?;
+        let results = self.results(None).verdicts.into_iter().map(|verdict| verdict.result()).collect();
+        match (results, self.actors[0].bar) {
+            (Some(results), _) => Ok(Some(Payment { results, receipt })),
+            (None, Some(Bar::Closed { since, .. })) => Err(used(since)),
+            (None, _) => Ok(None),
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! Another try for lines that the ledger has refused.
+//!
+//! A refusal uses up the line's place in its job, so the next try needs another name. Two rules keep that from paying twice:
+//!
+//! 1. The name follows from the first one, and the payer stays the same. So each refusal is tried again at most once.
+//! 2. The try signs the generation in which it has just read the refusal. Every chain that includes it therefore holds the
+//!    refusal. A loss undoes the try alone or both, and after that the call finds out anew whether the line is refused.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use switchyard_api::Cause;
+use switchyard_crypto::HashDomain;
+use switchyard_types::limits::NAME_BYTES_MAX;
+use switchyard_types::*;
+
+use super::{Job, LineResult, Payment, Results, Verdict};
+use crate::names::history_unknown;
+use crate::{Client, Error, Keys};
+
+const AGAIN: HashDomain = HashDomain::new("switchyard 1 again");
+
+/// The name under which the refused lines of the job `label` are paid.
+pub fn refused_label(label: &str) -> String {
+    let longer = Some(format!("{label}+refused")).filter(|label| label.len() <= NAME_BYTES_MAX);
+    longer.unwrap_or_else(|| format!("{:.32}+refused", hex::encode(AGAIN.hash(label.as_bytes()).0)))
+}
+
+/// Where the chain has a line's refusal, as its [`LineResult`] says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct RefusedLine {
+    pub id: SubmissionId,
+    pub index: u32,
+}
+
+impl From<LineResult> for RefusedLine {
+    fn from(LineResult { id, index, .. }: LineResult) -> Self {
+        Self { id, index }
+    }
+}
+
+/// The refusals on which a job rests: one for each of its lines, under the name `label`.
+pub(super) struct Basis {
+    label: String,
+    refusals: Vec<RefusedLine>,
+}
+
+/// The newest result of each line of a job, and the next try with the places of its lines, if some are still refused.
+type Tries = (Vec<LineResult>, Option<(Job, Vec<usize>)>);
+
+impl Job {
+    /// The job that pays `lines` in place of refused ones of the job `label`. A line may have been mended in anything but its
+    /// payer. It is paid as any other job, but only while the chain holds those refusals. A payer gets one such job, so give
+    /// all its lines at once.
+    pub fn of_refused(label: &str, lines: impl IntoIterator<Item = (RefusedLine, Line)>) -> Self {
+        let (refusals, lines): (_, Vec<_>) = lines.into_iter().unzip();
+        Self::resting_on(label, refusals, Action::of_lines(lines))
+    }
+
+    fn resting_on(label: &str, refusals: Vec<RefusedLine>, action: Action) -> Self {
+        let basis = Some(Arc::new(Basis { label: label.into(), refusals }));
+        Self { basis, ..Self::of(refused_label(label), action) }
+    }
+}
+
+impl Client {
+    /// Tries the refused lines of a final `job` once more, and returns the newest result of each line. It can be called any
+    /// number of times: a line that has succeeded in any try is never sent again.
+    ///
+    /// If all the lines were refused, `job` may have them mended, in anything but their payers.
+    pub async fn retry(&self, keys: &dyn Keys, job: &Job) -> Result<Payment, Error> {
+        self.learn_generation().await;
+        self.in_one_generation(|_| async move {
+            let (mut results, next) = self.tries(job).await?;
+            let Some((next, places)) = next else { return Ok(Payment { results, receipt: None }) };
+            let paid = self.pay(keys, &next).await?;
+            places.iter().zip(paid.results).for_each(|(place, result)| results[*place] = result);
+            Ok(Payment { receipt: paid.receipt.filter(|_| places.len() == results.len()), results })
+        })
+        .await
+    }
+
+    /// As [`Self::retry`], for a job of [`Self::pay_list`].
+    pub async fn retry_list(&self, keys: Arc<dyn Keys>, job: &Job) -> Result<Results, Error> {
+        self.learn_generation().await;
+        self.in_one_generation(|_| async {
+            let (results, next) = self.tries(job).await?;
+            let mut verdicts: Vec<_> = results.into_iter().map(Verdict::Final).collect();
+            let Some((next, places)) = next else { return Ok(Results { verdicts, stopped_by: None, had_lapsed: false }) };
+            let paid = self.pay_list(keys.clone(), &next).await?;
+            places.iter().zip(&paid.verdicts).for_each(|(place, verdict)| verdicts[*place] = *verdict);
+            Ok(Results { verdicts, ..paid })
+        })
+        .await
+    }
+
+    /// Follows `job` through its tries, up to the first that is not final.
+    async fn tries(&self, job: &Job) -> Result<Tries, Error> {
+        let unfinished = Error::NotRefused { line: None, has_succeeded: false };
+        let mut results = self.final_results(job).await?.ok_or(unfinished)?;
+        let mut label = job.label.clone();
+        loop {
+            let places: Vec<_> = (0..results.len()).filter(|at| !results[*at].outcome.is_success()).collect();
+            if places.is_empty() {
+                return Ok((results, None));
+            }
+            let refusals = places.iter().map(|place| results[*place].into()).collect();
+            let next = Job { terms: job.terms, ..Job::resting_on(&label, refusals, job.action_at(&places)) };
+            let Some(newer) = self.final_results(&next).await? else { return Ok((results, Some((next, places)))) };
+            places.iter().zip(newer).for_each(|(place, result)| results[*place] = result);
+            label = next.label;
+        }
+    }
+
+    /// None unless the try `job` is final. One with other contents stands for it if it has paid nothing at all.
+    async fn final_results(&self, job: &Job) -> Result<Option<Vec<LineResult>>, Error> {
+        let conflict = match self.payment(&Job { basis: None, ..job.clone() }).await {
+            Err(error) if error.is_refusal(Cause::Conflict) => error,
+            found => return Ok(found?.map(|payment| payment.results)),
+        };
+        let mut all = vec![None; job.action().weight()];
+        for (actor, results) in job.list.actors.iter().zip(self.results_under(&job.label, job).await?) {
+            if results.len() == actor.places.len() && results.iter().all(|line| !line.outcome.is_success()) {
+                actor.places.iter().zip(results).for_each(|(place, result)| all[*place] = Some(result));
+            }
+        }
+        all.into_iter().collect::<Option<_>>().map(Some).ok_or(conflict)
+    }
+
+    /// The refusal that each line of a [job of refused lines](Job::of_refused) stands for, as the chain has it now. It fails
+    /// with [`Error::NotRefused`] if the chain lacks one. Any other job has none.
+    pub async fn refusals(&self, job: &Job) -> Result<Vec<LineResult>, Error> {
+        let Some(basis) = &job.basis else { return Ok(Vec::new()) };
+        let mut held = HashMap::new();
+        for (actor, results) in job.list.actors.iter().zip(self.results_under(&basis.label, job).await?) {
+            held.extend(results.into_iter().map(|result| ((actor.scope, RefusedLine::from(result)), result)));
+        }
+        // Each is taken out, so that two lines cannot rest on one refusal.
+        let take = |(line, refusal): (usize, &RefusedLine)| match held.remove(&(job.actor_at(line), *refusal)) {
+            Some(result) if !result.outcome.is_success() => Ok(result),
+            found => Err(Error::NotRefused { line: Some(line), has_succeeded: found.is_some() }),
+        };
+        basis.refusals.iter().enumerate().map(take).collect()
+    }
+
+    /// For each actor of `job`, its results under the name `label`, whichever job has that.
+    async fn results_under(&self, label: &str, job: &Job) -> Result<Vec<Vec<LineResult>>, Error> {
+        let (scopes, mut all): (Vec<_>, _) = (job.actors().collect(), Vec::new());
+        for (scope, state) in scopes.iter().zip(self.name_states(label, None, &scopes).await?) {
+            all.push(match state {
+                NameState::Unused => Vec::new(),
+                NameState::HistoryUnknown => return Err(history_unknown()),
+                NameState::Job(job) => job.cuts.iter().flat_map(|cut| LineResult::of_cut(cut, true)).collect(),
+                NameState::Closed(name) => self.old_results(*scope, label, &name).await?,
+            });
+        }
+        Ok(all)
+    }
+}

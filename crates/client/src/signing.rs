@@ -1,0 +1,181 @@
+//! Signing under the network's generation, and the rule for signing a payment anew.
+
+use std::time::Duration;
+
+use switchyard_api::Cause;
+use switchyard_types::limits::ID_LATE_MAX;
+use switchyard_types::*;
+
+use crate::{Client, Confirmation, Error, Keys, Options, now};
+
+/// The longest that the first [`Client::sign`] waits for a network that does not answer.
+const LEARNING_WAIT_MAX: Duration = Duration::from_secs(2);
+
+impl Client {
+    /// The time for a new id: this machine's, or that of the newest block which this client has proved if that is later.
+    pub fn id_time(&self) -> Timestamp {
+        let chain = &self.shared.chain;
+        chain.header(chain.highest()).map_or_else(now, |newest| newest.time.max(now()))
+    }
+
+    /// The newest generation that this client has proved. A new client starts with that of its checkpoint or genesis.
+    pub fn generation(&self) -> Generation {
+        self.shared.chain.generation()
+    }
+
+    /// The terms of a submission for [that generation](Self::generation), with no further condition.
+    pub fn terms(&self) -> Terms {
+        Terms::of(self.generation())
+    }
+
+    /// Signs `action` under a new id, which can be ordered for the next 60 seconds.
+    ///
+    /// If the client has not heard from the network yet, the first call blocks while it asks for the generation, for two
+    /// seconds at most. Await [`Self::connect`] first to avoid that.
+    pub fn sign(&self, key: &SecretKey, name: Option<Name>, action: Action) -> Submission {
+        self.block_on_generation();
+        self.sign_under(self.terms(), key, name, action)
+    }
+
+    /// Signs `action` under a new id and these `terms`, such as `Terms { not_after, ..client.terms() }`.
+    pub fn sign_under(&self, terms: Terms, key: &SecretKey, name: Option<Name>, action: Action) -> Submission {
+        let submission = Submission::sign(self.network_id(), key, self.content(terms, name, action));
+        self.declare_unsent(submission.content.id);
+        submission
+    }
+
+    /// Signs `actions` so that no block can include one before the one that precedes it. They are for
+    /// [`Self::submit_in_order`], which then sends many at a time.
+    pub fn sign_in_order(&self, key: &SecretKey, actions: impl IntoIterator<Item = Action>) -> Vec<Submission> {
+        self.block_on_generation();
+        let mut terms = self.terms();
+        let sign = |action| {
+            let submission = self.sign_under(terms, key, None, action);
+            terms.after = Some(After { scope: submission.content.scope(), id: submission.content.id });
+            submission
+        };
+        actions.into_iter().map(sign).collect()
+    }
+
+    pub(crate) fn sign_with(
+        &self,
+        terms: Terms,
+        keys: &dyn Keys,
+        name: Option<Name>,
+        action: Action,
+    ) -> Result<Submission, Error> {
+        let content = self.content(terms, name, action);
+        content.check_limits()?;
+        keys.sign_content(self.network_id(), content).inspect(|signed| self.declare_unsent(signed.content.id))
+    }
+
+    fn content(&self, terms: Terms, name: Option<Name>, action: Action) -> Content {
+        Content { id: SubmissionId::new(self.id_time(), &rand::random()), terms, name, action }
+    }
+
+    /// Has `action` included exactly once without a name, under the conditions of `terms` and the present generation.
+    ///
+    /// `signings` are all the submissions that have ever been signed for this payment. It is signed anew only once every
+    /// one of them has expired in one generation. `keep` must store each new signing durably, since it is sent next. Keep
+    /// the expired ones too: a later recovery can return to a chain that holds one of them.
+    pub async fn pay_unnamed(
+        &self,
+        keys: &dyn Keys,
+        terms: Terms,
+        action: &Action,
+        signings: &[Submission],
+        mut keep: impl FnMut(&Submission) -> Result<(), Error>,
+    ) -> Result<Confirmation, Error> {
+        if signings.iter().any(|signing| signing.content.action != *action) {
+            return Err(SubmissionError::Inconsistent { reason: "a signing is that of another payment" }.into());
+        }
+        self.learn_generation().await;
+        let mut signings = signings.to_vec();
+        loop {
+            let (generation, mut expiry) = (self.generation(), None);
+            // The newest is the likeliest to have a receipt.
+            for signing in signings.iter().rev() {
+                match self.submit(signing, None).await {
+                    Err(error) if error.is_refusal(Cause::Expired) => expiry = expiry.or(Some(error)),
+                    answer => return answer,
+                }
+            }
+            if self.generation() != generation {
+                continue;
+            }
+            if let Some((expiry, newest)) = expiry.zip(signings.last())
+                && !(self.is_stale(&newest.content) && self.has_time(&terms))
+            {
+                return Err(expiry);
+            }
+            let terms = Terms { generation: Some(generation.mark()), ..terms };
+            let signing = self.sign_with(terms, keys, None, action.clone())?;
+            keep(&signing)?;
+            signings.push(signing);
+        }
+    }
+
+    /// Whether a new id and generation could mend what has made `content` expire.
+    pub(crate) fn is_stale(&self, content: &Content) -> bool {
+        content.terms.generation != Some(self.generation().mark())
+            || self.id_time() - content.id.time() > ID_LATE_MAX / 2
+    }
+
+    /// Whether the deadline, if there is one, lies ahead.
+    pub(crate) fn has_time(&self, terms: &Terms) -> bool {
+        terms.not_after.is_none_or(|deadline| self.id_time() <= deadline)
+    }
+
+    /// Raises the fence of the key that owns `account`, and returns the new number with the order's receipt. No later block
+    /// includes a submission of that key which has signed a lower number. Two callers never get the same one.
+    pub async fn raise_fence(&self, keys: &dyn Keys, account: AccountId) -> Result<(u64, Confirmation), Error> {
+        let mut fence = self.account(account, None).await?.1.fence;
+        loop {
+            let number = fence.saturating_add(1);
+            let order = Action::Account { account, order: AccountOrder::RaiseFence { number } };
+            // The order signs the old number, so it is itself fenced off if another caller is first.
+            let terms = Terms { fence: Some(fence), ..self.terms() };
+            match self.pay_unnamed(keys, terms, &order, &[], |_| Ok(())).await {
+                Ok(receipt) if receipt.outcomes()[0].is_success() => return Ok((number, receipt)),
+                Ok(receipt) => return Err(Error::Rejected { outcome: receipt.outcomes()[0] }),
+                Err(error) if error.is_refusal(Cause::Expired) => {
+                    let raised = self.account(account, None).await?.1.fence;
+                    fence = Some(raised).filter(|raised| *raised > fence).ok_or(error)?;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    fn has_heard_generation(&self) -> bool {
+        self.shared.asked_generation.is_completed() || self.height_seen() > Height(0)
+    }
+
+    /// Asks one validator for the generation, unless the client has heard from the network already. Its handoffs prove the
+    /// answer. If it withholds some, the first submission expires, and the refusals then show the true generation.
+    pub(crate) async fn learn_generation(&self) {
+        if !self.has_heard_generation() && self.learn_through(self).await.is_ok() {
+            self.shared.asked_generation.call_once(|| ());
+        }
+    }
+
+    async fn learn_through(&self, asker: &Self) -> Result<(), Error> {
+        let ask = |link: std::sync::Arc<crate::link::Link>| {
+            let chain = self.shared.chain.clone();
+            async move { chain.keep_up(&link.api).await }
+        };
+        asker.read(None, ask).await
+    }
+
+    /// The caller may be the only thread of its runtime, so the question has a thread and connections of its own.
+    fn block_on_generation(&self) {
+        let ask = || {
+            let options = Options { only: self.only, timeout: LEARNING_WAIT_MAX.min(self.timeout) };
+            let ask = async { self.learn_through(&Self::new(self.network().clone(), options)?).await };
+            tokio::runtime::Builder::new_current_thread().enable_all().build().ok()?.block_on(ask).ok()
+        };
+        if !self.has_heard_generation() {
+            self.shared.asked_generation.call_once(|| std::thread::scope(|scope| drop(scope.spawn(ask))));
+        }
+    }
+}
