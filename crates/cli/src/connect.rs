@@ -6,6 +6,7 @@ use crate::failure::Failure;
 use crate::options::NetOptions;
 use crate::user::receipts::LAPSED;
 
+pub const UNFINISHED_AT_UPGRADE: &str = "unfinished_at_upgrade";
 const ACCOUNTS_READ_QUICKLY_MAX: usize = 100_000;
 
 impl NetOptions {
@@ -31,6 +32,11 @@ impl From<Error> for Failure {
             Error::Invalid(_) => Self::input("invalid", error),
             Error::NoSuchValidator { .. } | Error::NotTestNetwork => Self::input("usage", error),
             Error::Address { .. } => Self::input("bad_address", error),
+            Error::Signing { .. } => Self::refused("unauthorised", format!("{error}, so nothing was sent")),
+            Error::NotRefused { .. } => Self::refused("not_refused", error),
+            Error::UnfinishedAtUpgrade { .. } => Self::refused(UNFINISHED_AT_UPGRADE, error),
+            Error::Undecided { .. } => Self::not_now("undecided", error),
+            Error::Refused { cause: Cause::HistoryUnknown, .. } => Self::not_now("history_unknown", error),
             Error::Refused { cause, .. } => Self::refused(refusal_code(*cause), error),
             Error::UsedBeforeUpgrade { .. } => Self::refused(LAPSED, error),
             Error::Rejected { outcome } => Self::refused(outcome.name(), error),

@@ -79,12 +79,8 @@ impl Chain {
         self.epochs.read().clone()
     }
 
-    pub fn terms(&self) -> Terms {
-        self.epochs.read().current().config.terms()
-    }
-
-    pub fn era(&self) -> Option<Era> {
-        self.epochs.read().current().config.era
+    pub fn generation(&self) -> Generation {
+        self.epochs.read().generation()
     }
 
     /// The network's id, and the validator's key in the newest epoch that is proved.
@@ -100,11 +96,6 @@ impl Chain {
 
     pub fn newest_recovery(&self) -> Option<RecoveryId> {
         self.epochs.read().newest_recovery()
-    }
-
-    /// When version 1 ended, if that is proved.
-    pub fn upgrade_time(&self) -> Option<Timestamp> {
-        self.epochs.read().handoffs().upgrade().map(|last| last.time)
     }
 
     /// If it was proved lately.

@@ -9,7 +9,8 @@ use crate::{Bookmark, Confirmation, FileError};
 const HAS_SUCCEEDED: &str = "a line that was to be tried again has not been refused, so nothing was sent";
 const NO_REFUSAL: &str = "the chain holds no such refusal under that name, so nothing was sent. If the job is unfinished, \
                           or a recovery has undone it, run the job itself again first";
-const MAY_BE_PAID: &str = "Some may have been paid: check a statement of that time before you pay any under a new name";
+const MAY_BE_PAID: &str =
+    "Some may have been paid: check a statement of that time before you pay any under a new name";
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {

@@ -49,7 +49,9 @@ pub use file::{Draft, FileError, Placement, create_folder, write_file};
 pub use follow::Follower;
 pub use genesis_file::{read_genesis, write_genesis};
 pub use history::FinalBlock;
-pub use job::{Job, LineResult, Payment, RefusedLine, Results, Run, Verdict, claim_label, is_claim, refused_label};
+pub use job::{
+    Job, LineResult, Payment, RefusedLine, Results, Run, Verdict, claim_label, is_claim, refused_label,
+};
 pub use keys::{KeyRing, Keys};
 pub use movements::{Holder, Movement};
 pub use names::FirstUses;

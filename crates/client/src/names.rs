@@ -105,8 +105,12 @@ impl Client {
                 agreed => Verdict::Done(agreed),
             }
         };
-        let plan =
-            Plan { kind: Kind::Read, prefer: self.validator_for(queries[0].0), width: witnesses, queues: false };
+        let plan = Plan {
+            kind: Kind::Read,
+            prefer: self.validator_for(queries[0].0),
+            width: witnesses,
+            queues: false,
+        };
         self.race(plan, |validator| ask(self.link(validator).clone(), request.clone()), judge).await
     }
 }
@@ -145,7 +149,9 @@ fn leads_to(earlier: &NameState, later: &NameState) -> bool {
     use NameState::*;
     match (earlier, later) {
         (HistoryUnknown, _) | (Unused, Job(_)) => true,
-        (Job(a), Job(b)) => (a.job, a.total) == (b.job, b.total) && a.done <= b.done && b.cuts.starts_with(&a.cuts),
+        (Job(a), Job(b)) => {
+            (a.job, a.total) == (b.job, b.total) && a.done <= b.done && b.cuts.starts_with(&a.cuts)
+        }
         _ => earlier == later,
     }
 }
@@ -188,7 +194,11 @@ mod tests {
             results: [(first, *outcome)].into_iter().collect(),
         };
         let (done, cuts) = (outcomes.len() as u32, (0..).zip(outcomes).map(cut).collect());
-        vec![if done == 0 { NameState::Unused } else { NameState::Job(JobProgress { job: [0; 8], total: 9, done, cuts }) }]
+        vec![if done == 0 {
+            NameState::Unused
+        } else {
+            NameState::Job(JobProgress { job: [0; 8], total: 9, done, cuts })
+        }]
     }
 
     #[test]

@@ -1,11 +1,13 @@
 //! Signing under the network's generation, and the rule for signing a payment anew.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use switchyard_api::Cause;
 use switchyard_types::limits::ID_LATE_MAX;
 use switchyard_types::*;
 
+use crate::link::Link;
 use crate::{Client, Confirmation, Error, Keys, Options, now};
 
 /// The longest that the first [`Client::sign`] waits for a network that does not answer.
@@ -38,7 +40,13 @@ impl Client {
     }
 
     /// Signs `action` under a new id and these `terms`, such as `Terms { not_after, ..client.terms() }`.
-    pub fn sign_under(&self, terms: Terms, key: &SecretKey, name: Option<Name>, action: Action) -> Submission {
+    pub fn sign_under(
+        &self,
+        terms: Terms,
+        key: &SecretKey,
+        name: Option<Name>,
+        action: Action,
+    ) -> Submission {
         let submission = Submission::sign(self.network_id(), key, self.content(terms, name, action));
         self.declare_unsent(submission.content.id);
         submission
@@ -46,7 +54,11 @@ impl Client {
 
     /// Signs `actions` so that no block can include one before the one that precedes it. They are for
     /// [`Self::submit_in_order`], which then sends many at a time.
-    pub fn sign_in_order(&self, key: &SecretKey, actions: impl IntoIterator<Item = Action>) -> Vec<Submission> {
+    pub fn sign_in_order(
+        &self,
+        key: &SecretKey,
+        actions: impl IntoIterator<Item = Action>,
+    ) -> Vec<Submission> {
         self.block_on_generation();
         let mut terms = self.terms();
         let sign = |action| {
@@ -87,7 +99,9 @@ impl Client {
         mut keep: impl FnMut(&Submission) -> Result<(), Error>,
     ) -> Result<Confirmation, Error> {
         if signings.iter().any(|signing| signing.content.action != *action) {
-            return Err(SubmissionError::Inconsistent { reason: "a signing is that of another payment" }.into());
+            return Err(
+                SubmissionError::Inconsistent { reason: "a signing is that of another payment" }.into()
+            );
         }
         self.learn_generation().await;
         let mut signings = signings.to_vec();
@@ -103,48 +117,26 @@ impl Client {
             if self.generation() != generation {
                 continue;
             }
-            if let Some((expiry, newest)) = expiry.zip(signings.last())
-                && !(self.is_stale(&newest.content) && self.has_time(&terms))
+            let terms = Terms { generation: Some(generation.mark()), ..terms };
+            if let Some((expiry, Submission { content: newest, .. })) = expiry.zip(signings.last())
+                && !(self.has_time(&terms) && (newest.terms != terms || self.is_stale(newest)))
             {
                 return Err(expiry);
             }
-            let terms = Terms { generation: Some(generation.mark()), ..terms };
             let signing = self.sign_with(terms, keys, None, action.clone())?;
             keep(&signing)?;
             signings.push(signing);
         }
     }
 
-    /// Whether a new id and generation could mend what has made `content` expire.
+    /// Whether it may be the age of its id that has made `content` expire.
     pub(crate) fn is_stale(&self, content: &Content) -> bool {
-        content.terms.generation != Some(self.generation().mark())
-            || self.id_time() - content.id.time() > ID_LATE_MAX / 2
+        self.id_time() - content.id.time() > ID_LATE_MAX / 2
     }
 
     /// Whether the deadline, if there is one, lies ahead.
     pub(crate) fn has_time(&self, terms: &Terms) -> bool {
         terms.not_after.is_none_or(|deadline| self.id_time() <= deadline)
-    }
-
-    /// Raises the fence of the key that owns `account`, and returns the new number with the order's receipt. No later block
-    /// includes a submission of that key which has signed a lower number. Two callers never get the same one.
-    pub async fn raise_fence(&self, keys: &dyn Keys, account: AccountId) -> Result<(u64, Confirmation), Error> {
-        let mut fence = self.account(account, None).await?.1.fence;
-        loop {
-            let number = fence.saturating_add(1);
-            let order = Action::Account { account, order: AccountOrder::RaiseFence { number } };
-            // The order signs the old number, so it is itself fenced off if another caller is first.
-            let terms = Terms { fence: Some(fence), ..self.terms() };
-            match self.pay_unnamed(keys, terms, &order, &[], |_| Ok(())).await {
-                Ok(receipt) if receipt.outcomes()[0].is_success() => return Ok((number, receipt)),
-                Ok(receipt) => return Err(Error::Rejected { outcome: receipt.outcomes()[0] }),
-                Err(error) if error.is_refusal(Cause::Expired) => {
-                    let raised = self.account(account, None).await?.1.fence;
-                    fence = Some(raised).filter(|raised| *raised > fence).ok_or(error)?;
-                }
-                Err(error) => return Err(error),
-            }
-        }
     }
 
     fn has_heard_generation(&self) -> bool {
@@ -160,7 +152,7 @@ impl Client {
     }
 
     async fn learn_through(&self, asker: &Self) -> Result<(), Error> {
-        let ask = |link: std::sync::Arc<crate::link::Link>| {
+        let ask = |link: Arc<Link>| {
             let chain = self.shared.chain.clone();
             async move { chain.keep_up(&link.api).await }
         };

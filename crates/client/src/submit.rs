@@ -1,12 +1,12 @@
 //! Submitting what has been signed.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use switchyard_api::Cause::{Expired, HistoryUnknown};
+use switchyard_api::Cause::{Behind, Expired, HistoryUnknown};
 use switchyard_api::SubmitRequest;
 use switchyard_api::question::Call;
 use switchyard_types::limits::BATCH_BYTES_MAX;
@@ -33,6 +33,8 @@ const SERIES_BYTES_AHEAD: usize = 2 << 20;
 const BULK_BYTES_MIN: usize = 16 << 10;
 /// A call that has taken longer asks the witnesses even about a new submission, as a recovery may have come meanwhile.
 const RECEIPT_DELAY_MAX: Duration = Duration::from_secs(5);
+/// A call that has used up its timeout takes this long at most to look for a recovery.
+const LOOK_WAIT_MAX: Duration = Duration::from_secs(1);
 
 /// A submission within the limits, ready to go to any validator.
 struct Outgoing {
@@ -121,13 +123,21 @@ impl Client {
     /// at `prefer`, or else at the validator of the payer's member. Calls may run in any number at once.
     ///
     /// It sends these very bytes, and its refusals concern only them. [`Self::pay`] sees a payment through.
-    pub async fn submit(&self, submission: &Submission, prefer: Option<ValidatorId>) -> Result<Confirmation, Error> {
+    pub async fn submit(
+        &self,
+        submission: &Submission,
+        prefer: Option<ValidatorId>,
+    ) -> Result<Confirmation, Error> {
         let receipt = self.first_receipt(submission, prefer).await?;
         require_fresh(&submission.content, &receipt).map(|()| receipt)
     }
 
     /// As [`Self::submit`], but it takes the receipt of a name that had lapsed too.
-    pub(crate) async fn first_receipt(&self, submission: &Submission, prefer: Option<ValidatorId>) -> Result<Confirmation, Error> {
+    pub(crate) async fn first_receipt(
+        &self,
+        submission: &Submission,
+        prefer: Option<ValidatorId>,
+    ) -> Result<Confirmation, Error> {
         let _place = self.admit().await?;
         let outgoing = Outgoing::new(self, submission)?;
         let prefer = self.first_choice(&outgoing.content, prefer)?;
@@ -166,7 +176,9 @@ impl Client {
             let plan = Plan { kind: Kind::Submit, prefer, width: 1, queues: false };
             let confirmation = match client.confirm(part, plan, send).await {
                 // A copy may have gone ahead.
-                Err(Error::Unavailable { detail }) if place > 0 => return Err(Error::Unknown { last: None, detail }),
+                Err(Error::Unavailable { detail }) if place > 0 => {
+                    return Err(Error::Unknown { last: None, detail });
+                }
                 answer => answer?,
             };
             prefer = Some(confirmation.validator);
@@ -219,7 +231,9 @@ impl Client {
     /// Learns what the next signing needs from the `error` of this one.
     async fn examine(&self, content: &Content, error: Error) -> Error {
         match error {
-            Error::Unknown { last: last @ Some(HistoryUnknown), .. } => Error::Unknown { last, detail: HISTORY_UNKNOWN.into() },
+            Error::Unknown { last: last @ Some(HistoryUnknown), .. } => {
+                Error::Unknown { last, detail: HISTORY_UNKNOWN.into() }
+            }
             // Its id is young. So it has met a recovery, its deadline or its fence, or block time is ahead of this clock.
             Error::Refused { cause: Expired, .. } | Error::Unknown { last: Some(Expired), .. }
                 if self.id_time() - content.id.time() < limits::ID_LATE_MAX =>
@@ -227,7 +241,27 @@ impl Client {
                 self.latest_header().await.ok();
                 error
             }
+            // Validators say so of a generation that they do not know, which may be one that has been given up.
+            Error::Unknown { last: Some(Behind), .. } => {
+                self.with_timeout(LOOK_WAIT_MAX.min(self.timeout)).latest_header().await.ok();
+                error
+            }
             error => error,
+        }
+    }
+
+    /// Refuses a submission whose generation the chain that stands has never had. Validators cannot tell such a one from
+    /// a generation that they have yet to hear of, but a fresh proof can.
+    async fn require_known_generation(&self, mark: GenerationMark) -> Result<(), Error> {
+        let is_unknown = || matches!(self.epochs().place_of(mark), GenerationPlace::Unknown);
+        if is_unknown() {
+            self.latest_header().await?;
+        }
+        let detail = "it is signed for a generation that this chain has never had".into();
+        match is_unknown() {
+            false => Ok(()),
+            true if self.only.is_some() => Err(Error::Unknown { last: Some(Expired), detail }),
+            true => Err(Error::Refused { cause: Expired, detail }),
         }
     }
 
@@ -237,6 +271,12 @@ impl Client {
         plan: Plan,
         mut send: impl FnMut(ValidatorId) -> Ticket,
     ) -> Result<Confirmation, Error> {
+        if let Some(mark) = outgoing.content.terms.generation.filter(|mark| *mark != self.generation().mark())
+            && Submission::read(&mut &outgoing.bytes[..])
+                .is_ok_and(|read| read.is_signed_for(self.network_id()))
+        {
+            Box::pin(self.require_known_generation(mark)).await?;
+        }
         let mut has_closed = false;
         loop {
             let ask = |validator| {
@@ -292,9 +332,7 @@ impl Pipeline {
         let window = parts.iter().take_while(|&part| {
             bytes += part.bytes.len();
             bytes <= SERIES_BYTES_AHEAD
-                && before
-                    .replace(&part.content)
-                    .is_none_or(|before| follows(before, &part.content))
+                && before.replace(&part.content).is_none_or(|before| follows(before, &part.content))
         });
         let unsent = window.skip(self.tickets.len());
         self.tickets.extend(unsent.map(|part| client.link(validator).send(part.bytes.clone())));

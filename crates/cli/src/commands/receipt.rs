@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use clap::ArgGroup;
-use switchyard_client::Error;
+use switchyard_client::{Client, Error};
 use switchyard_types::*;
 
 use crate::failure::Failure;
@@ -9,7 +9,7 @@ use crate::options::NetOptions;
 use crate::report::Report;
 use crate::user::destination::Destination;
 use crate::user::receipts::Summary;
-use crate::user::values;
+use crate::user::{line_receipt, values};
 
 /// Find a submission's receipt, and check it
 #[derive(clap::Args)]
@@ -27,7 +27,7 @@ pub struct Args {
     /// The name that it was sent under
     #[arg(long, value_parser = values::name, group = "lookup")]
     name: Option<String>,
-    /// For a payment file, which 2,000 of the payer's lines, from 0
+    /// For a payment file, which of the payer's submissions, from 0. Each has up to 2,000 lines
     #[arg(long, value_name = "N", default_value_t = 0, conflicts_with = "id")]
     part: u32,
     /// Only the line with this `index` in a job's results. Its receipt shows no other line, so it suits the payee
@@ -44,20 +44,35 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let client = args.net.connect()?;
     let scope =
         args.from.map(Scope::Account).or(args.member.map(Scope::Member)).expect("the group is required");
-    let by_name = args.name.map(|label| Lookup::Name { label, part: args.part });
-    let lookup = args.id.map(Lookup::Id).or(by_name).expect("the group is required");
     let destination = args.receipt.as_deref().map(Destination::reserve).transpose()?;
-    let confirmation = match (client.receipt(scope, &lookup).await, &lookup) {
-        (Err(pruned @ (Error::Pruned { .. } | Error::MaybePruned { .. })), Lookup::Name { label, part }) => {
-            let Some(first) = client.first_uses(label, &[(scope, *part)]).await?.uses.remove(0) else {
-                return Err(pruned.into());
-            };
-            return Ok(Summary::recalled(label, first, None, pruned)?.saved(&client, destination));
-        }
-        (result, _) => result?,
+    let summary = match (args.id, args.name) {
+        (Some(id), _) => match (client.receipt(scope, &Lookup::Id(id)).await?, args.index) {
+            (receipt, Some(index)) => return line_receipt::report(&client, receipt, index, destination),
+            (receipt, None) => Summary::of(receipt),
+        },
+        (None, label) => by_name(&client, scope, label.expect("the group is required"), args.part).await?,
     };
-    match args.index {
-        Some(index) => crate::user::line_receipt::report(&client, confirmation, index, destination),
-        None => Ok(Summary::of(confirmation).saved(&client, destination)),
+    Ok(summary.saved(&client, destination))
+}
+
+/// The receipt of the payer's submission number `part`, or else the results that are kept with the name.
+async fn by_name(client: &Client, scope: Scope, label: String, part: u32) -> Result<Summary, Failure> {
+    let mut lookup = Lookup::Name { label: label.clone(), part };
+    if part > 0
+        && let [NameState::Job(job)] = &client.name_states(&label, None, &[scope]).await?[..]
+    {
+        let line = job.cuts.get(part as usize).map_or(job.total, |cut| cut.first);
+        lookup = Lookup::Line { label: label.clone(), line };
+    }
+    match client.receipt(scope, &lookup).await {
+        Err(pruned @ (Error::Pruned { .. } | Error::MaybePruned { .. })) => {
+            match client.first_uses(&label, &[(scope, part)]).await?.uses.remove(0) {
+                Some(first) => {
+                    Summary::recalled(&label, (first.height, first.time), first.result, None, pruned)
+                }
+                None => Err(pruned.into()),
+            }
+        }
+        receipt => Ok(Summary::of(receipt?)),
     }
 }

@@ -1,13 +1,14 @@
 use std::path::PathBuf;
+use std::time::Duration;
 
 use switchyard_client::key_file;
 use switchyard_types::*;
 
 use crate::failure::Failure;
-use crate::options::NetOptions;
+use crate::options::{NetOptions, seconds};
 use crate::report::Report;
 use crate::user::destination::Destination;
-use crate::user::sending::{earlier_run, send};
+use crate::user::sending::{Manner, earlier_run, send_as};
 use crate::user::signing::test_keys;
 use crate::user::values;
 
@@ -29,6 +30,12 @@ pub struct Args {
     /// Up to 35 bytes, carried to the payee
     #[arg(long, value_parser = values::reference)]
     reference: Option<String>,
+    /// The ledger has refused the payment under this --name: try it again, mended if need be. It still pays only once
+    #[arg(long, requires = "name")]
+    retry: bool,
+    /// No block that is dated later than this from now can include it
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    expires_in: Option<Duration>,
     /// The paying account's key
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
@@ -53,10 +60,11 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let reference = args.reference.unwrap_or_default();
     let transfer = Transfer { from: args.from, to: args.to, amount: args.amount, reference };
     let action = Action::Transfers(vec![transfer]);
+    let manner = Manner { expires_in: args.expires_in, is_retry: args.retry };
     let summary =
         match args.name.as_deref().and_then(|label| Some((label, values::check_new_name(label).err()?))) {
             Some((label, refusal)) => earlier_run(&client, label, &action).await?.ok_or(refusal)?,
-            None => send(&client, &key, args.name, action).await?,
+            None => send_as(manner, &client, &key, args.name, action).await?,
         };
     Ok(summary.saved(&client, destination))
 }

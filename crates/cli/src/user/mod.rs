@@ -5,7 +5,6 @@ pub mod carried;
 pub mod destination;
 pub mod document;
 pub mod holder;
-pub mod job;
 pub mod line_receipt;
 pub mod money_file;
 pub mod motion_file;

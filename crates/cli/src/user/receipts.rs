@@ -44,12 +44,6 @@ pub enum Run {
     RepeatOrNew,
 }
 
-impl Run {
-    pub fn repeat(had_lapsed: bool) -> Self {
-        if had_lapsed { Self::RepeatOrNew } else { Self::Repeat }
-    }
-}
-
 /// What a checked receipt says.
 pub struct Summary {
     pub text: String,
@@ -86,11 +80,11 @@ impl Summary {
     /// The first use of the name `label`, whose receipt the `lack` has kept away. Only a `rerun` can show what it held.
     pub fn recalled(
         label: &str,
-        first: FirstUse,
+        (height, time): (Height, Timestamp),
+        result: Option<FirstResult>,
         rerun: Option<&Action>,
         lack: Error,
     ) -> Result<Self, Failure> {
-        let FirstUse { height, time, result, .. } = first;
         let Some(result) = result else {
             let message = format!(
                 "an earlier run under the name {label:?} is final in block {height}, whose result is pruned. Only a \

@@ -2,17 +2,25 @@
 
 use std::time::Duration;
 
-use switchyard_client::{Cause, Client, Error, FirstUses};
+use switchyard_client::{Cause, Client, Confirmation, Error, Job, Payment};
 use switchyard_types::*;
 
 use crate::failure::Failure;
 use crate::user::receipts::{Run, Summary};
 use crate::user::signing::operators_after;
-use crate::user::values::show_time;
 
-const PRUNED_RECEIPT_WAIT: Duration = Duration::from_secs(3);
+/// The result is known already, so a frozen validator that may hold what the others have pruned gets only a moment.
+const RECEIPT_WAIT: Duration = Duration::from_secs(3);
 /// For the validator that has just said that it is ready. After that, the others are asked.
 const QUICK_WAIT: Duration = Duration::from_secs(1);
+
+/// What a command may ask of a payment, beyond its contents.
+#[derive(Clone, Copy, Default)]
+pub struct Manner {
+    pub expires_in: Option<Duration>,
+    /// The ledger has refused the payment under its name, and it is to be tried again.
+    pub is_retry: bool,
+}
 
 pub async fn send(
     client: &Client,
@@ -20,78 +28,93 @@ pub async fn send(
     label: Option<String>,
     action: Action,
 ) -> Result<Summary, Failure> {
-    let name = label.map(|label| Name::of_job(label, &action));
-    send_signed(client, scope_of(&action), || Ok(client.sign(key, name.clone(), action.clone()))).await
+    send_as(Manner::default(), client, key, label, action).await
 }
 
-fn scope_of(action: &Action) -> Scope {
-    action.scope()
+pub async fn send_as(
+    manner: Manner,
+    client: &Client,
+    key: &SecretKey,
+    label: Option<String>,
+    action: Action,
+) -> Result<Summary, Failure> {
+    let scope = action.scope();
+    let validator = client.ready(client.validator_for(scope)).await?;
+    if let Some(refusal) = lack_of_authority(client, validator, scope, key.public_key()).await? {
+        return unless_done(client, label.as_deref().filter(|_| !manner.is_retry), &action, refusal).await;
+    }
+    let not_after = manner.expires_in.map(|span| client.id_time() + span);
+    let Some(label) = label else {
+        let (terms, mut id) = (Terms { not_after, ..client.terms() }, None);
+        let note_id = |signing: &Submission| {
+            id = Some(signing.content.id);
+            Ok(())
+        };
+        return match (client.pay_unnamed(key, terms, &action, &[], note_id).await, id) {
+            (Err(error), Some(id)) => Err(failure_by_id(error, scope, id)),
+            (paid, _) => Ok(Summary::of(paid?).of_run(Run::First)),
+        };
+    };
+    let job = not_after.into_iter().fold(Job::of(label, action), Job::not_after);
+    let paid = if manner.is_retry { client.retry(key, &job).await } else { client.pay(key, &job).await };
+    summarise(client, &job, paid).await
 }
 
-/// Waits for a validator that is ready, and only then has `sign` make the submission, so that its id has its
-/// life ahead.
+/// For a submission that was signed elsewhere. It waits for a validator that is ready, and only then has `sign` pick the
+/// submission, so that its id has its life ahead.
 pub async fn send_signed(
     client: &Client,
     scope: Scope,
     sign: impl Fn() -> Result<Submission, Failure>,
 ) -> Result<Summary, Failure> {
     let validator = client.ready(client.validator_for(scope)).await?;
-    let refusal = lack_of_authority(client, validator, &sign()?).await?;
+    let refusal = lack_of_authority(client, validator, scope, sign()?.key).await?;
     // That check took time, and may have shown a newer block to date the id by.
     let submission = sign()?;
-    let content = &submission.content;
-    if let Some(refusal) = refusal {
-        // A rerun gets its first result under any key.
-        let first = match &content.name {
-            Some(name) => earlier_run(client, &name.label, &content.action).await,
-            None => Ok(None),
-        };
-        let first = first.or_else(|failure| if failure.is_conflict() { Ok(None) } else { Err(failure) })?;
-        return first.ok_or_else(|| Failure::from(refusal).with("id", content.id.to_string()));
-    }
-    match (client.submit(&submission, Some(validator)).await, &content.name) {
-        (Ok(confirmation), _) => {
-            let run = if confirmation.id() == content.id { Run::First } else { Run::Repeat };
-            Ok(Summary::of(confirmation).of_run(run))
-        }
-        (Err(Error::UsedBeforeUpgrade { first }), _) => Ok(Summary::of(first).of_run(Run::RepeatOrNew)),
-        (Err(error @ Error::Refused { cause: Cause::Used | Cause::Conflict, .. }), Some(name)) => {
-            let unread = |error: Error| match error.is_refusal(Cause::Used) {
-                true => {
-                    unknown(Error::Unknown { last: Some(Cause::Used), detail: error.to_string() }, content)
-                }
-                false => error.into(),
-            };
-            let found = uses_of(client, name, scope).await.unwrap_or_default();
-            first_result(client, name, &content.action, found).await?.ok_or_else(|| unread(error))
-        }
-        (Err(error @ Error::Unknown { .. }), _) => Err(unknown(error, content)),
-        (Err(error), _) => Err(Failure::from(error).with("id", content.id.to_string())),
-    }
+    let Content { id, name, action, .. } = &submission.content;
+    let label = name.as_ref().map(|name| &name.label[..]);
+    let summary = match refusal {
+        Some(refusal) => unless_done(client, label, action, refusal).await,
+        None => match (client.submit(&submission, Some(validator)).await, label) {
+            (Ok(receipt), _) => {
+                let run = if receipt.id() == *id { Run::First } else { Run::Repeat };
+                Ok(Summary::of(receipt).of_run(run))
+            }
+            (Err(Error::UsedBeforeUpgrade { first }), _) => Ok(Summary::of(first).of_run(Run::RepeatOrNew)),
+            (
+                Err(error @ Error::Refused { cause: Cause::Used | Cause::Conflict | Cause::Overtaken, .. }),
+                Some(label),
+            ) => earlier_run(client, label, action).await?.ok_or_else(|| error.into()),
+            (Err(error), Some(_)) => Err(failure_by_name(error)),
+            (Err(error), None) => Err(failure_by_id(error, scope, *id)),
+        },
+    };
+    summary.map_err(|failure| failure.with("id", id.to_string()))
 }
 
-/// The refusal that the ledger would give its key now. That is final only while nothing has been sent, since a copy
+/// The refusal that the ledger would give `key` now. That is final only while nothing has been sent, since a copy
 /// that has left can settle once the key is right.
 async fn lack_of_authority(
     client: &Client,
     ready: ValidatorId,
-    submission: &Submission,
+    scope: Scope,
+    key: PublicKey,
 ) -> Result<Option<Error>, Failure> {
     let refused = |cause, detail: &str| Some(Error::Refused { cause, detail: detail.into() });
-    let is_owner = match submission.content.scope() {
+    let is_owner = match scope {
         Scope::Member(member) => {
             let operators = operators_after(client, &client.latest_header().await?).await?;
-            operators.get(member.index()) == Some(&submission.key)
+            operators.get(member.index()) == Some(&key)
         }
         // One validator's word is enough to go ahead, since the ledger judges again.
         Scope::Account(payer) => {
             match client.surveying(ready).with_timeout(QUICK_WAIT).account(payer, None).await {
-                Ok((_, account)) if account.key == submission.key => true,
+                Ok((_, account)) if account.key == key => true,
                 _ => match client.account(payer, None).await {
                     Err(error) if error.is_refusal(Cause::NotFound) => {
                         return Ok(refused(Cause::UnknownPayer, "an account that it debits does not exist"));
                     }
-                    read => read?.1.key == submission.key,
+                    read => read?.1.key == key,
                 },
             }
         }
@@ -99,73 +122,85 @@ async fn lack_of_authority(
     Ok(refused(Cause::Unauthorised, "its key does not own all that it acts on").filter(|_| !is_owner))
 }
 
-async fn uses_of(client: &Client, name: &Name, scope: Scope) -> Result<FirstUses, Error> {
-    client.uses_by_job(&name.label, &name.job, &[(scope, 0)]).await
+/// A rerun gets its first result under any key, and anything else gets the `refusal`.
+async fn unless_done(
+    client: &Client,
+    label: Option<&str>,
+    action: &Action,
+    refusal: Error,
+) -> Result<Summary, Failure> {
+    let Some(label) = label else { return Err(refusal.into()) };
+    match earlier_run(client, label, action).await {
+        Err(failure) if failure.is_conflict() => Err(refusal.into()),
+        first => first?.ok_or_else(|| refusal.into()),
+    }
 }
 
 /// What became of `action` under `label`, if the name has been used. It sends nothing.
 pub async fn earlier_run(client: &Client, label: &str, action: &Action) -> Result<Option<Summary>, Failure> {
-    let name = Name::of_job(label, action);
-    first_result(client, &name, action, uses_of(client, &name, scope_of(action)).await?).await
-}
-
-/// The first receipt if a validator still holds it, and otherwise the result that is kept with the name.
-async fn first_result(
-    client: &Client,
-    name: &Name,
-    action: &Action,
-    found: FirstUses,
-) -> Result<Option<Summary>, Failure> {
-    let Some(Some(first)) = found.uses.first() else { return Ok(None) };
-    if first.job != job_mark(&name.job) {
-        return Err(conflict(&name.label, first, &found));
+    let job = Job::of(label, action.clone());
+    match client.payment(&job).await.transpose() {
+        Some(found) => summarise(client, &job, found).await.map(Some),
+        None => Ok(None),
     }
-    let lookup = Lookup::Name { label: name.label.clone(), part: 0 };
-    // The result is known already, so a frozen validator that may hold what the others have pruned gets only a moment.
-    let client = if first.height < found.oldest { &client.with_timeout(PRUNED_RECEIPT_WAIT) } else { client };
-    let receipt = client.receipt(scope_of(action), &lookup).await;
-    let elsewhere =
-        |height| Error::MaybePruned { detail: format!("only its use in block {height} was found") };
-    let recalled = |lack| Summary::recalled(&name.label, first.clone(), Some(action), lack);
-    let summary = match receipt {
-        Ok(receipt) if receipt.height() != first.height => recalled(elsewhere(receipt.height()))?,
-        Ok(receipt) if receipt.entry().submission.content.action == *action => Summary::of(receipt),
-        Ok(_) => return Err(conflict(&name.label, first, &found)),
-        Err(lack) => recalled(lack)?,
-    };
-    Ok(Some(summary.of_run(Run::repeat(found.had_lapsed(first)))))
 }
 
-/// For a name whose `first` use, one of those `found`, had other contents.
-pub fn conflict(label: &str, first: &FirstUse, found: &FirstUses) -> Failure {
-    let advice = match found.is_old(first) {
-        false => "A rerun needs the very same contents, and a new payment needs a new name",
-        true => {
-            "That was under release 0.3.0, which let a name be used again after a week. So these contents may have \
-             settled under it too: check a statement before you pay them under a new name"
+/// It rests on the receipt if a validator still holds that, and otherwise on the results that are kept with the name.
+async fn summarise(client: &Client, job: &Job, paid: Result<Payment, Error>) -> Result<Summary, Failure> {
+    let payment = match paid {
+        Err(Error::UsedBeforeUpgrade { first }) => return Ok(Summary::of(first).of_run(Run::RepeatOrNew)),
+        paid => paid.map_err(failure_by_name)?,
+    };
+    let (run, first) = (if payment.is_repeat() { Run::Repeat } else { Run::First }, payment.results[0]);
+    let receipt = match payment.receipt {
+        Some(receipt) => Ok(receipt),
+        None => client.with_timeout(RECEIPT_WAIT).receipt(first.scope, &Lookup::Id(first.id)).await,
+    };
+    let elsewhere = Error::Pruned { detail: "several submissions have paid it".into() };
+    let whole = |receipt: Confirmation| {
+        Some(receipt)
+            .filter(|receipt| receipt.entry().submission.content.action == *job.action())
+            .ok_or(elsewhere)
+    };
+    let summary = match receipt.and_then(whole) {
+        Ok(receipt) => Summary::of(receipt),
+        Err(lack) => {
+            let outcomes: Vec<_> = payment.results.iter().map(|result| result.outcome).collect();
+            let result = FirstResult::new(first.id, first.index, &outcomes);
+            Summary::recalled(
+                job.label(),
+                (first.height, first.time),
+                Some(result),
+                Some(job.action()),
+                lack,
+            )?
         }
     };
-    let time = show_time(first.time);
-    let message =
-        format!("the name {label:?} was used at {time} for other contents, so nothing was done. {advice}");
-    Failure::refused("conflict", message)
+    Ok(summary.of_run(run))
 }
 
-fn unknown(error: Error, content: &Content) -> Failure {
-    let id = content.id;
-    let scope = match content.scope() {
+fn failure_by_name(error: Error) -> Failure {
+    let advice = "It may have settled. Run the same command again: its name keeps it from settling twice";
+    match error {
+        Error::Unknown { .. } => unknown(error, advice),
+        error => error.into(),
+    }
+}
+
+fn failure_by_id(error: Error, scope: Scope, id: SubmissionId) -> Failure {
+    let scope = match scope {
         Scope::Account(account) => format!("--from {account}"),
         Scope::Member(member) => format!("--member {member}"),
     };
-    let message = match content.name {
-        Some(_) => format!(
-            "{error}. It may have settled. Run the same command again: its name keeps it from settling twice"
-        ),
-        None => format!(
-            "{error}. It may have settled, or may until a minute after it was signed. Do not send it anew: \
-             look for it with `switchyard receipt {scope} --id {id}`"
-        ),
-    };
+    let advice = format!(
+        "It may have settled, or may until a minute after it was signed. Do not send it anew: look for it with \
+         `switchyard receipt {scope} --id {id}`"
+    );
+    let failure = if let Error::Unknown { .. } = error { unknown(error, &advice) } else { error.into() };
+    failure.with("id", id.to_string())
+}
+
+fn unknown(error: Error, advice: &str) -> Failure {
     let is_said_expired = matches!(error, Error::Unknown { last: Some(Cause::Expired), .. });
-    Failure::unknown("unknown", message).with("id", id.to_string()).said_expired(is_said_expired)
+    Failure::unknown("unknown", format!("{error}. {advice}")).said_expired(is_said_expired)
 }

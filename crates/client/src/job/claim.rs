@@ -102,7 +102,8 @@ impl Run {
 
     async fn claim_payers(&self, keys: &Arc<dyn Keys>) -> Result<(), Error> {
         let account = |actor| if let Scope::Account(account) = actor { Some(account) } else { None };
-        let (mut payers, began): (Vec<_>, _) = (self.job.actors().filter_map(account).collect(), Instant::now());
+        let (mut payers, began): (Vec<_>, _) =
+            (self.job.actors().filter_map(account).collect(), Instant::now());
         payers.sort_by_cached_key(|payer| CLAIM.hash_value(&(self.label(), payer)).0);
         let place = |place| (claim_label(self.label(), place), self.job.digest);
         let (mut is_contested, mut out_of_names) = (false, Vec::new());
@@ -154,7 +155,8 @@ impl Run {
             let present = (self.client.id_time() - Timestamp(0)).div_duration_f64(ID_PERIOD) as u32;
             for period in [present - 1, present] {
                 let id = SubmissionId::new(Timestamp(0) + ID_PERIOD * period, &label);
-                let content = Content { id, terms: Terms::of(self.generation), name: None, action: claim(payer) };
+                let content =
+                    Content { id, terms: Terms::of(self.generation), name: None, action: claim(payer) };
                 let submission = keys.sign_content(self.client.network_id(), content)?;
                 match self.client.submit(&submission, None).await {
                     Ok(_) => {}
@@ -178,10 +180,16 @@ impl Run {
     }
 
     /// Has each of `payers` send nothing under this name and digest.
-    async fn use_name(&self, (label, digest): (String, [u8; 16]), payers: &[AccountId], keys: &Arc<dyn Keys>) -> Result<Missed, Error> {
+    async fn use_name(
+        &self,
+        (label, digest): (String, [u8; 16]),
+        payers: &[AccountId],
+        keys: &Arc<dyn Keys>,
+    ) -> Result<Missed, Error> {
         let claims = Job { digest, ..Job::new(label, payers.iter().copied().map(claim_of)) };
         let mut run = Self::unread(&self.client, &claims, self.generation);
-        if let Some(error) = run.send(keys, |_| ()).await.filter(|error| !error.is_refusal(Cause::OutOfNames)) {
+        if let Some(error) = run.send(keys, |_| ()).await.filter(|error| !error.is_refusal(Cause::OutOfNames))
+        {
             return Err(self.unclaimed(error));
         }
         let results = run.results(None);
@@ -234,7 +242,10 @@ impl Run {
             }
             Error::Signing { .. } => error,
             error => Error::Unavailable {
-                detail: format!("this run has sent no payment: {error}. Run it again under the name {:?}", self.label()),
+                detail: format!(
+                    "this run has sent no payment: {error}. Run it again under the name {:?}",
+                    self.label()
+                ),
             },
         }
     }

@@ -40,7 +40,9 @@ fn kept_results(scope: Scope, first: &FirstUse) -> Option<Vec<LineResult>> {
 
 fn results_of_actor(receipt: &Confirmation, actor: Scope) -> Vec<LineResult> {
     let action = &receipt.entry().submission.content.action;
-    LineResult::of_receipt(receipt, true).filter(|line| actor_at(action, line.position as usize) == actor).collect()
+    LineResult::of_receipt(receipt, true)
+        .filter(|line| actor_at(action, line.position as usize) == actor)
+        .collect()
 }
 
 impl Client {
@@ -52,7 +54,13 @@ impl Client {
     }
 
     /// None if no validator that answers can find it.
-    async fn old_receipt(&self, scope: Scope, label: &str, part: u32, old: &OldPart) -> Result<Option<Confirmation>, Error> {
+    async fn old_receipt(
+        &self,
+        scope: Scope,
+        label: &str,
+        part: u32,
+        old: &OldPart,
+    ) -> Result<Option<Confirmation>, Error> {
         match self.receipt(scope, &Lookup::Name { label: label.into(), part }).await {
             Err(Error::Pruned { .. } | Error::MaybePruned { .. }) => Ok(None),
             Err(error) if error.is_refusal(Cause::NotFound) => Ok(None),
@@ -61,7 +69,12 @@ impl Client {
     }
 
     /// All the results that can still be found under a closed name, whatever its job was.
-    pub(super) async fn old_results(&self, scope: Scope, label: &str, name: &ClosedName) -> Result<Vec<LineResult>, Error> {
+    pub(super) async fn old_results(
+        &self,
+        scope: Scope,
+        label: &str,
+        name: &ClosedName,
+    ) -> Result<Vec<LineResult>, Error> {
         let mut results = Vec::new();
         for (old, part) in name.parts.iter().zip(0..) {
             if let Some(kept) = kept_results(scope, &old.first) {
@@ -74,7 +87,8 @@ impl Client {
     }
 
     fn closed(&self, name: &ClosedName, verdicts: Vec<Verdict>, is_read: bool) -> Progress {
-        let (since, time) = name.parts.first().map(|old| (old.first.height, old.first.time)).unwrap_or_default();
+        let (since, time) =
+            name.parts.first().map(|old| (old.first.height, old.first.time)).unwrap_or_default();
         let had_lapsed = has_lapsed(time) && self.is_of_version_1(since);
         Progress { verdicts, bar: Some(Bar::Closed { since, is_read }), had_lapsed }
     }
@@ -88,7 +102,9 @@ impl Job {
         (old, part): (&OldPart, u32),
         places: &[usize],
     ) -> Result<Option<Vec<Verdict>>, Error> {
-        if places.is_empty() || old.contents != contents_mark(&self.name(Cut::Part(part)), &self.action_at(places)) {
+        if places.is_empty()
+            || old.contents != contents_mark(&self.name(Cut::Part(part)), &self.action_at(places))
+        {
             return Ok(None);
         }
         let scope = self.actor_at(places[0]);
@@ -100,7 +116,11 @@ impl Job {
             kept => kept,
         };
         let results = results.filter(|results| results.len() == places.len());
-        Ok(Some(results.map_or(vec![Verdict::Used; places.len()], |all| all.into_iter().map(Verdict::Final).collect())))
+        Ok(Some(
+            results.map_or(vec![Verdict::Used; places.len()], |all| {
+                all.into_iter().map(Verdict::Final).collect()
+            }),
+        ))
     }
 
     /// A program may have sent a list with several payers as one submission, whose results only the first payer has.
@@ -111,7 +131,9 @@ impl Job {
         states: &[NameState],
     ) -> Result<Option<Vec<Progress>>, Error> {
         let lines = self.action().weight();
-        let ([0, _, ..], [NameState::Closed(name), ..], ..=SUBMISSION_TRANSFERS_MAX) = (actors, states, lines) else {
+        let ([0, _, ..], [NameState::Closed(name), ..], ..=SUBMISSION_TRANSFERS_MAX) =
+            (actors, states, lines)
+        else {
             return Ok(None);
         };
         let Some(old) = name.parts.first() else { return Ok(None) };
@@ -122,19 +144,28 @@ impl Job {
         }))
     }
 
-    pub(super) async fn read_closed(&self, client: &Client, actor: usize, name: &ClosedName) -> Result<Progress, Error> {
+    pub(super) async fn read_closed(
+        &self,
+        client: &Client,
+        actor: usize,
+        name: &ClosedName,
+    ) -> Result<Progress, Error> {
         let (actor, mut verdicts, mut is_read) = (&self.list.actors[actor], Vec::new(), true);
         for (old, part) in name.parts.iter().zip(0..) {
             let left = &actor.places[verdicts.len()..];
-            let count = old.first.result.as_ref().map_or(SUBMISSION_TRANSFERS_MAX, |kept| kept.outcomes().count());
-            if let Some(matched) = self.match_part(client, (old, part), &left[..count.min(left.len())]).await? {
+            let count =
+                old.first.result.as_ref().map_or(SUBMISSION_TRANSFERS_MAX, |kept| kept.outcomes().count());
+            if let Some(matched) =
+                self.match_part(client, (old, part), &left[..count.min(left.len())]).await?
+            {
                 verdicts.extend(matched);
                 continue;
             }
             // A payer that has shared submissions may have further parts, after a gap in their numbers.
             is_read = false;
             let Some(receipt) = client.old_receipt(actor.scope, &self.label, part, old).await? else { break };
-            let (sent, results) = (&receipt.entry().submission.content.action, results_of_actor(&receipt, actor.scope));
+            let (sent, results) =
+                (&receipt.entry().submission.content.action, results_of_actor(&receipt, actor.scope));
             let is_next = |(result, place): (&LineResult, &usize)| {
                 line_at(sent, result.position as usize) == line_at(self.action(), *place)
             };

@@ -87,12 +87,15 @@ impl Job {
         if let Some(actor) = scopes().find(|actor| !keys.has_key_of(*actor)) {
             return Err(no_key(actor));
         }
-        let Some((one, other)) = scopes().zip(scopes().skip(1)).find(|(a, b)| keys.key_of(*a) != keys.key_of(*b))
+        let Some((one, other)) =
+            scopes().zip(scopes().skip(1)).find(|(a, b)| keys.key_of(*a) != keys.key_of(*b))
         else {
             return Ok(());
         };
         let (one, other) = (describe(one), describe(other));
-        let detail = format!("lines that go in one submission need one key, but {one} and {other} have different ones");
+        let detail = format!(
+            "lines that go in one submission need one key, but {one} and {other} have different ones"
+        );
         Err(Error::Signing { detail })
     }
 }
@@ -141,9 +144,15 @@ impl Lane {
                 let (name, action) = job.cut_at(places);
                 // The offsets order the later cuts, when the ledger may have forgotten the id that the first one names.
                 let after = job.terms.after.filter(|_| done == 0 && nth == 0);
-                client.sign_with(Terms { generation: Some(generation.mark()), after, ..job.terms }, keys, Some(name), action)
+                client.sign_with(
+                    Terms { generation: Some(generation.mark()), after, ..job.terms },
+                    keys,
+                    Some(name),
+                    action,
+                )
             };
-            let cuts: Vec<_> = job.divide(&open)?.into_iter().enumerate().map(sign).collect::<Result<_, _>>()?;
+            let cuts: Vec<_> =
+                job.divide(&open)?.into_iter().enumerate().map(sign).collect::<Result<_, _>>()?;
             self.signed.extend(cuts.iter().map(|cut| cut.content.id));
             let mut note = |receipt: Confirmation| {
                 self.note(job, &receipt);
@@ -175,7 +184,9 @@ impl Lane {
 
     fn note(&mut self, job: &Job, receipt: &Confirmation) {
         let action = &receipt.entry().submission.content.action;
-        for (place, result) in LineResult::of_receipt(receipt, !self.signed.contains(&receipt.id())).enumerate() {
+        for (place, result) in
+            LineResult::of_receipt(receipt, !self.signed.contains(&receipt.id())).enumerate()
+        {
             let number = job.list.numbers[&actor_at(action, place)];
             let at = self.actors.partition_point(|(actor, _)| *actor < number);
             self.actors[at].1.verdicts.push(Verdict::Final(result));
@@ -211,6 +222,8 @@ impl Client {
     /// Fails once the client has learnt of a later one.
     pub(super) fn require_generation(&self, generation: Generation) -> Result<(), Error> {
         let detail = "the members have recovered the network meanwhile, which may have undone payments";
-        (self.generation() == generation).then_some(()).ok_or_else(|| Error::Unknown { last: None, detail: detail.into() })
+        (self.generation() == generation)
+            .then_some(())
+            .ok_or_else(|| Error::Unknown { last: None, detail: detail.into() })
     }
 }

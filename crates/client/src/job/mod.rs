@@ -161,12 +161,14 @@ impl Job {
 
     /// Divides `places` into the fewest submissions, and never inside a linked group.
     fn divide<'a>(&self, places: &'a [usize]) -> Result<Vec<&'a [usize]>, SubmissionError> {
-        let fits = |lines, bytes| lines <= SUBMISSION_TRANSFERS_MAX && ENVELOPE_BYTES_MAX + bytes <= BATCH_BYTES_MAX;
+        let fits =
+            |lines, bytes| lines <= SUBMISSION_TRANSFERS_MAX && ENVELOPE_BYTES_MAX + bytes <= BATCH_BYTES_MAX;
         let (mut cuts, mut cut, mut cut_bytes) = (Vec::new(), 0..0, 0);
         for group in places.split_inclusive(|place| !self.is_linked(*place)) {
             let bytes = group.iter().map(|place| self.bytes_at(*place)).sum::<usize>();
             if !fits(group.len(), bytes) {
-                let reason = "lines that settle all or nothing must fit one submission: 2,000 lines and 128 KiB";
+                let reason =
+                    "lines that settle all or nothing must fit one submission: 2,000 lines and 128 KiB";
                 return Err(SubmissionError::Inconsistent { reason });
             }
             if !fits(cut.len() + group.len(), cut_bytes + bytes) {
@@ -243,8 +245,10 @@ mod tests {
     use super::*;
 
     fn line(from: u32, linked: bool) -> Line {
-        let transfer = Transfer { from: AccountId(from), to: AccountId(0), amount: 1, reference: "x".repeat(35) };
-        let detail = LineDetail { linked, tag: Some([1; 16]), digest: Some(Digest::ZERO), ..LineDetail::default() };
+        let transfer =
+            Transfer { from: AccountId(from), to: AccountId(0), amount: 1, reference: "x".repeat(35) };
+        let detail =
+            LineDetail { linked, tag: Some([1; 16]), digest: Some(Digest::ZERO), ..LineDetail::default() };
         Line { transfer, detail }
     }
 
@@ -252,7 +256,8 @@ mod tests {
     fn cuts_fit_their_limits_keep_groups_whole_and_count_each_actors_lines() {
         let (mut rng, key) = (StdRng::seed_from_u64(1), SecretKey::from_seed(&[1; 32]));
         for payers in [1, 7, u32::MAX] {
-            let lines: Vec<_> = (0..5000).map(|_| line(rng.random_range(0..payers), rng.random_bool(0.8))).collect();
+            let lines: Vec<_> =
+                (0..5000).map(|_| line(rng.random_range(0..payers), rng.random_bool(0.8))).collect();
             let job = Job::new("n".repeat(64), lines.into_iter().chain([line(0, false)]));
             let (places, mut done) = (Vec::from_iter(0..5001), HashMap::<Scope, u32>::new());
             let cuts = job.divide(&places).unwrap();
@@ -265,7 +270,8 @@ mod tests {
                 let (id, scope) = (SubmissionId([0; 16]), action.scope());
                 let (after, not_after) = (Some(After { scope, id }), Some(Timestamp(0)));
                 let terms = Terms { after, not_after, fence: Some(0), ..Terms::of(Generation(Digest::ZERO)) };
-                let signed = Submission::sign(&Digest::ZERO, &key, Content { id, terms, name: Some(name), action });
+                let signed =
+                    Submission::sign(&Digest::ZERO, &key, Content { id, terms, name: Some(name), action });
                 assert!(signed.content.check_limits().is_ok() && encode(&signed).len() <= BATCH_BYTES_MAX);
             }
         }

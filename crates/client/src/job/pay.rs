@@ -42,7 +42,9 @@ impl Client {
     pub async fn payment(&self, job: &Job) -> Result<Option<Payment>, Error> {
         let run = self.begin(job).await?;
         match run.payment(None)? {
-            Some(payment) if run.actors.iter().any(|actor| actor.had_lapsed) => Err(self.lapse(payment).await),
+            Some(payment) if run.actors.iter().any(|actor| actor.had_lapsed) => {
+                Err(self.lapse(payment).await)
+            }
             payment => Ok(payment),
         }
     }

@@ -62,7 +62,7 @@ pub enum Verdict {
     Conflict,
     /// It has been sent, and may have settled or may yet.
     Unknown,
-    /// It was in no block, and this call has not sent it.
+    /// It was in no block, and nothing that this call has sent can still put it into one.
     NotSent,
 }
 

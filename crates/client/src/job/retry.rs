@@ -86,7 +86,9 @@ impl Client {
         self.in_one_generation(|_| async {
             let (results, next) = self.tries(job).await?;
             let mut verdicts: Vec<_> = results.into_iter().map(Verdict::Final).collect();
-            let Some((next, places)) = next else { return Ok(Results { verdicts, stopped_by: None, had_lapsed: false }) };
+            let Some((next, places)) = next else {
+                return Ok(Results { verdicts, stopped_by: None, had_lapsed: false });
+            };
             let paid = self.pay_list(keys.clone(), &next).await?;
             places.iter().zip(&paid.verdicts).for_each(|(place, verdict)| verdicts[*place] = *verdict);
             Ok(Results { verdicts, ..paid })
@@ -106,7 +108,9 @@ impl Client {
             }
             let refusals = places.iter().map(|place| results[*place].into()).collect();
             let next = Job { terms: job.terms, ..Job::resting_on(&label, refusals, job.action_at(&places)) };
-            let Some(newer) = self.final_results(&next).await? else { return Ok((results, Some((next, places)))) };
+            let Some(newer) = self.final_results(&next).await? else {
+                return Ok((results, Some((next, places))));
+            };
             places.iter().zip(newer).for_each(|(place, result)| results[*place] = result);
             label = next.label;
         }
@@ -136,7 +140,8 @@ impl Client {
             held.extend(results.into_iter().map(|result| ((actor.scope, RefusedLine::from(result)), result)));
         }
         // Each is taken out, so that two lines cannot rest on one refusal.
-        let take = |(line, refusal): (usize, &RefusedLine)| match held.remove(&(job.actor_at(line), *refusal)) {
+        let take = |(line, refusal): (usize, &RefusedLine)| match held.remove(&(job.actor_at(line), *refusal))
+        {
             Some(result) if !result.outcome.is_success() => Ok(result),
             found => Err(Error::NotRefused { line: Some(line), has_succeeded: found.is_some() }),
         };
@@ -150,7 +155,9 @@ impl Client {
             all.push(match state {
                 NameState::Unused => Vec::new(),
                 NameState::HistoryUnknown => return Err(history_unknown()),
-                NameState::Job(job) => job.cuts.iter().flat_map(|cut| LineResult::of_cut(cut, true)).collect(),
+                NameState::Job(job) => {
+                    job.cuts.iter().flat_map(|cut| LineResult::of_cut(cut, true)).collect()
+                }
                 NameState::Closed(name) => self.old_results(*scope, label, &name).await?,
             });
         }

@@ -47,7 +47,10 @@ impl Client {
     }
 
     /// Repeats `attempt` until the client has learnt of no recovery during it.
-    pub(super) async fn in_one_generation<T, F: Future<Output = T>>(&self, attempt: impl Fn(Generation) -> F) -> T {
+    pub(super) async fn in_one_generation<T, F: Future<Output = T>>(
+        &self,
+        attempt: impl Fn(Generation) -> F,
+    ) -> T {
         loop {
             let generation = self.generation();
             let answer = attempt(generation).await;
@@ -61,7 +64,14 @@ impl Client {
 impl Run {
     pub(super) fn unread(client: &Client, job: &Job, generation: Generation) -> Self {
         let actors = vec![Progress::default(); job.list.actors.len()];
-        Self { client: client.clone(), job: job.clone(), generation, actors, in_doubt: Vec::new(), has_claimed: false }
+        Self {
+            client: client.clone(),
+            job: job.clone(),
+            generation,
+            actors,
+            in_doubt: Vec::new(),
+            has_claimed: false,
+        }
     }
 
     pub(super) async fn read(&mut self) -> Result<(), Error> {
@@ -71,12 +81,18 @@ impl Run {
 
     /// Whether no block has any line of the job.
     pub fn is_new(&self) -> bool {
-        self.actors.iter().all(|actor| actor.verdicts.is_empty() && !matches!(actor.bar, Some(Bar::Closed { .. })))
+        self.actors
+            .iter()
+            .all(|actor| actor.verdicts.is_empty() && !matches!(actor.bar, Some(Bar::Closed { .. })))
     }
 
     /// The actors that have lines left, and whose keys the run therefore needs.
     pub fn owing(&self) -> impl Iterator<Item = Scope> {
-        self.job.actors().enumerate().filter(|(actor, _)| !self.left(*actor).is_empty()).map(|(_, scope)| scope)
+        self.job
+            .actors()
+            .enumerate()
+            .filter(|(actor, _)| !self.left(*actor).is_empty())
+            .map(|(_, scope)| scope)
     }
 
     fn left(&self, actor: usize) -> &[usize] {
@@ -90,12 +106,19 @@ impl Run {
     }
 
     fn unfinished_sets(&self) -> impl Iterator<Item = Vec<usize>> {
-        self.job.independent_actors().into_iter().filter(|set| set.iter().any(|actor| !self.left(*actor).is_empty()))
+        self.job
+            .independent_actors()
+            .into_iter()
+            .filter(|set| set.iter().any(|actor| !self.left(*actor).is_empty()))
     }
 
     /// Claims the name if that is still to do, and sends the lines that are left. `progress` is told how many lines each
     /// receipt has. The run stops at a recovery, and then reports what the chain holds.
-    pub async fn pay(mut self, keys: &Arc<dyn Keys>, progress: impl Fn(usize) + Clone + Send + 'static) -> Result<Results, Error> {
+    pub async fn pay(
+        mut self,
+        keys: &Arc<dyn Keys>,
+        progress: impl Fn(usize) + Clone + Send + 'static,
+    ) -> Result<Results, Error> {
         self.claim(keys).await?;
         let mut stopped_by = match self.check(&**keys) {
             Ok(()) => self.send(keys, progress).await,
@@ -111,7 +134,11 @@ impl Run {
     }
 
     /// Returns why some lines are left. It starts no further payer after a failure that may not be one payer's own.
-    pub(super) async fn send(&mut self, keys: &Arc<dyn Keys>, progress: impl Fn(usize) + Clone + Send + 'static) -> Option<Error> {
+    pub(super) async fn send(
+        &mut self,
+        keys: &Arc<dyn Keys>,
+        progress: impl Fn(usize) + Clone + Send + 'static,
+    ) -> Option<Error> {
         let mut sets = self.unfinished_sets().collect::<Vec<_>>().into_iter();
         let shared = Arc::new((self.client.for_bulk(), self.job.clone(), self.generation, keys.clone()));
         let (mut paying, mut in_flight, mut window) = (JoinSet::new(), 0, *WINDOW_LINES.start());
@@ -152,9 +179,13 @@ impl Run {
     /// What the run knows of each line, for one that has been `stopped_by` something or by nothing.
     pub fn results(&self, stopped_by: Option<Error>) -> Results {
         let mut verdicts = vec![Verdict::NotSent; self.job.action().weight()];
-        self.in_doubt.iter().flat_map(|actor| self.left(*actor)).for_each(|place| verdicts[*place] = Verdict::Unknown);
+        self.in_doubt
+            .iter()
+            .flat_map(|actor| self.left(*actor))
+            .for_each(|place| verdicts[*place] = Verdict::Unknown);
         // If the old parts of one actor cannot be read, they may hold any other's lines too.
-        let is_unread = self.actors.iter().any(|actor| matches!(actor.bar, Some(Bar::Closed { is_read: false, .. })));
+        let is_unread =
+            self.actors.iter().any(|actor| matches!(actor.bar, Some(Bar::Closed { is_read: false, .. })));
         for (actor, progress) in self.job.list.actors.iter().zip(&self.actors) {
             let rest = match progress.bar {
                 Some(Bar::OtherJob(_)) => Some(Verdict::Conflict),

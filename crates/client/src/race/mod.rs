@@ -292,7 +292,10 @@ where
         let witnesses_wanted = self.tally.record(validator, setback)?;
         self.owed += 1;
         match (cause, self.kind) {
-            (Some(Cause::Busy | Cause::Full | Cause::Early | Cause::OutOfOrder | Cause::HistoryUnknown), kind) => {
+            (
+                Some(Cause::Busy | Cause::Full | Cause::Early | Cause::OutOfOrder | Cause::HistoryUnknown),
+                kind,
+            ) => {
                 if kind == Kind::Read {
                     self.asked.remove(validator);
                 }

@@ -80,7 +80,7 @@ impl Bench {
         let checker = Checker::open(client, plan.test).await?;
         client.connect().await;
         let network = client.network().genesis.id();
-        let signer = Signer::new(network, plan.test, plan.is_named);
+        let signer = Signer::new(network, client.terms(), plan.test, plan.is_named);
         let forecast = signer.forecast(&*plan.schedule);
         let planned = plan.start_at.unwrap_or(now() + forecast.time);
         let signed = signer.start(plan.schedule.clone(), planned, forecast);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand_distr::Exp1;
-use switchyard_client::{Client, Confirmation, Error};
+use switchyard_client::{Client, Confirmation, Error, Job};
 use switchyard_types::limits::SUBMISSION_TRANSFERS_MAX;
 use switchyard_types::*;
 use tokio::task::JoinSet;
@@ -94,12 +94,11 @@ async fn pay_file(
     let mut rng = workload.rng(FILE_STREAM);
     let lines: Vec<_> = (0..extras.file_lines).map(|_| workload.transfer(payer, &mut rng)).collect();
     sleep_until(due).await;
-    let (key, job) = (test.key(TestKey::Account(payer)), rand::random());
-    let sign = |(part, transfers): (u32, &[Transfer])| {
-        let name = Name { label: format!("bench-{:x}", u128::from_le_bytes(job)), cut: Cut::Part(part), job };
-        client.sign(&key, Some(name), Action::Transfers(transfers.to_vec()))
-    };
-    let parts: Vec<_> = (0..).zip(lines.chunks(SUBMISSION_TRANSFERS_MAX)).map(sign).collect();
+    let (key, count) = (test.key(TestKey::Account(payer)), lines.len());
+    let job = Job::new(format!("bench-{:x}", rand::random::<u128>()), lines);
+    let cut = |first| job.cut(first..count.min(first + SUBMISSION_TRANSFERS_MAX));
+    let cuts = (0..count).step_by(SUBMISSION_TRANSFERS_MAX).map(cut);
+    let parts: Vec<_> = cuts.map(|(name, action)| client.sign(&key, Some(name), action)).collect();
     let mut confirmed = 0;
     let confirm = |receipt: Confirmation| {
         confirmed += receipt.outcomes().len();
@@ -109,6 +108,6 @@ async fn pay_file(
     let tally = &mut progress.lock().tally;
     tally.file_waits.record(result.is_ok().then(|| due.elapsed()), 1);
     if let Err(error) = result {
-        tally.record_failure(Verdict::of(&error), (lines.len() - confirmed) as u64, &error);
+        tally.record_failure(Verdict::of(&error), (count - confirmed) as u64, &error);
     }
 }

@@ -125,8 +125,12 @@ mod tests {
     fn payment(replay: &Replay, serial: u8, amount: u64, outcome: Outcome) -> Block {
         let transfer = Transfer { from: AccountId(0), to: AccountId(1), amount, reference: String::new() };
         let id = SubmissionId::new(Timestamp(0), &[serial; 10]);
-        let content =
-            Content { id, terms: Terms::VERSION_2, name: None, action: Action::Transfers(vec![transfer]) };
+        let content = Content {
+            id,
+            terms: Terms::of(Generation(Digest::ZERO)),
+            name: None,
+            action: Action::Transfers(vec![transfer]),
+        };
         let submission = Submission::sign(&Digest::ZERO, &TEST.key(TestKey::Account(AccountId(0))), content);
         let parent = &replay.newest;
         let header = Header { height: parent.height.next(), parent: parent.hash(), ..parent.clone() };

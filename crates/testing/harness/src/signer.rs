@@ -27,6 +27,7 @@ pub struct Signed {
 /// Signs for any account of a test network.
 pub struct Signer {
     network: NetworkId,
+    terms: Terms,
     test: TestNetwork,
     is_named: bool,
     /// Each slot goes to the first account that needs it, which tends to be a busy one.
@@ -34,9 +35,15 @@ pub struct Signer {
 }
 
 impl Signer {
-    pub fn new(network: NetworkId, test: TestNetwork, is_named: bool) -> Self {
+    pub fn new(network: NetworkId, terms: Terms, test: TestNetwork, is_named: bool) -> Self {
         let slots = (test.accounts as usize).clamp(1, CACHED_KEYS_MAX);
-        Self { network, test, is_named, keys: std::iter::repeat_with(OnceLock::new).take(slots).collect() }
+        Self {
+            network,
+            terms,
+            test,
+            is_named,
+            keys: std::iter::repeat_with(OnceLock::new).take(slots).collect(),
+        }
     }
 
     /// `start` is when the run starts. An id holds the time at which its submission is first due.
@@ -47,7 +54,7 @@ impl Signer {
         let payer = planned.transfers[0].from;
         let action = Action::Transfers(planned.transfers);
         let name = self.is_named.then(|| Name::of_job(id.to_string(), &action));
-        let content = Content { id, terms: Terms::of(Generation(self.network)), name, action };
+        let content = Content { id, terms: self.terms, name, action };
         let derive = || self.test.key(TestKey::Account(payer));
         let slot = &self.keys[payer.0 as usize % self.keys.len()];
         let network = if planned.forged { &Digest::ZERO } else { &self.network };

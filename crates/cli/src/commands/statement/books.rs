@@ -1,11 +1,10 @@
 //! The rows of a statement, and the balances that they must add up to.
 
 use serde_json::{Value, json};
-use switchyard_client::Movement;
+use switchyard_client::{Movement, is_claim};
 use switchyard_types::*;
 
 use crate::failure::Failure;
-use crate::user::job::is_claim;
 use crate::user::table::{Table, Untrusted};
 use crate::user::values::{show_time, wide};
 

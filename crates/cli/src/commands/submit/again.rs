@@ -1,12 +1,9 @@
 //! The name under which a job's refused lines are paid. It follows from that job's name, since under a name of the
 //! user's choosing the same results could be paid any number of times.
 
-use switchyard_client::Client;
-use switchyard_types::*;
+use switchyard_client::{Client, Job, claim_label};
 
 use crate::failure::Failure;
-use crate::user::job::{claim_label, refused_label};
-use crate::user::payment_file::Refused;
 
 /// Release 0.4.0 paid refused lines under any name, and claimed none. So a name that the user has `given` counts if these
 /// payers have used it, and of a job without claims only the user knows whether there is such a name. A job
@@ -14,10 +11,10 @@ use crate::user::payment_file::Refused;
 pub async fn label(
     client: &Client,
     first_job: &str,
-    refused: &Refused,
+    retry: &Job,
     given: Option<String>,
 ) -> Result<String, Failure> {
-    let parts: Vec<_> = refused.keys().map(|payer| (Scope::Account(*payer), 0)).collect();
+    let parts: Vec<_> = retry.actors().map(|payer| (payer, 0)).collect();
     let users_of = async |label: &str| {
         client.first_uses(label, &parts).await.map(|found| found.uses.iter().flatten().count())
     };
@@ -26,7 +23,7 @@ pub async fn label(
     {
         return Ok(given.clone());
     }
-    let label = refused_label(first_job);
+    let label = retry.label().to_owned();
     if given.as_ref() == Some(&label)
         || users_of(&claim_label(first_job, 0)).await? == parts.len()
         || users_of(&label).await? > 0

@@ -1,21 +1,20 @@
 mod again;
+mod payees;
 mod refusals;
 mod results;
 
-use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
-use switchyard_client::{Cause, Client, Error, Proofs, key_file, now};
+use switchyard_client::{Cause, Client, Error, Job, Keys, Run, key_file, now};
 use switchyard_types::*;
 
 use crate::failure::Failure;
 use crate::options::NetOptions;
 use crate::report::Report;
 use crate::user::destination::Destination;
-use crate::user::job::{Job, Keys, Recoveries, Results, Verdict};
 use crate::user::money_file::{self, Checks, Records};
 use crate::user::payment_file::PaymentFile;
 use crate::user::signing::test_keys;
@@ -38,13 +37,16 @@ pub struct Args {
     /// Write each line's result here, as CSV, instead of printing it
     #[arg(long, value_name = "FILE")]
     results: Option<PathBuf>,
-    /// Check the file, the keys and the name, print the count and the total, and send nothing
+    /// Check the file, the keys, the accounts and the name, print the count and the total, and send nothing
     #[arg(long)]
     dry_run: bool,
     /// The file holds the results of a finished job: pay its refused lines, as mended there. It needs a --name only if
     /// an earlier release ran the job
     #[arg(long)]
     only_refused: bool,
+    /// Settle every line or none. The file must fit one submission: up to 2,000 lines, whose payers have one key
+    #[arg(long)]
+    all_or_nothing: bool,
     #[command(flatten)]
     checks: Checks,
     #[command(flatten)]
@@ -53,7 +55,7 @@ pub struct Args {
 
 /// Each payer costs two receipts, and one thread cannot check them as fast as a network makes them.
 pub fn threads() -> usize {
-    switchyard_harness::cores().min(THREADS_MAX)
+    std::thread::available_parallelism().map_or(1, usize::from).min(THREADS_MAX)
 }
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
@@ -79,56 +81,90 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let destination = args.results.as_deref().map(|path| reserve_results(path, &args.file)).transpose()?;
     let held = held_keys(&client, &args.key)?;
     client.ready(client.validator_for(Scope::Account(transfers[0].from))).await?;
-    let recoveries = Recoveries::fetch(&client).await?;
-    let (label, unless_begun, first_payer) = match args.only_refused {
-        true => {
-            let (rewritten, first_payer) =
-                refusals::check(&client, &label, &layout, &transfers, &lines).await?;
-            (again::label(&client, &label, &layout.refused, args.name).await?, rewritten, first_payer)
-        }
-        false => (label, unless_begun, None),
+    let records = into_lines(transfers, args.all_or_nothing);
+    let (job, unless_begun) = match args.only_refused {
+        true => job_of_refused(&client, &label, &layout, (records.collect(), &lines), args.name).await?,
+        false => (Job::new(label, records), unless_begun),
     };
-    let job = Job::new(client.clone(), recoveries, label.clone(), transfers).also_claiming(first_payer);
-    let job = Arc::new(if args.only_refused { job.bound_to_its_chain() } else { job });
-    let mut earlier = job.check_name().await?;
-    if earlier.is_empty() {
+    let mut run = client.begin(&job).await?;
+    if run.is_new() {
         unless_begun.map_or(Ok(()), Err)?;
-        values::check_new_name(&label)?;
-        if label.contains(char::is_control) && !args.only_refused {
-            let message = format!(
-                "a file of results cannot hold the tab or the like in the name {label:?}, so nothing was sent"
-            );
-            return Err(Failure::input("usage", message));
-        }
+        check_new_name(job.label(), args.only_refused)?;
     }
-    let keys = Arc::new(keys(&client, held, &job).await?);
-    if let Some(payer) = job.owing(&earlier).find(|payer| !keys.has(*payer)) {
-        let detail = format!("no --key is that of account {payer}, so nothing was sent");
-        if earlier.is_empty() || args.dry_run {
-            return Err(Failure::refused("unauthorised", detail).with("account", payer));
-        }
-        let stopped_by = Some(Error::Refused { cause: Cause::Unauthorised, detail });
-        let results = Results { stopped_by, ..job.results_of(&earlier, Verdict::NotSent) };
-        return Ok(results::report(&job, &lines, results, destination));
+    let keys = held.for_payers(&client, &run).await?;
+    if let Some(obstacle) = obstacle(&run, &*keys, args.dry_run)? {
+        return Ok(results::report(&job, &lines, run.results(Some(obstacle)), destination));
     }
 
-    let count = lines.len();
+    let (count, label) = (lines.len(), job.label());
     let plan = format!("{count} lines, {total} in all, under the name {label}");
+    let earlier = run.results(None).verdicts;
     if args.dry_run {
+        payees::require_known(&client, &job, &earlier, &lines).await?;
         let json = json!({"name": label, "count": count, "total": values::wide(total), "dry_run": true});
         return Ok(Report::new(format!("{plan}; nothing was sent"), json));
     }
-    if earlier.is_empty() {
-        job.claim(&keys).await?;
-    }
-    job.withhold_paid_again(&mut earlier).await?;
+    run.claim(&keys).await?;
     note!("paying {plan}");
     let style =
         ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} lines").expect("a valid template");
-    let progress = ProgressBar::new(lines.len() as u64).with_style(style);
-    let results = job.confirm(job.run(&keys, earlier, &progress).await).await;
-    progress.finish_and_clear();
-    Ok(results::report(&job, &lines, results, destination))
+    let done = earlier.into_iter().filter(|verdict| !verdict.is_open()).count();
+    let bar = ProgressBar::new(count as u64).with_style(style).with_position(done as u64);
+    let progress = bar.clone();
+    let results = run.pay(&keys, move |lines| progress.inc(lines as u64)).await;
+    bar.finish_and_clear();
+    Ok(results::report(&job, &lines, results?, destination))
+}
+
+fn into_lines(transfers: Vec<Transfer>, is_one_group: bool) -> impl Iterator<Item = Line> {
+    let last = transfers.len() - 1;
+    let detail = move |place| LineDetail { linked: is_one_group && place < last, ..LineDetail::default() };
+    transfers.into_iter().enumerate().map(move |(place, transfer)| Line { transfer, detail: detail(place) })
+}
+
+/// The job for the refused `records` of `first_job`, and the failure that stops it unless it has been begun.
+async fn job_of_refused(
+    client: &Client,
+    first_job: &str,
+    file: &PaymentFile,
+    (records, lines): (Vec<Line>, &[usize]),
+    given_name: Option<String>,
+) -> Result<(Job, Option<Failure>), Failure> {
+    let retry = Job::of_refused(first_job, refusals::listed_in(file).zip(records));
+    let rewritten = refusals::check(client, first_job, &retry, lines).await?;
+    let label = again::label(client, first_job, &retry, given_name).await?;
+    Ok((if label == retry.label() { retry } else { Job::of(label, retry.action().clone()) }, rewritten))
+}
+
+fn check_new_name(label: &str, is_derived: bool) -> Result<(), Failure> {
+    values::check_new_name(label)?;
+    if label.contains(char::is_control) && !is_derived {
+        let message = format!(
+            "a file of results cannot hold the tab or the like in the name {label:?}, so nothing was sent"
+        );
+        return Err(Failure::input("usage", message));
+    }
+    Ok(())
+}
+
+/// Why nothing can be sent. That is a plain failure, unless there are results of earlier runs to report with it.
+fn obstacle(run: &Run, keys: &dyn Keys, is_dry: bool) -> Result<Option<Error>, Failure> {
+    let (error, payer) = match (run.check(keys), run.owing().find(|payer| !keys.has_key_of(*payer))) {
+        (Ok(()), _) => return Ok(None),
+        (Err(Error::Signing { .. }), Some(Scope::Account(payer))) => {
+            let detail = format!("no --key is that of account {payer}, so nothing was sent");
+            (Error::Refused { cause: Cause::Unauthorised, detail }, Some(payer))
+        }
+        (Err(Error::Signing { detail }), _) => {
+            return Err(Failure::input("usage", format!("--all-or-nothing: {detail}. Nothing was sent")));
+        }
+        (Err(error), _) => (error, None),
+    };
+    match payer {
+        _ if !run.is_new() && !is_dry => Ok(Some(error)),
+        Some(payer) => Err(Failure::from(error).with("account", payer)),
+        None => Err(error.into()),
+    }
 }
 
 fn reserve_results(path: &Path, payments: &Path) -> Result<Destination, Failure> {
@@ -141,25 +177,21 @@ fn reserve_results(path: &Path, payments: &Path) -> Result<Destination, Failure>
 /// Those that the user has given, or else a test network's.
 enum Held {
     Derived(TestNetwork),
-    Given(HashMap<PublicKey, Arc<SecretKey>>),
+    Given(Vec<SecretKey>),
 }
 
 fn held_keys(client: &Client, paths: &[PathBuf]) -> Result<Held, Failure> {
     if paths.is_empty() {
         return test_keys(&client.network().genesis, "--key").map(Held::Derived);
     }
-    let read = |path: &PathBuf| key_file::read(path).map(|key| (key.public_key(), Arc::new(key)));
-    Ok(Held::Given(paths.iter().map(read).collect::<Result<_, _>>()?))
+    Ok(Held::Given(paths.iter().map(|path| key_file::read(path)).collect::<Result<_, _>>()?))
 }
 
-/// Matches the payers with keys, as far as those are held.
-async fn keys(client: &Client, held: Held, job: &Job) -> Result<Keys, Failure> {
-    let held = match held {
-        Held::Derived(test) => return Ok(Keys::Derived(test)),
-        Held::Given(held) => held,
-    };
-    let payers: Vec<_> = job.claimants().collect();
-    let accounts = client.accounts(&payers, None, Proofs::Witnessed).await?.accounts;
-    let key_of = |(payer, account): (AccountId, Account)| Some((payer, held.get(&account.key)?.clone()));
-    Ok(Keys::ByPayer(payers.into_iter().zip(accounts).filter_map(key_of).collect()))
+impl Held {
+    async fn for_payers(self, client: &Client, run: &Run) -> Result<Arc<dyn Keys>, Error> {
+        Ok(match self {
+            Self::Derived(test) => Arc::new(test),
+            Self::Given(keys) => Arc::new(client.key_ring(keys, run.owing()).await?),
+        })
+    }
 }

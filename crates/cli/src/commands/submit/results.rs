@@ -2,14 +2,13 @@
 
 use serde::Serialize;
 use serde_json::json;
-use switchyard_client::Error;
+use switchyard_client::{Error, Job, LineResult, Results, Verdict};
 use switchyard_types::*;
 
-use crate::connect::refusal_code;
+use crate::connect::{UNFINISHED_AT_UPGRADE, refusal_code};
 use crate::failure::{Exit, Failure};
 use crate::report::Report;
 use crate::user::destination::Destination;
-use crate::user::job::{Job, Results, Verdict};
 use crate::user::receipts::{LAPSED, LAPSED_ADVICE};
 use crate::user::table::{Table, Untrusted};
 use crate::user::values;
@@ -27,7 +26,7 @@ impl Line {
     fn new(line: usize, verdict: Verdict) -> Self {
         let status = verdict.status();
         match verdict {
-            Verdict::Final { height, index, id, .. } => {
+            Verdict::Final(LineResult { height, index, id, .. }) => {
                 Self { line, status, height: Some(height), index: Some(index), id: Some(id.to_string()) }
             }
             _ => Self { line, status, height: None, index: None, id: None },
@@ -55,19 +54,19 @@ struct Totals {
 }
 
 impl Totals {
-    fn of(transfers: &[Transfer], verdicts: &[Verdict]) -> Self {
+    fn of<'a>(transfers: impl IntoIterator<Item = &'a Transfer>, verdicts: &[Verdict]) -> Self {
         let mut totals = Self::default();
-        for (transfer, verdict) in transfers.iter().zip(verdicts) {
+        for (transfer, verdict) in transfers.into_iter().zip(verdicts) {
             let sum = match verdict {
-                Verdict::Final { outcome: Outcome::Settled, .. } => &mut totals.settled,
-                Verdict::Final { .. } | Verdict::Conflict => &mut totals.refused,
+                Verdict::Final(LineResult { outcome: Outcome::Settled, .. }) => &mut totals.settled,
+                Verdict::Final(_) | Verdict::Conflict => &mut totals.refused,
                 Verdict::Used => &mut totals.used,
                 Verdict::Unknown => &mut totals.unknown,
                 Verdict::NotSent => &mut totals.not_sent,
             };
             *sum = Sum { lines: sum.lines + 1, amount: sum.amount + u128::from(transfer.amount) };
             totals.total += u128::from(transfer.amount);
-            totals.repeats += usize::from(matches!(verdict, Verdict::Final { repeat: true, .. }));
+            totals.repeats += usize::from(matches!(verdict, Verdict::Final(LineResult { repeat: true, .. })));
             totals.conflicts += usize::from(matches!(verdict, Verdict::Conflict));
         }
         totals
@@ -100,8 +99,22 @@ impl Totals {
 }
 
 /// The code, the exit status and the advice for a job that needs any.
-fn trouble(label: &str, totals: &Totals, results: &Results) -> Option<(&'static str, Exit, String)> {
+fn trouble(
+    label: &str,
+    lines: &[usize],
+    totals: &Totals,
+    results: &Results,
+) -> Option<(&'static str, Exit, String)> {
     let (unknown, not_sent) = (totals.unknown.lines, totals.not_sent.lines);
+    if let Some(error @ Error::UnfinishedAtUpgrade { open, are_unpaid }) = &results.stopped_by {
+        let advice =
+            format!("{error}. Those lines of the file are {}", in_ranges(open.iter().map(|at| lines[*at])));
+        return Some((
+            UNFINISHED_AT_UPGRADE,
+            if *are_unpaid { Exit::Refused } else { Exit::Unknown },
+            advice,
+        ));
+    }
     if let Some(error) = results.stopped_by.as_ref().filter(|_| unknown + not_sent > 0) {
         let (code, exit) = match error {
             Error::Refused { cause, .. } if unknown == 0 => (refusal_code(*cause), Exit::Refused),
@@ -114,10 +127,6 @@ fn trouble(label: &str, totals: &Totals, results: &Results) -> Option<(&'static 
         );
         return Some((code, exit, advice));
     }
-    if let Some(error) = &results.withheld {
-        let advice = format!("{unknown} lines were not sent, and another run will not send them: {error}");
-        return Some(("unknown", Exit::Unknown, advice));
-    }
     (totals.conflicts > 0).then(|| {
         let advice = format!(
             "the payers of {} lines have used this name for other contents: see what they paid under it before you \
@@ -128,9 +137,25 @@ fn trouble(label: &str, totals: &Totals, results: &Results) -> Option<(&'static 
     })
 }
 
+/// Shows ascending numbers as in "2-4, 7".
+fn in_ranges(numbers: impl Iterator<Item = usize>) -> String {
+    const RANGES_SHOWN_MAX: usize = 50;
+    let numbers: Vec<_> = numbers.collect();
+    let mut ranges = numbers.chunk_by(|a, b| a + 1 == *b).map(|range| match range {
+        [first, .., last] => format!("{first}-{last}"),
+        _ => range[0].to_string(),
+    });
+    let shown = Vec::from_iter(ranges.by_ref().take(RANGES_SHOWN_MAX)).join(", ");
+    if ranges.next().is_some() { shown + ", and more that the results show" } else { shown }
+}
+
+fn transfers(job: &Job) -> impl Iterator<Item = &Transfer> {
+    job.action().lines().map(|line| line.transfer)
+}
+
 pub fn report(job: &Job, lines: &[usize], results: Results, destination: Option<Destination>) -> Report {
     let Results { verdicts, had_lapsed, .. } = &results;
-    let totals = Totals::of(job.transfers(), verdicts);
+    let totals = Totals::of(transfers(job), verdicts);
     let Totals { settled, refused, used, unknown, not_sent, total, repeats, .. } = totals;
     let mut json = json!({
         "name": job.label(), "count": verdicts.len(), "total": values::wide(total),
@@ -143,7 +168,7 @@ pub fn report(job: &Job, lines: &[usize], results: Results, destination: Option<
     let mut message = totals.describe();
     let mut exit = if settled.lines == verdicts.len() { Exit::Done } else { Exit::Refused };
     if let Some((code, status, advice)) =
-        trouble(job.label(), &totals, &results).or_else(|| had_lapsed.then(lapsed))
+        trouble(job.label(), lines, &totals, &results).or_else(|| had_lapsed.then(lapsed))
     {
         (message, exit) = (format!("{message}; {advice}"), status);
         (json["error"], json["message"]) = (json!(code), json!(message));
@@ -174,7 +199,7 @@ fn save(destination: Destination, table: &str, used: usize) -> Result<(), Failur
 fn table(job: &Job, lines: &[Line]) -> String {
     let mut table = Table::new(&crate::user::payment_file::RESULT_COLUMNS);
     for (Transfer { from, to, amount, reference }, Line { line, status, height, index, id }) in
-        job.transfers().iter().zip(lines)
+        transfers(job).zip(lines)
     {
         table.push((
             line,

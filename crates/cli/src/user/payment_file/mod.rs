@@ -3,7 +3,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use switchyard_types::{AccountId, SubmissionId, Transfer};
 
@@ -33,8 +33,6 @@ pub struct PaymentFile {
     /// The name of the job whose results the file holds.
     pub first_job: Option<String>,
     pub refused: Refused,
-    /// Those of all its lines of results, the settled ones too.
-    pub payers: BTreeSet<AccountId>,
     records: usize,
     /// Its columns among those that only results need.
     result_columns: Vec<&'static str>,
@@ -56,7 +54,6 @@ impl PaymentFile {
         if *self.first_job.get_or_insert_with(|| name.clone()) != name {
             return Err("name: the lines must all be those of one job".into());
         }
-        self.payers.extend(columns.get(row, "from", values::account).ok());
         columns.get(row, "status", |status| match status {
             "settled" => Ok(false),
             _ if REFUSED_FOR_GOOD.contains(&status) => Ok(true),

@@ -140,7 +140,12 @@ mod tests {
             let action = Action::Transfers(vec![transfer]);
             is_junk_of(
                 ValidatorId(2),
-                &Content { id: SubmissionId([0; 16]), terms: Terms::VERSION_2, name: None, action },
+                &Content {
+                    id: SubmissionId([0; 16]),
+                    terms: Terms::of(Generation(Digest::ZERO)),
+                    name: None,
+                    action,
+                },
             )
         };
         assert!(is_excused(1, "x".repeat(35)));
