@@ -33,9 +33,6 @@ impl From<Exit> for ExitCode {
 pub struct Failure {
     #[serde(skip)]
     exit: Exit,
-    /// The outcome is unknown, but the last that was heard is that the id is too old.
-    #[serde(skip)]
-    is_said_expired: bool,
     /// Scripts match on it.
     #[serde(rename = "error")]
     code: &'static str,
@@ -46,7 +43,7 @@ pub struct Failure {
 
 impl Failure {
     pub fn new(exit: Exit, code: &'static str, message: impl Display) -> Self {
-        Self { exit, is_said_expired: false, code, message: message.to_string(), fields: Map::new() }
+        Self { exit, code, message: message.to_string(), fields: Map::new() }
     }
 
     pub fn refused(code: &'static str, message: impl Display) -> Self {
@@ -82,15 +79,6 @@ impl Failure {
 
     pub fn is_conflict(&self) -> bool {
         self.code == "conflict"
-    }
-
-    pub fn is_expired(&self) -> bool {
-        self.code == "expired" || self.is_said_expired
-    }
-
-    #[must_use]
-    pub fn said_expired(self, is_said_expired: bool) -> Self {
-        Self { is_said_expired, ..self }
     }
 
     pub fn exit(&self) -> Exit {

@@ -95,15 +95,6 @@ impl Client {
         Box::pin(self.hear_witnesses(height, asking)).await
     }
 
-    /// Whether the client knew every recovery that there was when its call began. Even a single validator is asked.
-    pub(crate) async fn is_newest(&self, asking: Asking) -> Result<bool, Error> {
-        if self.witnesses() > 1 {
-            return self.stands(Height(1), asking).await;
-        }
-        self.read(None, |link| async move { link.recoveries_known(false).await }).await?;
-        Ok(!self.has_news(asking))
-    }
-
     /// Repeats `ask` until its answer stands. `place` gives the newest block that the answer rests on.
     pub(crate) async fn standing<T, F: Future<Output = Result<T, Error>>>(
         &self,

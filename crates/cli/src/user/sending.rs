@@ -201,6 +201,5 @@ fn failure_by_id(error: Error, scope: Scope, id: SubmissionId) -> Failure {
 }
 
 fn unknown(error: Error, advice: &str) -> Failure {
-    let is_said_expired = matches!(error, Error::Unknown { last: Some(Cause::Expired), .. });
-    Failure::unknown("unknown", format!("{error}. {advice}")).said_expired(is_said_expired)
+    Failure::unknown("unknown", format!("{error}. {advice}"))
 }

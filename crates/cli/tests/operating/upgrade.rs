@@ -132,7 +132,7 @@ fn names_that_the_old_release_had_forgotten_do_not_pay_again() {
         let whole = [client.sign(&key, Some(Name::of_job("wages", &action)), action)];
         let alone = client.submit(&whole[0], None).await.map(drop);
         for answer in [alone, client.submit_in_order(&whole, None, drop).await] {
-            assert!(matches!(answer, Err(Error::Unknown { last: Some(Cause::Conflict), .. })), "{answer:?}");
+            assert!(answer.as_ref().is_err_and(|error| error.is_refusal(Cause::Overtaken)), "{answer:?}");
         }
         // Honest validators refuse the rerun themselves, so only this shows that a liar would not have been sent it.
         let name = |(payer, name): (u32, &str)| {
@@ -148,8 +148,9 @@ fn names_that_the_old_release_had_forgotten_do_not_pay_again() {
     net.folder.write("cut.csv", &format!("from,to,amount\n{}", "8,9,1\n".repeat(100_000)));
     let cut = net.folder.run("submit cut.csv --name cut --results results.csv");
     let paid = number(&net.folder.run("balance 9").done()["balance"]) - 1_000_000_000;
-    let counts = ["settled", "refused"].map(|count| number(&cut.json[count]));
-    assert_eq!((cut.exit, counts), (1, [paid, 100_000 - paid]));
+    let counts = ["settled", "refused", "not_sent"].map(|count| number(&cut.json[count]));
+    assert_eq!((counts[0], counts.iter().sum()), (paid, 100_000));
+    cut.fails(1, &format!("Those lines of the file are {}-100001", 100_002 - counts[2]));
 
     net.processes.kill_all();
     let data = |validator| net.processes.folder(ValidatorId(validator)).join("data");
@@ -170,16 +171,19 @@ fn the_door_refuses_a_later_part_whose_further_payer_had_used_the_name_in_the_ol
         let client = Client::new(Network::load(&net.folder.path("")).unwrap(), Options::default()).unwrap();
         let key = client.network().genesis.test.unwrap().key(TestKey::Account(AccountId(4)));
         net.folder.run(&format!("account rekey 2 --public-key {}", key.public_key())).done();
-        // It asks nobody about old names, so the door alone judges.
-        let client = client.for_new_names();
         let line = |&from: &u32| Transfer {
             from: AccountId(from),
             to: AccountId(3),
             amount: 1,
             reference: String::new(),
         };
-        let send = async |part, payers: &[u32]| {
-            let name = Name { label: "first".into(), cut: Cut::Part(part), job: [9; 16] };
+        let send = async |first, payers: &[u32]| {
+            let offsets = [Offset { first, total: 2 }, Offset { first: 0, total: 1 }];
+            let name = Name {
+                label: "first".into(),
+                cut: Cut::Offsets(offsets[..payers.len()].into()),
+                job: [9; 16],
+            };
             client
                 .submit(
                     &client.sign(&key, Some(name), Action::Transfers(payers.iter().map(line).collect())),
@@ -202,7 +206,9 @@ fn lists_that_a_program_sent_under_the_old_release_are_reported_as_they_were_pai
     switchyard_client::key_file::write(&folder.path("firm.key"), &[7; 32]).unwrap();
     let gained = |payee| number(&folder.run(&format!("balance {payee}")).done()["balance"]) - 1_000_000_000;
     folder.write("wages.csv", &format!("from,to,amount\n{}", "1,50,1\n3,50,1\n".repeat(2_000)));
-    folder.run("submit wages.csv --name wages --key firm.key").fails(4, "cut into other parts");
+    folder
+        .run("submit wages.csv --name wages --key firm.key")
+        .fails(4, "Those lines of the file are 2002-4001");
     assert_eq!(gained(50), 2_000);
 
     folder.write("short.csv", "from,to,amount\n1,2,100\n3,777777,700\n");

@@ -1,5 +1,4 @@
 use std::fs::Permissions;
-use std::ops::Range;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
 
@@ -10,13 +9,13 @@ use switchyard_types::*;
 use crate::fixture::{Folder, HeldJob, Net, Ran, number};
 use crate::{OPENING, balance, new_key};
 
-fn write_file(folder: &Folder, lines: impl IntoIterator<Item = (u32, u32, u64)>) {
+pub fn write_file(folder: &Folder, lines: impl IntoIterator<Item = (u32, u32, u64)>) {
     let rows: String =
         lines.into_iter().map(|(from, to, amount)| format!("{from},{to},{amount}\n")).collect();
     folder.write("pay.csv", &format!("from,to,amount\n{rows}"));
 }
 
-fn action_of(lines: impl IntoIterator<Item = (u32, u32, u64)>) -> Action {
+pub fn action_of(lines: impl IntoIterator<Item = (u32, u32, u64)>) -> Action {
     let transfer = |(from, to, amount)| Transfer {
         from: AccountId(from),
         to: AccountId(to),
@@ -26,8 +25,9 @@ fn action_of(lines: impl IntoIterator<Item = (u32, u32, u64)>) -> Action {
     Action::Transfers(lines.into_iter().map(transfer).collect())
 }
 
-/// Sends one line, as a job that then ends would.
+/// Sends a payer's only line, as a job that then ends would.
 fn send_as(folder: &Folder, name: Name, line @ (from, ..): (u32, u32, u64)) {
+    let name = Name { cut: Cut::Offsets(vec![Offset { first: 0, total: 1 }]), ..name };
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
         let key = client.network().genesis.test.unwrap().key(TestKey::Account(AccountId(from)));
@@ -263,18 +263,13 @@ fn one_of_two_files_pays_although_each_has_claimed_some_of_the_others_payers() {
         folder.write(&format!("{payee}.csv"), &format!("from,to,amount\n{lines}"));
         Name::of_job("wages", &Action::Transfers(payers.map(pay).collect()))
     });
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
-        for payer in (57..63).map(AccountId) {
-            let name = Name { label: claim.clone(), ..files[payer.0 as usize % 2].clone() };
-            let nothing = Transfer { from: payer, to: payer, amount: 0, reference: String::new() };
-            let key = client.network().genesis.test.unwrap().key(TestKey::Account(payer));
-            client
-                .submit(&client.sign(&key, Some(name), Action::Transfers(vec![nothing])), None)
-                .await
-                .unwrap();
-        }
-    });
+    for payer in 57..63 {
+        send_as(
+            folder,
+            Name { label: claim.clone(), ..files[payer as usize % 2].clone() },
+            (payer, payer, 0),
+        );
+    }
     let exits = [1, 2]
         .map(|file| folder.spawn(&format!("submit {file}.csv --name wages")))
         .map(|job| Ran::of(job).exit);
@@ -308,7 +303,7 @@ fn a_file_whose_rival_was_killed_while_it_claimed_is_told_conflict_only_if_it_ca
 }
 
 /// Accounts 1 and 3 get the key `firm.key`.
-fn found_firm(folder: &Folder) {
+pub fn found_firm(folder: &Folder) {
     let public_key = new_key(folder, "firm.key");
     for payer in [1, 3] {
         folder.run(&format!("account rekey {payer} --public-key {public_key}")).done();
@@ -348,7 +343,6 @@ fn pay_a_list_by_program_and_as_a_file(file_begins_first: bool) {
     assert_eq!([2, 4].map(|payee| balance(folder, payee) - OPENING), [100, 700]);
 }
 
-/// The chain keeps the results of such a list with its first payer alone.
 #[test]
 fn a_further_payers_refused_line_of_a_programs_list_is_paid_once() {
     let Net { folder, processes: _running } = &Net::start(OPENING);
@@ -362,286 +356,8 @@ fn a_further_payers_refused_line_of_a_programs_list_is_paid_once() {
     folder.run(again).done();
     folder.run(again).done();
     folder.write("mended.csv", &folder.read("mended.csv").replace(",3,4,700,", ",1,4,700,"));
-    folder.run(again).fails(1, "other contents");
+    folder.run(again).fails(2, "no line that account 1 sent");
     assert_eq!([2, 4].map(|payee| balance(folder, payee) - OPENING), [100, 700]);
-}
-
-/// A program's parts of `lines` under the name `wages`, of so many lines each.
-fn cut(folder: &Folder, client: &Client, lines: &[(u32, u32, u64)], size: usize) -> Vec<Submission> {
-    let key = switchyard_client::key_file::read(&folder.path("firm.key")).unwrap();
-    let name = Name::of_job("wages", &action_of(lines.to_vec()));
-    let sign = |(lines, part): (&[_], u32)| {
-        client.sign(&key, Some(Name { cut: Cut::Part(part), ..name.clone() }), action_of(lines.to_vec()))
-    };
-    lines.chunks(size).zip(0..).map(sign).collect()
-}
-
-#[test]
-fn a_list_that_a_program_has_begun_in_other_parts_is_neither_paid_again_nor_called_settled() {
-    let Net { folder, processes: _running } = &Net::start(OPENING);
-    found_firm(folder);
-    let lines = [(1, 2, 1), (3, 2, 10), (1, 2, 100), (3, 2, 1000)];
-    write_file(folder, lines);
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
-        client.submit(&cut(folder, &client, &lines, 2)[0], None).await.unwrap();
-    });
-    folder.run("submit pay.csv --name wages --key firm.key").fails(4, "cut into other parts");
-    assert_eq!(balance(folder, 2) - OPENING, 11);
-}
-
-#[test]
-fn a_programs_part_with_as_many_lines_as_the_commands_is_not_taken_for_it() {
-    let Net { folder, processes: _running } = &Net::start(OPENING);
-    found_firm(folder);
-    let lines = [vec![(1, 2, 1); 2_000], vec![(1, 4, 1)]].concat();
-    write_file(folder, lines.clone());
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
-        let key = switchyard_client::key_file::read(&folder.path("firm.key")).unwrap();
-        let name = Name::of_job("wages", &action_of(lines.clone()));
-        client.submit(&client.sign(&key, Some(name), action_of(lines[1..].to_vec())), None).await.unwrap();
-    });
-    folder.run("submit pay.csv --name wages --key firm.key").fails(4, "cut into other parts");
-    assert_eq!([2, 4].map(|payee| balance(folder, payee) - OPENING), [1_999, 1]);
-}
-
-/// Pays a list of three lines as a file, and then has `send` try it in parts of one line. Returns what the payee got.
-fn pay_in_two_cuts(send: impl AsyncFnOnce(&Client, &[Submission])) -> u64 {
-    let Net { folder, processes: _running } = &Net::start(OPENING);
-    found_firm(folder);
-    let lines = [(1, 2, 1), (1, 2, 10), (1, 2, 100)];
-    write_file(folder, lines);
-    folder.run("submit pay.csv --name wages --key firm.key").done();
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
-        send(&client, &cut(folder, &client, &lines, 1)).await;
-        // It follows on the same stream whatever went ahead.
-        let (key, marker) =
-            (switchyard_client::key_file::read(&folder.path("firm.key")).unwrap(), [(1, 5, 1)]);
-        client.for_bulk().submit(&client.sign(&key, None, action_of(marker)), None).await.unwrap();
-    });
-    balance(folder, 2) - OPENING
-}
-
-#[test]
-fn no_part_of_a_series_goes_ahead_of_one_that_another_sender_has_cut_otherwise() {
-    let in_order = async |client: &Client, parts: &[Submission]| {
-        let end = client.submit_in_order(parts, None, drop).await;
-        assert!(end.is_err_and(|error| error.is_refusal(switchyard_client::Cause::Conflict)));
-    };
-    assert_eq!(pay_in_two_cuts(in_order), 111);
-}
-
-#[test]
-fn a_program_that_sends_a_part_after_one_that_was_a_conflict_pays_no_line_twice() {
-    let regardless = async |client: &Client, parts: &[Submission]| {
-        for part in parts {
-            client.submit(part, None).await.ok();
-        }
-        futures_util::future::join_all(parts.iter().map(|part| client.submit(part, None))).await;
-        client.submit_in_order(&parts[1..], None, drop).await.ok();
-    };
-    assert_eq!(pay_in_two_cuts(regardless), 111, "lines were paid twice");
-}
-
-#[test]
-fn a_client_that_is_given_only_a_later_part_of_another_cut_pays_no_line_twice() {
-    let later = async |client: &Client, parts: &[Submission]| drop(client.submit(&parts[1], None).await);
-    assert_eq!(pay_in_two_cuts(later), 111, "lines were paid twice");
-}
-
-/// Each of `steps` has a new client submit those parts of `lines` in turn, in a cut of that size. It returns which got
-/// receipts, and what the payee got.
-fn pay_in_steps(lines: &[(u32, u32, u64)], steps: &[(usize, Range<usize>)]) -> (Vec<Vec<bool>>, u64) {
-    let Net { folder, processes: _running } = &Net::start(OPENING);
-    found_firm(folder);
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let step = async |(size, given): &(usize, Range<usize>)| {
-        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
-        let mut confirmed = Vec::new();
-        for part in &cut(folder, &client, lines, *size)[given.clone()] {
-            confirmed.push(client.submit(part, None).await.is_ok());
-        }
-        confirmed
-    };
-    (steps.iter().map(|one| runtime.block_on(step(one))).collect(), balance(folder, 2) - OPENING)
-}
-
-#[test]
-fn a_new_client_finishes_a_series_from_any_part() {
-    let lines = [(1, 2, 1), (1, 2, 10), (1, 2, 100), (3, 2, 1000), (1, 2, 10_000), (3, 2, 100_000)];
-    let (confirmed, paid) = pay_in_steps(&lines, &[(2, 0..2), (2, 2..3), (2, 1..3)]);
-    assert_eq!((confirmed.concat(), paid), (vec![true; 5], 111_111));
-}
-
-#[test]
-fn lines_that_are_alike_are_paid_only_by_a_client_that_has_had_the_parts_before() {
-    let (confirmed, paid) = pay_in_steps(&[(1, 2, 1); 5], &[(2, 0..2), (1, 1..5), (2, 2..3), (2, 0..3)]);
-    assert_eq!(confirmed[1..], [&[false; 4][..], &[false], &[true; 3]]);
-    assert_eq!(paid, 5);
-}
-
-#[test]
-fn a_payer_that_first_appears_in_a_later_part_may_lead_the_next() {
-    let lines = [1, 1, 1, 1, 1, 3, 3, 3].map(|payer| (payer, 2, 1));
-    let (confirmed, paid) = pay_in_steps(&lines, &[(2, 0..4), (2, 0..4)]);
-    assert_eq!((confirmed.concat(), paid), (vec![true; 8], 8));
-}
-
-/// The second sender's part leaves a gap, in which the first finds room for two of its own.
-#[test]
-fn a_part_that_repeats_no_line_does_not_vouch_for_the_next() {
-    let lines = [1, 10, 100, 1000, 10_000, 100_000].map(|amount| (1, 2, amount));
-    let (confirmed, paid) = pay_in_steps(&lines, &[(1, 0..1), (4, 1..2), (1, 2..5)]);
-    assert_eq!((&confirmed[2][..], paid), (&[true, true, false][..], 111_101));
-}
-
-#[test]
-fn a_later_part_does_not_pay_what_a_further_payer_has_paid_in_a_part_of_its_own() {
-    let Net { folder, processes: _running } = &Net::start(OPENING);
-    found_firm(folder);
-    let lines = [(1, 2, 1), (1, 2, 10), (1, 2, 100), (3, 2, 1000)];
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let connect = || Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
-        let (client, other) = (connect(), connect());
-        let parts = cut(folder, &client, &lines, 2);
-        let key = switchyard_client::key_file::read(&folder.path("firm.key")).unwrap();
-        let its_own = other.sign(&key, parts[0].content.name.clone(), action_of([lines[3]]));
-        other.submit(&its_own, None).await.unwrap();
-        assert!(client.submit_in_order(&parts, None, drop).await.is_err());
-    });
-    assert_eq!(balance(folder, 2) - OPENING, 1011);
-}
-
-/// A known issue. The clone stands for a call that looked at the chain just before the other part was ordered.
-#[test]
-#[should_panic(expected = "lines were paid twice")]
-fn known_bug_a_further_payers_own_part_that_is_ordered_after_the_look_is_paid_again() {
-    let Net { folder, processes: _running } = &Net::start(OPENING);
-    found_firm(folder);
-    let lines = [(1, 2, 1), (1, 2, 10), (1, 2, 100), (3, 2, 1000)];
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let connect = || Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
-        let (client, other) = (connect(), connect());
-        let parts = cut(folder, &client, &lines, 2);
-        let key = switchyard_client::key_file::read(&folder.path("firm.key")).unwrap();
-        client.submit(&parts[0], None).await.unwrap();
-        other
-            .submit(&other.sign(&key, parts[0].content.name.clone(), action_of([lines[3]])), None)
-            .await
-            .unwrap();
-        client.for_known_cuts().submit(&parts[1], None).await.ok();
-    });
-    assert!(balance(folder, 2) - OPENING <= 1111, "lines were paid twice");
-}
-
-/// Signs `part` again under an id that has expired.
-fn backdate(folder: &Folder, client: &Client, part: &mut Submission) {
-    let key = switchyard_client::key_file::read(&folder.path("firm.key")).unwrap();
-    let id = SubmissionId::new(Timestamp(client.id_time().0 - 120_000_000), &rand::random());
-    *part = Submission::sign(client.network_id(), &key, Content { id, ..part.content.clone() });
-}
-
-/// As a program does that signs anew whatever has `expired`.
-#[test]
-fn a_series_whose_later_ids_have_expired_is_finished_by_signing_it_anew() {
-    let Net { folder, processes: _running } = &Net::start(OPENING);
-    found_firm(folder);
-    let lines = [(1, 2, 1); 8];
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let connect = || Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
-        let client = connect();
-        let mut parts = cut(folder, &client, &lines, 1);
-        parts[5..].iter_mut().for_each(|part| backdate(folder, &client, part));
-        let mut heights = Vec::new();
-        assert!(
-            client.submit_in_order(&parts, None, |receipt| heights.push(receipt.height())).await.is_err()
-        );
-        assert_eq!(heights.len(), 5);
-        let (client, mut again) = (connect(), Vec::new());
-        let parts = cut(folder, &client, &lines, 1);
-        client.submit_in_order(&parts, None, |receipt| again.push(receipt.height())).await.unwrap();
-        assert!(again.len() == 8 && again.starts_with(&heights), "{heights:?} {again:?}");
-    });
-    assert_eq!(balance(folder, 2) - OPENING, 8);
-}
-
-#[test]
-fn a_list_is_finished_in_a_new_cut_after_the_first_has_expired() {
-    let Net { folder, processes: _running } = &Net::start(OPENING);
-    found_firm(folder);
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
-        let mut parts = cut(folder, &client, &[(1, 2, 1); 3], 2);
-        parts.iter_mut().for_each(|part| backdate(folder, &client, part));
-        assert!(client.submit_in_order(&parts, None, drop).await.is_err());
-        client.submit_in_order(&cut(folder, &client, &[(1, 2, 1); 3], 1), None, drop).await.unwrap();
-    });
-    assert_eq!(balance(folder, 2) - OPENING, 3);
-}
-
-/// A known issue. A series that takes over a minute so outlives the ids of its last parts.
-#[test]
-#[should_panic(expected = "each part took a block")]
-fn known_bug_small_parts_take_a_commit_each() {
-    let Net { folder, processes: _running } = &Net::start(OPENING);
-    found_firm(folder);
-    let mut heights = std::collections::BTreeSet::new();
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
-        let parts = cut(folder, &client, &[(1, 2, 1); 10], 1);
-        client.submit_in_order(&parts, None, |receipt| heights.extend([receipt.height()])).await.unwrap();
-    });
-    assert!(heights.len() < 10, "each part took a block");
-}
-
-#[test]
-fn two_senders_at_once_whose_cuts_begin_alike_pay_no_line_twice() {
-    let Net { folder, processes: _running } = &Net::start(OPENING);
-    found_firm(folder);
-    let lines = [(1, 2, 1), (1, 2, 10), (1, 2, 100)];
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let connect = || Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
-        let (client, other) = (connect(), connect());
-        let parts = cut(folder, &client, &lines, 1);
-        let key = switchyard_client::key_file::read(&folder.path("firm.key")).unwrap();
-        let rest = other.sign(&key, parts[1].content.name.clone(), action_of(lines[1..].to_vec()));
-        let overtake = |_| {
-            let sent = other.submit(&rest, None);
-            tokio::task::block_in_place(|| tokio::runtime::Handle::current().block_on(sent)).unwrap();
-        };
-        assert!(client.submit_in_order(&parts, None, overtake).await.is_err());
-        // It follows on the same stream whatever went ahead.
-        client.for_bulk().submit(&client.sign(&key, None, action_of([(1, 5, 1)])), None).await.unwrap();
-    });
-    assert_eq!(balance(folder, 2) - OPENING, 111);
-}
-
-#[test]
-fn parts_settle_whatever_the_order_of_their_calls() {
-    let Net { folder, processes: _running } = &Net::start(OPENING);
-    found_firm(folder);
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
-        let parts = cut(folder, &client, &[(1, 2, 1); 4], 1);
-        futures_util::future::try_join_all(parts.iter().rev().map(|part| client.submit(part, None)))
-            .await
-            .unwrap();
-    });
-    assert_eq!(balance(folder, 2) - OPENING, 4);
-}
-
-#[test]
-fn parts_that_are_submitted_at_once_all_settle() {
-    let Net { folder, processes: _running } = &Net::start(OPENING);
-    found_firm(folder);
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
-        let parts = cut(folder, &client, &[(1, 2, 1), (1, 2, 10), (1, 2, 100)], 1);
-        futures_util::future::try_join_all(parts.iter().map(|part| client.submit(part, None))).await.unwrap();
-    });
-    assert_eq!(balance(folder, 2) - OPENING, 111);
 }
 
 #[test]
@@ -653,28 +369,7 @@ fn a_name_that_a_program_has_used_for_several_payers_binds_each_of_them() {
     folder.run("submit pay.csv --name wages --key firm.key");
     assert_eq!(balance(folder, 4), OPENING + 700, "the line was paid twice");
     folder.run("submit pay.csv --name wages --key firm.key").fails(1, "other contents");
-    folder.run("receipt --from 3 --name wages").fails(1, "first payer is account 1");
-}
-
-#[test]
-fn a_program_is_not_told_conflict_for_a_list_that_has_been_paid_as_a_file() {
-    let Net { folder, processes: _running } = &Net::start(OPENING);
-    found_firm(folder);
-    let lines = [(1, 2, 100), (3, 4, 700)];
-    write_file(folder, lines);
-    folder.run("submit pay.csv --name wages --key firm.key").done();
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
-        let key = switchyard_client::key_file::read(&folder.path("firm.key")).unwrap();
-        let error_of = async |action| {
-            let submission = client.sign(&key, Some(Name::of_job("wages", &action)), action);
-            client.submit(&submission, None).await.err().unwrap()
-        };
-        let same = error_of(action_of(lines)).await;
-        assert!(matches!(same, switchyard_client::Error::Unknown { .. }), "{same}");
-        let other = error_of(action_of([(1, 2, 100), (3, 4, 701)])).await;
-        assert!(other.is_refusal(switchyard_client::Cause::Conflict), "{other}");
-    });
+    assert_eq!(folder.run("receipt --from 3 --name wages").done()["transfers"][1]["amount"], 700);
 }
 
 #[test]
@@ -726,21 +421,9 @@ fn a_file_with_a_space_before_a_quotation_mark_pays_only_if_an_earlier_release_h
 fn a_name_that_two_files_have_shared_out_is_finished_and_reported_for_each() {
     let Net { folder, processes: _running } = &Net::start(OPENING);
     let files = [[(1, 2, 10), (3, 2, 10), (4, 2, 10)], [(3, 5, 7), (1, 5, 7), (6, 5, 7)]];
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
-        for lines in files {
-            let transfers = lines.map(|(from, to, amount)| Transfer {
-                from: AccountId(from),
-                to: AccountId(to),
-                amount,
-                reference: String::new(),
-            });
-            let name = Name::of_job("wages", &Action::Transfers(transfers.to_vec()));
-            let key = client.network().genesis.test.unwrap().key(TestKey::Account(transfers[0].from));
-            let first_line = client.sign(&key, Some(name), Action::Transfers(transfers[..1].to_vec()));
-            client.submit(&first_line, None).await.unwrap();
-        }
-    });
+    for lines in files {
+        send_as(folder, Name::of_job("wages", &action_of(lines)), lines[0]);
+    }
     for lines in files {
         write_file(folder, lines);
         let ran = folder.run("submit pay.csv --name wages");

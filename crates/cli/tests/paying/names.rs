@@ -112,6 +112,8 @@ fn nine_days_later_on_a_network_that_prunes_nothing_pays_twice_and_a_killed_job_
 
     let wiped = ValidatorId(3);
     calendar.net.processes.kill(wiped);
+    let mended = calendar.net.folder.read("refused.csv").replace(",777777,", ",7,");
+    calendar.net.folder.write("refused.csv", &mended);
     calendar.run("submit refused.csv --only-refused --dry-run").done();
     calendar.net.processes.kill_all();
     std::fs::remove_dir_all(calendar.net.processes.folder(wiped).join("data")).unwrap();
@@ -166,16 +168,13 @@ fn an_account_that_is_out_of_names_is_told_so_and_stops_nobody_else() {
         let junk = |number: u32| {
             let nothing =
                 Transfer { from: AccountId(4), to: AccountId(5), amount: 0, reference: String::new() };
-            let name = Some(Name { label: format!("junk {number}"), cut: Cut::Part(0), job: [0; 16] });
+            let action = Action::Transfers(vec![nothing]);
+            let name = Some(Name::of_job(format!("junk {number}"), &action));
             let id = SubmissionId::new(
                 now() + calendar.ahead,
                 &std::array::from_fn(|i| u128::from(number).to_be_bytes()[i + 6]),
             );
-            Submission::sign(
-                client.network_id(),
-                &key,
-                Content { id, terms: Terms::VERSION_2, name, action: Action::Transfers(vec![nothing]) },
-            )
+            Submission::sign(client.network_id(), &key, Content { id, terms: client.terms(), name, action })
         };
         let mut results = Vec::new();
         for first in (0..10_100).step_by(1010) {

@@ -6,7 +6,7 @@ use switchyard_types::limits::{SUBMISSION_TRANSFERS_MAX, VERSION_1_NAME_LIFETIME
 use switchyard_types::*;
 
 use super::lane::{Bar, Progress};
-use super::{Job, LineResult, Verdict, actor_at, line_at};
+use super::{Job, LineResult, Verdict, actor_at, claim_label, line_at};
 use crate::{Client, Confirmation, Error, now};
 
 fn has_lapsed(used_at: Timestamp) -> bool {
@@ -68,7 +68,7 @@ impl Client {
         }
     }
 
-    /// All the results that can still be found under a closed name, whatever its job was.
+    /// The results under a closed name, whatever its job was, as far as they are known to be of the lines of `scope`.
     pub(super) async fn old_results(
         &self,
         scope: Scope,
@@ -77,7 +77,11 @@ impl Client {
     ) -> Result<Vec<LineResult>, Error> {
         let mut results = Vec::new();
         for (old, part) in name.parts.iter().zip(0..) {
-            if let Some(kept) = kept_results(scope, &old.first) {
+            let kept = kept_results(scope, &old.first).unwrap_or_default();
+            // Those of a program's submission may be of further payers' lines too. The command, which claimed its names,
+            // gave each payer submissions of its own.
+            let claim = async || self.name_states(&claim_label(label, 0), None, &[scope]).await;
+            if kept.len() == 1 || !kept.is_empty() && matches!(claim().await?[..], [NameState::Closed(_)]) {
                 results.extend(kept);
             } else if let Some(receipt) = self.old_receipt(scope, label, part, old).await? {
                 results.extend(results_of_actor(&receipt, scope));

@@ -144,7 +144,12 @@ impl Fakes {
     /// From account 0 to account 1.
     pub fn payment(&self, amount: u64, name: Option<Name>) -> Submission {
         let transfer = Transfer { from: AccountId(0), to: AccountId(1), amount, reference: String::new() };
-        self.client.sign(&TEST.key(TestKey::Account(AccountId(0))), name, Action::Transfers(vec![transfer]))
+        self.client.sign_under(
+            self.client.terms(),
+            &TEST.key(TestKey::Account(AccountId(0))),
+            name,
+            Action::Transfers(vec![transfer]),
+        )
     }
 }
 

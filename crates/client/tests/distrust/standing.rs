@@ -107,7 +107,13 @@ async fn a_validator_that_promises_nothing_is_still_a_witness() {
 #[tokio::test]
 async fn the_receipt_of_an_earlier_run_needs_the_witnesses_although_its_block_looks_new() {
     let net = Fakes::start(&[]);
-    let name = || Some(Name { label: "rent".into(), cut: Cut::Part(0), job: [7; 16] });
+    let name = || {
+        Some(Name {
+            label: "rent".into(),
+            cut: Cut::Offsets(vec![Offset { first: 0, total: 1 }]),
+            job: [7; 16],
+        })
+    };
     let first = net.payment(5, name());
     net.chain.lock().order(first).unwrap();
     cast_doubt(&net);
@@ -121,7 +127,13 @@ async fn a_streams_certificates_prove_nothing_once_a_recovery_has_given_their_bl
     let mut conducts = [Refuses(Cause::Expired); VALIDATORS];
     conducts[0] = ReplaysOnce;
     let net = Fakes::start(&conducts);
-    let name = || Some(Name { label: "rent".into(), cut: Cut::Part(0), job: [7; 16] });
+    let name = || {
+        Some(Name {
+            label: "rent".into(),
+            cut: Cut::Offsets(vec![Offset { first: 0, total: 1 }]),
+            job: [7; 16],
+        })
+    };
     let undone = net.payment(5, name());
     net.chain.lock().order(undone).unwrap();
     net.chain.lock().give_up_all();

@@ -11,8 +11,13 @@ use crate::fake::Conduct::*;
 use crate::fake::Fakes;
 use crate::ledger::{Chain, LIARS_MAX, TEST, VALIDATORS};
 
-fn name(part: u32) -> Option<Name> {
-    Some(Name { label: "payroll".into(), cut: Cut::Part(part), job: [7; 16] })
+/// For a submission that begins with this line of a long job.
+fn name(first: u32) -> Option<Name> {
+    Some(Name {
+        label: "payroll".into(),
+        cut: Cut::Offsets(vec![Offset { first, total: 20_000 }]),
+        job: [7; 16],
+    })
 }
 
 #[tokio::test]
@@ -55,60 +60,6 @@ async fn a_refusal_stands_only_when_more_give_it_than_can_lie() {
     assert!(matches!(net.hasty().submit(&payment, None).await, Err(Error::Unknown { .. })));
     net.set(2, Refuses(Cause::Expired));
     assert!(net.client.submit(&payment, None).await.unwrap_err().is_refusal(Cause::Expired));
-}
-
-#[tokio::test]
-async fn no_liar_is_given_the_rerun_of_a_name_that_the_ledger_may_have_forgotten() {
-    let net = Fakes::on(Chain::in_version(FormatVersion::V1), &[Omits; LIARS_MAX]);
-    let first = net.payment(5, name(0));
-    net.chain.lock().order(first.clone()).unwrap();
-    assert_eq!(net.client.submit(&net.payment(5, name(0)), None).await.unwrap().id(), first.content.id);
-    let other_job = name(0).map(|name| Name { job: [8; 16], ..name });
-    for other in [net.payment(6, name(0)), net.payment(5, other_job)] {
-        assert!(
-            net.client.submit_in_order(&[other], None, drop).await.unwrap_err().is_refusal(Cause::Conflict)
-        );
-    }
-    (LIARS_MAX..VALIDATORS).for_each(|honest| net.set(honest, Down));
-    assert!(matches!(
-        net.hasty().submit(&net.payment(5, name(0)), None).await,
-        Err(Error::Unavailable { .. })
-    ));
-    assert_eq!(net.received(), [0; VALIDATORS]);
-}
-
-#[tokio::test]
-async fn no_liar_is_given_a_list_whose_further_payer_has_used_the_name_in_version_1() {
-    let net = Fakes::on(Chain::in_version(FormatVersion::V1), &[Omits; LIARS_MAX]);
-    net.chain.lock().order(net.payment(5, name(0))).unwrap();
-    let line =
-        |from| Transfer { from: AccountId(from), to: AccountId(1), amount: 5, reference: String::new() };
-    for part in [0, 1] {
-        let name = name(part).map(|name| Name { job: [8; 16], ..name });
-        let list = net.client.sign(
-            &TEST.key(TestKey::Account(AccountId(0))),
-            name,
-            Action::Transfers([2, 0].map(line).into()),
-        );
-        let end = net.client.submit(&list, None).await;
-        assert_eq!(net.received(), [0; VALIDATORS]);
-        assert!(end.unwrap_err().is_refusal(Cause::Conflict));
-    }
-}
-
-#[tokio::test]
-async fn names_share_their_question_and_each_gets_its_own_answer() {
-    let net = Fakes::on(Chain::in_version(FormatVersion::V1), &[Omits, Invents]);
-    let first = net.payment(5, name(0));
-    net.chain.lock().order(first.clone()).unwrap();
-    let new = |number| net.payment(1, name(0).map(|name| Name { label: format!("new {number}"), ..name }));
-    let mut payments: Vec<_> = (0..50).map(new).collect();
-    let mut ids: Vec<_> = payments.iter().map(|payment| payment.content.id).collect();
-    payments.insert(20, net.payment(5, name(0)));
-    ids.insert(20, first.content.id);
-    let submit = async |payment| net.client.submit(payment, Some(ValidatorId(3))).await.unwrap().id();
-    assert_eq!(futures_util::future::join_all(payments.iter().map(submit)).await, ids);
-    assert!(net.reads_max() <= 4, "one for all names, and the old one's use, receipt and standing");
 }
 
 #[tokio::test]
@@ -255,15 +206,24 @@ async fn a_part_that_waits_for_those_before_ends_at_its_timeout() {
     }
 }
 
-/// Only such parts go ahead of a receipt.
 #[tokio::test]
 async fn full_parts_settle_in_order_when_their_validator_fails_midway() {
     for conduct in [Frozen, Down, Refuses(Cause::Busy), Replays] {
         let (net, key) = (Fakes::start(&[]), TEST.key(TestKey::Account(AccountId(0))));
-        let lines =
-            vec![net.payment(0, None).content.transfers()[0].clone(); limits::SUBMISSION_TRANSFERS_MAX];
-        let parts: Vec<_> =
-            (0..6).map(|part| net.client.sign(&key, name(part), Action::Transfers(lines.clone()))).collect();
+        let lines = vec![
+            net.payment(0, None).content.lines().next().unwrap().transfer.clone();
+            limits::SUBMISSION_TRANSFERS_MAX
+        ];
+        let parts: Vec<_> = (0..6)
+            .map(|part| {
+                net.client.sign_under(
+                    net.client.terms(),
+                    &key,
+                    name(part * 2000),
+                    Action::Transfers(lines.clone()),
+                )
+            })
+            .collect();
         let mut heights = Vec::new();
         let confirmed = |receipt: switchyard_client::Confirmation| {
             heights.push(receipt.height());
@@ -340,9 +300,13 @@ async fn a_refusal_that_a_new_key_or_account_would_undo_is_not_final() {
 #[tokio::test]
 async fn a_validator_that_keeps_its_line_busy_with_a_file_leaves_time_to_ask_another() {
     let net = Fakes::start(&[Murmurs]);
-    let transfers = vec![net.payment(1, None).content.transfers()[0].clone(); 2000];
-    let part =
-        net.client.sign(&TEST.key(TestKey::Account(AccountId(0))), name(0), Action::Transfers(transfers));
+    let transfers = vec![net.payment(1, None).content.lines().next().unwrap().transfer.clone(); 2000];
+    let part = net.client.sign_under(
+        net.client.terms(),
+        &TEST.key(TestKey::Account(AccountId(0))),
+        name(0),
+        Action::Transfers(transfers),
+    );
     let client = net.client.with_timeout(Duration::from_secs(6));
     // The client's own bytes would excuse the liar for longer than this.
     let paid =
