@@ -5,6 +5,7 @@ mod bench;
 mod checkpoints;
 mod damage;
 mod dates;
+mod exactly_once;
 mod fixture;
 mod founding;
 mod given_up;

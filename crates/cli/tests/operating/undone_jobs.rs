@@ -1,7 +1,7 @@
-//! Payment files that a recovery undoes.
+//! Payments and payment files that a recovery undoes.
 
 use rustix::process::Signal;
-use switchyard_client::{Cause, Client, Error, Network, Options};
+use switchyard_client::{Cause, Client, Error, Job, Network, Options};
 use switchyard_types::*;
 
 use crate::fixture::*;
@@ -12,47 +12,89 @@ fn gained(doomed: &Doomed, account: u32) -> u64 {
     number(&doomed.run(&format!("balance {account}")).done()["balance"]) - 1000
 }
 
-#[test]
-fn an_undone_job_does_not_pay_again_a_refused_line_whose_payment_outlived_it() {
-    let mut doomed = Doomed::start();
-    doomed.net.folder.write("wages.csv", "from,to,amount\n10,20,500\n11,21,300\n12,22,700\n");
-    doomed.run("account freeze 20").done();
-    doomed.run("account freeze 21").done();
-    assert_eq!(doomed.run("submit wages.csv --name wages").json["refused"], 2);
-    doomed.recover(&ALL);
-    // These stand for payments by `--only-refused` that were on their way.
-    doomed.run("transfer --from 10 --to 20 --amount 500 --name wages+refused").done();
-    doomed.run("transfer --from 11 --to 21 --amount 300 --name wages+refused+refused").done();
-    for _ in 0..2 {
-        doomed.run("submit wages.csv --name wages").fails(4, "receipt --from 10 --name \"wages+refused\"");
-        assert_eq!([20, 21, 22].map(|payee| gained(&doomed, payee)), [500, 300, 700]);
-    }
+fn connect(doomed: &Doomed) -> Client {
+    Client::new(Network::load(&doomed.net.folder.path("")).unwrap(), Options::default()).unwrap()
 }
 
 #[test]
-fn the_advice_for_withheld_lines_names_every_payer_and_name_that_may_have_paid_them() {
+fn a_retried_invoice_is_paid_once_whether_a_loss_undoes_its_retry_or_its_refusal_too() {
     let mut doomed = Doomed::start();
-    doomed.net.folder.write("wages.csv", "from,to,amount\n10,20,500\n10,22,100\n11,21,300\n");
-    doomed.pay(2);
+    let invoice = |payee: u32| format!("transfer --from 10 --to {payee} --amount 100 --name invoice-{payee}");
+    let mut refuse = |payee| {
+        doomed.run(&format!("account freeze {payee}")).done();
+        let refusal = doomed.run(&invoice(payee)).json;
+        assert_eq!(refusal["status"], "frozen");
+        if payee == 20 {
+            doomed.back_up(&refusal["height"]);
+        }
+    };
+    [20, 21].into_iter().for_each(&mut refuse);
+    let thaw_and_pay = |doomed: &Doomed| {
+        [20, 21].map(|payee| {
+            doomed.run(&format!("account unfreeze {payee}")).done();
+            let first = doomed.run(&invoice(payee)).json["status"].clone();
+            doomed.run(&format!("{} --retry", invoice(payee))).done();
+            assert_eq!(gained(doomed, payee), 100);
+            first
+        })
+    };
+    assert_eq!(thaw_and_pay(&doomed), ["frozen", "frozen"]);
     doomed.recover(&ALL);
-    let paid = [(10, 20, 500, "+refused"), (10, 22, 100, "+refused+refused"), (11, 21, 300, "+refused")];
-    for (from, to, amount, end) in paid {
-        doomed.run(&format!("transfer --from {from} --to {to} --amount {amount} --name wages{end}")).done();
+    doomed.run(&format!("{} --retry", invoice(21))).fails(1, "no such refusal");
+    assert_eq!(thaw_and_pay(&doomed), ["frozen", "settled"]);
+}
+
+/// The recovery keeps the first payment and undoes the second, whose payer's clock was fast.
+#[test]
+fn a_payment_without_a_name_is_signed_anew_after_a_recovery_only_if_that_has_undone_it() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _inside = runtime.enter();
+    let mut doomed = Doomed::start();
+    let (client, from) = (connect(&doomed), AccountId(10));
+    let key = client.network().genesis.test.unwrap().key(TestKey::Account(from));
+    let action = |to| {
+        Action::Transfers(vec![Transfer { from, to: AccountId(to), amount: 5, reference: String::new() }])
+    };
+    let kept = client.sign(&key, None, action(20));
+    doomed.back_up(&runtime.block_on(client.submit(&kept, None)).unwrap().height().0.into());
+    let id = SubmissionId::new(client.id_time() + limits::ID_EARLY_MAX, &[1; 10]);
+    let content = Content { id, terms: client.terms(), name: None, action: action(21) };
+    let undone = Submission::sign(client.network_id(), &key, content);
+    runtime.block_on(client.submit(&undone, None)).unwrap();
+    doomed.recover(&ALL);
+
+    for (first, signings) in [(kept, 1), (undone, 2)] {
+        let mut stored = vec![first.clone()];
+        for client in [connect(&doomed), client.clone()] {
+            let so_far = stored.clone();
+            let keep = |signing: &Submission| {
+                stored.push(signing.clone());
+                Ok(())
+            };
+            runtime
+                .block_on(client.pay_unnamed(&key, client.terms(), &first.content.action, &so_far, keep))
+                .unwrap();
+        }
+        assert_eq!(runtime.block_on(client.submit(&first, None)).is_ok(), signings == 1);
+        assert_eq!(stored.len(), signings);
     }
-    for (from, .., end) in paid {
-        let advice = format!("receipt --from {from} --name \"wages{end}\"");
-        doomed.run("submit wages.csv --name wages").fails(4, &advice);
-    }
+    let newcomer = connect(&doomed);
+    runtime.block_on(newcomer.submit(&newcomer.sign(&key, None, action(22)), None)).unwrap();
+    let of_a_lost_chain = newcomer.sign_under(Terms::of(Generation(Digest::ZERO)), &key, None, action(22));
+    assert!(
+        runtime.block_on(newcomer.submit(&of_a_lost_chain, None)).unwrap_err().is_refusal(Cause::Expired)
+    );
+    assert_eq!([20, 21, 22].map(|payee| gained(&doomed, payee)), [5; 3]);
 }
 
 /// Submits one of the two parts of `payer`'s list, which pays 1 twice to the account 10 above.
-async fn submit_half(client: &Client, payer: u32, part: u32) -> Result<(), Error> {
+async fn submit_half(client: &Client, payer: u32, part: usize) -> Result<(), Error> {
     let (from, to) = (AccountId(payer), AccountId(payer + 10));
     let lines =
         |count| Action::Transfers(vec![Transfer { from, to, amount: 1, reference: String::new() }; count]);
     let key = client.network().genesis.test.unwrap().key(TestKey::Account(from));
-    let name = Name { cut: Cut::Part(part), ..Name::of_job("wages", &lines(2)) };
-    client.submit(&client.sign(&key, Some(name), lines(1)), None).await.map(drop)
+    let (name, action) = Job::of("wages", lines(2)).cut(part..part + 1);
+    client.submit(&client.sign(&key, Some(name), action), None).await.map(drop)
 }
 
 #[test]
@@ -60,9 +102,8 @@ fn an_idle_client_trusts_its_receipts_for_parts_only_if_a_recovery_has_kept_them
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _inside = runtime.enter();
     let mut doomed = Doomed::start();
-    let connect =
-        || Client::new(Network::load(&doomed.net.folder.path("")).unwrap(), Options::default()).unwrap();
-    let (kept, undone) = (connect(), [(10, connect()), (11, connect().only(ValidatorId(0)))]);
+    let (kept, undone) =
+        (connect(&doomed), [(10, connect(&doomed)), (11, connect(&doomed).only(ValidatorId(0)))]);
     runtime.block_on(submit_half(&kept, 12, 0)).unwrap();
     doomed.back_up(&doomed.pay(2)["height"]);
     for (payer, client) in &undone {
@@ -75,9 +116,10 @@ fn an_idle_client_trusts_its_receipts_for_parts_only_if_a_recovery_has_kept_them
     doomed.run("submit wages.csv --name wages").done();
     doomed.await_height(&doomed.pay(3)["height"]);
     for (payer, client) in &undone {
-        let answer = runtime.block_on(submit_half(client, *payer, 1));
+        // The first is signed for the generation that the client knew.
+        let answers = [(); 2].map(|()| runtime.block_on(submit_half(client, *payer, 1)).unwrap_err());
         assert_eq!(gained(&doomed, payer + 10), 2, "a line was paid twice");
-        assert!(answer.is_err_and(|error| error.to_string().contains("cut this list otherwise")));
+        assert!(answers[1].is_refusal(Cause::Overtaken), "{answers:?}");
     }
     runtime.block_on(kept.latest_header()).unwrap();
     runtime.block_on(submit_half(&kept, 12, 1)).unwrap();
@@ -168,9 +210,9 @@ fn a_copy_of_refused_lines_from_before_a_recovery_does_not_settle_after_their_jo
     assert!(answer.is_err_and(|error| error.is_refusal(Cause::Expired)));
 }
 
-/// A job is cut off after two refused lines. The network recovers with no loss, `pay_refused` is run, and then the job.
-/// It returns that run, and what the payer has paid in all.
-fn rerun_after(pay_refused: impl FnOnce(&Folder)) -> (Ran, u64) {
+/// The job is cut off after two refused lines, and the network then recovers with no loss.
+#[test]
+fn a_job_is_finished_although_its_refused_lines_were_paid_after_a_recovery_that_kept_them() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _inside = runtime.enter();
     let Net { folder, processes } = &mut Net::start(1_000_000);
@@ -188,8 +230,8 @@ fn rerun_after(pay_refused: impl FnOnce(&Folder)) -> (Ran, u64) {
     let mut lines: Vec<_> = [20, 20].into_iter().chain([21].repeat(part - 1)).map(pay).collect();
     lines[1].reference = "May".into();
     let key = client.network().genesis.test.unwrap().key(TestKey::Account(from));
-    let name = Name::of_job("wages", &Action::Transfers(lines.clone()));
-    let first = client.sign(&key, Some(name), Action::Transfers(lines[..part].to_vec()));
+    let (name, action) = Job::new("wages", lines).cut(0..part);
+    let first = client.sign(&key, Some(name), action);
     runtime.block_on(client.submit(&first, None)).unwrap();
     let height = folder.run("account unfreeze 20").done()["height"].clone();
     folder.run("keygen --out other.key").done();
@@ -212,54 +254,9 @@ fn rerun_after(pay_refused: impl FnOnce(&Folder)) -> (Ran, u64) {
     approve(folder, "recover approve decision.json");
     folder.run("recover submit decision.json").done();
 
-    pay_refused(folder);
-    (
-        folder.run("submit wages.csv --name wages"),
-        1_000_000 - number(&folder.run("balance 10").done()["balance"]),
-    )
-}
-
-/// `pay_refused` pays this `amount`.
-fn finish_after(amount: u64, pay_refused: impl FnOnce(&Folder)) {
-    let (rerun, paid) = rerun_after(pay_refused);
-    assert_eq!(rerun.json["settled"], 1999, "the rest was withheld");
-    assert_eq!(paid, 1999 + amount);
-}
-
-#[test]
-fn a_job_is_finished_although_its_refused_lines_were_paid_after_a_recovery_that_kept_them() {
-    finish_after(2, |folder| {
-        assert_eq!(folder.run("submit results.csv --only-refused --name wages+refused").json["settled"], 2);
-    });
-}
-
-/// As with release 0.5.0, the ids of a plain file are tied to no era.
-fn pay_as_an_earlier_release(folder: &Folder, rows: &str) {
-    folder.write("again.csv", &format!("from,to,amount,reference\n{rows}"));
-    folder.run("submit again.csv --name wages+refused").done();
-}
-
-#[test]
-fn a_job_is_finished_although_an_earlier_release_paid_its_kept_refusals() {
-    finish_after(2, |folder| pay_as_an_earlier_release(folder, "10,20,1,\n10,20,1,May\n"));
-}
-
-#[test]
-fn a_job_is_finished_although_an_earlier_release_paid_some_of_its_kept_refusals() {
-    finish_after(1, |folder| pay_as_an_earlier_release(folder, "10,20,1,\n"));
-}
-
-#[test]
-fn a_job_is_finished_although_an_earlier_release_paid_a_kept_refusal_as_mended() {
-    finish_after(6, |folder| pay_as_an_earlier_release(folder, "10,20,1,\n10,22,5,May\n"));
-}
-
-/// The chain would be the same if the last line had been refused, mended in this way, and undone.
-#[test]
-fn lines_that_a_mended_one_may_stand_for_are_unknown_and_no_conflict() {
-    let (rerun, paid) = rerun_after(|folder| pay_as_an_earlier_release(folder, "10,22,1,\n"));
-    rerun.fails(4, "receipt --from 10");
-    assert_eq!((number(&rerun.json["unknown"]), number(&rerun.json["refused"]), paid), (1, 2, 1999));
+    assert_eq!(folder.run("submit results.csv --only-refused --name wages+refused").json["settled"], 2);
+    assert_eq!(folder.run("submit wages.csv --name wages").json["settled"], 1999);
+    assert_eq!(1_000_000 - number(&folder.run("balance 10").done()["balance"]), 1999 + 2);
 }
 
 #[test]

@@ -45,6 +45,12 @@ fn a_payers_lines_apply_in_order_across_parts() {
         assert_eq!(line["line"], place + 2);
         assert_eq!(line["status"], if place < 5_000 { "settled" } else { "insufficient_funds" });
     }
+    let line = &json["lines"][4_500];
+    assert_eq!(folder.run("receipt --from 1 --name wages --part 2").json["id"], line["id"]);
+    let lookup = format!("--id {} --index {}", line["id"].as_str().unwrap(), line["index"]);
+    folder.run(&format!("receipt --from 1 {lookup} --receipt line.json")).done();
+    let proved = folder.run("verify --genesis genesis.json line.json").done();
+    assert_eq!((&proved["index"], proved["transfers"].as_array().unwrap().len()), (&line["index"], 1));
 }
 
 #[test]
@@ -122,6 +128,8 @@ fn a_dry_run_or_a_wrong_expectation_sends_nothing() {
     folder.write("results.csv", "earlier");
     let plan = folder.run("submit pay.csv --dry-run --results results.csv").done();
     assert_eq!((number(&plan["count"]), number(&plan["total"])), (2, 260));
+    folder.write("typo.csv", "from,to,amount\n1,2,5\n1,4,5\n3,777,5\n1,6,5\n1,888,5\n");
+    folder.run("submit typo.csv --dry-run").fails(1, "line 4: account 777 does not exist");
     folder.run("submit pay.csv --expect-count 3").fails(2, "there are 2 payments");
     folder.run("submit pay.csv --expect-total 261").fails(2, "add up to 260");
     assert_eq!((balance(folder, 2), folder.read("results.csv")), (OPENING, "earlier".into()));

@@ -4,6 +4,8 @@ mod accounts;
 mod bad_disks;
 mod calendar;
 mod clocks;
+mod conditions;
+mod cuts;
 mod evidence;
 mod files;
 #[allow(dead_code, reason = "the operators' tests use the rest")]

@@ -64,8 +64,6 @@ pub enum Conduct {
     Withholds,
     /// Has a submission ordered, and keeps the receipt for six seconds.
     HoldsBack,
-    /// Knows a name of version 1 only from a later use with other contents, and has pruned the first.
-    KnowsOtherUse,
     /// Has heard of no recovery, and its chain has other balances.
     MissedRecovery,
     /// Has been given a decision to recover, and so does not promise to seal none.
@@ -166,7 +164,6 @@ impl Fake {
             | Conduct::Babbles => return None,
             Conduct::Down => return Some(Err(Status::unavailable("down"))),
             Conduct::Refuses(cause) => Err(cause),
-            Conduct::KnowsOtherUse => Err(Cause::Conflict),
             Conduct::Impostor | Conduct::Tampers => Err(Cause::Expired),
             Conduct::SettlesAndRefuses(cause) => chain.order(submission).and(Err(cause)),
             Conduct::Replays | Conduct::ReplaysOnce => Ok(chain.receipt(Height(1))),
@@ -320,9 +317,7 @@ impl Validator for Service {
 
     /// Finds block 1, whatever is asked.
     async fn get_receipt(&self, _: Request<ReceiptRequest>) -> Reply<ReceiptReply> {
-        if self.0.admit_read().await? == Conduct::KnowsOtherUse {
-            return Err(Refusal::new(Cause::Pruned, 2, "that is long ago").into());
-        }
+        self.0.admit_read().await?;
         let (finality, inclusion) = self.0.chain.lock().receipt(Height(1));
         let receipt = bytes(&Receipt { handoffs: Vec::new(), finality, inclusion });
         Ok(Response::new(ReceiptReply { receipt, height: 1 }))
@@ -359,26 +354,8 @@ impl Validator for Service {
         Ok(Response::new(testimony))
     }
 
-    /// Whatever the name, it is one of version 1 that block 1 has for its payer, unless the validator omits things.
-    async fn get_names(&self, request: Request<NamesRequest>) -> Reply<NamesReply> {
-        let conduct = self.0.admit_read().await?;
-        let (_, Inclusion { height, entry, .. }) = self.0.chain.lock().receipt(Height(1));
-        let Scope::Account(payer) = entry.submission.content.scope() else { panic!("block 1 has a payment") };
-        let Content { id, name, .. } = entry.submission.content;
-        let (job, result) = (job_mark(&name.unwrap().job), Some(FirstResult::new(id, 0, &entry.outcomes)));
-        let job = if conduct == Conduct::KnowsOtherUse { [9; 8] } else { job };
-        let first = bytes(&FirstUse { height, time: id.time(), job, result });
-        let is_used = |part: &NamePart| {
-            conduct != Conduct::Omits && part.scope == Some(name_part::Scope::Account(payer.0))
-        };
-        let use_of = |part| if is_used(part) { first.clone() } else { Bytes::new() };
-        let first_uses = request.get_ref().parts.iter().map(use_of).collect();
-        Ok(Response::new(NamesReply {
-            first_uses,
-            oldest_height: 1,
-            upgrade_height: 2,
-            ..Default::default()
-        }))
+    async fn get_names(&self, _: Request<NamesRequest>) -> Reply<NamesReply> {
+        not_served()
     }
 
     /// A name is old unless it begins with `new`.

@@ -9,7 +9,7 @@ use tokio::task::{JoinSet, unconstrained};
 use crate::clock::tick_while_idle;
 use crate::fake::Conduct::*;
 use crate::fake::Fakes;
-use crate::ledger::{Chain, LIARS_MAX, TEST, VALIDATORS};
+use crate::ledger::{LIARS_MAX, TEST, VALIDATORS};
 
 /// For a submission that begins with this line of a long job.
 fn name(first: u32) -> Option<Name> {
@@ -321,33 +321,4 @@ async fn a_refusal_for_now_is_final_once_its_submission_has_expired() {
     net.client.submit(&payment, None).await.unwrap_err();
     (0..VALIDATORS).for_each(|validator| net.set(validator, Refuses(Cause::Expired)));
     assert!(net.client.submit(&payment, None).await.unwrap_err().is_refusal(Cause::Unauthorised));
-}
-
-#[tokio::test]
-async fn a_conflict_over_a_name_of_version_1_waits_for_one_that_may_hold_its_receipt() {
-    const HOLDER: usize = VALIDATORS - 1;
-    // A first part is looked up, and a later one is sent.
-    for part in [0, 1] {
-        let net = Fakes::on(Chain::in_version(FormatVersion::V1), &[KnowsOtherUse; HOLDER]);
-        let firsts: Vec<_> = (0..=part).map(|part| net.payment(5, name(part))).collect();
-        firsts.iter().for_each(|first| _ = net.chain.lock().order(first.clone()).unwrap());
-        let rerun = net.payment(5, name(part));
-        for absence in [Down, Frozen] {
-            net.set(HOLDER, absence);
-            let end = net.hasty().submit(&rerun, None).await;
-            assert!(matches!(end, Err(Error::Unknown { .. } | Error::Unavailable { .. })), "{end:?}");
-        }
-        net.set(HOLDER, KnowsOtherUse);
-        assert!(net.client.submit(&rerun, None).await.unwrap_err().is_refusal(Cause::Conflict));
-        net.set(HOLDER, Honest);
-        assert_eq!(net.client.submit(&rerun, None).await.unwrap().id(), firsts[part as usize].content.id);
-    }
-}
-
-#[tokio::test]
-async fn a_conflict_over_a_new_name_waits_for_nobody_although_the_network_began_in_version_1() {
-    let net = Fakes::on(Chain::in_version(FormatVersion::V1), &[Honest, Down]);
-    let new = || name(0).map(|name| Name { label: "new".into(), ..name });
-    net.client.submit(&net.payment(5, new()), None).await.unwrap();
-    assert!(net.client.submit(&net.payment(6, new()), None).await.unwrap_err().is_refusal(Cause::Conflict));
 }

@@ -1,0 +1,67 @@
+//! Payments that settle only before a deadline, behind a fence, all together, or after a refusal.
+
+use switchyard_client::{Cause, Job};
+use switchyard_types::*;
+
+use crate::OPENING;
+use crate::cuts::Firm;
+use crate::files::{action_of, write_file};
+
+#[test]
+fn a_missed_deadline_is_reported_only_after_a_later_block_and_hides_no_earlier_result() {
+    Firm::run(async |Firm { client, key, net }| {
+        let (job, deadline) =
+            (Job::of("rent", action_of([(1, 20, 5)])), client.latest_header().await.unwrap().time);
+        let late = job.clone().not_after(deadline);
+        assert!(client.pay(key, &late).await.unwrap_err().is_refusal(Cause::Expired));
+        assert!(client.latest_header().await.unwrap().time > deadline);
+        assert!(client.payment(&job).await.unwrap().is_none());
+        let transfer = "transfer --from 1 --to 20 --amount 5 --name rent --key firm.key --expires-in 100";
+        assert_eq!(net.folder.run(transfer).done()["repeat"], false);
+        let again = client.pay(key, &late).await.unwrap();
+        assert!(again.is_repeat() && again.outcome() == Outcome::Settled);
+        let receipt =
+            client.receipt(Scope::Account(AccountId(1)), &Lookup::Id(again.results[0].id)).await.unwrap();
+        assert!(receipt.entry().submission.content.terms.not_after > Some(receipt.header().time));
+    });
+}
+
+#[test]
+fn a_file_settles_all_or_nothing_or_is_refused_before_anything_is_sent() {
+    Firm::run(async |firm| {
+        let (folder, submit) = (&firm.net.folder, "submit pay.csv --all-or-nothing --name fee");
+        write_file(folder, [(4, 20, 1), (5, 20, 1)]);
+        folder.run(submit).fails(2, "need one key");
+        write_file(folder, [(4, 20, 1); 2001]);
+        folder.run(submit).fails(2, "must fit one submission");
+        write_file(folder, [(1, 20, 100), (3, 20, OPENING + 1)]);
+        assert_eq!(folder.run(&format!("{submit} --key firm.key --results results.csv")).json["refused"], 2);
+        assert_eq!(firm.gained(20), 0);
+        folder.run("transfer --from 4 --to 3 --amount 1").done();
+        let again = "submit results.csv --only-refused --key firm.key";
+        folder.run(again).fails(2, "give --all-or-nothing");
+        for repeats in [0, 2] {
+            assert_eq!(folder.run(&format!("{again} --all-or-nothing")).done()["repeats"], repeats);
+        }
+        assert_eq!(firm.gained(20), OPENING + 101);
+    });
+}
+
+#[test]
+fn a_refused_transfer_is_retried_until_it_settles_and_no_further() {
+    Firm::run(async |firm| {
+        let run = |options: &str| {
+            firm.net.folder.run(&format!("transfer --from 4 --amount 7 --name rent {options}"))
+        };
+        run("--to 20 --retry").fails(1, "no such refusal");
+        for options in ["--to 777", "--to 777 --retry", "--to 778 --retry"] {
+            assert_eq!(run(options).json["status"], "unknown_account");
+        }
+        for repeat in [false, true] {
+            assert_eq!(run("--to 20 --retry").done()["repeat"], repeat);
+        }
+        run("--to 21 --retry").fails(1, "other contents");
+        run("--to 777 --retry").fails(1, "other contents");
+        assert_eq!([20, 21].map(|payee| firm.gained(payee)), [7, 0]);
+    });
+}
