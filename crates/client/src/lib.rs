@@ -34,6 +34,7 @@ mod status;
 mod stream;
 mod submit;
 mod switch;
+mod tls;
 mod trail;
 mod unsent;
 mod witness;

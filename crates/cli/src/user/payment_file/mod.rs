@@ -12,7 +12,8 @@ use crate::user::table::undefused;
 use crate::user::values;
 
 /// No run of its job can pay a line with one of these results, so it is safe to send under another name.
-const REFUSED_FOR_GOOD: [&str; 3] = ["insufficient_funds", "unknown_account", "frozen"];
+const REFUSED_FOR_GOOD: [&str; 6] =
+    ["insufficient_funds", "unknown_account", "frozen", "wrong_currency", "paused", "linked_failed"];
 /// The header of a job's results.
 pub const RESULT_COLUMNS: [&str; 10] =
     ["line", "from", "to", "amount", "reference", "status", "height", "index", "id", "name"];
