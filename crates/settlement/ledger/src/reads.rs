@@ -5,9 +5,9 @@ use std::sync::Arc;
 use switchyard_types::*;
 
 use crate::Ledger;
-use crate::memo::{id_key, name_key};
-use crate::names::{NamePage, Recall};
-use crate::state::Version;
+use crate::memo::id_key;
+use crate::names::{BookRecord, NamePage, Names, Recall, Unreadable};
+use crate::register::Key;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Reading {
@@ -74,21 +74,9 @@ impl Ledger {
         Some(self.state.ids.find(&id_key(scope, id), &self.certified_version().outline.ids)?.1.height)
     }
 
-    /// Begins to look up a name in the certified chain.
-    pub fn recall(&self, scope: Scope, label: &str, part: u32) -> Recall {
-        self.state.recall(&name_key(scope, label, part), &self.certified_version().outline)
-    }
-
-    /// How many names version 1 has included in all. None until the certified chain has left that version.
-    pub fn old_name_count(&self) -> Option<u64> {
-        let outline = &self.certified_version().outline;
-        (outline.governance.epoch.version > FormatVersion::V1).then_some(outline.names.end)
-    }
-
-    /// Whether the revised rules hold in the certified chain.
-    pub fn is_revised(&self) -> bool {
-        let Version { header, outline, .. } = self.certified_version();
-        header.protocol.is_some() && outline.added.revision.0.is_some()
+    /// Begins to look up records of the book in the certified chain.
+    pub fn recall(&self, keys: &[Key]) -> Recall {
+        self.state.book.recall(keys, &self.certified_version().outline.added.book)
     }
 
     pub fn closed_name_page_count(&self) -> u64 {
@@ -98,5 +86,16 @@ impl Ledger {
     /// The pages of names that can never change, from number `first` on, for a shelf that holds those before.
     pub fn closed_name_pages(&self, first: u64) -> impl Iterator<Item = Arc<NamePage>> {
         (first..self.closed_name_page_count()).map_while(|number| self.state.book.page(number).cloned())
+    }
+}
+
+/// The certified chain's view. It may wait for the disk, so use [`Ledger::recall`] where others wait for the ledger.
+impl Names for Ledger {
+    fn records(&self, keys: &[Key]) -> Result<Vec<BookRecord>, Unreadable> {
+        self.recall(keys).records()
+    }
+
+    fn is_history_unknown(&self, _: Scope) -> bool {
+        false
     }
 }
