@@ -1,9 +1,11 @@
 //! Executed proposals, and the runs of them that a certificate makes final.
 
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::optional::{read_if, write_if};
 use crate::*;
 
 /// What execution did with one submission. Only `Included` uses up its id or name.
@@ -45,7 +47,7 @@ pub enum Fate {
 }
 
 /// The result of executing one proposal: a pure function of the chain up to it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Execution {
     pub proposal: ProposalId,
     /// At least one if the proposal names a batch or its parent block wants a successor; none once the
@@ -57,12 +59,33 @@ pub struct Execution {
     pub outcomes: Vec<Outcome>,
     /// How many of the proposal's batches were executed whole. The rest go back to the pool.
     pub batches_used: u32,
+    /// Each is an entry of the blocks, after all the submissions. It has no place in `fates` or `outcomes`.
+    pub releases: Vec<Release>,
     /// One for each header, when fresh from the ledger; empty when read from disk.
-    #[borsh(skip)]
     pub trees: Vec<MerkleTree>,
     /// One for each batch that was begun, when fresh from the ledger; empty when read from disk.
-    #[borsh(skip)]
     pub starts: Vec<BatchStart>,
+}
+
+/// The executions of versions 1 and 2 have no bytes for releases, and nor does one without blocks.
+fn lists_releases(headers: &[Header]) -> bool {
+    headers.first().is_some_and(|header| header.generation.is_some())
+}
+
+impl BorshSerialize for Execution {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.proposal, &self.headers, &self.fates, &self.outcomes, self.batches_used).serialize(writer)?;
+        write_if(&lists_releases(&self.headers).then_some(&self.releases), writer)
+    }
+}
+
+impl BorshDeserialize for Execution {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (proposal, headers, fates, outcomes, batches_used): (_, Vec<_>, _, _, _) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let releases = read_if(lists_releases(&headers), reader)?.unwrap_or_default();
+        Ok(Self { proposal, headers, fates, outcomes, batches_used, releases, ..Self::default() })
+    }
 }
 
 /// How many of a proposal's fates, included submissions and outcomes come before a batch.
@@ -91,21 +114,30 @@ impl Step {
     pub fn blocks_if_whole(&self) -> Option<Vec<Block>> {
         let mut fates = self.execution.fates.iter();
         let submissions = self.batches.iter().flat_map(Batch::submissions).zip(fates.by_ref());
-        let mut included = submissions.filter(|(_, fate)| **fate == Fate::Included);
         let mut outcomes = self.execution.outcomes.iter().copied();
+        let mut included = submissions.filter(|(_, fate)| **fate == Fate::Included).map(|((submission, _), _)| {
+            let outcomes: Vec<_> = outcomes.by_ref().take(submission.content.weight()).collect();
+            (submission, outcomes)
+        });
+        let mut releases = self.execution.releases.iter();
         let block = |header: &Header| {
+            let released = releases.by_ref().map_while(|release| {
+                Some((release.submission(header.time, header.generation?), vec![Outcome::Released]))
+            });
             let mut next_index = 0;
-            let entry = |((submission, _), _): ((Submission, &[u8]), &Fate)| {
-                let (index, weight) = (next_index, submission.content.weight());
-                next_index += weight as u32;
-                Entry { submission, index, outcomes: outcomes.by_ref().take(weight).collect() }
+            let entry = |(submission, outcomes): (Submission, _)| {
+                let index = next_index;
+                next_index += submission.content.weight() as u32;
+                Entry { submission, index, outcomes }
             };
-            let entries: Vec<_> = included.by_ref().take(header.entries as usize).map(entry).collect();
+            let entries = included.by_ref().chain(released).take(header.entries as usize);
+            let entries: Vec<_> = entries.map(entry).collect();
             let is_whole = (entries.len(), next_index) == (header.entries as usize, header.transfers);
             is_whole.then(|| Block { header: header.clone(), entries })
         };
         let blocks = self.execution.headers.iter().map(block).collect::<Option<_>>()?;
-        (included.next().is_none() && outcomes.next().is_none() && fates.next().is_none()).then_some(blocks)
+        let is_used_up = included.next().is_none() && releases.next().is_none();
+        (is_used_up && outcomes.next().is_none() && fates.next().is_none()).then_some(blocks)
     }
 }
 

@@ -1,9 +1,13 @@
 //! The one file from which a network and all its proofs start.
 
+use std::io;
+use std::num::NonZeroU32;
+
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 use switchyard_crypto::HashDomain;
 
+use crate::optional::write_if;
 use crate::*;
 
 pub(crate) const GENESIS: HashDomain = HashDomain::new("switchyard 1 genesis");
@@ -15,7 +19,7 @@ pub const GENESIS_VERSION: u32 = FormatVersion::NEWEST as u32;
 /// The hash of the genesis: the fingerprint that founders compare.
 pub type NetworkId = Digest;
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
     pub version: u32,
@@ -24,15 +28,26 @@ pub struct Genesis {
     pub protocol: String,
     pub model: FaultModel,
     pub members: Vec<Member>,
+    /// Numbered from 0. Without any, the network has one that has no code. Versions 1 and 2 list none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub currencies: Vec<FoundingCurrency>,
     /// Numbered from 0. Empty on a test network, and in the short form.
     #[serde(default)]
     pub accounts: Vec<Account>,
     /// Present only on a test network, whose keys anyone can derive.
     pub test: Option<TestNetwork>,
     /// Present only in the [short form](Self::shortened).
-    #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub omitted: Option<Omitted>,
+}
+
+impl BorshSerialize for Genesis {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(&self.head(self.accounts.len() as u32))?;
+        self.accounts.iter().try_for_each(|account| writer.write_all(&account.opening_bytes()))?;
+        self.test.map(|test| (test.seed, test.accounts, test.opening_balance)).serialize(writer)?;
+        write_if(&self.test.filter(|_| self.is_version_3()).map(|test| test.account_keys), writer)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
@@ -45,25 +60,16 @@ pub struct Member {
     pub operator_key: PublicKey,
 }
 
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, borsh::BorshDeserialize, Serialize, Deserialize,
-)]
-#[serde(deny_unknown_fields)]
-pub struct Account {
-    pub member: ValidatorId,
-    pub key: PublicKey,
-    pub balance: u64,
-    #[serde(default)]
-    pub frozen: bool,
-}
-
-/// Account `a` is held at member `a % members`, under a key of its own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+/// Account `a` is held at member `a % members`, and has currency `a / members % currencies`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TestNetwork {
     pub seed: u64,
     pub accounts: u32,
     pub opening_balance: u64,
+    /// Account `a` has the key of account `a % account_keys`. Without it, each has a key of its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub account_keys: Option<NonZeroU32>,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize)]
@@ -74,18 +80,24 @@ pub enum TestKey {
 }
 
 impl TestNetwork {
-    pub fn key_seed(&self, key: TestKey) -> [u8; 32] {
+    pub const fn new(seed: u64, accounts: u32, opening_balance: u64) -> Self {
+        Self { seed, accounts, opening_balance, account_keys: None }
+    }
+
+    /// How many different keys its accounts have.
+    pub fn key_count(&self) -> u32 {
+        self.account_keys.map_or(self.accounts, |keys| self.accounts.min(keys.get()))
+    }
+
+    pub fn key_seed(&self, mut key: TestKey) -> [u8; 32] {
+        if let (TestKey::Account(account), Some(keys)) = (&mut key, self.account_keys) {
+            account.0 %= keys;
+        }
         TEST_KEY.hash_value(&(self.seed, key)).0
     }
 
     pub fn key(&self, key: TestKey) -> SecretKey {
         SecretKey::from_seed(&self.key_seed(key))
-    }
-
-    /// `key` is that of `TestKey::Account(account)`, which callers with millions of accounts cache.
-    pub fn account(&self, committee: Committee, account: AccountId, key: PublicKey) -> Account {
-        let member = ValidatorId((account.0 as usize % committee.size()) as u16);
-        Account { member, key, balance: self.opening_balance, frozen: false }
     }
 
     pub fn genesis(
@@ -107,6 +119,7 @@ impl TestNetwork {
             protocol: protocol.into(),
             model,
             members: committee.validators().map(member).collect(),
+            currencies: Vec::new(),
             accounts: Vec::new(),
             test: Some(self),
             omitted: None,
@@ -168,7 +181,57 @@ impl Genesis {
     pub fn account(&self, account: AccountId) -> Option<Account> {
         let Some(test) = self.test else { return self.accounts.get(account.0 as usize).copied() };
         let key = || test.key(TestKey::Account(account)).public_key();
-        (account.0 < test.accounts).then(|| test.account(self.committee(), account, key()))
+        (account.0 < test.accounts).then(|| self.test_account(test, account.0, key()))
+    }
+
+    fn test_account(&self, test: TestNetwork, number: u32, key: PublicKey) -> Account {
+        let (members, currencies) = (self.members.len() as u32, self.currencies.len().max(1) as u32);
+        let (member, currency) = (number % members, number / members % currencies);
+        let account = Account::new(ValidatorId(member as u16), key, test.opening_balance);
+        Account { currency: CurrencyId(currency as u8), ..account }
+    }
+
+    /// All the accounts of a test network, and none of a real one. `keys` are those of the first
+    /// [`TestNetwork::key_count`] accounts, which are slow to derive.
+    pub fn test_accounts(&self, keys: impl Iterator<Item = PublicKey>) -> impl Iterator<Item = Account> {
+        let test = self.test.unwrap_or(TestNetwork::new(0, 0, 0));
+        let (mut keys, mut repeated, count) = (keys, Vec::new(), test.key_count());
+        (0..test.accounts).map(move |number| {
+            let key = match number < count {
+                true => keys.next().expect("every key has been derived"),
+                false => repeated[(number % count) as usize],
+            };
+            if number < count.min(test.accounts - count) {
+                repeated.push(key);
+            }
+            self.test_account(test, number, key)
+        })
+    }
+
+    /// Gives a test network these currencies, each as its code and exponent. Member 0 issues them all.
+    #[must_use]
+    pub fn with_test_currencies(self, currencies: &[(String, u8)]) -> Self {
+        let issuers = (0..).step_by(self.members.len()).map(|first| Some(AccountId(first)));
+        let found = |((code, exponent), issuer)| FoundingCurrency { code, exponent, issuer };
+        Self { currencies: currencies.iter().cloned().zip(issuers).map(found).collect(), ..self }
+    }
+
+    fn is_version_3(&self) -> bool {
+        self.format_version() >= FormatVersion::V3
+    }
+
+    /// Whether the network's id covers all that it says.
+    pub fn is_covered_by_id(&self) -> bool {
+        let is_old = self.currencies.is_empty() && self.test.is_none_or(|test| test.account_keys.is_none());
+        let is_opening = |account: &Account| Account::from_opening_bytes(&account.opening_bytes()) == *account;
+        (is_old || self.is_version_3()) && self.accounts.iter().all(is_opening)
+    }
+
+    /// The binary form, up to the first account.
+    pub(crate) fn head(&self, accounts: u32) -> Vec<u8> {
+        let start = encode(&(self.version, &self.name, self.time, &self.protocol, self.model, &self.members));
+        let currencies = if self.is_version_3() { encode(&self.currencies) } else { Vec::new() };
+        [start, currencies, encode(&accounts)].concat()
     }
 
     /// Block 0. Its parent is the network's id, which fixes the opening state, so its roots are zero.

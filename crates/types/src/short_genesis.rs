@@ -51,6 +51,7 @@ impl Genesis {
             name: self.name.clone(),
             protocol: self.protocol.clone(),
             members: self.members.clone(),
+            currencies: self.currencies.clone(),
             accounts: Vec::new(),
             omitted: self.omitted.clone(),
             ..*self
@@ -75,10 +76,5 @@ impl Genesis {
     pub(crate) fn id_from(&self, omitted: &Omitted) -> Option<NetworkId> {
         let prefix = [&self.head(omitted.accounts)[..], &omitted.next_bytes].concat();
         GENESIS.hash_from_prefix(&prefix, &omitted.subtrees)
-    }
-
-    /// The binary form, up to the first account.
-    fn head(&self, accounts: u32) -> Vec<u8> {
-        encode(&(self.version, &self.name, self.time, &self.protocol, self.model, &self.members, accounts))
     }
 }

@@ -1,26 +1,28 @@
-//! Proofs of one account against a header's state root.
+//! The tables under a header's state root.
 //!
-//! Accounts lie in two tables, because balances change all the time and keys hardly ever. Each table is a
-//! run of fixed-size cells under a four-way Merkle tree of fixed depth.
+//! An account is spread over several, because balances change all the time, few accounts have holds, and many share
+//! a key. Each table is a run of fixed-size cells under a four-way Merkle tree.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_crypto::HashDomain;
 
 use crate::*;
 
-const STATE: HashDomain = HashDomain::new("switchyard 1 state");
+pub(crate) const STATE: HashDomain = HashDomain::new("switchyard 1 state");
 pub const STATE_LEAF: HashDomain = HashDomain::new("switchyard 1 state leaf");
 pub const STATE_NODE: HashDomain = HashDomain::new("switchyard 1 state node");
 
-pub const ACCOUNTS_MAX: u32 = 1 << 25;
+pub const ACCOUNTS_MAX: u32 = 1 << 29;
 
 /// What a state root hashes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct StateSummary {
     /// How many accounts there are.
     pub accounts: u32,
-    pub balances: Digest,
-    pub holders: Digest,
+    /// Their roots, in the order of [`Table::ALL`].
+    pub tables: [Digest; Table::ALL.len()],
+    /// The [`currencies_digest`].
+    pub currencies: Digest,
     /// Stands for the remembered ids and names, the validators' keys and whatever waits for a new epoch.
     pub rest: Digest,
 }
@@ -31,27 +33,57 @@ impl StateSummary {
     }
 }
 
-/// The shape of a table.
-#[derive(Clone, Copy, Debug)]
-pub struct Table {
-    pub cell_bytes: usize,
-    pub leaf_cells: usize,
-    /// The number of steps from a leaf to the root.
-    pub depth: usize,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Table {
+    /// What each account can spend, little-endian.
+    Balances,
+    /// A [`HolderCell`] for each account.
+    Holders,
+    /// A [`ReserveCell`] for each account of which some money is held.
+    Reserves,
+    /// A [`KeyCell`] for each key.
+    Keys,
+    /// A [`HoldRecord`] for each hold, deal and share of a deal that is open or has lately ended.
+    Holds,
 }
 
 impl Table {
-    /// A cell is the balance, little-endian.
-    pub const BALANCES: Self = Self { cell_bytes: 8, leaf_cells: 32, depth: 10 };
-    /// A cell is [`Account::holder_cell`].
-    pub const HOLDERS: Self = Self { cell_bytes: 36, leaf_cells: 16, depth: 11 };
+    pub const ALL: [Self; 5] = [Self::Balances, Self::Holders, Self::Reserves, Self::Keys, Self::Holds];
+    /// The number of steps from a leaf to the root.
+    pub const DEPTH: usize = 14;
+
+    pub const fn cell_bytes(self) -> usize {
+        match self {
+            Self::Balances | Self::Holders => 8,
+            Self::Reserves => 16,
+            Self::Keys => 48,
+            Self::Holds => 96,
+        }
+    }
 
     pub const fn leaf_bytes(self) -> usize {
-        self.cell_bytes * self.leaf_cells
+        match self {
+            Self::Balances | Self::Holders | Self::Reserves => 256,
+            Self::Keys | Self::Holds => 384,
+        }
+    }
+
+    pub const fn leaf_cells(self) -> usize {
+        self.leaf_bytes() / self.cell_bytes()
+    }
+
+    /// The cell with this `number` in the leaf or the page that holds it.
+    pub fn cell_in(self, cells: &[u8], number: u32) -> Option<&[u8]> {
+        let mut cells = cells.chunks_exact(self.cell_bytes());
+        cells.nth((number as usize).checked_rem(cells.len())?)
     }
 
     /// The node to which `path` leads from `node`, which is at `position` in its level.
-    pub fn climb(mut node: Digest, mut position: usize, path: &[Siblings]) -> Digest {
+    pub fn climb<'a>(
+        mut node: Digest,
+        mut position: usize,
+        path: impl IntoIterator<Item = &'a Siblings>,
+    ) -> Digest {
         for siblings in path {
             let mut children = [siblings[0].0, siblings[1].0, siblings[2].0, node.0];
             children[position % 4..].rotate_right(1);
@@ -64,92 +96,109 @@ impl Table {
 /// A node's three siblings, from left to right.
 pub type Siblings = [Digest; 3];
 
-impl Account {
-    /// Stands under a number that a recovery has retired. No member holds it, and its key is no point on the curve.
-    pub const RETIRED: Self = {
-        let mut key = [0; 32];
-        key[0] = 2;
-        Self { member: ValidatorId(u16::MAX), key: PublicKey(key), balance: 0, frozen: true }
-    };
+fn field<const BYTES: usize>(cell: &[u8], offset: usize) -> [u8; BYTES] {
+    *cell[offset..].first_chunk().expect("the field lies within its cell")
+}
 
-    /// The key, the member (little-endian), 1 if frozen or else 0, and a zero.
-    pub fn holder_cell(&self) -> [u8; 36] {
-        let mut cell = [0; 36];
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HolderCell {
+    /// The number of the account's [`ReserveCell`] if it has one, and otherwise of its [`KeyCell`].
+    pub link: u32,
+    pub member: ValidatorId,
+    pub currency: CurrencyId,
+    pub frozen: bool,
+    pub has_reserve: bool,
+}
+
+impl HolderCell {
+    #[inline]
+    pub fn read(cell: &[u8; 8]) -> Self {
+        Self {
+            link: u32::from_le_bytes(field(cell, 0)),
+            member: ValidatorId(u16::from_le_bytes(field(cell, 4))),
+            currency: CurrencyId(cell[6]),
+            frozen: cell[7] & 1 != 0,
+            has_reserve: cell[7] & 2 != 0,
+        }
+    }
+
+    #[inline]
+    pub fn bytes(self) -> [u8; 8] {
+        let ([a, b, c, d], [e, f]) = (self.link.to_le_bytes(), self.member.0.to_le_bytes());
+        [a, b, c, d, e, f, self.currency.0, u8::from(self.frozen) | u8::from(self.has_reserve) << 1]
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReserveCell {
+    pub held: u64,
+    /// The number of the account's [`KeyCell`].
+    pub key: u32,
+}
+
+impl ReserveCell {
+    #[inline]
+    pub fn read(cell: &[u8; 16]) -> Self {
+        Self { held: u64::from_le_bytes(field(cell, 0)), key: u32::from_le_bytes(field(cell, 8)) }
+    }
+
+    #[inline]
+    pub fn bytes(self) -> [u8; 16] {
+        (u128::from(self.held) | u128::from(self.key) << 64).to_le_bytes()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KeyCell {
+    pub key: PublicKey,
+    pub fence: u64,
+    /// How many accounts have the key.
+    pub accounts: u32,
+    /// The member against whose share of keys it counts. A founding key has [`NO_MEMBER`].
+    pub sponsor: ValidatorId,
+}
+
+impl KeyCell {
+    #[inline]
+    pub fn read(cell: &[u8; 48]) -> Self {
+        Self {
+            key: PublicKey(field(cell, 0)),
+            fence: u64::from_le_bytes(field(cell, 32)),
+            accounts: u32::from_le_bytes(field(cell, 40)),
+            sponsor: ValidatorId(u16::from_le_bytes(field(cell, 44))),
+        }
+    }
+
+    #[inline]
+    pub fn bytes(self) -> [u8; 48] {
+        let mut cell = [0; 48];
         cell[..32].copy_from_slice(&self.key.0);
-        cell[32..34].copy_from_slice(&self.member.0.to_le_bytes());
-        cell[34] = self.frozen.into();
+        cell[32..40].copy_from_slice(&self.fence.to_le_bytes());
+        cell[40..44].copy_from_slice(&self.accounts.to_le_bytes());
+        cell[44..46].copy_from_slice(&self.sponsor.0.to_le_bytes());
         cell
     }
+}
 
-    pub fn from_cells(balance: &[u8; 8], holder: &[u8; 36]) -> Self {
-        let [key @ .., member_low, member_high, frozen, _] = *holder;
-        Self {
-            member: ValidatorId(u16::from_le_bytes([member_low, member_high])),
-            key: PublicKey(key),
-            balance: u64::from_le_bytes(*balance),
-            frozen: frozen != 0,
+impl Account {
+    /// Puts an account together. `read` fills in a table's cell with a given number, and is called in the order of
+    /// [`Table::ALL`].
+    #[inline]
+    pub fn from_tables<E>(
+        id: AccountId,
+        mut read: impl FnMut(Table, u32, &mut [u8]) -> Result<(), E>,
+    ) -> Result<Self, E> {
+        let (mut balance, mut holder, mut key) = ([0; 8], [0; 8], [0; 48]);
+        read(Table::Balances, id.0, &mut balance)?;
+        read(Table::Holders, id.0, &mut holder)?;
+        let HolderCell { link, member, currency, frozen, has_reserve } = HolderCell::read(&holder);
+        let mut reserve = ReserveCell { held: 0, key: link }.bytes();
+        if has_reserve {
+            read(Table::Reserves, link, &mut reserve)?;
         }
-    }
-}
-
-/// One leaf of a table, with its path to the table's root.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct LeafProof {
-    pub leaf: Vec<u8>,
-    /// From the leaf upwards.
-    pub path: Vec<Siblings>,
-}
-
-impl LeafProof {
-    fn cell<const BYTES: usize>(&self, table: Table, account: AccountId) -> Option<&[u8; BYTES]> {
-        self.leaf.as_chunks().0.get(account.0 as usize % table.leaf_cells)
-    }
-
-    fn leads_to(&self, root: Digest, table: Table, account: AccountId) -> bool {
-        let position = account.0 as usize / table.leaf_cells;
-        self.leaf.len() == table.leaf_bytes()
-            && self.path.len() == table.depth
-            && Table::climb(STATE_LEAF.hash(&self.leaf), position, &self.path) == root
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct AccountLeaves {
-    pub balance: LeafProof,
-    pub holder: LeafProof,
-}
-
-impl AccountLeaves {
-    /// What the leaves say of `account`, unchecked.
-    pub fn account(&self, account: AccountId) -> Option<Account> {
-        let balance = self.balance.cell(Table::BALANCES, account)?;
-        Some(Account::from_cells(balance, self.holder.cell(Table::HOLDERS, account)?))
-    }
-}
-
-/// Proves an account's state at one height, or that it does not exist there.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct AccountProof {
-    pub summary: StateSummary,
-    /// Absent if the account does not exist.
-    pub leaves: Option<AccountLeaves>,
-}
-
-impl AccountProof {
-    /// The state of `account` after the block of `header`, which the caller must know to be final.
-    /// Nothing is proved against block 0: [`Genesis::account`] gives that state.
-    pub fn check(&self, account: AccountId, header: &Header) -> Result<Option<Account>, ProofError> {
-        let Self { summary, leaves } = self;
-        let exists = account.0 < summary.accounts;
-        let proved = summary.root() == header.state_root
-            && exists == leaves.is_some()
-            && leaves.as_ref().is_none_or(|leaves| {
-                leaves.balance.leads_to(summary.balances, Table::BALANCES, account)
-                    && leaves.holder.leads_to(summary.holders, Table::HOLDERS, account)
-            });
-        if !proved {
-            return Err(ProofError::WrongState { height: header.height });
-        }
-        Ok(leaves.as_ref().and_then(|leaves| leaves.account(account)))
+        let reserve = ReserveCell::read(&reserve);
+        read(Table::Keys, reserve.key, &mut key)?;
+        let (KeyCell { key, fence, .. }, balance) = (KeyCell::read(&key), u64::from_le_bytes(balance));
+        Ok(Self { member, key, balance, frozen, currency, held: reserve.held, fence })
     }
 }

@@ -1,179 +1,174 @@
-//! The accounts, and the rules for moving money between them.
+//! The accounts' four tables, and the changes that keep them consistent with each other.
 
+use std::convert::Infallible;
 use std::hint::black_box;
 
+use switchyard_types::limits::CURRENCIES_MAX;
 use switchyard_types::*;
 
-use crate::column::{Column, Undo};
-use crate::pages::{Page, Pages};
+use crate::column::Column;
+use crate::keys::Keys;
+use crate::pages::Pages;
+use crate::slots::{self, Fill, Slots};
 
-const BALANCE_BYTES: usize = Table::BALANCES.cell_bytes;
-const HOLDER_BYTES: usize = Table::HOLDERS.cell_bytes;
+/// Eight bytes for each account, in pages of 64 KiB.
+pub type Words = Column<{ Table::Balances.cell_bytes() }, { Table::Balances.leaf_bytes() }>;
 
-/// Pages of 64 KiB.
-pub type Balances = Column<BALANCE_BYTES, { Table::BALANCES.leaf_bytes() }, 4>;
-/// Pages of 36 KiB.
-pub type Holders = Column<HOLDER_BYTES, { Table::HOLDERS.leaf_bytes() }, 3>;
-
-#[derive(Default)]
-pub struct AccountsUndo {
-    pub balances: Undo<BALANCE_BYTES>,
-    pub holders: Undo<HOLDER_BYTES>,
-    pub name_counts: Undo<BALANCE_BYTES>,
-}
-
-impl AccountsUndo {
-    pub fn bytes(&self) -> usize {
-        self.balances.bytes() + self.holders.bytes() + self.name_counts.bytes()
-    }
-}
-
-/// The balances always add up to the genesis's total, which fits 64 bits.
+/// In each currency, the balances and the held amounts add up to the supply, which fits 64 bits.
 pub struct Accounts {
     pub count: u32,
-    pub balances: Balances,
-    pub holders: Holders,
+    pub balances: Words,
+    pub holders: Words,
+    pub reserves: Slots<{ Table::Reserves.cell_bytes() }, { Table::Reserves.leaf_bytes() }>,
+    pub keys: Keys,
 }
 
-/// Cuts a run of cells into pages, and pads the last with zeros.
-struct Pager {
-    page_bytes: usize,
-    open: Vec<u8>,
-    pages: Vec<Page>,
+/// A moment within the open block, after which there have only been postings.
+pub struct Mark {
+    balances: usize,
+    holders: usize,
+    reserves: slots::Mark,
 }
 
-impl Pager {
-    fn new(page_bytes: usize) -> Self {
-        Self { page_bytes, open: Vec::with_capacity(page_bytes), pages: Vec::new() }
-    }
-
-    fn push(&mut self, cell: &[u8]) {
-        self.open.extend_from_slice(cell);
-        if self.open.len() == self.page_bytes {
-            self.pages.push(self.open[..].into());
-            self.open.clear();
-        }
-    }
-
-    fn finish(mut self) -> Vec<Page> {
-        if !self.open.is_empty() {
-            self.open.resize(self.page_bytes, 0);
-            self.pages.push(self.open.into());
-        }
-        self.pages
-    }
+fn changed(amount: u64, change: i128) -> u64 {
+    (i128::from(amount) + change).try_into().expect("no amount is negative or exceeds the supply")
 }
 
 impl Accounts {
+    /// Nothing of these `accounts` is held, and no fence is raised.
     pub fn new(accounts: impl Iterator<Item = Account>) -> Self {
-        let (mut balances, mut holders) = (Pager::new(Balances::PAGE_BYTES), Pager::new(Holders::PAGE_BYTES));
-        let (mut count, mut total) = (0, 0_u64);
-        for account in accounts {
+        let [mut balances, mut holders] = [(); 2].map(|()| Words::new(Pages::new(Vec::new())));
+        let (mut keys, mut count) = (Keys::new(Fill::default(), Vec::new()), 0);
+        for Account { member, key, balance, frozen, currency, .. } in accounts {
             assert!(count < ACCOUNTS_MAX, "a ledger holds up to {ACCOUNTS_MAX} accounts");
-            total = total.checked_add(account.balance).expect("a checked genesis has a total that fits");
-            balances.push(&account.balance.to_le_bytes());
-            holders.push(&account.holder_cell());
+            let holder = HolderCell { link: keys.found(key), member, currency, frozen, has_reserve: false };
+            balances.append(count, balance.to_le_bytes());
+            holders.append(count, holder.bytes());
             count += 1;
         }
-        Self::from_pages(count, balances.finish(), holders.finish())
+        balances.close_block();
+        holders.close_block();
+        keys.slots.column.close_block();
+        let reserves = Slots::new(Fill::default(), Vec::new());
+        Self { count, balances: balances.with_spares(), holders, reserves, keys }
     }
 
-    pub fn from_pages(count: u32, balances: Vec<Page>, holders: Vec<Page>) -> Self {
-        let balances = Balances::new(Table::BALANCES, Pages::new(balances).with_spares());
-        Self { count, balances, holders: Holders::new(Table::HOLDERS, Pages::new(holders)) }
+    /// The sum of the balances in each currency.
+    pub fn totals(&self) -> [u64; CURRENCIES_MAX] {
+        let mut totals = [0; CURRENCIES_MAX];
+        for number in 0..self.count {
+            let total = &mut totals[usize::from(HolderCell::read(self.holders.get(number)).currency.0)];
+            *total = changed(*total, self.balance(AccountId(number)).into());
+        }
+        totals
     }
 
+    #[inline]
     pub fn get(&self, id: AccountId) -> Option<Account> {
-        (id.0 < self.count).then(|| Account::from_cells(self.balances.get(id), self.holders.get(id)))
+        (id.0 < self.count).then(|| {
+            let Ok(account) = Account::from_tables(id, |table, number, cell| {
+                cell.copy_from_slice(match table {
+                    Table::Balances => self.balances.get(number),
+                    Table::Holders => self.holders.get(number),
+                    Table::Reserves => self.reserves.column.get(number),
+                    Table::Keys => self.keys.slots.column.get(number),
+                    Table::Holds => unreachable!("no part of an account lies there"),
+                });
+                Ok::<_, Infallible>(())
+            });
+            account
+        })
     }
 
-    /// Pulls the transfers' accounts into the cache. These loads overlap, unlike those of the real work.
-    pub fn warm<'a>(&self, transfers: impl Iterator<Item = &'a Transfer>) {
-        let ids = transfers.flat_map(|transfer| [transfer.from, transfer.to]).filter(|id| id.0 < self.count);
-        // Finding the cells first leaves a loop so short that the processor runs many turns of it at once.
-        let cells: Vec<_> = ids.map(|id| (self.balances.get(id), self.holders.get(id))).collect();
-        black_box(
-            cells
-                .iter()
-                .fold(0, |sum, (balance, holder)| sum ^ balance[0] ^ holder[0] ^ holder[HOLDER_BYTES - 1]),
-        );
+    pub fn holder(&self, id: AccountId) -> Option<HolderCell> {
+        (id.0 < self.count).then(|| HolderCell::read(self.holders.get(id.0)))
     }
 
-    pub fn transfer(&mut self, transfer: &Transfer) -> Outcome {
-        let Transfer { from, to, amount, .. } = *transfer;
-        let (Some(payer), Some(payee)) = (self.get(from), self.get(to)) else {
-            return Outcome::UnknownAccount;
+    /// The account must exist.
+    pub fn balance(&self, id: AccountId) -> u64 {
+        u64::from_le_bytes(*self.balances.get(id.0))
+    }
+
+    /// What the account's reserve holds, or would hold if it had one.
+    pub fn reserve(&self, holder: HolderCell) -> ReserveCell {
+        match holder.has_reserve {
+            true => ReserveCell::read(self.reserves.column.get(holder.link)),
+            false => ReserveCell { held: 0, key: holder.link },
+        }
+    }
+
+    /// An account has a cell among the reserves only while something is held.
+    pub fn set_reserve(&mut self, id: AccountId, holder: HolderCell, reserve: ReserveCell) {
+        let has_reserve = reserve.held > 0;
+        let link = match (holder.has_reserve, has_reserve) {
+            (true, true) => return self.reserves.column.set(holder.link, reserve.bytes()),
+            (false, true) => self.reserves.insert(reserve.bytes()),
+            (true, false) => {
+                self.reserves.remove(holder.link);
+                reserve.key
+            }
+            (false, false) => reserve.key,
         };
-        if amount == 0 {
-            return Outcome::ZeroAmount;
-        }
-        if payer.frozen || payee.frozen {
-            return Outcome::Frozen;
-        }
-        let Some(left) = payer.balance.checked_sub(amount) else { return Outcome::InsufficientFunds };
-        if from != to {
-            let credited = payee.balance.checked_add(amount).expect("no balance exceeds the total");
-            self.balances.set(from, left.to_le_bytes());
-            self.balances.set(to, credited.to_le_bytes());
-        }
-        Outcome::Settled
+        self.holders.set(id.0, HolderCell { link, has_reserve, ..holder }.bytes());
     }
 
-    pub fn open(&mut self, member: ValidatorId, key: PublicKey) -> Outcome {
-        if key.is_weak() {
-            return Outcome::WeakKey;
+    /// Pulls the lines' accounts into the cache. These loads overlap, unlike those of the real work.
+    pub fn warm<'a>(&self, lines: impl Iterator<Item = LineRef<'a>>) {
+        // Finding the cells first leaves loops so short that the processor runs many turns of them at once.
+        let (mut cells, mut actors) = (Vec::new(), Vec::new());
+        lines.for_each(|line| {
+            if actors.last() != Some(&line.actor()) {
+                actors.push(line.actor());
+            }
+            for id in [line.transfer.from, line.transfer.to].into_iter().filter(|id| id.0 < self.count) {
+                cells.push((self.balances.get(id.0), self.holders.get(id.0)));
+            }
+        });
+        black_box(cells.iter().fold(0, |sum, (balance, holder)| sum ^ balance[0] ^ holder[0]));
+        let holders = actors.into_iter().filter_map(|actor| self.holder(actor));
+        let keys: Vec<_> = holders.map(|holder| self.keys.slots.column.get(self.reserve(holder).key)).collect();
+        black_box(keys.iter().fold(0, |sum, [first, .., last]| sum ^ first ^ last));
+    }
+
+    /// No money moves in any other way.
+    #[inline]
+    pub fn post(&mut self, Posting { account, balance, held }: Posting) {
+        if balance != 0 {
+            self.balances.set(account.0, changed(self.balance(account), balance).to_le_bytes());
         }
-        if self.count == ACCOUNTS_MAX {
-            return Outcome::LedgerFull;
+        if held != 0 {
+            let holder = self.holder(account).expect("the line has been checked");
+            let reserve = self.reserve(holder);
+            self.set_reserve(account, holder, ReserveCell { held: changed(reserve.held, held), ..reserve });
         }
-        Outcome::Opened(self.push(Account { member, key, balance: 0, frozen: false }))
+    }
+
+    /// Opens `count` empty accounts like this one, and returns the first.
+    pub fn open(&mut self, Account { member, key, frozen, currency, .. }: Account, count: u32) -> AccountId {
+        let (first, link) = (self.count, self.keys.adopt(key, count, member));
+        let holder = HolderCell { link, member, currency, frozen, has_reserve: false }.bytes();
+        self.count += count;
+        for number in first..self.count {
+            self.balances.append(number, [0; 8]);
+            self.holders.append(number, holder);
+        }
+        AccountId(first)
     }
 
     /// Uses up the free numbers below `next`.
     pub fn retire_below(&mut self, next: u32) {
-        (self.count..next).for_each(|_| _ = self.push(Account::RETIRED));
-    }
-
-    fn push(&mut self, empty: Account) -> AccountId {
-        let id = AccountId(self.count);
-        self.balances.set(id, [0; BALANCE_BYTES]);
-        self.holders.set(id, empty.holder_cell());
-        self.count += 1;
-        id
-    }
-
-    pub fn freeze(&mut self, member: ValidatorId, id: AccountId, frozen: bool) -> Outcome {
-        self.amend(member, id, |account| Account { frozen, ..account })
-    }
-
-    pub fn rekey(&mut self, member: ValidatorId, id: AccountId, key: PublicKey) -> Outcome {
-        if key.is_weak() {
-            return Outcome::WeakKey;
-        }
-        self.amend(member, id, |account| Account { key, ..account })
-    }
-
-    fn amend(&mut self, member: ValidatorId, id: AccountId, change: impl Fn(Account) -> Account) -> Outcome {
-        let Some(account) = self.get(id) else { return Outcome::UnknownAccount };
-        if account.member != member {
-            return Outcome::NotHeld;
-        }
-        self.holders.set(id, change(account).holder_cell());
-        Outcome::Settled
-    }
-
-    pub fn close_block(&mut self) -> AccountsUndo {
-        AccountsUndo {
-            balances: self.balances.close_block(),
-            holders: self.holders.close_block(),
-            ..AccountsUndo::default()
+        if next > self.count {
+            self.open(Account::RETIRED, next - self.count);
         }
     }
 
-    /// Undoes the newest block, before which there were `count` accounts.
-    pub fn undo(&mut self, undo: &AccountsUndo, count: u32) {
-        self.balances.undo(&undo.balances, count);
-        self.holders.undo(&undo.holders, count);
-        self.count = count;
+    pub fn mark(&self) -> Mark {
+        Mark { balances: self.balances.writes(), holders: self.holders.writes(), reserves: self.reserves.mark() }
+    }
+
+    pub fn go_back(&mut self, mark: &Mark) {
+        self.balances.go_back(mark.balances, self.count, |_, _, _| {});
+        self.holders.go_back(mark.holders, self.count, |_, _, _| {});
+        self.reserves.go_back(mark.reserves, |_, _, _| {});
     }
 }

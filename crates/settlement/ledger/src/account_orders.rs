@@ -1,0 +1,54 @@
+//! The orders that open an account, freeze it, give it another key, or raise its key's fence.
+
+use switchyard_types::*;
+
+use crate::lines::{Verdict, require};
+use crate::state::State;
+
+impl State {
+    pub fn open_accounts(
+        &mut self,
+        (member, key, currency): (ValidatorId, PublicKey, CurrencyId),
+        count: u32,
+        now: Timestamp,
+    ) -> Verdict {
+        require(self.has_room_for_accounts(member, count, now), Outcome::LedgerFull)?;
+        require(self.has_room_for_key(member, &key), Outcome::LedgerFull)?;
+        require(!key.is_weak(), Outcome::WeakKey)?;
+        require(usize::from(currency.0) < self.currencies.len(), Outcome::UnknownCurrency)?;
+        self.added.shares.count_accounts(member, count, now);
+        Ok(Outcome::Opened(self.accounts.open(Account { currency, ..Account::new(member, key, 0) }, count)))
+    }
+
+    fn held_at(&self, member: ValidatorId, id: AccountId) -> Result<HolderCell, Outcome> {
+        let holder = self.accounts.holder(id).ok_or(Outcome::UnknownAccount)?;
+        require(holder.member == member, Outcome::NotHeld).map(|()| holder)
+    }
+
+    pub fn freeze_account(&mut self, member: ValidatorId, id: AccountId, frozen: bool) -> Verdict {
+        let holder = self.held_at(member, id)?;
+        self.accounts.holders.set(id.0, HolderCell { frozen, ..holder }.bytes());
+        Ok(Outcome::Settled)
+    }
+
+    /// A key that takes the place of another needs no room, so members can rotate their keys without end.
+    pub fn rekey_account(&mut self, member: ValidatorId, id: AccountId, key: PublicKey) -> Verdict {
+        require(!key.is_weak(), Outcome::WeakKey)?;
+        let holder = self.held_at(member, id)?;
+        let reserve = self.accounts.reserve(holder);
+        let replaced = self.accounts.keys.sponsor_if_last(reserve.key);
+        require(replaced.is_some() || self.has_room_for_key(member, &key), Outcome::LedgerFull)?;
+        self.accounts.keys.amend(reserve.key, |old| old.accounts -= 1);
+        let key = self.accounts.keys.adopt(key, 1, replaced.unwrap_or(member));
+        self.accounts.set_reserve(id, holder, ReserveCell { key, ..reserve });
+        Ok(Outcome::Settled)
+    }
+
+    /// Of two services that raise a fence to the same number, only the first succeeds.
+    pub fn raise_fence(&mut self, id: AccountId, number: u64) -> Verdict {
+        let key = self.accounts.reserve(self.accounts.holder(id).ok_or(Outcome::UnknownAccount)?).key;
+        require(number > self.accounts.keys.get(key).fence, Outcome::Lapsed)?;
+        self.accounts.keys.amend(key, |cell| cell.fence = number);
+        Ok(Outcome::Settled)
+    }
+}

@@ -1,0 +1,110 @@
+//! Currencies: their supply, their issuers, and their pause after an accepted loss.
+
+use std::sync::Arc;
+
+use switchyard_types::limits::CURRENCIES_MAX;
+use switchyard_types::*;
+
+use crate::accounts::Accounts;
+use crate::lines::{Verdict, require};
+use crate::state::State;
+
+/// The currencies of a network that starts with these `accounts`.
+pub fn opening_currencies(founding: &[FoundingCurrency], accounts: &Accounts) -> Arc<Vec<Currency>> {
+    let totals = accounts.totals();
+    if founding.is_empty() {
+        return Arc::new(vec![Currency { supply: totals[0], ..Currency::default() }]);
+    }
+    let open = |(FoundingCurrency { code, exponent, issuer }, supply)| Currency {
+        code,
+        exponent,
+        issuer,
+        supply,
+        paused: false,
+    };
+    Arc::new(founding.iter().cloned().zip(totals).map(open).collect())
+}
+
+impl State {
+    fn currency(&self, id: CurrencyId) -> &Currency {
+        &self.currencies[usize::from(id.0)]
+    }
+
+    fn currency_mut(&mut self, id: CurrencyId) -> &mut Currency {
+        &mut Arc::make_mut(&mut self.currencies)[usize::from(id.0)]
+    }
+
+    pub fn check_running(&self, currency: CurrencyId) -> Result<(), Outcome> {
+        require(!self.currency(currency).paused, Outcome::Paused)
+    }
+
+    fn issued_by(&self, account: AccountId) -> Result<CurrencyId, Outcome> {
+        let currency = self.accounts.holder(account).map(|holder| holder.currency);
+        currency.filter(|id| self.currency(*id).issuer == Some(account)).ok_or(Outcome::NotIssuer)
+    }
+
+    /// A pause stops neither this nor [`Self::redeem`], so that the issuer can put the supply right before it resumes.
+    pub fn issue(&mut self, transfer: &Transfer) -> Verdict {
+        let id = self.issued_by(transfer.from)?;
+        self.check_parties(transfer)?;
+        let supply = self.currency(id).supply.checked_add(transfer.amount).ok_or(Outcome::SupplyFull)?;
+        self.currency_mut(id).supply = supply;
+        Ok(Outcome::Settled)
+    }
+
+    pub fn redeem(&mut self, transfer: &Transfer) -> Verdict {
+        let id = self.issued_by(transfer.from)?;
+        self.check_parties(transfer)?;
+        self.check_funds(transfer)?;
+        self.currency_mut(id).supply -= transfer.amount;
+        Ok(Outcome::Settled)
+    }
+
+    /// Takes back what a successful line has done to a supply.
+    pub fn undo_supply(&mut self, Line { transfer, detail }: &Line) {
+        match (&detail.operation, self.issued_by(transfer.from)) {
+            (Operation::Issue, Ok(id)) => self.currency_mut(id).supply -= transfer.amount,
+            (Operation::Redeem, Ok(id)) => self.currency_mut(id).supply += transfer.amount,
+            _ => {}
+        }
+    }
+
+    /// A loss may have undone a redemption for which cash has left. Only the issuer can know.
+    pub fn pause_currencies(&mut self) {
+        Arc::make_mut(&mut self.currencies).iter_mut().for_each(|each| each.paused = each.issuer.is_some());
+    }
+
+    pub fn resume_currency(&mut self, account: AccountId) -> Verdict {
+        let id = self.issued_by(account)?;
+        require(self.accounts.holder(account).is_some_and(|issuer| !issuer.frozen), Outcome::Frozen)?;
+        self.currency_mut(id).paused = false;
+        Ok(Outcome::Settled)
+    }
+
+    /// What the motion would come to with enough approvals.
+    pub fn weigh_currency(&self, motion: &CurrencyMotion) -> Verdict {
+        let (place, known) = (usize::from(motion.currency.0), &self.currencies);
+        require(motion.number == self.governance.motions, Outcome::Lapsed)?;
+        require(place <= known.len() && place < CURRENCIES_MAX, Outcome::UnknownCurrency)?;
+        let fits = match known.get(place).filter(|currency| !currency.code.is_empty()) {
+            Some(coded) => (&coded.code, coded.exponent) == (&motion.code, motion.exponent),
+            None => known.iter().all(|other| other.code != motion.code),
+        };
+        require(fits && Currency::is_valid(&motion.code, motion.exponent), Outcome::WrongCurrency)?;
+        require(motion.issuer.index() < self.operators().len(), Outcome::NotIssuer)?;
+        require(self.accounts.count < ACCOUNTS_MAX, Outcome::LedgerFull)?;
+        require(!motion.key.is_weak(), Outcome::WeakKey).map(|()| Outcome::Opened(AccountId(self.accounts.count)))
+    }
+
+    /// Applies a motion that a quorum has approved, and that [`Self::weigh_currency`] has passed.
+    pub fn set_currency(&mut self, motion: &CurrencyMotion) {
+        let &CurrencyMotion { currency, exponent, issuer, key, .. } = motion;
+        let issuer = Some(self.accounts.open(Account { currency, ..Account::new(issuer, key, 0) }, 1));
+        if usize::from(currency.0) == self.currencies.len() {
+            Arc::make_mut(&mut self.currencies).push(Currency::default());
+        }
+        let currency = self.currency_mut(currency);
+        *currency = Currency { code: motion.code.clone(), exponent, issuer, ..*currency };
+        Arc::make_mut(&mut self.governance).motions += 1;
+    }
+}

@@ -1,0 +1,96 @@
+//! Joining and cancelling a deal. The deal has one record, and so has each party that waits for the others.
+
+use switchyard_types::limits::CURRENCIES_MAX;
+use switchyard_types::*;
+
+use super::expiry::END_REMEMBERED;
+use super::table::Found;
+use crate::lines::{Occasion, Verdict, require};
+use crate::state::State;
+
+impl State {
+    /// The deal's record, if it can still be joined. It has none until its first line.
+    fn open_deal(&self, id: &DealId, deal: &Deal, now: Timestamp) -> Result<Option<Found>, Outcome> {
+        let found = self.holds.find(id);
+        match found.map(|found| found.record.kind) {
+            Some(HoldKind::Deal { state: DealState::Settled, .. }) => Err(Outcome::AlreadySettled),
+            Some(HoldKind::Deal { state: DealState::Cancelled, .. }) => Err(Outcome::AlreadyCancelled),
+            // It may have settled and been forgotten, which must not look like an expiry.
+            None if now > deal.until + END_REMEMBERED => Err(Outcome::UnknownHold),
+            _ => require(now <= deal.until, Outcome::DeadlinePassed).map(|()| found),
+        }
+    }
+
+    fn check_deal(&self, deal: &Deal) -> Result<(), Outcome> {
+        let holders: Option<Vec<_>> = deal.parties.iter().map(|party| self.accounts.holder(party.account)).collect();
+        let holders = holders.ok_or(Outcome::UnknownAccount)?;
+        require(holders.iter().all(|holder| !holder.frozen), Outcome::Frozen)?;
+        let mut sums = [0; CURRENCIES_MAX];
+        for (holder, party) in holders.iter().zip(&deal.parties) {
+            sums[usize::from(holder.currency.0)] += party.net;
+        }
+        require(sums[..self.currencies.len()].iter().all(|sum| *sum == 0), Outcome::Unbalanced)?;
+        holders.iter().try_for_each(|holder| self.check_running(holder.currency))
+    }
+
+    fn member_of_party(&self, account: AccountId) -> ValidatorId {
+        self.accounts.holder(account).expect("the party's key has been checked").member
+    }
+
+    /// Makes the record of a deal that `first` is the first to join or cancel.
+    fn begin_deal(&mut self, id: &DealId, deal: &Deal, first: AccountId, occasion: Occasion) -> Result<Found, Outcome> {
+        let kind = HoldKind::Deal { parties: deal.parties.len() as u16, joined: 0, state: DealState::Open };
+        let record = self.new_record((id, deal.until, kind), self.member_of_party(first), 1, occasion)?;
+        Ok(self.holds.insert(record))
+    }
+
+    pub fn join_deal(&mut self, id: &DealId, deal: &Deal, transfer: &Transfer, occasion: Occasion) -> Verdict {
+        let &Transfer { from: account, amount, .. } = transfer;
+        let found = self.open_deal(id, deal, occasion.stamp.time)?;
+        require(self.holds.find(&share_id(*id, account)).is_none(), Outcome::AlreadyJoined)?;
+        self.check_deal(deal)?;
+        self.check_funds(transfer)?;
+        if let Some(found) = found
+            && matches!(found.record.kind, HoldKind::Deal { parties, joined, .. } if joined + 1 == parties)
+        {
+            self.shares_of(id, deal).iter().for_each(|share| self.holds.remove(share));
+            self.advance_deal(&found, 1, DealState::Settled, occasion);
+            return Ok(Outcome::Settled);
+        }
+        let share = (&share_id(*id, account), deal.until, HoldKind::Share { account, amount });
+        let needed = 1 + u32::from(found.is_none());
+        let share = self.new_record(share, self.member_of_party(account), needed, occasion)?;
+        let found = found.map_or_else(|| self.begin_deal(id, deal, account, occasion), Ok)?;
+        self.holds.insert(share);
+        self.advance_deal(&found, 1, DealState::Open, occasion);
+        Ok(Outcome::Held)
+    }
+
+    /// A deal that nobody has joined gets a record too, since the canceller's own join may still be on its way.
+    pub fn cancel_deal(&mut self, id: &DealId, deal: &Deal, party: AccountId, occasion: Occasion) -> Verdict {
+        let found = self.open_deal(id, deal, occasion.stamp.time)?;
+        let found = found.map_or_else(|| self.begin_deal(id, deal, party, occasion), Ok)?;
+        for share in self.shares_of(id, deal) {
+            self.holds.replace(&share, &HoldRecord { until: Timestamp(0), ..share.record });
+        }
+        self.advance_deal(&found, 0, DealState::Cancelled, occasion);
+        Ok(Outcome::Released)
+    }
+
+    fn shares_of(&self, id: &DealId, deal: &Deal) -> Vec<Found> {
+        deal.parties.iter().filter_map(|party| self.holds.find(&share_id(*id, party.account))).collect()
+    }
+
+    pub(super) fn advance_deal(&mut self, found: &Found, joins: u16, next: DealState, occasion: Occasion) {
+        let HoldKind::Deal { parties, joined, state: DealState::Open } = found.record.kind else {
+            unreachable!("a deal ends only once")
+        };
+        let record = HoldRecord {
+            kind: HoldKind::Deal { parties, joined: joined + joins, state: next },
+            ended: (next != DealState::Open).then_some(occasion.stamp.height),
+            is_named: found.record.is_named || occasion.is_named,
+            ..found.record
+        };
+        self.holds.replace(found, &record);
+    }
+}

@@ -1,0 +1,8 @@
+//! Holds and deals. Each has a record from its first line until a while after its deadline, and ends exactly once.
+
+mod deals;
+mod expiry;
+mod rules;
+mod table;
+
+pub use table::{HOLD_CELL_BYTES, Holds};

@@ -1,0 +1,90 @@
+//! Placing a hold, and the payee's answer.
+
+use std::time::Duration;
+
+use switchyard_types::limits::HOLD_LIFE_MAX;
+use switchyard_types::*;
+
+use super::table::Found;
+use crate::lines::{Occasion, Verdict, require};
+use crate::names::day_of;
+use crate::register::Stamp;
+use crate::state::State;
+
+/// Records that may live longer have shares of their own, so that they cannot take the room of instant payments.
+const SHORT_LIFE_MAX: Duration = Duration::from_secs(300);
+
+impl State {
+    /// An open record for which `member` has room. `needed` is how many its line adds in all.
+    pub(super) fn new_record(
+        &self,
+        (id, until, kind): (&Digest, Timestamp, HoldKind),
+        member: ValidatorId,
+        needed: u32,
+        Occasion { stamp, is_named }: Occasion,
+    ) -> Result<HoldRecord, Outcome> {
+        require(stamp.time <= until, Outcome::DeadlinePassed)?;
+        require(until <= stamp.time + HOLD_LIFE_MAX, Outcome::DeadlineTooFar)?;
+        let is_long = until > stamp.time + SHORT_LIFE_MAX;
+        require(self.has_room_for_holds(member, is_long, needed), Outcome::TooManyHolds)?;
+        Ok(HoldRecord { id: *id, until, placed: stamp.height, ended: None, member, is_long, is_named, kind })
+    }
+
+    pub fn place_hold(&mut self, id: &HoldId, transfer: &Transfer, until: Timestamp, occasion: Occasion) -> Verdict {
+        let HolderCell { member, currency, .. } = self.check_parties(transfer)?;
+        self.check_running(currency)?;
+        self.check_funds(transfer)?;
+        require(self.holds.find(id).is_none(), Outcome::DuplicateHold)?;
+        let &Transfer { from: payer, to: payee, amount, .. } = transfer;
+        let kind = HoldKind::Hold { payer, payee, amount, state: HoldState::Open };
+        self.holds.insert(self.new_record((id, until, kind), member, 1, occasion)?);
+        Ok(Outcome::Held)
+    }
+
+    /// The end of a named hold or deal is kept for good, so each uses one of its payer's names for the day.
+    pub fn charge_named_holds(&mut self, lines: &[Line], outcomes: &[Outcome], now: Timestamp) {
+        for (Line { transfer, detail }, outcome) in lines.iter().zip(outcomes) {
+            if matches!((&detail.operation, outcome), (_, Outcome::Held) | (Operation::Cancel(_), Outcome::Released)) {
+                let member = self.accounts.holder(transfer.from).expect("its line has succeeded").member;
+                self.quota.charge((transfer.from, member), day_of(now), false, &self.charter.capacity.names);
+            }
+        }
+    }
+
+    /// The hold that a payee's line names, if it can still be answered.
+    fn open_hold(&self, id: &HoldId, transfer: &Transfer, held: u64, now: Timestamp) -> Result<Found, Outcome> {
+        let found = self.holds.find(id).ok_or(Outcome::UnknownHold)?;
+        let HoldKind::Hold { payer, payee, amount, state } = found.record.kind else {
+            return Err(Outcome::UnknownHold);
+        };
+        require((payer, payee, amount) == (transfer.from, transfer.to, held), Outcome::UnknownHold)?;
+        match state {
+            HoldState::Open if now <= found.record.until => Ok(found),
+            HoldState::Open | HoldState::Expired => Err(Outcome::DeadlinePassed),
+            HoldState::Accepted { .. } => Err(Outcome::AlreadyAccepted),
+            HoldState::Rejected { .. } => Err(Outcome::AlreadyRejected),
+        }
+    }
+
+    pub fn accept_hold(&mut self, id: &HoldId, transfer: &Transfer, held: u64, stamp: Stamp) -> Verdict {
+        let found = self.open_hold(id, transfer, held, stamp.time)?;
+        self.check_running(self.check_parties(transfer)?.currency)?;
+        self.end_hold(&found, HoldState::Accepted { amount: transfer.amount }, stamp.height);
+        Ok(Outcome::Settled)
+    }
+
+    pub fn reject_hold(&mut self, id: &HoldId, transfer: &Transfer, reason: [u8; 4], stamp: Stamp) -> Verdict {
+        let found = self.open_hold(id, transfer, transfer.amount, stamp.time)?;
+        self.end_hold(&found, HoldState::Rejected { reason }, stamp.height);
+        Ok(Outcome::Released)
+    }
+
+    pub(super) fn end_hold(&mut self, found: &Found, end: HoldState, height: Height) {
+        let mut record = HoldRecord { ended: Some(height), ..found.record };
+        let HoldKind::Hold { state: state @ HoldState::Open, .. } = &mut record.kind else {
+            unreachable!("a hold ends only once")
+        };
+        *state = end;
+        self.holds.replace(found, &record);
+    }
+}

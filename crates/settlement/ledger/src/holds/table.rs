@@ -1,0 +1,144 @@
+//! The records of holds and deals, found by id or by deadline.
+
+use std::collections::BTreeSet;
+
+use switchyard_types::*;
+
+use crate::column::Undo;
+use crate::index::Index;
+use crate::pages::Page;
+use crate::shares::Tally;
+use crate::slots::{Fill, Mark, Slots};
+
+pub const HOLD_CELL_BYTES: usize = Table::Holds.cell_bytes();
+
+/// Cells by the deadlines of their records.
+type Queue = BTreeSet<(Timestamp, u32)>;
+
+/// What follows from the cells.
+#[derive(Default)]
+struct Derived {
+    index: Index,
+    /// By member, as far as the last that has had any.
+    open: Vec<Queue>,
+    ended: Queue,
+    /// Of the short-lived records, and of the long-lived ones.
+    tallies: [Tally; 2],
+}
+
+impl Derived {
+    fn queue(&mut self, record: &HoldRecord) -> &mut Queue {
+        if record.ended.is_some() {
+            return &mut self.ended;
+        }
+        if self.open.len() <= record.member.index() {
+            self.open.resize_with(record.member.index() + 1, Queue::new);
+        }
+        &mut self.open[record.member.index()]
+    }
+
+    fn add(&mut self, cell: u32, record: &HoldRecord) {
+        self.index.insert(&record.id.0, cell);
+        self.queue(record).insert((record.until, cell));
+        self.tallies[usize::from(record.is_long)].change(record.member, 1);
+    }
+
+    fn remove(&mut self, cell: u32, record: &HoldRecord) {
+        self.index.remove(&record.id.0, cell);
+        self.queue(record).remove(&(record.until, cell));
+        self.tallies[usize::from(record.is_long)].change(record.member, -1);
+    }
+
+    fn note(&mut self, cell: u32, old: &[u8; HOLD_CELL_BYTES], new: &[u8; HOLD_CELL_BYTES]) {
+        HoldRecord::read(old).inspect(|old| self.remove(cell, old));
+        HoldRecord::read(new).inspect(|new| self.add(cell, new));
+    }
+}
+
+/// A record, and the number of its cell.
+#[derive(Clone, Copy)]
+pub struct Found {
+    pub cell: u32,
+    pub record: HoldRecord,
+}
+
+pub struct Holds {
+    pub slots: Slots<HOLD_CELL_BYTES, { Table::Holds.leaf_bytes() }>,
+    derived: Derived,
+}
+
+impl Holds {
+    pub fn new(fill: Fill, pages: Vec<Page>) -> Self {
+        let (slots, mut derived) = (Slots::new(fill, pages), Derived::default());
+        (0..fill.cells).for_each(|cell| derived.note(cell, &[0; HOLD_CELL_BYTES], slots.column.get(cell)));
+        Self { slots, derived }
+    }
+
+    fn at(&self, cell: u32) -> Found {
+        Found { cell, record: HoldRecord::read(self.slots.column.get(cell)).expect("the cell is in use") }
+    }
+
+    pub fn find(&self, id: &Digest) -> Option<Found> {
+        self.derived.index.candidates(&id.0).map(|cell| self.at(cell)).find(|found| found.record.id == *id)
+    }
+
+    pub fn warm(&self, ids: &[Option<Digest>]) {
+        self.derived.index.warm(ids.iter().flatten().map(|id| &id.0));
+    }
+
+    pub fn tally(&self, is_long: bool) -> &Tally {
+        &self.derived.tallies[usize::from(is_long)]
+    }
+
+    pub fn insert(&mut self, record: HoldRecord) -> Found {
+        let cell = self.slots.insert(record.bytes());
+        self.derived.add(cell, &record);
+        Found { cell, record }
+    }
+
+    /// The `new` record has the id, the member and the kind of life of the old one.
+    pub fn replace(&mut self, Found { cell, record: old }: &Found, new: &HoldRecord) {
+        self.derived.queue(old).remove(&(old.until, *cell));
+        self.derived.queue(new).insert((new.until, *cell));
+        self.slots.column.set(*cell, new.bytes());
+    }
+
+    pub fn remove(&mut self, Found { cell, record }: &Found) {
+        self.derived.remove(*cell, record);
+        self.slots.remove(*cell);
+    }
+
+    /// The earliest deadline of an open record.
+    pub fn next_deadline(&self) -> Option<Timestamp> {
+        self.derived.open.iter().filter_map(|queue| Some(queue.first()?.0)).min()
+    }
+
+    /// Up to `count` of the open records whose deadlines are before `now`. The members take turns, so that one
+    /// member's backlog keeps no other's money held.
+    pub fn overdue(&self, now: Timestamp, count: usize) -> Vec<Found> {
+        let mut queues: Vec<_> = self.derived.open.iter().map(|queue| queue.range(..(now, 0))).collect();
+        let mut overdue = Vec::new();
+        while overdue.len() < count && !queues.is_empty() {
+            queues.retain_mut(|queue| queue.next().map(|(_, cell)| overdue.push(self.at(*cell))).is_some());
+        }
+        overdue.truncate(count);
+        overdue
+    }
+
+    /// The ended record with the earliest deadline.
+    pub fn first_ended(&self) -> Option<Found> {
+        self.derived.ended.first().map(|(_, cell)| self.at(*cell))
+    }
+
+    pub fn mark(&self) -> Mark {
+        self.slots.mark()
+    }
+
+    pub fn go_back(&mut self, mark: Mark) {
+        self.slots.go_back(mark, |cell, old, new| self.derived.note(cell, old, new));
+    }
+
+    pub fn undo(&mut self, undo: &Undo<HOLD_CELL_BYTES>, fill: Fill) {
+        self.slots.undo(undo, fill, |cell, old, new| self.derived.note(cell, old, new));
+    }
+}

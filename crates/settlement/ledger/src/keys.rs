@@ -1,0 +1,105 @@
+//! The accounts' keys, each kept once with its fence. A key stays while an account has it, and for good once its
+//! fence has been raised, so that the fence holds for every account that gets the key later.
+
+use switchyard_types::*;
+
+use crate::column::Undo;
+use crate::index::Index;
+use crate::pages::Page;
+use crate::shares::Tally;
+use crate::slots::{Fill, Slots};
+
+pub const KEY_CELL_BYTES: usize = Table::Keys.cell_bytes();
+
+fn is_kept(cell: &KeyCell) -> bool {
+    cell.accounts > 0 || cell.fence > 0
+}
+
+/// What follows from the cells.
+#[derive(Default)]
+struct Derived {
+    index: Index,
+    sponsored: Tally,
+}
+
+impl Derived {
+    fn note(&mut self, number: u32, old: &[u8; KEY_CELL_BYTES], new: &[u8; KEY_CELL_BYTES]) {
+        if let Some(old) = Some(KeyCell::read(old)).filter(is_kept) {
+            self.index.remove(&old.key.0, number);
+            self.sponsored.change(old.sponsor, -1);
+        }
+        if let Some(new) = Some(KeyCell::read(new)).filter(is_kept) {
+            self.index.insert(&new.key.0, number);
+            self.sponsored.change(new.sponsor, 1);
+        }
+    }
+}
+
+pub struct Keys {
+    pub slots: Slots<KEY_CELL_BYTES, { Table::Keys.leaf_bytes() }>,
+    derived: Derived,
+}
+
+impl Keys {
+    pub fn new(fill: Fill, pages: Vec<Page>) -> Self {
+        let (slots, mut derived) = (Slots::new(fill, pages), Derived::default());
+        (0..fill.cells).for_each(|number| derived.note(number, &[0; KEY_CELL_BYTES], slots.column.get(number)));
+        Self { slots, derived }
+    }
+
+    pub fn get(&self, number: u32) -> KeyCell {
+        KeyCell::read(self.slots.column.get(number))
+    }
+
+    pub fn find(&self, key: &PublicKey) -> Option<u32> {
+        self.derived.index.candidates(&key.0).find(|number| self.get(*number).key == *key)
+    }
+
+    pub fn sponsored(&self) -> &Tally {
+        &self.derived.sponsored
+    }
+
+    /// Gives `key` to one more founding account. It cannot be undone, and so takes no memory for that.
+    pub fn found(&mut self, key: PublicKey) -> u32 {
+        let (number, accounts) = match self.find(&key) {
+            Some(number) => (number, self.get(number).accounts + 1),
+            None => {
+                let number = self.slots.fill.cells;
+                self.slots.fill.cells += 1;
+                self.derived.index.insert(&key.0, number);
+                (number, 1)
+            }
+        };
+        self.slots.column.append(number, KeyCell { key, fence: 0, accounts, sponsor: NO_MEMBER }.bytes());
+        number
+    }
+
+    /// Gives `key` to further `accounts`. If it is new, it counts against `sponsor`.
+    pub fn adopt(&mut self, key: PublicKey, accounts: u32, sponsor: ValidatorId) -> u32 {
+        if let Some(number) = self.find(&key) {
+            self.amend(number, |cell| cell.accounts += accounts);
+            return number;
+        }
+        let cell = KeyCell { key, fence: 0, accounts, sponsor }.bytes();
+        let number = self.slots.insert(cell);
+        self.derived.note(number, &[0; KEY_CELL_BYTES], &cell);
+        number
+    }
+
+    /// The key's sponsor, if its cell would be freed were one account to give it up.
+    pub fn sponsor_if_last(&self, number: u32) -> Option<ValidatorId> {
+        let cell = self.get(number);
+        (!is_kept(&KeyCell { accounts: cell.accounts - 1, ..cell })).then_some(cell.sponsor)
+    }
+
+    pub fn amend(&mut self, number: u32, change: impl FnOnce(&mut KeyCell)) {
+        let mut cell = self.get(number);
+        change(&mut cell);
+        self.derived.note(number, self.slots.column.get(number), &cell.bytes());
+        if is_kept(&cell) { self.slots.column.set(number, cell.bytes()) } else { self.slots.remove(number) }
+    }
+
+    pub fn undo(&mut self, undo: &Undo<KEY_CELL_BYTES>, fill: Fill) {
+        self.slots.undo(undo, fill, |number, old, new| self.derived.note(number, old, new));
+    }
+}

@@ -1,0 +1,104 @@
+//! Executes a submission's lines. An operation's rule only checks it and keeps its records. The money then moves by
+//! [`LineRef::postings`], so whoever reads a block knows exactly what the ledger did.
+
+use switchyard_types::*;
+
+use crate::register::Stamp;
+use crate::state::State;
+
+/// A success, or a refusal that has changed nothing.
+pub type Verdict = Result<Outcome, Outcome>;
+
+pub fn require(holds: bool, refusal: Outcome) -> Result<(), Outcome> {
+    if holds { Ok(()) } else { Err(refusal) }
+}
+
+/// What a line's rule needs to know of its submission and its block.
+#[derive(Clone, Copy)]
+pub struct Occasion {
+    pub stamp: Stamp,
+    pub is_named: bool,
+}
+
+impl State {
+    /// Adds one outcome for each line.
+    pub fn execute_lines(&mut self, content: &Content, stamp: Stamp, outcomes: &mut Vec<Outcome>) {
+        let Action::Lines(lines) = &content.action else {
+            return content.lines().for_each(|line| outcomes.push(self.settle(line, self.pay(line.transfer))));
+        };
+        let (occasion, start) = (Occasion { stamp, is_named: content.name.is_some() }, outcomes.len());
+        let records = content.record_ids();
+        self.holds.warm(&records);
+        for group in lines.split_inclusive(|line| !line.detail.linked) {
+            self.execute_group(group, &records[outcomes.len() - start..], occasion, outcomes);
+        }
+        if occasion.is_named {
+            self.charge_named_holds(lines, &outcomes[start..], stamp.time);
+        }
+    }
+
+    /// Either all the lines succeed, or none changes anything.
+    fn execute_group(
+        &mut self,
+        group: &[Line],
+        records: &[Option<Digest>],
+        occasion: Occasion,
+        outcomes: &mut Vec<Outcome>,
+    ) {
+        let (start, accounts, holds) = (outcomes.len(), self.accounts.mark(), self.holds.mark());
+        for (done, (line, record)) in group.iter().zip(records).enumerate() {
+            let verdict = self.execute_line(line, &record.unwrap_or_default(), occasion);
+            outcomes.push(self.settle(line.as_ref(), verdict));
+            if verdict.is_err() {
+                self.accounts.go_back(&accounts);
+                self.holds.go_back(holds);
+                group[..done].iter().rev().for_each(|line| self.undo_supply(line));
+                outcomes[start..start + done].fill(Outcome::LinkedFailed);
+                return outcomes.resize(start + group.len(), Outcome::LinkedFailed);
+            }
+        }
+    }
+
+    /// `id` is that of the line's hold or deal, if it has one.
+    fn execute_line(&mut self, Line { transfer, detail }: &Line, id: &Digest, occasion: Occasion) -> Verdict {
+        match &detail.operation {
+            Operation::Pay => self.pay(transfer),
+            Operation::Hold { until } => self.place_hold(id, transfer, *until, occasion),
+            Operation::Accept { held, .. } => self.accept_hold(id, transfer, *held, occasion.stamp),
+            Operation::Reject { reason, .. } => self.reject_hold(id, transfer, *reason, occasion.stamp),
+            Operation::Join(deal) => self.join_deal(id, deal, transfer, occasion),
+            Operation::Cancel(deal) => self.cancel_deal(id, deal, transfer.from, occasion),
+            Operation::Issue => self.issue(transfer),
+            Operation::Redeem => self.redeem(transfer),
+            Operation::Release { .. } => unreachable!("a submission that holds one is malformed"),
+        }
+    }
+
+    #[inline]
+    pub fn settle(&mut self, line: LineRef, verdict: Verdict) -> Outcome {
+        let (Ok(outcome) | Err(outcome)) = verdict;
+        line.postings(outcome).for_each(|posting| self.accounts.post(posting));
+        outcome
+    }
+
+    #[inline]
+    fn pay(&self, transfer: &Transfer) -> Verdict {
+        self.check_running(self.check_parties(transfer)?.currency)?;
+        self.check_funds(transfer).map(|()| Outcome::Settled)
+    }
+
+    /// The payer, if some money may go from it to the payee.
+    #[inline]
+    pub fn check_parties(&self, transfer: &Transfer) -> Result<HolderCell, Outcome> {
+        let parties = self.accounts.holder(transfer.from).zip(self.accounts.holder(transfer.to));
+        let (payer, payee) = parties.ok_or(Outcome::UnknownAccount)?;
+        require(transfer.amount > 0, Outcome::ZeroAmount)?;
+        require(!payer.frozen && !payee.frozen, Outcome::Frozen)?;
+        require(payer.currency == payee.currency, Outcome::WrongCurrency).map(|()| payer)
+    }
+
+    #[inline]
+    pub fn check_funds(&self, transfer: &Transfer) -> Result<(), Outcome> {
+        require(self.accounts.balance(transfer.from) >= transfer.amount, Outcome::InsufficientFunds)
+    }
+}

@@ -1,0 +1,148 @@
+//! All the [`Table`]s together: closing a block, undoing it, and reading any of them as it was some blocks ago.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use switchyard_types::*;
+
+use crate::accounts::{Accounts, Words};
+use crate::column::{Column, PAGE_LEAVES, Undo};
+use crate::holds::{HOLD_CELL_BYTES, Holds};
+use crate::keys::{KEY_CELL_BYTES, Keys};
+use crate::pages::{Page, Pages};
+use crate::slots::{Fill, Slots};
+use crate::snapshot::take_page;
+use crate::state::State;
+
+/// What one block overwrote.
+#[derive(Default)]
+pub struct BlockUndo {
+    balances: Undo<8>,
+    holders: Undo<8>,
+    reserves: Undo<{ Table::Reserves.cell_bytes() }>,
+    keys: Undo<KEY_CELL_BYTES>,
+    pub holds: Undo<HOLD_CELL_BYTES>,
+    pub name_counts: Undo<8>,
+}
+
+impl BlockUndo {
+    pub fn bytes(&self) -> usize {
+        let Self { balances, holders, reserves, keys, holds, name_counts } = self;
+        balances.bytes() + holders.bytes() + reserves.bytes() + keys.bytes() + holds.bytes() + name_counts.bytes()
+    }
+}
+
+/// Those of the newest blocks, oldest first.
+pub trait Later<'a>: DoubleEndedIterator<Item = &'a BlockUndo> + Clone {}
+impl<'a, T: DoubleEndedIterator<Item = &'a BlockUndo> + Clone> Later<'a> for T {}
+
+/// Evaluates `$body` with a table's column, and a function that picks its part of a [`BlockUndo`]. Their types differ
+/// from table to table.
+macro_rules! with_table {
+    ($state:expr, $table:expr, |$column:ident, $part:ident| $body:expr) => {
+        with_table!($state, $table, $column, $part, $body;
+            Balances: accounts.balances, balances;
+            Holders: accounts.holders, holders;
+            Reserves: accounts.reserves.column, reserves;
+            Keys: accounts.keys.slots.column, keys;
+            Holds: holds.slots.column, holds)
+    };
+    ($state:expr, $table:expr, $column:ident, $part:ident, $body:expr; $($name:ident: $($path:ident).+, $undo:ident);+) => {
+        match $table {
+            $(Table::$name => {
+                let $column = &$state.$($path).+;
+                let $part: fn(&BlockUndo) -> &Undo<_> = |undo| &undo.$undo;
+                $body
+            })+
+        }
+    };
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct TableOutline {
+    pub root: Digest,
+    pub fill: Fill,
+}
+
+pub type PerTable<T> = [T; Table::ALL.len()];
+
+/// Makes the piece for one page of a table, as it was before the blocks that have these undos.
+pub type PageTaker = Box<dyn FnMut(usize, &[Arc<BlockUndo>]) -> Vec<u8> + Send + Sync>;
+
+pub fn page_cells(table: Table) -> usize {
+    PAGE_LEAVES * table.leaf_cells()
+}
+
+/// Whether `page` is the one at `position` in the table that has this `root`.
+pub fn is_page(table: Table, root: Digest, position: usize, page: &[u8], path: &[Siblings]) -> bool {
+    const WIDE: usize = Table::Keys.leaf_bytes();
+    match table.leaf_bytes() {
+        WIDE => Column::<KEY_CELL_BYTES, WIDE>::is_page(root, position, page, path),
+        _ => Words::is_page(root, position, page, path),
+    }
+}
+
+pub fn from_pages(outlines: PerTable<TableOutline>, pages: PerTable<Vec<Page>>) -> (Accounts, Holds) {
+    let (fill, [balances, holders, reserves, keys, holds]) = (|table| outlines[table as usize].fill, pages);
+    let accounts = Accounts {
+        count: fill(Table::Balances).cells,
+        balances: Words::new(Pages::new(balances)).with_spares(),
+        holders: Words::new(Pages::new(holders)),
+        reserves: Slots::new(fill(Table::Reserves), reserves),
+        keys: Keys::new(fill(Table::Keys), keys),
+    };
+    (accounts, Holds::new(fill(Table::Holds), holds))
+}
+
+impl State {
+    pub fn table_outlines(&self) -> PerTable<TableOutline> {
+        let (accounts, holds) = (&self.accounts, &self.holds.slots);
+        let fill = Fill { cells: accounts.count, free: 0 };
+        let all = [
+            (accounts.balances.root(), fill),
+            (accounts.holders.root(), fill),
+            (accounts.reserves.column.root(), accounts.reserves.fill),
+            (accounts.keys.slots.column.root(), accounts.keys.slots.fill),
+            (holds.column.root(), holds.fill),
+        ];
+        all.map(|(root, fill)| TableOutline { root, fill })
+    }
+
+    pub fn close_tables(&mut self) -> BlockUndo {
+        BlockUndo {
+            balances: self.accounts.balances.close_block(),
+            holders: self.accounts.holders.close_block(),
+            reserves: self.accounts.reserves.column.close_block(),
+            keys: self.accounts.keys.slots.column.close_block(),
+            holds: self.holds.slots.column.close_block(),
+            name_counts: Undo::default(),
+        }
+    }
+
+    /// Undoes the newest block.
+    pub fn undo_tables(&mut self, undo: &BlockUndo, before: &PerTable<TableOutline>) {
+        let (accounts, [balances, _, reserves, keys, holds]) = (&mut self.accounts, before.map(|table| table.fill));
+        accounts.count = balances.cells;
+        accounts.balances.undo(&undo.balances, accounts.count);
+        accounts.holders.undo(&undo.holders, accounts.count);
+        accounts.reserves.undo(&undo.reserves, reserves, |_, _, _| {});
+        accounts.keys.undo(&undo.keys, keys);
+        self.holds.undo(&undo.holds, holds);
+    }
+
+    #[inline]
+    pub fn cell_before<'a>(&self, table: Table, number: u32, later: impl Later<'a>, cell: &mut [u8]) {
+        with_table!(self, table, |column, part| cell.copy_from_slice(&column.get_before(number, later.map(part))));
+    }
+
+    pub fn prove_before<'a>(&self, table: Table, number: u32, later: impl Later<'a>) -> LeafProof {
+        with_table!(self, table, |column, part| column.prove_before(number, later.map(part)))
+    }
+
+    pub fn share_pages(&self, table: Table) -> PageTaker {
+        with_table!(self, table, |column, part| {
+            let mut shared = column.share_pages();
+            Box::new(move |position, undos| take_page(&mut shared, position, undos.iter().map(|undo| part(undo))))
+        })
+    }
+}

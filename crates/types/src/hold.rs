@@ -1,0 +1,129 @@
+//! What the ledger keeps of holds and deals, and the entries by which it frees their money.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::*;
+
+const CELL_BYTES: usize = Table::Holds.cell_bytes();
+/// The header extension that holds [`Header::due`].
+const DUE: u16 = 4;
+
+/// A hold, a deal, or one party's share of a deal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HoldRecord {
+    /// A [`hold_id`], a [`Deal::id`] or a [`share_id`].
+    pub id: Digest,
+    /// Once a block's time is later, an open record can only expire. A cancelled deal's shares have 0.
+    pub until: Timestamp,
+    /// The block that made the record.
+    pub placed: Height,
+    pub ended: Option<Height>,
+    /// The member against whose share it counts,
+    pub member: ValidatorId,
+    /// and whether it counts among the long-lived ones.
+    pub is_long: bool,
+    /// Its end is remembered for good.
+    pub is_named: bool,
+    pub kind: HoldKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum HoldKind {
+    Hold {
+        payer: AccountId,
+        payee: AccountId,
+        amount: u64,
+        state: HoldState,
+    },
+    Deal {
+        parties: u16,
+        joined: u16,
+        state: DealState,
+    },
+    /// It exists from when the party joins until its debit is paid or freed.
+    Share {
+        account: AccountId,
+        amount: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum HoldState {
+    Open,
+    Accepted { amount: u64 },
+    Rejected { reason: [u8; 4] },
+    Expired,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum DealState {
+    Open,
+    Settled,
+    Cancelled,
+    Expired,
+}
+
+/// The id of `account`'s share in `deal`. From a share's id, it gives the deal's.
+pub fn share_id(mut deal: DealId, account: AccountId) -> Digest {
+    deal.0.iter_mut().zip((!account.0).to_le_bytes()).for_each(|(byte, mask)| *byte ^= mask);
+    deal
+}
+
+impl HoldRecord {
+    /// None for a free cell.
+    pub fn read(mut cell: &[u8]) -> Option<Self> {
+        if cell.starts_with(&Digest::ZERO.0) { None } else { Self::deserialize(&mut cell).ok() }
+    }
+
+    pub fn bytes(&self) -> [u8; CELL_BYTES] {
+        let mut cell = [0; CELL_BYTES];
+        borsh::to_writer(&mut cell[..], self).expect("every record fits its cell");
+        cell
+    }
+}
+
+/// Money that the ledger itself gives back to a payer: an expired hold, or a share of a deal that has failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Release {
+    pub payer: AccountId,
+    /// For a share of a deal, the payer again.
+    pub payee: AccountId,
+    pub amount: u64,
+    /// The id of the hold or of the deal.
+    pub hold: HoldId,
+}
+
+impl Release {
+    /// What stands for it in a block of this `time`, with the outcome [`Outcome::Released`].
+    pub fn submission(&self, time: Timestamp, generation: Generation) -> Submission {
+        let Self { payer: from, payee: to, amount, hold } = *self;
+        let line = Line::new(Operation::Release { hold }, Transfer { from, to, amount, reference: String::new() });
+        let id = SubmissionId::new(time, share_id(hold, from).0.first_chunk().expect("a digest has 32 bytes"));
+        let content = Content { id, terms: Terms::of(generation), name: None, action: Action::Lines(vec![line]) };
+        Submission { key: PublicKey([0; 32]), signature: Signature([0; 64]), content }
+    }
+}
+
+impl Submission {
+    /// Whether it stands for a [`Release`], which nobody has signed or sent.
+    pub fn is_release(&self) -> bool {
+        let first = self.content.lines().next();
+        first.is_some_and(|line| matches!(line.detail.operation, Operation::Release { .. }))
+    }
+}
+
+impl Header {
+    /// The earliest deadline of all that is open. A proposal with a later time makes a block even if it is empty.
+    pub fn due(&self) -> Option<Timestamp> {
+        borsh::from_slice(self.extensions.get(DUE)?).ok()
+    }
+
+    pub fn set_due(&mut self, due: Timestamp) {
+        self.extensions.set(DUE, encode(&due));
+    }
+
+    /// Whether the block that follows it has something to release, if its proposal has this `time`.
+    pub fn is_due_at(&self, time: Timestamp) -> bool {
+        self.due().is_some_and(|due| due < time.max(self.time))
+    }
+}
