@@ -10,7 +10,7 @@ use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use serde::Serialize;
 use switchyard_client::{Client, Error};
-use switchyard_harness::survey::{View, survey};
+use switchyard_node::survey::{View, survey};
 use switchyard_types::*;
 use tokio::time::timeout;
 
@@ -140,7 +140,7 @@ pub async fn audit(client: &Client, only: Option<ValidatorId>, patience: Duratio
 }
 
 /// The audit would otherwise hold the chain that stands against the one that was given up.
-fn require_no_recovery_since(client: &Client, newest: Option<Round>) -> Result<(), Failure> {
+fn require_no_recovery_since(client: &Client, newest: Option<RecoveryId>) -> Result<(), Failure> {
     let message = "there was a recovery during the audit: run it again";
     (client.epochs().newest_recovery() == newest)
         .then_some(())
