@@ -1,6 +1,7 @@
 //! What a submission asks the ledger to do.
 
 use std::collections::HashMap;
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_crypto::{Context, Purpose};
@@ -143,6 +144,18 @@ impl MemberOrder {
     pub fn rekey_validator(network: &NetworkId, member: ValidatorId, key: &SecretKey) -> Self {
         let possession = key.sign(&Context::new(Purpose::Possession, network), &encode(&member));
         Self::RekeyValidator { key: key.public_key(), possession }
+    }
+
+    /// The accounts that `member`'s order has opened, given its `outcome`, and the state in which each starts.
+    pub fn opened(&self, member: ValidatorId, outcome: Outcome) -> Option<(Range<AccountId>, Account)> {
+        let Outcome::Opened(first) = outcome else { return None };
+        let (member, key, currency, count) = match self {
+            Self::OpenAccount { key } => (member, *key, CurrencyId(0), 1),
+            Self::OpenAccounts { key, currency, count } => (member, *key, *currency, *count),
+            Self::SetCurrency(approved) => (approved.motion.issuer, approved.motion.key, approved.motion.currency, 1),
+            _ => return None,
+        };
+        Some((first..AccountId(first.0.saturating_add(count)), Account { currency, ..Account::new(member, key, 0) }))
     }
 
     /// The other of the two orders that give a validator this key.

@@ -1,12 +1,47 @@
 //! What the ledger keeps of holds and deals, and the entries by which it frees their money.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use switchyard_crypto::{HashDomain, hash_each};
 
 use crate::*;
 
+const HOLD: HashDomain = HashDomain::new("switchyard 1 hold");
 const CELL_BYTES: usize = Table::Holds.cell_bytes();
 /// The header extension that holds [`Header::due`].
 const DUE: u16 = 4;
+
+pub type HoldId = Digest;
+
+/// The id of the hold that line number `line` of a submission places, counted from 0.
+pub fn hold_id(generation: GenerationMark, payer: AccountId, submission: SubmissionId, line: u32) -> HoldId {
+    HOLD.hash(&padded_hold(generation, payer, submission, line))
+}
+
+/// Inputs of exactly one BLAKE3 block can be hashed many at once.
+fn padded_hold(generation: GenerationMark, payer: AccountId, submission: SubmissionId, line: u32) -> [u8; 64] {
+    let mut padded = [0; 64];
+    borsh::to_writer(&mut padded[..], &(generation, payer, submission, line)).expect("they fit");
+    padded
+}
+
+impl Content {
+    /// For each line, the id of the hold or the deal that it concerns, if any.
+    pub fn record_ids(&self) -> Vec<Option<Digest>> {
+        let mut placed = Vec::new();
+        let id_of = |(place, line): (usize, LineRef)| match &line.detail.operation {
+            Operation::Accept { hold, .. } | Operation::Reject { hold, .. } | Operation::Release { hold } => Some(*hold),
+            Operation::Join(deal) | Operation::Cancel(deal) => Some(deal.id()),
+            Operation::Hold { .. } => {
+                placed.push((place, padded_hold(self.terms.generation?, line.transfer.from, self.id, place as u32)));
+                None
+            }
+            Operation::Pay | Operation::Issue | Operation::Redeem => None,
+        };
+        let mut ids: Vec<_> = self.lines().enumerate().map(id_of).collect();
+        hash_each(&HOLD, placed.len(), |i| &placed[i].1, |i, id| ids[placed[i].0] = Some(Digest(id)));
+        ids
+    }
+}
 
 /// A hold, a deal, or one party's share of a deal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -3,19 +3,9 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use switchyard_crypto::HashDomain;
 
 use crate::optional::{flags_of, read_if, write_if};
 use crate::*;
-
-const HOLD: HashDomain = HashDomain::new("switchyard 1 hold");
-
-pub type HoldId = Digest;
-
-/// The id of the hold that line number `line` of a submission places, counted from 0.
-pub fn hold_id(generation: GenerationMark, payer: AccountId, submission: SubmissionId, line: u32) -> HoldId {
-    HOLD.hash_value(&(generation, payer, submission, line))
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Transfer {
@@ -156,6 +146,7 @@ impl<'a> LineRef<'a> {
     }
 
     /// The account whose key must sign the line, and under whose name it counts.
+    #[inline]
     pub fn actor(self) -> AccountId {
         match self.detail.operation {
             Operation::Accept { .. } | Operation::Reject { .. } => self.transfer.to,
@@ -173,6 +164,7 @@ impl<'a> LineRef<'a> {
     }
 
     /// All that the line did to the accounts, given its `outcome`. An account may have several postings.
+    #[inline]
     pub fn postings(self, outcome: Outcome) -> impl Iterator<Item = Posting> + use<'a> {
         let (&Transfer { from, to, .. }, amount) = (self.transfer, i128::from(self.transfer.amount));
         let (payer_balance, payer_held, payee_balance) = match self.detail.operation {

@@ -61,20 +61,22 @@ impl State {
                 Err(Fate::Unauthorised)
             }
         };
+        let owned = |actor: AccountId| match account(actor) {
+            Some(actor) if actor.key == submission.key => Ok(actor.member),
+            Some(_) => Err(Fate::Unauthorised),
+            None => Err(Fate::UnknownPayer),
+        };
         match &submission.content.action {
             Action::Member { member, .. } => listed(self.operators_under(governance), *member),
             Action::Rejoin(rejoin) => listed(governance.validators(), rejoin.validator),
             Action::Upgrade { validator, .. } => listed(governance.validators(), *validator),
-            Action::Lines(_) | Action::Account { .. } => Err(Fate::Unauthorised),
-            Action::Transfers(transfers) => {
-                let holder = |transfer: &Transfer| match account(transfer.from) {
-                    Some(payer) if payer.key == submission.key => Ok(payer.member),
-                    Some(_) => Err(Fate::Unauthorised),
-                    None => Err(Fate::UnknownPayer),
-                };
-                let member = holder(&transfers[0])?;
-                transfers[1..].iter().try_for_each(|transfer| holder(transfer).map(drop))?;
-                Ok(member)
+            Action::Account { account, .. } => owned(*account),
+            action @ (Action::Transfers(_) | Action::Lines(_)) => {
+                let mut actors = action.lines().map(LineRef::actor);
+                let first = actors.next().expect("a submission has a line");
+                let member = owned(first)?;
+                let check = |last, actor| if actor == last { Ok(last) } else { owned(actor).map(|_| actor) };
+                actors.try_fold(first, check).map(|_| member)
             }
         }
     }

@@ -1,4 +1,4 @@
-//! One table of accounts with its Merkle tree, now and as it was some blocks ago.
+//! One table with its Merkle tree, now and as it was some blocks ago.
 //!
 //! Cells lie in copy-on-write pages, each a whole subtree. A block's [`Undo`] keeps the old cells, and the
 //! old nodes from the pages' roots upwards. Old nodes within a page are hashed again when asked for.
@@ -9,6 +9,9 @@ use switchyard_crypto::hash_each;
 use switchyard_types::*;
 
 use crate::pages::Pages;
+
+const PAGE_DEPTH: usize = 4;
+pub const PAGE_LEAVES: usize = 1 << (2 * PAGE_DEPTH);
 
 /// Four siblings, in two cache lines.
 #[derive(Clone, Copy, Default)]
@@ -30,8 +33,8 @@ type Level = Vec<Family>;
 /// What one block overwrote.
 #[derive(Default)]
 pub struct Undo<const CELL: usize> {
-    /// By ascending account.
-    cells: Vec<(u32, [u8; CELL])>,
+    /// By ascending number.
+    pub cells: Vec<(u32, [u8; CELL])>,
     /// By ascending [`node_key`].
     nodes: Vec<(u32, [u8; 32])>,
 }
@@ -56,8 +59,8 @@ impl<const CELL: usize> Undo<CELL> {
     }
 }
 
-/// A leaf has `LEAF` bytes, and a page `4^PAGE_DEPTH` leaves. A node with no page below it is zero.
-pub struct Column<const CELL: usize, const LEAF: usize, const PAGE_DEPTH: usize> {
+/// A leaf has `LEAF` bytes. A node with no page below it is zero.
+pub struct Column<const CELL: usize, const LEAF: usize> {
     pages: Pages,
     /// From the leaves' hashes up to the root.
     levels: Vec<Level>,
@@ -67,17 +70,21 @@ pub struct Column<const CELL: usize, const LEAF: usize, const PAGE_DEPTH: usize>
     written: Vec<(u32, [u8; CELL])>,
 }
 
-impl<const CELL: usize, const LEAF: usize, const PAGE_DEPTH: usize> Column<CELL, LEAF, PAGE_DEPTH> {
+impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
     const LEAF_CELLS: usize = LEAF / CELL;
-    const PAGE_LEAVES: usize = 1 << (2 * PAGE_DEPTH);
-    pub const PAGE_CELLS: usize = Self::PAGE_LEAVES * Self::LEAF_CELLS;
-    pub const PAGE_BYTES: usize = Self::PAGE_LEAVES * LEAF;
+    pub const PAGE_CELLS: usize = PAGE_LEAVES * Self::LEAF_CELLS;
+    const PAGE_BYTES: usize = PAGE_LEAVES * LEAF;
 
-    pub fn new(table: Table, pages: Pages) -> Self {
-        let levels = vec![Level::new(); table.depth + 1];
+    pub fn new(pages: Pages) -> Self {
+        let levels = vec![Level::new(); Table::DEPTH + 1];
         let mut column = Self { pages, levels, pages_hashed: 0, written: Vec::new() };
         column.close_block();
         column
+    }
+
+    #[must_use]
+    pub fn with_spares(self) -> Self {
+        Self { pages: self.pages.with_spares(), ..self }
     }
 
     pub fn pages_for(cells: u32) -> usize {
@@ -88,21 +95,46 @@ impl<const CELL: usize, const LEAF: usize, const PAGE_DEPTH: usize> Column<CELL,
         Digest(self.levels[self.levels.len() - 1][0].0[0])
     }
 
-    pub fn get(&self, account: AccountId) -> &[u8; CELL] {
-        let index = account.0 as usize;
+    pub fn get(&self, number: u32) -> &[u8; CELL] {
+        let index = number as usize;
         &self.pages.get(index / Self::PAGE_CELLS).as_chunks().0[index % Self::PAGE_CELLS]
     }
 
-    /// `account` may be the first of a new page.
-    pub fn set(&mut self, account: AccountId, cell: [u8; CELL]) {
-        if account.0 as usize == self.pages.len() * Self::PAGE_CELLS {
-            self.pages.push(vec![0; Self::PAGE_BYTES].into());
-        }
-        let before = std::mem::replace(self.cell_mut(account.0 as usize), cell);
-        self.written.push((account.0, before));
+    /// The cell may be the first of a new page.
+    #[inline]
+    pub fn set(&mut self, number: u32, cell: [u8; CELL]) {
+        let before = std::mem::replace(self.cell_mut(number as usize), cell);
+        self.written.push((number, before));
     }
 
+    /// As [`Self::set`], for long runs of new cells. It keeps no old value in a page that the open block has added,
+    /// since an undo drops that page. So [`Self::go_back`] cannot pass it.
+    #[inline]
+    pub fn append(&mut self, number: u32, cell: [u8; CELL]) {
+        match (number as usize) < self.pages_hashed * Self::PAGE_CELLS {
+            true => self.set(number, cell),
+            false => *self.cell_mut(number as usize) = cell,
+        }
+    }
+
+    pub fn writes(&self) -> usize {
+        self.written.len()
+    }
+
+    /// Takes back all but the first so many `writes`, after which there were so many `cells`. It tells `note` the
+    /// number of each cell that it changes, its bytes, and those that it gets back.
+    pub fn go_back(&mut self, writes: usize, cells: u32, mut note: impl FnMut(u32, &[u8; CELL], &[u8; CELL])) {
+        for (number, before) in self.written.split_off(writes).into_iter().rev() {
+            note(number, &std::mem::replace(self.cell_mut(number as usize), before), &before);
+        }
+        self.pages.truncate(Self::pages_for(cells));
+    }
+
+    #[inline]
     fn cell_mut(&mut self, index: usize) -> &mut [u8; CELL] {
+        if index == self.pages.len() * Self::PAGE_CELLS {
+            self.pages.push(vec![0; Self::PAGE_BYTES].into());
+        }
         let page = self.pages.get_mut(index / Self::PAGE_CELLS);
         &mut page.as_chunks_mut().0[index % Self::PAGE_CELLS]
     }
@@ -110,40 +142,40 @@ impl<const CELL: usize, const LEAF: usize, const PAGE_DEPTH: usize> Column<CELL,
     /// Brings the tree up to date with all that was written since the last call.
     pub fn close_block(&mut self) -> Undo<CELL> {
         // Stable, so that the oldest value of each cell survives.
-        self.written.sort_by_key(|(account, _)| *account);
-        self.written.dedup_by_key(|(account, _)| *account);
+        self.written.sort_by_key(|(number, _)| *number);
+        self.written.dedup_by_key(|(number, _)| *number);
         let cells = self.written.to_vec();
         self.written.clear();
 
-        let new_leaves = self.pages_hashed * Self::PAGE_LEAVES..self.pages.len() * Self::PAGE_LEAVES;
+        let new_leaves = self.pages_hashed * PAGE_LEAVES..self.pages.len() * PAGE_LEAVES;
         let old_leaves = Self::leaves_of(&cells).take_while(|leaf| *leaf < new_leaves.start);
         let leaves = old_leaves.chain(new_leaves.clone()).collect();
         self.fit_levels();
         Undo { nodes: self.rehash(leaves), cells }
     }
 
-    /// Undoes the newest block, before which there were `accounts`.
-    pub fn undo(&mut self, undo: &Undo<CELL>, accounts: u32) {
-        for (account, cell) in &undo.cells {
-            *self.cell_mut(*account as usize) = *cell;
+    /// Undoes the newest block, before which there were so many `cells`.
+    pub fn undo(&mut self, undo: &Undo<CELL>, cells: u32) {
+        for (number, cell) in &undo.cells {
+            *self.cell_mut(*number as usize) = *cell;
         }
         for (key, node) in &undo.nodes {
             let (level, position) = (*key as usize >> 24, *key as usize & 0xff_ffff);
             self.levels[level][position / 4].0[position % 4] = *node;
         }
-        self.pages.truncate(Self::pages_for(accounts));
+        self.pages.truncate(Self::pages_for(cells));
         self.fit_levels();
-        let leaves = self.pages.len() * Self::PAGE_LEAVES;
+        let leaves = self.pages.len() * PAGE_LEAVES;
         self.rehash(Self::leaves_of(&undo.cells).take_while(|leaf| *leaf < leaves).collect());
     }
 
     fn leaves_of(cells: &[(u32, [u8; CELL])]) -> impl Iterator<Item = usize> {
-        cells.iter().map(|(account, _)| *account as usize / Self::LEAF_CELLS)
+        cells.iter().map(|(number, _)| *number as usize / Self::LEAF_CELLS)
     }
 
     fn fit_levels(&mut self) {
         self.pages_hashed = self.pages.len();
-        let mut nodes = self.pages.len() * Self::PAGE_LEAVES;
+        let mut nodes = self.pages.len() * PAGE_LEAVES;
         for level in &mut self.levels {
             nodes = nodes.div_ceil(4);
             level.resize(nodes.max(1), Family::default());
@@ -158,7 +190,7 @@ impl<const CELL: usize, const LEAF: usize, const PAGE_DEPTH: usize> Column<CELL,
         hash_each::<LEAF>(
             &STATE_LEAF,
             dirty.len(),
-            |i| &pages.get(dirty[i] / Self::PAGE_LEAVES).as_chunks().0[dirty[i] % Self::PAGE_LEAVES],
+            |i| &pages.get(dirty[i] / PAGE_LEAVES).as_chunks().0[dirty[i] % PAGE_LEAVES],
             |i, digest| leaves[dirty[i] / 4].0[dirty[i] % 4] = digest,
         );
         for level in 1..self.levels.len() {
@@ -194,10 +226,10 @@ impl<const CELL: usize, const LEAF: usize, const PAGE_DEPTH: usize> Column<CELL,
     }
 
     /// Whether `page` is the one at `position` in the table that has this `root`.
-    pub fn is_page(table: Table, root: Digest, position: usize, page: &[u8], path: &[Siblings]) -> bool {
+    pub fn is_page(root: Digest, position: usize, page: &[u8], path: &[Siblings]) -> bool {
         let page_root = || STATE_NODE.hash(Self::hash_page(page)[PAGE_DEPTH - 1][0].bytes());
         page.len() == Self::PAGE_BYTES
-            && path.len() == table.depth - PAGE_DEPTH
+            && path.len() == Table::DEPTH - PAGE_DEPTH
             && Table::climb(page_root(), position, path) == root
     }
 
@@ -212,9 +244,9 @@ impl<const CELL: usize, const LEAF: usize, const PAGE_DEPTH: usize> Column<CELL,
         self.pages.release(position);
     }
 
-    pub fn get_before<'a>(&self, account: AccountId, mut undos: impl Undos<'a, CELL>) -> [u8; CELL] {
-        let first_change = undos.find_map(|undo| within(&undo.cells, account.0, 1).next());
-        first_change.map_or(*self.get(account), |(_, cell)| *cell)
+    pub fn get_before<'a>(&self, number: u32, mut undos: impl Undos<'a, CELL>) -> [u8; CELL] {
+        let first_change = undos.find_map(|undo| within(&undo.cells, number, 1).next());
+        first_change.map_or(*self.get(number), |(_, cell)| *cell)
     }
 
     /// Borrowed if those blocks left the page alone.
@@ -222,8 +254,8 @@ impl<const CELL: usize, const LEAF: usize, const PAGE_DEPTH: usize> Column<CELL,
         let mut page = Cow::Borrowed(self.pages.get(position));
         let first = (position * Self::PAGE_CELLS) as u32;
         let changes = undos.rev().flat_map(|undo| within(&undo.cells, first, Self::PAGE_CELLS));
-        for (account, cell) in changes {
-            page.to_mut().as_chunks_mut().0[(account - first) as usize] = *cell;
+        for (number, cell) in changes {
+            page.to_mut().as_chunks_mut().0[(number - first) as usize] = *cell;
         }
         page
     }
@@ -251,9 +283,9 @@ impl<const CELL: usize, const LEAF: usize, const PAGE_DEPTH: usize> Column<CELL,
         (PAGE_DEPTH..self.levels.len() - 1).map(siblings).collect()
     }
 
-    pub fn prove_before<'a>(&self, account: AccountId, undos: impl Undos<'a, CELL>) -> LeafProof {
-        let leaf = account.0 as usize / Self::LEAF_CELLS;
-        let (position, leaf_in_page) = (leaf / Self::PAGE_LEAVES, leaf % Self::PAGE_LEAVES);
+    pub fn prove_before<'a>(&self, number: u32, undos: impl Undos<'a, CELL>) -> LeafProof {
+        let leaf = number as usize / Self::LEAF_CELLS;
+        let (position, leaf_in_page) = (leaf / PAGE_LEAVES, leaf % PAGE_LEAVES);
         let page = self.page_before(position, undos.clone());
         let climb = |levels: &[Level], leaf: usize| -> Vec<_> {
             let siblings = |level: usize| levels[level][leaf >> (2 * level + 2)].without(leaf >> (2 * level));
@@ -264,6 +296,6 @@ impl<const CELL: usize, const LEAF: usize, const PAGE_DEPTH: usize> Column<CELL,
             Cow::Owned(page) => climb(&Self::hash_page(page), leaf_in_page),
         };
         path.extend(self.page_path_before(position, undos));
-        LeafProof { leaf: page.as_chunks::<LEAF>().0[leaf_in_page].to_vec(), path }
+        LeafProof::new(page.as_chunks::<LEAF>().0[leaf_in_page].to_vec(), path)
     }
 }

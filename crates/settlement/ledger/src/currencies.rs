@@ -105,6 +105,6 @@ impl State {
         }
         let currency = self.currency_mut(currency);
         *currency = Currency { code: motion.code.clone(), exponent, issuer, ..*currency };
-        Arc::make_mut(&mut self.governance).motions += 1;
+        self.governance_mut().motions += 1;
     }
 }

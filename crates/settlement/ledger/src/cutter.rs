@@ -7,7 +7,7 @@ use switchyard_types::limits::BLOCK_TRANSFERS_MAX;
 use switchyard_types::*;
 
 use crate::admission::Admission;
-use crate::governance::Governance;
+use crate::lines::Verdict;
 use crate::memo::Candidate;
 use crate::register::Stamp;
 use crate::state::{State, Version};
@@ -30,6 +30,7 @@ impl OpenBlock {
         let stamp = Stamp { height: parent.height.next(), time: proposal.block_time(parent.time) };
         state.revise(proposal, stamp.time);
         state.forget_ids(stamp.time);
+        state.forget_holds(stamp.time);
         if !keeps_names {
             state.retire_names(stamp.time);
         }
@@ -55,15 +56,7 @@ pub struct Cutter<'a> {
 }
 
 pub fn execution_without_blocks(proposal: &Proposal) -> Execution {
-    Execution {
-        proposal: proposal.id(),
-        headers: Vec::new(),
-        fates: Vec::new(),
-        outcomes: Vec::new(),
-        batches_used: 0,
-        trees: Vec::new(),
-        starts: Vec::new(),
-    }
+    Execution { proposal: proposal.id(), ..Execution::default() }
 }
 
 fn newest(versions: &VecDeque<Version>) -> &Header {
@@ -111,9 +104,33 @@ impl<'a> Cutter<'a> {
                 self.execution.fates.push(fate);
             }
         }
-        self.state.accounts.retire_below(self.proposal.next_account());
-        self.close_block(true);
+        if let Some(loss) = self.proposal.loss() {
+            self.state.accounts.retire_below(loss.next_account);
+            self.state.pause_currencies();
+        }
+        // A recovery's block holds no entries.
+        if self.proposal.round.is_decided() || self.release_overdue().is_some() {
+            self.close_block(true);
+        }
         Execution { batches_used: batches.len() as u32, ..self.execution }
+    }
+
+    /// None if the epoch ends before the last release.
+    fn release_overdue(&mut self) -> Option<()> {
+        for overdue in self.state.overdue(self.block.stamp.time) {
+            if let Some(release) = overdue.release {
+                self.make_room(1)?;
+                let generation = self.state.governance.epoch.generation.expect("an epoch of version 3 has one");
+                let submission = release.submission(self.block.stamp.time, generation);
+                let line = submission.content.lines().next().expect("a release has a line");
+                let outcome = self.state.settle(line, Ok(Outcome::Released));
+                self.block.leaves.push(&submission, &encode(&submission), self.block.transfers as u32, &[outcome]);
+                self.block.transfers += 1;
+                self.execution.releases.push(release);
+            }
+            self.state.expire(&overdue, self.block.stamp);
+        }
+        Some(())
     }
 
     fn note_start(&mut self, batch: u32) {
@@ -138,7 +155,7 @@ impl<'a> Cutter<'a> {
             Some(next)
         }));
         let State { accounts, ids, .. } = &*self.state;
-        accounts.warm(window.iter().flat_map(|candidate| candidate.submission.content.transfers()));
+        accounts.warm(window.iter().flat_map(|candidate| candidate.submission.content.lines()));
         ids.warm(window.iter().map(|candidate| &candidate.id_key));
         (!window.is_empty()).then_some(window)
     }
@@ -149,7 +166,14 @@ impl<'a> Cutter<'a> {
             Ok(admission) => admission,
             Err(fate) => return Some(fate),
         };
-        if self.block.transfers + candidate.submission.content.weight() > BLOCK_TRANSFERS_MAX {
+        self.make_room(candidate.submission.content.weight())?;
+        self.include(candidate, admission);
+        Some(Fate::Included)
+    }
+
+    /// Cuts the block unless it has so many free places. None if that ends the epoch.
+    fn make_room(&mut self, weight: usize) -> Option<()> {
+        if self.block.transfers + weight > BLOCK_TRANSFERS_MAX {
             self.close_block(false);
             let parent = newest(self.versions);
             if parent.next_epoch.is_some() {
@@ -157,20 +181,24 @@ impl<'a> Cutter<'a> {
             }
             self.block = OpenBlock::after(parent, self.proposal, self.state, self.keeps_names);
         }
-        self.include(candidate, admission);
-        Some(Fate::Included)
+        Some(())
     }
 
     fn include(&mut self, candidate: &Candidate, admission: Admission) {
         let start = self.execution.outcomes.len();
         match &candidate.submission.content.action {
-            Action::Transfers(transfers) => {
-                let outcomes = transfers.iter().map(|transfer| self.state.accounts.transfer(transfer));
-                self.execution.outcomes.extend(outcomes);
+            Action::Transfers(_) | Action::Lines(_) => {
+                self.state.execute_lines(&candidate.submission.content, self.block.stamp, &mut self.execution.outcomes);
             }
-            Action::Lines(_) | Action::Account { .. } => unreachable!("no key has authority for it"),
+            Action::Account { account, order } => {
+                let (Ok(outcome) | Err(outcome)) = match order {
+                    AccountOrder::RaiseFence { number } => self.state.raise_fence(*account, *number),
+                    AccountOrder::ResumeCurrency => self.state.resume_currency(*account),
+                };
+                self.execution.outcomes.push(outcome);
+            }
             Action::Member { member, order } => {
-                let outcome = self.obey(*member, order);
+                let (Ok(outcome) | Err(outcome)) = self.obey(*member, order);
                 self.execution.outcomes.push(outcome);
             }
             Action::Rejoin(rejoin) => {
@@ -189,26 +217,31 @@ impl<'a> Cutter<'a> {
         self.block.transfers += outcomes.len();
     }
 
-    fn obey(&mut self, member: ValidatorId, order: &MemberOrder) -> Outcome {
-        let State { accounts, governance, charter, .. } = self.state;
-        let stamp = self.block.stamp;
-        match *order {
-            MemberOrder::OpenAccount { key } => self.state.open_account(member, key),
-            MemberOrder::OpenAccounts { .. } | MemberOrder::SetCurrency(_) => Outcome::UnknownCurrency,
-            MemberOrder::FreezeAccount { account, frozen } => accounts.freeze(member, account, frozen),
-            MemberOrder::RekeyAccount { account, key } => accounts.rekey(member, account, key),
+    fn obey(&mut self, member: ValidatorId, order: &MemberOrder) -> Verdict {
+        let (state, stamp) = (&mut *self.state, self.block.stamp);
+        Ok(match *order {
+            MemberOrder::OpenAccount { key } => state.open_accounts((member, key, CurrencyId(0)), 1, stamp.time)?,
+            MemberOrder::OpenAccounts { key, currency, count } => {
+                state.open_accounts((member, key, currency), count, stamp.time)?
+            }
+            MemberOrder::FreezeAccount { account, frozen } => state.freeze_account(member, account, frozen)?,
+            MemberOrder::RekeyAccount { account, key } => state.rekey_account(member, account, key)?,
             MemberOrder::RekeyValidator { key, .. } | MemberOrder::RekeyValidatorAlone { key, .. } => {
-                Arc::make_mut(governance).rekey(member, key, stamp.time)
+                state.governance_mut().rekey(member, key, stamp.time)
             }
             MemberOrder::Switch(ref approved) => {
-                let weighed = governance.weigh(&approved.motion, stamp.height, &charter.protocols);
-                self.vote_on(member, approved, weighed, Governance::carry)
+                let weighed = state.governance.weigh(&approved.motion, stamp.height, &state.charter.protocols);
+                self.vote_on(member, approved, weighed, |state, motion| state.governance_mut().carry(motion))
             }
             MemberOrder::ChangeOperator(ref approved) => {
-                let weighed = governance.weigh_operator_change(&approved.motion);
-                self.vote_on(member, approved, weighed, Governance::change_operator)
+                let weighed = state.governance.weigh_operator_change(&approved.motion);
+                self.vote_on(member, approved, weighed, |state, motion| state.governance_mut().change_operator(motion))
             }
-        }
+            MemberOrder::SetCurrency(ref approved) => {
+                let weighed = state.weigh_currency(&approved.motion)?;
+                self.vote_on(member, approved, weighed, State::set_currency)
+            }
+        })
     }
 
     /// `weighed` is the outcome with enough approvals. Checking them is slow, so from version 2 on it is done
@@ -218,11 +251,11 @@ impl<'a> Cutter<'a> {
         sender: ValidatorId,
         approved: &Approved<M>,
         weighed: Outcome,
-        carry: fn(&mut Governance, &M),
+        carry: fn(&mut State, &M),
     ) -> Outcome {
         let (unapproved, failures_max) = match self.state.version() {
             FormatVersion::V1 => (&mut self.block.unapproved, VERSION_1_UNAPPROVED_MAX),
-            _ if weighed != Outcome::Settled => return weighed,
+            _ if !weighed.is_success() => return weighed,
             _ => (&mut self.unapproved, 1),
         };
         if unapproved.iter().filter(|earlier| **earlier == sender).count() == failures_max {
@@ -234,8 +267,8 @@ impl<'a> Cutter<'a> {
             unapproved.push(sender);
             return Outcome::NotApproved;
         }
-        if weighed == Outcome::Settled {
-            carry(Arc::make_mut(&mut self.state.governance), &approved.motion);
+        if weighed.is_success() {
+            carry(self.state, &approved.motion);
         }
         weighed
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::thread;
 
-use switchyard_types::limits::VALIDATORS_MAX;
+use switchyard_types::limits::{CURRENCIES_MAX, EXPONENT_MAX, VALIDATORS_MAX};
 use switchyard_types::*;
 
 const ACCOUNTS_PER_THREAD_MIN: usize = 1000;
@@ -34,6 +34,16 @@ pub enum GenesisError {
     WeakAccountKey { account: AccountId },
     #[error("the opening balances add up to {total}, and the most is {}", u64::MAX)]
     TotalTooLarge { total: u128 },
+    #[error("{UNCOVERED_GENESIS}")]
+    Uncovered,
+    #[error("a network has up to {CURRENCIES_MAX} currencies, not {count}")]
+    CurrencyCount { count: usize },
+    #[error("the currency {code:?} needs a code of its own, of three capital letters, and up to {EXPONENT_MAX} decimal places")]
+    BadCurrency { code: String },
+    #[error("account {account} is to issue {code}, but there is no such account in that currency")]
+    BadIssuer { code: String, account: AccountId },
+    #[error("account {account} has currency {currency}, which does not exist")]
+    UnknownCurrency { account: AccountId, currency: CurrencyId },
 }
 
 /// Checks that a network can start from `genesis` with these `protocols`. A short form has no accounts to check.
@@ -53,6 +63,10 @@ pub fn check_addition(
     check_protocol(genesis, protocols)?;
     check_members(&genesis.members)?;
     check_totals(genesis)?;
+    check_currencies(genesis)?;
+    if !genesis.is_covered_by_id() {
+        return Err(GenesisError::Uncovered);
+    }
     // A key takes microseconds to check, so millions are shared out among the cores.
     let (new, cores) =
         (&genesis.accounts[first_new..], thread::available_parallelism().map_or(1, usize::from));
@@ -65,9 +79,12 @@ pub fn check_addition(
 }
 
 fn check_accounts(genesis: &Genesis, first: usize, accounts: &[Account]) -> Result<(), GenesisError> {
-    for (account, Account { member, key, .. }) in (first as u32..).map(AccountId).zip(accounts) {
+    for (account, Account { member, key, currency, .. }) in (first as u32..).map(AccountId).zip(accounts) {
         if member.index() >= genesis.members.len() {
             return Err(GenesisError::UnknownMember { account, member: *member });
+        }
+        if usize::from(currency.0) >= genesis.currencies.len().max(1) {
+            return Err(GenesisError::UnknownCurrency { account, currency: *currency });
         }
         if key.is_weak() {
             return Err(GenesisError::WeakAccountKey { account });
@@ -105,6 +122,24 @@ fn check_members(members: &[Member]) -> Result<(), GenesisError> {
             if !keys.insert(key) {
                 return Err(GenesisError::RepeatedMemberKey { member, key });
             }
+        }
+    }
+    Ok(())
+}
+
+fn check_currencies(genesis: &Genesis) -> Result<(), GenesisError> {
+    if genesis.currencies.len() > CURRENCIES_MAX {
+        return Err(GenesisError::CurrencyCount { count: genesis.currencies.len() });
+    }
+    let mut codes = BTreeSet::new();
+    for (number, FoundingCurrency { code, exponent, issuer }) in (0..).zip(&genesis.currencies) {
+        if !Currency::is_valid(code, *exponent) || !codes.insert(code) {
+            return Err(GenesisError::BadCurrency { code: code.clone() });
+        }
+        if let Some(account) = issuer.filter(|_| genesis.omitted.is_none())
+            && genesis.account(account).map(|issuer| issuer.currency) != Some(CurrencyId(number))
+        {
+            return Err(GenesisError::BadIssuer { code: code.clone(), account });
         }
     }
     Ok(())

@@ -16,11 +16,4 @@ impl Ledger {
         }
         self.state.authorise(submission, &certified.outline.governance, |id| self.holder(id)).err()
     }
-
-    /// An account at the certified height, without its balance, which costs far more to trace back.
-    fn holder(&self, id: AccountId) -> Option<Account> {
-        let later = self.versions_after(self.certified().height).map(|block| &block.undo.holders);
-        (id.0 < self.accounts())
-            .then(|| Account::from_cells(&[0; 8], &self.state.accounts.holders.get_before(id, later)))
-    }
 }

@@ -123,7 +123,8 @@ impl Ledger {
         self.state.book.supply(names);
 
         let epoch_ended = self.state.governance.epoch.number != self.epoch;
-        let wants_block = self.newest().header.allows_empty_successor() || proposal.round.is_decided();
+        let newest = &self.newest().header;
+        let wants_block = newest.allows_empty_successor() || newest.is_due_at(proposal.time) || proposal.round.is_decided();
         let execution = if epoch_ended || batches.is_empty() && !wants_block {
             execution_without_blocks(proposal)
         } else {

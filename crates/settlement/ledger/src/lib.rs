@@ -4,14 +4,20 @@
 //! see committed state only. It has no threads or clock, reads a disk only through a [`Shelf`] of old names, and
 //! every result is a function of the chain.
 
+mod account_orders;
 mod accounts;
 mod admission;
 mod column;
+mod currencies;
 mod cutter;
 mod genesis;
 mod governance;
+mod holds;
+mod index;
 mod junk;
+mod keys;
 mod ledger;
+mod lines;
 mod memo;
 mod names;
 mod pages;
@@ -22,8 +28,10 @@ mod restore;
 mod revision;
 mod seats;
 mod shares;
+mod slots;
 mod snapshot;
 mod state;
+mod tables;
 
 pub use genesis::{GenesisError, check_addition, check_genesis};
 pub use governance::EPOCH_SPAN_MIN;
@@ -34,8 +42,8 @@ pub use names::{
 };
 pub use reads::{ReadError, Reading};
 pub use register::Key as NameKey;
-pub use replay::{Overwritten, account_after, account_before, balance_before};
-pub use restore::{PieceChecker, PieceError, Restorer, account_in_snapshot};
+pub use replay::{FollowedAccounts, Replay};
+pub use restore::{PieceChecker, PieceError, Restorer, account_in_snapshot, fences_in_snapshot};
 pub use seats::{REJOINS, REKEYS, Ration, VALIDATOR_REST_MIN};
-pub use shares::Capacity;
+pub use shares::{Allowance, Capacity};
 pub use snapshot::{PIECE_BYTES_MAX, Snapshot};

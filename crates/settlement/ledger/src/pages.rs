@@ -5,6 +5,9 @@ use triomphe::Arc;
 
 pub type Page = Box<[u8]>;
 
+/// Enough for the balances of 33 million accounts. Beyond that, spares would cost gigabytes.
+const SPARES_MAX: usize = 4096;
+
 pub struct Pages {
     current: Vec<Arc<Page>>,
     /// For each of the first pages, memory for its next copy.
@@ -20,7 +23,7 @@ impl Pages {
     /// but faulting in fresh memory for them can take fifty.
     #[must_use]
     pub fn with_spares(self) -> Self {
-        Self { spares: self.current.iter().map(|page| Arc::new(Page::clone(page))).collect(), ..self }
+        Self { spares: self.current.iter().take(SPARES_MAX).map(|page| Arc::new(Page::clone(page))).collect(), ..self }
     }
 
     pub fn share(&self) -> Self {

@@ -1,5 +1,7 @@
 //! Reads of committed state. What has only been executed never shows.
 
+use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 
 use switchyard_types::*;
@@ -8,6 +10,7 @@ use crate::Ledger;
 use crate::memo::{id_key, name_key};
 use crate::names::{NamePage, Recall};
 use crate::state::Version;
+use crate::tables::Later;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Reading {
@@ -28,7 +31,7 @@ pub enum ReadError {
 impl Ledger {
     /// How many accounts there are at the certified height.
     pub fn accounts(&self) -> u32 {
-        self.certified_version().outline.accounts
+        self.certified_version().outline.accounts()
     }
 
     /// An account at the certified height.
@@ -39,26 +42,76 @@ impl Ledger {
     /// An account at a recent height, without a proof.
     pub fn account_at(&self, id: AccountId, height: Height) -> Result<Option<Account>, ReadError> {
         self.check_readable(height)?;
-        let (accounts, later) = (&self.state.accounts, self.versions_after(height));
-        Ok((id.0 < self.version(height).outline.accounts).then(|| {
-            let balance = accounts.balances.get_before(id, later.clone().map(|block| &block.undo.balances));
-            let holder = accounts.holders.get_before(id, later.map(|block| &block.undo.holders));
-            Account::from_cells(&balance, &holder)
-        }))
+        Ok(self.assemble(id, height, |_, _| true))
+    }
+
+    /// An account at the certified height, without its balance, which costs far more to trace back.
+    pub(crate) fn holder(&self, id: AccountId) -> Option<Account> {
+        self.assemble(id, self.certified().height, |table, _| table != Table::Balances)
+    }
+
+    /// `wants` hears of each cell that the account has, and says whether to read it.
+    fn assemble(&self, id: AccountId, height: Height, mut wants: impl FnMut(Table, u32) -> bool) -> Option<Account> {
+        (id.0 < self.version(height).outline.accounts()).then(|| {
+            let Ok(account) = Account::from_tables(id, |table, number, cell| {
+                if wants(table, number) {
+                    self.state.cell_before(table, number, self.undos_after(height), cell);
+                }
+                Ok::<_, Infallible>(())
+            });
+            account
+        })
+    }
+
+    fn undos_after(&self, height: Height) -> impl Later<'_> {
+        self.versions_after(height).map(|block| &*block.undo)
     }
 
     /// An account at a recent `height`, or else at the certified one, with its proof.
     pub fn read(&self, id: AccountId, height: Option<Height>) -> Result<Reading, ReadError> {
-        let height = height.unwrap_or(self.certified().height);
+        let (height, mut leaves) = (height.unwrap_or(self.certified().height), Vec::new());
         self.check_readable(height)?;
-        let (accounts, later) = (&self.state.accounts, self.versions_after(height));
-        let summary = self.version(height).summary;
-        let leaves = (id.0 < summary.accounts).then(|| AccountLeaves {
-            balance: accounts.balances.prove_before(id, later.clone().map(|block| &block.undo.balances)),
-            holder: accounts.holders.prove_before(id, later.map(|block| &block.undo.holders)),
+        let account = self.assemble(id, height, |table, number| {
+            leaves.push(self.state.prove_before(table, number, self.undos_after(height)));
+            true
         });
-        let account = leaves.as_ref().and_then(|leaves| leaves.account(id));
-        Ok(Reading { height, account, proof: AccountProof { summary, leaves } })
+        Ok(Reading { height, account, proof: AccountProof::Tables { summary: self.version(height).summary, leaves } })
+    }
+
+    /// The currencies at a recent height, by number, within their proof.
+    pub fn currencies(&self, height: Height) -> Result<CurrenciesProof, ReadError> {
+        self.check_readable(height)?;
+        let Version { summary, outline, .. } = self.version(height);
+        Ok(CurrenciesProof { summary: *summary, currencies: outline.currencies.to_vec() })
+    }
+
+    /// The record of a hold, a deal or a [share](share_id) at a recent height, with its proof. None if it has not
+    /// begun, or its end has left memory.
+    pub fn hold(&self, id: &Digest, height: Height) -> Result<Option<(HoldRecord, HoldProof)>, ReadError> {
+        self.check_readable(height)?;
+        // The index is that of the newest block, so a record that has gone since is found only among the old cells.
+        let overwritten = self.undos_after(height).flat_map(|undo| &undo.holds.cells);
+        let former = overwritten.filter(|(_, bytes)| bytes.starts_with(&id.0)).map(|(cell, _)| *cell);
+        Ok(self.state.holds.find(id).map(|found| found.cell).into_iter().chain(former).find_map(|cell| {
+            let record = self.record_at(cell, height).filter(|record| record.id == *id)?;
+            let leaf = self.state.prove_before(Table::Holds, cell, self.undos_after(height));
+            Some((record, HoldProof { summary: self.version(height).summary, cell, leaf }))
+        }))
+    }
+
+    /// The open holds, deals and shares in these `cells` of their table, at a recent height. None once the cells
+    /// start beyond the table, so a caller can list millions without holding the ledger for long.
+    pub fn open_holds(&self, cells: Range<u32>, height: Height) -> Result<Option<Vec<HoldRecord>>, ReadError> {
+        self.check_readable(height)?;
+        let end = self.version(height).outline.tables[Table::Holds as usize].fill.cells;
+        let records = (cells.start..cells.end.min(end)).filter_map(|cell| self.record_at(cell, height));
+        Ok((cells.start < end).then(|| records.filter(|record| record.ended.is_none()).collect()))
+    }
+
+    fn record_at(&self, number: u32, height: Height) -> Option<HoldRecord> {
+        let mut cell = [0; Table::Holds.cell_bytes()];
+        self.state.cell_before(Table::Holds, number, self.undos_after(height), &mut cell);
+        HoldRecord::read(&cell)
     }
 
     fn check_readable(&self, height: Height) -> Result<(), ReadError> {

@@ -17,6 +17,8 @@ use switchyard_crypto::HashDomain;
 use switchyard_types::limits::BLOCK_TRANSFERS_MAX;
 use switchyard_types::*;
 
+use crate::index::{SHARDS, shard_of};
+
 const CHAIN: HashDomain = HashDomain::new("switchyard 1 memo chain");
 
 /// A memo starts with its key.
@@ -26,8 +28,6 @@ pub type Key = [u8; KEY_BYTES];
 const SEGMENT_MEMOS: u64 = 2048;
 /// More than a block can add, yet few enough that the first block after a quiet minute does not stall.
 const FORGOTTEN_PER_BLOCK_MAX: u64 = 2 * BLOCK_TRANSFERS_MAX as u64;
-/// Each grows and shrinks alone, so one rehash covers about a thousandth of the index.
-const SHARDS: usize = 1024;
 
 /// The live memos, counted from the genesis, and the hash of all memos so far.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -130,15 +130,6 @@ impl<const MEMO: usize> Queue<MEMO> {
     fn hash_at(&self, low: u32) -> u64 {
         self.hash(self.memo(self.widen(low)))
     }
-}
-
-/// Takes bits that the shard's own table does not use. The first shard gets twice the share of the last:
-/// equal shards would all outgrow their tables at about the same moment.
-fn shard_of(hash: u64) -> usize {
-    const ONE: u64 = 1 << 24;
-    let even = (hash >> 32) % ONE;
-    let skewed = (2 * even + even * even / ONE) / 3;
-    (skewed * SHARDS as u64 / ONE) as usize
 }
 
 pub struct Register<const MEMO: usize> {

@@ -1,70 +1,82 @@
-//! Follows one account through stored blocks, for heights that the ledger no longer holds.
+//! Follows accounts through stored blocks, for heights that the ledger no longer holds.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use switchyard_types::*;
 
-/// The block replaced the account's key or froze or thawed it, and does not say what was there before.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("block {height} changed the account's key or froze or thawed it")]
-pub struct Overwritten {
-    pub height: Height,
+/// Each is None for as long as it does not exist.
+pub type FollowedAccounts = BTreeMap<AccountId, Option<Account>>;
+
+fn postings(entry: &Entry) -> impl Iterator<Item = Posting> {
+    entry.submission.content.lines().zip(&entry.outcomes).flat_map(|(line, outcome)| line.postings(*outcome))
 }
 
-/// The block's successful orders, each with its member and outcome.
-fn orders(block: &Block) -> impl Iterator<Item = (ValidatorId, &MemberOrder, Outcome)> {
-    block.entries.iter().filter_map(|entry| match (&entry.submission.content.action, &entry.outcomes[..]) {
-        (Action::Member { member, order }, [outcome]) if outcome.is_success() => {
-            Some((*member, order, *outcome))
+/// Takes some accounts from one height to a later one.
+#[derive(Default)]
+pub struct Replay {
+    /// The fences that the blocks so far have raised.
+    fences: BTreeMap<PublicKey, u64>,
+    /// The accounts that those blocks have opened or given a key.
+    keyed: Vec<AccountId>,
+}
+
+impl Replay {
+    /// Applies the next block, but for its fences.
+    pub fn follow(&mut self, accounts: &mut FollowedAccounts, block: &Block) {
+        for entry in &block.entries {
+            for Posting { account, balance, held } in postings(entry) {
+                if let Some(Some(account)) = accounts.get_mut(&account) {
+                    account.balance = account.balance.wrapping_add(balance as u64);
+                    account.held = account.held.wrapping_add(held as u64);
+                }
+            }
+            match (&entry.submission.content.action, &entry.outcomes[..]) {
+                (Action::Member { member, order }, [outcome]) if outcome.is_success() => {
+                    self.obey(accounts, *member, order, *outcome);
+                }
+                (Action::Account { order: AccountOrder::RaiseFence { number }, .. }, [Outcome::Settled]) => {
+                    self.fences.insert(entry.submission.key, *number);
+                }
+                _ => {}
+            }
         }
-        _ => None,
-    })
-}
+    }
 
-/// Credits less debits, modulo 2^64. Every true balance fits, so the wrapping cancels out.
-fn net_credit(id: AccountId, block: &Block) -> u64 {
-    let transfers = block
-        .entries
-        .iter()
-        .flat_map(|entry| entry.submission.content.transfers().iter().zip(&entry.outcomes));
-    transfers.filter(|(_, outcome)| outcome.is_success()).fold(0, |net: u64, (transfer, _)| {
-        let amount_if = |party| if party == id { transfer.amount } else { 0 };
-        net.wrapping_add(amount_if(transfer.to)).wrapping_sub(amount_if(transfer.from))
-    })
-}
-
-/// The account after `block`, from its state just before.
-pub fn account_after(id: AccountId, before: Option<Account>, block: &Block) -> Option<Account> {
-    let amended = orders(block).fold(before, |state, (member, order, outcome)| match *order {
-        MemberOrder::OpenAccount { key } if outcome == Outcome::Opened(id) => {
-            Some(Account { member, key, balance: 0, frozen: false })
+    fn obey(&mut self, accounts: &mut FollowedAccounts, member: ValidatorId, order: &MemberOrder, outcome: Outcome) {
+        if let Some((numbers, opened)) = order.opened(member, outcome) {
+            for (id, account) in accounts.range_mut(numbers) {
+                *account = Some(opened);
+                self.keyed.push(*id);
+            }
         }
-        MemberOrder::FreezeAccount { account, frozen } if account == id => Some(Account { frozen, ..state? }),
-        MemberOrder::RekeyAccount { account, key } if account == id => Some(Account { key, ..state? }),
-        _ => state,
-    })?;
-    Some(Account { balance: amended.balance.wrapping_add(net_credit(id, block)), ..amended })
-}
-
-/// The balance just before `block`, from that after it. An account that it opens had none.
-pub fn balance_before(id: AccountId, after: u64, block: &Block) -> u64 {
-    after.wrapping_sub(net_credit(id, block))
-}
-
-/// The account just before `block`, from its state after it.
-pub fn account_before(
-    id: AccountId,
-    after: Option<Account>,
-    block: &Block,
-) -> Result<Option<Account>, Overwritten> {
-    for (_, order, outcome) in orders(block) {
         match *order {
-            MemberOrder::OpenAccount { .. } if outcome == Outcome::Opened(id) => return Ok(None),
-            MemberOrder::FreezeAccount { account, .. } | MemberOrder::RekeyAccount { account, .. }
-                if account == id =>
-            {
-                return Err(Overwritten { height: block.header.height });
+            MemberOrder::FreezeAccount { account: id, frozen } => {
+                accounts.get_mut(&id).into_iter().flatten().for_each(|account| account.frozen = frozen);
+            }
+            MemberOrder::RekeyAccount { account: id, key } => {
+                if let Some(Some(account)) = accounts.get_mut(&id) {
+                    account.key = key;
+                    self.keyed.push(id);
+                }
             }
             _ => {}
         }
     }
-    Ok(after.map(|after| Account { balance: balance_before(id, after.balance, block), ..after }))
+
+    /// Sets the fences. `fences_at_start` gives, for keys that the accounts did not have at first, those fences that
+    /// had been raised before the first block.
+    pub fn finish<E>(
+        self,
+        accounts: &mut FollowedAccounts,
+        fences_at_start: impl FnOnce(BTreeSet<PublicKey>) -> Result<BTreeMap<PublicKey, u64>, E>,
+    ) -> Result<(), E> {
+        let keys = self.keyed.iter().filter_map(|id| accounts[id]).map(|account| account.key);
+        let unknown: BTreeSet<_> = keys.filter(|key| !self.fences.contains_key(key)).collect();
+        let earlier = if unknown.is_empty() { BTreeMap::new() } else { fences_at_start(unknown.clone())? };
+        for account in accounts.values_mut().flatten() {
+            let unchanged = if unknown.contains(&account.key) { 0 } else { account.fence };
+            account.fence = self.fences.get(&account.key).or(earlier.get(&account.key)).map_or(unchanged, |fence| *fence);
+        }
+        Ok(())
+    }
 }

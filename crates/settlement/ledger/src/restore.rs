@@ -1,19 +1,20 @@
 //! Builds a ledger from a snapshot's pieces, trusting nothing but a certified header.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use switchyard_types::*;
 
 use crate::Ledger;
-use crate::accounts::{Accounts, Balances, Holders};
+use crate::accounts::Words;
 use crate::memo::{ID_MEMO_BYTES, NAME_MEMO_BYTES};
 use crate::names::{Book, NamePage, Quota};
 use crate::pages::Page;
 use crate::register::{Extent, Register, Segment};
 use crate::snapshot::{PIECE_BYTES_MAX, PagePiece, Part};
 use crate::state::{Charter, Outline, State};
+use crate::tables::{self, PerTable, page_cells};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PieceError {
@@ -31,8 +32,7 @@ fn decode<T: BorshDeserialize>(piece: &[u8]) -> Option<T> {
 struct Assembly {
     outline: Outline,
     missing: VecDeque<Part>,
-    balances: Vec<Page>,
-    holders: Vec<Page>,
+    pages: PerTable<Vec<Page>>,
     ids: VecDeque<Arc<Segment<ID_MEMO_BYTES>>>,
     names: VecDeque<Arc<Segment<NAME_MEMO_BYTES>>>,
     name_counts: Vec<Page>,
@@ -42,12 +42,11 @@ struct Assembly {
 impl Assembly {
     fn begin(piece: &[u8], state_root: Digest) -> Option<Self> {
         let outline = decode::<Outline>(piece).filter(|outline| outline.summary().root() == state_root)?;
-        let (balances, holders, ids, names, name_counts, open_name_page) = Default::default();
+        let (pages, ids, names, name_counts, open_name_page) = Default::default();
         Some(Self {
             missing: outline.parts().collect(),
             outline,
-            balances,
-            holders,
+            pages,
             ids,
             names,
             name_counts,
@@ -58,21 +57,16 @@ impl Assembly {
     fn add(&mut self, piece: &[u8]) -> Option<()> {
         let outline = &self.outline;
         match *self.missing.front()? {
-            Part::Balances(position) => {
+            Part::Page(table, position) => {
                 let PagePiece { page, path } = decode(piece)?;
-                Balances::is_page(Table::BALANCES, outline.balances, position, &page, &path)
-                    .then(|| self.balances.push(page.into()))
-            }
-            Part::Holders(position) => {
-                let PagePiece { page, path } = decode(piece)?;
-                Holders::is_page(Table::HOLDERS, outline.holders, position, &page, &path)
-                    .then(|| self.holders.push(page.into()))
+                tables::is_page(table, outline.tables[table as usize].root, position, &page, &path)
+                    .then(|| self.pages[table as usize].push(page.into()))
             }
             Part::Ids(number) => add_segment(&mut self.ids, &outline.ids, number, piece),
             Part::Names(number) => add_segment(&mut self.names, &outline.names, number, piece),
             Part::NameCounts(position) => {
                 let PagePiece { page, path } = decode(piece)?;
-                Balances::is_page(Table::BALANCES, outline.added.quota.root, position, &page, &path)
+                Words::is_page(outline.added.quota.root, position, &page, &path)
                     .then(|| self.name_counts.push(page.into()))
             }
             Part::OpenNamePage => {
@@ -136,11 +130,14 @@ impl Restorer {
 
     pub fn finish(self) -> Result<Ledger, PieceError> {
         let complete = self.assembly.filter(|assembly| assembly.missing.is_empty());
-        let Assembly { outline, balances, holders, ids, names, name_counts, open_name_page, .. } =
+        let Assembly { outline, pages, ids, names, name_counts, open_name_page, .. } =
             complete.ok_or(PieceError::Missing { piece: self.next_piece })?;
+        let (accounts, holds) = tables::from_pages(outline.tables, pages);
         let state = State {
             charter: self.charter,
-            accounts: Accounts::from_pages(outline.accounts, balances, holders),
+            accounts,
+            holds,
+            currencies: outline.currencies,
             ids: Register::new(outline.ids, ids),
             names: Register::new(outline.names, names),
             names_held: outline.names_held,
@@ -172,10 +169,9 @@ impl PieceChecker {
 
     pub fn push(&mut self, piece: &[u8]) -> Result<(), PieceError> {
         self.0.push(piece)?;
-        let Assembly { balances, holders, ids, names, name_counts, .. } =
+        let Assembly { pages, ids, names, name_counts, .. } =
             self.0.assembly.as_mut().expect("a piece was taken");
-        balances.clear();
-        holders.clear();
+        pages.iter_mut().for_each(Vec::clear);
         name_counts.clear();
         // The segment taken last checks the next one.
         ids.truncate(1);
@@ -184,28 +180,34 @@ impl PieceChecker {
     }
 }
 
-/// One account from the validator's own stored snapshot. It reads three pieces, and checks no hash.
-pub fn account_in_snapshot<E: From<PieceError>>(
+/// One account from the validator's own stored snapshot. It reads up to five pieces, and checks no hash.
+pub fn account_in_snapshot<P: AsRef<[u8]>, E: From<PieceError>>(
     id: AccountId,
-    mut read_piece: impl FnMut(u32) -> Result<Vec<u8>, E>,
+    mut read_piece: impl FnMut(u32) -> Result<P, E>,
 ) -> Result<Option<Account>, E> {
-    let outline: Outline = decode(&read_piece(0)?).ok_or(PieceError::Wrong { piece: 0 })?;
-    if id.0 >= outline.accounts {
-        return Ok(None);
-    }
-    let first_holders = 1 + Balances::pages_for(outline.accounts);
-    let balance = stored_cell(id, 1, Balances::PAGE_CELLS, &mut read_piece)?;
-    let holder = stored_cell(id, first_holders, Holders::PAGE_CELLS, &mut read_piece)?;
-    Ok(Some(Account::from_cells(&balance, &holder)))
+    let outline: Outline = decode(read_piece(0)?.as_ref()).ok_or(PieceError::Wrong { piece: 0 })?;
+    let read = |table: Table, number: u32, cell: &mut [u8]| {
+        let before: usize = Table::ALL[..table as usize].iter().map(|earlier| outline.pages(*earlier)).sum();
+        let piece = (1 + before + number as usize / page_cells(table)) as u32;
+        // A `PagePiece` starts with the page's length. Decoding it would copy the page for each account.
+        let (bytes, page) = (read_piece(piece)?, size_of::<u32>()..size_of::<u32>() + page_cells(table) * cell.len());
+        let stored = bytes.as_ref().get(page).and_then(|page| table.cell_in(page, number));
+        stored.map(|stored| cell.copy_from_slice(stored)).ok_or(PieceError::Wrong { piece }.into())
+    };
+    (id.0 < outline.accounts()).then(|| Account::from_tables(id, read)).transpose()
 }
 
-fn stored_cell<const CELL: usize, E: From<PieceError>>(
-    id: AccountId,
-    first_piece: usize,
-    page_cells: usize,
-    read_piece: &mut impl FnMut(u32) -> Result<Vec<u8>, E>,
-) -> Result<[u8; CELL], E> {
-    let piece = (first_piece + id.0 as usize / page_cells) as u32;
-    let cell = |stored: PagePiece| stored.page.as_chunks().0.get(id.0 as usize % page_cells).copied();
-    Ok(decode(&read_piece(piece)?).and_then(cell).ok_or(PieceError::Wrong { piece })?)
+/// The fences of those `keys` that the validator's own stored snapshot has. It may read every page of keys.
+pub fn fences_in_snapshot<P: AsRef<[u8]>, E: From<PieceError>>(
+    keys: &BTreeSet<PublicKey>,
+    mut read_piece: impl FnMut(u32) -> Result<P, E>,
+) -> Result<BTreeMap<PublicKey, u64>, E> {
+    let outline: Outline = decode(read_piece(0)?.as_ref()).ok_or(PieceError::Wrong { piece: 0 })?;
+    let mut fences = BTreeMap::new();
+    for (piece, _) in (1..).zip(outline.parts()).filter(|(_, part)| matches!(part, Part::Page(Table::Keys, _))) {
+        let PagePiece { page, .. } = decode(read_piece(piece)?.as_ref()).ok_or(PieceError::Wrong { piece })?;
+        let raised = page.as_chunks().0.iter().map(KeyCell::read).filter(|cell| cell.fence > 0);
+        fences.extend(raised.filter(|cell| keys.contains(&cell.key)).map(|cell| (cell.key, cell.fence)));
+    }
+    Ok(fences)
 }

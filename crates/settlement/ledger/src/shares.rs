@@ -6,6 +6,7 @@
 //! | What grows | Pooled | A member's own | An account's own |
 //! |---|---|---|---|
 //! | Accounts | half of [`Capacity::accounts`] that is free | an equal part of the other half | |
+//! | Accounts opened in a day, keys, holds and deals | see [`Allowance`] | | |
 //! | Ids | [`Capacity::ids`] | an equal part of [`Capacity::ids_reserved_per_second`], an order and a rejoin a second | one submission a second, from its member's |
 //! | Names | see [`NameLimits`] | | |
 //! | Epochs and eras | | see [`crate::seats`] | |
@@ -19,7 +20,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_types::*;
 
 use crate::memo::{ID_MEMO_BYTES, turn_key};
-use crate::names::NameLimits;
+use crate::names::{NameLimits, day_of};
 use crate::register::{KEY_BYTES, Key, Stamp};
 use crate::state::State;
 
@@ -30,6 +31,14 @@ const SECOND_MICROS: u64 = 1_000_000;
 #[derive(Clone, Copy, Debug)]
 pub struct Capacity {
     pub accounts: u32,
+    /// An account takes 19 bytes, so a day adds less than a gigabyte.
+    pub accounts_per_day: Allowance,
+    /// Beyond those of the founding accounts.
+    pub keys: Allowance,
+    /// Records of holds and deals that live for minutes. One member can place 25,000 a second, each for 100 seconds.
+    pub short_holds: Allowance,
+    pub long_holds: Allowance,
+    pub releases_per_proposal: usize,
     /// An id lives for 65 seconds, so the default carries 984,000 submissions a second.
     pub ids: u64,
     /// What is still admitted once that many are remembered.
@@ -41,9 +50,47 @@ impl Default for Capacity {
     fn default() -> Self {
         Self {
             accounts: ACCOUNTS_MAX,
+            accounts_per_day: Allowance { own: 16_000_000, pool: 32_000_000 },
+            keys: Allowance { own: 16_000_000, pool: 32_000_000 },
+            short_holds: Allowance { own: 2_000_000, pool: 8_400_000 },
+            long_holds: Allowance { own: 2_000_000, pool: 2_000_000 },
+            releases_per_proposal: limits::PROPOSAL_RELEASES_MAX,
             ids: 64_000_000,
             ids_reserved_per_second: 25_000,
             names: NameLimits::default(),
+        }
+    }
+}
+
+/// Room of which each member has an equal part, and a pool beyond that. A member may hold no more of the pool than
+/// stays free, so the busiest gets half of it at most, and whoever comes next still finds room.
+#[derive(Clone, Copy, Debug)]
+pub struct Allowance {
+    /// For all the members together.
+    pub own: u32,
+    pub pool: u32,
+}
+
+impl Allowance {
+    /// Whether `member` may have so many `more` than it has `used`.
+    fn admits(self, used: &[u32], members: usize, member: ValidatorId, more: u32) -> bool {
+        let own = self.own / members as u32;
+        let has = used.get(member.index()).copied().unwrap_or_default();
+        let (drawn, wanted) = (has.saturating_sub(own), (has + more).saturating_sub(own));
+        let by_others = || used.iter().map(|count| count.saturating_sub(own)).fold(0, u32::wrapping_add) - drawn;
+        wanted == 0 || by_others() + 2 * wanted <= self.pool
+    }
+}
+
+/// How many of a table's cells count against each member, as far as the last that has had any.
+#[derive(Default)]
+pub struct Tally(Vec<u32>);
+
+impl Tally {
+    pub fn change(&mut self, member: ValidatorId, change: i32) {
+        if member != NO_MEMBER {
+            self.0.resize(self.0.len().max(member.index() + 1), 0);
+            self.0[member.index()] = self.0[member.index()].strict_add_signed(change);
         }
     }
 }
@@ -57,20 +104,33 @@ impl Counts {
         self.0.get(member.index()).copied().unwrap_or_default()
     }
 
-    fn add(&mut self, member: ValidatorId) {
+    fn add(&mut self, member: ValidatorId, more: u32) {
         let counts = Arc::make_mut(&mut self.0);
         counts.resize(counts.len().max(member.index() + 1), 0);
-        counts[member.index()] += 1;
+        counts[member.index()] += more;
     }
 }
 
-/// What members have used of their shares in version 2. What they held before counts against nobody.
+/// What members have used of their shares. What they held at the genesis or the upgrade counts against nobody.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Shares {
     accounts_opened: Counts,
+    /// The day of block time on which `opened_that_day` were opened.
+    day: u16,
+    opened_that_day: Counts,
     /// The second of block time in which `reserved_ids` were used.
     second: u64,
     reserved_ids: Counts,
+}
+
+impl Shares {
+    pub fn count_accounts(&mut self, member: ValidatorId, count: u32, now: Timestamp) {
+        if std::mem::replace(&mut self.day, day_of(now)) != self.day {
+            self.opened_that_day = Counts::default();
+        }
+        self.opened_that_day.add(member, count);
+        self.accounts_opened.add(member, count);
+    }
 }
 
 /// Leave to use an id from the reserve. It is remembered like an id, so its signer has only one a second.
@@ -81,27 +141,29 @@ pub struct Turn {
 }
 
 impl State {
-    pub fn open_account(&mut self, member: ValidatorId, key: PublicKey) -> Outcome {
-        if self.version() == FormatVersion::V1 {
-            return self.accounts.open(member, key);
-        }
-        if !self.has_room_for_account(member) {
-            return Outcome::LedgerFull;
-        }
-        let outcome = self.accounts.open(member, key);
-        if outcome.is_success() {
-            self.added.shares.accounts_opened.add(member);
-        }
-        outcome
+    pub fn has_room_for_accounts(&self, member: ValidatorId, count: u32, now: Timestamp) -> bool {
+        let (shares, capacity, members) = (&self.added.shares, &self.charter.capacity, self.operators().len());
+        let opened = &shares.accounts_opened;
+        let inherited = self.accounts.count - opened.0.iter().sum::<u32>();
+        let room = capacity.accounts.saturating_sub(inherited);
+        let own = room / 2 / members as u32;
+        let pooled: u32 = opened.0.iter().map(|count| count.saturating_sub(own)).sum();
+        let drawn = count.min((opened.of(member) + count).saturating_sub(own));
+        let today = if shares.day == day_of(now) { &shares.opened_that_day.0[..] } else { &[] };
+        self.accounts.count + count <= capacity.accounts
+            && (drawn == 0 || pooled + drawn <= room - own * members as u32)
+            && capacity.accounts_per_day.admits(today, members, member, count)
     }
 
-    fn has_room_for_account(&self, member: ValidatorId) -> bool {
-        let (opened, members) = (&self.added.shares.accounts_opened, self.operators().len() as u32);
-        let inherited = self.accounts.count - opened.0.iter().sum::<u32>();
-        let room = self.charter.capacity.accounts.saturating_sub(inherited);
-        let own = room / 2 / members;
-        let pooled: u32 = opened.0.iter().map(|count| count.saturating_sub(own)).sum();
-        opened.of(member) < own || pooled < room - own * members
+    pub fn has_room_for_key(&self, member: ValidatorId, key: &PublicKey) -> bool {
+        let (keys, allowance) = (&self.accounts.keys, self.charter.capacity.keys);
+        keys.find(key).is_some() || allowance.admits(&keys.sponsored().0, self.operators().len(), member, 1)
+    }
+
+    pub fn has_room_for_holds(&self, member: ValidatorId, is_long: bool, count: u32) -> bool {
+        let Capacity { short_holds, long_holds, .. } = &self.charter.capacity;
+        let allowance = if is_long { long_holds } else { short_holds };
+        allowance.admits(&self.holds.tally(is_long).0, self.operators().len(), member, count)
     }
 
     /// Finds room for the id of a submission for which `member` answers: in the pool, or else by a turn.
@@ -125,10 +187,13 @@ impl State {
         let (shares, second) = (&self.added.shares, now.0 / SECOND_MICROS);
         let is_order = matches!(content.action, Action::Member { .. });
         let key = turn_key(content.scope(), is_order, second);
-        let payer = content.transfers().first().and_then(|transfer| self.accounts.get(transfer.from));
+        let payer = match content.scope() {
+            Scope::Account(actor) => self.accounts.holder(actor),
+            Scope::Member(_) => None,
+        };
         let used = if shares.second == second { shares.reserved_ids.of(member) } else { 0 };
         // A member stops one of its accounts from drawing on its reserve by freezing it.
-        let may_draw = |payer: Account| {
+        let may_draw = |payer: HolderCell| {
             !payer.frozen && used < capacity.ids_reserved_per_second / self.operators().len() as u32
         };
         if self.ids.find(&key, &extent).is_some() || !payer.is_none_or(may_draw) {
@@ -145,6 +210,6 @@ impl State {
         if std::mem::replace(&mut shares.second, second) != second {
             shares.reserved_ids = Counts::default();
         }
-        member.into_iter().for_each(|member| shares.reserved_ids.add(member));
+        member.into_iter().for_each(|member| shares.reserved_ids.add(member, 1));
     }
 }

@@ -1,6 +1,6 @@
 //! The committed state in pieces, made on another thread while execution goes on.
 //!
-//! The pieces are the outline, the pages of balances, the pages of holders, the segments of ids, newest
+//! The pieces are the outline, the pages of each table, the segments of ids, newest
 //! first, the segments of version 1 names, newest first, the pages of name counts, and the open page of the book
 //! of names. Each is checked by the state root and those before it. The book's closed pages never change, so
 //! no snapshot repeats them.
@@ -11,12 +11,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_types::*;
 
 use crate::Ledger;
-use crate::accounts::{AccountsUndo, Balances, Holders};
+use crate::accounts::Words;
 use crate::column::{Column, Undos};
 use crate::memo::{ID_MEMO_BYTES, NAME_MEMO_BYTES};
 use crate::names::NamePage;
 use crate::register::{Extent, Segment};
 use crate::state::Outline;
+use crate::tables::{BlockUndo, PageTaker, PerTable, page_cells};
 
 pub const PIECE_BYTES_MAX: usize = 128 << 10;
 
@@ -28,8 +29,7 @@ pub(crate) struct PagePiece {
 
 /// What a piece after the outline holds: a page by its position, or a segment by its number.
 pub(crate) enum Part {
-    Balances(usize),
-    Holders(usize),
+    Page(Table, usize),
     Ids(u64),
     Names(u64),
     NameCounts(usize),
@@ -37,15 +37,18 @@ pub(crate) enum Part {
 }
 
 impl Outline {
+    pub(crate) fn pages(&self, table: Table) -> usize {
+        (self.tables[table as usize].fill.cells as usize).div_ceil(page_cells(table))
+    }
+
     /// In the order of the pieces, from piece 1.
     pub(crate) fn parts(&self) -> impl Iterator<Item = Part> + Send + use<> {
-        let balances = (0..Balances::pages_for(self.accounts)).map(Part::Balances);
-        let holders = (0..Holders::pages_for(self.accounts)).map(Part::Holders);
+        let tables = Table::ALL.map(|table| (0..self.pages(table)).map(move |page| Part::Page(table, page)));
         let ids = self.ids.segments().rev().map(Part::Ids);
         let names = self.names.segments().rev().map(Part::Names);
-        let counts = (0..Balances::pages_for(self.added.quota.cells)).map(Part::NameCounts);
+        let counts = (0..Words::pages_for(self.added.quota.cells)).map(Part::NameCounts);
         let open_page = (self.added.book.open_bytes > 0).then_some(Part::OpenNamePage);
-        balances.chain(holders).chain(ids).chain(names).chain(counts).chain(open_page)
+        tables.into_iter().flatten().chain(ids).chain(names).chain(counts).chain(open_page)
     }
 }
 
@@ -53,13 +56,12 @@ impl Outline {
 pub struct Snapshot {
     header: Header,
     outline: Outline,
-    balances: Balances,
-    holders: Holders,
+    tables: PerTable<PageTaker>,
     /// Those of the blocks that were executed but not committed, oldest first.
-    undos: Vec<Arc<AccountsUndo>>,
+    undos: Vec<Arc<BlockUndo>>,
     ids: Vec<Arc<Segment<ID_MEMO_BYTES>>>,
     names: Vec<Arc<Segment<NAME_MEMO_BYTES>>>,
-    name_counts: Balances,
+    name_counts: Words,
     open_name_page: NamePage,
 }
 
@@ -70,8 +72,7 @@ impl Ledger {
         (version.header.height > Height(0)).then(|| Snapshot {
             header: version.header.clone(),
             outline: version.outline.clone(),
-            balances: state.accounts.balances.share_pages(),
-            holders: state.accounts.holders.share_pages(),
+            tables: Table::ALL.map(|table| state.share_pages(table)),
             undos: self.versions_after(version.header.height).map(|later| later.undo.clone()).collect(),
             ids: state.ids.share_segments(&version.outline.ids),
             names: state.names.share_segments(&version.outline.names),
@@ -103,8 +104,7 @@ impl Snapshot {
     fn take(&mut self, part: Part) -> Vec<u8> {
         let undos = self.undos.iter();
         match part {
-            Part::Balances(page) => take_page(&mut self.balances, page, undos.map(|undo| &undo.balances)),
-            Part::Holders(page) => take_page(&mut self.holders, page, undos.map(|undo| &undo.holders)),
+            Part::Page(table, page) => self.tables[table as usize](page, &self.undos),
             Part::Ids(number) => take_segment(&mut self.ids, &self.outline.ids, number),
             Part::Names(number) => take_segment(&mut self.names, &self.outline.names, number),
             Part::NameCounts(page) => {
@@ -115,8 +115,8 @@ impl Snapshot {
     }
 }
 
-fn take_page<'a, const CELL: usize, const LEAF: usize, const PAGE_DEPTH: usize>(
-    column: &mut Column<CELL, LEAF, PAGE_DEPTH>,
+pub(crate) fn take_page<'a, const CELL: usize, const LEAF: usize>(
+    column: &mut Column<CELL, LEAF>,
     position: usize,
     undos: impl Undos<'a, CELL>,
 ) -> Vec<u8> {

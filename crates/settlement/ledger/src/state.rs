@@ -8,13 +8,17 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_crypto::HashDomain;
 use switchyard_types::*;
 
-use crate::accounts::{Accounts, AccountsUndo};
+use crate::accounts::Accounts;
+use crate::currencies::opening_currencies;
 use crate::governance::Governance;
+use crate::holds::Holds;
 use crate::memo::{ID_MEMO_BYTES, NAME_MEMO_BYTES};
 use crate::names::{Book, BookEnd, NamePage, Quota, QuotaOutline};
 use crate::register::{Extent, Register};
 use crate::revision::Revision;
 use crate::shares::{Capacity, Shares};
+use crate::slots::Fill;
+use crate::tables::{BlockUndo, PerTable, TableOutline};
 
 const REST: HashDomain = HashDomain::new("switchyard 1 state rest");
 
@@ -24,6 +28,8 @@ pub struct Charter {
     /// Those of the genesis. [`State::operators`] gives the ones in force.
     pub operators: Vec<PublicKey>,
     pub protocols: Vec<(String, FaultModel)>,
+    /// Those of the genesis.
+    currencies: Vec<FoundingCurrency>,
     pub capacity: Capacity,
 }
 
@@ -33,6 +39,7 @@ impl Charter {
             network: genesis.id(),
             operators: genesis.operators(),
             protocols: protocols.iter().map(|&(name, model)| (name.to_owned(), model)).collect(),
+            currencies: genesis.currencies.clone(),
             capacity: Capacity::default(),
         }
     }
@@ -52,9 +59,8 @@ pub struct Additions {
 /// The small parts of a state, with the hashes of the large. The state root covers all of it.
 #[derive(Clone)]
 pub struct Outline {
-    pub accounts: u32,
-    pub balances: Digest,
-    pub holders: Digest,
+    pub tables: PerTable<TableOutline>,
+    pub currencies: Arc<Vec<Currency>>,
     pub ids: Extent,
     pub names: Extent,
     pub names_held: Arc<Vec<u32>>,
@@ -62,7 +68,7 @@ pub struct Outline {
     pub added: Additions,
 }
 
-/// What an outline holds beside the accounts.
+/// What an outline holds beside the tables and the currencies.
 struct Rest<'a>(&'a Outline);
 
 impl BorshSerialize for Rest<'_> {
@@ -76,26 +82,33 @@ impl BorshSerialize for Rest<'_> {
 
 impl BorshSerialize for Outline {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        (self.accounts, self.balances, self.holders, Rest(self)).serialize(writer)
+        (self.tables, &self.currencies, Rest(self)).serialize(writer)
     }
 }
 
 impl BorshDeserialize for Outline {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (accounts, balances, holders, ids, names, names_held) =
+        let (tables, currencies, ids, names, names_held) =
             BorshDeserialize::deserialize_reader(reader)?;
         let governance = Arc::<Governance>::deserialize_reader(reader)?;
         let added = governance.epoch.version.read_added(reader)?;
         let added = Additions { revision: Revision::deserialize_reader(reader)?, ..added };
-        Ok(Self { accounts, balances, holders, ids, names, names_held, governance, added })
+        Ok(Self { tables, currencies, ids, names, names_held, governance, added })
     }
 }
 
 impl Outline {
+    pub fn accounts(&self) -> u32 {
+        self.tables[Table::Balances as usize].fill.cells
+    }
+
     pub fn summary(&self) -> StateSummary {
-        let Self { accounts, balances, holders, .. } = self;
-        let rest = REST.hash_value(&Rest(self));
-        StateSummary { accounts: *accounts, balances: *balances, holders: *holders, rest }
+        StateSummary {
+            accounts: self.accounts(),
+            tables: self.tables.map(|table| table.root),
+            currencies: currencies_digest(&self.currencies),
+            rest: REST.hash_value(&(self.tables.map(|table| table.fill), Rest(self))),
+        }
     }
 }
 
@@ -105,12 +118,14 @@ pub struct Version {
     pub outline: Outline,
     pub summary: StateSummary,
     /// Leads back to the version before.
-    pub undo: Arc<AccountsUndo>,
+    pub undo: Arc<BlockUndo>,
 }
 
 pub struct State {
     pub charter: Charter,
     pub accounts: Accounts,
+    pub holds: Holds,
+    pub currencies: Arc<Vec<Currency>>,
     pub ids: Register<ID_MEMO_BYTES>,
     /// The names of version 1 that are not in the book yet,
     pub names: Register<NAME_MEMO_BYTES>,
@@ -125,6 +140,8 @@ pub struct State {
 impl State {
     pub fn opening(genesis: &Header, charter: Charter, accounts: Accounts) -> Self {
         let mut state = Self {
+            currencies: opening_currencies(&charter.currencies, &accounts),
+            holds: Holds::new(Fill::default(), Vec::new()),
             accounts,
             ids: Register::new(Extent::EMPTY, VecDeque::new()),
             names: Register::new(Extent::EMPTY, VecDeque::new()),
@@ -144,6 +161,10 @@ impl State {
     /// The version whose rules apply to the open block, or else to the next.
     pub fn version(&self) -> FormatVersion {
         self.governance.epoch.version
+    }
+
+    pub fn governance_mut(&mut self) -> &mut Governance {
+        Arc::make_mut(&mut self.governance)
     }
 
     pub fn operators(&self) -> &[PublicKey] {
@@ -166,9 +187,8 @@ impl State {
     /// Holds between blocks only.
     pub fn outline(&self) -> Outline {
         Outline {
-            accounts: self.accounts.count,
-            balances: self.accounts.balances.root(),
-            holders: self.accounts.holders.root(),
+            tables: self.table_outlines(),
+            currencies: self.currencies.clone(),
             ids: self.ids.extent(),
             names: self.names.extent(),
             names_held: self.names_held.clone(),
@@ -177,20 +197,22 @@ impl State {
         }
     }
 
-    /// Unless it `hashes_accounts`, their trees and their undo are left to the next block that does.
-    pub fn close_block(&mut self, hashes_accounts: bool) -> AccountsUndo {
+    /// Unless it `hashes_tables`, their trees and their undo are left to the next block that does.
+    pub fn close_block(&mut self, hashes_tables: bool) -> BlockUndo {
         self.ids.close_run();
         self.names.close_run();
         self.book.close_block();
         let name_counts = self.quota.counts.close_block();
         (self.added.book, self.added.quota) = (self.book.end(), self.quota.outline());
-        let accounts = if hashes_accounts { self.accounts.close_block() } else { AccountsUndo::default() };
-        AccountsUndo { name_counts, ..accounts }
+        let mut undo = if hashes_tables { self.close_tables() } else { BlockUndo::default() };
+        undo.name_counts = name_counts;
+        undo
     }
 
     /// Undoes the newest block.
-    pub fn undo(&mut self, undo: &AccountsUndo, before: &Outline) {
-        self.accounts.undo(undo, before.accounts);
+    pub fn undo(&mut self, undo: &BlockUndo, before: &Outline) {
+        self.undo_tables(undo, &before.tables);
+        self.currencies = before.currencies.clone();
         self.ids.rewind(before.ids);
         self.names.rewind(before.names);
         self.names_held = before.names_held.clone();

@@ -12,4 +12,4 @@ mod rules;
 pub use book::{Book, BookEnd, Fetched, Recall, Shelf, Shelved, Unreadable};
 pub use orders::OrderQuota;
 pub use page::{NAME_PAGE_BYTES_MAX, NamePage, NameRecord};
-pub use quota::{NameLimits, Quota, QuotaOutline};
+pub use quota::{NameLimits, Quota, QuotaOutline, day_of};

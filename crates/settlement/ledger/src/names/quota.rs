@@ -9,7 +9,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_types::*;
 
-use crate::accounts::Balances;
+use crate::accounts::Words;
 use crate::column::Undo;
 use crate::pages::{Page, Pages};
 
@@ -82,7 +82,7 @@ pub struct QuotaOutline {
 
 pub struct Quota {
     /// A [`Count`] for each account, in a table of the same shape as the balances.
-    pub counts: Balances,
+    pub counts: Words,
     cells: u32,
     drawn: Arc<Drawn>,
 }
@@ -90,7 +90,7 @@ pub struct Quota {
 impl Quota {
     pub fn new(outline: QuotaOutline, pages: Vec<Page>) -> Self {
         let QuotaOutline { cells, drawn, .. } = outline;
-        Self { counts: Balances::new(Table::BALANCES, Pages::new(pages)), cells, drawn }
+        Self { counts: Words::new(Pages::new(pages)), cells, drawn }
     }
 
     /// Holds between blocks only.
@@ -99,7 +99,7 @@ impl Quota {
     }
 
     fn count(&self, account: AccountId, day: u16) -> Count {
-        let cell = (account.0 < self.cells).then(|| self.counts.get(account));
+        let cell = (account.0 < self.cells).then(|| self.counts.get(account.0));
         let count = cell.map(|cell| borsh::from_slice::<Count>(cell).expect("a count fills its cell"));
         count.filter(|count| count.day == day).unwrap_or(Count { day, ..Count::default() })
     }
@@ -124,12 +124,12 @@ impl Quota {
             self.draw(member, day, limits);
         }
         while self.cells <= account.0 {
-            self.counts.set(AccountId(self.cells), [0; 8]);
-            self.cells += Balances::PAGE_CELLS as u32;
+            self.counts.set(self.cells, [0; 8]);
+            self.cells += Words::PAGE_CELLS as u32;
         }
         let (count, mut cell) = (Count { day, idle: idle + u16::from(is_idle), used: used + 1 }, [0; 8]);
         borsh::to_writer(&mut cell[..], &count).expect("a count fills its cell");
-        self.counts.set(account, cell);
+        self.counts.set(account.0, cell);
     }
 
     fn draw(&mut self, member: ValidatorId, day: u16, limits: &NameLimits) {
