@@ -250,5 +250,7 @@ impl Question {
 
 fn stated(state: &AccountState) -> Result<Account, Setback> {
     let member = ValidatorId(state.member.try_into().map_err(Setback::lie)?);
-    Ok(Account { member, key: decode(&state.key)?, balance: state.balance, frozen: state.frozen })
+    let currency = CurrencyId(state.currency.try_into().map_err(Setback::lie)?);
+    let &AccountState { balance, frozen, held, fence, .. } = state;
+    Ok(Account { member, key: decode(&state.key)?, balance, frozen, currency, held, fence })
 }

@@ -137,7 +137,7 @@ mod tests {
     use super::*;
 
     fn saved() -> (tempfile::TempDir, Network) {
-        let test = TestNetwork { seed: 1, accounts: 10, opening_balance: 5 };
+        let test = TestNetwork::new(1, 10, 5);
         let genesis = test.genesis(Committee::new(4), "pbft", FaultModel::Byzantine, Timestamp(7));
         let addresses = (0..4).map(|index| Addresses::consecutive("127.0.0.1", 7000 + 3 * index)).collect();
         let (folder, network) = (tempfile::tempdir().unwrap(), Network::new(genesis, addresses));

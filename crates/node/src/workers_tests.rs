@@ -6,7 +6,7 @@ use switchyard_store::{Disk, File};
 use super::*;
 use crate::{Config, Listen};
 
-const KEYS: TestNetwork = TestNetwork { seed: 1, accounts: 1, opening_balance: 0 };
+const KEYS: TestNetwork = TestNetwork::new(1, 1, 0);
 
 /// Takes its time to replace a file.
 struct Slow(MemoryDisk);

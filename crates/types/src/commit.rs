@@ -88,6 +88,12 @@ impl BorshDeserialize for Execution {
     }
 }
 
+impl Execution {
+    pub fn without_blocks(proposal: &Proposal) -> Self {
+        Self { proposal: proposal.id(), ..Self::default() }
+    }
+}
+
 /// How many of a proposal's fates, included submissions and outcomes come before a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BatchStart {

@@ -28,6 +28,14 @@ pub fn wide(sum: u128) -> serde_json::Value {
     u64::try_from(sum).map_or_else(|_| sum.to_string().into(), Into::into)
 }
 
+/// A currency's code and its exponent, from `EUR` or `JPY:0`.
+pub fn currency(text: &str) -> Result<(String, u8), String> {
+    let (code, exponent) = text.split_once(':').unwrap_or((text, "2"));
+    let exponent = exponent.parse().ok().filter(|exponent| Currency::is_valid(code, *exponent));
+    let advice = "a currency is three capital letters, and may go on with its decimal places up to 18, as in JPY:0";
+    Ok((code.into(), exponent.ok_or(advice)?))
+}
+
 pub fn account(text: &str) -> Result<AccountId, String> {
     let account = text.parse().ok().filter(|_| is_digits(text));
     account.ok_or_else(|| {

@@ -9,7 +9,7 @@ use switchyard_types::*;
 
 pub const VALIDATORS: usize = 7;
 pub const LIARS_MAX: usize = 2;
-pub const TEST: TestNetwork = TestNetwork { seed: 1, accounts: 8, opening_balance: 1_000_000 };
+pub const TEST: TestNetwork = TestNetwork::new(1, 8, 1_000_000);
 
 pub type SharedChain = Arc<Mutex<Chain>>;
 

@@ -157,7 +157,7 @@ impl Driver {
 fn main() {
     let accounts =
         std::env::args().nth(1).map_or(2_000_000, |text| text.parse().expect("a number of accounts"));
-    let (test, committee) = (TestNetwork { seed: 1, accounts, opening_balance: 1 << 32 }, Committee::new(49));
+    let (test, committee) = (TestNetwork::new(1, accounts, 1 << 32), Committee::new(49));
     let genesis = test.genesis(committee, "pbft", FaultModel::Byzantine, Timestamp(1 << 50));
     let start = Instant::now();
     let opening = (0..accounts).map(AccountId).map(|id| test.account(committee, id, key_of(id)));

@@ -7,6 +7,7 @@
 mod account_orders;
 mod accounts;
 mod admission;
+mod application;
 mod column;
 mod currencies;
 mod cutter;
@@ -14,6 +15,7 @@ mod genesis;
 mod governance;
 mod holds;
 mod index;
+mod inherit;
 mod junk;
 mod keys;
 mod ledger;
@@ -35,6 +37,7 @@ mod tables;
 
 pub use genesis::{GenesisError, check_addition, check_genesis};
 pub use governance::EPOCH_SPAN_MIN;
+pub use inherit::Inheritance;
 pub use ledger::Ledger;
 pub use memo::name_key;
 pub use names::{

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
+pub use switchyard_application::PieceError;
 use switchyard_types::*;
 
 use crate::Ledger;
@@ -15,14 +16,6 @@ use crate::register::{Extent, Register, Segment};
 use crate::snapshot::{PIECE_BYTES_MAX, PagePiece, Part};
 use crate::state::{Charter, Outline, State};
 use crate::tables::{self, PerTable, page_cells};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum PieceError {
-    #[error("piece {piece} is not part of the certified state")]
-    Wrong { piece: u32 },
-    #[error("the snapshot lacks piece {piece}")]
-    Missing { piece: u32 },
-}
 
 fn decode<T: BorshDeserialize>(piece: &[u8]) -> Option<T> {
     Some(piece).filter(|piece| piece.len() <= PIECE_BYTES_MAX).and_then(|piece| borsh::from_slice(piece).ok())
@@ -181,31 +174,29 @@ impl PieceChecker {
 }
 
 /// One account from the validator's own stored snapshot. It reads up to five pieces, and checks no hash.
-pub fn account_in_snapshot<P: AsRef<[u8]>, E: From<PieceError>>(
+pub fn account_in_snapshot<E: From<PieceError>>(
     id: AccountId,
-    mut read_piece: impl FnMut(u32) -> Result<P, E>,
+    mut read_piece: impl FnMut(u32) -> Result<Vec<u8>, E>,
 ) -> Result<Option<Account>, E> {
-    let outline: Outline = decode(read_piece(0)?.as_ref()).ok_or(PieceError::Wrong { piece: 0 })?;
+    let outline: Outline = decode(&read_piece(0)?).ok_or(PieceError::Wrong { piece: 0 })?;
     let read = |table: Table, number: u32, cell: &mut [u8]| {
         let before: usize = Table::ALL[..table as usize].iter().map(|earlier| outline.pages(*earlier)).sum();
         let piece = (1 + before + number as usize / page_cells(table)) as u32;
-        // A `PagePiece` starts with the page's length. Decoding it would copy the page for each account.
-        let (bytes, page) = (read_piece(piece)?, size_of::<u32>()..size_of::<u32>() + page_cells(table) * cell.len());
-        let stored = bytes.as_ref().get(page).and_then(|page| table.cell_in(page, number));
-        stored.map(|stored| cell.copy_from_slice(stored)).ok_or(PieceError::Wrong { piece }.into())
+        let fill = |stored: PagePiece| table.cell_in(&stored.page, number).map(|its| cell.copy_from_slice(its));
+        Ok(decode(&read_piece(piece)?).and_then(fill).ok_or(PieceError::Wrong { piece })?)
     };
     (id.0 < outline.accounts()).then(|| Account::from_tables(id, read)).transpose()
 }
 
 /// The fences of those `keys` that the validator's own stored snapshot has. It may read every page of keys.
-pub fn fences_in_snapshot<P: AsRef<[u8]>, E: From<PieceError>>(
+pub fn fences_in_snapshot<E: From<PieceError>>(
     keys: &BTreeSet<PublicKey>,
-    mut read_piece: impl FnMut(u32) -> Result<P, E>,
+    mut read_piece: impl FnMut(u32) -> Result<Vec<u8>, E>,
 ) -> Result<BTreeMap<PublicKey, u64>, E> {
-    let outline: Outline = decode(read_piece(0)?.as_ref()).ok_or(PieceError::Wrong { piece: 0 })?;
+    let outline: Outline = decode(&read_piece(0)?).ok_or(PieceError::Wrong { piece: 0 })?;
     let mut fences = BTreeMap::new();
     for (piece, _) in (1..).zip(outline.parts()).filter(|(_, part)| matches!(part, Part::Page(Table::Keys, _))) {
-        let PagePiece { page, .. } = decode(read_piece(piece)?.as_ref()).ok_or(PieceError::Wrong { piece })?;
+        let PagePiece { page, .. } = decode(&read_piece(piece)?).ok_or(PieceError::Wrong { piece })?;
         let raised = page.as_chunks().0.iter().map(KeyCell::read).filter(|cell| cell.fence > 0);
         fences.extend(raised.filter(|cell| keys.contains(&cell.key)).map(|cell| (cell.key, cell.fence)));
     }

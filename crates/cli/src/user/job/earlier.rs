@@ -194,7 +194,7 @@ mod tests {
     async fn a_rerun_that_gets_no_answer_still_reports_all_that_was_final() {
         let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let api = silent.local_addr().unwrap().to_string();
-        let test = TestNetwork { seed: 1, accounts: 8, opening_balance: 10 };
+        let test = TestNetwork::new(1, 8, 10);
         let genesis = test.genesis(Committee::new(1), "pbft", FaultModel::Byzantine, now());
         let network =
             Network::new(genesis, vec![Addresses { peer: String::new(), api, http: String::new() }]);

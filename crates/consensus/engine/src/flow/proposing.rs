@@ -42,9 +42,15 @@ impl Core {
             && self.peers.others().any(is_cramped)
     }
 
+    /// Whether a block should follow `newest` even if no submission waits. A deadline counts once it is `grace` old.
+    pub(super) fn is_block_due(&self, newest: &Header, grace: Duration) -> bool {
+        let time = self.peers.clock.block_time(self.now).0.saturating_sub(grace.as_micros() as u64);
+        newest.wants_successor() || newest.is_due_at(Timestamp(time))
+    }
+
     pub(super) fn wants_empty_block(&self, parent: ProposalId) -> bool {
         let made = self.chain.tree.get(parent).map_or(self.chain.last_commit, |node| node.since);
-        let wanted = |newest: &Header| newest.wants_successor() && !self.chain.ends_epoch(newest);
+        let wanted = |newest: &Header| self.is_block_due(newest, ms(0)) && !self.chain.ends_epoch(newest);
         let slot = |time: Time| (time - Time(0)).as_micros() / EMPTY_BLOCK_INTERVAL.as_micros();
         slot(self.now) > slot(made) && self.chain.newest_after(parent).is_some_and(wanted)
     }

@@ -9,7 +9,7 @@ use switchyard_types::*;
 
 /// Only a failing test waits this long.
 pub const PATIENCE: Duration = Duration::from_secs(30);
-const TEST: TestNetwork = TestNetwork { seed: 1, accounts: 4, opening_balance: 1 };
+const TEST: TestNetwork = TestNetwork::new(1, 4, 1);
 
 pub struct Network {
     pub genesis: Genesis,

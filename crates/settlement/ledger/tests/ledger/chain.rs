@@ -13,7 +13,7 @@ pub const MEMBERS: u16 = 4;
 pub const OPENING_BALANCE: u64 = 1_000_000;
 pub const WEAK_KEY: PublicKey = PublicKey([0; 32]);
 
-const TEST: TestNetwork = TestNetwork { seed: 1, accounts: 0, opening_balance: 0 };
+const TEST: TestNetwork = TestNetwork::new(1, 0, 0);
 static KEYS: LazyLock<Vec<PublicKey>> =
     LazyLock::new(|| (0..16).map(|i| TEST.key(TestKey::Account(AccountId(i))).public_key()).collect());
 
@@ -174,7 +174,8 @@ impl Chain {
         let batches: Vec<_> = batches.iter().map(|batch| Batch::of(batch).unwrap()).collect();
         let parent = self.uncommitted.last().map_or(self.committed.clone(), |step| step.proposal.anchor());
         self.serial += 1;
-        let make = if self.is_revised { Proposal::new } else { Proposal::unrevised };
+        let make =
+            if self.is_revised { Proposal::new } else { |content| Proposal::under(Rules::Original, content) };
         let proposal = make(ProposalContent {
             parent: parent.id,
             sequence: parent.sequence.next(),

@@ -9,7 +9,7 @@ use switchyard_types::*;
 
 use crate::chain::*;
 
-const KEYS: TestNetwork = TestNetwork { seed: 1, accounts: 8, opening_balance: 1_000_000 };
+const KEYS: TestNetwork = TestNetwork::new(1, 8, 1_000_000);
 
 fn among_49(protocol: &str, model: FaultModel) -> Genesis {
     KEYS.genesis(Committee::new(49), protocol, model, Timestamp(1_800_000_000_000_000))
