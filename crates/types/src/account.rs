@@ -54,7 +54,8 @@ impl Account {
     }
 
     pub fn from_opening_bytes(bytes: &[u8; Self::OPENING_BYTES]) -> Self {
-        let (member, key, balance, flags): (_, _, _, u8) = borsh::from_slice(bytes).expect("any bytes will do");
+        let (member, key, balance, flags): (_, _, _, u8) =
+            borsh::from_slice(bytes).expect("any bytes will do");
         Self { frozen: flags & 1 != 0, currency: CurrencyId(flags >> 1), ..Self::new(member, key, balance) }
     }
 }

@@ -152,10 +152,15 @@ impl MemberOrder {
         let (member, key, currency, count) = match self {
             Self::OpenAccount { key } => (member, *key, CurrencyId(0), 1),
             Self::OpenAccounts { key, currency, count } => (member, *key, *currency, *count),
-            Self::SetCurrency(approved) => (approved.motion.issuer, approved.motion.key, approved.motion.currency, 1),
+            Self::SetCurrency(approved) => {
+                (approved.motion.issuer, approved.motion.key, approved.motion.currency, 1)
+            }
             _ => return None,
         };
-        Some((first..AccountId(first.0.saturating_add(count)), Account { currency, ..Account::new(member, key, 0) }))
+        Some((
+            first..AccountId(first.0.saturating_add(count)),
+            Account { currency, ..Account::new(member, key, 0) },
+        ))
     }
 
     /// The other of the two orders that give a validator this key.

@@ -121,10 +121,11 @@ impl Step {
         let mut fates = self.execution.fates.iter();
         let submissions = self.batches.iter().flat_map(Batch::submissions).zip(fates.by_ref());
         let mut outcomes = self.execution.outcomes.iter().copied();
-        let mut included = submissions.filter(|(_, fate)| **fate == Fate::Included).map(|((submission, _), _)| {
-            let outcomes: Vec<_> = outcomes.by_ref().take(submission.content.weight()).collect();
-            (submission, outcomes)
-        });
+        let mut included =
+            submissions.filter(|(_, fate)| **fate == Fate::Included).map(|((submission, _), _)| {
+                let outcomes: Vec<_> = outcomes.by_ref().take(submission.content.weight()).collect();
+                (submission, outcomes)
+            });
         let mut releases = self.execution.releases.iter();
         let block = |header: &Header| {
             let released = releases.by_ref().map_while(|release| {

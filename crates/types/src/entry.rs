@@ -84,7 +84,9 @@ pub(crate) fn line_hashes<'a>(
     let (mut bytes, mut places) = (Vec::with_capacity(salts.len() * 128), Vec::with_capacity(salts.len()));
     lines.enumerate().for_each(|(number, line)| {
         let start = bytes.len();
-        (&salts[number], line, outcomes[number]).serialize(&mut bytes).expect("writing to memory cannot fail");
+        (&salts[number], line, outcomes[number])
+            .serialize(&mut bytes)
+            .expect("writing to memory cannot fail");
         bytes.resize(bytes.len().next_multiple_of(64), 0);
         places.push(start..bytes.len());
     });

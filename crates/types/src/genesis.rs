@@ -49,7 +49,10 @@ impl BorshSerialize for Genesis {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         writer.write_all(&self.head(self.accounts.len() as u32))?;
         self.accounts.iter().try_for_each(|account| writer.write_all(&account.opening_bytes()))?;
-        self.test.map(|test| (test.seed, test.accounts, test.opening_balance)).serialize(writer)?;
+        borsh::to_writer(
+            &mut *writer,
+            &self.test.map(|test| (test.seed, test.accounts, test.opening_balance)),
+        )?;
         write_if(&self.test.filter(|_| self.is_version_3()).map(|test| test.account_keys), writer)
     }
 }
@@ -227,7 +230,8 @@ impl Genesis {
     /// Whether the network's id covers all that it says.
     pub fn is_covered_by_id(&self) -> bool {
         let is_old = self.currencies.is_empty() && self.test.is_none_or(|test| test.account_keys.is_none());
-        let is_opening = |account: &Account| Account::from_opening_bytes(&account.opening_bytes()) == *account;
+        let is_opening =
+            |account: &Account| Account::from_opening_bytes(&account.opening_bytes()) == *account;
         (is_old || self.is_version_3()) && self.accounts.iter().all(is_opening)
     }
 

@@ -18,7 +18,12 @@ pub fn hold_id(generation: GenerationMark, payer: AccountId, submission: Submiss
 }
 
 /// Inputs of exactly one BLAKE3 block can be hashed many at once.
-fn padded_hold(generation: GenerationMark, payer: AccountId, submission: SubmissionId, line: u32) -> [u8; 64] {
+fn padded_hold(
+    generation: GenerationMark,
+    payer: AccountId,
+    submission: SubmissionId,
+    line: u32,
+) -> [u8; 64] {
     let mut padded = [0; 64];
     borsh::to_writer(&mut padded[..], &(generation, payer, submission, line)).expect("they fit");
     padded
@@ -29,10 +34,15 @@ impl Content {
     pub fn record_ids(&self) -> Vec<Option<Digest>> {
         let mut placed = Vec::new();
         let id_of = |(place, line): (usize, LineRef)| match &line.detail.operation {
-            Operation::Accept { hold, .. } | Operation::Reject { hold, .. } | Operation::Release { hold } => Some(*hold),
+            Operation::Accept { hold, .. } | Operation::Reject { hold, .. } | Operation::Release { hold } => {
+                Some(*hold)
+            }
             Operation::Join(deal) | Operation::Cancel(deal) => Some(deal.id()),
             Operation::Hold { .. } => {
-                placed.push((place, padded_hold(self.terms.generation?, line.transfer.from, self.id, place as u32)));
+                placed.push((
+                    place,
+                    padded_hold(self.terms.generation?, line.transfer.from, self.id, place as u32),
+                ));
                 None
             }
             Operation::Pay | Operation::Issue | Operation::Redeem => None,
@@ -132,9 +142,12 @@ impl Release {
     /// What stands for it in a block of this `time`, with the outcome [`Outcome::Released`].
     pub fn submission(&self, time: Timestamp, generation: Generation) -> Submission {
         let Self { payer: from, payee: to, amount, hold } = *self;
-        let line = Line::new(Operation::Release { hold }, Transfer { from, to, amount, reference: String::new() });
-        let id = SubmissionId::new(time, share_id(hold, from).0.first_chunk().expect("a digest has 32 bytes"));
-        let content = Content { id, terms: Terms::of(generation), name: None, action: Action::Lines(vec![line]) };
+        let line =
+            Line::new(Operation::Release { hold }, Transfer { from, to, amount, reference: String::new() });
+        let id =
+            SubmissionId::new(time, share_id(hold, from).0.first_chunk().expect("a digest has 32 bytes"));
+        let content =
+            Content { id, terms: Terms::of(generation), name: None, action: Action::Lines(vec![line]) };
         Submission { key: PublicKey([0; 32]), signature: Signature([0; 64]), content }
     }
 }

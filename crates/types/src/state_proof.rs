@@ -83,7 +83,8 @@ impl BorshDeserialize for AccountProof {
         let start = u32::deserialize_reader(reader)?;
         if start != VERSION_3 {
             let start = start.to_le_bytes();
-            return OldAccountProof::deserialize_reader(&mut io::Read::chain(&start[..], reader)).map(Self::Old);
+            return OldAccountProof::deserialize_reader(&mut io::Read::chain(&start[..], reader))
+                .map(Self::Old);
         }
         let (summary, leaves) = BorshDeserialize::deserialize_reader(reader)?;
         Ok(Self::Tables { summary, leaves })
@@ -109,7 +110,8 @@ impl OldAccountProof {
             is_proved.then(|| leaf[number as usize % cells * bytes..][..bytes].to_vec())
         };
         let balance = borsh::from_slice(&cell(balance, balances, 8, 32, 10)?).ok()?;
-        let (key, member, frozen, _): (_, _, _, u8) = borsh::from_slice(&cell(holder, holders, 36, 16, 11)?).ok()?;
+        let (key, member, frozen, _): (_, _, _, u8) =
+            borsh::from_slice(&cell(holder, holders, 36, 16, 11)?).ok()?;
         Some(Some(Account { frozen, ..Account::new(member, key, balance) }))
     }
 }

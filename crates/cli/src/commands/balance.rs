@@ -27,7 +27,8 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     };
     let (id, height, Account { member, key, balance, frozen, currency, held, fence }) =
         (args.account, read.height, read.accounts[0]);
-    let code = client.network().genesis.currencies.get(usize::from(currency.0)).map(|founding| &founding.code);
+    let code =
+        client.network().genesis.currencies.get(usize::from(currency.0)).map(|founding| &founding.code);
     let mut text = format!("{balance} in account {id} at height {height}");
     if held > 0 {
         text += &format!(", and {held} held");

@@ -17,7 +17,10 @@ impl AccountsFile<'_> {
         match codes.clone().position(|known| known == code) {
             Some(number) => Ok(CurrencyId(number as u8)),
             None if code.is_empty() && codes.len() == 1 => Ok(CurrencyId(0)),
-            None => Err(format!("each account needs one of the currencies {}", codes.collect::<Vec<_>>().join(", "))),
+            None => Err(format!(
+                "each account needs one of the currencies {}",
+                codes.collect::<Vec<_>>().join(", ")
+            )),
         }
     }
 }
@@ -45,9 +48,9 @@ impl Layout for AccountsFile<'_> {
         let key = |text: &str| text.parse().map_err(|_| "a public key is 64 hexadecimal digits".into());
         let (key, balance) = (columns.get(row, "key", key)?, columns.get(row, "balance", values::balance)?);
         let currency = match self.currencies {
-[] => CurrencyId(0),
-_ => columns.get(row, "currency", |code| self.currency(code))?,
-};
+            [] => CurrencyId(0),
+            _ => columns.get(row, "currency", |code| self.currency(code))?,
+        };
         Ok(Some((Account { currency, ..Account::new(self.member, key, balance) }, balance)))
     }
 }

@@ -32,7 +32,8 @@ pub fn wide(sum: u128) -> serde_json::Value {
 pub fn currency(text: &str) -> Result<(String, u8), String> {
     let (code, exponent) = text.split_once(':').unwrap_or((text, "2"));
     let exponent = exponent.parse().ok().filter(|exponent| Currency::is_valid(code, *exponent));
-    let advice = "a currency is three capital letters, and may go on with its decimal places up to 18, as in JPY:0";
+    let advice =
+        "a currency is three capital letters, and may go on with its decimal places up to 18, as in JPY:0";
     Ok((code.into(), exponent.ok_or(advice)?))
 }
 

@@ -280,7 +280,7 @@ impl Validator for Service {
                 balance,
                 frozen,
                 proof: bytes(&reading.proof),
-..AccountState::default()
+                ..AccountState::default()
             }
         };
         let finality =

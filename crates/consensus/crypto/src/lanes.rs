@@ -59,7 +59,8 @@ pub fn hash_padded(domain: &HashDomain, inputs: &[&[u8]]) -> Vec<Digest> {
         those.extend(inputs.iter().enumerate().filter_map(|(i, input)| Some((i, (*input).try_into().ok()?))));
         hash_each(domain, those.len(), |i| those[i].1, |i, digest| digests[those[i].0] = Digest(digest));
     }
-    let alone = |input: &&[u8]| if matches!(input.len(), 64 | 128 | 192) { Digest::ZERO } else { domain.hash(input) };
+    let alone =
+        |input: &&[u8]| if matches!(input.len(), 64 | 128 | 192) { Digest::ZERO } else { domain.hash(input) };
     let mut digests: Vec<_> = inputs.iter().map(alone).collect();
     hash_those_of::<64>(domain, inputs, &mut digests);
     hash_those_of::<128>(domain, inputs, &mut digests);

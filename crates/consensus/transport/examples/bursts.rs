@@ -56,8 +56,7 @@ fn main() {
 }
 
 fn link_up(me: ValidatorId, peers: Vec<String>) -> Transport {
-    let (test, committee) =
-        (TestNetwork::new(1, 1, 1), Committee::new(peers.len()));
+    let (test, committee) = (TestNetwork::new(1, 1, 1), Committee::new(peers.len()));
     let epochs = EpochChain::new(&test.genesis(committee, "pbft", FaultModel::Byzantine, Timestamp(0)));
     let (listener, key_seed) =
         (TcpListener::bind(&peers[me.index()]).unwrap(), test.key_seed(TestKey::Validator(me)));

@@ -68,8 +68,7 @@ fn main() {
 }
 
 fn network(wan: Option<Wan>) -> Vec<Transport> {
-    let (test, committee) =
-        (TestNetwork::new(1, 1, 1), Committee::new(VALIDATORS));
+    let (test, committee) = (TestNetwork::new(1, 1, 1), Committee::new(VALIDATORS));
     let epochs = EpochChain::new(&test.genesis(committee, "pbft", FaultModel::Byzantine, Timestamp(0)));
     let listeners: Vec<_> =
         committee.validators().map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();

@@ -160,7 +160,7 @@ fn main() {
     let (test, committee) = (TestNetwork::new(1, accounts, 1 << 32), Committee::new(49));
     let genesis = test.genesis(committee, "pbft", FaultModel::Byzantine, Timestamp(1 << 50));
     let start = Instant::now();
-    let opening = (0..accounts).map(AccountId).map(|id| test.account(committee, id, key_of(id)));
+    let opening = genesis.test_accounts((0..).map(AccountId).map(key_of));
     let ledger = Ledger::new(&genesis, opening, PROTOCOLS);
     println!("start with {accounts} accounts: {:.0?}, {} MB resident", start.elapsed(), resident_mb());
 

@@ -126,7 +126,8 @@ impl Accounts {
         });
         black_box(cells.iter().fold(0, |sum, (balance, holder)| sum ^ balance[0] ^ holder[0]));
         let holders = actors.into_iter().filter_map(|actor| self.holder(actor));
-        let keys: Vec<_> = holders.map(|holder| self.keys.slots.column.get(self.reserve(holder).key)).collect();
+        let keys: Vec<_> =
+            holders.map(|holder| self.keys.slots.column.get(self.reserve(holder).key)).collect();
         black_box(keys.iter().fold(0, |sum, [first, .., last]| sum ^ first ^ last));
     }
 
@@ -163,7 +164,11 @@ impl Accounts {
     }
 
     pub fn mark(&self) -> Mark {
-        Mark { balances: self.balances.writes(), holders: self.holders.writes(), reserves: self.reserves.mark() }
+        Mark {
+            balances: self.balances.writes(),
+            holders: self.holders.writes(),
+            reserves: self.reserves.mark(),
+        }
     }
 
     pub fn go_back(&mut self, mark: &Mark) {

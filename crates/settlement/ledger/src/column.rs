@@ -123,7 +123,12 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
 
     /// Takes back all but the first so many `writes`, after which there were so many `cells`. It tells `note` the
     /// number of each cell that it changes, its bytes, and those that it gets back.
-    pub fn go_back(&mut self, writes: usize, cells: u32, mut note: impl FnMut(u32, &[u8; CELL], &[u8; CELL])) {
+    pub fn go_back(
+        &mut self,
+        writes: usize,
+        cells: u32,
+        mut note: impl FnMut(u32, &[u8; CELL], &[u8; CELL]),
+    ) {
         for (number, before) in self.written.split_off(writes).into_iter().rev() {
             note(number, &std::mem::replace(self.cell_mut(number as usize), before), &before);
         }

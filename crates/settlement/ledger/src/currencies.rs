@@ -93,7 +93,8 @@ impl State {
         require(fits && Currency::is_valid(&motion.code, motion.exponent), Outcome::WrongCurrency)?;
         require(motion.issuer.index() < self.operators().len(), Outcome::NotIssuer)?;
         require(self.accounts.count < ACCOUNTS_MAX, Outcome::LedgerFull)?;
-        require(!motion.key.is_weak(), Outcome::WeakKey).map(|()| Outcome::Opened(AccountId(self.accounts.count)))
+        require(!motion.key.is_weak(), Outcome::WeakKey)
+            .map(|()| Outcome::Opened(AccountId(self.accounts.count)))
     }
 
     /// Applies a motion that a quorum has approved, and that [`Self::weigh_currency`] has passed.

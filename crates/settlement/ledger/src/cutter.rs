@@ -120,11 +120,17 @@ impl<'a> Cutter<'a> {
         for overdue in self.state.overdue(self.block.stamp.time) {
             if let Some(release) = overdue.release {
                 self.make_room(1)?;
-                let generation = self.state.governance.epoch.generation.expect("an epoch of version 3 has one");
+                let generation =
+                    self.state.governance.epoch.generation.expect("an epoch of version 3 has one");
                 let submission = release.submission(self.block.stamp.time, generation);
                 let line = submission.content.lines().next().expect("a release has a line");
                 let outcome = self.state.settle(line, Ok(Outcome::Released));
-                self.block.leaves.push(&submission, &encode(&submission), self.block.transfers as u32, &[outcome]);
+                self.block.leaves.push(
+                    &submission,
+                    &encode(&submission),
+                    self.block.transfers as u32,
+                    &[outcome],
+                );
                 self.block.transfers += 1;
                 self.execution.releases.push(release);
             }
@@ -188,7 +194,11 @@ impl<'a> Cutter<'a> {
         let start = self.execution.outcomes.len();
         match &candidate.submission.content.action {
             Action::Transfers(_) | Action::Lines(_) => {
-                self.state.execute_lines(&candidate.submission.content, self.block.stamp, &mut self.execution.outcomes);
+                self.state.execute_lines(
+                    &candidate.submission.content,
+                    self.block.stamp,
+                    &mut self.execution.outcomes,
+                );
             }
             Action::Account { account, order } => {
                 let (Ok(outcome) | Err(outcome)) = match order {
@@ -220,22 +230,29 @@ impl<'a> Cutter<'a> {
     fn obey(&mut self, member: ValidatorId, order: &MemberOrder) -> Verdict {
         let (state, stamp) = (&mut *self.state, self.block.stamp);
         Ok(match *order {
-            MemberOrder::OpenAccount { key } => state.open_accounts((member, key, CurrencyId(0)), 1, stamp.time)?,
+            MemberOrder::OpenAccount { key } => {
+                state.open_accounts((member, key, CurrencyId(0)), 1, stamp.time)?
+            }
             MemberOrder::OpenAccounts { key, currency, count } => {
                 state.open_accounts((member, key, currency), count, stamp.time)?
             }
-            MemberOrder::FreezeAccount { account, frozen } => state.freeze_account(member, account, frozen)?,
+            MemberOrder::FreezeAccount { account, frozen } => {
+                state.freeze_account(member, account, frozen)?
+            }
             MemberOrder::RekeyAccount { account, key } => state.rekey_account(member, account, key)?,
             MemberOrder::RekeyValidator { key, .. } | MemberOrder::RekeyValidatorAlone { key, .. } => {
                 state.governance_mut().rekey(member, key, stamp.time)
             }
             MemberOrder::Switch(ref approved) => {
-                let weighed = state.governance.weigh(&approved.motion, stamp.height, &state.charter.protocols);
+                let weighed =
+                    state.governance.weigh(&approved.motion, stamp.height, &state.charter.protocols);
                 self.vote_on(member, approved, weighed, |state, motion| state.governance_mut().carry(motion))
             }
             MemberOrder::ChangeOperator(ref approved) => {
                 let weighed = state.governance.weigh_operator_change(&approved.motion);
-                self.vote_on(member, approved, weighed, |state, motion| state.governance_mut().change_operator(motion))
+                self.vote_on(member, approved, weighed, |state, motion| {
+                    state.governance_mut().change_operator(motion)
+                })
             }
             MemberOrder::SetCurrency(ref approved) => {
                 let weighed = state.weigh_currency(&approved.motion)?;

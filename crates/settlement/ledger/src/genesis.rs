@@ -38,7 +38,9 @@ pub enum GenesisError {
     Uncovered,
     #[error("a network has up to {CURRENCIES_MAX} currencies, not {count}")]
     CurrencyCount { count: usize },
-    #[error("the currency {code:?} needs a code of its own, of three capital letters, and up to {EXPONENT_MAX} decimal places")]
+    #[error(
+        "the currency {code:?} needs a code of its own, of three capital letters, and up to {EXPONENT_MAX} decimal places"
+    )]
     BadCurrency { code: String },
     #[error("account {account} is to issue {code}, but there is no such account in that currency")]
     BadIssuer { code: String, account: AccountId },

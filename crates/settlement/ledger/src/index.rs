@@ -49,13 +49,17 @@ impl Index {
     /// The cells that may start with these bytes. Nearly always that is the right one or none.
     pub fn candidates(&self, start: &[u8; 32]) -> impl Iterator<Item = u32> {
         let (shard, mark) = self.place(start);
-        self.shards[shard].iter_hash(spread(mark)).filter(move |entry| entry.mark == mark).map(|entry| entry.cell)
+        self.shards[shard]
+            .iter_hash(spread(mark))
+            .filter(move |entry| entry.mark == mark)
+            .map(|entry| entry.cell)
     }
 
     /// Pulls their places into the cache, with loads that overlap.
     pub fn warm<'a>(&self, starts: impl Iterator<Item = &'a [u8; 32]>) {
         let places: Vec<_> = starts.map(|start| self.place(start)).collect();
-        let found = places.iter().filter_map(|&(shard, mark)| self.shards[shard].find(spread(mark), |_| true));
+        let found =
+            places.iter().filter_map(|&(shard, mark)| self.shards[shard].find(spread(mark), |_| true));
         black_box(found.fold(0, |sum, entry| sum ^ entry.cell));
     }
 

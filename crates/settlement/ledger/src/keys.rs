@@ -43,7 +43,8 @@ pub struct Keys {
 impl Keys {
     pub fn new(fill: Fill, pages: Vec<Page>) -> Self {
         let (slots, mut derived) = (Slots::new(fill, pages), Derived::default());
-        (0..fill.cells).for_each(|number| derived.note(number, &[0; KEY_CELL_BYTES], slots.column.get(number)));
+        (0..fill.cells)
+            .for_each(|number| derived.note(number, &[0; KEY_CELL_BYTES], slots.column.get(number)));
         Self { slots, derived }
     }
 

@@ -124,7 +124,8 @@ impl Ledger {
 
         let epoch_ended = self.state.governance.epoch.number != self.epoch;
         let newest = &self.newest().header;
-        let wants_block = newest.allows_empty_successor() || newest.is_due_at(proposal.time) || proposal.round.is_decided();
+        let wants_block =
+            newest.allows_empty_successor() || newest.is_due_at(proposal.time) || proposal.round.is_decided();
         let execution = if epoch_ended || batches.is_empty() && !wants_block {
             execution_without_blocks(proposal)
         } else {

@@ -24,7 +24,9 @@ impl State {
     /// Adds one outcome for each line.
     pub fn execute_lines(&mut self, content: &Content, stamp: Stamp, outcomes: &mut Vec<Outcome>) {
         let Action::Lines(lines) = &content.action else {
-            return content.lines().for_each(|line| outcomes.push(self.settle(line, self.pay(line.transfer))));
+            return content
+                .lines()
+                .for_each(|line| outcomes.push(self.settle(line, self.pay(line.transfer))));
         };
         let (occasion, start) = (Occasion { stamp, is_named: content.name.is_some() }, outcomes.len());
         let records = content.record_ids();

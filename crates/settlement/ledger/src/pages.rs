@@ -23,7 +23,10 @@ impl Pages {
     /// but faulting in fresh memory for them can take fifty.
     #[must_use]
     pub fn with_spares(self) -> Self {
-        Self { spares: self.current.iter().take(SPARES_MAX).map(|page| Arc::new(Page::clone(page))).collect(), ..self }
+        Self {
+            spares: self.current.iter().take(SPARES_MAX).map(|page| Arc::new(Page::clone(page))).collect(),
+            ..self
+        }
     }
 
     pub fn share(&self) -> Self {

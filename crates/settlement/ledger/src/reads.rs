@@ -51,7 +51,12 @@ impl Ledger {
     }
 
     /// `wants` hears of each cell that the account has, and says whether to read it.
-    fn assemble(&self, id: AccountId, height: Height, mut wants: impl FnMut(Table, u32) -> bool) -> Option<Account> {
+    fn assemble(
+        &self,
+        id: AccountId,
+        height: Height,
+        mut wants: impl FnMut(Table, u32) -> bool,
+    ) -> Option<Account> {
         (id.0 < self.version(height).outline.accounts()).then(|| {
             let Ok(account) = Account::from_tables(id, |table, number, cell| {
                 if wants(table, number) {
@@ -75,7 +80,11 @@ impl Ledger {
             leaves.push(self.state.prove_before(table, number, self.undos_after(height)));
             true
         });
-        Ok(Reading { height, account, proof: AccountProof::Tables { summary: self.version(height).summary, leaves } })
+        Ok(Reading {
+            height,
+            account,
+            proof: AccountProof::Tables { summary: self.version(height).summary, leaves },
+        })
     }
 
     /// The currencies at a recent height, by number, within their proof.
@@ -101,7 +110,11 @@ impl Ledger {
 
     /// The open holds, deals and shares in these `cells` of their table, at a recent height. None once the cells
     /// start beyond the table, so a caller can list millions without holding the ledger for long.
-    pub fn open_holds(&self, cells: Range<u32>, height: Height) -> Result<Option<Vec<HoldRecord>>, ReadError> {
+    pub fn open_holds(
+        &self,
+        cells: Range<u32>,
+        height: Height,
+    ) -> Result<Option<Vec<HoldRecord>>, ReadError> {
         self.check_readable(height)?;
         let end = self.version(height).outline.tables[Table::Holds as usize].fill.cells;
         let records = (cells.start..cells.end.min(end)).filter_map(|cell| self.record_at(cell, height));

@@ -42,7 +42,13 @@ impl Replay {
         }
     }
 
-    fn obey(&mut self, accounts: &mut FollowedAccounts, member: ValidatorId, order: &MemberOrder, outcome: Outcome) {
+    fn obey(
+        &mut self,
+        accounts: &mut FollowedAccounts,
+        member: ValidatorId,
+        order: &MemberOrder,
+        outcome: Outcome,
+    ) {
         if let Some((numbers, opened)) = order.opened(member, outcome) {
             for (id, account) in accounts.range_mut(numbers) {
                 *account = Some(opened);
@@ -75,7 +81,8 @@ impl Replay {
         let earlier = if unknown.is_empty() { BTreeMap::new() } else { fences_at_start(unknown.clone())? };
         for account in accounts.values_mut().flatten() {
             let unchanged = if unknown.contains(&account.key) { 0 } else { account.fence };
-            account.fence = self.fences.get(&account.key).or(earlier.get(&account.key)).map_or(unchanged, |fence| *fence);
+            account.fence =
+                self.fences.get(&account.key).or(earlier.get(&account.key)).map_or(unchanged, |fence| *fence);
         }
         Ok(())
     }

@@ -182,7 +182,8 @@ pub fn account_in_snapshot<E: From<PieceError>>(
     let read = |table: Table, number: u32, cell: &mut [u8]| {
         let before: usize = Table::ALL[..table as usize].iter().map(|earlier| outline.pages(*earlier)).sum();
         let piece = (1 + before + number as usize / page_cells(table)) as u32;
-        let fill = |stored: PagePiece| table.cell_in(&stored.page, number).map(|its| cell.copy_from_slice(its));
+        let fill =
+            |stored: PagePiece| table.cell_in(&stored.page, number).map(|its| cell.copy_from_slice(its));
         Ok(decode(&read_piece(piece)?).and_then(fill).ok_or(PieceError::Wrong { piece })?)
     };
     (id.0 < outline.accounts()).then(|| Account::from_tables(id, read)).transpose()
@@ -195,7 +196,9 @@ pub fn fences_in_snapshot<E: From<PieceError>>(
 ) -> Result<BTreeMap<PublicKey, u64>, E> {
     let outline: Outline = decode(&read_piece(0)?).ok_or(PieceError::Wrong { piece: 0 })?;
     let mut fences = BTreeMap::new();
-    for (piece, _) in (1..).zip(outline.parts()).filter(|(_, part)| matches!(part, Part::Page(Table::Keys, _))) {
+    for (piece, _) in
+        (1..).zip(outline.parts()).filter(|(_, part)| matches!(part, Part::Page(Table::Keys, _)))
+    {
         let PagePiece { page, .. } = decode(&read_piece(piece)?).ok_or(PieceError::Wrong { piece })?;
         let raised = page.as_chunks().0.iter().map(KeyCell::read).filter(|cell| cell.fence > 0);
         fences.extend(raised.filter(|cell| keys.contains(&cell.key)).map(|cell| (cell.key, cell.fence)));

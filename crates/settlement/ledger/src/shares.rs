@@ -77,7 +77,8 @@ impl Allowance {
         let own = self.own / members as u32;
         let has = used.get(member.index()).copied().unwrap_or_default();
         let (drawn, wanted) = (has.saturating_sub(own), (has + more).saturating_sub(own));
-        let by_others = || used.iter().map(|count| count.saturating_sub(own)).fold(0, u32::wrapping_add) - drawn;
+        let by_others =
+            || used.iter().map(|count| count.saturating_sub(own)).fold(0, u32::wrapping_add) - drawn;
         wanted == 0 || by_others() + 2 * wanted <= self.pool
     }
 }
@@ -142,7 +143,8 @@ pub struct Turn {
 
 impl State {
     pub fn has_room_for_accounts(&self, member: ValidatorId, count: u32, now: Timestamp) -> bool {
-        let (shares, capacity, members) = (&self.added.shares, &self.charter.capacity, self.operators().len());
+        let (shares, capacity, members) =
+            (&self.added.shares, &self.charter.capacity, self.operators().len());
         let opened = &shares.accounts_opened;
         let inherited = self.accounts.count - opened.0.iter().sum::<u32>();
         let room = capacity.accounts.saturating_sub(inherited);

@@ -38,7 +38,8 @@ impl<const CELL: usize, const LEAF: usize> Slots<CELL, LEAF> {
         if number == self.fill.cells {
             self.fill.cells += 1;
         } else {
-            self.fill.free = u32::from_le_bytes(*self.column.get(number).last_chunk().expect("a cell is longer"));
+            self.fill.free =
+                u32::from_le_bytes(*self.column.get(number).last_chunk().expect("a cell is longer"));
         }
         self.column.set(number, cell);
         number
@@ -62,7 +63,12 @@ impl<const CELL: usize, const LEAF: usize> Slots<CELL, LEAF> {
     }
 
     /// Undoes the newest block, and calls `note` as [`Self::go_back`] does.
-    pub fn undo(&mut self, undo: &Undo<CELL>, fill: Fill, mut note: impl FnMut(u32, &[u8; CELL], &[u8; CELL])) {
+    pub fn undo(
+        &mut self,
+        undo: &Undo<CELL>,
+        fill: Fill,
+        mut note: impl FnMut(u32, &[u8; CELL], &[u8; CELL]),
+    ) {
         undo.cells.iter().for_each(|(number, before)| note(*number, self.column.get(*number), before));
         self.column.undo(undo, fill.cells);
         self.fill = fill;

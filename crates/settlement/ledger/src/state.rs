@@ -88,8 +88,7 @@ impl BorshSerialize for Outline {
 
 impl BorshDeserialize for Outline {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (tables, currencies, ids, names, names_held) =
-            BorshDeserialize::deserialize_reader(reader)?;
+        let (tables, currencies, ids, names, names_held) = BorshDeserialize::deserialize_reader(reader)?;
         let governance = Arc::<Governance>::deserialize_reader(reader)?;
         let added = governance.epoch.version.read_added(reader)?;
         let added = Additions { revision: Revision::deserialize_reader(reader)?, ..added };

@@ -28,7 +28,12 @@ pub struct BlockUndo {
 impl BlockUndo {
     pub fn bytes(&self) -> usize {
         let Self { balances, holders, reserves, keys, holds, name_counts } = self;
-        balances.bytes() + holders.bytes() + reserves.bytes() + keys.bytes() + holds.bytes() + name_counts.bytes()
+        balances.bytes()
+            + holders.bytes()
+            + reserves.bytes()
+            + keys.bytes()
+            + holds.bytes()
+            + name_counts.bytes()
     }
 }
 
@@ -121,7 +126,8 @@ impl State {
 
     /// Undoes the newest block.
     pub fn undo_tables(&mut self, undo: &BlockUndo, before: &PerTable<TableOutline>) {
-        let (accounts, [balances, _, reserves, keys, holds]) = (&mut self.accounts, before.map(|table| table.fill));
+        let (accounts, [balances, _, reserves, keys, holds]) =
+            (&mut self.accounts, before.map(|table| table.fill));
         accounts.count = balances.cells;
         accounts.balances.undo(&undo.balances, accounts.count);
         accounts.holders.undo(&undo.holders, accounts.count);
@@ -132,7 +138,8 @@ impl State {
 
     #[inline]
     pub fn cell_before<'a>(&self, table: Table, number: u32, later: impl Later<'a>, cell: &mut [u8]) {
-        with_table!(self, table, |column, part| cell.copy_from_slice(&column.get_before(number, later.map(part))));
+        with_table!(self, table, |column, part| cell
+            .copy_from_slice(&column.get_before(number, later.map(part))));
     }
 
     pub fn prove_before<'a>(&self, table: Table, number: u32, later: impl Later<'a>) -> LeafProof {
@@ -142,7 +149,9 @@ impl State {
     pub fn share_pages(&self, table: Table) -> PageTaker {
         with_table!(self, table, |column, part| {
             let mut shared = column.share_pages();
-            Box::new(move |position, undos| take_page(&mut shared, position, undos.iter().map(|undo| part(undo))))
+            Box::new(move |position, undos| {
+                take_page(&mut shared, position, undos.iter().map(|undo| part(undo)))
+            })
         })
     }
 }

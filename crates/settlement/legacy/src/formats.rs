@@ -108,7 +108,7 @@ impl From<switchyard_types::Account> for Account {
 
 impl From<Account> for switchyard_types::Account {
     fn from(Account { member, key, balance, frozen }: Account) -> Self {
-        Self { member, key, balance, frozen }
+        Self { frozen, ..Self::new(member, key, balance) }
     }
 }
 

@@ -25,7 +25,8 @@ impl FoundingFile {
         disk.remove(DRAFT)?;
         let (file, mut offset) = (disk.create(DRAFT)?, 0);
         let sizes = encode(&(accounts.len() as u32, note.len() as u32));
-        let pages = accounts.chunks(PAGE_ACCOUNTS).map(|page| page.iter().flat_map(Account::opening_bytes).collect());
+        let pages =
+            accounts.chunks(PAGE_ACCOUNTS).map(|page| page.iter().flat_map(Account::opening_bytes).collect());
         for mut record in [sizes, note.to_vec()].into_iter().chain(pages) {
             record.extend(checksum(offset, &record));
             file.write(offset, &record)?;
@@ -57,7 +58,9 @@ impl FoundingFile {
     /// All the accounts, a page at a time.
     pub fn into_pages(self) -> impl Iterator<Item = Result<Vec<Account>, StoreError>> {
         let pages = 0..self.accounts.div_ceil(PAGE_ACCOUNTS);
-        pages.map(move |number| Ok(self.page(number)?.as_chunks().0.iter().map(Account::from_opening_bytes).collect()))
+        pages.map(move |number| {
+            Ok(self.page(number)?.as_chunks().0.iter().map(Account::from_opening_bytes).collect())
+        })
     }
 
     pub(crate) fn accounts(&self, ids: &[AccountId]) -> Result<Vec<Option<Account>>, StoreError> {
@@ -66,9 +69,9 @@ impl FoundingFile {
         for ids in ids.chunk_by(|one, next| page_of(one) == page_of(next)) {
             let is_founding = |id: &AccountId| (id.0 as usize) < self.accounts;
             let page = if ids.iter().any(is_founding) { self.page(page_of(&ids[0]))? } else { Vec::new() };
-            accounts.extend(
-                ids.iter().map(|id| page.as_chunks().0.get(id.0 as usize % PAGE_ACCOUNTS).map(Account::from_opening_bytes)),
-            );
+            accounts.extend(ids.iter().map(|id| {
+                page.as_chunks().0.get(id.0 as usize % PAGE_ACCOUNTS).map(Account::from_opening_bytes)
+            }));
         }
         Ok(accounts)
     }

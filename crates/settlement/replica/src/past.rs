@@ -71,8 +71,17 @@ impl Reader {
     }
 
     /// `height` is that of a snapshot, or 0.
-    fn fences_at(&self, height: Height, keys: &BTreeSet<PublicKey>) -> Result<BTreeMap<PublicKey, u64>, ReadError> {
-        if height == Height(0) || self.catalog.newest_up_to(height).is_some_and(|its| its.height == height && its.is_before_upgrade) {
+    fn fences_at(
+        &self,
+        height: Height,
+        keys: &BTreeSet<PublicKey>,
+    ) -> Result<BTreeMap<PublicKey, u64>, ReadError> {
+        if height == Height(0)
+            || self
+                .catalog
+                .newest_up_to(height)
+                .is_some_and(|its| its.height == height && its.is_before_upgrade)
+        {
             return Ok(BTreeMap::new());
         }
         let fences = self.catalog.read(height, |file| {
@@ -128,8 +137,8 @@ fn read_snapshot(listed: &Listed, file: &SnapshotFile, accounts: &mut Accounts) 
         Ok(bytes)
     };
     for (id, account) in accounts {
-        *account =
-            AnyLedger::account_in_snapshot(listed.is_before_upgrade, *id, &mut piece).map_err(|error| error.in_file(file))?;
+        *account = AnyLedger::account_in_snapshot(listed.is_before_upgrade, *id, &mut piece)
+            .map_err(|error| error.in_file(file))?;
     }
     Ok(())
 }

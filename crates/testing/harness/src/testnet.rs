@@ -66,7 +66,8 @@ impl Spec {
     }
 
     pub fn genesis(&self) -> Genesis {
-        let genesis = self.test.genesis(Committee::new(self.hosts.len()), &self.protocol, self.model, self.time);
+        let genesis =
+            self.test.genesis(Committee::new(self.hosts.len()), &self.protocol, self.model, self.time);
         genesis.with_test_currencies(&self.currencies)
     }
 

@@ -65,7 +65,9 @@ pub fn run(args: Args) -> Result<Report, Failure> {
         ));
     }
     let (member, first_account) = (ValidatorId(genesis.members.len() as u16), genesis.accounts.len());
-    let read = |path| money_file::read(path, &mut AccountsFile { member, currencies: &genesis.currencies }, &args.checks);
+    let read = |path| {
+        money_file::read(path, &mut AccountsFile { member, currencies: &genesis.currencies }, &args.checks)
+    };
     let file = args.accounts.as_deref().map(read).transpose()?;
     let (accounts, total) = file.map(|file| (file.records, file.total)).unwrap_or_default();
     genesis.accounts.extend(&accounts);
@@ -91,7 +93,8 @@ fn name_issuer(genesis: &mut Genesis, code: &str, first_account: usize) -> Resul
     let refuse = |cause| Failure::input("usage", format!("the member cannot issue {code}, since {cause}"));
     let known = (0..).zip(&mut genesis.currencies).find(|(_, currency)| currency.code == code);
     let (number, currency) = known.ok_or_else(|| refuse("the genesis has no such currency"))?;
-    let place = genesis.accounts[first_account..].iter().position(|account| account.currency == CurrencyId(number));
+    let place =
+        genesis.accounts[first_account..].iter().position(|account| account.currency == CurrencyId(number));
     let place = place.ok_or_else(|| refuse("it has no opening account in that currency"))?;
     match currency.issuer.replace(AccountId((first_account + place) as u32)) {
         Some(_) => Err(refuse("that currency has an issuer already")),
@@ -104,9 +107,13 @@ fn draft(args: &Args) -> Result<Network, Failure> {
     if args.net.join(Network::GENESIS_FILE).exists() {
         let mut draft = super::load(&args.net)?;
         draft.genesis.name = args.network_name.clone().unwrap_or(draft.genesis.name);
-        let drafted = draft.genesis.currencies.iter().map(|currency| (currency.code.clone(), currency.exponent));
+        let drafted =
+            draft.genesis.currencies.iter().map(|currency| (currency.code.clone(), currency.exponent));
         if !args.currencies.is_empty() && !drafted.eq(args.currencies.iter().cloned()) {
-            return Err(Failure::input("usage", "the draft has other currencies, which only its first call gives"));
+            return Err(Failure::input(
+                "usage",
+                "the draft has other currencies, which only its first call gives",
+            ));
         }
         return Ok(draft);
     }

@@ -203,7 +203,10 @@ fn describe(genesis: &Genesis) -> String {
     for (number, FoundingCurrency { code, exponent, issuer }) in (0..).zip(&genesis.currencies) {
         text += &format!("currency     {code}, with {exponent} decimal places");
         if is_long {
-            text += &format!(" and a supply of {}", money(accounts.iter().filter(|its| its.currency.0 == number)));
+            text += &format!(
+                " and a supply of {}",
+                money(accounts.iter().filter(|its| its.currency.0 == number))
+            );
         }
         text += &match (issuer, issuer.and_then(|issuer| genesis.account(issuer))) {
             (Some(id), Some(account)) => format!(", issued by account {id} of member {}\n", account.member),

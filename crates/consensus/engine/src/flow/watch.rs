@@ -11,8 +11,8 @@ use crate::mempool::deadline::Work;
 use crate::mempool::{Outlook, Progress};
 use crate::sync::fetcher::take_request;
 use crate::tuning::{
-    BUSY_DISK_WAIT, DUE_BLOCK_GRACE, FREEZE_SLACK, PIECES_FIRST, ROUND_TRIP_MIN, START_GRACE, START_GRACE_PER_VALIDATOR,
-    STRAIN_IGNORED,
+    BUSY_DISK_WAIT, DUE_BLOCK_GRACE, FREEZE_SLACK, PIECES_FIRST, ROUND_TRIP_MIN, START_GRACE,
+    START_GRACE_PER_VALIDATOR, STRAIN_IGNORED,
 };
 use crate::wire::{Holdings, Overdue, Request};
 
@@ -86,7 +86,8 @@ impl Core {
                 || self.outbox.disk_wait(self.now) > BUSY_DISK_WAIT,
             is_strained: self.peers.usual_strain(self.now) > STRAIN_IGNORED,
             lacks_pieces: self.router.last_missed.is_some_and(|at| self.now - at < PIECES_FIRST),
-            block_due_after: (self.is_block_due(&self.chain.tip, DUE_BLOCK_GRACE) && !is_ending).then_some(proposals.0),
+            block_due_after: (self.is_block_due(&self.chain.tip, DUE_BLOCK_GRACE) && !is_ending)
+                .then_some(proposals.0),
         }
     }
 

@@ -26,8 +26,7 @@ fn site(validator: ValidatorId) -> u16 {
 
 impl Network {
     fn new() -> Self {
-        let (committee, keys) =
-            (Committee::new(VALIDATORS), TestNetwork::new(1, 1, 0));
+        let (committee, keys) = (Committee::new(VALIDATORS), TestNetwork::new(1, 1, 0));
         let mut network = Self {
             now: Time(0),
             epochs: EpochChain::new(&keys.genesis(committee, "pbft", FaultModel::Byzantine, Timestamp(0))),

@@ -22,7 +22,8 @@ impl State {
     }
 
     fn check_deal(&self, deal: &Deal) -> Result<(), Outcome> {
-        let holders: Option<Vec<_>> = deal.parties.iter().map(|party| self.accounts.holder(party.account)).collect();
+        let holders: Option<Vec<_>> =
+            deal.parties.iter().map(|party| self.accounts.holder(party.account)).collect();
         let holders = holders.ok_or(Outcome::UnknownAccount)?;
         require(holders.iter().all(|holder| !holder.frozen), Outcome::Frozen)?;
         let mut sums = [0; CURRENCIES_MAX];
@@ -38,13 +39,25 @@ impl State {
     }
 
     /// Makes the record of a deal that `first` is the first to join or cancel.
-    fn begin_deal(&mut self, id: &DealId, deal: &Deal, first: AccountId, occasion: Occasion) -> Result<Found, Outcome> {
+    fn begin_deal(
+        &mut self,
+        id: &DealId,
+        deal: &Deal,
+        first: AccountId,
+        occasion: Occasion,
+    ) -> Result<Found, Outcome> {
         let kind = HoldKind::Deal { parties: deal.parties.len() as u16, joined: 0, state: DealState::Open };
         let record = self.new_record((id, deal.until, kind), self.member_of_party(first), 1, occasion)?;
         Ok(self.holds.insert(record))
     }
 
-    pub fn join_deal(&mut self, id: &DealId, deal: &Deal, transfer: &Transfer, occasion: Occasion) -> Verdict {
+    pub fn join_deal(
+        &mut self,
+        id: &DealId,
+        deal: &Deal,
+        transfer: &Transfer,
+        occasion: Occasion,
+    ) -> Verdict {
         let &Transfer { from: account, amount, .. } = transfer;
         let found = self.open_deal(id, deal, occasion.stamp.time)?;
         require(self.holds.find(&share_id(*id, account)).is_none(), Outcome::AlreadyJoined)?;

@@ -30,7 +30,13 @@ impl State {
         Ok(HoldRecord { id: *id, until, placed: stamp.height, ended: None, member, is_long, is_named, kind })
     }
 
-    pub fn place_hold(&mut self, id: &HoldId, transfer: &Transfer, until: Timestamp, occasion: Occasion) -> Verdict {
+    pub fn place_hold(
+        &mut self,
+        id: &HoldId,
+        transfer: &Transfer,
+        until: Timestamp,
+        occasion: Occasion,
+    ) -> Verdict {
         let HolderCell { member, currency, .. } = self.check_parties(transfer)?;
         self.check_running(currency)?;
         self.check_funds(transfer)?;
@@ -44,7 +50,10 @@ impl State {
     /// The end of a named hold or deal is kept for good, so each uses one of its payer's names for the day.
     pub fn charge_named_holds(&mut self, lines: &[Line], outcomes: &[Outcome], now: Timestamp) {
         for (Line { transfer, detail }, outcome) in lines.iter().zip(outcomes) {
-            if matches!((&detail.operation, outcome), (_, Outcome::Held) | (Operation::Cancel(_), Outcome::Released)) {
+            if matches!(
+                (&detail.operation, outcome),
+                (_, Outcome::Held) | (Operation::Cancel(_), Outcome::Released)
+            ) {
                 let member = self.accounts.holder(transfer.from).expect("its line has succeeded").member;
                 self.quota.charge((transfer.from, member), day_of(now), false, &self.charter.capacity.names);
             }
@@ -52,7 +61,13 @@ impl State {
     }
 
     /// The hold that a payee's line names, if it can still be answered.
-    fn open_hold(&self, id: &HoldId, transfer: &Transfer, held: u64, now: Timestamp) -> Result<Found, Outcome> {
+    fn open_hold(
+        &self,
+        id: &HoldId,
+        transfer: &Transfer,
+        held: u64,
+        now: Timestamp,
+    ) -> Result<Found, Outcome> {
         let found = self.holds.find(id).ok_or(Outcome::UnknownHold)?;
         let HoldKind::Hold { payer, payee, amount, state } = found.record.kind else {
             return Err(Outcome::UnknownHold);
@@ -73,7 +88,13 @@ impl State {
         Ok(Outcome::Settled)
     }
 
-    pub fn reject_hold(&mut self, id: &HoldId, transfer: &Transfer, reason: [u8; 4], stamp: Stamp) -> Verdict {
+    pub fn reject_hold(
+        &mut self,
+        id: &HoldId,
+        transfer: &Transfer,
+        reason: [u8; 4],
+        stamp: Stamp,
+    ) -> Verdict {
         let found = self.open_hold(id, transfer, transfer.amount, stamp.time)?;
         self.end_hold(&found, HoldState::Rejected { reason }, stamp.height);
         Ok(Outcome::Released)

@@ -28,12 +28,7 @@ pub fn rekey_validator(key: PublicKey) -> MemberOrder {
 }
 
 pub fn genesis(accounts: u32) -> Genesis {
-    let account = |a: u32| Account {
-        member: ValidatorId(a as u16 % MEMBERS),
-        key: key(a),
-        balance: OPENING_BALANCE,
-        frozen: false,
-    };
+    let account = |a: u32| Account::new(ValidatorId(a as u16 % MEMBERS), key(a), OPENING_BALANCE);
     let time = Timestamp(1_800_000_000_000_000);
     let genesis = TEST.genesis(Committee::new(MEMBERS.into()), "pbft", FaultModel::Byzantine, time);
     Genesis { accounts: (0..accounts).map(account).collect(), test: None, ..genesis }

@@ -102,24 +102,18 @@ impl Run {
         assert_eq!(total, self.chain.genesis.accounts.len() as u64 * OPENING_BALANCE);
     }
 
-    /// Takes a few accounts through the step's blocks, forwards and back.
+    /// Takes a few accounts through the step's blocks.
     fn follow_blocks(&mut self, step: &Step, model: &Model) {
         let blocks = step.blocks();
         let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return };
         let (parent, accounts) = self.past.back().unwrap();
         assert_eq!(first.header.parent, parent.hash());
-        for _ in 0..8 {
-            let id = self.workload.account(model);
-            let mut state = accounts.get(id.0 as usize).copied();
-            for block in &blocks {
-                let before = state;
-                state = account_after(id, before, block);
-                let balance = |state: Option<Account>| state.map_or(0, |account| account.balance);
-                assert_eq!(balance_before(id, balance(state), block), balance(before));
-                assert_eq!(account_before(id, state, block).unwrap_or(before), before);
-            }
-            assert_eq!(state.as_ref(), model.accounts.get(id.0 as usize));
-        }
+        let ids = (0..8).map(|_| self.workload.account(model));
+        let mut followed = ids.map(|id| (id, accounts.get(id.0 as usize).copied())).collect();
+        let mut replay = Replay::default();
+        blocks.iter().for_each(|block| replay.follow(&mut followed, block));
+        replay.finish(&mut followed, |_| Ok::<_, ()>([].into())).unwrap();
+        followed.iter().for_each(|(id, state)| assert_eq!(state.as_ref(), model.accounts.get(id.0 as usize)));
         self.past.push_back((last.header.clone(), model.accounts.clone()));
     }
 
