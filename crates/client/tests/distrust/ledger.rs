@@ -33,7 +33,7 @@ impl Chain {
         let genesis = TEST.genesis(Committee::new(VALIDATORS), protocol, model, now());
         let genesis = Genesis { version: version as u32, ..genesis };
         let accounts = (0..TEST.accounts).map(|id| genesis.account(AccountId(id)).unwrap());
-        let ledger = Ledger::new(&genesis, accounts, &[(protocol, model)]);
+        let ledger = Ledger::new(&genesis, accounts);
         let epoch = EpochChain::new(&genesis).current().clone();
         Self { anchor: epoch.origin(), epoch, ledger, blocks: Vec::new(), genesis, recovery: None }
     }

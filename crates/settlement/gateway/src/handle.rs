@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, watch};
 use crate::context::Context;
 use crate::events::{Event, Events};
 use crate::limits::{DISK_READS_MAX, LEDGER_READS_MAX};
-use crate::submit::{Intake, Junk, Retries};
+use crate::submit::{Intake, Junk, Retries, Waiting};
 use crate::{Tls, read, server};
 
 pub struct Config {
@@ -63,6 +63,10 @@ pub struct Health {
     pub problems: Vec<String>,
     /// What else its operator should see to.
     pub warnings: Vec<String>,
+    /// The size of the largest datagrams on each link that has any.
+    pub datagram_bytes: Vec<(ValidatorId, usize)>,
+    /// The peers that speak another wire version.
+    pub other_wire_version: Vec<ValidatorId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -109,6 +113,7 @@ impl Gateway {
             .build()?;
         runtime.spawn(serve);
         runtime.spawn(answer_junk);
+        runtime.spawn(Waiting::run(context.clone()));
         runtime.spawn(read::keep_index(context.clone()));
         let server = thread::Builder::new().name("gateway".into()).spawn(move || {
             runtime.block_on(handler.run(received, asked));

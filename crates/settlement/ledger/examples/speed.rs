@@ -11,7 +11,6 @@ use switchyard_types::*;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const PROTOCOLS: &[(&str, FaultModel)] = &[("pbft", FaultModel::Byzantine)];
 /// Proposals that are executed but not yet committed, as on a wide-area network.
 const PIPELINE: usize = 12;
 
@@ -44,6 +43,7 @@ fn resident_mb() -> u64 {
 }
 
 struct Driver {
+    terms: Terms,
     ledger: Ledger,
     random: ChaCha8Rng,
     parent: Anchor,
@@ -60,11 +60,12 @@ impl Driver {
     }
 
     fn submission(&mut self, transfers: usize) -> Submission {
+        let terms = self.terms;
         let (from, id) = (self.account(), SubmissionId::new(self.time, &self.random.random()));
         let transfer = |_| Transfer { from, to: self.account(), amount: 1, reference: String::new() };
         let content = Content {
             id,
-            terms: Terms::VERSION_2,
+            terms,
             name: None,
             action: Action::Transfers((0..transfers).map(transfer).collect()),
         };
@@ -142,7 +143,7 @@ impl Driver {
         );
 
         let tip = Tip { header: snapshot.header().clone(), anchor: self.parent.clone() };
-        let mut restorer = Restorer::new(genesis, &tip, PROTOCOLS);
+        let mut restorer = Restorer::new(genesis, &tip);
         let (start, mut bytes) = (Instant::now(), 0);
         for piece in snapshot.into_pieces() {
             bytes += piece.len();
@@ -161,12 +162,13 @@ fn main() {
     let genesis = test.genesis(committee, "pbft", FaultModel::Byzantine, Timestamp(1 << 50));
     let start = Instant::now();
     let opening = genesis.test_accounts((0..).map(AccountId).map(key_of));
-    let ledger = Ledger::new(&genesis, opening, PROTOCOLS);
+    let ledger = Ledger::new(&genesis, opening);
     println!("start with {accounts} accounts: {:.0?}, {} MB resident", start.elapsed(), resident_mb());
 
     let parent = EpochChain::new(&genesis).current().origin();
     let random = ChaCha8Rng::seed_from_u64(1);
-    let mut driver = Driver { ledger, random, parent, time: genesis.time, uncommitted: Vec::new() };
+    let terms = Terms::of(Generation::first(&genesis.id()));
+    let mut driver = Driver { terms, ledger, random, parent, time: genesis.time, uncommitted: Vec::new() };
     driver.run(&REFERENCE);
     let (newest, oldest) = (driver.ledger.certified().height, driver.ledger.oldest_readable());
     driver.read("certified height", newest);

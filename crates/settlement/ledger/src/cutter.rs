@@ -14,27 +14,19 @@ use crate::state::{State, Version};
 
 /// About how many transfers are decoded, and pulled into the cache, before the first of them is applied.
 const LOOKAHEAD_TRANSFERS: usize = 128;
-/// After so many motions without approvals, a member's further ones in the block are [`Outcome::TooSoon`].
-const VERSION_1_UNAPPROVED_MAX: usize = 4;
 
 struct OpenBlock {
     stamp: Stamp,
     leaves: Leaves,
     transfers: usize,
-    /// In version 1, the sender of each motion that lacked its approvals.
-    unapproved: Vec<ValidatorId>,
 }
 
 impl OpenBlock {
-    fn after(parent: &Header, proposal: &Proposal, state: &mut State, keeps_names: bool) -> Self {
+    fn after(parent: &Header, proposal: &Proposal, state: &mut State) -> Self {
         let stamp = Stamp { height: parent.height.next(), time: proposal.block_time(parent.time) };
-        state.revise(proposal, stamp.time);
         state.forget_ids(stamp.time);
         state.forget_holds(stamp.time);
-        if !keeps_names {
-            state.retire_names(stamp.time);
-        }
-        Self { stamp, leaves: Leaves::default(), transfers: 0, unapproved: Vec::new() }
+        Self { stamp, leaves: Leaves::default(), transfers: 0 }
     }
 }
 
@@ -43,20 +35,11 @@ pub struct Cutter<'a> {
     versions: &'a mut VecDeque<Version>,
     proposal: &'a Proposal,
     block: OpenBlock,
-    /// No name lapses in the proposal of an upgrade, however long the network was down before it. No older
-    /// release can have executed that proposal.
-    keeps_names: bool,
-    /// An upgrade has been included, so the epoch ends with this proposal.
-    upgrading: bool,
     /// The sender of each motion that lacked its approvals.
     unapproved: Vec<ValidatorId>,
     /// The headers whose state roots are taken on trust.
     known: &'a [Header],
     execution: Execution,
-}
-
-pub fn execution_without_blocks(proposal: &Proposal) -> Execution {
-    Execution { proposal: proposal.id(), ..Execution::default() }
 }
 
 fn newest(versions: &VecDeque<Version>) -> &Header {
@@ -68,26 +51,11 @@ impl<'a> Cutter<'a> {
         state: &'a mut State,
         versions: &'a mut VecDeque<Version>,
         proposal: &'a Proposal,
-        batches: &[Batch],
         known: &'a [Header],
     ) -> Self {
-        let is_upgrade =
-            |(submission, _): (Submission, _)| matches!(submission.content.action, Action::Upgrade { .. });
-        let keeps_names = state.version() == FormatVersion::V1
-            && batches.iter().flat_map(Batch::submissions).any(is_upgrade);
-        let block = OpenBlock::after(newest(versions), proposal, state, keeps_names);
-        let execution = execution_without_blocks(proposal);
-        Self {
-            state,
-            versions,
-            proposal,
-            block,
-            keeps_names,
-            upgrading: false,
-            unapproved: Vec::new(),
-            known,
-            execution,
-        }
+        let block = OpenBlock::after(newest(versions), proposal, state);
+        let execution = Execution::without_blocks(proposal);
+        Self { state, versions, proposal, block, unapproved: Vec::new(), known, execution }
     }
 
     /// Makes at least one block.
@@ -120,9 +88,7 @@ impl<'a> Cutter<'a> {
         for overdue in self.state.overdue(self.block.stamp.time) {
             if let Some(release) = overdue.release {
                 self.make_room(1)?;
-                let generation =
-                    self.state.governance.epoch.generation.expect("an epoch of version 3 has one");
-                let submission = release.submission(self.block.stamp.time, generation);
+                let submission = release.submission(self.block.stamp.time, self.state.generation());
                 let line = submission.content.lines().next().expect("a release has a line");
                 let outcome = self.state.settle(line, Ok(Outcome::Released));
                 self.block.leaves.push(
@@ -185,7 +151,7 @@ impl<'a> Cutter<'a> {
             if parent.next_epoch.is_some() {
                 return None;
             }
-            self.block = OpenBlock::after(parent, self.proposal, self.state, self.keeps_names);
+            self.block = OpenBlock::after(parent, self.proposal, self.state);
         }
         Some(())
     }
@@ -215,11 +181,7 @@ impl<'a> Cutter<'a> {
                 let outcome = Arc::make_mut(&mut self.state.governance).rejoin(rejoin, self.block.stamp.time);
                 self.execution.outcomes.push(outcome);
             }
-            Action::Upgrade { version, .. } => {
-                let is_newer = *version > self.state.version();
-                self.upgrading |= is_newer;
-                self.execution.outcomes.push(if is_newer { Outcome::Settled } else { Outcome::Lapsed });
-            }
+            Action::Upgrade { .. } => self.execution.outcomes.push(Outcome::Lapsed),
         }
         let (index, outcomes) = (self.block.transfers as u32, &self.execution.outcomes[start..]);
         self.state.remember(candidate, admission, self.block.stamp, index, outcomes);
@@ -245,7 +207,7 @@ impl<'a> Cutter<'a> {
             }
             MemberOrder::Switch(ref approved) => {
                 let weighed =
-                    state.governance.weigh(&approved.motion, stamp.height, &state.charter.protocols);
+                    state.governance.weigh(&approved.motion, stamp.height);
                 self.vote_on(member, approved, weighed, |state, motion| state.governance_mut().carry(motion))
             }
             MemberOrder::ChangeOperator(ref approved) => {
@@ -261,7 +223,7 @@ impl<'a> Cutter<'a> {
         })
     }
 
-    /// `weighed` is the outcome with enough approvals. Checking them is slow, so from version 2 on it is done
+    /// `weighed` is the outcome with enough approvals. Checking them is slow, so it is done
     /// only for a motion that would pass, and a sender that fails it once gets no more checks in the proposal.
     fn vote_on<M: Approvable>(
         &mut self,
@@ -270,43 +232,35 @@ impl<'a> Cutter<'a> {
         weighed: Outcome,
         carry: fn(&mut State, &M),
     ) -> Outcome {
-        let (unapproved, failures_max) = match self.state.version() {
-            FormatVersion::V1 => (&mut self.block.unapproved, VERSION_1_UNAPPROVED_MAX),
-            _ if !weighed.is_success() => return weighed,
-            _ => (&mut self.unapproved, 1),
-        };
-        if unapproved.iter().filter(|earlier| **earlier == sender).count() == failures_max {
+        if !weighed.is_success() {
+            return weighed;
+        }
+        if self.unapproved.contains(&sender) {
             return Outcome::TooSoon;
         }
-        let generation =
-            self.state.governance.epoch.generation.unwrap_or(Generation::first(&self.state.charter.network));
-        if approved.check(generation, self.state.operators()).is_err() {
-            unapproved.push(sender);
+        if approved.check(self.state.generation(), self.state.operators()).is_err() {
+            self.unapproved.push(sender);
             return Outcome::NotApproved;
         }
-        if weighed.is_success() {
-            carry(self.state, &approved.motion);
-        }
+        carry(self.state, &approved.motion);
         weighed
     }
 
     fn close_block(&mut self, last_of_proposal: bool) {
         let stamp = self.block.stamp;
-        let EpochConfig { number: epoch, version, generation, ref protocol, .. } =
+        let EpochConfig { number: epoch, generation, ref protocol, .. } =
             self.state.governance.epoch;
-        let protocol = (version >= FormatVersion::V2).then(|| protocol.clone());
+        let protocol = Some(protocol.clone());
         let parent = newest(self.versions).hash();
         let ends_epoch = self.state.governance.ends_with(stamp, last_of_proposal)
-            || last_of_proposal && (self.upgrading || self.proposal.round.is_decided());
+            || last_of_proposal && self.proposal.round.is_decided();
         if ends_epoch {
             let ended = self.state.governance.epoch.clone();
-            if self.upgrading {
-                self.state.upgrade();
-            }
             Arc::make_mut(&mut self.state.governance).begin_epoch(&ended, stamp, &parent, self.proposal);
-            if let Some(revised) = &mut self.state.added.revision.0 {
-                revised.orders.forgive_replaced(&ended.operators, &self.state.governance.epoch.operators);
-            }
+            self.state
+                .added
+                .orders
+                .forgive_replaced(&ended.operators, &self.state.governance.epoch.operators);
         }
         let known_root = self.known.get(self.execution.headers.len()).map(|header| header.state_root);
         let undo = Arc::new(self.state.close_block(known_root.is_none()));
@@ -314,7 +268,7 @@ impl<'a> Cutter<'a> {
         let (summary, governance) = (outline.summary(), &outline.governance);
         let entries = self.block.leaves.count();
         let tree = std::mem::take(&mut self.block.leaves).into_tree();
-        let header = Header {
+        let mut header = Header {
             height: stamp.height,
             parent,
             epoch,
@@ -333,6 +287,9 @@ impl<'a> Cutter<'a> {
             extensions: Extensions::default(),
             next_epoch: ends_epoch.then(|| Box::new(governance.epoch.clone())),
         };
+        if let Some(deadline) = self.state.holds.next_deadline() {
+            header.set_due(deadline);
+        }
         self.execution.headers.push(header.clone());
         self.execution.trees.push(tree);
         self.versions.push_back(Version { header, outline, summary, undo });

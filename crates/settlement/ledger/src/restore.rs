@@ -9,7 +9,7 @@ use switchyard_types::*;
 
 use crate::Ledger;
 use crate::accounts::Words;
-use crate::memo::{ID_MEMO_BYTES, NAME_MEMO_BYTES};
+use crate::memo::ID_MEMO_BYTES;
 use crate::names::{Book, NamePage, Quota};
 use crate::pages::Page;
 use crate::register::{Extent, Register, Segment};
@@ -27,7 +27,6 @@ struct Assembly {
     missing: VecDeque<Part>,
     pages: PerTable<Vec<Page>>,
     ids: VecDeque<Arc<Segment<ID_MEMO_BYTES>>>,
-    names: VecDeque<Arc<Segment<NAME_MEMO_BYTES>>>,
     name_counts: Vec<Page>,
     open_name_page: NamePage,
 }
@@ -35,13 +34,12 @@ struct Assembly {
 impl Assembly {
     fn begin(piece: &[u8], state_root: Digest) -> Option<Self> {
         let outline = decode::<Outline>(piece).filter(|outline| outline.summary().root() == state_root)?;
-        let (pages, ids, names, name_counts, open_name_page) = Default::default();
+        let (pages, ids, name_counts, open_name_page) = Default::default();
         Some(Self {
             missing: outline.parts().collect(),
             outline,
             pages,
             ids,
-            names,
             name_counts,
             open_name_page,
         })
@@ -56,7 +54,6 @@ impl Assembly {
                     .then(|| self.pages[table as usize].push(page.into()))
             }
             Part::Ids(number) => add_segment(&mut self.ids, &outline.ids, number, piece),
-            Part::Names(number) => add_segment(&mut self.names, &outline.names, number, piece),
             Part::NameCounts(position) => {
                 let PagePiece { page, path } = decode(piece)?;
                 Words::is_page(outline.added.quota.root, position, &page, &path)
@@ -92,8 +89,8 @@ pub struct Restorer {
 }
 
 impl Restorer {
-    pub fn new(genesis: &Genesis, tip: &Tip, protocols: &[(&str, FaultModel)]) -> Self {
-        Self { charter: Charter::new(genesis, protocols), tip: tip.clone(), next_piece: 0, assembly: None }
+    pub fn new(genesis: &Genesis, tip: &Tip) -> Self {
+        Self { charter: Charter::new(genesis), tip: tip.clone(), next_piece: 0, assembly: None }
     }
 
     pub fn next_piece(&self) -> u32 {
@@ -123,7 +120,7 @@ impl Restorer {
 
     pub fn finish(self) -> Result<Ledger, PieceError> {
         let complete = self.assembly.filter(|assembly| assembly.missing.is_empty());
-        let Assembly { outline, pages, ids, names, name_counts, open_name_page, .. } =
+        let Assembly { outline, pages, ids, name_counts, open_name_page, .. } =
             complete.ok_or(PieceError::Missing { piece: self.next_piece })?;
         let (accounts, holds) = tables::from_pages(outline.tables, pages);
         let state = State {
@@ -132,8 +129,6 @@ impl Restorer {
             holds,
             currencies: outline.currencies,
             ids: Register::new(outline.ids, ids),
-            names: Register::new(outline.names, names),
-            names_held: outline.names_held,
             book: Book::new(outline.added.book, open_name_page),
             quota: Quota::new(outline.added.quota.clone(), name_counts),
             governance: outline.governance,
@@ -148,7 +143,7 @@ pub struct PieceChecker(Restorer);
 
 impl PieceChecker {
     pub fn new(genesis: &Genesis, tip: &Tip) -> Self {
-        Self(Restorer::new(genesis, tip, &[]))
+        Self(Restorer::new(genesis, tip))
     }
 
     pub fn next_piece(&self) -> u32 {
@@ -162,13 +157,12 @@ impl PieceChecker {
 
     pub fn push(&mut self, piece: &[u8]) -> Result<(), PieceError> {
         self.0.push(piece)?;
-        let Assembly { pages, ids, names, name_counts, .. } =
+        let Assembly { pages, ids, name_counts, .. } =
             self.0.assembly.as_mut().expect("a piece was taken");
         pages.iter_mut().for_each(Vec::clear);
         name_counts.clear();
         // The segment taken last checks the next one.
         ids.truncate(1);
-        names.truncate(1);
         Ok(())
     }
 }

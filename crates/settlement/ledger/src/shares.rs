@@ -24,7 +24,6 @@ use crate::names::{NameLimits, day_of};
 use crate::register::{KEY_BYTES, Key, Stamp};
 use crate::state::State;
 
-const VERSION_1_IDS_MAX: u64 = 24_000_000;
 const SECOND_MICROS: u64 = 1_000_000;
 
 /// How much the ledger holds at most. It decides fates, so all validators must have the same.
@@ -176,13 +175,6 @@ impl State {
         now: Timestamp,
     ) -> Result<Option<Turn>, Fate> {
         let (capacity, extent) = (&self.charter.capacity, self.ids.extent());
-        if self.version() == FormatVersion::V1 {
-            return if extent.len() < capacity.ids.min(VERSION_1_IDS_MAX) {
-                Ok(None)
-            } else {
-                Err(Fate::Full)
-            };
-        }
         if extent.len() < capacity.ids {
             return Ok(None);
         }

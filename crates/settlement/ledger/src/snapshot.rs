@@ -1,9 +1,8 @@
 //! The committed state in pieces, made on another thread while execution goes on.
 //!
-//! The pieces are the outline, the pages of each table, the segments of ids, newest
-//! first, the segments of version 1 names, newest first, the pages of name counts, and the open page of the book
-//! of names. Each is checked by the state root and those before it. The book's closed pages never change, so
-//! no snapshot repeats them.
+//! The pieces are the outline, the pages of each table, the segments of ids, newest first, the pages of name counts,
+//! and the open page of the book of names. Each is checked by the state root and those before it. The book's closed
+//! pages never change, so no snapshot repeats them.
 
 use std::sync::Arc;
 
@@ -13,7 +12,7 @@ use switchyard_types::*;
 use crate::Ledger;
 use crate::accounts::Words;
 use crate::column::{Column, Undos};
-use crate::memo::{ID_MEMO_BYTES, NAME_MEMO_BYTES};
+use crate::memo::ID_MEMO_BYTES;
 use crate::names::NamePage;
 use crate::register::{Extent, Segment};
 use crate::state::Outline;
@@ -31,7 +30,6 @@ pub(crate) struct PagePiece {
 pub(crate) enum Part {
     Page(Table, usize),
     Ids(u64),
-    Names(u64),
     NameCounts(usize),
     OpenNamePage,
 }
@@ -45,10 +43,9 @@ impl Outline {
     pub(crate) fn parts(&self) -> impl Iterator<Item = Part> + Send + use<> {
         let tables = Table::ALL.map(|table| (0..self.pages(table)).map(move |page| Part::Page(table, page)));
         let ids = self.ids.segments().rev().map(Part::Ids);
-        let names = self.names.segments().rev().map(Part::Names);
         let counts = (0..Words::pages_for(self.added.quota.cells)).map(Part::NameCounts);
         let open_page = (self.added.book.open_bytes > 0).then_some(Part::OpenNamePage);
-        tables.into_iter().flatten().chain(ids).chain(names).chain(counts).chain(open_page)
+        tables.into_iter().flatten().chain(ids).chain(counts).chain(open_page)
     }
 }
 
@@ -60,7 +57,6 @@ pub struct Snapshot {
     /// Those of the blocks that were executed but not committed, oldest first.
     undos: Vec<Arc<BlockUndo>>,
     ids: Vec<Arc<Segment<ID_MEMO_BYTES>>>,
-    names: Vec<Arc<Segment<NAME_MEMO_BYTES>>>,
     name_counts: Words,
     open_name_page: NamePage,
 }
@@ -75,7 +71,6 @@ impl Ledger {
             tables: Table::ALL.map(|table| state.share_pages(table)),
             undos: self.versions_after(version.header.height).map(|later| later.undo.clone()).collect(),
             ids: state.ids.share_segments(&version.outline.ids),
-            names: state.names.share_segments(&version.outline.names),
             name_counts: state.quota.counts.share_pages(),
             open_name_page: state.book.open_page_at(&version.outline.added.book),
         })
@@ -106,7 +101,6 @@ impl Snapshot {
         match part {
             Part::Page(table, page) => self.tables[table as usize](page, &self.undos),
             Part::Ids(number) => take_segment(&mut self.ids, &self.outline.ids, number),
-            Part::Names(number) => take_segment(&mut self.names, &self.outline.names, number),
             Part::NameCounts(page) => {
                 take_page(&mut self.name_counts, page, undos.map(|undo| &undo.name_counts))
             }

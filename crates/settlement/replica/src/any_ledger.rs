@@ -47,7 +47,7 @@ impl AnyLedger {
     ) -> Self {
         match genesis.format_version() < FormatVersion::V3 {
             true => Self::old(genesis, legacy::Ledger::new(genesis, accounts, protocols)),
-            false => Ledger::new(genesis, accounts, protocols).into(),
+            false => Ledger::new(genesis, accounts).into(),
         }
     }
 
@@ -67,7 +67,7 @@ impl AnyLedger {
             feed(&mut restorer)?;
             return Ok(Self::old(genesis, restorer.finish().expect("every piece is there")));
         }
-        let mut restorer = live::Restorer::new(genesis, tip, protocols);
+        let mut restorer = live::Restorer::new(genesis, tip);
         feed(&mut restorer)?;
         Ok(restorer.finish().expect("every piece is there").into())
     }
@@ -125,6 +125,11 @@ impl AnyLedger {
             Stage::Old(old) => old.ledger.accounts(),
             Stage::Live(ledger) => ledger.accounts(),
         }
+    }
+
+    /// As [`Ledger::accounts_executed`]. This release opens no account in an earlier version.
+    pub fn accounts_executed(&self) -> u32 {
+        self.live().map_or_else(|_| self.accounts(), Ledger::accounts_executed)
     }
 
     /// As [`Ledger::account_at`].

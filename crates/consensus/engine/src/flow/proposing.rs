@@ -1,5 +1,7 @@
 //! What a leader puts in its next proposal.
 
+use std::time::Duration;
+
 use super::*;
 use crate::tuning::EMPTY_BLOCK_INTERVAL;
 

@@ -55,6 +55,9 @@ impl State {
             let is_old = |found: &Found| now > found.record.until + END_REMEMBERED;
             let Some(found) = self.holds.first_ended().filter(is_old) else { return };
             self.holds.remove(&found);
+            if found.record.is_named {
+                self.book.record_end(&found.record.id, &found.record);
+            }
         }
     }
 }

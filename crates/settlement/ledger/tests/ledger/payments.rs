@@ -76,7 +76,7 @@ fn a_retry_finds_its_receipt_after_the_account_is_rekeyed() {
 fn one_account_can_hold_all_the_money_there_can_be() {
     let mut chain = Chain::new(2);
     chain.genesis.accounts[0].balance = u64::MAX - OPENING_BALANCE;
-    chain.ledger = Ledger::new(&genesis(2), chain.genesis.accounts.iter().copied(), PROTOCOLS);
+    chain.ledger = Ledger::new(&genesis(2), chain.genesis.accounts.iter().copied());
     let batch = [chain.pay(1, 0, OPENING_BALANCE), chain.pay(0, 0, u64::MAX), chain.pay(1, 0, 1)];
     assert_eq!(
         chain.settle(&batch).outcomes,

@@ -20,7 +20,7 @@ fn among_49(protocol: &str, model: FaultModel) -> Genesis {
 fn a_proposal_of_lapsed_motions_executes_within_a_view_timeout() {
     let genesis = among_49("pbft", FaultModel::Byzantine);
     let (network, accounts) = (genesis.id(), (0..8).map(|id| genesis.account(AccountId(id)).unwrap()));
-    let mut ledger = Ledger::new(&genesis, accounts, PROTOCOLS);
+    let mut ledger = Ledger::new(&genesis, accounts);
     let motion = Motion { number: 0, switch: switch("hotstuff", 1_000_000), cancel: false };
     let approve =
         |member| (member, motion.approve(Generation::first(&network), &KEYS.key(TestKey::Operator(member))));
@@ -78,7 +78,7 @@ struct Certified {
 impl Certified {
     fn new(genesis: Genesis) -> Self {
         let accounts = (0..8).map(|id| genesis.account(AccountId(id)).unwrap());
-        let (ledger, epochs) = (Ledger::new(&genesis, accounts, PROTOCOLS), EpochChain::new(&genesis));
+        let (ledger, epochs) = (Ledger::new(&genesis, accounts), EpochChain::new(&genesis));
         Self { anchor: epochs.current().origin(), now: genesis.time, genesis, ledger, epochs }
     }
 
