@@ -23,7 +23,7 @@ pub fn is_of_generation(content: &Content, epoch: &EpochConfig) -> bool {
 /// For a submission that has authority. Only the keys of accounts have fences.
 pub fn is_fenced(content: &Content, account: impl Fn(AccountId) -> Option<Account>) -> bool {
     let (Some(signed), Scope::Account(actor)) = (content.terms.fence, content.scope()) else { return false };
-    account(actor).map(|_| 0).is_some_and(|fence| signed < fence)
+    account(actor).map(|actor| actor.fence).is_some_and(|fence| signed < fence)
 }
 
 impl State {

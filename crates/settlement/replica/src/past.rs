@@ -138,7 +138,7 @@ fn read_snapshot(listed: &Listed, file: &SnapshotFile, accounts: &mut Accounts) 
     };
     for (id, account) in accounts {
         *account = AnyLedger::account_in_snapshot(listed.is_before_upgrade, *id, &mut piece)
-            .map_err(|error| error.in_file(file))?;
+            .map_err(|error: Unreadable| error.in_file(file))?;
     }
     Ok(())
 }

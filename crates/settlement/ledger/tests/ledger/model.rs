@@ -399,7 +399,7 @@ impl Model {
                 return Err(Outcome::WeakKey);
             }
             OpenAccount { key } => {
-                self.accounts.push(Account { member, key, balance: 0, frozen: false });
+                self.accounts.push(Account::new(member, key, 0));
                 return Err(Outcome::Opened(AccountId(self.accounts.len() as u32 - 1)));
             }
             FreezeAccount { account, frozen } => self.held(member, account)?.frozen = frozen,

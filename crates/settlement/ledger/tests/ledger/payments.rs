@@ -152,5 +152,6 @@ fn a_proof_serves_no_other_leaf_and_cannot_hide_an_account() {
     let refused = Err(ProofError::WrongState { height: Height(1) });
     assert_eq!(proof.check(AccountId(33), &header), refused);
     assert_eq!(proof.check(AccountId(1 + ACCOUNTS_MAX), &header), refused);
-    assert_eq!(AccountProof { leaves: None, ..proof }.check(AccountId(1), &header), refused);
+    let AccountProof::Tables { summary, .. } = proof else { panic!("a new proof has the new form") };
+    assert_eq!(AccountProof::Tables { summary, leaves: Vec::new() }.check(AccountId(1), &header), refused);
 }

@@ -16,6 +16,11 @@ use crate::workload::Workload;
 const ACCOUNT_COUNTS: [u32; 5] = [0, 14, 1_022, 4_090, 8_190];
 const SMALL: Capacity = Capacity {
     accounts: ACCOUNTS_MAX,
+    accounts_per_day: Allowance { own: 40, pool: 20_000 },
+    keys: Allowance { own: 4, pool: 4 },
+    short_holds: Allowance { own: 8, pool: 12 },
+    long_holds: Allowance { own: 4, pool: 2 },
+    releases_per_proposal: limits::PROPOSAL_RELEASES_MAX,
     ids: 300,
     ids_reserved_per_second: 8,
     names: NameLimits { own: 1, account_max: 4, member_share: 5, pool: 3, orders: 1 },
