@@ -28,7 +28,7 @@ impl AccountsFile<'_> {
 impl Layout for AccountsFile<'_> {
     type Record = Account;
 
-    const REQUIRED: &[&str] = &["key", "balance"];
+    const REQUIRED: &'static [&'static str] = &["key", "balance"];
     const IS_NUMBERED: bool = true;
 
     fn records(&self) -> &'static str {

@@ -1,7 +1,7 @@
 //! Amounts, names, references and times as people write them.
 
 use switchyard_types::limits::{NAME_BYTES_MAX, REFERENCE_BYTES_MAX};
-use switchyard_types::{AccountId, PublicKey, Timestamp};
+use switchyard_types::{AccountId, Currency, PublicKey, Timestamp};
 
 use crate::failure::Failure;
 

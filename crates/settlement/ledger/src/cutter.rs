@@ -23,7 +23,7 @@ struct OpenBlock {
 
 impl OpenBlock {
     fn after(parent: &Header, proposal: &Proposal, state: &mut State) -> Self {
-        let stamp = Stamp { height: parent.height.next(), time: proposal.block_time(parent.time) };
+        let stamp = Stamp { height: parent.height.next(), time: parent.time.max(proposal.time) };
         state.forget_ids(stamp.time);
         state.forget_holds(stamp.time);
         Self { stamp, leaves: Leaves::default(), transfers: 0 }
@@ -206,8 +206,7 @@ impl<'a> Cutter<'a> {
                 state.governance_mut().rekey(member, key, stamp.time)
             }
             MemberOrder::Switch(ref approved) => {
-                let weighed =
-                    state.governance.weigh(&approved.motion, stamp.height);
+                let weighed = state.governance.weigh(&approved.motion, stamp.height);
                 self.vote_on(member, approved, weighed, |state, motion| state.governance_mut().carry(motion))
             }
             MemberOrder::ChangeOperator(ref approved) => {
@@ -248,8 +247,7 @@ impl<'a> Cutter<'a> {
 
     fn close_block(&mut self, last_of_proposal: bool) {
         let stamp = self.block.stamp;
-        let EpochConfig { number: epoch, generation, ref protocol, .. } =
-            self.state.governance.epoch;
+        let EpochConfig { number: epoch, generation, ref protocol, .. } = self.state.governance.epoch;
         let protocol = Some(protocol.clone());
         let parent = newest(self.versions).hash();
         let ends_epoch = self.state.governance.ends_with(stamp, last_of_proposal)

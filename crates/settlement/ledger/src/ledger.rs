@@ -48,10 +48,7 @@ fn bytes_of(version: &Version) -> usize {
 impl Ledger {
     /// The ledger at block 0. `accounts` are those of `genesis`, which must have passed
     /// [`check_genesis`](crate::check_genesis).
-    pub fn new(
-        genesis: &Genesis,
-        accounts: impl Iterator<Item = Account>,
-    ) -> Self {
+    pub fn new(genesis: &Genesis, accounts: impl Iterator<Item = Account>) -> Self {
         let header = genesis.header();
         let state = State::opening(&header, Charter::new(genesis), Accounts::new(accounts));
         let origin = Epoch::after(&header).expect("the genesis names the first epoch").id;

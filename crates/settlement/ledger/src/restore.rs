@@ -35,14 +35,7 @@ impl Assembly {
     fn begin(piece: &[u8], state_root: Digest) -> Option<Self> {
         let outline = decode::<Outline>(piece).filter(|outline| outline.summary().root() == state_root)?;
         let (pages, ids, name_counts, open_name_page) = Default::default();
-        Some(Self {
-            missing: outline.parts().collect(),
-            outline,
-            pages,
-            ids,
-            name_counts,
-            open_name_page,
-        })
+        Some(Self { missing: outline.parts().collect(), outline, pages, ids, name_counts, open_name_page })
     }
 
     fn add(&mut self, piece: &[u8]) -> Option<()> {
@@ -157,8 +150,7 @@ impl PieceChecker {
 
     pub fn push(&mut self, piece: &[u8]) -> Result<(), PieceError> {
         self.0.push(piece)?;
-        let Assembly { pages, ids, name_counts, .. } =
-            self.0.assembly.as_mut().expect("a piece was taken");
+        let Assembly { pages, ids, name_counts, .. } = self.0.assembly.as_mut().expect("a piece was taken");
         pages.iter_mut().for_each(Vec::clear);
         name_counts.clear();
         // The segment taken last checks the next one.

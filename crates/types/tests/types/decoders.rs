@@ -112,7 +112,7 @@ fn commits() {
     let proposal = proposal(vec![BatchRef { id: batch.id(), source: ValidatorId(1) }], 3);
     let Handoff { header, certificate } = network.receipt().handoffs.remove(0);
     let execution = Execution {
-releases: Vec::new(),
+        releases: Vec::new(),
         proposal: proposal.id(),
         headers: vec![header],
         fates: vec![Fate::Included, Fate::Duplicate { first: Height(1) }],

@@ -109,8 +109,7 @@ impl Chain {
         let genesis = Genesis { version: version as u32, ..genesis(accounts) };
         let shelf = Arc::<Pages>::default();
         Self {
-            ledger: Ledger::new(&genesis, genesis.accounts.iter().copied())
-                .with_shelf(shelf.clone()),
+            ledger: Ledger::new(&genesis, genesis.accounts.iter().copied()).with_shelf(shelf.clone()),
             shelf,
             network: genesis.id(),
             now: genesis.time,

@@ -33,9 +33,9 @@ fn a_long_replay_computes_only_the_last_state_roots_and_every_height_reads_as_it
     let readable = ledger.live().unwrap().oldest_readable().0..=chain.tip.header.height.0;
     assert!((64..70).contains(&readable.clone().count()), "{readable:?}");
     for height in readable {
-        let summary = ledger.read(chain.watched()[0], Some(Height(height))).unwrap().proof.summary;
+        let reading = ledger.read(chain.watched()[0], Some(Height(height))).unwrap();
         let block = blocks.iter().find(|block| block.header.height.0 == height).unwrap();
-        assert_eq!(summary.root(), block.header.state_root);
+        assert_eq!(reading.proof.check(chain.watched()[0], &block.header), Ok(reading.account));
     }
 }
 
