@@ -274,7 +274,7 @@ impl Validator for Service {
         let height = request.height.unwrap_or(latest);
         let state = |account: &u32| {
             let reading = chain.ledger.read(AccountId(*account), Some(Height(height))).unwrap();
-            let Account { member, key, balance, frozen } = reading.account.unwrap();
+            let Account { member, key, balance, frozen, .. } = reading.account.unwrap();
             let balance = balance + u64::from(matches!(conduct, Conduct::Alters | Conduct::MissedRecovery));
             AccountState {
                 member: member.0.into(),
@@ -282,6 +282,7 @@ impl Validator for Service {
                 balance,
                 frozen,
                 proof: bytes(&reading.proof),
+                ..AccountState::default()
             }
         };
         let finality =

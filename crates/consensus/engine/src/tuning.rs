@@ -175,6 +175,8 @@ pub const UNAVAILABLE_AGE: Duration = ms(1000);
 /// One empty block is made in each such slot up to the end of an epoch. Their rate is thus the same on every
 /// network, and the time of a switch can be forecast.
 pub const EMPTY_BLOCK_INTERVAL: Duration = ms(50);
+/// How long after a header's deadline the leader owes the next block. Validators' estimates of block time differ by less.
+pub const DUE_BLOCK_GRACE: Duration = ms(2_000);
 
 // Chain and sync
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use switchyard_types::*;
 
 use crate::accounts::Accounts;
-use crate::cutter::{Cutter, execution_without_blocks};
+use crate::cutter::Cutter;
 use crate::names::{Fetched, Shelf, Shelved};
 use crate::shares::Capacity;
 use crate::state::{Charter, State, Version};
@@ -47,14 +47,10 @@ fn bytes_of(version: &Version) -> usize {
 
 impl Ledger {
     /// The ledger at block 0. `accounts` are those of `genesis`, which must have passed
-    /// [`check_genesis`](crate::check_genesis). A switch can name only one of `protocols`.
-    pub fn new(
-        genesis: &Genesis,
-        accounts: impl Iterator<Item = Account>,
-        protocols: &[(&str, FaultModel)],
-    ) -> Self {
+    /// [`check_genesis`](crate::check_genesis).
+    pub fn new(genesis: &Genesis, accounts: impl Iterator<Item = Account>) -> Self {
         let header = genesis.header();
-        let state = State::opening(&header, Charter::new(genesis, protocols), Accounts::new(accounts));
+        let state = State::opening(&header, Charter::new(genesis), Accounts::new(accounts));
         let origin = Epoch::after(&header).expect("the genesis names the first epoch").id;
         Self::at(state, header, origin)
     }
@@ -123,9 +119,11 @@ impl Ledger {
         self.state.book.supply(names);
 
         let epoch_ended = self.state.governance.epoch.number != self.epoch;
-        let wants_block = self.newest().header.allows_empty_successor() || proposal.round.is_decided();
+        let newest = &self.newest().header;
+        let wants_block =
+            newest.allows_empty_successor() || newest.is_due_at(proposal.time) || proposal.round.is_decided();
         let execution = if epoch_ended || batches.is_empty() && !wants_block {
-            execution_without_blocks(proposal)
+            Execution::without_blocks(proposal)
         } else {
             Cutter::new(&mut self.state, &mut self.versions, proposal, known).run(batches)
         };
@@ -137,7 +135,7 @@ impl Ledger {
 
     /// How many accounts there are after the proposal that was executed last.
     pub fn accounts_executed(&self) -> u32 {
-        self.newest().outline.accounts
+        self.newest().outline.accounts()
     }
 
     fn go_back_to(&mut self, parent: ProposalId) {

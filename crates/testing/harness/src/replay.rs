@@ -114,7 +114,7 @@ impl Replay {
 mod tests {
     use super::*;
 
-    const TEST: TestNetwork = TestNetwork { seed: 1, accounts: 2, opening_balance: 10 };
+    const TEST: TestNetwork = TestNetwork::new(1, 2, 10);
 
     fn replay() -> Replay {
         let genesis = TEST.genesis(Committee::new(1), "pbft", FaultModel::Byzantine, Timestamp(0));

@@ -13,7 +13,7 @@ pub const MEMBERS: u16 = 4;
 pub const OPENING_BALANCE: u64 = 1_000_000;
 pub const WEAK_KEY: PublicKey = PublicKey([0; 32]);
 
-const TEST: TestNetwork = TestNetwork { seed: 1, accounts: 0, opening_balance: 0 };
+const TEST: TestNetwork = TestNetwork::new(1, 0, 0);
 static KEYS: LazyLock<Vec<PublicKey>> =
     LazyLock::new(|| (0..16).map(|i| TEST.key(TestKey::Account(AccountId(i))).public_key()).collect());
 
@@ -28,12 +28,7 @@ pub fn rekey_validator(key: PublicKey) -> MemberOrder {
 }
 
 pub fn genesis(accounts: u32) -> Genesis {
-    let account = |a: u32| Account {
-        member: ValidatorId(a as u16 % MEMBERS),
-        key: key(a),
-        balance: OPENING_BALANCE,
-        frozen: false,
-    };
+    let account = |a: u32| Account::new(ValidatorId(a as u16 % MEMBERS), key(a), OPENING_BALANCE);
     let time = Timestamp(1_800_000_000_000_000);
     let genesis = TEST.genesis(Committee::new(MEMBERS.into()), "pbft", FaultModel::Byzantine, time);
     Genesis { accounts: (0..accounts).map(account).collect(), test: None, ..genesis }
@@ -114,8 +109,7 @@ impl Chain {
         let genesis = Genesis { version: version as u32, ..genesis(accounts) };
         let shelf = Arc::<Pages>::default();
         Self {
-            ledger: Ledger::new(&genesis, genesis.accounts.iter().copied(), PROTOCOLS)
-                .with_shelf(shelf.clone()),
+            ledger: Ledger::new(&genesis, genesis.accounts.iter().copied()).with_shelf(shelf.clone()),
             shelf,
             network: genesis.id(),
             now: genesis.time,
@@ -257,7 +251,7 @@ impl Chain {
     }
 
     pub fn restore(&self, tip: &Tip, pieces: impl Iterator<Item = Vec<u8>>) -> Result<Ledger, PieceError> {
-        let mut restorer = Restorer::new(&self.genesis, tip, PROTOCOLS);
+        let mut restorer = Restorer::new(&self.genesis, tip);
         for piece in pieces {
             restorer.push(&piece)?;
         }

@@ -26,7 +26,7 @@ fn busy_chain_in(version: FormatVersion) -> (Chain, Vec<Vec<u8>>) {
 fn a_wrong_piece_is_refused_and_the_right_one_still_fits() {
     let (chain, pieces) = busy_chain();
     let mut random = ChaCha8Rng::seed_from_u64(1);
-    let mut restorer = Restorer::new(&chain.genesis, &chain.tip(), PROTOCOLS);
+    let mut restorer = Restorer::new(&chain.genesis, &chain.tip());
     for (number, piece) in (0..).zip(&pieces) {
         assert!(piece.len() <= PIECE_BYTES_MAX && !restorer.is_complete());
         let refused = Err(PieceError::Wrong { piece: number });
