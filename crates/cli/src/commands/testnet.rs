@@ -1,6 +1,6 @@
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::num::{NonZeroU64, NonZeroUsize};
+use std::num::{NonZeroU32, NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -19,6 +19,7 @@ use crate::protocols;
 use crate::report::Report;
 use crate::signals::StopSignals;
 use crate::user::destination::check_replaceable;
+use crate::user::values;
 
 /// Within the network's folder, until all is written.
 const DRAFT_FOLDER: &str = ".unfinished-testnet";
@@ -39,6 +40,13 @@ pub struct Args {
     validators: Option<u16>,
     #[arg(long, value_name = "N", default_value_t = 10_000, value_parser = value_parser!(u32).range(2..))]
     accounts: u32,
+    /// Let the accounts share this many keys, which makes a large network quick to found [default: one for each]
+    #[arg(long, value_name = "N")]
+    account_keys: Option<NonZeroU32>,
+    /// Such as EUR,USD,JPY:0, where a number gives the decimal places instead of 2. Account A has the one at place
+    /// (A / validators) % count. Member 0 issues each, through its first account in it
+    #[arg(long, value_name = "CODES", value_delimiter = ',', value_parser = values::currency)]
+    currencies: Vec<(String, u8)>,
     /// Of each account, in minor units
     #[arg(long, value_name = "AMOUNT", default_value_t = OPENING_BALANCE_DEFAULT)]
     opening_balance: u64,
@@ -159,10 +167,11 @@ impl Args {
             Some(_) => (0, Timestamp(0)),
             None => (rand::random::<u32>().into(), switchyard_client::now()),
         };
-        let (accounts, opening_balance) = (self.accounts, self.opening_balance);
+        let Self { accounts, opening_balance, account_keys, .. } = *self;
         let spec = Spec {
             hosts: self.hosts.as_deref().map_or_else(|| self.loopback(), |path| self.read_hosts(path))?,
-            test: TestNetwork { seed: self.seed.unwrap_or(seed), accounts, opening_balance },
+            test: TestNetwork { seed: self.seed.unwrap_or(seed), accounts, opening_balance, account_keys },
+            currencies: self.currencies.clone(),
             protocol: self.protocol.clone(),
             model: protocols::model_of(&self.protocol)?,
             time,

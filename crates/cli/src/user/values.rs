@@ -1,7 +1,7 @@
 //! Amounts, names, references and times as people write them.
 
 use switchyard_types::limits::{NAME_BYTES_MAX, REFERENCE_BYTES_MAX};
-use switchyard_types::{AccountId, PublicKey, Timestamp};
+use switchyard_types::{AccountId, Currency, PublicKey, Timestamp};
 
 use crate::failure::Failure;
 
@@ -26,6 +26,15 @@ pub fn balance(text: &str) -> Result<u64, String> {
 /// A sum of amounts for JSON, as text if it is too large for a whole number there.
 pub fn wide(sum: u128) -> serde_json::Value {
     u64::try_from(sum).map_or_else(|_| sum.to_string().into(), Into::into)
+}
+
+/// A currency's code and its exponent, from `EUR` or `JPY:0`.
+pub fn currency(text: &str) -> Result<(String, u8), String> {
+    let (code, exponent) = text.split_once(':').unwrap_or((text, "2"));
+    let exponent = exponent.parse().ok().filter(|exponent| Currency::is_valid(code, *exponent));
+    let advice =
+        "a currency is three capital letters, and may go on with its decimal places up to 18, as in JPY:0";
+    Ok((code.into(), exponent.ok_or(advice)?))
 }
 
 pub fn account(text: &str) -> Result<AccountId, String> {

@@ -119,7 +119,7 @@ fn resident() -> String {
 fn main() {
     let millions: u64 =
         std::env::args().nth(1).map_or(16, |text| text.parse().expect("a number of millions"));
-    let test = TestNetwork { seed: 1, accounts: ACCOUNTS, opening_balance: 1 << 30 };
+    let test = TestNetwork::new(1, ACCOUNTS, 1 << 30);
     let genesis = test.genesis(Committee::new(1), "pbft", FaultModel::Byzantine, Timestamp(1 << 50));
     let (folder, account) = (tempfile::tempdir().unwrap(), genesis.account(AccountId(0)).unwrap());
     let disks = Disks::real(&folder.path().join("data"), folder.path()).unwrap();

@@ -47,7 +47,7 @@ impl AnyLedger {
     ) -> Self {
         match genesis.format_version() < FormatVersion::V3 {
             true => Self::old(genesis, legacy::Ledger::new(genesis, accounts, protocols)),
-            false => Ledger::new(genesis, accounts, protocols).into(),
+            false => Ledger::new(genesis, accounts).into(),
         }
     }
 
@@ -67,7 +67,7 @@ impl AnyLedger {
             feed(&mut restorer)?;
             return Ok(Self::old(genesis, restorer.finish().expect("every piece is there")));
         }
-        let mut restorer = live::Restorer::new(genesis, tip, protocols);
+        let mut restorer = live::Restorer::new(genesis, tip);
         feed(&mut restorer)?;
         Ok(restorer.finish().expect("every piece is there").into())
     }

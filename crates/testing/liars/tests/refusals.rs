@@ -6,7 +6,7 @@ use switchyard_node::{CONFIG_FILE, Config, Listen};
 use switchyard_types::*;
 
 fn test_genesis() -> Genesis {
-    let test = TestNetwork { seed: 1, accounts: 2, opening_balance: 1 };
+    let test = TestNetwork::new(1, 2, 1);
     test.genesis(Committee::new(4), "pbft", FaultModel::Byzantine, Timestamp(0))
 }
 

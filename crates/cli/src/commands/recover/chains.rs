@@ -206,7 +206,7 @@ mod tests {
     use super::*;
     use crate::commands::status::sample_status;
 
-    const KEYS: TestNetwork = TestNetwork { seed: 1, accounts: 1, opening_balance: 0 };
+    const KEYS: TestNetwork = TestNetwork::new(1, 1, 0);
 
     /// The first epoch has ended with block 1, in `round`, and with so many new keys.
     fn answer(height: u64, round: u64, new_keys: u8) -> Answer {

@@ -11,8 +11,8 @@ use crate::mempool::deadline::Work;
 use crate::mempool::{Outlook, Progress};
 use crate::sync::fetcher::take_request;
 use crate::tuning::{
-    BUSY_DISK_WAIT, FREEZE_SLACK, PIECES_FIRST, ROUND_TRIP_MIN, START_GRACE, START_GRACE_PER_VALIDATOR,
-    STRAIN_IGNORED,
+    BUSY_DISK_WAIT, DUE_BLOCK_GRACE, FREEZE_SLACK, PIECES_FIRST, ROUND_TRIP_MIN, START_GRACE,
+    START_GRACE_PER_VALIDATOR, STRAIN_IGNORED,
 };
 use crate::wire::{Holdings, Overdue, Request};
 
@@ -86,7 +86,8 @@ impl Core {
                 || self.outbox.disk_wait(self.now) > BUSY_DISK_WAIT,
             is_strained: self.peers.usual_strain(self.now) > STRAIN_IGNORED,
             lacks_pieces: self.router.last_missed.is_some_and(|at| self.now - at < PIECES_FIRST),
-            block_due_after: (self.chain.tip.wants_successor() && !is_ending).then_some(proposals.0),
+            block_due_after: (self.is_block_due(&self.chain.tip, DUE_BLOCK_GRACE) && !is_ending)
+                .then_some(proposals.0),
         }
     }
 
@@ -205,7 +206,7 @@ impl Core {
         if has_quorum && self.chain.epochs.current().config.model == FaultModel::Byzantine {
             let block = Owed { work: Work::Block(tip.height.0), origin: None, backlog_bytes: 0 };
             owed = self.mempool.owed(outlook);
-            owed.extend((tip.wants_successor() && !self.is_behind()).then_some(block));
+            owed.extend((self.is_block_due(tip, DUE_BLOCK_GRACE) && !self.is_behind()).then_some(block));
         }
         let sync_time = self.outbox.disk_wait(self.now).max(self.peers.sync_time());
         // A job waits for a core as a vote waits for the disk, and no other leader would shorten either wait.

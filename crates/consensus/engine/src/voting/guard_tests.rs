@@ -4,7 +4,7 @@ use switchyard_types::*;
 
 use super::guard::Guard;
 
-const KEYS: TestNetwork = TestNetwork { seed: 1, accounts: 4, opening_balance: 1 };
+const KEYS: TestNetwork = TestNetwork::new(1, 4, 1);
 const ME: ValidatorId = ValidatorId(2);
 
 struct Signer {

@@ -102,8 +102,9 @@ fn state(
 ) -> Result<AccountState, Refusal> {
     let missing =
         || Refusal::new(Cause::NotFound, height.0, format!("there is no account {id} at height {height}"));
-    let Account { member, key, balance, frozen } = account.ok_or_else(missing)?;
-    Ok(AccountState { member: member.0.into(), key: Bytes::copy_from_slice(&key.0), balance, frozen, proof })
+    let Account { member, key, balance, frozen, currency, held, fence } = account.ok_or_else(missing)?;
+    let (member, key, currency) = (member.0.into(), Bytes::copy_from_slice(&key.0), currency.0.into());
+    Ok(AccountState { member, key, balance, frozen, proof, currency, held, fence })
 }
 
 pub(super) async fn finality(context: &Arc<Context>, height: Height) -> Result<Bytes, Refusal> {

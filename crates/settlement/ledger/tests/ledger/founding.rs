@@ -59,7 +59,7 @@ fn accounts_need_a_member_a_strong_key_and_a_total_that_fits() {
 
 #[test]
 fn a_test_network_has_the_same_limits() {
-    let test = |accounts, opening_balance| Some(TestNetwork { seed: 1, accounts, opening_balance });
+    let test = |accounts, opening_balance| Some(TestNetwork::new(1, accounts, opening_balance));
     let derived = |test| refusal(|genesis| (genesis.accounts, genesis.test) = (Vec::new(), test));
     assert_eq!(refusal(|genesis| genesis.test = test(1, 1)), GenesisError::ListedTestAccounts);
     assert_eq!(derived(test(u32::MAX, 0)), GenesisError::AccountCount { count: u32::MAX as usize });

@@ -18,6 +18,9 @@ use crate::sorted::{Label, Sorted, SortedWriter};
 /// What reading a block costs beside its transfers, in transfers.
 const BLOCK_WEIGHT: usize = 20;
 
+/// Marks the blocks that may change accounts without naming them, by raising a fence or by opening in bulk.
+pub(crate) const ANY_ACCOUNT: AccountId = AccountId(u32::MAX);
+
 pub struct Activity {
     disk: Arc<dyn Disk>,
     network: NetworkId,
@@ -189,6 +192,8 @@ impl Activity {
 fn touched(entry: &Entry) -> impl Iterator<Item = AccountId> {
     let content = &entry.submission.content;
     let amended = match (&content.action, &entry.outcomes[..]) {
+        (Action::Member { order: MemberOrder::OpenAccounts { .. }, .. }, [Outcome::Opened(_)])
+        | (Action::Account { .. }, [Outcome::Settled]) => Some(ANY_ACCOUNT),
         (_, [Outcome::Opened(account)]) => Some(*account),
         (
             Action::Member {
@@ -199,5 +204,5 @@ fn touched(entry: &Entry) -> impl Iterator<Item = AccountId> {
         ) => Some(*account),
         _ => None,
     };
-    content.transfers().iter().flat_map(|transfer| [transfer.from, transfer.to]).chain(amended)
+    content.lines().flat_map(LineRef::accounts).chain(amended)
 }
