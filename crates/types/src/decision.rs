@@ -4,8 +4,6 @@
 //! A decision stands for one empty proposal, which ends the epoch. Validators seal that proposal, whether or
 //! not they may vote, so the epoch ends in an ordinary handoff, and checkers of receipts need know no more.
 
-use std::time::Duration;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use switchyard_crypto::{HashDomain, Purpose};
@@ -16,11 +14,6 @@ const DECISION: HashDomain = HashDomain::new("switchyard 2 decision");
 const START: HashDomain = HashDomain::new("switchyard 2 start");
 /// Each generation that a decision comes after counts as so many attempts.
 const ATTEMPTS_PER_GENERATION: u32 = 1 << 12;
-/// Releases up to 0.5.0 used the rounds below this, by whatever the drafter's clock said.
-const RANKED_ROUND_MIN: u64 = 3 << 62;
-/// Nothing proves how far lost blocks took a block time that was ahead. It gains this much in two hours of payments, or
-/// in one while the clocks are still fast.
-pub const LOSS_LEAP: Duration = Duration::from_secs(3600);
 
 /// The furthest that a validator has come: its highest seal that may yet be certified, or else its newest
 /// certified proposal. Among validators with one certified chain, the greatest extends what any has sealed
@@ -162,41 +155,5 @@ impl Decision {
             memo: self.loss().map_or_else(|| encode(&DECISION.hash_value(self)), |loss| encode(&loss)),
             batches: Vec::new(),
         })
-    }
-}
-
-impl Proposal {
-    /// What the id of an era that it begins rests on, given the hash of the block before the epoch's last.
-    /// Decisions on one base make the same block, so that validators which they have split can agree. But one that
-    /// accepts loss may give up an earlier recovery from that very base, and must begin another era than that did.
-    pub fn era_seed(&self, parent: &Digest) -> Digest {
-        if self.accepts_loss() { self.id() } else { *parent }
-    }
-
-    fn accepts_loss(&self) -> bool {
-        self.round.is_decided() && self.memo.len() > size_of::<Digest>()
-    }
-
-    /// For a decision that accepts loss, its rank, which is no less than the time when it was drafted. A quorum of
-    /// validators had lost the later blocks by then, so the chain that it gives up had ended.
-    pub fn loss_accepted_at(&self) -> Option<Timestamp> {
-        let rank = self.round.0.checked_sub(RANKED_ROUND_MIN).filter(|_| self.round.attempt().is_none());
-        rank.filter(|_| self.accepts_loss()).map(Timestamp)
-    }
-
-    /// The time of its blocks, after a block of time `parent`. If that is later than the date of an accepted loss, block
-    /// time was ahead of the clocks, and so were the undone ids. It then leaps past them.
-    pub fn block_time(&self, parent: Timestamp) -> Timestamp {
-        let is_dated_loss = self.accepts_loss() && self.time != Timestamp(0);
-        if is_dated_loss && parent > self.time { parent + LOSS_LEAP } else { parent.max(self.time) }
-    }
-
-    /// The least number that an account may be opened under after it. Releases up to 0.5.0 named none.
-    pub fn next_account(&self) -> u32 {
-        if let Some(loss) = self.loss() {
-            return loss.next_account;
-        }
-        let named = self.memo.get(size_of::<Digest>()..).filter(|_| self.round.is_decided());
-        named.and_then(|bytes| bytes.try_into().ok()).map_or(0, u32::from_le_bytes).min(ACCOUNTS_MAX)
     }
 }

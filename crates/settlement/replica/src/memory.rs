@@ -111,15 +111,13 @@ impl Memory {
             }
             encode(&kept.stored)
         };
-        let write = || {
-            let file = self.disk.draft(DRAFT, &self.network)?;
-            file.write(
-                Preamble::BYTES as u64,
-                &[&crc32fast::hash(&stored).to_le_bytes()[..], &stored].concat(),
-            )?;
-            self.disk.publish(&*file, DRAFT, FILE)
-        };
-        write().inspect_err(|_| self.kept.lock().is_unsaved = true)
+        self.write(&stored).inspect_err(|_| self.kept.lock().is_unsaved = true)
+    }
+
+    fn write(&self, stored: &[u8]) -> Result<(), StoreError> {
+        let file = self.disk.draft(DRAFT, &self.network)?;
+        file.write(Preamble::BYTES as u64, &[&crc32fast::hash(stored).to_le_bytes()[..], stored].concat())?;
+        self.disk.publish(&*file, DRAFT, FILE)
     }
 }
 
@@ -135,4 +133,23 @@ fn read(disk: &dyn Disk, genesis: &Genesis) -> Option<Kept> {
     let stored = Stored { handoffs, accounts, decisions: borsh::from_slice(rest).unwrap_or_default() };
     let epochs = EpochChain::new(genesis).branch(&stored.handoffs).ok()?;
     Some(Kept { epochs: Some(epochs), stored, is_unsaved: false })
+}
+
+#[cfg(test)]
+mod tests {
+    use switchyard_store::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_decision_of_an_earlier_release_costs_the_file_nothing_else() {
+        let keys = TestNetwork::new(1, 1, 0);
+        let genesis = keys.genesis(Committee::new(4), "pbft", FaultModel::Byzantine, Timestamp(0));
+        let disks = Disks::memory(&MemoryDisk::new(), &MemoryDisk::new());
+        // Such a decision began with its rank.
+        let stored = encode(&(Handoffs::default(), 5000_u32, vec![1_800_000_000_000_000_u64]));
+        Memory::open(&disks, &genesis).write(&stored).unwrap();
+        let memory = Memory::open(&disks, &genesis);
+        assert_eq!((memory.epochs().is_some(), memory.accounts()), (true, 5000));
+    }
 }
