@@ -76,6 +76,8 @@ pub(crate) struct Shared {
     timeout: Duration,
     /// See [`Client::learn_generation`].
     pub asked_generation: std::sync::Once,
+    /// Held during [`Client::look_for_recovery`].
+    pub recovery_look: Arc<tokio::sync::Mutex<()>>,
     /// See [`Client::connect_for_roll`].
     pub roll_connected: tokio::sync::OnceCell<()>,
     /// By id, and so oldest first. See [`Error::refusal_for_now`].
@@ -124,6 +126,7 @@ impl Client {
             roll: Arc::default(),
             timeout: options.timeout,
             asked_generation: std::sync::Once::new(),
+            recovery_look: Arc::default(),
             roll_connected: Default::default(),
             refused_for_now: Mutex::default(),
             reads: Arc::new(Health::new(committee, READ_WAIT_ASSUMED)),

@@ -139,6 +139,31 @@ impl Client {
         terms.not_after.is_none_or(|deadline| self.id_time() <= deadline)
     }
 
+    /// Raises the fence of the key that owns `account`, and returns the new number with the order's receipt. No later block
+    /// includes a submission of that key which has signed a lower number. Two callers never get the same one.
+    pub async fn raise_fence(
+        &self,
+        keys: &dyn Keys,
+        account: AccountId,
+    ) -> Result<(u64, Confirmation), Error> {
+        let mut fence = self.account(account, None).await?.1.fence;
+        loop {
+            let number = fence.saturating_add(1);
+            let order = Action::Account { account, order: AccountOrder::RaiseFence { number } };
+            // The order signs the old number, so it is itself fenced off if another caller is first.
+            let terms = Terms { fence: Some(fence), ..self.terms() };
+            match self.pay_unnamed(keys, terms, &order, &[], |_| Ok(())).await {
+                Ok(receipt) if receipt.outcomes()[0].is_success() => return Ok((number, receipt)),
+                Ok(receipt) => return Err(Error::Rejected { outcome: receipt.outcomes()[0] }),
+                Err(error) if error.is_refusal(Cause::Expired) => {
+                    let raised = self.account(account, None).await?.1.fence;
+                    fence = Some(raised).filter(|raised| *raised > fence).ok_or(error)?;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
     fn has_heard_generation(&self) -> bool {
         self.shared.asked_generation.is_completed() || self.height_seen() > Height(0)
     }

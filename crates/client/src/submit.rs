@@ -33,8 +33,6 @@ const SERIES_BYTES_AHEAD: usize = 2 << 20;
 const BULK_BYTES_MIN: usize = 16 << 10;
 /// A call that has taken longer asks the witnesses even about a new submission, as a recovery may have come meanwhile.
 const RECEIPT_DELAY_MAX: Duration = Duration::from_secs(5);
-/// A call that has used up its timeout takes this long at most to look for a recovery.
-const LOOK_WAIT_MAX: Duration = Duration::from_secs(1);
 
 /// A submission within the limits, ready to go to any validator.
 struct Outgoing {
@@ -243,10 +241,18 @@ impl Client {
             }
             // Validators say so of a generation that they do not know, which may be one that has been given up.
             Error::Unknown { last: Some(Behind), .. } => {
-                self.with_timeout(LOOK_WAIT_MAX.min(self.timeout)).latest_header().await.ok();
+                self.look_for_recovery();
                 error
             }
             error => error,
+        }
+    }
+
+    /// It runs in the background, since the call that has prompted it has used up its timeout.
+    fn look_for_recovery(&self) {
+        if let Ok(turn) = self.shared.recovery_look.clone().try_lock_owned() {
+            let client = self.clone();
+            tokio::spawn(async move { drop((client.latest_header().await, turn)) });
         }
     }
 
@@ -271,6 +277,7 @@ impl Client {
         plan: Plan,
         mut send: impl FnMut(ValidatorId) -> Ticket,
     ) -> Result<Confirmation, Error> {
+        // One for another network is left to the validators, whose `bad_signature` invites no new signing.
         if let Some(mark) = outgoing.content.terms.generation.filter(|mark| *mark != self.generation().mark())
             && Submission::read(&mut &outgoing.bytes[..])
                 .is_ok_and(|read| read.is_signed_for(self.network_id()))

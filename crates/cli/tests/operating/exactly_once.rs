@@ -111,7 +111,7 @@ impl World {
             4 => drop(self.pay_unnamed(&client, self.unnamed.choose(rng).unwrap()).await),
             5 | 6 => {
                 let end = rng.random_range(1..=job.action().weight());
-                let (name, action) = job.cut(rng.random_range(0..end)..end);
+                let Ok((name, action)) = job.cut(rng.random_range(0..end)..end) else { return };
                 let clock = Timestamp(now().0 - 70_000_000 + rng.random_range(0..85_000_000));
                 let id = SubmissionId::new(clock, &rng.random());
                 let content = Content { id, terms: client.terms(), name: Some(name), action };
@@ -142,7 +142,10 @@ impl World {
     }
 
     async fn finish(&self) {
-        let pay = async |job| self.veteran.pay_list(self.sender(false), job).await.map(drop).unwrap();
+        let pay = async |job| {
+            let results = self.veteran.pay_list(self.sender(false), job).await.unwrap();
+            assert!(results.stopped_by.is_none(), "{results:?}");
+        };
         join_all(self.jobs.iter().map(pay)).await;
         self.replay_all().await;
         for results in

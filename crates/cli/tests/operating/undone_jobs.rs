@@ -44,6 +44,49 @@ fn a_retried_invoice_is_paid_once_whether_a_loss_undoes_its_retry_or_its_refusal
     assert_eq!(thaw_and_pay(&doomed), ["frozen", "settled"]);
 }
 
+/// Pays the payment of these `signings` without a name, and adds any new one to them.
+async fn pay_unnamed(client: &Client, signings: &mut Vec<Submission>) -> SubmissionId {
+    let (stored, keys) = (signings.clone(), client.network().genesis.test.unwrap());
+    let keep = |signing: &Submission| {
+        signings.push(signing.clone());
+        Ok(())
+    };
+    client.pay_unnamed(&keys, client.terms(), &stored[0].content.action, &stored, keep).await.unwrap().id()
+}
+
+#[test]
+fn an_expired_signing_is_found_again_if_a_second_recovery_returns_to_its_chain() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _inside = runtime.enter();
+    let mut doomed = Doomed::start();
+    let (client, from, to) = (connect(&doomed), AccountId(10), AccountId(20));
+    let key = client.network().genesis.test.unwrap().key(TestKey::Account(from));
+    let action = Action::Transfers(vec![Transfer { from, to, amount: 5, reference: String::new() }]);
+    let mut signings = vec![client.sign(&key, None, action)];
+    let first = runtime.block_on(pay_unnamed(&client, &mut signings));
+    let height = doomed.pay(2)["height"].clone();
+    doomed.await_height(&height);
+    doomed.net.processes.kill_all();
+    let rename = |doomed: &Doomed, from: String, to: String| {
+        std::fs::remove_dir_all(doomed.net.folder.path(&to)).ok();
+        std::fs::rename(doomed.net.folder.path(&from), doomed.net.folder.path(to)).unwrap();
+        std::fs::create_dir(doomed.net.folder.path(from)).unwrap();
+    };
+    ALL.iter().for_each(|v| rename(&doomed, format!("validator-{v}/data"), format!("first-chain-{v}")));
+    doomed.recover(&ALL);
+    assert_ne!(runtime.block_on(pay_unnamed(&client, &mut signings)), first);
+
+    doomed.net.processes.kill_all();
+    ALL.iter().for_each(|v| rename(&doomed, format!("first-chain-{v}"), format!("backup-{v}")));
+    doomed.restore(&ALL);
+    await_stall_from(&doomed.net.folder, &ALL, &height);
+    doomed.run("recover propose second.json --accept-loss").done();
+    approve(&doomed.net.folder, "recover approve second.json");
+    doomed.run("recover submit second.json").done();
+    assert_eq!(runtime.block_on(pay_unnamed(&client, &mut signings)), first);
+    assert_eq!((gained(&doomed, 20), signings.len()), (5, 2));
+}
+
 /// The recovery keeps the first payment and undoes the second, whose payer's clock was fast.
 #[test]
 fn a_payment_without_a_name_is_signed_anew_after_a_recovery_only_if_that_has_undone_it() {
@@ -66,14 +109,7 @@ fn a_payment_without_a_name_is_signed_anew_after_a_recovery_only_if_that_has_und
     for (first, signings) in [(kept, 1), (undone, 2)] {
         let mut stored = vec![first.clone()];
         for client in [connect(&doomed), client.clone()] {
-            let so_far = stored.clone();
-            let keep = |signing: &Submission| {
-                stored.push(signing.clone());
-                Ok(())
-            };
-            runtime
-                .block_on(client.pay_unnamed(&key, client.terms(), &first.content.action, &so_far, keep))
-                .unwrap();
+            runtime.block_on(pay_unnamed(&client, &mut stored));
         }
         assert_eq!(runtime.block_on(client.submit(&first, None)).is_ok(), signings == 1);
         assert_eq!(stored.len(), signings);
@@ -93,7 +129,7 @@ async fn submit_half(client: &Client, payer: u32, part: usize) -> Result<(), Err
     let lines =
         |count| Action::Transfers(vec![Transfer { from, to, amount: 1, reference: String::new() }; count]);
     let key = client.network().genesis.test.unwrap().key(TestKey::Account(from));
-    let (name, action) = Job::of("wages", lines(2)).cut(part..part + 1);
+    let (name, action) = Job::of("wages", lines(2)).cut(part..part + 1)?;
     client.submit(&client.sign(&key, Some(name), action), None).await.map(drop)
 }
 
@@ -219,7 +255,7 @@ fn a_job_is_finished_although_its_refused_lines_were_paid_after_a_recovery_that_
     let mut lines: Vec<_> = [20, 20].into_iter().chain([21].repeat(part - 1)).map(pay).collect();
     lines[1].reference = "May".into();
     let key = client.network().genesis.test.unwrap().key(TestKey::Account(from));
-    let (name, action) = Job::new("wages", lines).cut(0..part);
+    let (name, action) = Job::new("wages", lines).cut(0..part).unwrap();
     let first = client.sign(&key, Some(name), action);
     runtime.block_on(client.submit(&first, None)).unwrap();
     let height = folder.run("account unfreeze 20").done()["height"].clone();

@@ -1,5 +1,6 @@
 //! Payments that settle only before a deadline, behind a fence, all together, or after a refusal.
 
+use futures_util::future::try_join_all;
 use switchyard_client::{Cause, Job};
 use switchyard_types::*;
 
@@ -23,6 +24,42 @@ fn a_missed_deadline_is_reported_only_after_a_later_block_and_hides_no_earlier_r
         let receipt =
             client.receipt(Scope::Account(AccountId(1)), &Lookup::Id(again.results[0].id)).await.unwrap();
         assert!(receipt.entry().submission.content.terms.not_after > Some(receipt.header().time));
+    });
+}
+
+#[test]
+fn nothing_that_was_signed_behind_a_fence_settles_once_that_is_raised() {
+    Firm::run(async |firm @ Firm { client, key, .. }| {
+        let raised = try_join_all([1, 3, 1].map(|account| client.raise_fence(key, AccountId(account)))).await;
+        let mut numbers: Vec<_> = raised.unwrap().into_iter().map(|(number, _)| number).collect();
+        numbers.sort();
+        assert_eq!(numbers, [1, 2, 3]);
+        let job = Job::of("rent", action_of([(3, 20, 5)]));
+        assert!(client.pay(key, &job.clone().fence(2)).await.unwrap_err().is_refusal(Cause::Expired));
+        assert!(!client.pay(key, &job.fence(3)).await.unwrap().is_repeat());
+        assert_eq!(firm.gained(20), 5);
+    });
+}
+
+#[test]
+fn a_rerun_of_a_job_finds_the_hold_that_it_has_placed() {
+    Firm::run(async |firm @ Firm { client, key, .. }| {
+        let transfer = Transfer { from: AccountId(1), to: AccountId(3), amount: 5, reference: String::new() };
+        let until = client.id_time() + limits::ID_LATE_MAX;
+        let job = Job::new(
+            "fee and hold",
+            [transfer.clone().into(), Line::new(Operation::Hold { until }, transfer.clone())],
+        );
+        let first = client.pay(key, &job).await.unwrap().results[0];
+        let hold =
+            client.hold_placed_by(transfer.from, &client.payment(&job).await.unwrap().unwrap().results[1]);
+        let accept = Job::new("accept", [Line::new(Operation::Accept { hold, held: 5 }, transfer)]);
+        let accept = accept.after(After { scope: first.scope, id: first.id });
+        for repeat in [false, true] {
+            let accepted = client.pay(key, &accept).await.unwrap();
+            assert_eq!((accepted.outcome(), accepted.is_repeat()), (Outcome::Settled, repeat));
+        }
+        assert_eq!(firm.gained(3), 10);
     });
 }
 

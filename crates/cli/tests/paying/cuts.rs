@@ -48,7 +48,7 @@ impl Firm {
     }
 
     fn sign(&self, job: &Job, lines: Range<usize>) -> Submission {
-        let (name, action) = job.cut(lines);
+        let (name, action) = job.cut(lines).unwrap();
         self.client.sign(&self.key, Some(name), action)
     }
 

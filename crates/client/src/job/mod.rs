@@ -113,9 +113,16 @@ impl Job {
     }
 
     /// The name and the action of a submission that holds these `lines`, for a program that signs its own cuts.
-    /// Panics if the job has no such lines.
-    pub fn cut(&self, lines: Range<usize>) -> (Name, Action) {
-        self.cut_at(&Vec::from_iter(lines))
+    pub fn cut(&self, lines: Range<usize>) -> Result<(Name, Action), SubmissionError> {
+        // The ledger cannot see that a submission begins inside a group, and would settle the group's end alone.
+        let is_boundary =
+            |place: usize| place == 0 || place <= self.action().weight() && !self.is_linked(place - 1);
+        if lines.is_empty() || !is_boundary(lines.start) || !is_boundary(lines.end) {
+            return Err(SubmissionError::Inconsistent {
+                reason: "a cut holds some lines of its job, and only whole linked groups",
+            });
+        }
+        Ok(self.cut_at(&Vec::from_iter(lines)))
     }
 
     /// Each actor's lines among `places` must be consecutive ones of that actor.
@@ -281,6 +288,11 @@ mod tests {
     fn a_job_that_is_empty_or_cannot_keep_a_group_whole_is_invalid() {
         let group = |lines: usize| (1..=lines).map(move |nth| line(1, nth < lines));
         assert_eq!(Job::new("a", group(1000).chain(group(1000))).check(), Ok(2));
+        let pair = Job::new("a", group(2));
+        assert_eq!(
+            [0..2, 0..1, 1..2, 2..2, 0..3].map(|lines| pair.cut(lines).is_ok()),
+            [true, false, false, false, false]
+        );
         for lines in [Vec::new(), group(1500).collect(), vec![line(1, true)]] {
             assert!(Job::new("a", lines).check().is_err());
         }

@@ -64,6 +64,7 @@ impl Chain {
             Fate::Included => Ok(height),
             Fate::Duplicate { first } => Ok(first),
             Fate::Conflict { .. } => Err(Cause::Conflict),
+            Fate::Overtaken => Err(Cause::Overtaken),
             Fate::OutOfOrder => Err(Cause::OutOfOrder),
             other => panic!("no test expects {other:?}"),
         }

@@ -90,7 +90,10 @@ async fn a_name_gets_the_first_receipt_only_for_the_same_contents() {
     let first = net.client.submit(&net.payment(5, name(0)), None).await.unwrap();
     assert_eq!(net.client.submit(&net.payment(5, name(0)), None).await.unwrap().id(), first.id());
     net.set(0, Replays);
-    assert!(net.client.submit(&net.payment(6, name(0)), None).await.unwrap_err().is_refusal(Cause::Conflict));
+    let other_job = name(0).map(|name| Name { job: [8; 16], ..name });
+    for (name, cause) in [(name(0), Cause::Overtaken), (other_job, Cause::Conflict)] {
+        assert!(net.client.submit(&net.payment(6, name), None).await.unwrap_err().is_refusal(cause));
+    }
 }
 
 #[tokio::test]
@@ -202,7 +205,7 @@ async fn a_part_that_waits_for_those_before_ends_at_its_timeout() {
     tokio::select! {
         biased;
         end = net.client.submit(&first, None) => panic!("the second part has outlasted the first: {end:?}"),
-        end = hasty.submit(&second, None) => assert!(matches!(end, Err(Error::Unavailable { .. })), "{end:?}"),
+        end = hasty.submit(&second, None) => assert!(matches!(end, Err(Error::Unknown { .. })), "{end:?}"),
     }
 }
 
@@ -248,6 +251,26 @@ async fn parts_settle_in_order_when_their_validator_fails_midway() {
         assert!(heights.len() == 20 && heights.is_sorted(), "{conduct:?}: {heights:?}");
         assert_eq!(net.chain.lock().balance(0), TEST.opening_balance - 20);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_part_that_has_signed_no_order_does_not_go_ahead_of_the_one_before() {
+    tick_while_idle();
+    let net = Fakes::start(&[Stalled]);
+    let client = net.hasty().only(ValidatorId(0));
+    for (names, received) in [([None, None], 1), ([name(0), name(1)], 1 + 2)] {
+        assert!(client.submit_in_order(&names.map(|name| net.payment(1, name)), None, drop).await.is_err());
+        assert_eq!(net.received()[0], received);
+    }
+}
+
+#[tokio::test]
+async fn liars_that_settle_a_payment_and_call_it_expired_do_not_have_it_signed_anew() {
+    let net = Fakes::start(&[SettlesAndRefuses(Cause::Expired); LIARS_MAX]);
+    let (stored, keep) = ([net.payment(5, None)], |_: &Submission| panic!("it was signed anew"));
+    let paid =
+        net.client.pay_unnamed(&TEST, net.client.terms(), &stored[0].content.action, &stored, keep).await;
+    assert_eq!(paid.unwrap().id(), stored[0].content.id);
 }
 
 #[tokio::test]

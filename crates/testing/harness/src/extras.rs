@@ -96,7 +96,7 @@ async fn pay_file(
     sleep_until(due).await;
     let (key, count) = (test.key(TestKey::Account(payer)), lines.len());
     let job = Job::new(format!("bench-{:x}", rand::random::<u128>()), lines);
-    let cut = |first| job.cut(first..count.min(first + SUBMISSION_TRANSFERS_MAX));
+    let cut = |first| job.cut(first..count.min(first + SUBMISSION_TRANSFERS_MAX)).expect("no line is linked");
     let cuts = (0..count).step_by(SUBMISSION_TRANSFERS_MAX).map(cut);
     let parts: Vec<_> = cuts.map(|(name, action)| client.sign(&key, Some(name), action)).collect();
     let mut confirmed = 0;
