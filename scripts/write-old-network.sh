@@ -4,12 +4,15 @@
 #
 # usage: write-old-network.sh OLD_BINARY LAST_PROTOCOL ARCHIVE.tar.xz [TRANSFERS_PER_SECOND]
 # With LAPSE=1 it only pays, kills a job, and lets nine days pass so that the release forgets the names.
-# With PROGRAM=1 a program begins two lists with several payers. That needs a PYTHON that has the project's client.
+# With PROGRAM=1 a program begins two lists with several payers. That needs a PYTHON that has the client of release 0.6.0.
+# With JOBS=1, for release 0.4.0 or later, that program runs, a file is paid and another is cut short. RECOVER=1 then adds a
+# recovery that accepts a loss. PRUNE_UNDER=BINARY instead goes on under that release, until it has pruned all of those blocks.
+# PORT is the first of the 12 ports to use.
 set -euo pipefail
 old=$(realpath "$1") last=$2 archive=$(realpath "$3") rate=${4:-300}
 folder=$(mktemp -d)
 cd "$folder"
-trap 'kill -9 $(jobs -p) 2>/dev/null || true; rm -rf "$folder"' EXIT
+trap 'kill -9 $(jobs -pr) 2>/dev/null || true; rm -rf "$folder"' EXIT
 
 # A chain from the past can be continued on any later day.
 export LD_PRELOAD=$(faketime now printenv LD_PRELOAD) FAKETIME=${AGE:--800d} FAKETIME_DONT_FAKE_MONOTONIC=1
@@ -17,24 +20,32 @@ export SWITCHYARD_NET=.
 
 start() { "$old" node --config validator-"$1"/*.toml 2>>log & validators[$1]=$!; }
 await_voters() { until "$old" status --json | jq -e '[.validators[].state] == ["voting","voting","voting","voting"]' >/dev/null; do sleep 0.2; done; }
+start_all() { for validator in 0 1 2 3; do start $validator; done; await_voters; }
+kill_all() { kill -9 $(jobs -pr) 2>/dev/null || true; wait 2>/dev/null; }
+repeat_line() { awk -v count="$1" -v text="$2" 'BEGIN { print "from,to,amount,reference"; for (line = 0; line < count; line++) print text }'; }
 pay() { "$old" transfer --from 2 --to 3 --amount 1 --name "$1" --receipt "receipts/$1" >/dev/null 2>&1; }
 pack() {
-  kill -9 "${validators[@]}" $(jobs -p) 2>/dev/null || true
+  kill_all
   sleep 0.5
   rm -f validator-*/data/spare
-  tar --create --owner 0 --group 0 genesis.json receipts validator-*/{data,mark} | xz -9 >"$archive"
+  tar --create --owner 0 --group 0 genesis.json receipts validator-*/{data,mark} $(find validator-* -name epochs) | xz -9 >"$archive"
+}
+pack_under_load() {
+  "$old" bench --rate "$rate" --seconds 10 --warm-up 0 >/dev/null 2>&1 &
+  (for ((count = 0; ; count++)); do pay "loaded-$count" || break; done) &
+  sleep 2
+  pack
 }
 
-port=$((20000 + RANDOM % 800 * 12))
+port=${PORT:-$((20000 + RANDOM % 800 * 12))}
 for validator in 0 1 2 3; do echo "127.0.0.1:$((port + 3 * validator))"; done >hosts
 others=$(printf '%s\n' raft hotstuff pbft | grep -vx "$last")
 "$old" testnet --dir . --hosts hosts --accounts 100 --protocol "${others%%$'\n'*}" >/dev/null
 mkdir receipts
-for validator in 0 1 2 3; do start $validator; done
-await_voters
+start_all
 pay first
 
-if [ -n "${PROGRAM:-}" ]; then
+run_program() {
   key=$("$PYTHON" -c 'from switchyard import SecretKey; print(SecretKey(bytes([7] * 32)).public_key.hex())')
   for payer in 1 3; do "$old" account rekey $payer --public-key "$key" >/dev/null; done
   "$PYTHON" - <<'END'
@@ -50,28 +61,71 @@ for label, lines in ("wages", wages), ("short", short):
     content = Content(new_id(), Name.of_job(label, lines), lines[:2000])
     door.Submit(api.SubmitRequest(submission=Submission.sign(network, key, content).encode()))
 END
+}
+
+pay_file_and_cut_another() {
+  printf 'from,to,amount\n5,7,10\n6,7,20\n' >wages.csv
+  "$old" submit wages.csv --name wages >/dev/null
+  repeat_line 100000 8,9,1, >cut.csv
+  "$old" submit cut.csv --name cut >/dev/null &
+  until [ "$("$old" balance 9 --json | jq .balance)" != 1000000000 ]; do :; done
+  kill_all
+}
+
+if [ -n "${PROGRAM:-}" ]; then
+  run_program
   pay last
   pack
   exit
 fi
 
 if [ -n "${LAPSE:-}" ]; then
-  printf 'from,to,amount\n5,7,10\n6,7,20\n' >wages.csv
-  "$old" submit wages.csv --name wages >/dev/null
-  awk 'BEGIN { print "from,to,amount"; for (line = 0; line < 100000; line++) print "8,9,1" }' >cut.csv
-  "$old" submit cut.csv --name cut >/dev/null &
-  until [ "$("$old" balance 9 --json | jq .balance)" != 1000000000 ]; do :; done
-  kill -9 "${validators[@]}" $!
-  wait
+  pay_file_and_cut_another
   FAKETIME=$((${FAKETIME%d} + 9))d
-  for validator in 0 1 2 3; do start $validator; done
-  await_voters
+  start_all
   pay ninth-day
   pack
   exit
 fi
 
-awk 'BEGIN { print "from,to,amount"; for (line = 0; line < 250000; line++) print "0,1,1" }' >payments.csv
+if [ -n "${JOBS:-}" ]; then
+  run_program
+  pay_file_and_cut_another
+  if [ -n "${RECOVER:-}" ]; then
+    for validator in validator-*; do cp -r $validator/data $validator/backup; done
+    start_all
+    "$old" account open --member 0 --public-key "$key" >/dev/null
+    pay undone
+    rm receipts/undone
+    sleep 1
+    kill_all
+    for validator in validator-*; do rm -r $validator/data; mv $validator/backup $validator/data; done
+    for validator in 0 1 2 3; do start $validator; done
+    until "$old" recover propose decision.json --accept-loss >/dev/null; do sleep 1; done
+    for member in 0 1 2; do "$old" recover approve decision.json --member $member >/dev/null </dev/null; done
+    "$old" recover submit decision.json >/dev/null
+    await_voters
+  elif [ -n "${PRUNE_UNDER:-}" ]; then
+    old=$PRUNE_UNDER
+    sed -i '1i prune_after_seconds = 1' validator-*/config.toml
+    # Each round fills a segment of the log, and leads to a snapshot.
+    repeat_line 320000 0,1,1,a-reference-that-fills-the-log-soon >filler.csv
+    for round in 1 2 3 4; do
+      kill_all
+      FAKETIME=$((${FAKETIME%d} + 1))d
+      start_all
+      pay "round-$round"
+      [ $round = 4 ] || "$old" submit filler.csv --name "filler-$round" >/dev/null
+      sleep 3
+    done
+  else
+    start_all
+  fi
+  pack_under_load
+  exit
+fi
+
+repeat_line 250000 0,1,1, >payments.csv
 "$old" submit payments.csv --name many --results results.csv >/dev/null
 for protocol in "${others##*$'\n'}" "$last"; do
   "$old" switch now --to "$protocol" --in-blocks 5 >/dev/null
@@ -87,7 +141,4 @@ until [ "$(ls validator-*/data/*.snapshot 2>/dev/null | wc -l)" -ge 3 ]; do
   sleep 2
 done
 
-"$old" bench --rate "$rate" --seconds 10 --warm-up 0 >/dev/null 2>&1 &
-(for ((count = 0; ; count++)); do pay "loaded-$count" || break; done) &
-sleep 2
-pack
+pack_under_load
