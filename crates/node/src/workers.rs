@@ -291,6 +291,9 @@ impl Worker {
             }
             room.lock().download_bytes = chores.buffered_bytes();
             room.lock().awaited = chores.awaited();
+            if let Some(step) = chores.take_import_step() {
+                self.mailbox.post(Letter::Input(Input::Import(step)));
+            }
             if chores.take_progress() {
                 self.mailbox.post(Letter::Input(Input::Downloading));
             }

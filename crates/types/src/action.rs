@@ -21,6 +21,8 @@ pub enum Action {
     Lines(Vec<Line>),
     /// Signed by the account's key.
     Account { account: AccountId, order: AccountOrder },
+    /// Signed by the key of the member's validator. A piece proves itself, so the operator key may sign that too.
+    Import { member: ValidatorId, step: ImportStep },
 }
 
 impl Action {
@@ -57,7 +59,7 @@ impl Action {
             Self::Transfers(transfers) => Scope::Account(transfers[0].from),
             Self::Lines(lines) => Scope::Account(lines[0].as_ref().actor()),
             Self::Account { account, .. } => Scope::Account(*account),
-            Self::Member { member, .. } => Scope::Member(*member),
+            Self::Member { member, .. } | Self::Import { member, .. } => Scope::Member(*member),
             Self::Rejoin(rejoin) => Scope::Member(rejoin.validator),
             Self::Upgrade { validator, .. } => Scope::Member(*validator),
         }
@@ -85,8 +87,10 @@ impl Action {
         use MemberOrder::*;
         match self {
             Self::Transfers(_) | Self::Rejoin(_) | Self::Upgrade { .. } => true,
-            Self::Member { order, .. } => !matches!(order, OpenAccounts { .. } | SetCurrency(_)),
-            Self::Lines(_) | Self::Account { .. } => false,
+            Self::Member { order, .. } => {
+                !matches!(order, OpenAccounts { .. } | SetCurrency(_) | ImportNames(_))
+            }
+            Self::Lines(_) | Self::Account { .. } | Self::Import { .. } => false,
         }
     }
 }
@@ -137,6 +141,8 @@ pub enum MemberOrder {
     },
     /// Any member may submit it.
     SetCurrency(Box<Approved<CurrencyMotion>>),
+    /// Any member may submit it.
+    ImportNames(Box<Approved<ImportMotion>>),
 }
 
 impl MemberOrder {

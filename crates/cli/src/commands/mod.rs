@@ -13,6 +13,7 @@ mod genesis;
 mod init;
 mod keygen;
 mod node;
+mod old_names;
 mod operator;
 mod order;
 mod receipt;
@@ -56,6 +57,7 @@ pub enum Command {
     Credits(credits::Args),
     Switch(switch::Args),
     Recover(recover::Args),
+    OldNames(old_names::Args),
     Evidence(evidence::Args),
     // Founding a network.
     Keygen(keygen::Args),
@@ -88,6 +90,7 @@ impl Command {
             Self::Credits(args) => block_on(credits::run(args, json)),
             Self::Switch(args) => block_on(switch::run(args)),
             Self::Recover(args) => block_on(recover::run(args)),
+            Self::OldNames(args) => block_on(old_names::run(args)),
             Self::Evidence(args) => block_on(evidence::run(args)),
             Self::Keygen(args) => keygen::run(args),
             Self::Genesis(args) => genesis::run(args),

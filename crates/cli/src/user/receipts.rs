@@ -215,6 +215,9 @@ fn describe(action: &Action, outcomes: &[Outcome]) -> String {
         }
         Action::Member { member, order } => vec![format!("member {member} {}", describe_order(order))],
         Action::Rejoin(rejoin) => vec![format!("validator {} rejoins", rejoin.validator)],
+        Action::Import { member, .. } => {
+            vec![format!("member {member} takes part in the import of old names")]
+        }
         Action::Upgrade { version, .. } => {
             vec![format!("the network upgrades to version {}", *version as u8)]
         }
@@ -237,6 +240,7 @@ fn describe_transfer(Transfer { from, to, amount, reference }: &Transfer) -> Str
 pub fn describe_order(order: &MemberOrder) -> String {
     match order {
         MemberOrder::OpenAccounts { count, .. } => format!("open {count} accounts"),
+        MemberOrder::ImportNames(_) => "import the old names".into(),
         MemberOrder::SetCurrency(approved) => format!("set the currency {}", approved.motion.code),
         MemberOrder::OpenAccount { key } => format!("opens an account under the key {key}"),
         MemberOrder::FreezeAccount { account, frozen: true } => format!("freezes account {account}"),

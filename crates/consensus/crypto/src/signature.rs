@@ -32,6 +32,7 @@ pub enum Purpose {
     OperatorChange = 7,
     Decision = 8,
     Currency = 9,
+    Import = 10,
     Witness = 32,
 }
 

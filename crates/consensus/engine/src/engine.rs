@@ -44,6 +44,7 @@ impl Engine {
             Input::Deliveries(links) => {
                 core.peers.take_deliveries(core.now, &links, core.chain.epochs.current().quorum())
             }
+            Input::Import(step) => core.on_import_step(step),
             Input::Submit(batch) => core.on_submit(batch),
             Input::Read { token } => core.on_read(token),
             Input::Checked { job, verdicts } => core.on_checked(job, verdicts),

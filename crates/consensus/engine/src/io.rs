@@ -44,6 +44,8 @@ pub enum Input {
     Deliveries(Vec<(ValidatorId, link::Delivery)>),
     /// This validator's clients' submissions. The batch ends in a commit or in [`Output::Dropped`].
     Submit(Verified<Batch>),
+    /// For this validator to sign and submit. It may be dropped, so the driver repeats it until the ledger shows it.
+    Import(ImportStep),
     /// Asks how high a read of the latest state must be. Tokens must rise.
     Read { token: u64 },
     /// Answers [`Output::Check`], in any order, with the verdicts of [`Batch::check_all`].

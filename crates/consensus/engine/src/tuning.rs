@@ -178,8 +178,8 @@ pub const EMPTY_BLOCK_INTERVAL: Duration = ms(50);
 
 // Chain and sync
 
-/// How often a validator asks again for an epoch of an older version to end, since its batch may have been lost.
-pub const UPGRADE_REPEAT: Duration = ms(2000);
+/// How often a validator gives an idle leader work again for the sake of a read, since its batch may have been lost.
+pub const NUDGE_REPEAT: Duration = ms(2000);
 
 /// How often the fetcher looks at what is missing. Each look costs a pass over the unready proposals.
 pub const FETCH_POLL: Duration = ms(5);

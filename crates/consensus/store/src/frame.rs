@@ -7,7 +7,7 @@ use crate::StoreError;
 
 /// That of new files. Each version reads those before it, whose frames it only adds to. An earlier release takes a
 /// frame that it cannot decode for damage, so any new form of a stored value needs a new version.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 pub(crate) const FRAME_HEADER_BYTES: usize = 24;
 const MAGIC: [u8; 8] = *b"SWYDDISK";
 

@@ -98,8 +98,13 @@ impl Estate<'_> {
         (first, pages)
     }
 
-    /// Whether any block has ever included a name.
-    pub fn has_had_names(&self) -> bool {
+    /// False if the book is sure to lack no name, because no block has included one.
+    pub fn may_lack_names(&self) -> bool {
         self.state.names.extent().end > 0 || self.state.book.end().open_bytes > 0
+    }
+
+    /// An order has no further payer, so its name can be lost only by leaving version 1's register.
+    pub fn may_lack_names_of_orders(&self) -> bool {
+        self.state.names.extent().first > 0
     }
 }

@@ -9,6 +9,7 @@ mod admission;
 mod column;
 mod cutter;
 mod estate;
+mod forgotten;
 mod formats;
 mod governance;
 mod ledger;
@@ -25,7 +26,7 @@ mod snapshot;
 mod state;
 
 pub use estate::Estate;
-pub use formats::VERSION_1_NAME_LIFETIME;
+pub use forgotten::{forgotten_names, imported, keeps_all_names, may_have_lapsed};
 pub use ledger::Ledger;
 pub use losses::next_account;
 pub use names::{Fetched, NamePage, NameRecord, Shelf};

@@ -176,6 +176,8 @@ impl Old {
             header: estate.header.clone(),
             accounts: &mut estate.accounts(),
             ids: &mut estate.ids(),
+            may_lack_names: estate.may_lack_names(),
+            may_lack_names_of_orders: estate.may_lack_names_of_orders(),
             name_pages: (first_page, pages.into_iter().map(|page| same_page(&page)).collect()),
         };
         let mut heir = Ledger::inherit(&self.genesis, inheritance);

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use switchyard_store::{History, StoreError, Upkeep};
-use switchyard_types::{Time, ValidatorSet};
+use switchyard_types::{ImportStep, Time, ValidatorSet};
 
 use crate::archive::{Keeper, Repair};
 use crate::download::{Download, DownloadInput, Reply, Requests};
+use crate::import::Importer;
 use crate::mend::{Anchorer, Mender, Scrub};
 use crate::snapshot::{Catalog, Taker};
 use crate::tenure::Tenure;
@@ -25,6 +26,7 @@ pub struct Chores {
     pub(crate) upkeep: Upkeep,
     pub(crate) ledger: Arc<RwLock<AnyLedger>>,
     pub(crate) keeper: Keeper,
+    pub(crate) importer: Importer,
     pub(crate) repair: Repair,
     pub(crate) taker: Taker,
     pub(crate) download: Download,
@@ -56,11 +58,12 @@ impl Chores {
     fn keep_up(&mut self, now: Time) -> Result<(), StoreError> {
         self.upkeep.prepare_segment()?;
         self.keeper.step(&self.ledger)?;
+        self.importer.step(now, &self.ledger)?;
         if let Some(snapshot) = self.taker.step(STEP_INTERVAL, &self.history, &self.keeper.archive)? {
             tracing::debug!(height = %snapshot.height, "wrote a snapshot");
-            if let Some(base) =
-                self.catalog.add(snapshot, self.history.oldest(), &self.settings, &self.tenure)?
-            {
+            let retain = self.settings.retain.filter(|_| !self.importer.needs_blocks());
+            let settings = Settings { retain, ..self.settings };
+            if let Some(base) = self.catalog.add(snapshot, self.history.oldest(), &settings, &self.tenure)? {
                 self.upkeep.prune(base)?;
             }
         }
@@ -126,6 +129,11 @@ impl Chores {
     /// What to send after [`Self::run`] or [`Self::download`].
     pub fn take_frames(&mut self) -> Requests {
         std::mem::take(&mut self.download.requests)
+    }
+
+    /// What to give the engine as `Input::Import`, after [`Self::run`].
+    pub fn take_import_step(&mut self) -> Option<ImportStep> {
+        self.importer.outbox.take()
     }
 
     /// Whether a download has gained a piece since the last call. If so, give the engine `Input::Downloading`.

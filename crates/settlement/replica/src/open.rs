@@ -16,6 +16,7 @@ use switchyard_types::*;
 use crate::archive::{Keeper, PAGES_FILE, Repair};
 use crate::bookmark::Bookmark;
 use crate::download::Download;
+use crate::import::Importer;
 use crate::mend::{Anchorer, Mender, Scrub};
 use crate::origin::{Origin, Origins};
 use crate::snapshot::{Catalog, Listed, SnapshotFile, Trigger, take_expired};
@@ -147,6 +148,7 @@ fn start<Accounts: Iterator<Item = Account>>(
     let scrub =
         Scrub::new(history.clone(), Bookmark::open(&disks.data, "scrubbed-history", &origins.network)?);
     let anchorer = Anchorer::new(settings.me, reader.genesis.clone(), catalog.clone());
+    let importer = Importer::new(disks.data.clone(), reader.genesis.clone(), history.clone(), settings.me);
     let chores = Chores {
         settings,
         history,
@@ -154,6 +156,7 @@ fn start<Accounts: Iterator<Item = Account>>(
         upkeep,
         ledger,
         keeper,
+        importer,
         repair,
         taker,
         download,
@@ -196,14 +199,14 @@ fn replay(
 }
 
 fn prune(
-    &Origins { disks, ref network, .. }: &Origins,
+    &Origins { disks, genesis, ref network, .. }: &Origins,
     listed: &mut Vec<Listed>,
     settings: &Settings,
 ) -> Result<(), StoreError> {
-    // Old names may have yet to be copied from an earlier release's blocks. The next snapshot prunes them, unless it cannot wait.
-    let is_upgrading =
-        settings.retain.is_some() && listed.last().is_some_and(|newest| newest.is_before_upgrade);
-    if is_upgrading && has_room(disks, settings.segment_bytes) {
+    if settings.retain.is_some() && Importer::may_need_blocks(&*disks.data, genesis)? {
+        tracing::info!(
+            "nothing is pruned until the names from before the upgrade are saved, even if the disk is full"
+        );
         return Ok(());
     }
     let tenure = Tenure::open(&disks.data, network)?;

@@ -9,6 +9,7 @@ mod heartbeats;
 mod host;
 mod messages;
 mod own;
+mod own_actions;
 mod proposing;
 mod readmission;
 mod relaying;
@@ -18,7 +19,6 @@ mod standing;
 #[cfg(test)]
 mod standing_tests;
 mod status;
-mod upgrade;
 mod upkeep;
 mod votes;
 mod watch;
@@ -93,7 +93,7 @@ impl EpochState {
 struct Timers {
     tick: Time,
     heartbeat: Time,
-    upgrade: Time,
+    nudge: Time,
     sweep: Time,
     proposal: Time,
     vote_repeat: Time,

@@ -38,7 +38,7 @@ impl Core {
             self.chain.stirred = true;
             self.resend_own_batches();
             self.mempool.sweep(now);
-            self.ask_to_upgrade();
+            self.nudge_leader();
             self.greet();
             self.ask_to_rejoin();
             self.ask_for_alibi();

@@ -99,10 +99,14 @@ impl Guard {
         self.sign_action(id, terms, Action::Upgrade { validator: self.me, version: FormatVersion::NEWEST })
     }
 
+    pub fn sign_import(&self, id: SubmissionId, terms: Terms, step: ImportStep) -> Verified<Batch> {
+        self.sign_action(id, terms, Action::Import { member: self.me, step })
+    }
+
     fn sign_action(&self, id: SubmissionId, terms: Terms, action: Action) -> Verified<Batch> {
         let submission =
             Submission::sign(&self.network, &self.key, Content { id, terms, name: None, action });
-        let batch = Batch::of(&[submission]).expect("a validator's action is small");
+        let batch = Batch::of(&[submission]).expect("a validator's action fits a batch");
         batch.check(&self.network).expect("it was signed just now")
     }
 }

@@ -30,7 +30,7 @@ use crate::slots::{SLOT_HEAD_BYTES, Slots, unless_damaged};
 
 /// Holds the pages of the ledger's book.
 pub(crate) const PAGES_FILE: &str = "names";
-const PAGE_SLOT_BYTES: usize = (NAME_PAGE_BYTES_MAX + SLOT_HEAD_BYTES).next_power_of_two();
+pub(crate) const PAGE_SLOT_BYTES: usize = (NAME_PAGE_BYTES_MAX + SLOT_HEAD_BYTES).next_power_of_two();
 const INDEX: HashDomain = HashDomain::new("switchyard 2 name index");
 
 pub(crate) struct Archive {

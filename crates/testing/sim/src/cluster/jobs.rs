@@ -227,6 +227,9 @@ impl Cluster {
         for (peer, frame) in self.process(machine).chores.take_frames() {
             self.send(machine, Recipient::One(peer), Lane::Votes, frame);
         }
+        if let Some(step) = self.process(machine).chores.take_import_step() {
+            self.give(machine, Input::Import(step));
+        }
         if self.process(machine).chores.take_progress() {
             self.give(machine, Input::Downloading);
         }
