@@ -16,3 +16,4 @@ mod owners;
 mod restarts;
 mod snapshots;
 mod turns;
+mod upgrade;
