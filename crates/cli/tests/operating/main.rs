@@ -9,6 +9,7 @@ mod fixture;
 mod founding;
 mod given_up;
 mod losses;
+mod old_jobs;
 mod recovery;
 mod runbooks;
 mod short_genesis;

@@ -11,7 +11,7 @@ use switchyard_types::*;
 use crate::fixture::*;
 
 /// Each receipt file is named after its payment.
-fn assert_keeps_its_receipts(folder: &Folder) {
+pub fn assert_keeps_its_receipts(folder: &Folder) {
     for file in std::fs::read_dir(folder.path("receipts")).unwrap() {
         let name = file.unwrap().file_name().into_string().unwrap();
         if name.starts_with('.') {

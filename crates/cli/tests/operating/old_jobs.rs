@@ -1,0 +1,107 @@
+//! Networks of releases 0.4.0 to 0.6.0 that were killed under load. `scripts/write-old-network.sh` made them, with `JOBS=1`.
+//!
+//! In each, a program paid from accounts 1 and 3 together under the names `wages` and `short`. The command paid
+//! `wages` from accounts 5 and 6, and was killed within the file `cut`.
+
+use serde_json::json;
+use switchyard_types::*;
+
+use crate::fixture::*;
+use crate::upgrade::assert_keeps_its_receipts;
+
+/// Account 3 was only a further payer under this name.
+const FURTHER_PAYERS_NAME: &str = "transfer --from 3 --to 50 --amount 1 --name wages --key firm.key";
+
+fn unpack(release: &str, sample: &str) -> Net {
+    let net = Net::unpack_of(release, sample);
+    switchyard_client::key_file::write(&net.folder.path("firm.key"), &[7; 32]).unwrap();
+    net
+}
+
+
+fn assert_names_bind(folder: &Folder) {
+    let balances = || [3, 7, 9, 50].map(|payee| folder.run(&format!("balance {payee}")).done()["balance"].clone());
+    let before = balances();
+    assert_eq!(folder.run("transfer --from 2 --to 3 --amount 1 --name first").done()["repeat"], true);
+    folder.run("transfer --from 2 --to 3 --amount 2 --name first").fails(1, "other contents");
+    folder.run(FURTHER_PAYERS_NAME).fails(1, "other contents");
+    folder.write("wages.csv", "from,to,amount\n5,7,10\n6,7,20\n");
+    assert_eq!(folder.run("submit wages.csv --name wages").done()["repeats"], 2);
+
+    folder.write("cut.csv", &format!("from,to,amount\n{}", "8,9,1\n".repeat(100_000)));
+    let cut = folder.run("submit cut.csv --name cut");
+    let settled = number(&cut.json["settled"]);
+    assert!((2_000..100_000).contains(&settled), "{cut:?}");
+    cut.fails(1, &format!("{}-100001", settled + 2));
+    assert_eq!(balances(), before);
+}
+
+/// It needs no motion, and a new disk gets all from its peers.
+fn upgrades_by_itself(release: &str) -> Net {
+    let mut net = unpack(release, "jobs");
+net.start_all();
+    net.folder.run("transfer --from 0 --to 1 --amount 1 --name new").done();
+    net.processes.kill(ValidatorId(1));
+    std::fs::remove_dir_all(net.folder.path("validator-1/data")).unwrap();
+    net.processes.start(ValidatorId(1)).unwrap();
+    assert_names_bind(&net.folder);
+    assert_keeps_its_receipts(&net.folder);
+    net.folder.await_status(|status| status["voters"] == 4);
+    assert_eq!(net.folder.run("audit").done()["valid"], true);
+    assert_eq!(net.folder.run("balance 3 --height 1").done()["balance"], 1_000_000_001);
+    net
+}
+
+#[test]
+fn a_network_of_0_4_0_upgrades_by_itself() {
+    upgrades_by_itself("0.4.0");
+}
+
+#[test]
+fn a_network_that_accepted_a_loss_under_0_5_0_upgrades_by_itself() {
+    upgrades_by_itself("0.5.0");
+}
+
+#[test]
+fn a_network_that_accepted_a_loss_under_0_6_0_upgrades_by_itself_and_its_retired_numbers_stay_so() {
+    let (net, key) = (upgrades_by_itself("0.6.0"), SecretKey::from_seed(&[8; 32]).public_key());
+    assert_eq!(net.folder.run(&format!("account open --member 0 --public-key {key}")).done()["account"], 65_637);
+    net.folder.run("transfer --from 0 --to 100 --amount 1 --name retired").fails(1, "");
+}
+
+/// Release 0.5.0 made the jobs. Release 0.6.0 copied their further payers' names, and then pruned their blocks.
+#[test]
+fn a_pruned_network_refuses_new_names_until_its_members_import_the_names_that_one_validator_has_kept() {
+    let mut net = unpack("0.6.0", "pruned");
+    (1..4).for_each(|other| std::fs::remove_file(net.folder.path(format!("validator-{other}/data/further-payers"))).unwrap());
+    net.start_all();
+    let folder = &net.folder;
+    let key = SecretKey::from_seed(&[7; 32]).public_key();
+    assert_eq!(folder.run(&format!("account open --member 0 --public-key {key}")).done()["account"], 100);
+    let young = folder.run("transfer --from 100 --to 0 --amount 1 --name new --key firm.key");
+    assert_eq!(young.json["status"], "insufficient_funds", "{young:?}");
+    assert_eq!(folder.run(&format!("{FURTHER_PAYERS_NAME} --timeout 2")).json["error"], "history_unknown");
+
+    let own = |member: u16| format!("validator-{member}/data/old-names.list");
+    folder.await_status(|_| (0..4).all(|member| folder.path(own(member)).exists()));
+    let approve = |motion: &str, member, flag: &str| {
+        folder.run(&format!("old-names approve {motion}.json --list {motion}.list --own {} --member {member} {flag}", own(member)))
+    };
+    folder.run(&format!("old-names propose short.json --list short.list --from {} {}", own(1), own(2))).done();
+    approve("short", 0, "--accept-gap").fails(1, "lacks 2 of your validator's names");
+    folder.run("old-names propose bad.json --list bad.list --from genesis.json").fails(2, "no list of old names");
+
+    let motion = folder.run(&format!("old-names propose all.json --list all.list --from {} {}", own(0), own(1))).done();
+    assert_eq!(motion["gap"]["first"], 1);
+    approve("all", 0, "").fails(1, "--accept-gap");
+    (0..2).for_each(|member| _ = approve("all", member, "--accept-gap").done());
+    folder.run("old-names submit all.json --list all.list").fails(1, "2 of the 3 approvals");
+    approve("all", 2, "--accept-gap").done();
+    folder.run("old-names submit all.json --list short.list").fails(2, "not the list that the motion names");
+    assert_eq!(folder.run("old-names submit all.json --list all.list").done(), json!({"status": "imported", "names": 2}));
+    assert_eq!(folder.run("old-names submit all.json --list all.list").done()["status"], "ended");
+
+    assert_names_bind(folder);
+    folder.run("transfer --from 0 --to 1 --amount 1 --name new").done();
+    folder.run("verify --genesis genesis.json receipts/first").done();
+}
