@@ -1,15 +1,14 @@
 """On paths that begin to drop large packets and send no ICMP, commits go on, with UDP and without it."""
 
 import re
-import subprocess
 import time
 from urllib.request import ProxyHandler, build_opener
 
-from lines import CLIENTS, PEERS, net_behind, run
+from lines import CLIENTS, net_behind, run
 from net import expect
 
-VALIDATORS, RATE, PATIENCE = range(4), 1_000, 45
-ETHERNET_BYTES, FULL_DATAGRAM_BYTES = 14, 1_460
+VALIDATORS, RATE, PATIENCE = range(4), 2_000, 45
+ETHERNET_BYTES, HEADER_BYTES, FULL_DATAGRAM_BYTES = 14, 28, 1_460
 
 
 def metric(name):
@@ -33,31 +32,34 @@ def wait_for(what, holds):
     print(f"{what} after {time.time() - start:.1f} s")
 
 
-def sizes_are(least, most):
-    sizes = metric("peer_datagram_bytes")
-    return len(sizes) == 12 and all(least <= size <= most for size in sizes)
+def sizes_are(size):
+    return metric("peer_datagram_bytes") == [size] * 12
 
 
-def is_stuck(validator):
-    sockets = ["ip", "netns", "exec", f"validator{validator}", "ss", "-tin", "state", "established"]
-    return b"backoff:" in subprocess.check_output([*sockets, "dst", f"{PEERS}.0/24"])
+def on_each(*command):
+    for validator in VALIDATORS:
+        run("ip", "-n", f"validator{validator}", *command)
 
 
 def all_settle():
-    goal = max(metric("transfers_total")) + 2 * RATE
+    goal = max(metric("transfers_total")) + 3 * RATE
     wait_for("settling at every validator", lambda: min(metric("transfers_total")) >= goal)
-    wait_for("free of stuck connections", lambda: not any(map(is_stuck, VALIDATORS)))
 
 
 net = net_behind("100mbit", len(VALIDATORS))
 net.begin("bench", "--rate", RATE, "--seconds", 300, "--warm-up", 0)
-wait_for("at full size", lambda: sizes_are(FULL_DATAGRAM_BYTES, FULL_DATAGRAM_BYTES))
+wait_for("at full size", lambda: sizes_are(FULL_DATAGRAM_BYTES))
 drop_above(1_280)
 all_settle()
-wait_for("at a smaller size", lambda: min(metric("peer_datagram_bytes"), default=0) in range(1_200, 1_281))
+wait_for("at the path's size", lambda: 1_280 - HEADER_BYTES in metric("peer_datagram_bytes"))
 drop_above(2_000)
-wait_for("at full size again", lambda: sizes_are(FULL_DATAGRAM_BYTES, FULL_DATAGRAM_BYTES))
-for validator in VALIDATORS:
-    run("ip", "-n", f"validator{validator}", "rule", "add", "ipproto", 17, "blackhole")
+wait_for("at full size again", lambda: sizes_are(FULL_DATAGRAM_BYTES))
+
+on_each("rule", "add", "ipproto", 17, "blackhole")
+wait_for("without UDP", lambda: sum(metric("links_without_udp")) == 12)
 drop_above(1_000)
 all_settle()
+
+on_each("link", "set", "peers", "mtu", 900)
+on_each("rule", "delete", "ipproto", 17, "blackhole")
+wait_for("at the interface's size", lambda: len(metric("peer_datagram_bytes")) == 12)

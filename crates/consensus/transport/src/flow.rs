@@ -202,6 +202,11 @@ impl Flow {
         self.gauge.probe(now, self.pace.round_trip(), self.sent)
     }
 
+    /// Whether the last datagram was a probe.
+    pub fn has_probed(&self) -> bool {
+        self.owes_call
+    }
+
     /// Returns the number of a datagram that is leaving.
     fn count(&mut self, body: &Packet) -> u64 {
         self.sent += 1;
@@ -438,6 +443,9 @@ impl Flow {
             self.pace.restart(now, round_trip);
         } else if !self.pace.on_receipt(now, receipts, round_trip, self.sent, lost_probes) {
             self.passage = Passage::closed(now, self.sent);
+        }
+        if self.gauge.bytes < before {
+            self.pace.forget_congestion(self.sent);
         }
         if self.gauge.bytes != before {
             self.resize();

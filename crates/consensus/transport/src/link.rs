@@ -150,6 +150,10 @@ impl OpenLink {
             let Some(udp) = &mut self.udp else { continue };
             let seal = |out: &mut Vec<u8>| self.sealer.seal(number, &packet.bytes, out);
             udp.send(now, train, packet.bytes.len() + ENVELOPE_BYTES, seal);
+            // The kernel refuses a whole train for one datagram that is too large for the interface.
+            if self.flow.has_probed() {
+                udp.flush(now, train);
+            }
             count += 1;
         }
         self.udp.iter_mut().for_each(|udp| udp.flush(now + DELAY_SLACK, train));

@@ -49,6 +49,14 @@ fn a_busy_link_follows_the_size_down_and_up_and_loses_nothing_after_two_seconds(
 }
 
 #[test]
+fn loss_that_came_of_the_size_leaves_the_rate_as_it_was() {
+    let mut pair = Pair::new(OCEAN, 1);
+    pair.weather = narrow(1_252);
+    load(&mut pair, Lane::Pieces, 2);
+    assert!(pair.ends[0].narrowed().is_some() && !pair.ends[0].pace.is_congested());
+}
+
+#[test]
 fn one_lost_signal_is_enough_to_show_that_the_path_has_narrowed() {
     let mut pair = Pair::new(OCEAN, 1);
     pair.weather = narrow(1_000);

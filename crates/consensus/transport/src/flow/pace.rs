@@ -125,6 +125,11 @@ impl Pace {
         self.bytes_per_s = slowed.min(self.bytes_per_s_max);
     }
 
+    /// The datagrams before `sent` were lost for their size.
+    pub fn forget_congestion(&mut self, sent: u64) {
+        (self.bytes_per_s, self.overflows, self.judged_from) = (self.bytes_per_s_max, 0, sent);
+    }
+
     /// While frames wait, a late turn makes up for lost time, by up to a burst at the highest rate.
     pub fn spend(&mut self, now: Instant, bytes: usize, more_waits: bool) {
         let slowdown =
