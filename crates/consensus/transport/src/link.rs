@@ -35,6 +35,8 @@ const STUCK_TIMEOUTS: u8 = 4;
 /// So many are enough if the link ends anyway, or if datagrams have shown the path to narrow within this time.
 const SUSPECT_TIMEOUTS: u8 = 2;
 const LATELY: Duration = Duration::from_secs(5);
+/// A UDP socket that cannot be opened is tried again this often.
+const UDP_RETRY: Duration = Duration::from_secs(2);
 /// A peer's turn ends with the first frame past this.
 const TURN: Duration = Duration::from_micros(100);
 /// A slot holds fewer of an honest peer's pieces. Frames that may be lost cannot wait for another turn.
@@ -59,6 +61,9 @@ pub(crate) struct OpenLink {
     pub peer_port: Option<u16>,
     streams: [Stream; 2],
     udp: Option<Udp>,
+    /// The two ends of that socket, and when it last could not be opened.
+    udp_ends: Option<(SocketAddr, SocketAddr)>,
+    udp_failed: Option<Instant>,
     sealer: Sealer,
     opener: Opener,
     pub flow: Flow,
@@ -80,18 +85,16 @@ impl OpenLink {
         committee: Committee,
     ) -> Result<Self, LinkError> {
         let Link { key, votes, bulk, lease, .. } = link;
-        let at = |address: SocketAddr, (_, port): End| {
-            Ok(SocketAddr::new(address.ip().to_canonical(), port.ok_or(io::ErrorKind::AddrNotAvailable)?))
-        };
+        let at =
+            |address: SocketAddr, (_, port): End| Some(SocketAddr::new(address.ip().to_canonical(), port?));
         let (local, remote) = (votes.socket.local_addr()?, votes.socket.peer_addr()?);
-        let udp = at(local, me).and_then(|local| Udp::open(local, at(remote, peer)?, path));
         let kernel_bytes = kernel_bytes(SockRef::from(&votes.socket), path)?;
         Ok(Self {
             key,
             peer_port: peer.1,
-            udp: udp
-                .inspect_err(|error| tracing::warn!(peer = %peer.0, %error, "cannot open a UDP socket"))
-                .ok(),
+            udp: None,
+            udp_ends: at(local, me).zip(at(remote, peer)),
+            udp_failed: None,
             sealer: Sealer::new(&envelope::secret(&votes.tls, me.0)?),
             opener: Opener::new(&envelope::secret(&votes.tls, peer.0)?),
             streams: [(votes, Lane::Votes), (bulk, Lane::Bulk)].map(|(connection, lane)| {
@@ -107,12 +110,35 @@ impl OpenLink {
     }
 
     pub fn watch(&mut self, registry: &Registry, peer: ValidatorId) -> io::Result<()> {
-        let token = |socket| Token(SOCKETS * peer.index() + socket);
         for (socket, stream) in self.streams.iter_mut().enumerate() {
-            registry.register(&mut stream.socket, token(socket), Interest::READABLE | Interest::WRITABLE)?;
+            registry.register(
+                &mut stream.socket,
+                token(peer, socket),
+                Interest::READABLE | Interest::WRITABLE,
+            )?;
         }
-        let Some(udp) = &mut self.udp else { return Ok(()) };
-        registry.register(&mut udp.socket, token(SOCKETS - 1), Interest::READABLE)
+        self.open_udp(Instant::now(), registry, peer);
+        Ok(())
+    }
+
+    /// Does nothing if the socket is open, or has just been tried.
+    pub fn open_udp(&mut self, now: Instant, registry: &Registry, peer: ValidatorId) {
+        if self.udp.is_some() || self.udp_failed.is_some_and(|failed| now < failed + UDP_RETRY) {
+            return;
+        }
+        let open = || -> io::Result<Udp> {
+            let (local, remote) = self.udp_ends.ok_or(io::ErrorKind::AddrNotAvailable)?;
+            let mut udp = Udp::open(local, remote, self.path)?;
+            registry.register(&mut udp.socket, token(peer, SOCKETS - 1), Interest::READABLE).map(|()| udp)
+        };
+        match open() {
+            Ok(udp) => self.udp = Some(udp),
+            Err(error) => {
+                if self.udp_failed.replace(now).is_none() {
+                    tracing::warn!(%peer, %error, "cannot open a UDP socket");
+                }
+            }
+        }
     }
 
     /// Returns the class of turn that the socket needs.
@@ -297,6 +323,10 @@ impl OpenLink {
     pub fn outbound_bytes(&self) -> usize {
         self.flow.outbound_bytes() + self.streams.iter().map(Stream::outbound_bytes).sum::<usize>()
     }
+}
+
+fn token(peer: ValidatorId, socket: usize) -> Token {
+    Token(SOCKETS * peer.index() + socket)
 }
 
 fn kernel_bytes(socket: SockRef<'_>, path: Path) -> io::Result<usize> {

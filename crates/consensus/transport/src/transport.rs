@@ -305,6 +305,7 @@ impl Transport {
         self.links.held_bytes -= link.flow.held_bytes();
         link.flow.tidy();
         self.links.held_bytes += link.flow.held_bytes();
+        link.open_udp(now, self.poll.registry(), peer);
         let (mended, resent) = link.flow.take_counts();
         self.links.counters.segments_mended += mended;
         self.links.counters.segments_resent += resent;
