@@ -34,6 +34,37 @@ pub fn genesis(accounts: u32) -> Genesis {
     Genesis { accounts: (0..accounts).map(account).collect(), test: None, ..genesis }
 }
 
+/// Accounts 6 and 7 of every 16 have dollars, and the others euros. Accounts 0 and 6 are the issuers.
+pub fn genesis_with_currencies(accounts: u32) -> Genesis {
+    let currency = |(code, issuer): (&str, _)| FoundingCurrency {
+        code: code.into(),
+        exponent: 2,
+        issuer: Some(AccountId(issuer)),
+    };
+    let mut genesis =
+        Genesis { currencies: [("EUR", 0), ("USD", 6)].map(currency).into(), ..genesis(accounts) };
+    (0..).zip(&mut genesis.accounts).for_each(|(a, account)| account.currency.0 = u8::from(a % 16 / 2 == 3));
+    genesis
+}
+
+pub fn hold(from: u32, to: u32, amount: u64, until: Timestamp) -> Line {
+    Line::new(Operation::Hold { until }, transfer(from, to, amount))
+}
+
+pub fn join(deal: &Deal, party: u32) -> Line {
+    let debit = deal.party(AccountId(party)).unwrap().debit();
+    Line::new(Operation::Join(Box::new(deal.clone())), transfer(party, party, debit))
+}
+
+pub fn cancel(deal: &Deal, party: u32) -> Line {
+    Line::new(Operation::Cancel(Box::new(deal.clone())), transfer(party, party, 0))
+}
+
+pub fn linked(mut line: Line) -> Line {
+    line.detail.linked = true;
+    line
+}
+
 pub fn transfer(from: u32, to: u32, amount: u64) -> Transfer {
     Transfer { from: AccountId(from), to: AccountId(to), amount, reference: String::new() }
 }
@@ -88,34 +119,28 @@ impl Shelf for Pages {
 
 pub struct Chain {
     pub genesis: Genesis,
-    network: NetworkId,
     pub ledger: Ledger,
     shelf: Arc<Pages>,
     pub now: Timestamp,
     pub committed: Anchor,
     /// Dropping the newest makes the next proposal a rival of theirs.
     pub uncommitted: Vec<Step>,
-    /// Otherwise its proposals are those of an earlier release.
-    pub is_revised: bool,
     serial: u64,
 }
 
 impl Chain {
     pub fn new(accounts: u32) -> Self {
-        Self::in_version(FormatVersion::NEWEST, accounts)
+        Self::of(genesis(accounts))
     }
 
-    pub fn in_version(version: FormatVersion, accounts: u32) -> Self {
-        let genesis = Genesis { version: version as u32, ..genesis(accounts) };
+    pub fn of(genesis: Genesis) -> Self {
         let shelf = Arc::<Pages>::default();
         Self {
             ledger: Ledger::new(&genesis, genesis.accounts.iter().copied()).with_shelf(shelf.clone()),
             shelf,
-            network: genesis.id(),
             now: genesis.time,
             committed: EpochChain::new(&genesis).current().origin(),
             uncommitted: Vec::new(),
-            is_revised: true,
             serial: 0,
             genesis,
         }
@@ -127,8 +152,12 @@ impl Chain {
 
     /// Those that sign the committed chain's generation.
     pub fn terms(&self) -> Terms {
+        Terms::of(self.generation())
+    }
+
+    fn generation(&self) -> Generation {
         let newest = self.ledger.certified();
-        newest.next_epoch.as_ref().map_or_else(|| Terms::of(newest.generation.unwrap()), |next| next.terms())
+        newest.next_epoch.as_ref().map_or(newest.generation, |next| next.generation).unwrap()
     }
 
     /// Under a new id.
@@ -148,6 +177,54 @@ impl Chain {
         self.submission(key(transfers[0].from.0), Action::Transfers(transfers))
     }
 
+    /// Under the founding key of the first line's actor.
+    pub fn lines(&mut self, lines: &[Line]) -> Submission {
+        self.submission(key(lines[0].as_ref().actor().0), Action::Lines(lines.to_vec()))
+    }
+
+    /// Settles one submission with this line.
+    pub fn run(&mut self, line: Line) -> Outcome {
+        let submission = self.lines(&[line]);
+        self.outcome(&submission)
+    }
+
+    pub fn obey(&mut self, member: u16, order: MemberOrder) -> Outcome {
+        let submission = self.order(member, order);
+        self.outcome(&submission)
+    }
+
+    pub fn freeze(&mut self, account: u32, frozen: bool) {
+        let order = MemberOrder::FreezeAccount { account: AccountId(account), frozen };
+        assert_eq!(self.obey(account as u16 % MEMBERS, order), Outcome::Settled);
+    }
+
+    pub fn account_order(&mut self, account: u32, order: AccountOrder) -> Outcome {
+        let submission = self
+            .submission(self.account(account).key, Action::Account { account: AccountId(account), order });
+        self.outcome(&submission)
+    }
+
+    pub fn in_seconds(&self, seconds: u64) -> Timestamp {
+        self.now + Duration::from_secs(seconds)
+    }
+
+    /// Gives up all that is not committed, and executes the decision to accept that loss.
+    pub fn execute_loss(&mut self, next_account: u32) -> Step {
+        self.uncommitted.clear();
+        let (Anchor { id: proposal, sequence, .. }, newest) =
+            (self.committed.clone(), self.ledger.certified());
+        let base =
+            Frontier { round: Round(0), sequence, proposal, height: newest.height, block: newest.hash() };
+        let decision = Decision::on(&EpochChain::new(&self.genesis).signers(EpochNumber(1)).unwrap(), base);
+        let undone = Undone { next_account, ..Undone::default() };
+        self.execute_proposal(Decision { accepts_loss: true, undone, ..decision }.proposal(), Vec::new())
+    }
+
+    pub fn accept_loss(&mut self, next_account: u32) {
+        self.execute_loss(next_account);
+        self.commit(1);
+    }
+
     pub fn order(&mut self, member: u16, order: MemberOrder) -> Submission {
         let operator = self.genesis.members[usize::from(member)].operator_key;
         self.submission(operator, Action::Member { member: ValidatorId(member), order })
@@ -160,19 +237,10 @@ impl Chain {
 
     /// By the founding keys of the first so many members.
     pub fn approved<M: Approvable>(&self, motion: M, approvers: u16) -> Box<Approved<M>> {
-        let approve = |member| {
-            (member, motion.approve(Generation::first(&self.network), &TEST.key(TestKey::Operator(member))))
-        };
+        let approve =
+            |member| (member, motion.approve(self.generation(), &TEST.key(TestKey::Operator(member))));
         let approvals = (0..approvers).map(ValidatorId).map(approve).collect();
         Box::new(Approved { motion, approvals })
-    }
-
-    pub fn upgrade(&mut self, validator: u16) -> Submission {
-        let key = self.genesis.members[usize::from(validator)].validator_key;
-        self.submission(
-            key,
-            Action::Upgrade { validator: ValidatorId(validator), version: FormatVersion::V2 },
-        )
     }
 
     pub fn motion(&mut self, motion: Motion, approvers: u16) -> Submission {
@@ -183,9 +251,7 @@ impl Chain {
         let batches: Vec<_> = batches.iter().map(|batch| Batch::of(batch).unwrap()).collect();
         let parent = self.uncommitted.last().map_or(self.committed.clone(), |step| step.proposal.anchor());
         self.serial += 1;
-        let make =
-            if self.is_revised { Proposal::new } else { |content| Proposal::under(Rules::Original, content) };
-        let proposal = make(ProposalContent {
+        let proposal = Proposal::new(ProposalContent {
             parent: parent.id,
             sequence: parent.sequence.next(),
             round: Round(self.serial),
@@ -243,7 +309,26 @@ impl Chain {
     }
 
     pub fn balance(&self, account: u32) -> u64 {
-        self.ledger.account(AccountId(account)).unwrap().balance
+        self.account(account).balance
+    }
+
+    pub fn account(&self, account: u32) -> Account {
+        self.ledger.account(AccountId(account)).unwrap()
+    }
+
+    /// What the account has gained to spend since the genesis, and what is held.
+    pub fn position(&self, account: u32) -> (i64, u64) {
+        (self.balance(account) as i64 - OPENING_BALANCE as i64, self.account(account).held)
+    }
+
+    /// By its proof.
+    pub fn record(&self, id: &Digest) -> Option<HoldRecord> {
+        let newest = self.ledger.certified();
+        Some(self.ledger.hold(id, newest.height).unwrap()?.1.check(id, newest).unwrap())
+    }
+
+    pub fn currencies(&self) -> Vec<Currency> {
+        self.ledger.currencies(self.ledger.certified().height).unwrap().currencies
     }
 
     pub fn tip(&self) -> Tip {

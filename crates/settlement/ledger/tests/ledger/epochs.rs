@@ -92,25 +92,11 @@ fn the_approvals_of_a_cancelled_switch_do_not_serve_again() {
 }
 
 #[test]
-fn version_1_refuses_a_switch_to_a_protocol_that_its_release_lacked() {
-    for protocol in ["paxos", "panel"] {
-        let mut chain = Chain::in_version(FormatVersion::V1, 4);
-        let motion = schedule(&mut chain, 0, switch(protocol, 9));
-        assert_eq!(chain.outcome(&motion), Outcome::UnsuitableProtocol, "{protocol}");
-    }
-}
-
-#[test]
 fn a_flood_of_unapproved_motions_is_not_checked() {
-    for (version, checked) in [(FormatVersion::V1, 4), (FormatVersion::V2, 1)] {
-        let mut chain = Chain::in_version(version, 4);
-        let motion = Motion { number: 0, switch: switch("raft", 9), cancel: false };
-        let batch = [2; 5].map(|approvers| chain.motion(motion.clone(), approvers));
-        assert_eq!(
-            chain.settle(&batch).outcomes[checked - 1..=checked],
-            [Outcome::NotApproved, Outcome::TooSoon]
-        );
-    }
+    let mut chain = Chain::new(4);
+    let motion = Motion { number: 0, switch: switch("raft", 9), cancel: false };
+    let batch = [2; 5].map(|approvers| chain.motion(motion.clone(), approvers));
+    assert_eq!(chain.settle(&batch).outcomes[..2], [Outcome::NotApproved, Outcome::TooSoon]);
 }
 
 #[test]
@@ -181,28 +167,12 @@ fn rejoining_with_a_stolen_key_does_not_put_off_its_replacement() {
 }
 
 #[test]
-fn an_upgrade_ends_the_epoch_after_the_rest_of_its_proposal() {
-    let mut chain = Chain::in_version(FormatVersion::V1, 4);
-    let panel =
-        |chain: &mut Chain| chain.motion(Motion { number: 0, switch: switch("panel", 9), cancel: false }, 3);
-    let stranger = Submission { key: key(0), ..chain.upgrade(1) };
-    assert_eq!(chain.fate(&stranger), Fate::Unauthorised);
-    let batch = [chain.upgrade(1), panel(&mut chain), chain.rejoin(2, 7)];
-    let closing = chain.settle(&batch);
-    assert_eq!(closing.outcomes, [Outcome::Settled, Outcome::UnsuitableProtocol, Outcome::Settled]);
-    let next = next_epoch(&closing).unwrap();
-    assert_eq!((next.version, next.begins_era(), next.rejoined.len()), (FormatVersion::V2, true, 1));
-    let batch = [chain.upgrade(2), panel(&mut chain)];
-    let later = chain.settle(&batch);
-    assert!(later.outcomes == [Outcome::Lapsed, Outcome::Settled] && next_epoch(&later).is_none());
-}
-
-#[test]
-fn a_rival_of_an_upgrade_is_executed_in_version_1() {
-    let [mut plain, mut undone] = [(); 2].map(|()| Chain::in_version(FormatVersion::V1, 4));
-    let (payment, upgrade) = (plain.pay(0, 1, 5), plain.upgrade(0));
-    undone.execute(&[&[upgrade]]);
-    undone.uncommitted.clear();
-    let [expected, found] = [plain, undone].map(|mut chain| chain.settle(std::slice::from_ref(&payment)));
-    assert_eq!(found.headers, expected.headers);
+fn a_request_to_upgrade_has_lapsed() {
+    let mut chain = Chain::new(4);
+    let upgrade = Action::Upgrade { validator: ValidatorId(1), version: FormatVersion::NEWEST };
+    let batch =
+        [key(0), chain.genesis.members[1].validator_key].map(|key| chain.submission(key, upgrade.clone()));
+    let execution = chain.settle(&batch);
+    assert_eq!((execution.fates[0], &execution.outcomes[..]), (Fate::Unauthorised, &[Outcome::Lapsed][..]));
+    assert!(next_epoch(&execution).is_none());
 }

@@ -1,9 +1,13 @@
 //! The ledger through its public interface: short scenarios, and random runs against a model.
 
 mod chain;
+mod currencies;
 mod cuts;
+mod deals;
 mod epochs;
 mod founding;
+mod holds;
+mod keys;
 mod members;
 mod model;
 mod name_limits;

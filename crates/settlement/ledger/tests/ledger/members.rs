@@ -56,43 +56,35 @@ fn an_invalid_change_of_operator_is_refused_with_its_cause() {
 }
 
 #[test]
-fn only_version_1_refuses_a_switch_to_a_protocol_that_this_build_lacks() {
-    for (version, outcome) in
-        [(FormatVersion::V1, Outcome::UnsuitableProtocol), (FormatVersion::V2, Outcome::Settled)]
-    {
-        let mut chain = Chain::in_version(version, 4);
-        let motion = chain.motion(Motion { number: 0, switch: switch("paxos", 9), cancel: false }, 3);
-        assert_eq!(chain.outcome(&motion), outcome);
-    }
+fn a_switch_may_name_a_protocol_that_this_build_lacks() {
+    let mut chain = Chain::new(4);
+    let motion = chain.motion(Motion { number: 0, switch: switch("paxos", 9), cancel: false }, 3);
+    assert_eq!(chain.outcome(&motion), Outcome::Settled);
 }
 
 #[test]
 fn the_proposal_of_a_decision_makes_one_block_and_ends_the_epoch() {
-    for version in [FormatVersion::V1, FormatVersion::V2] {
-        let mut chain = Chain::in_version(version, 4);
-        let payment = chain.pay(0, 1, 5);
-        chain.settle(&[payment]);
-        let (Tip { header, anchor }, first) = (chain.tip(), chain.genesis.header().next_epoch.unwrap());
-        let (sequence, height, block) = (anchor.sequence, header.height, header.hash());
-        let base = Frontier { round: Round(0), sequence, proposal: anchor.id, height, block };
-        let decision = Decision {
-            epoch: header.epoch,
-            base,
-            follows: Vec::new(),
-            validators: Vec::new(),
-            undone: Undone::default(),
-            starts: Vec::new(),
-            accepts_loss: false,
-            trusts_answers: false,
-        };
-        let [closing] = &chain.ledger.execute(&decision.proposal(), &[]).headers[..] else {
-            panic!("one block")
-        };
-        let next = closing.next_epoch.as_ref().unwrap();
-        assert_eq!((closing.parent, closing.time, next.number), (block, header.time, EpochNumber(2)));
-        assert_eq!(next.validators, first.validators);
-        assert_eq!(next.era != first.era, version == FormatVersion::V2);
-    }
+    let mut chain = Chain::new(4);
+    let payment = chain.pay(0, 1, 5);
+    chain.settle(&[payment]);
+    let (Tip { header, anchor }, first) = (chain.tip(), chain.genesis.header().next_epoch.unwrap());
+    let (sequence, height, block) = (anchor.sequence, header.height, header.hash());
+    let base = Frontier { round: Round(0), sequence, proposal: anchor.id, height, block };
+    let decision = Decision {
+        epoch: header.epoch,
+        base,
+        follows: Vec::new(),
+        validators: Vec::new(),
+        undone: Undone::default(),
+        starts: Vec::new(),
+        accepts_loss: false,
+        trusts_answers: false,
+    };
+    let [closing] = &chain.ledger.execute(&decision.proposal(), &[]).headers[..] else { panic!("one block") };
+    let next = closing.next_epoch.as_ref().unwrap();
+    assert_eq!((closing.parent, closing.time, next.number), (block, header.time, EpochNumber(2)));
+    assert_eq!(next.validators, first.validators);
+    assert_ne!(next.era, first.era);
 }
 
 #[test]

@@ -1,23 +1,23 @@
-//! Seeded runs with rival proposals, commits, reads and restarts from snapshots, checked against the model.
+//! Seeded runs with rival proposals, commits, reads, losses and restarts from snapshots, checked against the model.
 //! `LEDGER_SEEDS=0..1000` picks other seeds.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use rand::RngExt;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use switchyard_ledger::*;
 use switchyard_types::*;
 
 use crate::chain::*;
-use crate::model::{Expected, Model};
+use crate::model::{Bank, Expected, Model};
 use crate::workload::Workload;
 
-/// Just short of a new leaf, a new page of holders and a new page of balances.
+/// Just short of a new leaf or a new page.
 const ACCOUNT_COUNTS: [u32; 5] = [0, 14, 1_022, 4_090, 8_190];
 const SMALL: Capacity = Capacity {
     accounts: ACCOUNTS_MAX,
-    accounts_per_day: Allowance { own: 40, pool: 20_000 },
-    keys: Allowance { own: 4, pool: 4 },
+    accounts_per_day: Allowance { own: 1 << 24, pool: 0 },
+    keys: Allowance { own: 1 << 24, pool: 0 },
     short_holds: Allowance { own: 8, pool: 12 },
     long_holds: Allowance { own: 4, pool: 2 },
     releases_per_proposal: limits::PROPOSAL_RELEASES_MAX,
@@ -34,28 +34,33 @@ struct Run {
     models: Vec<Model>,
     /// Sees only committed proposals, so it never goes back and never restarts.
     witness: Ledger,
-    /// The newest certified headers, each with the accounts after it.
-    past: VecDeque<(Header, Vec<Account>)>,
+    /// The newest certified headers, each with the money after it.
+    past: VecDeque<(Header, Bank)>,
     /// Read only some steps after it is taken.
     snapshot: Option<(Snapshot, Vec<Vec<u8>>)>,
     seen: BTreeSet<String>,
+    /// The holds, deals and shares whose end a committed block has shown.
+    ended: BTreeSet<Digest>,
 }
 
 impl Run {
     fn new(seed: u64) -> Self {
         let capacity = if seed.is_multiple_of(3) { SMALL } else { Capacity::default() };
         let accounts = ACCOUNT_COUNTS[seed as usize % ACCOUNT_COUNTS.len()];
-        let mut chain = Chain::new(accounts);
+        let has_currencies = accounts > 0 && seed.is_multiple_of(2);
+        let mut chain =
+            Chain::of(if has_currencies { genesis_with_currencies(accounts) } else { genesis(accounts) });
         chain.ledger = chain.ledger.with_capacity(capacity);
         Self {
             models: vec![Model::new(&chain.genesis, capacity)],
-            witness: Chain::new(accounts).ledger.with_capacity(capacity),
-            past: [(chain.genesis.header(), chain.genesis.accounts.clone())].into(),
+            witness: Chain::of(chain.genesis.clone()).ledger.with_capacity(capacity),
+            past: [(chain.genesis.header(), Bank::new(&chain.genesis, capacity))].into(),
             chain,
             workload: Workload::new(seed),
             capacity,
             snapshot: None,
             seen: BTreeSet::new(),
+            ended: BTreeSet::new(),
         }
     }
 
@@ -70,6 +75,9 @@ impl Run {
         if self.workload.one_in(2) {
             let steps = self.workload.random.random_range(1..=self.chain.uncommitted.len());
             self.commit(steps);
+        }
+        if self.workload.one_in(60) {
+            self.accept_loss();
         }
         self.read();
         self.look_up();
@@ -93,6 +101,18 @@ impl Run {
         self.models.push(model);
     }
 
+    fn accept_loss(&mut self) {
+        let step =
+            self.chain.execute_loss(self.chain.ledger.accounts() + self.workload.random.random_range(0..3));
+        self.models.truncate(1);
+        let mut model = self.models[0].clone();
+        assert_eq!(Expected::of(&step.execution), model.execute(&step.proposal, &[]));
+        model.generation = step.execution.headers[0].next_epoch.as_ref().unwrap().generation.unwrap();
+        assert_ne!(model.generation, self.models[0].generation);
+        self.models.push(model);
+        self.commit(1);
+    }
+
     fn commit(&mut self, steps: usize) {
         let commit = self.chain.commit(steps);
         for (step, model) in commit.steps.iter().zip(&self.models[1..].to_vec()) {
@@ -103,23 +123,61 @@ impl Run {
         self.models.drain(..steps);
         self.models.truncate(self.chain.uncommitted.len() + 1);
         self.models[0].ended = false;
-        let total: u64 = self.models[0].accounts.iter().map(|account| account.balance).sum();
-        assert_eq!(total, self.chain.genesis.accounts.len() as u64 * OPENING_BALANCE);
+        self.add_up_money();
+    }
+
+    /// Asks only the ledger, so it holds even where the model shares a mistake.
+    fn add_up_money(&self) {
+        let (ledger, currencies) = (&self.witness, self.chain.currencies());
+        let (mut sums, mut held) = (vec![0; currencies.len()], 0_u128);
+        for account in (0..ledger.accounts()).map(|id| ledger.account(AccountId(id)).unwrap()) {
+            sums[usize::from(account.currency.0)] += account.balance + account.held;
+            held += u128::from(account.held);
+        }
+        assert_eq!(sums, Vec::from_iter(currencies.iter().map(|currency| currency.supply)));
+        let open = ledger.open_holds(0..u32::MAX, ledger.certified().height).unwrap().unwrap_or_default();
+        let amounts = open.iter().map(|record| match record.kind {
+            HoldKind::Hold { amount, .. } | HoldKind::Share { amount, .. } => u128::from(amount),
+            HoldKind::Deal { .. } => 0,
+        });
+        assert_eq!(held, amounts.sum());
+    }
+
+    fn note_ends(&mut self, Entry { submission: Submission { content, .. }, outcomes, .. }: &Entry) {
+        for ((line, outcome), id) in content.lines().zip(outcomes).zip(content.record_ids()) {
+            let Some(id) = id.filter(|_| matches!(outcome, Outcome::Settled | Outcome::Released)) else {
+                continue;
+            };
+            let ended = match &line.detail.operation {
+                Operation::Cancel(_) => vec![id],
+                Operation::Join(deal) => {
+                    deal.parties.iter().map(|its| share_id(id, its.account)).chain([id]).collect()
+                }
+                _ => vec![share_id(id, line.transfer.from)],
+            };
+            assert!(ended.into_iter().all(|id| self.ended.insert(id)), "{line:?} ends it again");
+            self.seen.insert(format!("an end by {}", line.detail.operation.name()));
+        }
     }
 
     /// Takes a few accounts through the step's blocks.
     fn follow_blocks(&mut self, step: &Step, model: &Model) {
         let blocks = step.blocks();
         let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return };
-        let (parent, accounts) = self.past.back().unwrap();
+        blocks.iter().flat_map(|block| &block.entries).for_each(|entry| self.note_ends(entry));
+        let (parent, before) = self.past.back().unwrap();
         assert_eq!(first.header.parent, parent.hash());
-        let ids = (0..8).map(|_| self.workload.account(model));
-        let mut followed = ids.map(|id| (id, accounts.get(id.0 as usize).copied())).collect();
+        let ids = (0..40).map(|_| self.workload.account(model));
+        let mut followed = ids.map(|id| (id, before.accounts.get(id.0 as usize).copied())).collect();
         let mut replay = Replay::default();
         blocks.iter().for_each(|block| replay.follow(&mut followed, block));
-        replay.finish(&mut followed, |_| Ok::<_, ()>([].into())).unwrap();
-        followed.iter().for_each(|(id, state)| assert_eq!(state.as_ref(), model.accounts.get(id.0 as usize)));
-        self.past.push_back((last.header.clone(), model.accounts.clone()));
+        replay.finish(&mut followed, |_| Ok::<_, ()>(before.fences.clone())).unwrap();
+        for (id, state) in followed {
+            let retired =
+                step.proposal.loss().filter(|loss| id.0 < loss.next_account).map(|_| Account::RETIRED);
+            assert_eq!(state.or(retired).as_ref(), model.bank.accounts.get(id.0 as usize));
+        }
+        self.past.push_back((last.header.clone(), model.bank.clone()));
     }
 
     fn read(&mut self) {
@@ -127,33 +185,47 @@ impl Run {
         self.past.retain(|(header, _)| header.height >= ledger.oldest_readable());
         let certified = self.past.back().unwrap().0.height;
         assert_eq!(ledger.read(AccountId(0), Some(certified.next())), Err(ReadError::Behind { certified }));
+        let newest = self.models.last().unwrap();
         for _ in 0..6 {
-            let (header, accounts) = &self.past[self.workload.random.random_range(0..self.past.len())];
-            let id = self.workload.account(self.models.last().unwrap());
-            let expected = accounts.get(id.0 as usize).copied();
+            let (header, bank) = &self.past[self.workload.random.random_range(0..self.past.len())];
+            let id = self.workload.account(newest);
+            let expected = bank.accounts.get(id.0 as usize).copied();
             let reading = ledger.read(id, Some(header.height)).unwrap();
             assert_eq!((reading.account, ledger.account_at(id, header.height)), (expected, Ok(expected)));
-            assert!(header.height == Height(0) || reading.proof.check(id, header) == Ok(expected));
-            assert_eq!(ledger.account(id).as_ref(), self.models[0].accounts.get(id.0 as usize));
+            assert_eq!(ledger.account(id).as_ref(), self.models[0].bank.accounts.get(id.0 as usize));
+            if header.height == Height(0) {
+                continue;
+            }
+            assert_eq!(reading.proof.check(id, header), Ok(expected));
+            assert_eq!(ledger.currencies(header.height).unwrap().check(header), Ok(&bank.currencies[..]));
+            for records in [&bank.records, &newest.bank.records, &newest.bank.forgotten] {
+                let Some(id) = records.keys().choose(&mut self.workload.random) else { continue };
+                let found = ledger
+                    .hold(id, header.height)
+                    .unwrap()
+                    .map(|(its, proof)| (its, proof.check(id, header)));
+                assert_eq!(found, bank.records.get(id).map(|record| (*record, Ok(*record))));
+                let kept = self.models[0].bank.forgotten.get(id).filter(|record| record.is_named);
+                assert_eq!(ledger.end_of(id), Ok(kept.copied()));
+            }
+            let mut open = ledger.open_holds(0..u32::MAX, header.height).unwrap().unwrap_or_default();
+            open.sort_by_key(|record| record.id);
+            assert_eq!(open, Vec::from_iter(bank.open_records()));
         }
     }
 
     fn look_up(&mut self) {
+        let (names, model) = (&self.chain.ledger, &self.models[0]);
         for Submission { content, .. } in self.workload.sent.sample(&mut self.workload.random, 20) {
-            let name = content.name.clone().map(|name| Lookup::Name { part: name.part(), label: name.label });
-            for lookup in name.into_iter().chain([Lookup::Id(content.id)]) {
-                let scope = content.scope();
-                let found = match &lookup {
-                    Lookup::Id(id) => self.chain.ledger.find_id(scope, id),
-                    Lookup::Name { label, part: start } | Lookup::Line { label, line: start } => {
-                        let name = NameReader { names: &self.chain.ledger, scope, label };
-                        match name.state(Wanted { job: None, start: *start, submissions_max: 1 }).unwrap() {
-                            NameState::Job(job) => job.cuts.first().map(|cut| cut.height),
-                            _ => None,
-                        }
-                    }
-                };
-                assert_eq!(found, self.models[0].find(scope, &lookup));
+            let scope = content.scope();
+            assert_eq!(names.find_id(scope, &content.id), model.find(scope, content.id));
+            if let Some(Name { label, .. }) = &content.name {
+                let (reader, done) =
+                    (NameReader { names, scope, label }, model.job(scope, label).len() as u32);
+                assert_eq!(
+                    [done.saturating_sub(1), done].map(|line| reader.is_done(line)),
+                    [Ok(done > 0), Ok(false)]
+                );
             }
         }
     }
@@ -187,6 +259,7 @@ fn the_ledger_agrees_with_the_model() {
         (0..120).for_each(|_| run.step());
         seen.append(&mut run.seen);
     }
-    // All 10 fates, and 14 names of outcomes: all but `ledger_full`.
-    assert!(seeds != "0..15" || seen.len() == 24, "the workload reaches only {seen:?}");
+    // There are 13 fates without `Crowded` and `HistoryUnknown`, 32 names of outcomes without `ledger_full` and
+    // `duplicate_hold`, and 5 operations that end a hold or a deal.
+    assert!(seeds != "0..15" || seen.len() == 50, "the workload reaches only {seen:?}");
 }

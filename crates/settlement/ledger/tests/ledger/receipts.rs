@@ -35,7 +35,12 @@ fn a_proposal_of_lapsed_motions_executes_within_a_view_timeout() {
             Submission::sign(
                 &network,
                 &key,
-                Content { id, terms: Terms::VERSION_2, name: None, action: action.clone() },
+                Content {
+                    id,
+                    terms: Terms::of(Generation::first(&network)),
+                    name: None,
+                    action: action.clone(),
+                },
             )
         };
         let each = BATCH_BYTES_MAX / encode(&sign()).len();
@@ -85,7 +90,7 @@ impl Certified {
     fn sign(&self, key: TestKey, action: Action) -> Submission {
         let content = Content {
             id: SubmissionId::new(self.now, &[0; 10]),
-            terms: Terms::VERSION_2,
+            terms: Terms::of(self.epochs.generation()),
             name: None,
             action,
         };

@@ -44,16 +44,6 @@ fn one_member_cannot_use_up_all_accounts_of_a_full_sized_table() {
     assert!(chain.outcome(&open).is_success(), "no other member can ever open an account");
 }
 
-#[test]
-fn accounts_opened_in_version_1_are_kept_and_count_against_nobody() {
-    let mut chain =
-        with(Capacity { accounts: 900, ..Capacity::default() }, Chain::in_version(FormatVersion::V1, 0));
-    let opens: Vec<_> = (0..820).map(|_| chain.order(3, MemberOrder::OpenAccount { key: key(0) })).collect();
-    let upgrade = chain.upgrade(0);
-    chain.settle(&[opens, vec![upgrade]].concat());
-    assert_eq!([0, 3].map(|member| open_all(&mut chain, member)), [50, 10]);
-}
-
 /// Accounts 0, 4, 8 and 12 are at one member, which has two reserved ids a second.
 #[test]
 fn one_account_cannot_use_up_the_ids_of_its_member_or_of_another() {
@@ -108,8 +98,7 @@ fn after_two_new_keys_a_member_gets_one_a_day() {
 }
 
 #[test]
-fn version_1_rations_neither() {
-    let mut chain = Chain::in_version(FormatVersion::V1, 4);
-    assert_eq!(granted(&mut chain, 40, |chain, _| chain.rejoin(1, 7)), 40);
-    assert_eq!(granted(&mut chain, 5, |chain, number| chain.order(1, rekey_validator(key(number)))), 5);
+fn the_accounts_that_a_ledger_starts_with_count_against_nobody() {
+    let mut chain = with(Capacity { accounts: 900, ..Capacity::default() }, Chain::new(820));
+    assert_eq!([0, 3].map(|member| open_all(&mut chain, member)), [50, 10]);
 }

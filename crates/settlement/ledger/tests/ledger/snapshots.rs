@@ -7,13 +7,11 @@ use switchyard_types::*;
 
 use crate::chain::*;
 
-/// Two pages of balances, two segments of ids, the first with a block for each, and several pages of names.
+/// Two pages of balances, a hold, a fence, two segments of ids, the first with a block for each, and several pages of names.
 fn busy_chain() -> (Chain, Vec<Vec<u8>>) {
-    busy_chain_in(FormatVersion::NEWEST)
-}
-
-fn busy_chain_in(version: FormatVersion) -> (Chain, Vec<Vec<u8>>) {
-    let mut chain = Chain::in_version(version, 9_000);
+    let mut chain = Chain::of(genesis_with_currencies(9_000));
+    assert_eq!(chain.run(hold(1_024, 1, 7, chain.in_seconds(10))), Outcome::Held);
+    assert_eq!(chain.account_order(0, AccountOrder::RaiseFence { number: 3 }), Outcome::Settled);
     for payer in 0..2_100 {
         let payment = named(chain.pay(payer, 8_999 - payer, 5), "wages", 0, 1);
         chain.fate(&payment);
@@ -61,12 +59,16 @@ fn one_account_can_be_read_from_stored_pieces() {
         let stored = account_in_snapshot(id, |piece| Ok::<_, PieceError>(pieces[piece as usize].clone()));
         assert_eq!(stored, Ok(chain.ledger.account(id)));
     }
+    let fences = fences_in_snapshot(&[key(0), key(1)].into(), |piece| {
+        Ok::<_, PieceError>(pieces[piece as usize].clone())
+    });
+    assert_eq!(fences, Ok([(key(0), 3)].into()));
 }
 
 /// The hash chain and the outline are consensus: a release that changes this root forks the network.
 #[test]
-fn the_state_root_and_the_pieces_of_version_1_keep_their_format() {
-    let (chain, pieces) = busy_chain_in(FormatVersion::V1);
+fn the_state_root_and_the_pieces_keep_their_format() {
+    let (chain, pieces) = busy_chain();
     assert_eq!(
         chain.ledger.certified().state_root.to_string(),
         "d7647b4ff752f31d92661a521d1ffd16dee3a37fd3d0ec9092f2497c8936528c"

@@ -1,63 +1,66 @@
 //! The rules of docs/ledger.md in the plainest form: whole values in lists, no hashes, copies to go back.
 
+mod bank;
+
 use std::collections::{HashMap, VecDeque};
 use std::rc::Rc;
 
 use switchyard_ledger::Capacity;
 use switchyard_types::*;
 
-use crate::chain::{PROTOCOLS, WEAK_KEY};
+pub use self::bank::Bank;
+use crate::chain::{PROTOCOLS, WEAK_KEY, key};
 
 const SECOND: u64 = 1_000_000;
 const DAY: u64 = 24 * 3600 * SECOND;
 
-#[derive(Clone)]
-struct Use {
-    key: (Scope, Lookup),
+/// An included submission.
+pub struct Use {
     content: Content,
     height: Height,
-    time: u64,
+}
+
+fn is_rerun(used: &Use, content: &Content) -> bool {
+    (&used.content.name, &used.content.action) == (&content.name, &content.action)
 }
 
 #[derive(Clone, Default)]
-struct Memory {
-    order: VecDeque<Rc<Use>>,
-    newest: HashMap<(Scope, Lookup), Rc<Use>>,
+struct Ids {
+    /// A turn takes a place too, and has no id.
+    order: VecDeque<(u64, Option<(Scope, SubmissionId)>)>,
+    uses: HashMap<(Scope, SubmissionId), Rc<Use>>,
 }
 
-impl Memory {
-    fn add(&mut self, used: Use) {
-        let used = Rc::new(used);
-        self.newest.insert(used.key.clone(), used.clone());
-        self.order.push_back(used);
-    }
-
-    fn forget(&mut self, now: u64, lifetime: u64) {
+impl Ids {
+    fn forget(&mut self, now: u64) {
         for _ in 0..4_000 {
-            let Some(old) = self.order.pop_front_if(|used| used.time + lifetime < now) else { break };
-            if Rc::ptr_eq(&self.newest[&old.key], &old) {
-                self.newest.remove(&old.key);
-            }
+            let Some((_, id)) = self.order.pop_front_if(|(time, _)| *time + 65 * SECOND < now) else { break };
+            id.and_then(|id| self.uses.remove(&id));
         }
     }
 }
+
+/// For each of an actor's lines that a name has counted, the submission that held it.
+type Job = Vec<Rc<Use>>;
 
 /// A use of the reserve of ids: the second, the member, the scope, and whether it was an order.
 type Turn = (u64, ValidatorId, Scope, bool);
 
 #[derive(Clone)]
 pub struct Model {
-    pub accounts: Vec<Account>,
+    pub bank: Bank,
     /// The open block while one is being made. Its hashes are zero.
     pub header: Header,
     pub epoch: EpochConfig,
+    /// It is a hash, so the model is told of each new one.
+    pub generation: Generation,
     /// The epoch has had its last block.
     pub ended: bool,
     began: u64,
     operators: Vec<PublicKey>,
     capacity: Capacity,
-    ids: Memory,
-    names: Memory,
+    ids: Ids,
+    names: HashMap<(Scope, String), Job>,
     /// Each name that a payer has used: on which day, by whom, at which member, and whether it moved nothing.
     spent: Vec<(u64, Scope, ValidatorId, bool)>,
     rejoins: HashMap<ValidatorId, u128>,
@@ -83,34 +86,43 @@ fn credit_at<'a>(
     credit.get(&request).map_or(u64::MAX, |(left, since)| left + now - since).min(burst * period)
 }
 
-/// Those that spend a name on it: the first, and then the others by number.
-fn named_payers(content: &Content) -> Vec<AccountId> {
-    let mut payers: Vec<_> =
-        content.name.iter().flat_map(|_| content.transfers()).map(|its| its.from).collect();
-    let first = payers.first().copied();
-    payers.sort_by_key(|payer| (Some(*payer) != first, *payer));
-    payers.dedup();
-    payers
-}
-
 #[derive(Debug, Default, PartialEq)]
 pub struct Expected {
     pub headers: Vec<Header>,
     pub fates: Vec<Fate>,
     pub outcomes: Vec<Outcome>,
     pub batches_used: u32,
+    pub releases: Vec<Release>,
     pub starts: Vec<BatchStart>,
+}
+
+fn unhashed_epoch(epoch: EpochConfig) -> EpochConfig {
+    EpochConfig { era: None, generation: None, extensions: Extensions::default(), ..epoch }
 }
 
 impl Expected {
     pub fn of(execution: &Execution) -> Self {
-        let Execution { headers, fates, outcomes, batches_used, starts, .. } = execution.clone();
+        let Execution { headers, fates, outcomes, batches_used, releases, starts, .. } = execution.clone();
         let zero = Digest::ZERO;
         let unhashed = |header: Header| {
-            let next_epoch = header.next_epoch.map(|next| Box::new(EpochConfig { era: None, ..*next }));
-            Header { parent: zero, entries_root: zero, state_root: zero, next_epoch, ..header }
+            let next_epoch = header.next_epoch.map(|next| Box::new(unhashed_epoch(*next)));
+            Header {
+                parent: zero,
+                entries_root: zero,
+                state_root: zero,
+                generation: None,
+                next_epoch,
+                ..header
+            }
         };
-        Self { headers: headers.into_iter().map(unhashed).collect(), fates, outcomes, batches_used, starts }
+        Self {
+            headers: headers.into_iter().map(unhashed).collect(),
+            fates,
+            outcomes,
+            batches_used,
+            releases,
+            starts,
+        }
     }
 }
 
@@ -118,9 +130,10 @@ impl Model {
     pub fn new(genesis: &Genesis, capacity: Capacity) -> Self {
         let (ids, names, spent, rejoins, new_keys, rests_until, unapproved) = Default::default();
         Self {
-            accounts: genesis.accounts.clone(),
+            bank: Bank::new(genesis, capacity),
             header: Header { parent: Digest::ZERO, ..genesis.header() },
-            epoch: EpochConfig { era: None, ..*genesis.header().next_epoch.unwrap() },
+            epoch: unhashed_epoch(*genesis.header().next_epoch.unwrap()),
+            generation: Generation::first(&genesis.id()),
             ended: false,
             began: genesis.time.0,
             operators: genesis.members.iter().map(|member| member.operator_key).collect(),
@@ -137,14 +150,24 @@ impl Model {
         }
     }
 
-    pub fn find(&self, scope: Scope, lookup: &Lookup) -> Option<Height> {
-        let key = (scope, lookup.clone());
-        self.ids.newest.get(&key).or(self.names.newest.get(&key)).map(|used| used.height)
+    pub fn find(&self, scope: Scope, id: SubmissionId) -> Option<Height> {
+        self.ids.uses.get(&(scope, id)).map(|used| used.height)
+    }
+
+    pub fn job(&self, scope: Scope, label: &str) -> &[Rc<Use>] {
+        self.names.get(&(scope, label.into())).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn key_of(&self, account: AccountId) -> PublicKey {
+        self.bank.accounts.get(account.0 as usize).map_or(key(0), |account| account.key)
     }
 
     pub fn execute(&mut self, proposal: &Proposal, batches: &[Batch]) -> Expected {
-        let mut expected = Expected::default();
-        let waiting = self.header.pending_switch.is_some() || self.header.epoch_ending;
+        let (mut expected, now) = (Expected::default(), self.header.time.max(proposal.time));
+        let waiting = self.header.pending_switch.is_some()
+            || self.header.epoch_ending
+            || self.bank.open_records().any(|open| open.until < now)
+            || proposal.round.is_decided();
         if self.ended || (batches.is_empty() && !waiting) {
             return expected;
         }
@@ -165,21 +188,11 @@ impl Model {
                         }
                         self.open(proposal, self.header.part + 1);
                     }
-                    let payers = named_payers(&submission.content);
                     let outcomes = self.include(&submission.content, member);
+                    self.remember(&submission.content, &outcomes);
                     if takes_turn {
                         self.turns.push(self.turn(&submission.content, member));
-                        let mut room = Use::clone(self.ids.order.back().unwrap());
-                        room.key.1 = Lookup::Name { label: String::new(), part: self.turns.len() as u32 };
-                        self.ids.add(room);
-                    }
-                    for payer in payers {
-                        let transfers = submission.content.transfers().iter().zip(&outcomes);
-                        let idle = transfers
-                            .filter(|(transfer, _)| transfer.from == payer)
-                            .all(|(_, its)| [Outcome::ZeroAmount, Outcome::Frozen].contains(its));
-                        let member = self.accounts[payer.0 as usize].member;
-                        self.spent.push((self.header.time.0 / DAY, Scope::Account(payer), member, idle));
+                        self.ids.order.push_back((now.0, None));
                     }
                     expected.outcomes.extend(outcomes);
                 }
@@ -187,6 +200,24 @@ impl Model {
             }
             expected.batches_used += 1;
         }
+        match proposal.loss() {
+            Some(loss) => {
+                self.bank
+                    .accounts
+                    .resize(self.bank.accounts.len().max(loss.next_account as usize), Account::RETIRED);
+                self.bank
+                    .currencies
+                    .iter_mut()
+                    .for_each(|currency| currency.paused |= currency.issuer.is_some());
+            }
+            None => expected.releases = self.bank.expire(),
+        }
+        self.header.entries += expected.releases.len() as u32;
+        self.header.transfers += expected.releases.len() as u32;
+        assert!(
+            self.header.transfers <= 2_000,
+            "the model cuts no block among releases: see holds.rs for that"
+        );
         expected.headers.push(self.close(proposal, true));
         expected
     }
@@ -197,14 +228,19 @@ impl Model {
         (header.epoch, header.sequence, header.part) = (self.epoch.number, proposal.sequence, part);
         (header.entries, header.transfers, header.next_epoch) = (0, 0, None);
         header.protocol = Some(self.epoch.protocol.clone());
-        self.ids.forget(header.time.0, 65 * SECOND);
+        self.ids.forget(header.time.0);
+        self.bank.open_block(header.height, header.time.0);
     }
 
     fn close(&mut self, proposal: &Proposal, last: bool) -> Header {
         let (now, header) = (self.header.time.0, &mut self.header);
         header.epoch_ending = !self.rejoins.is_empty() || !self.new_keys.is_empty();
         let switch = header.pending_switch.take_if(|switch| switch.height.0 == header.height.0 + 1);
-        self.ended = switch.is_some() || (last && header.epoch_ending && now >= self.began + 3 * SECOND);
+        header.extensions = Extensions::default();
+        self.bank.open_records().map(|open| open.until).min().inspect(|due| header.set_due(*due));
+        self.ended = switch.is_some()
+            || proposal.round.is_decided()
+            || (last && header.epoch_ending && now >= self.began + 3 * SECOND);
         if let Some(switch) = switch {
             (self.epoch.protocol, self.epoch.model) = (switch.protocol, switch.model);
             header.motions += 1;
@@ -230,61 +266,79 @@ impl Model {
     }
 
     fn owner(&self, submission: &Submission) -> Result<ValidatorId, Fate> {
-        for transfer in submission.content.transfers() {
-            if self.accounts.get(transfer.from.0 as usize).ok_or(Fate::UnknownPayer)?.key != submission.key {
-                return Err(Fate::Unauthorised);
-            }
-        }
         let (member, keys) = match &submission.content.action {
-            Action::Lines(_) | Action::Account { .. } => unreachable!(),
-            Action::Transfers(transfers) => return Ok(self.accounts[transfers[0].from.0 as usize].member),
             Action::Member { member, .. } => (*member, &self.operators),
             Action::Rejoin(rejoin) => (rejoin.validator, &self.epoch.validators),
             Action::Upgrade { validator, .. } => (*validator, &self.epoch.validators),
+            action => {
+                for (actor, _) in action.actors() {
+                    if self.account(actor).ok_or(Fate::UnknownPayer)?.key != submission.key {
+                        return Err(Fate::Unauthorised);
+                    }
+                }
+                return Ok(self.account(action.scope()).unwrap().member);
+            }
         };
         if keys.get(member.index()) == Some(&submission.key) { Ok(member) } else { Err(Fate::Unauthorised) }
     }
 
+    fn account(&self, scope: Scope) -> Option<&Account> {
+        if let Scope::Account(id) = scope { self.bank.accounts.get(id.0 as usize) } else { None }
+    }
+
+    /// All of the workload's jobs have the same totals.
+    fn fate_by_name(&self, content: &Content) -> Option<Fate> {
+        let Name { label, job, cut: Cut::Offsets(offsets) } = content.name.as_ref()? else { unreachable!() };
+        let (mut conflict, mut gap) = (None, None);
+        for ((actor, _), offset) in content.action.actors().into_iter().zip(offsets) {
+            let done = self.job(actor, label);
+            match (done.first(), done.get(offset.first as usize)) {
+                (Some(head), _) if head.content.name.as_ref().unwrap().job != *job => {
+                    conflict = conflict.or(Some(Fate::Conflict { first: head.height }));
+                }
+                (_, Some(used)) if is_rerun(used, content) => {
+                    return Some(Fate::Duplicate { first: used.height });
+                }
+                (_, Some(_)) => return Some(Fate::Overtaken),
+                _ if done.len() < offset.first as usize => gap = Some(Fate::OutOfOrder),
+                _ => {}
+            }
+        }
+        conflict.or(gap)
+    }
+
     fn judge(&self, submission: &Submission) -> Result<ValidatorId, Fate> {
         let (content, now) = (&submission.content, self.header.time.0);
-        let (scope, born) = (content.scope(), content.id.time().0);
-        let part = |back: u32| {
-            let name = content.name.as_ref()?;
-            let lookup = Lookup::Name { label: name.label.clone(), part: name.part().checked_sub(back)? };
-            self.names.newest.get(&(scope, lookup))
+        let (scope, born, terms) = (content.scope(), content.id.time().0, content.terms);
+        let last = (born + 60 * SECOND).min(terms.not_after.map_or(u64::MAX, |time| time.0));
+        let clash = match (self.ids.uses.get(&(scope, content.id)), self.fate_by_name(content)) {
+            (Some(used), _) if is_rerun(used, content) => Some(Fate::Duplicate { first: used.height }),
+            (None, by_name) | (_, by_name @ Some(Fate::Duplicate { .. } | Fate::Overtaken)) => by_name,
+            (Some(used), _) => Some(Fate::Conflict { first: used.height }),
         };
-        let earlier = self.ids.newest.get(&(scope, Lookup::Id(content.id))).or(part(0));
-        match earlier {
-            Some(used) if used.content.name == content.name && used.content.action == content.action => {
-                return Err(Fate::Duplicate { first: used.height });
-            }
-            _ if now > born + 60 * SECOND => return Err(Fate::Late),
+        match clash {
+            _ if terms.generation != Some(self.generation.mark()) => return Err(Fate::OtherGeneration),
+            Some(duplicate @ Fate::Duplicate { .. }) => return Err(duplicate),
+            _ if now > last => return Err(Fate::Late),
             _ if now + 5 * SECOND < born => return Err(Fate::Early),
             _ => {}
         }
         let member = self.owner(submission)?;
-        let job = |content: &Content| content.name.as_ref().map(|name| name.job);
-        let payers = named_payers(content);
-        let taken = payers.iter().skip(1).find_map(|payer| {
-            let Name { label, cut: Cut::Part(part), .. } = content.name.clone()? else { return None };
-            let used = |part| {
-                self.names.newest.get(&(Scope::Account(*payer), Lookup::Name { label: label.clone(), part }))
-            };
-            used(0).filter(|used| job(&used.content) != job(content)).or(used(part))
-        });
-        if let Some(used) = earlier.or(taken).or(part(1).filter(|used| job(&used.content) != job(content))) {
-            return Err(Fate::Conflict { first: used.height });
+        let is_fenced =
+            terms.fence.zip(self.account(scope)).is_some_and(|(signed, actor)| signed < actor.fence);
+        let lacks_names = |(actor, _)| !self.has_names(actor, self.account(actor).unwrap().member);
+        match clash {
+            _ if is_fenced => Err(Fate::Fenced),
+            Some(fate) => Err(fate),
+            _ if terms.after.is_some_and(|after| self.find(after.scope, after.id).is_none()) => {
+                Err(Fate::OutOfOrder)
+            }
+            _ if content.name.is_some() && content.action.actors().into_iter().any(lacks_names) => {
+                Err(if last / DAY == now / DAY { Fate::OutOfNames } else { Fate::Full })
+            }
+            _ if self.is_crowded() && !self.has_turn(content, member) => Err(Fate::Full),
+            _ => Ok(member),
         }
-        if content.name.as_ref().is_some_and(|name| name.part() > 0) && part(1).is_none() {
-            return Err(Fate::OutOfOrder);
-        }
-        if !payers
-            .iter()
-            .all(|payer| self.has_names(Scope::Account(*payer), self.accounts[payer.0 as usize].member))
-        {
-            return Err(if (born + 60 * SECOND) / DAY == now / DAY { Fate::OutOfNames } else { Fate::Full });
-        }
-        if self.is_crowded() && !self.has_turn(content, member) { Err(Fate::Full) } else { Ok(member) }
     }
 
     fn is_crowded(&self) -> bool {
@@ -309,7 +363,9 @@ impl Model {
         let reserve = self.capacity.ids_reserved_per_second as usize / self.operators.len();
         !self.turns.contains(&turn)
             && match turn.2 {
-                Scope::Account(payer) => !self.accounts[payer.0 as usize].frozen && drawn.count() < reserve,
+                Scope::Account(payer) => {
+                    !self.bank.accounts[payer.0 as usize].frozen && drawn.count() < reserve
+                }
                 Scope::Member(_) => true,
             }
     }
@@ -331,26 +387,36 @@ impl Model {
                 && (drawn < limits.member_share || pooled < limits.pool)
     }
 
-    fn include(&mut self, content: &Content, member: ValidatorId) -> Vec<Outcome> {
-        let (height, time) = (self.header.height, self.header.time.0);
-        let used = |lookup| Use { key: (content.scope(), lookup), content: content.clone(), height, time };
-        self.ids.add(used(Lookup::Id(content.id)));
-        if let Some(Name { label, cut: Cut::Part(part), .. }) = content.name.clone() {
-            self.names.add(used(Lookup::Name { label: label.clone(), part }));
-            for payer in named_payers(content).into_iter().skip(1) {
-                for part in [0, part] {
-                    let key = (Scope::Account(payer), Lookup::Name { label: label.clone(), part });
-                    if !self.names.newest.contains_key(&key) {
-                        self.names.add(Use { key, content: content.clone(), height, time });
-                    }
-                }
-            }
+    fn remember(&mut self, content: &Content, outcomes: &[Outcome]) {
+        let (used, now) =
+            (Rc::new(Use { content: content.clone(), height: self.header.height }), self.header.time.0);
+        self.ids.order.push_back((now, Some((content.scope(), content.id))));
+        self.ids.uses.insert((content.scope(), content.id), used.clone());
+        let Some(name) = &content.name else { return };
+        for (actor, _) in content.action.actors() {
+            let own = content.lines().zip(outcomes).filter(|(line, _)| Scope::Account(line.actor()) == actor);
+            self.names
+                .entry((actor, name.label.clone()))
+                .or_default()
+                .extend(own.clone().map(|_| used.clone()));
+            let member = self.account(actor).unwrap().member;
+            let idle = own.clone().all(|(_, its)| [Outcome::ZeroAmount, Outcome::Frozen].contains(its));
+            self.spent.push((now / DAY, actor, member, idle));
+            let kept = own.filter(|(line, its)| {
+                **its == Outcome::Held || line.detail.operation.name() == "cancel" && its.is_success()
+            });
+            self.spent.extend(kept.map(|_| (now / DAY, actor, member, false)));
         }
+    }
+
+    fn include(&mut self, content: &Content, member: ValidatorId) -> Vec<Outcome> {
         self.header.entries += 1;
         self.header.transfers += content.weight() as u32;
         match &content.action {
-            Action::Lines(_) | Action::Account { .. } => unreachable!(),
-            Action::Transfers(transfers) => transfers.iter().map(|transfer| self.pay(transfer)).collect(),
+            Action::Transfers(_) | Action::Lines(_) => self.bank.execute(content),
+            Action::Account { account, order } => {
+                vec![self.bank.obey(*account, *order).unwrap_or_else(|cause| cause)]
+            }
             Action::Member { order, .. } => vec![self.obey(member, order).err().unwrap_or(Outcome::Settled)],
             Action::Upgrade { .. } => vec![Outcome::Lapsed],
             Action::Rejoin(_) if self.is_resting(member, "rejoin") => vec![Outcome::TooSoon],
@@ -366,23 +432,8 @@ impl Model {
             || credit_at(&self.credit, (member, from), self.header.time.0) < ration(from).1
     }
 
-    fn pay(&mut self, transfer: &Transfer) -> Outcome {
-        let (from, to) = (transfer.from.0 as usize, transfer.to.0 as usize);
-        match () {
-            _ if to >= self.accounts.len() => Outcome::UnknownAccount,
-            _ if transfer.amount == 0 => Outcome::ZeroAmount,
-            _ if self.accounts[from].frozen || self.accounts[to].frozen => Outcome::Frozen,
-            _ if self.accounts[from].balance < transfer.amount => Outcome::InsufficientFunds,
-            _ => {
-                self.accounts[from].balance -= transfer.amount;
-                self.accounts[to].balance += transfer.amount;
-                Outcome::Settled
-            }
-        }
-    }
-
     fn held(&mut self, member: ValidatorId, account: AccountId) -> Result<&mut Account, Outcome> {
-        let account = self.accounts.get_mut(account.0 as usize).ok_or(Outcome::UnknownAccount)?;
+        let account = self.bank.accounts.get_mut(account.0 as usize).ok_or(Outcome::UnknownAccount)?;
         if account.member == member { Ok(account) } else { Err(Outcome::NotHeld) }
     }
 
@@ -390,20 +441,27 @@ impl Model {
     fn obey(&mut self, member: ValidatorId, order: &MemberOrder) -> Result<(), Outcome> {
         use MemberOrder::*;
         match *order {
-            MemberOrder::OpenAccounts { .. } | MemberOrder::SetCurrency(_) => {
-                return Err(Outcome::UnknownCurrency);
-            }
-            OpenAccount { key } | RekeyAccount { key, .. } | RekeyValidator { key, .. }
+            OpenAccount { key }
+            | OpenAccounts { key, .. }
+            | RekeyAccount { key, .. }
+            | RekeyValidator { key, .. }
                 if key == WEAK_KEY =>
             {
                 return Err(Outcome::WeakKey);
             }
-            OpenAccount { key } => {
-                self.accounts.push(Account::new(member, key, 0));
-                return Err(Outcome::Opened(AccountId(self.accounts.len() as u32 - 1)));
+            OpenAccounts { currency, .. } if usize::from(currency.0) >= self.bank.currencies.len() => {
+                return Err(Outcome::UnknownCurrency);
             }
+            OpenAccount { key } => return Err(self.bank.open(member, key, CurrencyId(0), 1)),
+            OpenAccounts { key, currency, count } => {
+                return Err(self.bank.open(member, key, currency, count));
+            }
+            SetCurrency(ref approved) => return Err(self.set_currency(member, approved)?),
             FreezeAccount { account, frozen } => self.held(member, account)?.frozen = frozen,
-            RekeyAccount { account, key } => self.held(member, account)?.key = key,
+            RekeyAccount { account, key } => {
+                let (fence, account) = (self.bank.fence_of(key), self.held(member, account)?);
+                (account.key, account.fence) = (key, fence);
+            }
             RekeyValidator { key, .. }
                 if self.epoch.validators.iter().chain(self.new_keys.values()).any(|k| *k == key) =>
             {
@@ -418,9 +476,48 @@ impl Model {
     }
 
     /// The workload's approvals are all genuine, so it is enough to count them.
+    fn count_approvals(&mut self, sender: ValidatorId, approvals: usize) -> Result<(), Outcome> {
+        if self.unapproved.contains(&sender) {
+            return Err(Outcome::TooSoon);
+        }
+        if approvals < 3 {
+            self.unapproved.push(sender);
+            return Err(Outcome::NotApproved);
+        }
+        self.header.motions += 1;
+        Ok(())
+    }
+
+    fn set_currency(
+        &mut self,
+        sender: ValidatorId,
+        approved: &Approved<CurrencyMotion>,
+    ) -> Result<Outcome, Outcome> {
+        let CurrencyMotion { number, currency, ref code, exponent, issuer, key } = approved.motion;
+        let (place, known) = (usize::from(currency.0), &self.bank.currencies);
+        let clashes = |(its, other): (usize, &Currency)| {
+            !other.code.is_empty() && (its == place) != (other.code == *code)
+        };
+        match () {
+            _ if number != self.header.motions => return Err(Outcome::Lapsed),
+            _ if place > known.len() => return Err(Outcome::UnknownCurrency),
+            _ if known.iter().enumerate().any(clashes) || *code != code.to_uppercase() => {
+                return Err(Outcome::WrongCurrency);
+            }
+            _ if issuer.index() >= self.operators.len() => return Err(Outcome::NotIssuer),
+            _ if key == WEAK_KEY => return Err(Outcome::WeakKey),
+            _ => self.count_approvals(sender, approved.approvals.len())?,
+        }
+        let (account, currencies) = (AccountId(self.bank.accounts.len() as u32), &mut self.bank.currencies);
+        currencies.resize(currencies.len().max(place + 1), Currency::default());
+        currencies[place] =
+            Currency { code: code.clone(), exponent, issuer: Some(account), ..currencies[place] };
+        Ok(self.bank.open(issuer, key, currency, 1))
+    }
+
     fn consider(&mut self, member: ValidatorId, approved: &ApprovedMotion) -> Result<(), Outcome> {
         let Motion { number, switch, cancel } = &approved.motion;
-        let header = &mut self.header;
+        let header = &self.header;
         let usable =
             PROTOCOLS.contains(&(&switch.protocol, switch.model)) && switch.protocol != self.epoch.protocol;
         match () {
@@ -429,14 +526,9 @@ impl Model {
             _ if !cancel && header.pending_switch.is_some() => Err(Outcome::SwitchPending),
             _ if !cancel && !usable => Err(Outcome::UnsuitableProtocol),
             _ if !cancel && switch.height <= header.height => Err(Outcome::HeightPassed),
-            _ if self.unapproved.contains(&member) => Err(Outcome::TooSoon),
-            _ if approved.approvals.len() < 3 => {
-                self.unapproved.push(member);
-                Err(Outcome::NotApproved)
-            }
             _ => {
-                header.pending_switch = (!cancel).then(|| switch.clone());
-                header.motions += 1;
+                self.count_approvals(member, approved.approvals.len())?;
+                self.header.pending_switch = (!cancel).then(|| switch.clone());
                 Ok(())
             }
         }

@@ -1,5 +1,7 @@
 //! Random submissions, most of them good, that reach every fate and outcome.
 
+mod banking;
+
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
@@ -13,11 +15,12 @@ use crate::model::Model;
 pub struct Workload {
     pub random: ChaCha8Rng,
     pub sent: Vec<Submission>,
+    deals: Vec<Deal>,
 }
 
 impl Workload {
     pub fn new(seed: u64) -> Self {
-        Self { random: ChaCha8Rng::seed_from_u64(seed), sent: Vec::new() }
+        Self { random: ChaCha8Rng::seed_from_u64(seed), sent: Vec::new(), deals: Vec::new() }
     }
 
     pub fn one_in(&mut self, chances: u32) -> bool {
@@ -26,7 +29,7 @@ impl Workload {
 
     /// Favours the first few and the last few, and may not exist.
     pub fn account(&mut self, model: &Model) -> AccountId {
-        let count = model.accounts.len() as u32;
+        let count = model.bank.accounts.len() as u32;
         AccountId(match self.random.random_range(0..3) {
             0 => self.random.random_range(0..6),
             1 => (count + 1).saturating_sub(self.random.random_range(0..12)),
@@ -63,7 +66,7 @@ impl Workload {
     }
 
     fn submission(&mut self, chain: &mut Chain, model: &Model) -> Submission {
-        let mut submission = match self.random.random_range(0..100) {
+        let mut submission = match self.random.random_range(0..180) {
             0..20 if !self.sent.is_empty() => self.retry(chain),
             20..35 => self.order(chain, model),
             35..37 => {
@@ -82,7 +85,10 @@ impl Workload {
                     self.one_in(6).into(),
                 )
             }
-            _ => self.payment(chain, model, 1),
+            70..100 => self.payment(chain, model, 1),
+            100..102 => self.currency_motion(chain, model),
+            102..110 => self.account_order(chain, model),
+            _ => self.lines(chain, model),
         };
         if self.one_in(25) {
             submission.key = key(self.random.random());
@@ -91,6 +97,16 @@ impl Workload {
             let offset = *[-61, -60, -59, 4, 5, 6].choose(&mut self.random).unwrap();
             let time = Timestamp(chain.now.0.strict_add_signed(offset * 1_000_000));
             submission.content.id = SubmissionId::new(time, &self.random.random());
+        }
+        let terms = &mut submission.content.terms;
+        match self.random.random_range(0..30) {
+            0 => terms.fence = Some(self.random.random_range(0..4)),
+            1 => terms.not_after = Some(Timestamp(chain.now.0 + 1 - self.random.random_range(0..3))),
+            2 => {
+                terms.after =
+                    self.sent.last().map(|last| After { scope: last.content.scope(), id: last.content.id })
+            }
+            _ => {}
         }
         self.sent.push(submission.clone());
         submission
@@ -116,16 +132,28 @@ impl Workload {
             transfer(from.0, self.account(model).0, amount)
         };
         let action = Action::Transfers((0..transfers).map(transfer).collect());
-        chain.submission(model.accounts.get(payer.0 as usize).map_or(key(0), |payer| payer.key), action)
+        chain.submission(model.key_of(payer), action)
+    }
+
+    /// One that many accounts have, or one of a few that come and go.
+    fn any_key(&mut self) -> PublicKey {
+        match self.one_in(2) {
+            true => key(self.random.random()),
+            false => SecretKey::from_seed(&[self.random.random_range(0..40); 32]).public_key(),
+        }
     }
 
     fn order(&mut self, chain: &mut Chain, model: &Model) -> Submission {
-        let key = if self.one_in(10) { WEAK_KEY } else { key(self.random.random()) };
+        let key = if self.one_in(10) { WEAK_KEY } else { self.any_key() };
         let account = self.account(model);
         let order = match self.random.random_range(0..12) {
             0 => rekey_validator(key),
             1..4 => MemberOrder::RekeyAccount { account, key },
             4..8 => MemberOrder::FreezeAccount { account, frozen: self.one_in(3) },
+            8 => {
+                let count = if self.one_in(20) { 9_000 } else { 3 };
+                MemberOrder::OpenAccounts { key, currency: CurrencyId(self.random.random_range(0..3)), count }
+            }
             _ => MemberOrder::OpenAccount { key },
         };
         chain.order(self.random.random_range(0..MEMBERS), order)
