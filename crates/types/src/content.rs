@@ -211,10 +211,14 @@ impl Content {
 
     /// Fills `bytes` with what [`contents_mark`] hashes. Its own `encoding` spares encoding the action again.
     pub fn copy_name_and_action(&self, encoding: &[u8], bytes: &mut Vec<u8>) {
-        const INFALLIBLE: &str = "writing to memory cannot fail";
         bytes.clear();
-        self.name.serialize(bytes).expect(INFALLIBLE);
-        bytes.extend_from_slice(&encoding[borsh::object_length(&BeforeAction(self)).expect(INFALLIBLE)..]);
+        self.name.serialize(bytes).expect("writing to memory cannot fail");
+        bytes.extend_from_slice(&encoding[self.action_offset()..]);
+    }
+
+    /// Where the action starts in its encoding.
+    pub(crate) fn action_offset(&self) -> usize {
+        borsh::object_length(&BeforeAction(self)).expect("counting bytes cannot fail")
     }
 
     /// Whether a look-up in `scope` may be answered with this submission.

@@ -39,7 +39,7 @@ impl Entry {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ListHead {
     pub id: SubmissionId,
-    /// The hash of the whole submission.
+    /// The hash of the submission up to its first line.
     pub submission: Digest,
     pub index: u32,
     pub lines: u32,
@@ -59,7 +59,9 @@ impl ListHead {
             return None;
         }
         let tree = MerkleTree::new(line_hashes(&line_salts(submission), content.lines(), outcomes));
-        let (submission, lines) = (LIST.hash(encoding), outcomes.len() as u32);
+        let first_line =
+            Submission::CONTENT_OFFSET + content.action_offset() + size_of::<u8>() + size_of::<u32>();
+        let (submission, lines) = (LIST.hash(&encoding[..first_line]), outcomes.len() as u32);
         Some((Self { id: content.id, submission, index, lines, lines_root: tree.root() }, tree))
     }
 

@@ -1,4 +1,5 @@
-//! Times the ledger on one thread: `cargo run --release -p switchyard-ledger --example speed [ACCOUNTS]`.
+//! Times the ledger on one thread: `cargo run --release -p switchyard-ledger --example speed [ACCOUNTS [KEYS [PART]]]`.
+//! `PART` is `plain` or `operations`, and without it both run.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,9 +14,21 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Proposals that are executed but not yet committed, as on a wide-area network.
 const PIPELINE: usize = 12;
+const HOLD_LIFE: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Plain,
+    /// Linked to the other lines of their submission.
+    Linked,
+    /// Every other proposal accepts the holds of the one before.
+    AcceptedHolds,
+    ExpiringHolds,
+}
 
 struct Load {
     name: &'static str,
+    kind: Kind,
     transfers_per_s: usize,
     per_proposal: usize,
     per_submission: usize,
@@ -23,16 +36,34 @@ struct Load {
     seconds: usize,
 }
 
-const REFERENCE: Load =
-    Load { name: "reference", transfers_per_s: 20_000, per_proposal: 250, per_submission: 1, seconds: 100 };
-const BULK: Load =
-    Load { name: "bulk", transfers_per_s: 1_400_000, per_proposal: 40_000, per_submission: 100, seconds: 10 };
-const SINGLE: Load =
-    Load { name: "single", transfers_per_s: 300_000, per_proposal: 6_000, per_submission: 1, seconds: 85 };
+const REFERENCE: Load = Load {
+    name: "reference",
+    kind: Kind::Plain,
+    transfers_per_s: 20_000,
+    per_proposal: 250,
+    per_submission: 1,
+    seconds: 100,
+};
+const BULK: Load = Load {
+    name: "bulk",
+    transfers_per_s: 1_400_000,
+    per_proposal: 40_000,
+    per_submission: 100,
+    seconds: 10,
+    ..REFERENCE
+};
+const SINGLE: Load = Load {
+    name: "single",
+    transfers_per_s: 300_000,
+    per_proposal: 6_000,
+    per_submission: 1,
+    seconds: 85,
+    ..REFERENCE
+};
 
 /// The ledger checks no signature and takes no key apart, so any bytes will do.
-fn key_of(account: AccountId) -> PublicKey {
-    PublicKey(std::array::from_fn(|i| account.0.to_le_bytes()[i % 4]))
+fn key_of(number: u32) -> PublicKey {
+    PublicKey(std::array::from_fn(|i| number.to_le_bytes()[i % 4]))
 }
 
 fn resident_mb() -> u64 {
@@ -49,6 +80,8 @@ struct Driver {
     parent: Anchor,
     time: Timestamp,
     uncommitted: Vec<Step>,
+    keys: u32,
+    accepts: Vec<Line>,
 }
 
 impl Driver {
@@ -59,17 +92,50 @@ impl Driver {
         AccountId((rank * 2_654_435_761 % u64::from(accounts)) as u32)
     }
 
-    fn submission(&mut self, transfers: usize) -> Submission {
-        let terms = self.terms;
-        let (from, id) = (self.account(), SubmissionId::new(self.time, &self.random.random()));
-        let transfer = |_| Transfer { from, to: self.account(), amount: 1, reference: String::new() };
-        let content = Content {
-            id,
-            terms,
-            name: None,
-            action: Action::Transfers((0..transfers).map(transfer).collect()),
+    fn submission(&mut self, lines: Vec<Line>) -> Submission {
+        let (key, id) = (
+            key_of(lines[0].as_ref().actor().0 % self.keys),
+            SubmissionId::new(self.time, &self.random.random()),
+        );
+        let content = Content { id, terms: self.terms, name: None, action: Action::of_lines(lines) };
+        Submission { key, signature: Signature([0; 64]), content }
+    }
+
+    fn submissions(&mut self, &Load { kind, per_submission, .. }: &Load, count: usize) -> Vec<Submission> {
+        let mut accepts = std::mem::take(&mut self.accepts);
+        if !accepts.is_empty() {
+            accepts.sort_by_key(|line| line.transfer.to);
+            return accepts.chunks(per_submission).map(|lines| self.submission(lines.to_vec())).collect();
+        }
+        // A payee's accepts can share a submission only if many payers have held money for it.
+        let (payees, until) =
+            (Vec::from_iter((0..per_submission).map(|_| self.account())), self.time + HOLD_LIFE);
+        let shares_payees = kind == Kind::AcceptedHolds && per_submission > 1;
+        let operation = if matches!(kind, Kind::Plain | Kind::Linked) {
+            Operation::Pay
+        } else {
+            Operation::Hold { until }
         };
-        Submission { key: key_of(from), signature: Signature([0; 64]), content }
+        let submission = |_| {
+            let from = self.account();
+            let line = |place: usize| {
+                let to = if shares_payees { payees[place] } else { self.account() };
+                let mut line =
+                    Line::new(operation.clone(), Transfer { from, to, amount: 1, reference: String::new() });
+                line.detail.linked = kind == Kind::Linked && place + 1 < per_submission;
+                line
+            };
+            let lines = (0..per_submission).map(line).collect();
+            self.submission(lines)
+        };
+        let submissions: Vec<_> = (0..count).map(submission).collect();
+        for Submission { content, .. } in submissions.iter().filter(|_| kind == Kind::AcceptedHolds) {
+            let accept = |(line, hold): (LineRef, _)| {
+                Line::new(Operation::Accept { hold, held: 1 }, line.transfer.clone())
+            };
+            self.accepts.extend(content.lines().zip(content.record_ids().into_iter().flatten()).map(accept));
+        }
+        submissions
     }
 
     /// Returns the time spent in the ledger.
@@ -77,7 +143,7 @@ impl Driver {
         self.time =
             self.time + Duration::from_secs_f64(load.per_proposal as f64 / load.transfers_per_s as f64);
         let count = load.per_proposal / load.per_submission;
-        let submissions: Vec<_> = (0..count).map(|_| self.submission(load.per_submission)).collect();
+        let submissions = self.submissions(load, count);
         let batches: Vec<_> =
             submissions.chunks(count.div_ceil(49)).map(|part| Batch::of(part).unwrap()).collect();
         let proposal = Proposal::new(ProposalContent {
@@ -104,7 +170,11 @@ impl Driver {
             let certificate = Certificate { statement, signatures: Vec::new() };
             self.ledger.commit(&Commit { epoch: EpochNumber(1), steps, certificate });
         }
-        start.elapsed()
+        let elapsed = start.elapsed();
+        assert!(
+            self.uncommitted.last().unwrap().execution.outcomes.iter().all(|outcome| outcome.is_success())
+        );
+        elapsed
     }
 
     fn run(&mut self, load: &Load) {
@@ -113,8 +183,9 @@ impl Driver {
         let timed = &times[steps * 4 / 5..];
         let rate = (timed.len() * load.per_proposal) as f64 / timed.iter().sum::<Duration>().as_secs_f64();
         println!(
-            "{}: {rate:.0} transfers/s, {:.3} cores at {}/s, slowest proposal {:.1?}, {} MB resident",
+            "{}, {} to a submission: {rate:.0} lines/s, {:.3} cores at {}/s, slowest proposal {:.1?}, {} MB resident",
             load.name,
+            load.per_submission,
             load.transfers_per_s as f64 / rate,
             load.transfers_per_s,
             times.iter().max().unwrap(),
@@ -155,25 +226,60 @@ impl Driver {
     }
 }
 
+/// Each kind of line beside plain ones, in proposals and submissions of the same size.
+fn compare_operations(driver: &mut Driver) {
+    use Kind::*;
+    let shapes: [(_, _, &[_]); 4] = [
+        (1, 500, &[Plain, AcceptedHolds, ExpiringHolds]),
+        (2, 500, &[Plain, Linked]),
+        (100, 2_000, &[Plain, Linked, ExpiringHolds]),
+        (100, 10_000, &[Plain, AcceptedHolds]),
+    ];
+    for (per_submission, per_proposal, kinds) in shapes {
+        for &kind in kinds {
+            let (name, transfers_per_s) = match kind {
+                Plain => ("plain", 50_000),
+                Linked => ("linked", 50_000),
+                AcceptedHolds => ("holds and their accepts", 50_000),
+                ExpiringHolds => ("holds, each with its release", 25_000),
+            };
+            driver.run(&Load { name, kind, transfers_per_s, per_proposal, per_submission, seconds: 100 });
+        }
+    }
+}
+
 fn main() {
-    let accounts =
-        std::env::args().nth(1).map_or(2_000_000, |text| text.parse().expect("a number of accounts"));
-    let (test, committee) = (TestNetwork::new(1, accounts, 1 << 32), Committee::new(49));
-    let genesis = test.genesis(committee, "pbft", FaultModel::Byzantine, Timestamp(1 << 50));
+    let number = |place| std::env::args().nth(place).map(|text| text.parse().expect("a number"));
+    let accounts = number(1).unwrap_or(2_000_000);
+    let (keys, runs) =
+        (number(2).unwrap_or(accounts), |part| std::env::args().nth(3).is_none_or(|its| its == part));
+    let test = TestNetwork { account_keys: keys.try_into().ok(), ..TestNetwork::new(1, accounts, 1 << 32) };
+    let genesis = test.genesis(Committee::new(49), "pbft", FaultModel::Byzantine, Timestamp(1 << 50));
     let start = Instant::now();
-    let opening = genesis.test_accounts((0..).map(AccountId).map(key_of));
-    let ledger = Ledger::new(&genesis, opening);
+    let ledger = Ledger::new(&genesis, genesis.test_accounts((0..).map(key_of)));
     println!("start with {accounts} accounts: {:.0?}, {} MB resident", start.elapsed(), resident_mb());
 
-    let parent = EpochChain::new(&genesis).current().origin();
-    let random = ChaCha8Rng::seed_from_u64(1);
-    let terms = Terms::of(Generation::first(&genesis.id()));
-    let mut driver = Driver { terms, ledger, random, parent, time: genesis.time, uncommitted: Vec::new() };
-    driver.run(&REFERENCE);
-    let (newest, oldest) = (driver.ledger.certified().height, driver.ledger.oldest_readable());
-    driver.read("certified height", newest);
-    driver.read(&format!("{} blocks back", newest.0 - oldest.0), oldest);
-    driver.snapshot(&genesis);
-    driver.run(&BULK);
-    driver.run(&SINGLE);
+    let epochs = EpochChain::new(&genesis);
+    let mut driver = Driver {
+        ledger,
+        terms: Terms::of(epochs.generation()),
+        random: ChaCha8Rng::seed_from_u64(1),
+        parent: epochs.current().origin(),
+        time: genesis.time,
+        uncommitted: Vec::new(),
+        keys,
+        accepts: Vec::new(),
+    };
+    if runs("plain") {
+        driver.run(&REFERENCE);
+        let (newest, oldest) = (driver.ledger.certified().height, driver.ledger.oldest_readable());
+        driver.read("certified height", newest);
+        driver.read(&format!("{} blocks back", newest.0 - oldest.0), oldest);
+        driver.snapshot(&genesis);
+        driver.run(&BULK);
+        driver.run(&SINGLE);
+    }
+    if runs("operations") {
+        compare_operations(&mut driver);
+    }
 }

@@ -113,16 +113,21 @@ impl Accounts {
     }
 
     /// Pulls the lines' accounts into the cache. These loads overlap, unlike those of the real work.
-    pub fn warm<'a>(&self, lines: impl Iterator<Item = LineRef<'a>>) {
+    pub fn warm<'a>(&self, lines: impl Iterator<Item = LineRef<'a>>, count: usize) {
         // Finding the cells first leaves loops so short that the processor runs many turns of them at once.
-        let (mut cells, mut actors) = (Vec::new(), Vec::new());
+        let (mut cells, mut actors) = (Vec::with_capacity(2 * count), Vec::with_capacity(count));
+        let mut find = |AccountId(number)| {
+            if number < self.count {
+                cells.push((self.balances.get(number), self.holders.get(number)));
+            }
+        };
         lines.for_each(|line| {
-            if actors.last() != Some(&line.actor()) {
-                actors.push(line.actor());
+            let (actor, &Transfer { from, to, .. }) = (line.actor(), line.transfer);
+            if actors.last() != Some(&actor) {
+                actors.push(actor);
+                find(actor);
             }
-            for id in [line.transfer.from, line.transfer.to].into_iter().filter(|id| id.0 < self.count) {
-                cells.push((self.balances.get(id.0), self.holders.get(id.0)));
-            }
+            find(if actor == from { to } else { from });
         });
         black_box(cells.iter().fold(0, |sum, (balance, holder)| sum ^ balance[0] ^ holder[0]));
         let holders = actors.into_iter().filter_map(|actor| self.holder(actor));

@@ -53,6 +53,25 @@ fn within<T>(sorted: &[(u32, T)], first: u32, count: usize) -> impl Iterator<Ite
     sorted[start..].iter().take_while(move |(key, _)| ((key - first) as usize) < count)
 }
 
+/// The first entry under each key, by ascending key. A radix sort is stable, and several times as fast as comparing.
+fn first_of_each<T: Copy>(entries: &[(u32, T)]) -> Vec<(u32, T)> {
+    let mut sorted: Vec<(u32, u32)> =
+        entries.iter().zip(0..).map(|((key, _), place)| (*key, place)).collect();
+    let (mut spare, any) = (sorted.clone(), sorted.iter().fold(0, |any, (key, _)| any | key));
+    for shift in (0..u32::BITS - any.leading_zeros()).step_by(8) {
+        let (digit, mut starts) = (|key: u32| usize::from((key >> shift) as u8), [0_u32; 256]);
+        sorted.iter().for_each(|(key, _)| starts[digit(*key)] += 1);
+        starts.iter_mut().fold(0, |before, count| before + std::mem::replace(count, before));
+        for entry in &sorted {
+            spare[starts[digit(entry.0)] as usize] = *entry;
+            starts[digit(entry.0)] += 1;
+        }
+        std::mem::swap(&mut sorted, &mut spare);
+    }
+    sorted.dedup_by_key(|(key, _)| *key);
+    sorted.iter().map(|(_, place)| entries[*place as usize]).collect()
+}
+
 impl<const CELL: usize> Undo<CELL> {
     pub fn bytes(&self) -> usize {
         size_of_val(&self.cells[..]) + size_of_val(&self.nodes[..])
@@ -146,10 +165,7 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
 
     /// Brings the tree up to date with all that was written since the last call.
     pub fn close_block(&mut self) -> Undo<CELL> {
-        // Stable, so that the oldest value of each cell survives.
-        self.written.sort_by_key(|(number, _)| *number);
-        self.written.dedup_by_key(|(number, _)| *number);
-        let cells = self.written.to_vec();
+        let cells = first_of_each(&self.written);
         self.written.clear();
 
         let new_leaves = self.pages_hashed * PAGE_LEAVES..self.pages.len() * PAGE_LEAVES;

@@ -60,6 +60,7 @@ impl<'a> Cutter<'a> {
 
     /// Makes at least one block.
     pub fn run(mut self, batches: &[Batch]) -> Execution {
+        let since = newest(self.versions).time;
         let mut submissions = (0..).zip(batches).flat_map(|(number, batch)| {
             batch.submissions().map(move |(submission, encoding)| (submission, encoding, number))
         });
@@ -77,15 +78,15 @@ impl<'a> Cutter<'a> {
             self.state.pause_currencies();
         }
         // A recovery's block holds no entries.
-        if self.proposal.round.is_decided() || self.release_overdue().is_some() {
+        if self.proposal.round.is_decided() || self.release_overdue(since).is_some() {
             self.close_block(true);
         }
         Execution { batches_used: batches.len() as u32, ..self.execution }
     }
 
     /// None if the epoch ends before the last release.
-    fn release_overdue(&mut self) -> Option<()> {
-        for overdue in self.state.overdue(self.block.stamp.time) {
+    fn release_overdue(&mut self, since: Timestamp) -> Option<()> {
+        for overdue in self.state.overdue(since, self.block.stamp.time) {
             if let Some(release) = overdue.release {
                 self.make_room(1)?;
                 let submission = release.submission(self.block.stamp.time, self.state.generation());
@@ -127,7 +128,7 @@ impl<'a> Cutter<'a> {
             Some(next)
         }));
         let State { accounts, ids, .. } = &*self.state;
-        accounts.warm(window.iter().flat_map(|candidate| candidate.submission.content.lines()));
+        accounts.warm(window.iter().flat_map(|candidate| candidate.submission.content.lines()), transfers);
         ids.warm(window.iter().map(|candidate| &candidate.id_key));
         (!window.is_empty()).then_some(window)
     }

@@ -37,7 +37,6 @@ pub struct Capacity {
     /// Records of holds and deals that live for minutes. One member can place 25,000 a second, each for 100 seconds.
     pub short_holds: Allowance,
     pub long_holds: Allowance,
-    pub releases_per_proposal: usize,
     /// An id lives for 65 seconds, so the default carries 984,000 submissions a second.
     pub ids: u64,
     /// What is still admitted once that many are remembered.
@@ -53,7 +52,6 @@ impl Default for Capacity {
             keys: Allowance { own: 16_000_000, pool: 32_000_000 },
             short_holds: Allowance { own: 2_000_000, pool: 8_400_000 },
             long_holds: Allowance { own: 2_000_000, pool: 2_000_000 },
-            releases_per_proposal: limits::PROPOSAL_RELEASES_MAX,
             ids: 64_000_000,
             ids_reserved_per_second: 25_000,
             names: NameLimits::default(),

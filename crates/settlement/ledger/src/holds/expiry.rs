@@ -14,6 +14,13 @@ use crate::state::State;
 pub const END_REMEMBERED: Duration = ID_EARLY_MAX.saturating_add(ID_LATE_MAX);
 /// More than a block can end, yet few enough that the first block after a quiet minute does not stall.
 const FORGOTTEN_PER_BLOCK_MAX: usize = 2 * BLOCK_TRANSFERS_MAX;
+/// A proposal may end one record for each such span since the block before it. So a backlog takes only a small part of
+/// the ledger's time, and a leader gains little by piling up empty proposals.
+const SPAN_PER_EXPIRY: Duration = Duration::from_micros(20);
+/// But it may always end this many,
+const EXPIRIES_MIN: u128 = 64;
+/// and never more than this. An idle network makes twenty proposals a second.
+const EXPIRIES_MAX: u128 = BLOCK_TRANSFERS_MAX as u128;
 
 /// An open record that is past its deadline.
 pub struct Overdue {
@@ -23,8 +30,9 @@ pub struct Overdue {
 }
 
 impl State {
-    /// What the proposal is to end after its submissions, in the order of the entries.
-    pub fn overdue(&self, now: Timestamp) -> Vec<Overdue> {
+    /// What the proposal is to end after its submissions, in the order of the entries. The block before it has the time
+    /// `since`.
+    pub fn overdue(&self, since: Timestamp, now: Timestamp) -> Vec<Overdue> {
         let release = |HoldRecord { id, kind, .. }| match kind {
             HoldKind::Hold { payer, payee, amount, .. } => Some(Release { payer, payee, amount, hold: id }),
             HoldKind::Share { account, amount } => {
@@ -32,7 +40,8 @@ impl State {
             }
             HoldKind::Deal { .. } => None,
         };
-        let found = self.holds.overdue(now, self.charter.capacity.releases_per_proposal);
+        let earned = (now - since).as_micros() / SPAN_PER_EXPIRY.as_micros();
+        let found = self.holds.overdue(now, earned.clamp(EXPIRIES_MIN, EXPIRIES_MAX) as usize);
         let mut overdue: Vec<_> =
             found.into_iter().map(|found| Overdue { found, release: release(found.record) }).collect();
         overdue.sort_by_key(|overdue| overdue.release);
@@ -51,12 +60,10 @@ impl State {
     }
 
     pub fn forget_holds(&mut self, now: Timestamp) {
-        for _ in 0..FORGOTTEN_PER_BLOCK_MAX {
-            let is_old = |found: &Found| now > found.record.until + END_REMEMBERED;
-            let Some(found) = self.holds.first_ended().filter(is_old) else { return };
-            self.holds.remove(&found);
-            if found.record.is_named {
-                self.book.record_end(&found.record.id, &found.record);
+        let horizon = Timestamp(now.0.saturating_sub(END_REMEMBERED.as_micros() as u64));
+        for Found { record, .. } in self.holds.take_ended(horizon, FORGOTTEN_PER_BLOCK_MAX) {
+            if record.is_named {
+                self.book.record_end(&record.id, &record);
             }
         }
     }

@@ -2,6 +2,7 @@
 
 mod deals;
 mod expiry;
+mod queue;
 mod rules;
 mod table;
 

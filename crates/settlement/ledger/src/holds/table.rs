@@ -1,9 +1,10 @@
 //! The records of holds and deals, found by id or by deadline.
 
-use std::collections::BTreeSet;
+use std::hint::black_box;
 
 use switchyard_types::*;
 
+use super::queue::Queue;
 use crate::column::Undo;
 use crate::index::Index;
 use crate::pages::Page;
@@ -11,9 +12,6 @@ use crate::shares::Tally;
 use crate::slots::{Fill, Mark, Slots};
 
 pub const HOLD_CELL_BYTES: usize = Table::Holds.cell_bytes();
-
-/// Cells by the deadlines of their records.
-type Queue = BTreeSet<(Timestamp, u32)>;
 
 /// What follows from the cells.
 #[derive(Default)]
@@ -32,20 +30,20 @@ impl Derived {
             return &mut self.ended;
         }
         if self.open.len() <= record.member.index() {
-            self.open.resize_with(record.member.index() + 1, Queue::new);
+            self.open.resize_with(record.member.index() + 1, Queue::default);
         }
         &mut self.open[record.member.index()]
     }
 
     fn add(&mut self, cell: u32, record: &HoldRecord) {
         self.index.insert(&record.id.0, cell);
-        self.queue(record).insert((record.until, cell));
+        self.queue(record).insert(record.until, cell);
         self.tallies[usize::from(record.is_long)].change(record.member, 1);
     }
 
     fn remove(&mut self, cell: u32, record: &HoldRecord) {
         self.index.remove(&record.id.0, cell);
-        self.queue(record).remove(&(record.until, cell));
+        self.queue(record).remove(record.until, cell);
         self.tallies[usize::from(record.is_long)].change(record.member, -1);
     }
 
@@ -82,8 +80,16 @@ impl Holds {
         self.derived.index.candidates(&id.0).map(|cell| self.at(cell)).find(|found| found.record.id == *id)
     }
 
+    /// Pulls the records with these ids into the cache, with loads that overlap.
     pub fn warm(&self, ids: &[Option<Digest>]) {
-        self.derived.index.warm(ids.iter().flatten().map(|id| &id.0));
+        if ids.len() > 1 {
+            let (index, ids) = (&self.derived.index, ids.iter().flatten().map(|id| &id.0));
+            index.warm(ids.clone());
+            let cells = Vec::from_iter(
+                ids.filter_map(|id| index.candidates(id).next()).map(|cell| self.slots.column.get(cell)),
+            );
+            black_box(cells.iter().fold(0, |sum, [first, .., last]| sum ^ first ^ last));
+        }
     }
 
     pub fn tally(&self, is_long: bool) -> &Tally {
@@ -98,8 +104,8 @@ impl Holds {
 
     /// The `new` record has the id, the member and the kind of life of the old one.
     pub fn replace(&mut self, Found { cell, record: old }: &Found, new: &HoldRecord) {
-        self.derived.queue(old).remove(&(old.until, *cell));
-        self.derived.queue(new).insert((new.until, *cell));
+        self.derived.queue(old).remove(old.until, *cell);
+        self.derived.queue(new).insert(new.until, *cell);
         self.slots.column.set(*cell, new.bytes());
     }
 
@@ -110,24 +116,27 @@ impl Holds {
 
     /// The earliest deadline of an open record.
     pub fn next_deadline(&self) -> Option<Timestamp> {
-        self.derived.open.iter().filter_map(|queue| Some(queue.first()?.0)).min()
+        self.derived.open.iter().filter_map(Queue::first_deadline).min()
     }
 
     /// Up to `count` of the open records whose deadlines are before `now`. The members take turns, so that one
     /// member's backlog keeps no other's money held.
     pub fn overdue(&self, now: Timestamp, count: usize) -> Vec<Found> {
-        let mut queues: Vec<_> = self.derived.open.iter().map(|queue| queue.range(..(now, 0))).collect();
+        let mut queues: Vec<_> = self.derived.open.iter().map(|queue| queue.before(now)).collect();
         let mut overdue = Vec::new();
         while overdue.len() < count && !queues.is_empty() {
-            queues.retain_mut(|queue| queue.next().map(|(_, cell)| overdue.push(self.at(*cell))).is_some());
+            queues.retain_mut(|queue| queue.next().map(|cell| overdue.push(self.at(cell))).is_some());
         }
         overdue.truncate(count);
         overdue
     }
 
-    /// The ended record with the earliest deadline.
-    pub fn first_ended(&self) -> Option<Found> {
-        self.derived.ended.first().map(|(_, cell)| self.at(*cell))
+    /// Removes up to `count` of the ended records whose deadlines are before `time`.
+    pub fn take_ended(&mut self, time: Timestamp, count: usize) -> Vec<Found> {
+        let ended: Vec<_> = self.derived.ended.before(time).take(count).map(|cell| self.at(cell)).collect();
+        self.derived.index.warm(ended.iter().map(|found| &found.record.id.0));
+        ended.iter().for_each(|found| self.remove(found));
+        ended
     }
 
     pub fn mark(&self) -> Mark {

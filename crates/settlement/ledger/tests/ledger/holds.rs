@@ -185,7 +185,8 @@ fn a_backlog_of_releases_fills_blocks_survives_a_switch_and_delays_no_other_memb
     let motion = chain.motion(Motion { number: 0, switch: switch("hotstuff", 9), cancel: false }, 3);
     assert_eq!(chain.outcome(&motion), Settled);
     chain.wait(Duration::from_secs(11));
-    let mut blocks_after = |payments| {
+    let mut blocks_after = |payments, milliseconds| {
+        chain.wait(Duration::from_millis(milliseconds));
         let batch = [chain.pay_all(vec![transfer(2, 3, 1); payments])];
         let blocks = chain.execute(&[&batch]).blocks();
         chain.commit(1);
@@ -195,9 +196,11 @@ fn a_backlog_of_releases_fills_blocks_survives_a_switch_and_delays_no_other_memb
             [0, 1].map(|payer| chain.account(payer).held),
         )
     };
-    assert_eq!(blocks_after(500), (vec![2_000, 500], [2_501, 0]));
-    assert_eq!(blocks_after(500), (vec![2_000], [1_001, 0]), "the epoch ends among the releases");
-    assert_eq!(blocks_after(1), (vec![1_002], [0, 0]));
+    assert_eq!(blocks_after(500, 0), (vec![2_000, 500], [2_501, 0]));
+    assert_eq!(blocks_after(500, 50), (vec![2_000], [1_001, 0]), "the epoch ends among the releases");
+    assert_eq!(blocks_after(1, 0), (vec![65], [937, 0]));
+    assert_eq!(blocks_after(1, 10), (vec![501], [437, 0]));
+    assert_eq!(blocks_after(1, 10), (vec![438], [0, 0]));
     assert_eq!(chain.position(0), (0, 0));
 }
 

@@ -20,7 +20,6 @@ const SMALL: Capacity = Capacity {
     keys: Allowance { own: 1 << 24, pool: 0 },
     short_holds: Allowance { own: 8, pool: 12 },
     long_holds: Allowance { own: 4, pool: 2 },
-    releases_per_proposal: limits::PROPOSAL_RELEASES_MAX,
     ids: 300,
     ids_reserved_per_second: 8,
     names: NameLimits { own: 1, account_max: 4, member_share: 5, pool: 3, orders: 1 },

@@ -158,8 +158,13 @@ impl Model {
         self.names.get(&(scope, label.into())).map_or(&[], Vec::as_slice)
     }
 
+    /// Nobody can sign with the key of a retired account.
     pub fn key_of(&self, account: AccountId) -> PublicKey {
-        self.bank.accounts.get(account.0 as usize).map_or(key(0), |account| account.key)
+        self.bank
+            .accounts
+            .get(account.0 as usize)
+            .filter(|its| **its != Account::RETIRED)
+            .map_or(key(0), |account| account.key)
     }
 
     pub fn execute(&mut self, proposal: &Proposal, batches: &[Batch]) -> Expected {
