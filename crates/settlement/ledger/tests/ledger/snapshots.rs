@@ -71,10 +71,10 @@ fn the_state_root_and_the_pieces_keep_their_format() {
     let (chain, pieces) = busy_chain();
     assert_eq!(
         chain.ledger.certified().state_root.to_string(),
-        "d7647b4ff752f31d92661a521d1ffd16dee3a37fd3d0ec9092f2497c8936528c"
+        "6f1bf6bfb96c2f20a154533cd2d8e770e9ac2c4f73be7f73d9e678ba98ec12b6"
     );
     assert_eq!(
         blake3::hash(&pieces.concat()).to_string(),
-        "135731215c8c8ff22644864d2c187a6802c5882a9038e78da3174321122de6ac"
+        "f490c05f3c887b082c45fbc19cb78931318ed22df4cac49550510b04866cb229"
     );
 }
