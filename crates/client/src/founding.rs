@@ -12,7 +12,7 @@ impl Client {
         let ids: Vec<_> = (0..omitted.accounts).map(AccountId).collect();
         for proofs in [Proofs::Skipped, Proofs::Witnessed] {
             genesis.accounts = self.accounts(&ids, Some(Height(0)), proofs).await?.accounts;
-            if genesis.id() == *self.network_id() {
+            if genesis.is_covered_by_id() && genesis.id() == *self.network_id() {
                 return Ok(genesis);
             }
         }

@@ -135,14 +135,14 @@ pub(crate) fn opening_accounts<'a>(
     };
     let open = || File::open(path).and_then(|file| Ok((file.metadata()?.len(), file)));
     let (bytes, file) = open().map_err(NodeError::file("read the accounts' keys", path))?;
-    if bytes != u64::from(test.accounts) * size_of::<PublicKey>() as u64 {
-        let reason = format!("{bytes} bytes are not {} keys", test.accounts);
+    if bytes != u64::from(test.key_count()) * size_of::<PublicKey>() as u64 {
+        let reason = format!("{bytes} bytes are not {} keys", test.key_count());
         return Err(NodeError::content("file of accounts' keys", path)(reason));
     }
     let mut file = BufReader::new(file);
-    Ok(Box::new((0..test.accounts).map(move |account| {
+    Ok(Box::new(genesis.test_accounts(std::iter::repeat_with(move || {
         let mut key = PublicKey([0; 32]);
         file.read_exact(&mut key.0).expect("the file's length was checked");
-        test.account(genesis.committee(), AccountId(account), key)
-    })))
+        key
+    }))))
 }

@@ -52,6 +52,22 @@ pub fn hash_all(domain: &HashDomain, inputs: &[&[u8]], mut emit: impl FnMut(Dige
     }
 }
 
+/// The hash of each input. It is quickest for those of exactly one, two or three blocks, in any mix.
+pub fn hash_padded(domain: &HashDomain, inputs: &[&[u8]]) -> Vec<Digest> {
+    fn hash_those_of<const BYTES: usize>(domain: &HashDomain, inputs: &[&[u8]], digests: &mut [Digest]) {
+        let mut those: Vec<(usize, &[u8; BYTES])> = Vec::with_capacity(inputs.len());
+        those.extend(inputs.iter().enumerate().filter_map(|(i, input)| Some((i, (*input).try_into().ok()?))));
+        hash_each(domain, those.len(), |i| those[i].1, |i, digest| digests[those[i].0] = Digest(digest));
+    }
+    let alone =
+        |input: &&[u8]| if matches!(input.len(), 64 | 128 | 192) { Digest::ZERO } else { domain.hash(input) };
+    let mut digests: Vec<_> = inputs.iter().map(alone).collect();
+    hash_those_of::<64>(domain, inputs, &mut digests);
+    hash_those_of::<128>(domain, inputs, &mut digests);
+    hash_those_of::<192>(domain, inputs, &mut digests);
+    digests
+}
+
 /// Emits the chaining value after each input, whose last block has `last_flags`.
 fn compress_each<'a, const BYTES: usize>(
     domain: &HashDomain,
@@ -108,6 +124,7 @@ mod tests {
         let mut together = Vec::new();
         hash_all(&domain, &inputs, |digest| together.push(digest));
         assert_eq!(together, inputs.iter().map(|input| domain.hash(input)).collect::<Vec<_>>());
+        assert_eq!(hash_padded(&domain, &inputs), together);
     }
 
     #[test]

@@ -24,7 +24,7 @@ impl Ledger {
     /// the root of the new state. So the block already proves balances and snapshots of this version.
     pub fn inherit(genesis: &Genesis, inheritance: Inheritance) -> Self {
         let Inheritance { mut header, accounts, ids, name_pages: (first_page, pages) } = inheritance;
-        let mut state = State::opening(&header, Charter::new(genesis, &[]), Accounts::new(accounts));
+        let mut state = State::opening(&header, Charter::new(genesis), Accounts::new(accounts));
         let mut ids = ids.peekable();
         while let Some((memo, height, time)) = ids.next() {
             state.ids.push(memo, Stamp { height, time });

@@ -1,19 +1,18 @@
 //! Accounts at heights that the ledger has forgotten: from the snapshot before, forwards through the blocks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use switchyard_ledger::{PieceError, account_after};
+use switchyard_ledger::{FollowedAccounts as Accounts, PieceError, Replay, fences_in_snapshot};
 use switchyard_legacy::next_account;
 use switchyard_store::{ReadError, StoreError};
 use switchyard_types::*;
 
+use crate::activity::ANY_ACCOUNT;
 use crate::snapshot::{Listed, SnapshotFile};
 use crate::{AnyLedger, Reader};
 
-/// The outline, a page of balances and a page of holders.
-const PIECES_CACHED: usize = 3;
-
-type Accounts = BTreeMap<AccountId, Option<Account>>;
+/// The outline, and a page of each table that an account has cells in.
+const PIECES_CACHED: usize = 5;
 
 impl Reader {
     pub(crate) fn old_accounts(
@@ -22,12 +21,14 @@ impl Reader {
         height: Height,
     ) -> Result<Vec<Option<Account>>, ReadError> {
         let mut accounts: Accounts = ids.iter().map(|id| (*id, None)).collect();
-        let mut reached = self.starting_point(&mut accounts, height)?;
+        let base = self.starting_point(&mut accounts, height)?;
+        let (mut reached, mut replay) = (base, Replay::default());
         let (span, mut commits) = (reached.next()..=height, self.history.commits_from(reached.next()));
         while reached < height {
             let start = reached;
             if let [id] = ids {
-                reached = Height(self.activity.quiet_until(*id, start.next()).0 - 1);
+                let [own, any] = [*id, ANY_ACCOUNT].map(|id| self.activity.quiet_until(id, start.next()));
+                reached = Height(own.min(any).0 - 1);
             }
             if reached > start {
                 commits = self.history.commits_from(reached.next());
@@ -43,10 +44,11 @@ impl Reader {
             for block in commit.steps.iter().flat_map(Step::blocks) {
                 if (start.next()..=height).contains(&block.header.height) {
                     reached = block.header.height;
-                    follow(&mut accounts, block);
+                    replay.follow(&mut accounts, &block);
                 }
             }
         }
+        replay.finish(&mut accounts, |keys| self.fences_at(base, &keys))?;
         for recovery in self.history.handoffs().recoveries().filter(|its| span.contains(&its.header.height)) {
             let next = AccountId(next_account(&self.history.step(recovery.header.height)?.0.proposal));
             accounts.range_mut(..next).for_each(|(_, account)| _ = account.get_or_insert(Account::RETIRED));
@@ -66,6 +68,27 @@ impl Reader {
         let ids: Vec<_> = accounts.keys().copied().collect();
         accounts.values_mut().zip(self.opening_accounts(&ids)?).for_each(|(account, state)| *account = state);
         Ok(Height(0))
+    }
+
+    /// `height` is that of a snapshot, or 0.
+    fn fences_at(
+        &self,
+        height: Height,
+        keys: &BTreeSet<PublicKey>,
+    ) -> Result<BTreeMap<PublicKey, u64>, ReadError> {
+        if height == Height(0)
+            || self
+                .catalog
+                .newest_up_to(height)
+                .is_some_and(|its| its.height == height && its.is_before_upgrade)
+        {
+            return Ok(BTreeMap::new());
+        }
+        let fences = self.catalog.read(height, |file| {
+            let piece = |number| file.piece(number).map_err(Unreadable::Store);
+            fences_in_snapshot(keys, piece).map_err(|error| error.in_file(&file))
+        });
+        fences?.ok_or_else(|| self.pruned())
     }
 
     pub(crate) fn opening_accounts(&self, ids: &[AccountId]) -> Result<Vec<Option<Account>>, StoreError> {
@@ -88,6 +111,15 @@ enum Unreadable {
     Piece(PieceError),
 }
 
+impl Unreadable {
+    fn in_file(self, file: &SnapshotFile) -> StoreError {
+        match self {
+            Self::Store(error) => error,
+            Self::Piece(PieceError::Wrong { piece } | PieceError::Missing { piece }) => file.bad_piece(piece),
+        }
+    }
+}
+
 impl From<PieceError> for Unreadable {
     fn from(error: PieceError) -> Self {
         Self::Piece(error)
@@ -105,35 +137,8 @@ fn read_snapshot(listed: &Listed, file: &SnapshotFile, accounts: &mut Accounts) 
         Ok(bytes)
     };
     for (id, account) in accounts {
-        *account =
-            AnyLedger::account_in_snapshot(listed.is_before_upgrade, *id, &mut piece).map_err(|error| {
-                match error {
-                    Unreadable::Store(error) => error,
-                    Unreadable::Piece(PieceError::Wrong { piece } | PieceError::Missing { piece }) => {
-                        file.bad_piece(piece)
-                    }
-                }
-            })?;
+        *account = AnyLedger::account_in_snapshot(listed.is_before_upgrade, *id, &mut piece)
+            .map_err(|error: Unreadable| error.in_file(file))?;
     }
     Ok(())
-}
-
-/// Orders first, as one may open the account. Sums wrap, so the order of the transfers does not matter.
-fn follow(accounts: &mut Accounts, mut block: Block) {
-    let has_transfers = |entry: &mut Entry| !entry.submission.content.transfers().is_empty();
-    let payments: Vec<_> = block.entries.extract_if(.., has_transfers).collect();
-    if !block.entries.is_empty() {
-        accounts.iter_mut().for_each(|(id, account)| *account = account_after(*id, *account, &block));
-    }
-    let transfers =
-        payments.iter().flat_map(|entry| entry.submission.content.transfers().iter().zip(&entry.outcomes));
-    for (transfer, _) in transfers.filter(|(_, outcome)| outcome.is_success()) {
-        for (party, change) in
-            [(transfer.from, transfer.amount.wrapping_neg()), (transfer.to, transfer.amount)]
-        {
-            if let Some(Some(account)) = accounts.get_mut(&party) {
-                account.balance = account.balance.wrapping_add(change);
-            }
-        }
-    }
 }

@@ -8,7 +8,7 @@ use switchyard_types::*;
 use crate::failure::Failure;
 use crate::protocols;
 use crate::report::Report;
-use crate::user::accounts_file::{AccountsFile, OpeningAccount};
+use crate::user::accounts_file::AccountsFile;
 use crate::user::money_file::{self, Checks};
 use crate::user::values;
 
@@ -31,7 +31,7 @@ pub struct Args {
     /// Where peers reach the validator. Clients use the next port, and HTTP the one after
     #[arg(long, value_name = "HOST:PORT")]
     address: Host,
-    /// The member's opening accounts, with the columns key,balance. All money starts here
+    /// The member's opening accounts, with the columns key,balance, and currency if the network has several
     #[arg(long, value_name = "CSV")]
     accounts: Option<PathBuf>,
     #[command(flatten)]
@@ -42,6 +42,13 @@ pub struct Args {
     /// The network's first protocol [default: panel]
     #[arg(long)]
     protocol: Option<String>,
+    /// The network's currencies, which only the first call can give, such as EUR,USD,JPY:0. A number gives the decimal
+    /// places instead of 2 [default: one currency with no code]
+    #[arg(long, value_name = "CODES", value_delimiter = ',', value_parser = values::currency)]
+    currencies: Vec<(String, u8)>,
+    /// The member issues these currencies, each through its first opening account in it
+    #[arg(long, value_name = "CODES", value_delimiter = ',', requires = "accounts")]
+    issues: Vec<String>,
 }
 
 pub fn run(args: Args) -> Result<Report, Failure> {
@@ -58,16 +65,13 @@ pub fn run(args: Args) -> Result<Report, Failure> {
         ));
     }
     let (member, first_account) = (ValidatorId(genesis.members.len() as u16), genesis.accounts.len());
-    let read = |path| money_file::read(path, &mut AccountsFile, &args.checks);
+    let read = |path| {
+        money_file::read(path, &mut AccountsFile { member, currencies: &genesis.currencies }, &args.checks)
+    };
     let file = args.accounts.as_deref().map(read).transpose()?;
     let (accounts, total) = file.map(|file| (file.records, file.total)).unwrap_or_default();
-    let opened = |account: &OpeningAccount| Account {
-        member,
-        key: account.key,
-        balance: account.balance,
-        frozen: false,
-    };
-    genesis.accounts.extend(accounts.iter().map(opened));
+    genesis.accounts.extend(&accounts);
+    args.issues.iter().try_for_each(|code| name_issuer(genesis, code, first_account))?;
     let Args { validator_key, operator_key, .. } = args;
     genesis.members.push(Member { name: name.clone(), validator_key, operator_key });
     draft.validators.push(args.address.addresses());
@@ -84,11 +88,33 @@ pub fn run(args: Args) -> Result<Report, Failure> {
     Ok(Report::new(format!("{name} is member {member}, with {holding} and {total} in all"), json))
 }
 
+/// The member's accounts are those from `first_account` on.
+fn name_issuer(genesis: &mut Genesis, code: &str, first_account: usize) -> Result<(), Failure> {
+    let refuse = |cause| Failure::input("usage", format!("the member cannot issue {code}, since {cause}"));
+    let known = (0..).zip(&mut genesis.currencies).find(|(_, currency)| currency.code == code);
+    let (number, currency) = known.ok_or_else(|| refuse("the genesis has no such currency"))?;
+    let place =
+        genesis.accounts[first_account..].iter().position(|account| account.currency == CurrencyId(number));
+    let place = place.ok_or_else(|| refuse("it has no opening account in that currency"))?;
+    match currency.issuer.replace(AccountId((first_account + place) as u32)) {
+        Some(_) => Err(refuse("that currency has an issuer already")),
+        None => Ok(()),
+    }
+}
+
 /// The folder's draft, or a new one without members.
 fn draft(args: &Args) -> Result<Network, Failure> {
     if args.net.join(Network::GENESIS_FILE).exists() {
         let mut draft = super::load(&args.net)?;
         draft.genesis.name = args.network_name.clone().unwrap_or(draft.genesis.name);
+        let drafted =
+            draft.genesis.currencies.iter().map(|currency| (currency.code.clone(), currency.exponent));
+        if !args.currencies.is_empty() && !drafted.eq(args.currencies.iter().cloned()) {
+            return Err(Failure::input(
+                "usage",
+                "the draft has other currencies, which only its first call gives",
+            ));
+        }
         return Ok(draft);
     }
     let name = args.network_name.clone().ok_or_else(|| {
@@ -98,6 +124,7 @@ fn draft(args: &Args) -> Result<Network, Failure> {
         )
     })?;
     let (protocol, model) = protocols::all()[0];
+    let currency = |(code, exponent)| FoundingCurrency { code, exponent, issuer: None };
     let genesis = Genesis {
         version: GENESIS_VERSION,
         name,
@@ -105,6 +132,7 @@ fn draft(args: &Args) -> Result<Network, Failure> {
         protocol: protocol.into(),
         model,
         members: Vec::new(),
+        currencies: args.currencies.iter().cloned().map(currency).collect(),
         accounts: Vec::new(),
         test: None,
         omitted: None,

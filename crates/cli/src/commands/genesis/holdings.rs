@@ -77,14 +77,17 @@ pub fn compare(
     path: Option<&Path>,
     checks: &Checks,
 ) -> Result<(), Failure> {
-    let file = path.map(|path| money_file::read(path, &mut AccountsFile, checks)).transpose()?;
+    let mut layout = AccountsFile { member, currencies: &genesis.currencies };
+    let file = path.map(|path| money_file::read(path, &mut layout, checks)).transpose()?;
     let (records, lines) = file.map(|file| (file.records, file.lines)).unwrap_or_default();
     let held: Vec<_> =
         genesis.accounts.iter().enumerate().filter(|(_, account)| account.member == member).collect();
     let differs = |cause| Failure::refused("other_accounts", format!("nothing was signed, since {cause}"));
     for (((number, account), own), line) in held.iter().zip(&records).zip(lines) {
-        if **account != (Account { member, key: own.key, balance: own.balance, frozen: false }) {
-            let Account { key, balance, frozen, .. } = account;
+        if *account != own {
+            let Account { key, balance, frozen, currency, .. } = account;
+            let code = genesis.currencies.get(usize::from(currency.0)).map(|currency| &currency.code);
+            let balance = code.map_or(balance.to_string(), |code| format!("{balance} in {code}"));
             let frozen = if *frozen { ", frozen" } else { "" };
             return Err(differs(format!(
                 "account {number} is not what line {line} of your file asks for: it has {balance} under the key {key}{frozen}"

@@ -14,7 +14,7 @@ fn view(validator: u16, certified: u64, round: u64, sealed: u64) -> View {
 
 /// Block 9 is proved in round 2.
 fn findings(validators: usize, model: FaultModel, views: Vec<View>) -> Findings {
-    let keys = TestNetwork { seed: 1, accounts: 1, opening_balance: 0 };
+    let keys = TestNetwork::new(1, 1, 0);
     let genesis = keys.genesis(Committee::new(validators), "any", model, Timestamp(0));
     Findings {
         certified: Header { height: Height(9), ..genesis.header() },
