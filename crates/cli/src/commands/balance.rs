@@ -25,9 +25,19 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         Some(height) => client.accounts(&[args.account], Some(height), Proofs::Checked).await?,
         None => client.latest_accounts(&[args.account]).await?,
     };
-    let (id, height, Account { member, key, balance, frozen }) =
+    let (id, height, Account { member, key, balance, frozen, currency, held, fence }) =
         (args.account, read.height, read.accounts[0]);
+    let code =
+        client.network().genesis.currencies.get(usize::from(currency.0)).map(|founding| &founding.code);
     let mut text = format!("{balance} in account {id} at height {height}");
+    if held > 0 {
+        text += &format!(", and {held} held");
+    }
+    match code {
+        Some(code) => text += &format!(", in minor units of {code}"),
+        None if currency.0 > 0 => text += &format!(", in currency {currency}"),
+        None => {}
+    }
     if frozen {
         text += ", frozen";
     }
@@ -35,8 +45,9 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         text += " (too old for a proof: one validator's word)";
     }
     let json = json!({
-        "account": id, "balance": balance, "height": height,
-        "member": member, "key": key, "frozen": frozen, "proved": read.proved,
+        "account": id, "balance": balance, "balance_text": balance.to_string(), "held": held,
+        "held_text": held.to_string(), "currency": code, "currency_number": currency, "height": height,
+        "member": member, "key": key, "fence": fence, "frozen": frozen, "proved": read.proved,
     });
     Ok(Report::new(text, json))
 }

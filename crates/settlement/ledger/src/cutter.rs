@@ -7,29 +7,26 @@ use switchyard_types::limits::BLOCK_TRANSFERS_MAX;
 use switchyard_types::*;
 
 use crate::admission::Admission;
-use crate::governance::Governance;
+use crate::lines::Verdict;
 use crate::memo::Candidate;
 use crate::register::Stamp;
 use crate::state::{State, Version};
 
 /// About how many transfers are decoded, and pulled into the cache, before the first of them is applied.
 const LOOKAHEAD_TRANSFERS: usize = 128;
-/// After so many motions without approvals, a member's further ones in the block are [`Outcome::TooSoon`].
-const VERSION_1_UNAPPROVED_MAX: usize = 4;
 
 struct OpenBlock {
     stamp: Stamp,
     leaves: Leaves,
     transfers: usize,
-    /// In version 1, the sender of each motion that lacked its approvals.
-    unapproved: Vec<ValidatorId>,
 }
 
 impl OpenBlock {
     fn after(parent: &Header, proposal: &Proposal, state: &mut State) -> Self {
-        let stamp = Stamp { height: parent.height.next(), time: proposal.block_time(parent.time) };
+        let stamp = Stamp { height: parent.height.next(), time: parent.time.max(proposal.time) };
         state.forget_ids(stamp.time);
-        Self { stamp, leaves: Leaves::default(), transfers: 0, unapproved: Vec::new() }
+        state.forget_holds(stamp.time);
+        Self { stamp, leaves: Leaves::default(), transfers: 0 }
     }
 }
 
@@ -38,25 +35,11 @@ pub struct Cutter<'a> {
     versions: &'a mut VecDeque<Version>,
     proposal: &'a Proposal,
     block: OpenBlock,
-    /// An upgrade has been included, so the epoch ends with this proposal.
-    upgrading: bool,
     /// The sender of each motion that lacked its approvals.
     unapproved: Vec<ValidatorId>,
     /// The headers whose state roots are taken on trust.
     known: &'a [Header],
     execution: Execution,
-}
-
-pub fn execution_without_blocks(proposal: &Proposal) -> Execution {
-    Execution {
-        proposal: proposal.id(),
-        headers: Vec::new(),
-        fates: Vec::new(),
-        outcomes: Vec::new(),
-        batches_used: 0,
-        trees: Vec::new(),
-        starts: Vec::new(),
-    }
 }
 
 fn newest(versions: &VecDeque<Version>) -> &Header {
@@ -71,12 +54,13 @@ impl<'a> Cutter<'a> {
         known: &'a [Header],
     ) -> Self {
         let block = OpenBlock::after(newest(versions), proposal, state);
-        let execution = execution_without_blocks(proposal);
-        Self { state, versions, proposal, block, upgrading: false, unapproved: Vec::new(), known, execution }
+        let execution = Execution::without_blocks(proposal);
+        Self { state, versions, proposal, block, unapproved: Vec::new(), known, execution }
     }
 
     /// Makes at least one block.
     pub fn run(mut self, batches: &[Batch]) -> Execution {
+        let since = newest(self.versions).time;
         let mut submissions = (0..).zip(batches).flat_map(|(number, batch)| {
             batch.submissions().map(move |(submission, encoding)| (submission, encoding, number))
         });
@@ -89,9 +73,37 @@ impl<'a> Cutter<'a> {
                 self.execution.fates.push(fate);
             }
         }
-        self.state.accounts.retire_below(self.proposal.next_account());
-        self.close_block(true);
+        if let Some(loss) = self.proposal.loss() {
+            self.state.accounts.retire_below(loss.next_account);
+            self.state.pause_currencies();
+        }
+        // A recovery's block holds no entries.
+        if self.proposal.round.is_decided() || self.release_overdue(since).is_some() {
+            self.close_block(true);
+        }
         Execution { batches_used: batches.len() as u32, ..self.execution }
+    }
+
+    /// None if the epoch ends before the last release.
+    fn release_overdue(&mut self, since: Timestamp) -> Option<()> {
+        for overdue in self.state.overdue(since, self.block.stamp.time) {
+            if let Some(release) = overdue.release {
+                self.make_room(1)?;
+                let submission = release.submission(self.block.stamp.time, self.state.generation());
+                let line = submission.content.lines().next().expect("a release has a line");
+                let outcome = self.state.settle(line, Ok(Outcome::Released));
+                self.block.leaves.push(
+                    &submission,
+                    &encode(&submission),
+                    self.block.transfers as u32,
+                    &[outcome],
+                );
+                self.block.transfers += 1;
+                self.execution.releases.push(release);
+            }
+            self.state.expire(&overdue, self.block.stamp);
+        }
+        Some(())
     }
 
     fn note_start(&mut self, batch: u32) {
@@ -116,7 +128,7 @@ impl<'a> Cutter<'a> {
             Some(next)
         }));
         let State { accounts, ids, .. } = &*self.state;
-        accounts.warm(window.iter().flat_map(|candidate| candidate.submission.content.transfers()));
+        accounts.warm(window.iter().flat_map(|candidate| candidate.submission.content.lines()), transfers);
         ids.warm(window.iter().map(|candidate| &candidate.id_key));
         (!window.is_empty()).then_some(window)
     }
@@ -127,7 +139,14 @@ impl<'a> Cutter<'a> {
             Ok(admission) => admission,
             Err(fate) => return Some(fate),
         };
-        if self.block.transfers + candidate.submission.content.weight() > BLOCK_TRANSFERS_MAX {
+        self.make_room(candidate.submission.content.weight())?;
+        self.include(candidate, admission);
+        Some(Fate::Included)
+    }
+
+    /// Cuts the block unless it has so many free places. None if that ends the epoch.
+    fn make_room(&mut self, weight: usize) -> Option<()> {
+        if self.block.transfers + weight > BLOCK_TRANSFERS_MAX {
             self.close_block(false);
             let parent = newest(self.versions);
             if parent.next_epoch.is_some() {
@@ -135,31 +154,35 @@ impl<'a> Cutter<'a> {
             }
             self.block = OpenBlock::after(parent, self.proposal, self.state);
         }
-        self.include(candidate, admission);
-        Some(Fate::Included)
+        Some(())
     }
 
     fn include(&mut self, candidate: &Candidate, admission: Admission) {
         let start = self.execution.outcomes.len();
         match &candidate.submission.content.action {
-            Action::Transfers(transfers) => {
-                let outcomes = transfers.iter().map(|transfer| self.state.accounts.transfer(transfer));
-                self.execution.outcomes.extend(outcomes);
+            Action::Transfers(_) | Action::Lines(_) => {
+                self.state.execute_lines(
+                    &candidate.submission.content,
+                    self.block.stamp,
+                    &mut self.execution.outcomes,
+                );
             }
-            Action::Lines(_) | Action::Account { .. } => unreachable!("no key has authority for it"),
+            Action::Account { account, order } => {
+                let (Ok(outcome) | Err(outcome)) = match order {
+                    AccountOrder::RaiseFence { number } => self.state.raise_fence(*account, *number),
+                    AccountOrder::ResumeCurrency => self.state.resume_currency(*account),
+                };
+                self.execution.outcomes.push(outcome);
+            }
             Action::Member { member, order } => {
-                let outcome = self.obey(*member, order);
+                let (Ok(outcome) | Err(outcome)) = self.obey(*member, order);
                 self.execution.outcomes.push(outcome);
             }
             Action::Rejoin(rejoin) => {
                 let outcome = Arc::make_mut(&mut self.state.governance).rejoin(rejoin, self.block.stamp.time);
                 self.execution.outcomes.push(outcome);
             }
-            Action::Upgrade { version, .. } => {
-                let is_newer = *version > self.state.version();
-                self.upgrading |= is_newer;
-                self.execution.outcomes.push(if is_newer { Outcome::Settled } else { Outcome::Lapsed });
-            }
+            Action::Upgrade { .. } => self.execution.outcomes.push(Outcome::Lapsed),
         }
         let (index, outcomes) = (self.block.transfers as u32, &self.execution.outcomes[start..]);
         self.state.remember(candidate, admission, self.block.stamp, index, outcomes);
@@ -167,70 +190,71 @@ impl<'a> Cutter<'a> {
         self.block.transfers += outcomes.len();
     }
 
-    fn obey(&mut self, member: ValidatorId, order: &MemberOrder) -> Outcome {
-        let State { accounts, governance, .. } = self.state;
-        let stamp = self.block.stamp;
-        match *order {
-            MemberOrder::OpenAccount { key } => self.state.open_account(member, key),
-            MemberOrder::OpenAccounts { .. } | MemberOrder::SetCurrency(_) => Outcome::UnknownCurrency,
-            MemberOrder::FreezeAccount { account, frozen } => accounts.freeze(member, account, frozen),
-            MemberOrder::RekeyAccount { account, key } => accounts.rekey(member, account, key),
+    fn obey(&mut self, member: ValidatorId, order: &MemberOrder) -> Verdict {
+        let (state, stamp) = (&mut *self.state, self.block.stamp);
+        Ok(match *order {
+            MemberOrder::OpenAccount { key } => {
+                state.open_accounts((member, key, CurrencyId(0)), 1, stamp.time)?
+            }
+            MemberOrder::OpenAccounts { key, currency, count } => {
+                state.open_accounts((member, key, currency), count, stamp.time)?
+            }
+            MemberOrder::FreezeAccount { account, frozen } => {
+                state.freeze_account(member, account, frozen)?
+            }
+            MemberOrder::RekeyAccount { account, key } => state.rekey_account(member, account, key)?,
             MemberOrder::RekeyValidator { key, .. } | MemberOrder::RekeyValidatorAlone { key, .. } => {
-                Arc::make_mut(governance).rekey(member, key, stamp.time)
+                state.governance_mut().rekey(member, key, stamp.time)
             }
             MemberOrder::Switch(ref approved) => {
-                let weighed = governance.weigh(&approved.motion, stamp.height);
-                self.vote_on(member, approved, weighed, Governance::carry)
+                let weighed = state.governance.weigh(&approved.motion, stamp.height);
+                self.vote_on(member, approved, weighed, |state, motion| state.governance_mut().carry(motion))
             }
             MemberOrder::ChangeOperator(ref approved) => {
-                let weighed = governance.weigh_operator_change(&approved.motion);
-                self.vote_on(member, approved, weighed, Governance::change_operator)
+                let weighed = state.governance.weigh_operator_change(&approved.motion);
+                self.vote_on(member, approved, weighed, |state, motion| {
+                    state.governance_mut().change_operator(motion)
+                })
             }
-        }
+            MemberOrder::SetCurrency(ref approved) => {
+                let weighed = state.weigh_currency(&approved.motion)?;
+                self.vote_on(member, approved, weighed, State::set_currency)
+            }
+        })
     }
 
-    /// `weighed` is the outcome with enough approvals. Checking them is slow, so from version 2 on it is done
+    /// `weighed` is the outcome with enough approvals. Checking them is slow, so it is done
     /// only for a motion that would pass, and a sender that fails it once gets no more checks in the proposal.
     fn vote_on<M: Approvable>(
         &mut self,
         sender: ValidatorId,
         approved: &Approved<M>,
         weighed: Outcome,
-        carry: fn(&mut Governance, &M),
+        carry: fn(&mut State, &M),
     ) -> Outcome {
-        let (unapproved, failures_max) = match self.state.version() {
-            FormatVersion::V1 => (&mut self.block.unapproved, VERSION_1_UNAPPROVED_MAX),
-            _ if weighed != Outcome::Settled => return weighed,
-            _ => (&mut self.unapproved, 1),
-        };
-        if unapproved.iter().filter(|earlier| **earlier == sender).count() == failures_max {
+        if !weighed.is_success() {
+            return weighed;
+        }
+        if self.unapproved.contains(&sender) {
             return Outcome::TooSoon;
         }
-        let generation =
-            self.state.governance.epoch.generation.unwrap_or(Generation::first(&self.state.charter.network));
-        if approved.check(generation, self.state.operators()).is_err() {
-            unapproved.push(sender);
+        if approved.check(self.state.generation(), self.state.operators()).is_err() {
+            self.unapproved.push(sender);
             return Outcome::NotApproved;
         }
-        if weighed == Outcome::Settled {
-            carry(Arc::make_mut(&mut self.state.governance), &approved.motion);
-        }
+        carry(self.state, &approved.motion);
         weighed
     }
 
     fn close_block(&mut self, last_of_proposal: bool) {
         let stamp = self.block.stamp;
-        let EpochConfig { number: epoch, version, generation, ref protocol, .. } =
-            self.state.governance.epoch;
-        let protocol = (version >= FormatVersion::V2).then(|| protocol.clone());
+        let EpochConfig { number: epoch, generation, ref protocol, .. } = self.state.governance.epoch;
+        let protocol = Some(protocol.clone());
         let parent = newest(self.versions).hash();
         let ends_epoch = self.state.governance.ends_with(stamp, last_of_proposal)
-            || last_of_proposal && (self.upgrading || self.proposal.round.is_decided());
+            || last_of_proposal && self.proposal.round.is_decided();
         if ends_epoch {
             let ended = self.state.governance.epoch.clone();
-            if self.upgrading {
-                self.state.upgrade();
-            }
             Arc::make_mut(&mut self.state.governance).begin_epoch(&ended, stamp, &parent, self.proposal);
             self.state
                 .added
@@ -243,7 +267,7 @@ impl<'a> Cutter<'a> {
         let (summary, governance) = (outline.summary(), &outline.governance);
         let entries = self.block.leaves.count();
         let tree = std::mem::take(&mut self.block.leaves).into_tree();
-        let header = Header {
+        let mut header = Header {
             height: stamp.height,
             parent,
             epoch,
@@ -262,6 +286,9 @@ impl<'a> Cutter<'a> {
             extensions: Extensions::default(),
             next_epoch: ends_epoch.then(|| Box::new(governance.epoch.clone())),
         };
+        if let Some(deadline) = self.state.holds.next_deadline() {
+            header.set_due(deadline);
+        }
         self.execution.headers.push(header.clone());
         self.execution.trees.push(tree);
         self.versions.push_back(Version { header, outline, summary, undo });

@@ -1,6 +1,6 @@
 //! Builds a ledger from a snapshot's pieces, trusting nothing but a certified header.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
@@ -8,13 +8,14 @@ pub use switchyard_application::PieceError;
 use switchyard_types::*;
 
 use crate::Ledger;
-use crate::accounts::{Accounts, Balances, Holders};
+use crate::accounts::Words;
 use crate::memo::ID_MEMO_BYTES;
 use crate::names::{Book, NamePage, Quota};
 use crate::pages::Page;
 use crate::register::{Extent, Register, Segment};
 use crate::snapshot::{PIECE_BYTES_MAX, PagePiece, Part};
 use crate::state::{Charter, Outline, State};
+use crate::tables::{self, PerTable, page_cells};
 
 fn decode<T: BorshDeserialize>(piece: &[u8]) -> Option<T> {
     Some(piece).filter(|piece| piece.len() <= PIECE_BYTES_MAX).and_then(|piece| borsh::from_slice(piece).ok())
@@ -24,8 +25,7 @@ fn decode<T: BorshDeserialize>(piece: &[u8]) -> Option<T> {
 struct Assembly {
     outline: Outline,
     missing: VecDeque<Part>,
-    balances: Vec<Page>,
-    holders: Vec<Page>,
+    pages: PerTable<Vec<Page>>,
     ids: VecDeque<Arc<Segment<ID_MEMO_BYTES>>>,
     name_counts: Vec<Page>,
     open_name_page: NamePage,
@@ -34,35 +34,22 @@ struct Assembly {
 impl Assembly {
     fn begin(piece: &[u8], state_root: Digest) -> Option<Self> {
         let outline = decode::<Outline>(piece).filter(|outline| outline.summary().root() == state_root)?;
-        let (balances, holders, ids, name_counts, open_name_page) = Default::default();
-        Some(Self {
-            missing: outline.parts().collect(),
-            outline,
-            balances,
-            holders,
-            ids,
-            name_counts,
-            open_name_page,
-        })
+        let (pages, ids, name_counts, open_name_page) = Default::default();
+        Some(Self { missing: outline.parts().collect(), outline, pages, ids, name_counts, open_name_page })
     }
 
     fn add(&mut self, piece: &[u8]) -> Option<()> {
         let outline = &self.outline;
         match *self.missing.front()? {
-            Part::Balances(position) => {
+            Part::Page(table, position) => {
                 let PagePiece { page, path } = decode(piece)?;
-                Balances::is_page(Table::BALANCES, outline.balances, position, &page, &path)
-                    .then(|| self.balances.push(page.into()))
-            }
-            Part::Holders(position) => {
-                let PagePiece { page, path } = decode(piece)?;
-                Holders::is_page(Table::HOLDERS, outline.holders, position, &page, &path)
-                    .then(|| self.holders.push(page.into()))
+                tables::is_page(table, outline.tables[table as usize].root, position, &page, &path)
+                    .then(|| self.pages[table as usize].push(page.into()))
             }
             Part::Ids(number) => add_segment(&mut self.ids, &outline.ids, number, piece),
             Part::NameCounts(position) => {
                 let PagePiece { page, path } = decode(piece)?;
-                Balances::is_page(Table::BALANCES, outline.added.quota.root, position, &page, &path)
+                Words::is_page(outline.added.quota.root, position, &page, &path)
                     .then(|| self.name_counts.push(page.into()))
             }
             Part::OpenNamePage => {
@@ -95,8 +82,8 @@ pub struct Restorer {
 }
 
 impl Restorer {
-    pub fn new(genesis: &Genesis, tip: &Tip, protocols: &[(&str, FaultModel)]) -> Self {
-        Self { charter: Charter::new(genesis, protocols), tip: tip.clone(), next_piece: 0, assembly: None }
+    pub fn new(genesis: &Genesis, tip: &Tip) -> Self {
+        Self { charter: Charter::new(genesis), tip: tip.clone(), next_piece: 0, assembly: None }
     }
 
     pub fn next_piece(&self) -> u32 {
@@ -126,11 +113,14 @@ impl Restorer {
 
     pub fn finish(self) -> Result<Ledger, PieceError> {
         let complete = self.assembly.filter(|assembly| assembly.missing.is_empty());
-        let Assembly { outline, balances, holders, ids, name_counts, open_name_page, .. } =
+        let Assembly { outline, pages, ids, name_counts, open_name_page, .. } =
             complete.ok_or(PieceError::Missing { piece: self.next_piece })?;
+        let (accounts, holds) = tables::from_pages(outline.tables, pages);
         let state = State {
             charter: self.charter,
-            accounts: Accounts::from_pages(outline.accounts, balances, holders),
+            accounts,
+            holds,
+            currencies: outline.currencies,
             ids: Register::new(outline.ids, ids),
             book: Book::new(outline.added.book, open_name_page),
             quota: Quota::new(outline.added.quota.clone(), name_counts),
@@ -146,7 +136,7 @@ pub struct PieceChecker(Restorer);
 
 impl PieceChecker {
     pub fn new(genesis: &Genesis, tip: &Tip) -> Self {
-        Self(Restorer::new(genesis, tip, &[]))
+        Self(Restorer::new(genesis, tip))
     }
 
     pub fn next_piece(&self) -> u32 {
@@ -160,10 +150,8 @@ impl PieceChecker {
 
     pub fn push(&mut self, piece: &[u8]) -> Result<(), PieceError> {
         self.0.push(piece)?;
-        let Assembly { balances, holders, ids, name_counts, .. } =
-            self.0.assembly.as_mut().expect("a piece was taken");
-        balances.clear();
-        holders.clear();
+        let Assembly { pages, ids, name_counts, .. } = self.0.assembly.as_mut().expect("a piece was taken");
+        pages.iter_mut().for_each(Vec::clear);
         name_counts.clear();
         // The segment taken last checks the next one.
         ids.truncate(1);
@@ -171,28 +159,35 @@ impl PieceChecker {
     }
 }
 
-/// One account from the validator's own stored snapshot. It reads three pieces, and checks no hash.
+/// One account from the validator's own stored snapshot. It reads up to five pieces, and checks no hash.
 pub fn account_in_snapshot<E: From<PieceError>>(
     id: AccountId,
     mut read_piece: impl FnMut(u32) -> Result<Vec<u8>, E>,
 ) -> Result<Option<Account>, E> {
     let outline: Outline = decode(&read_piece(0)?).ok_or(PieceError::Wrong { piece: 0 })?;
-    if id.0 >= outline.accounts {
-        return Ok(None);
-    }
-    let first_holders = 1 + Balances::pages_for(outline.accounts);
-    let balance = stored_cell(id, 1, Balances::PAGE_CELLS, &mut read_piece)?;
-    let holder = stored_cell(id, first_holders, Holders::PAGE_CELLS, &mut read_piece)?;
-    Ok(Some(Account::from_cells(&balance, &holder)))
+    let read = |table: Table, number: u32, cell: &mut [u8]| {
+        let before: usize = Table::ALL[..table as usize].iter().map(|earlier| outline.pages(*earlier)).sum();
+        let piece = (1 + before + number as usize / page_cells(table)) as u32;
+        let fill =
+            |stored: PagePiece| table.cell_in(&stored.page, number).map(|its| cell.copy_from_slice(its));
+        Ok(decode(&read_piece(piece)?).and_then(fill).ok_or(PieceError::Wrong { piece })?)
+    };
+    (id.0 < outline.accounts()).then(|| Account::from_tables(id, read)).transpose()
 }
 
-fn stored_cell<const CELL: usize, E: From<PieceError>>(
-    id: AccountId,
-    first_piece: usize,
-    page_cells: usize,
-    read_piece: &mut impl FnMut(u32) -> Result<Vec<u8>, E>,
-) -> Result<[u8; CELL], E> {
-    let piece = (first_piece + id.0 as usize / page_cells) as u32;
-    let cell = |stored: PagePiece| stored.page.as_chunks().0.get(id.0 as usize % page_cells).copied();
-    Ok(decode(&read_piece(piece)?).and_then(cell).ok_or(PieceError::Wrong { piece })?)
+/// The fences of those `keys` that the validator's own stored snapshot has. It may read every page of keys.
+pub fn fences_in_snapshot<E: From<PieceError>>(
+    keys: &BTreeSet<PublicKey>,
+    mut read_piece: impl FnMut(u32) -> Result<Vec<u8>, E>,
+) -> Result<BTreeMap<PublicKey, u64>, E> {
+    let outline: Outline = decode(&read_piece(0)?).ok_or(PieceError::Wrong { piece: 0 })?;
+    let mut fences = BTreeMap::new();
+    for (piece, _) in
+        (1..).zip(outline.parts()).filter(|(_, part)| matches!(part, Part::Page(Table::Keys, _)))
+    {
+        let PagePiece { page, .. } = decode(&read_piece(piece)?).ok_or(PieceError::Wrong { piece })?;
+        let raised = page.as_chunks().0.iter().map(KeyCell::read).filter(|cell| cell.fence > 0);
+        fences.extend(raised.filter(|cell| keys.contains(&cell.key)).map(|cell| (cell.key, cell.fence)));
+    }
+    Ok(fences)
 }

@@ -1,43 +1,39 @@
 //! The state after the newest executed block, and the versions by which it goes back.
 
 use std::collections::VecDeque;
-use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_crypto::HashDomain;
 use switchyard_types::*;
 
-use crate::accounts::{Accounts, AccountsUndo};
+use crate::accounts::Accounts;
+use crate::currencies::opening_currencies;
 use crate::governance::Governance;
+use crate::holds::Holds;
 use crate::memo::ID_MEMO_BYTES;
 use crate::names::{Book, BookEnd, NamePage, OrderQuota, Quota, QuotaOutline};
 use crate::register::{Extent, Register};
 use crate::shares::{Capacity, Shares};
+use crate::slots::Fill;
+use crate::tables::{BlockUndo, PerTable, TableOutline};
 
 const REST: HashDomain = HashDomain::new("switchyard 1 state rest");
 
 /// What no block changes.
 pub struct Charter {
-    pub network: NetworkId,
-    /// Those of the genesis. [`State::operators`] gives the ones in force.
-    pub operators: Vec<PublicKey>,
-    pub protocols: Vec<(String, FaultModel)>,
+    /// Those of the genesis.
+    currencies: Vec<FoundingCurrency>,
     pub capacity: Capacity,
 }
 
 impl Charter {
-    pub fn new(genesis: &Genesis, protocols: &[(&str, FaultModel)]) -> Self {
-        Self {
-            network: genesis.id(),
-            operators: genesis.operators(),
-            protocols: protocols.iter().map(|&(name, model)| (name.to_owned(), model)).collect(),
-            capacity: Capacity::default(),
-        }
+    pub fn new(genesis: &Genesis) -> Self {
+        Self { currencies: genesis.currencies.clone(), capacity: Capacity::default() }
     }
 }
 
-/// The small parts of the state that version 2 added.
+/// Where the book of names ends, and what has been used of each limit.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Additions {
     pub book: BookEnd,
@@ -47,45 +43,28 @@ pub struct Additions {
 }
 
 /// The small parts of a state, with the hashes of the large. The state root covers all of it.
-#[derive(Clone)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Outline {
-    pub accounts: u32,
-    pub balances: Digest,
-    pub holders: Digest,
+    pub tables: PerTable<TableOutline>,
+    pub currencies: Arc<Vec<Currency>>,
     pub ids: Extent,
     pub governance: Arc<Governance>,
     pub added: Additions,
 }
 
-/// What an outline holds beside the accounts.
-struct Rest<'a>(&'a Outline);
-
-impl BorshSerialize for Rest<'_> {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Outline { ids, governance, added, .. } = self.0;
-        (ids, governance, added).serialize(writer)
-    }
-}
-
-impl BorshSerialize for Outline {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        (self.accounts, self.balances, self.holders, Rest(self)).serialize(writer)
-    }
-}
-
-impl BorshDeserialize for Outline {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (accounts, balances, holders, ids, governance, added) =
-            BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { accounts, balances, holders, ids, governance, added })
-    }
-}
-
 impl Outline {
+    pub fn accounts(&self) -> u32 {
+        self.tables[Table::Balances as usize].fill.cells
+    }
+
     pub fn summary(&self) -> StateSummary {
-        let Self { accounts, balances, holders, .. } = self;
-        let rest = REST.hash_value(&Rest(self));
-        StateSummary { accounts: *accounts, balances: *balances, holders: *holders, rest }
+        let Self { tables, currencies, ids, governance, added } = self;
+        StateSummary {
+            accounts: self.accounts(),
+            tables: tables.map(|table| table.root),
+            currencies: currencies_digest(currencies),
+            rest: REST.hash_value(&(tables.map(|table| table.fill), ids, governance, added)),
+        }
     }
 }
 
@@ -95,12 +74,14 @@ pub struct Version {
     pub outline: Outline,
     pub summary: StateSummary,
     /// Leads back to the version before.
-    pub undo: Arc<AccountsUndo>,
+    pub undo: Arc<BlockUndo>,
 }
 
 pub struct State {
     pub charter: Charter,
     pub accounts: Accounts,
+    pub holds: Holds,
+    pub currencies: Arc<Vec<Currency>>,
     pub ids: Register<ID_MEMO_BYTES>,
     pub book: Book,
     pub quota: Quota,
@@ -110,7 +91,9 @@ pub struct State {
 
 impl State {
     pub fn opening(genesis: &Header, charter: Charter, accounts: Accounts) -> Self {
-        let mut state = Self {
+        Self {
+            currencies: opening_currencies(&charter.currencies, &accounts),
+            holds: Holds::new(Fill::default(), Vec::new()),
             accounts,
             ids: Register::new(Extent::EMPTY, VecDeque::new()),
             book: Book::new(BookEnd::default(), NamePage::default()),
@@ -118,60 +101,47 @@ impl State {
             governance: Arc::new(Governance::new(genesis)),
             added: Additions::default(),
             charter,
-        };
-        if state.version() == FormatVersion::V2 {
-            state.upgrade();
         }
-        state
     }
 
-    /// The version whose rules apply to the open block, or else to the next.
-    pub fn version(&self) -> FormatVersion {
-        self.governance.epoch.version
+    pub fn generation(&self) -> Generation {
+        self.governance.epoch.generation.expect("the epochs without one are the frozen ledger's")
+    }
+
+    pub fn governance_mut(&mut self) -> &mut Governance {
+        Arc::make_mut(&mut self.governance)
     }
 
     pub fn operators(&self) -> &[PublicKey] {
-        self.operators_under(&self.governance)
-    }
-
-    pub fn operators_under<'a>(&'a self, governance: &'a Governance) -> &'a [PublicKey] {
-        match governance.epoch.version {
-            FormatVersion::V1 => &self.charter.operators,
-            _ => &governance.epoch.operators,
-        }
-    }
-
-    /// Sets up what version 2 added: at its genesis, or as the last block of version 1 closes.
-    pub fn upgrade(&mut self) {
-        let epoch = &mut Arc::make_mut(&mut self.governance).epoch;
-        (epoch.version, epoch.operators) = (FormatVersion::V2, self.charter.operators.clone());
+        &self.governance.epoch.operators
     }
 
     /// Holds between blocks only.
     pub fn outline(&self) -> Outline {
         Outline {
-            accounts: self.accounts.count,
-            balances: self.accounts.balances.root(),
-            holders: self.accounts.holders.root(),
+            tables: self.table_outlines(),
+            currencies: self.currencies.clone(),
             ids: self.ids.extent(),
             governance: self.governance.clone(),
             added: self.added.clone(),
         }
     }
 
-    /// Unless it `hashes_accounts`, their trees and their undo are left to the next block that does.
-    pub fn close_block(&mut self, hashes_accounts: bool) -> AccountsUndo {
+    /// Unless it `hashes_tables`, their trees and their undo are left to the next block that does.
+    pub fn close_block(&mut self, hashes_tables: bool) -> BlockUndo {
         self.ids.close_run();
         self.book.close_block();
         let name_counts = self.quota.counts.close_block();
         (self.added.book, self.added.quota) = (self.book.end(), self.quota.outline());
-        let accounts = if hashes_accounts { self.accounts.close_block() } else { AccountsUndo::default() };
-        AccountsUndo { name_counts, ..accounts }
+        let mut undo = if hashes_tables { self.close_tables() } else { BlockUndo::default() };
+        undo.name_counts = name_counts;
+        undo
     }
 
     /// Undoes the newest block.
-    pub fn undo(&mut self, undo: &AccountsUndo, before: &Outline) {
-        self.accounts.undo(undo, before.accounts);
+    pub fn undo(&mut self, undo: &BlockUndo, before: &Outline) {
+        self.undo_tables(undo, &before.tables);
+        self.currencies = before.currencies.clone();
         self.ids.rewind(before.ids);
         self.book.rewind(before.added.book);
         self.quota.undo(&undo.name_counts, &before.added.quota);

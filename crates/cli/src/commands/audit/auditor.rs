@@ -71,12 +71,8 @@ pub struct Auditor {
 impl Auditor {
     /// `genesis` must have passed its check.
     pub fn new<'a>(genesis: &Genesis, standing: impl Iterator<Item = &'a Header>) -> Self {
-        let (protocols, committee) = (crate::protocols::all(), genesis.committee());
-        let derived = genesis.test.into_iter().flat_map(|test| {
-            (0..)
-                .zip(account_keys(test))
-                .map(move |(id, key)| test.account(committee, AccountId(id), PublicKey(key)))
-        });
+        let protocols = crate::protocols::all();
+        let derived = genesis.test_accounts(genesis.test.into_iter().flat_map(account_keys).map(PublicKey));
         let ledger = AnyLedger::new(genesis, genesis.accounts.iter().copied().chain(derived), &protocols);
         let epochs = EpochChain::new(genesis);
         let (anchor, hashes) = (epochs.current().origin(), vec![genesis.header().hash()]);

@@ -7,7 +7,7 @@ use switchyard_engine::LedgerJob;
 use switchyard_replica::{Disks, MemoryDisk, Replica, Settings};
 use switchyard_types::*;
 
-pub const TEST: TestNetwork = TestNetwork { seed: 7, accounts: 100, opening_balance: 1_000_000 };
+pub const TEST: TestNetwork = TestNetwork::new(7, 100, 1_000_000);
 pub const START: Timestamp = Timestamp(1_800_000_000_000_000);
 const PROTOCOLS: [(&str, FaultModel); 3] =
     [("raft", FaultModel::Crash), ("pbft", FaultModel::Byzantine), ("hotstuff", FaultModel::Byzantine)];

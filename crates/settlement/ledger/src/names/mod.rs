@@ -15,6 +15,6 @@ pub use fetch::{Fetched, Shelved};
 pub use keys::{end_key, name_key, rival_key};
 pub use orders::OrderQuota;
 pub use page::{NAME_PAGE_BYTES_MAX, NamePage};
-pub use quota::{NameLimits, Quota, QuotaOutline};
+pub use quota::{NameLimits, Quota, QuotaOutline, day_of};
 pub use reading::{NameReader, Names, Wanted, fate_by_name};
 pub use record::{BookRecord, CutRecord};

@@ -76,7 +76,7 @@ fn a_retry_finds_its_receipt_after_the_account_is_rekeyed() {
 fn one_account_can_hold_all_the_money_there_can_be() {
     let mut chain = Chain::new(2);
     chain.genesis.accounts[0].balance = u64::MAX - OPENING_BALANCE;
-    chain.ledger = Ledger::new(&genesis(2), chain.genesis.accounts.iter().copied(), PROTOCOLS);
+    chain.ledger = Ledger::new(&genesis(2), chain.genesis.accounts.iter().copied());
     let batch = [chain.pay(1, 0, OPENING_BALANCE), chain.pay(0, 0, u64::MAX), chain.pay(1, 0, 1)];
     assert_eq!(
         chain.settle(&batch).outcomes,
@@ -152,5 +152,6 @@ fn a_proof_serves_no_other_leaf_and_cannot_hide_an_account() {
     let refused = Err(ProofError::WrongState { height: Height(1) });
     assert_eq!(proof.check(AccountId(33), &header), refused);
     assert_eq!(proof.check(AccountId(1 + ACCOUNTS_MAX), &header), refused);
-    assert_eq!(AccountProof { leaves: None, ..proof }.check(AccountId(1), &header), refused);
+    let AccountProof::Tables { summary, .. } = proof else { panic!("a new proof has the new form") };
+    assert_eq!(AccountProof::Tables { summary, leaves: Vec::new() }.check(AccountId(1), &header), refused);
 }

@@ -78,7 +78,7 @@ impl Chain {
     }
 
     fn founded(committee: Committee, version: FormatVersion, seed: u64, count: u32) -> Self {
-        let test = TestNetwork { seed, accounts: count, opening_balance: 1000 };
+        let test = TestNetwork::new(seed, count, 1000);
         let genesis = test.genesis(committee, "pbft", FaultModel::Byzantine, Timestamp(1 << 50));
         let genesis = Genesis { version: version as u32, ..genesis };
         let payers: Vec<_> = (0..PAYERS).filter_map(|id| genesis.account(AccountId(id))).collect();

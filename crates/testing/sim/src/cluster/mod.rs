@@ -117,7 +117,7 @@ impl Cluster {
     /// Sets up the validators' disks and starts them all.
     pub fn start(setup: Setup, trace: Option<Trace>) -> Self {
         let (committee, model) = (Committee::new(setup.validators), protocol(setup.protocol).model);
-        let keys = TestNetwork { seed: 0, accounts: ACCOUNTS, opening_balance: OPENING_BALANCE };
+        let keys = TestNetwork::new(0, ACCOUNTS, OPENING_BALANCE);
         let genesis = keys.genesis(committee, setup.protocol, model, GENESIS_TIME);
         let genesis = Genesis { version: setup.version as u32, ..genesis };
         let accounts: Vec<_> =

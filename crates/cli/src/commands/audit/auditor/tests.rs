@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use super::*;
 
-const TEST: TestNetwork = TestNetwork { seed: 1, accounts: 4, opening_balance: 100 };
+const TEST: TestNetwork = TestNetwork::new(1, 4, 100);
 
 fn genesis() -> Genesis {
     TEST.genesis(Committee::new(4), "pbft", FaultModel::Byzantine, Timestamp(1_000_000))

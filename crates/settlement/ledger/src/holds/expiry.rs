@@ -1,0 +1,70 @@
+//! What block time does to holds and deals: it ends the open ones, and later forgets the ended ones.
+
+use std::time::Duration;
+
+use switchyard_types::limits::*;
+use switchyard_types::*;
+
+use super::table::Found;
+use crate::lines::Occasion;
+use crate::register::Stamp;
+use crate::state::State;
+
+/// So long after the deadline, no submission that was in time for it can still be included.
+pub const END_REMEMBERED: Duration = ID_EARLY_MAX.saturating_add(ID_LATE_MAX);
+/// More than a block can end, yet few enough that the first block after a quiet minute does not stall.
+const FORGOTTEN_PER_BLOCK_MAX: usize = 2 * BLOCK_TRANSFERS_MAX;
+/// A proposal may end one record for each such span since the block before it. So a backlog takes only a small part of
+/// the ledger's time, and a leader gains little by piling up empty proposals.
+const SPAN_PER_EXPIRY: Duration = Duration::from_micros(20);
+/// But it may always end this many,
+const EXPIRIES_MIN: u128 = 64;
+/// and never more than this. An idle network makes twenty proposals a second.
+const EXPIRIES_MAX: u128 = BLOCK_TRANSFERS_MAX as u128;
+
+/// An open record that is past its deadline.
+pub struct Overdue {
+    found: Found,
+    /// A deal's own record holds no money.
+    pub release: Option<Release>,
+}
+
+impl State {
+    /// What the proposal is to end after its submissions, in the order of the entries. The block before it has the time
+    /// `since`.
+    pub fn overdue(&self, since: Timestamp, now: Timestamp) -> Vec<Overdue> {
+        let release = |HoldRecord { id, kind, .. }| match kind {
+            HoldKind::Hold { payer, payee, amount, .. } => Some(Release { payer, payee, amount, hold: id }),
+            HoldKind::Share { account, amount } => {
+                Some(Release { payer: account, payee: account, amount, hold: share_id(id, account) })
+            }
+            HoldKind::Deal { .. } => None,
+        };
+        let earned = (now - since).as_micros() / SPAN_PER_EXPIRY.as_micros();
+        let found = self.holds.overdue(now, earned.clamp(EXPIRIES_MIN, EXPIRIES_MAX) as usize);
+        let mut overdue: Vec<_> =
+            found.into_iter().map(|found| Overdue { found, release: release(found.record) }).collect();
+        overdue.sort_by_key(|overdue| overdue.release);
+        overdue
+    }
+
+    /// The caller moves the money, by the release's line.
+    pub fn expire(&mut self, Overdue { found, .. }: &Overdue, stamp: Stamp) {
+        match found.record.kind {
+            HoldKind::Hold { .. } => self.end_hold(found, HoldState::Expired, stamp.height),
+            HoldKind::Deal { .. } => {
+                self.advance_deal(found, 0, DealState::Expired, Occasion { stamp, is_named: false });
+            }
+            HoldKind::Share { .. } => self.holds.remove(found),
+        }
+    }
+
+    pub fn forget_holds(&mut self, now: Timestamp) {
+        let horizon = Timestamp(now.0.saturating_sub(END_REMEMBERED.as_micros() as u64));
+        for Found { record, .. } in self.holds.take_ended(horizon, FORGOTTEN_PER_BLOCK_MAX) {
+            if record.is_named {
+                self.book.record_end(&record.id, &record);
+            }
+        }
+    }
+}
