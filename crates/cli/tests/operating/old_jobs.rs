@@ -18,9 +18,9 @@ fn unpack(release: &str, sample: &str) -> Net {
     net
 }
 
-
 fn assert_names_bind(folder: &Folder) {
-    let balances = || [3, 7, 9, 50].map(|payee| folder.run(&format!("balance {payee}")).done()["balance"].clone());
+    let balances =
+        || [3, 7, 9, 50].map(|payee| folder.run(&format!("balance {payee}")).done()["balance"].clone());
     let before = balances();
     assert_eq!(folder.run("transfer --from 2 --to 3 --amount 1 --name first").done()["repeat"], true);
     folder.run("transfer --from 2 --to 3 --amount 2 --name first").fails(1, "other contents");
@@ -39,7 +39,7 @@ fn assert_names_bind(folder: &Folder) {
 /// It needs no motion, and a new disk gets all from its peers.
 fn upgrades_by_itself(release: &str) -> Net {
     let mut net = unpack(release, "jobs");
-net.start_all();
+    net.start_all();
     net.folder.run("transfer --from 0 --to 1 --amount 1 --name new").done();
     net.processes.kill(ValidatorId(1));
     std::fs::remove_dir_all(net.folder.path("validator-1/data")).unwrap();
@@ -65,7 +65,10 @@ fn a_network_that_accepted_a_loss_under_0_5_0_upgrades_by_itself() {
 #[test]
 fn a_network_that_accepted_a_loss_under_0_6_0_upgrades_by_itself_and_its_retired_numbers_stay_so() {
     let (net, key) = (upgrades_by_itself("0.6.0"), SecretKey::from_seed(&[8; 32]).public_key());
-    assert_eq!(net.folder.run(&format!("account open --member 0 --public-key {key}")).done()["account"], 65_637);
+    assert_eq!(
+        net.folder.run(&format!("account open --member 0 --public-key {key}")).done()["account"],
+        65_637
+    );
     net.folder.run("transfer --from 0 --to 100 --amount 1 --name retired").fails(1, "");
 }
 
@@ -73,7 +76,9 @@ fn a_network_that_accepted_a_loss_under_0_6_0_upgrades_by_itself_and_its_retired
 #[test]
 fn a_pruned_network_refuses_new_names_until_its_members_import_the_names_that_one_validator_has_kept() {
     let mut net = unpack("0.6.0", "pruned");
-    (1..4).for_each(|other| std::fs::remove_file(net.folder.path(format!("validator-{other}/data/further-payers"))).unwrap());
+    (1..4).for_each(|other| {
+        std::fs::remove_file(net.folder.path(format!("validator-{other}/data/further-payers"))).unwrap()
+    });
     net.start_all();
     let folder = &net.folder;
     let key = SecretKey::from_seed(&[7; 32]).public_key();
@@ -85,20 +90,32 @@ fn a_pruned_network_refuses_new_names_until_its_members_import_the_names_that_on
     let own = |member: u16| format!("validator-{member}/data/old-names.list");
     folder.await_status(|_| (0..4).all(|member| folder.path(own(member)).exists()));
     let approve = |motion: &str, member, flag: &str| {
-        folder.run(&format!("old-names approve {motion}.json --list {motion}.list --own {} --member {member} {flag}", own(member)))
+        folder.run(&format!(
+            "old-names approve {motion}.json --list {motion}.list --own {} --member {member} {flag}",
+            own(member)
+        ))
     };
-    folder.run(&format!("old-names propose short.json --list short.list --from {} {}", own(1), own(2))).done();
+    folder
+        .run(&format!("old-names propose short.json --list short.list --from {} {}", own(1), own(2)))
+        .done();
     approve("short", 0, "--accept-gap").fails(1, "lacks 2 of your validator's names");
-    folder.run("old-names propose bad.json --list bad.list --from genesis.json").fails(2, "no list of old names");
+    folder
+        .run("old-names propose bad.json --list bad.list --from genesis.json")
+        .fails(2, "no list of old names");
 
-    let motion = folder.run(&format!("old-names propose all.json --list all.list --from {} {}", own(0), own(1))).done();
+    let motion = folder
+        .run(&format!("old-names propose all.json --list all.list --from {} {}", own(0), own(1)))
+        .done();
     assert_eq!(motion["gap"]["first"], 1);
     approve("all", 0, "").fails(1, "--accept-gap");
     (0..2).for_each(|member| _ = approve("all", member, "--accept-gap").done());
     folder.run("old-names submit all.json --list all.list").fails(1, "2 of the 3 approvals");
     approve("all", 2, "--accept-gap").done();
     folder.run("old-names submit all.json --list short.list").fails(2, "not the list that the motion names");
-    assert_eq!(folder.run("old-names submit all.json --list all.list").done(), json!({"status": "imported", "names": 2}));
+    assert_eq!(
+        folder.run("old-names submit all.json --list all.list").done(),
+        json!({"status": "imported", "names": 2})
+    );
     assert_eq!(folder.run("old-names submit all.json --list all.list").done()["status"], "ended");
 
     assert_names_bind(folder);

@@ -93,6 +93,12 @@ impl State {
             Action::Member { member, .. } => listed(&governance.epoch.operators, *member),
             Action::Rejoin(rejoin) => listed(governance.validators(), rejoin.validator),
             Action::Upgrade { validator, .. } => listed(governance.validators(), *validator),
+            Action::Import { member, step } => {
+                listed(governance.validators(), *member).or_else(|fate| match step {
+                    ImportStep::Piece(_) => listed(&governance.epoch.operators, *member),
+                    ImportStep::Vouch { .. } => Err(fate),
+                })
+            }
             Action::Account { account, .. } => owned(*account),
             action @ (Action::Transfers(_) | Action::Lines(_)) => {
                 let mut actors = action.lines().map(LineRef::actor);

@@ -182,6 +182,9 @@ impl<'a> Cutter<'a> {
                 let outcome = Arc::make_mut(&mut self.state.governance).rejoin(rejoin, self.block.stamp.time);
                 self.execution.outcomes.push(outcome);
             }
+            Action::Import { member, step } => {
+                self.execution.outcomes.push(self.state.take_import_step(*member, step))
+            }
             Action::Upgrade { .. } => self.execution.outcomes.push(Outcome::Lapsed),
         }
         let (index, outcomes) = (self.block.transfers as u32, &self.execution.outcomes[start..]);
@@ -215,6 +218,10 @@ impl<'a> Cutter<'a> {
                 self.vote_on(member, approved, weighed, |state, motion| {
                     state.governance_mut().change_operator(motion)
                 })
+            }
+            MemberOrder::ImportNames(ref approved) => {
+                let weighed = state.weigh_import(&approved.motion);
+                self.vote_on(member, approved, weighed, State::approve_import)
             }
             MemberOrder::SetCurrency(ref approved) => {
                 let weighed = state.weigh_currency(&approved.motion)?;

@@ -58,7 +58,10 @@ impl State {
             }
             ImportStep::Piece(piece) if import.next_piece == Some(piece.hash()) => {
                 for &ImportedName { key, height, time, job, contents } in &piece.names {
-                    self.book.import(key, OldPart { contents, first: FirstUse { height, time, job, result: None } });
+                    self.book.import(
+                        key,
+                        OldPart { contents, first: FirstUse { height, time, job, result: None } },
+                    );
                 }
                 self.await_piece(piece.next);
             }
@@ -75,7 +78,7 @@ impl State {
 
     /// Applies a motion that a quorum has approved, and that [`Self::weigh_import`] has passed.
     pub fn approve_import(&mut self, motion: &ImportMotion) {
-        Arc::make_mut(&mut self.governance).motions += 1;
+        self.governance_mut().motions += 1;
         self.await_piece(motion.root);
     }
 

@@ -4,6 +4,7 @@ use switchyard_types::*;
 
 use crate::Ledger;
 use crate::accounts::Accounts;
+use crate::import::Import;
 use crate::memo::ID_MEMO_BYTES;
 use crate::names::{Book, NamePage};
 use crate::register::Stamp;
@@ -17,13 +18,17 @@ pub struct Inheritance<'a> {
     pub ids: &'a mut dyn Iterator<Item = ([u8; ID_MEMO_BYTES], Height, Timestamp)>,
     /// The last pages of the book of names, with the number of the first. A shelf must hold those before them.
     pub name_pages: (u64, Vec<NamePage>),
+    /// The book may lack names of accounts, which must then be [imported](Import).
+    pub may_lack_names: bool,
+    /// It may lack those of members' orders too.
+    pub may_lack_names_of_orders: bool,
 }
 
 impl Ledger {
     /// The ledger at the block that ends the earlier version. Its [certified](Self::certified) header is that block's, with
     /// the root of the new state. So the block already proves balances and snapshots of this version.
     pub fn inherit(genesis: &Genesis, inheritance: Inheritance) -> Self {
-        let Inheritance { mut header, accounts, ids, name_pages: (first_page, pages) } = inheritance;
+        let Inheritance { mut header, accounts, ids, name_pages: (first_page, pages), .. } = inheritance;
         let mut state = State::opening(&header, Charter::new(genesis), Accounts::new(accounts));
         let mut ids = ids.peekable();
         while let Some((memo, height, time)) = ids.next() {
@@ -33,6 +38,8 @@ impl Ledger {
             }
         }
         state.book = Book::inherit(first_page, pages);
+        let import = Import::new(state.accounts.count, inheritance.may_lack_names_of_orders);
+        state.added.import = inheritance.may_lack_names.then(|| import.into());
         state.close_block(true);
         header.state_root = state.outline().summary().root();
         let origin = Epoch::after(&header).expect("the block ends its epoch").id;

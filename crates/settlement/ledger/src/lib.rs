@@ -14,6 +14,7 @@ mod cutter;
 mod genesis;
 mod governance;
 mod holds;
+mod import;
 mod index;
 mod inherit;
 mod junk;
@@ -36,6 +37,7 @@ mod tables;
 
 pub use genesis::{GenesisError, check_addition, check_genesis};
 pub use governance::EPOCH_SPAN_MIN;
+pub use import::Import;
 pub use inherit::Inheritance;
 pub use ledger::Ledger;
 pub use names::{

@@ -162,7 +162,7 @@ impl Names for Ledger {
         self.recall(keys).records()
     }
 
-    fn is_history_unknown(&self, _: Scope) -> bool {
-        false
+    fn is_history_unknown(&self, scope: Scope) -> bool {
+        self.import().is_some_and(|import| import.covers(scope))
     }
 }

@@ -11,6 +11,7 @@ use crate::accounts::Accounts;
 use crate::currencies::opening_currencies;
 use crate::governance::Governance;
 use crate::holds::Holds;
+use crate::import::Import;
 use crate::memo::ID_MEMO_BYTES;
 use crate::names::{Book, BookEnd, NamePage, OrderQuota, Quota, QuotaOutline};
 use crate::register::{Extent, Register};
@@ -40,6 +41,7 @@ pub struct Additions {
     pub quota: QuotaOutline,
     pub shares: Shares,
     pub orders: OrderQuota,
+    pub import: Option<Arc<Import>>,
 }
 
 /// The small parts of a state, with the hashes of the large. The state root covers all of it.

@@ -9,7 +9,7 @@ use foldhash::HashMap;
 pub use switchyard_application::Unreadable;
 use switchyard_types::*;
 
-use super::{BookRecord, Fetched, NamePage, Shelved, end_key};
+use super::{BookRecord, Fetched, NamePage, Shelved, end_key, rival_key};
 use crate::register::Key;
 
 /// Holds the book's closed pages from the first on, outside the ledger.
@@ -148,6 +148,19 @@ impl Book {
     /// Keeps for good how the hold or the deal with this `id` has ended. Call it only once for an id.
     pub fn record_end(&mut self, id: &Digest, end: &impl BorshSerialize) {
         self.push(end_key(id), &BookRecord::End(encode(end)));
+    }
+
+    /// Adds the part of a job that an earlier version ran, unless the book has that part of that job already.
+    pub fn import(&mut self, key: Key, part: OldPart) {
+        let key = match self.find(&key) {
+            Some(BookRecord::Old(other)) if other.first.job != part.first.job => {
+                rival_key(&key, part.first.job)
+            }
+            _ => key,
+        };
+        if self.find(&key).is_none() {
+            self.push(key, &BookRecord::Old(part));
+        }
     }
 
     pub fn close_block(&mut self) {

@@ -32,6 +32,9 @@ impl Shelved {
         }
         let (mut keys, mut names) = (Vec::new(), Vec::new());
         for (Submission { content, .. }, _) in batches.iter().flat_map(Batch::submissions) {
+            if let Action::Import { step: ImportStep::Piece(piece), .. } = &content.action {
+                keys.extend(piece.names.iter().flat_map(|name| [name.key, rival_key(&name.key, name.job)]));
+            }
             if let Some(Name { label, job, cut: Cut::Offsets(offsets) }) = content.name {
                 let with_head = |((scope, _), offset)| (scope, name_key(scope, &label, 0), offset);
                 let actors: Vec<_> =

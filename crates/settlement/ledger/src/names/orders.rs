@@ -21,7 +21,8 @@ fn purpose_of(order: &MemberOrder) -> usize {
         | RekeyValidatorAlone { .. }
         | Switch(_)
         | ChangeOperator(_)
-        | SetCurrency(_) => 2,
+        | SetCurrency(_)
+        | ImportNames(_) => 2,
     }
 }
 

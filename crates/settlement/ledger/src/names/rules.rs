@@ -20,8 +20,8 @@ impl Names for State {
         Ok(keys.iter().filter_map(|key| self.book.find(key)).collect())
     }
 
-    fn is_history_unknown(&self, _: Scope) -> bool {
-        false
+    fn is_history_unknown(&self, scope: Scope) -> bool {
+        self.added.import.as_ref().is_some_and(|import| import.covers(scope))
     }
 }
 

@@ -15,13 +15,9 @@ const PURPOSES: usize = 3;
 fn purpose_of(order: &MemberOrder) -> usize {
     use MemberOrder::*;
     match order {
-        OpenAccount { .. } | OpenAccounts { .. } | FreezeAccount { frozen: false, .. } => 0,
+        OpenAccount { .. } | FreezeAccount { frozen: false, .. } => 0,
         FreezeAccount { frozen: true, .. } | RekeyAccount { .. } => 1,
-        RekeyValidator { .. }
-        | RekeyValidatorAlone { .. }
-        | Switch(_)
-        | ChangeOperator(_)
-        | SetCurrency(_) => 2,
+        _ => 2,
     }
 }
 

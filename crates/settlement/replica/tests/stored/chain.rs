@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use switchyard_ledger::Replay;
 use switchyard_replica::{AnyLedger, Application, Reader};
 use switchyard_store::{Base, tip_after};
 use switchyard_types::*;
@@ -47,6 +48,7 @@ pub struct Chain {
     /// That of each named payment.
     amount: u64,
     has_rejoins: bool,
+    has_further_payers: bool,
     rules: Rules,
     /// For the next batch.
     waiting: Vec<Submission>,
@@ -65,6 +67,35 @@ impl Chain {
     pub fn of_earlier_release(version: FormatVersion, seed: u64, commits: usize) -> Self {
         let chain = Self { rules: Rules::Original, ..Self::in_version(version, seed, 0, PAYERS) };
         Self { rules: Rules::Version3, ..chain.continued(commits) }
+    }
+
+    /// As [`Self::of_earlier_release`], with named payments that have a further payer. They use the same names in two
+    /// spells of so many `commits`, for other amounts, and over a week passes after each.
+    pub fn with_forgotten_names(version: FormatVersion, commits: usize, names_per_batch: usize) -> Self {
+        let mut chain = Self::in_version(version, 3, 0, 2 * PAYERS);
+        (chain.rules, chain.names_per_batch, chain.has_further_payers) =
+            (Rules::Original, names_per_batch, true);
+        for _ in 0..2 {
+            chain = chain.continued(commits);
+            (chain.time, chain.names_used) = (chain.time + Duration::from_secs(8 * 24 * 3600), 0);
+            chain.amount += 1;
+        }
+        chain.names_used = 1_000_000;
+        Self { rules: Rules::Version3, names_per_batch: 0, ..chain.continued(commits / 3) }
+    }
+
+    /// Goes on until a block has included `action`.
+    pub fn include(&mut self, key: TestKey, action: Action) -> Outcome {
+        let (id, terms) = (SubmissionId::new(self.time, &[0; 10]), self.epochs.current().config.terms());
+        let content = Content { id, terms, name: None, action };
+        let submission = Submission::sign(self.epochs.network(), &self.test.key(key), content);
+        let grow = |_| {
+            self.waiting = vec![submission.clone()];
+            self.grow();
+            let blocks = self.commits.last().unwrap().steps.iter().flat_map(Step::blocks);
+            blocks.flat_map(|block| block.entries).find(|entry| entry.submission == submission)
+        };
+        (0..100).find_map(grow).expect("no block includes it").outcomes[0]
     }
 
     fn in_version(version: FormatVersion, seed: u64, commits: usize, count: u32) -> Self {
@@ -104,10 +135,13 @@ impl Chain {
             names_used: 0,
             amount: 1,
             has_rejoins: true,
+            has_further_payers: false,
             rules: Rules::Version3,
             waiting: Vec::new(),
         };
-        chain.note_states();
+        chain
+            .states
+            .push(chain.watched().iter().map(|id| chain.accounts.get(id.0 as usize).copied()).collect());
         chain
     }
 
@@ -238,17 +272,25 @@ impl Chain {
         let certificate = Quorum { statement, signatures: signatures.collect() };
         let commit = Arc::new(Commit { epoch: self.epochs.current().config.number, steps, certificate });
         self.ledger.commit(&commit);
-        self.note_states();
+        self.note_states(commit.steps.iter().flat_map(Step::blocks));
         commit.handoff().iter().for_each(|handoff| self.epochs.extend(handoff).unwrap());
         self.tip = tip_after(self.tip.clone(), &commit);
         self.turns.push(Turn::Commit(commit.clone()));
         self.commits.push(commit);
     }
 
-    fn note_states(&mut self) {
-        for height in self.states.len() as u64..=self.ledger.certified().height.0 {
-            let read = |id| self.ledger.account_at(id, Height(height)).unwrap();
-            self.states.push(self.watched().into_iter().map(read).collect());
+    /// The old ledger serves no reads, so the states of its `blocks` are worked out from their entries.
+    fn note_states(&mut self, blocks: impl Iterator<Item = Block>) {
+        for block in blocks {
+            let read = |(id, before): (AccountId, &Option<Account>)| match block.header.is_before_upgrade() {
+                true => {
+                    let mut followed = [(id, *before)].into();
+                    Replay::default().follow(&mut followed, &block);
+                    followed[&id]
+                }
+                false => self.ledger.account_at(id, block.header.height).unwrap(),
+            };
+            self.states.push(self.watched().into_iter().zip(self.states.last().unwrap()).map(read).collect());
         }
     }
 
@@ -291,7 +333,7 @@ impl Chain {
     fn name(&self, label: String, action: &Action) -> Name {
         match self.epochs.current().config.generation {
             Some(_) => Name::of_job(label, action),
-            None => Name { label, cut: Cut::Part(0), job: [0; 16] },
+            None => Name { label, cut: Cut::Part(0), job: [self.amount as u8 - 1; 16] },
         }
     }
 
@@ -300,8 +342,9 @@ impl Chain {
         let is_rerun = self.random.random_ratio(1, 10);
         let number = if is_rerun { self.random.random_range(..=self.names_used) } else { self.names_used };
         let [from, to] = [number, number / PAYERS].map(|account| AccountId(account % PAYERS));
-        let action =
-            Action::Transfers(vec![Transfer { from, to, amount: self.amount, reference: String::new() }]);
+        let payers = [from].into_iter().chain(self.has_further_payers.then_some(AccountId(from.0 + PAYERS)));
+        let line = |from| Transfer { from, to, amount: self.amount, reference: String::new() };
+        let action = Action::Transfers(payers.map(line).collect());
         let name = Some(self.name(number.to_string(), &action));
         let content = Content {
             id: SubmissionId::new(self.time, &self.random.random()),

@@ -11,7 +11,7 @@ use switchyard_replica::*;
 use switchyard_store::{Disk, Preamble};
 use switchyard_types::*;
 
-use crate::chain::{Chain, PAYERS, Turn};
+use crate::chain::{Chain, PAYERS};
 use crate::machine::*;
 
 const KEEPING: Settings = Settings { segment_bytes: 64 << 10, ..SETTINGS };

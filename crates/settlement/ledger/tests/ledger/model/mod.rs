@@ -274,7 +274,9 @@ impl Model {
         let (member, keys) = match &submission.content.action {
             Action::Member { member, .. } => (*member, &self.operators),
             Action::Rejoin(rejoin) => (rejoin.validator, &self.epoch.validators),
-            Action::Upgrade { validator, .. } => (*validator, &self.epoch.validators),
+            Action::Upgrade { validator, .. } | Action::Import { member: validator, .. } => {
+                (*validator, &self.epoch.validators)
+            }
             action => {
                 for (actor, _) in action.actors() {
                     if self.account(actor).ok_or(Fate::UnknownPayer)?.key != submission.key {
@@ -423,7 +425,7 @@ impl Model {
                 vec![self.bank.obey(*account, *order).unwrap_or_else(|cause| cause)]
             }
             Action::Member { order, .. } => vec![self.obey(member, order).err().unwrap_or(Outcome::Settled)],
-            Action::Upgrade { .. } => vec![Outcome::Lapsed],
+            Action::Upgrade { .. } | Action::Import { .. } => vec![Outcome::Lapsed],
             Action::Rejoin(_) if self.is_resting(member, "rejoin") => vec![Outcome::TooSoon],
             Action::Rejoin(rejoin) => {
                 self.rejoins.insert(member, rejoin.nonce);
@@ -461,6 +463,7 @@ impl Model {
             OpenAccounts { key, currency, count } => {
                 return Err(self.bank.open(member, key, currency, count));
             }
+            ImportNames(_) => return Err(Outcome::Lapsed),
             SetCurrency(ref approved) => return Err(self.set_currency(member, approved)?),
             FreezeAccount { account, frozen } => self.held(member, account)?.frozen = frozen,
             RekeyAccount { account, key } => {
