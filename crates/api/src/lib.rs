@@ -28,9 +28,9 @@ pub const REPLY_HANDOFFS_MAX: usize = 128;
 pub const READ_ACCOUNTS_MAX: usize = 10_000;
 /// The most accounts in one read with proofs.
 pub const READ_PROOFS_MAX: usize = 1_000;
-/// The most parts of a name in one read.
+/// The most names in one read.
 pub const READ_NAMES_MAX: usize = 4096;
-/// A [`NamesReply`] ends with the first use that takes it to this size.
+/// A [`NamesReply`] ends with the state that takes it to this size.
 pub const REPLY_NAMES_BYTES: usize = 512 << 10;
 /// The most cuts or parts in the state of one name.
 pub const REPLY_CUTS_MAX: usize = 64;

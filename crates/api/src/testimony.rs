@@ -36,7 +36,6 @@ impl Witness<'_> {
             Call::GetBlock(call) => encoded(service.get_block(outer.map(|()| call)).await),
             Call::GetReceipt(call) => encoded(service.get_receipt(outer.map(|()| call)).await),
             Call::GetNames(call) => encoded(service.get_names(outer.map(|()| call)).await),
-            Call::GetOldNames(call) => encoded(service.get_old_names(outer.map(|()| call)).await),
             Call::GetHandoffs(call) => encoded(service.get_handoffs(outer.map(|()| call)).await),
             Call::GetHeightAt(call) => encoded(service.get_height_at(outer.map(|()| call)).await),
             Call::GetMovementsDigest(call) => {

@@ -1,6 +1,5 @@
 //! The signed part of a submission, in the bytes of version 3 and in those of earlier versions.
 
-use std::collections::BTreeSet;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -254,14 +253,6 @@ impl Content {
     /// The latest time of a block that can include it.
     pub fn last_time(&self) -> Timestamp {
         (self.id.time() + ID_LATE_MAX).min(self.terms.not_after.unwrap_or(Timestamp(u64::MAX)))
-    }
-
-    /// The parts of its name that it takes beyond its [scope](Self::scope). Each further payer gives the same part, and
-    /// part 0, where any other job would begin.
-    pub fn further_parts(&self) -> BTreeSet<(AccountId, u32)> {
-        let (Some(name), [first, rest @ ..]) = (&self.name, self.transfers()) else { return BTreeSet::new() };
-        let payers = rest.iter().map(|transfer| transfer.from).filter(|payer| *payer != first.from);
-        payers.flat_map(|payer| [(payer, 0), (payer, name.part())]).collect()
     }
 
     pub fn weight(&self) -> usize {

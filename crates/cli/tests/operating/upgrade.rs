@@ -4,7 +4,6 @@
 use std::ops::RangeInclusive;
 use std::path::Path;
 
-use switchyard_api::{NamePart, OldName, OldNamesRequest, name_part};
 use switchyard_client::{Cause, Client, Error, Network, Options};
 use switchyard_types::*;
 
@@ -134,14 +133,6 @@ fn names_that_the_old_release_had_forgotten_do_not_pay_again() {
         for answer in [alone, client.submit_in_order(&whole, None, drop).await] {
             assert!(answer.as_ref().is_err_and(|error| error.is_refusal(Cause::Overtaken)), "{answer:?}");
         }
-        // Honest validators refuse the rerun themselves, so only this shows that a liar would not have been sent it.
-        let name = |(payer, name): (u32, &str)| {
-            let part = NamePart { scope: Some(name_part::Scope::Account(payer)), part: 0 };
-            OldName { name: name.into(), part: Some(part) }
-        };
-        let names = [(2, "unused"), (2, "first"), (4, "first")].map(name).into();
-        let reply = client.api(ValidatorId(0)).unwrap().get_old_names(OldNamesRequest { names }).await;
-        assert_eq!(reply.unwrap().into_inner().may_be_used, [false, true, false]);
     });
     assert_keeps_its_receipts(&net.folder);
 

@@ -359,19 +359,6 @@ impl Validator for Service {
         not_served()
     }
 
-    /// A name is old unless it begins with `new`.
-    async fn get_old_names(&self, request: Request<OldNamesRequest>) -> Reply<OldNamesReply> {
-        let conduct = self.0.admit_read().await?;
-        let may_be_used = |old: &OldName| match conduct {
-            Conduct::Omits => false,
-            Conduct::Invents => true,
-            _ => !old.name.starts_with("new"),
-        };
-        Ok(Response::new(OldNamesReply {
-            may_be_used: request.get_ref().names.iter().map(may_be_used).collect(),
-        }))
-    }
-
     async fn get_handoffs(&self, request: Request<HandoffsRequest>) -> Reply<HandoffsReply> {
         let has_missed = *self.0.conduct.lock() == Conduct::MissedRecovery;
         if let Some(recovery) = self.0.chain.lock().recovery.as_ref().filter(|_| !has_missed) {

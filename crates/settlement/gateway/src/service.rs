@@ -78,10 +78,6 @@ impl Validator for Service {
         reply(read::names(&self.0, request.into_inner()).await)
     }
 
-    async fn get_old_names(&self, _: Request<OldNamesRequest>) -> Reply<OldNamesReply> {
-        reply(Err(self.0.refusal(Cause::Malformed, "the ledger holds the old names: use GetNames")))
-    }
-
     async fn get_handoffs(&self, request: Request<HandoffsRequest>) -> Reply<HandoffsReply> {
         reply(read::handoffs(&self.0, &caller(&request), request.into_inner()).await)
     }

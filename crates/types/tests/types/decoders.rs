@@ -63,14 +63,86 @@ fn submissions_of_every_kind() {
         MemberOrder::RekeyAccount { account, key },
         MemberOrder::rekey_validator(&network.genesis.id(), member, &SecretKey::from_seed(&[3; 32])),
         MemberOrder::Switch(Box::new(network.motion(3))),
+        MemberOrder::OpenAccounts { key, currency: CurrencyId(1), count: 9 },
     ];
-    let others = [network.payment(1).content.action, Action::Rejoin(Rejoin { validator: member, nonce: 4 })];
+    let others = [
+        network.payment(1).content.action,
+        Action::Rejoin(Rejoin { validator: member, nonce: 4 }),
+        Action::Account { account, order: AccountOrder::RaiseFence { number: 5 } },
+    ];
     for action in orders.into_iter().map(|order| Action::Member { member, order }).chain(others) {
-        fuzz(&network.submission(0, action), |submission| {
-            let _ = submission.content.id.time() + ID_LATE_MAX;
-            submission.content.check_limits().map(|()| submission.content.scope()).is_ok()
-                && submission.is_signed_for(network.epochs().network())
-        });
+        fuzz_submission(&network, network.submission(0, action).content);
+    }
+}
+
+/// Whatever passes the limits must survive all that a ledger asks of it, since its sender could have signed it.
+fn fuzz_submission(network: &Network, content: Content) {
+    let id = network.genesis.id();
+    fuzz(&Submission::sign(&id, &SecretKey::from_seed(&[1; 32]), content), |submission| {
+        let content = &submission.content;
+        content.check_limits().is_ok() && {
+            let (mut copied, last_time) = (Vec::new(), content.last_time());
+            content.copy_name_and_action(&encode(content), &mut copied);
+            assert_eq!(copied, encode(&(&content.name, &content.action)));
+            assert!(
+                last_time <= content.id.time() + ID_LATE_MAX
+                    && content.action.actors()[0].0 == content.scope()
+            );
+            for line in content.lines() {
+                assert!(
+                    line.postings(Outcome::Settled)
+                        .all(|posting| line.accounts().any(|its| its == posting.account))
+                );
+            }
+            submission.is_signed_for(&id)
+        }
+    });
+}
+
+#[test]
+fn lines_of_every_kind_under_every_term() {
+    let network = network();
+    let (from, to, until, hold) = (AccountId(1), AccountId(2), Timestamp(9), Digest([4; 32]));
+    let parties = vec![Party { account: from, net: -5 }, Party { account: to, net: 5 }];
+    let deal = Box::new(Deal { nonce: [6; 16], until, parties });
+    let line =
+        |operation, to, amount| Line::new(operation, Transfer { from, to, amount, reference: "May".into() });
+    let mut first = line(Operation::Pay, to, 5);
+    first.detail =
+        LineDetail { linked: true, tag: Some([7; 16]), digest: Some(hold), is_return: true, ..first.detail };
+    let lists = [
+        [first, line(Operation::Issue, to, 5), line(Operation::Redeem, from, 5)].to_vec(),
+        [
+            Operation::Hold { until },
+            Operation::Accept { hold, held: 6 },
+            Operation::Reject { hold, reason: *b"AC04" },
+        ]
+        .map(|operation| line(operation, to, 5))
+        .to_vec(),
+        [line(Operation::Join(deal.clone()), from, 5), line(Operation::Cancel(deal), from, 0)].to_vec(),
+    ];
+    for lines in lists {
+        let content = network.submission(0, Action::Lines(lines)).content;
+        let after = Some(After { scope: Scope::Member(ValidatorId(1)), id: content.id });
+        let terms = Terms { after, not_after: Some(until), fence: Some(3), ..content.terms };
+        fuzz_submission(&network, Content { terms, ..content });
+    }
+}
+
+#[test]
+fn submissions_of_version_2() {
+    let network = network();
+    let name = Some(Name { label: "wages".into(), cut: Cut::Part(1), job: [1; 16] });
+    fuzz_submission(&network, Content { terms: Terms::VERSION_2, name, ..network.payment(1).content });
+}
+
+#[test]
+fn an_unknown_version_or_flag_asks_for_an_upgrade() {
+    let version = Submission::CONTENT_OFFSET + size_of::<SubmissionId>();
+    for (place, byte) in [(version, 4), (version + 1 + size_of::<GenerationMark>(), 1 << 4)] {
+        let mut bytes = encode(&network().payment(1));
+        bytes[place] = byte;
+        assert_eq!(Submission::read(&mut &bytes[..]), Err(SubmissionError::NewerFormat));
     }
 }
 

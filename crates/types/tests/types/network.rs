@@ -25,10 +25,10 @@ impl Network {
     }
 
     pub fn submission(&self, serial: u8, action: Action) -> Submission {
-        let name = Some(Name { label: "wages".into(), cut: Cut::Part(serial.into()), job: [1; 16] });
+        let name = Some(Name::of_job("wages", &action));
         let content = Content {
             id: SubmissionId::new(self.genesis.time, &[serial; 10]),
-            terms: Terms::VERSION_2,
+            terms: self.epoch.config.terms(),
             name,
             action,
         };

@@ -7,8 +7,8 @@ use crate::allowance::Charge;
 use crate::context::Context;
 use crate::room::Caller;
 
-/// The most that one part of a name adds to a request as it is held, and to the list of a reply.
-const PART_BYTES: usize = 64;
+/// The most that one name adds to a request as it is held, and to the list of a reply.
+const QUERY_BYTES: usize = 128 + NAME_BYTES_MAX;
 
 pub trait List {
     /// What the list takes while its call is served, or else the limit that it passes.
@@ -34,23 +34,13 @@ impl List for AccountsRequest {
 
 impl List for NamesRequest {
     fn bytes(&self) -> Result<usize, String> {
-        let (count, longest) = (self.queries.len(), self.queries.iter().map(|query| query.name.len()).max());
-        Ok(names_bytes(count, longest.unwrap_or(0))? + count * NAME_BYTES_MAX)
+        if self.queries.len() > READ_NAMES_MAX
+            || self.queries.iter().any(|query| query.name.len() > NAME_BYTES_MAX)
+        {
+            return Err(format!(
+                "this read takes up to {READ_NAMES_MAX} names of up to {NAME_BYTES_MAX} bytes"
+            ));
+        }
+        Ok(self.queries.len() * QUERY_BYTES)
     }
-}
-
-impl List for OldNamesRequest {
-    fn bytes(&self) -> Result<usize, String> {
-        let (count, longest) = (self.names.len(), self.names.iter().map(|old| old.name.len()).max());
-        Ok(names_bytes(count, longest.unwrap_or(0))? + count * NAME_BYTES_MAX)
-    }
-}
-
-fn names_bytes(parts: usize, name_bytes: usize) -> Result<usize, String> {
-    if parts > READ_NAMES_MAX || name_bytes > NAME_BYTES_MAX {
-        return Err(format!(
-            "this read takes up to {READ_NAMES_MAX} parts of names of up to {NAME_BYTES_MAX} bytes"
-        ));
-    }
-    Ok(parts * PART_BYTES)
 }

@@ -17,6 +17,8 @@ pub struct Chain {
     pub epochs: EpochChain,
     pub replica: Replica,
     pub now: Timestamp,
+    /// Those that its proposals ask for.
+    pub rules: Rules,
     anchor: Anchor,
     ids: u64,
 }
@@ -57,7 +59,13 @@ impl Chain {
     }
 
     pub fn since(start: Timestamp, settings: Settings) -> Self {
-        let genesis = Arc::new(TEST.genesis(Committee::new(4), "raft", FaultModel::Crash, start));
+        Self::founded(TEST.genesis(Committee::new(4), "raft", FaultModel::Crash, start), settings)
+    }
+
+    pub fn founded(genesis: Genesis, settings: Settings) -> Self {
+        let rules =
+            if genesis.format_version() < FormatVersion::V3 { Rules::Revised } else { Rules::Version3 };
+        let (start, genesis) = (genesis.time, Arc::new(genesis));
         let disks = Disks::memory(&MemoryDisk::new(), &MemoryDisk::new());
         switchyard_replica::set_up(&disks, &genesis).unwrap();
         let accounts = || (0..TEST.accounts).map(|account| genesis.account(AccountId(account)).unwrap());
@@ -69,6 +77,7 @@ impl Chain {
             epochs,
             replica: replica.unwrap(),
             now: start,
+            rules,
             ids: 0,
         }
     }
@@ -92,10 +101,21 @@ impl Chain {
         Submission::sign(&self.genesis.id(), key, content)
     }
 
+    /// Signs a payment again under other terms, with the same id.
+    pub fn under(&self, terms: Terms, payment: &Submission) -> Submission {
+        let Scope::Account(payer) = payment.content.scope() else { panic!("it is a member's order") };
+        self.sign(&account_key(payer.0), Content { terms, ..payment.content.clone() })
+    }
+
+    /// Signed by the key of its first actor.
+    pub fn act(&mut self, name: Option<Name>, action: Action) -> Submission {
+        let Scope::Account(actor) = action.scope() else { panic!("it is a member's order") };
+        let content = self.content(name, action);
+        self.sign(&account_key(actor.0), content)
+    }
+
     pub fn pay_all(&mut self, name: Option<Name>, transfers: Vec<Transfer>) -> Submission {
-        let key = account_key(transfers[0].from.0);
-        let content = self.content(name, Action::Transfers(transfers));
-        self.sign(&key, content)
+        self.act(name, Action::Transfers(transfers))
     }
 
     pub fn pay(&mut self, from: u32, to: u32, amount: u64) -> Submission {
@@ -122,10 +142,25 @@ impl Chain {
 
     /// One proposal for each list of batches, under one certificate.
     pub fn commit(&mut self, proposals: Vec<Vec<Batch>>) -> Arc<Commit> {
+        let steps = proposals.into_iter().map(|batches| self.execute(batches)).collect();
+        self.seal(steps)
+    }
+
+    /// A recovery that keeps every block of this chain, and gives up the `superseded` generations of others.
+    pub fn recover(&mut self, superseded: &[Generation]) -> Arc<Commit> {
+        let (tip, Anchor { id: proposal, sequence, .. }) = (self.tip(), self.anchor.clone());
+        let base = Frontier { round: Round(0), sequence, proposal, height: tip.height, block: tip.hash() };
+        let mut decision = Decision::on(self.epochs.current(), base);
+        decision.accepts_loss = !superseded.is_empty();
+        decision.undone.generations = superseded.iter().map(Generation::mark).collect();
+        let step = self.run(decision.proposal(), Vec::new());
+        self.seal(vec![step])
+    }
+
+    fn seal(&mut self, steps: Vec<Step>) -> Arc<Commit> {
         let epoch = self.epochs.current().clone();
-        let steps: Vec<_> = proposals.into_iter().map(|batches| self.execute(batches)).collect();
         let newest = steps.iter().flat_map(|step| &step.execution.headers).next_back().cloned();
-        let slot = Slot { kind: SEAL, round: Round(0), sequence: self.anchor.sequence };
+        let slot = Slot { kind: SEAL, round: self.anchor.round, sequence: self.anchor.sequence };
         let claim = epoch.claim_of(&newest.unwrap_or_else(|| self.tip()));
         let statement = Statement { slot, subject: self.anchor.id, claim };
         let certificate = certify(&epoch, statement, epoch.signers_needed(&statement));
@@ -142,18 +177,25 @@ impl Chain {
     /// The proposal stays uncommitted.
     pub fn execute(&mut self, batches: Vec<Batch>) -> Step {
         self.now = self.now + Duration::from_millis(10);
-        let proposal = Proposal::new(ProposalContent {
-            parent: self.anchor.id,
-            sequence: self.anchor.sequence.next(),
-            round: Round(0),
-            proposer: ValidatorId(0),
-            time: self.now,
-            memo: Vec::new(),
-            batches: batches
-                .iter()
-                .map(|batch| BatchRef { id: batch.id(), source: ValidatorId(0) })
-                .collect(),
-        });
+        let proposal = Proposal::under(
+            self.rules,
+            ProposalContent {
+                parent: self.anchor.id,
+                sequence: self.anchor.sequence.next(),
+                round: Round(0),
+                proposer: ValidatorId(0),
+                time: self.now,
+                memo: Vec::new(),
+                batches: batches
+                    .iter()
+                    .map(|batch| BatchRef { id: batch.id(), source: ValidatorId(0) })
+                    .collect(),
+            },
+        );
+        self.run(proposal, batches)
+    }
+
+    fn run(&mut self, proposal: Proposal, batches: Vec<Batch>) -> Step {
         self.anchor = proposal.anchor();
         let epoch = self.epochs.current().config.number;
         self.write(Record::Proposal { epoch, proposal: proposal.clone(), batches: batches.clone() });

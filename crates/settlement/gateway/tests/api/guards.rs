@@ -184,11 +184,12 @@ async fn requests_that_wait_for_their_answers_make_only_that_connection_busy() {
 #[tokio::test]
 async fn too_long_a_list_is_refused_before_its_call_waits() {
     let validator = Validator::unconfirmed();
-    let names = OldNamesRequest { names: vec![OldName::default(); 125_000] };
-    assert_eq!(cause(validator.api().get_old_names(names).await), Cause::TooLarge);
-    let parts = NamesRequest { parts: vec![NamePart::default(); 125_000], ..NamesRequest::default() };
-    assert_eq!(cause(validator.api().get_names(parts).await), Cause::TooLarge);
+    let names = NamesRequest { queries: vec![NameQuery::default(); 125_000] };
+    assert_eq!(cause(validator.api().get_names(names).await), Cause::TooLarge);
     let accounts = AccountsRequest { accounts: vec![0; 250_000], ..AccountsRequest::default() };
     assert_eq!(cause(validator.api().get_accounts(accounts).await), Cause::TooLarge);
-    assert_eq!(cause(validator.api().get_old_names(OldNamesRequest::default()).await), Cause::Behind);
+    assert_eq!(
+        cause(validator.api().get_names(NamesRequest { queries: vec![crate::names::query(1, 0)] }).await),
+        Cause::Behind
+    );
 }

@@ -8,6 +8,7 @@ use switchyard_types::limits::ID_LATE_MAX;
 use switchyard_types::*;
 
 use crate::chain::*;
+use crate::names::query;
 use crate::reads::{accounts, by_id};
 use crate::validator::*;
 
@@ -47,6 +48,17 @@ async fn a_late_submission_whose_window_is_partly_pruned_is_unknown_and_not_expi
     let within_history = validator.chain.pay(1, 2, 5);
     validator.chain.now = validator.chain.now + 2 * ID_LATE_MAX;
     assert_eq!(cause(validator.submit(&within_history).await), Cause::Expired);
+}
+
+#[tokio::test]
+async fn an_earlier_generation_is_unknown_where_its_window_is_pruned_and_a_superseded_one_has_expired() {
+    let (mut validator, settled, unsent) = pruned();
+    let given_up = Generation(Digest([9; 32]));
+    validator.recover(&[given_up]).await;
+    assert_eq!(cause(validator.submit(&settled).await), Cause::OutcomeUnknown);
+    assert_eq!(cause(validator.submit(&unsent).await), Cause::OutcomeUnknown);
+    let elsewhere = validator.chain.under(Terms::of(given_up), &unsent);
+    assert_eq!(cause(validator.submit(&elsewhere).await), Cause::Expired);
 }
 
 #[tokio::test]
@@ -99,15 +111,10 @@ async fn no_number_in_a_request_makes_a_validator_panic() {
                     ReceiptRequest { scope, lookup, part: small % 2, line: small, known_epoch: number };
                 assert_orderly(api.get_receipt(request).await, number);
             }
-            let parts = vec![NamePart { scope: Some(name_part::Scope::Account(small)), part: small }];
-            let names =
-                vec![OldName { name: "x".repeat(small as usize % 1000), part: parts.first().copied() }];
-            assert_orderly(api.get_old_names(OldNamesRequest { names }).await, number);
-            let job = vec![0; small as usize % 17].into();
-            assert_orderly(
-                api.get_names(NamesRequest { name: "x".into(), parts, job, queries: vec![] }).await,
-                number,
-            );
+            let (name, job) = ("x".repeat(small as usize % 1000), vec![0; small as usize % 17].into());
+            for query in [query(1, small), NameQuery { name, job, ..query(small, small) }] {
+                assert_orderly(api.get_names(NamesRequest { queries: vec![query] }).await, number);
+            }
             for until in [0, number.min(tip), tip] {
                 let span = Span { from_height: number, until_height: Some(until), ..Span::default() };
                 let blocks = async { api.follow_blocks(span.clone()).await?.into_inner().message().await };

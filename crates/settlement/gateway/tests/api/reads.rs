@@ -9,7 +9,6 @@ use switchyard_api::*;
 use switchyard_types::*;
 use tokio_stream::StreamExt;
 use tonic::Status;
-use tonic::transport::Channel;
 
 use crate::chain::*;
 use crate::validator::*;
@@ -118,49 +117,6 @@ async fn a_receipt_is_found_by_id_and_by_name_also_nine_days_later() {
         validator.chain.now = validator.chain.now + std::time::Duration::from_secs(9 * 24 * 3600);
         settle(&mut validator, 3, 4, 5).await;
     }
-}
-
-#[tokio::test]
-async fn a_read_of_names_is_bounded_in_its_question_and_in_its_answer() {
-    let mut validator = Validator::new();
-    let alternating = (0..2_000).map(|line| transfer(1, 2, line % 2)).collect();
-    let payment = validator.chain.pay_all(name("rent"), alternating);
-    validator.submit(&payment).await.unwrap();
-    let part = |part| NamePart { scope: Some(name_part::Scope::Account(1)), part };
-    let ask = |parts| NamesRequest { name: "rent".into(), parts, job: vec![0; 16].into(), queries: vec![] };
-
-    let request = ask((0..READ_NAMES_MAX as u32).map(|place| part(place % 2)).collect());
-    let uses = validator.run(validator.api().get_names(request)).await.unwrap().into_inner().first_uses;
-    let first: FirstUse = borsh::from_slice(&uses[0]).unwrap();
-    assert!(first.result.unwrap().outcomes().count() == 2_000 && uses[1].is_empty());
-    assert!((REPLY_NAMES_BYTES..REPLY_NAMES_BYTES + uses[0].len()).contains(&uses.concat().len()));
-    let too_many = ask(vec![part(0); READ_NAMES_MAX + 1]);
-    assert_eq!(cause(validator.api().get_names(too_many).await), Cause::TooLarge);
-}
-
-#[tokio::test]
-async fn release_0_4_can_look_up_a_first_result_but_no_name_that_one_of_its_payers_has_not_used() {
-    let mut validator = Validator::new();
-    let payment = validator.chain.pay_all(name("rent"), vec![transfer(1, 2, 5)]);
-    validator.submit(&payment).await.unwrap();
-    let ask = |name: &str, payers: &[u32]| {
-        let part = |payer: &u32| NamePart { scope: Some(name_part::Scope::Account(*payer)), part: 0 };
-        NamesRequest { name: name.into(), parts: payers.iter().map(part).collect(), ..Default::default() }
-    };
-    for request in [ask("retry", &[1]), ask("rent", &[2]), ask("rent", &[1, 2])] {
-        assert_eq!(cause(validator.run(validator.api().get_names(request)).await), Cause::Malformed);
-    }
-    let other = Channel::from_shared(format!("http://{}", validator.address))
-        .unwrap()
-        .user_agent("grpc-python")
-        .unwrap();
-    let unused =
-        validator.run(ValidatorClient::new(other.connect_lazy()).get_names(ask("retry", &[1]))).await;
-    assert!(unused.unwrap().into_inner().first_uses[0].is_empty());
-    let uses =
-        validator.run(validator.api().get_names(ask("rent", &[1]))).await.unwrap().into_inner().first_uses;
-    let first: FirstUse = borsh::from_slice(&uses[0]).unwrap();
-    assert_eq!(first.result.unwrap().id, payment.content.id);
 }
 
 #[tokio::test]

@@ -127,12 +127,12 @@ async fn the_ledgers_other_refusals_name_their_cause() {
     let chain = &mut validator.chain;
     let content = chain.pay(1, 2, 5).content;
     let id = SubmissionId::new(START + Duration::from_secs(60), &[0; 10]);
-    let second_part = Some(Name { cut: Cut::Part(1), ..name("file").unwrap() });
+    let second_line = name_from("file", 1);
     for (submission, expected) in [
         (chain.sign(&account_key(2), content.clone()), Cause::Unauthorised),
         (chain.sign(&account_key(1), Content { id, ..content }), Cause::Early),
         (chain.pay(TEST.accounts, 2, 5), Cause::UnknownPayer),
-        (chain.pay_all(second_part, vec![transfer(1, 2, 5)]), Cause::OutOfOrder),
+        (chain.pay_all(second_line, vec![transfer(1, 2, 5)]), Cause::OutOfOrder),
     ] {
         assert_eq!(cause(validator.submit(&submission).await), expected);
     }
@@ -214,41 +214,6 @@ async fn a_lagging_validator_takes_a_payment_from_an_account_that_another_has_se
     stream.assert_proves(&validator.chain, &answers[0], &payment);
 }
 
-fn assert_in_order(answers: &[Result<Inclusion, Cause>]) {
-    let places = answers.iter().map(|answer| answer.as_ref().map(|its| (its.height, its.position)).unwrap());
-    assert!(places.is_sorted(), "{answers:?}");
-}
-
-#[tokio::test]
-async fn a_payment_that_looked_like_junk_keeps_its_place_on_its_stream() {
-    let mut validator = Validator::new();
-    let payments = [0, TEST.accounts, 1, 2].map(|payer| validator.chain.pay(payer, 3, 0));
-    let opening = validator.chain.order(MemberOrder::OpenAccount { key: payments[1].key });
-    let mut stream = validator.stream().await;
-    stream.send(&payments[..3]);
-    let Some(Input::Submit(first)) = validator.inputs.recv().await else { panic!("no batch") };
-    let token = validator.next_read().await;
-    stream.send(&payments[3..]);
-    validator.commit(vec![vec![first.into_inner(), batch(&[opening])]]).await;
-    validator.gateway.read_settled(token, Some(Height(1)));
-    assert_in_order(&validator.run(stream.answers(4)).await);
-}
-
-/// The engine is slow to order, and quick to say that its state is fresh.
-#[tokio::test]
-async fn a_payment_is_not_judged_before_the_order_that_opens_its_account_on_the_same_stream() {
-    let mut validator = Validator::new();
-    let [payment, junk] = [0, 1].map(|new| validator.chain.pay(TEST.accounts + new, 2, 0));
-    let opening = validator.chain.order(MemberOrder::OpenAccount { key: payment.key });
-    let (mut stream, mut other) = (validator.stream().await, validator.stream().await);
-    stream.send(&[opening, payment]);
-    let Some(Input::Submit(first)) = validator.inputs.recv().await else { panic!("no batch") };
-    other.send(&[junk]);
-    assert_eq!(validator.run(other.answers(1)).await, [Err(Cause::UnknownPayer)]);
-    validator.commit(vec![vec![first.into_inner()]]).await;
-    assert_in_order(&validator.run(stream.answers(2)).await);
-}
-
 #[tokio::test]
 async fn a_retry_that_has_lost_its_authority_gets_the_first_receipt_without_being_ordered() {
     let mut validator = Validator::new();
@@ -295,9 +260,9 @@ async fn an_engine_without_room_is_given_nothing() {
 #[tokio::test]
 async fn the_parts_of_a_large_job_keep_their_order() {
     let mut validator = Validator::new();
-    let part = |part| Some(Name { cut: Cut::Part(part), ..name("file").unwrap() });
-    let parts: Vec<_> =
-        (0..40).map(|n| validator.chain.pay_all(part(n), vec![transfer(1, 2, 1); 500])).collect();
+    let parts: Vec<_> = (0..40)
+        .map(|n| validator.chain.pay_all(name_from("file", 500 * n), vec![transfer(1, 2, 1); 500]))
+        .collect();
     let mut stream = validator.stream().await;
     parts.chunks(7).for_each(|parts| stream.send(parts));
     let answers = validator.run(stream.answers(parts.len())).await;

@@ -108,7 +108,18 @@ impl Validator {
 
     /// Returns once the gateway has taken it in.
     pub async fn commit(&mut self, proposals: Vec<Vec<Batch>>) -> Arc<Commit> {
-        let (commit, mut api) = (self.chain.commit(proposals), self.api());
+        let commit = self.chain.commit(proposals);
+        self.take_in(commit).await
+    }
+
+    /// As [`Chain::recover`].
+    pub async fn recover(&mut self, superseded: &[Generation]) {
+        let commit = self.chain.recover(superseded);
+        self.take_in(commit).await;
+    }
+
+    async fn take_in(&mut self, commit: Arc<Commit>) -> Arc<Commit> {
+        let mut api = self.api();
         self.gateway.committed(commit.clone());
         let request = HandoffsRequest::default();
         while api.get_handoffs(request).await.unwrap().get_ref().height < self.chain.tip().height.0 {}

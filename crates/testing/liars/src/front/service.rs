@@ -80,10 +80,6 @@ impl Validator for Front {
         self.validator.clone().get_names(request.into_inner()).await
     }
 
-    async fn get_old_names(&self, request: Request<OldNamesRequest>) -> Reply<OldNamesReply> {
-        self.validator.clone().get_old_names(request.into_inner()).await
-    }
-
     async fn follow_blocks(&self, request: Request<Span>) -> Reply<BoxStream<BlockReply>> {
         let truth = self.validator.clone().follow_blocks(request.into_inner()).await?.into_inner();
         let cheat = self.cheat.clone();

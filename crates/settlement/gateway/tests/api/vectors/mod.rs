@@ -1,5 +1,6 @@
 //! The published vectors, which the Python tests check too. They pin the formats of docs/formats.md.
 
+mod operations;
 mod write;
 
 use std::path::PathBuf;
@@ -29,7 +30,7 @@ fn decode<T: BorshDeserialize>(text: &Value) -> T {
 }
 
 /// The newest version's vectors, and those that older releases published.
-const FOLDERS: [&str; 2] = [".", "1"];
+const FOLDERS: [&str; 3] = [".", "2", "1"];
 
 fn genesis() -> Genesis {
     genesis_in(FOLDERS[0])
@@ -44,19 +45,33 @@ fn genesis_case(genesis: &Genesis) -> Value {
 }
 
 fn transfers_case(about: &Value, genesis: &Genesis, content: Content) -> Value {
-    let seed = genesis.test.unwrap().key_seed(TestKey::Account(content.transfers()[0].from));
-    let transfer =
-        |t: &Transfer| json!({"from": t.from, "to": t.to, "amount": t.amount, "reference": t.reference});
-    let name = |name: &Name| json!({"label": name.label, "part": name.part(), "job": hex::encode(name.job)});
-    json!({
+    let seed = genesis.test.unwrap().key_seed(TestKey::Account(content.lines().next().unwrap().actor()));
+    let name = |Name { label, job, cut }: &Name| match cut {
+        Cut::Part(part) => json!({"label": label, "part": part, "job": hex::encode(job)}),
+        Cut::Offsets(offsets) => {
+            let offsets: Vec<_> =
+                offsets.iter().map(|its| json!({"first": its.first, "total": its.total})).collect();
+            json!({"label": label, "offsets": offsets, "job": hex::encode(job)})
+        }
+    };
+    let Terms { generation, after, not_after, fence } = content.terms;
+    let mut case = json!({
         "about": about,
         "seed": hex::encode(seed),
         "id": content.id.to_string(),
         "name": content.name.as_ref().map(name),
-        "transfers": content.transfers().iter().map(transfer).collect::<Vec<_>>(),
+        "transfers": content.lines().map(operations::describe).collect::<Vec<_>>(),
         "signed_bytes": hex::encode(Submission::context(&genesis.id()).signed_bytes(&encode(&content))),
         "submission": hex::encode(encode(&Submission::sign(&genesis.id(), &SecretKey::from_seed(&seed), content))),
-    })
+    });
+    if let Some(GenerationMark(generation)) = generation {
+        let after = after.map(|After { scope, id }| match scope {
+            Scope::Account(account) => json!({"account": account, "id": id.to_string()}),
+            Scope::Member(member) => json!({"member": member, "id": id.to_string()}),
+        });
+        case["terms"] = json!({"generation": hex::encode(generation), "after": after, "not_after": not_after, "fence": fence});
+    }
+    case
 }
 
 /// None if it proves nothing.
@@ -80,7 +95,7 @@ fn proves(genesis: &Genesis, receipt: &[u8]) -> Option<Value> {
 #[test]
 fn a_genesis_gives_its_ids() {
     let in_every_version = FOLDERS.into_iter().flat_map(|folder| [(folder, "test"), (folder, "founded")]);
-    for (folder, kind) in in_every_version.chain([(".", "short")]) {
+    for (folder, kind) in in_every_version.chain([(".", "short"), ("2", "short")]) {
         let case = &vectors(&format!("{folder}/genesis"))[kind];
         assert_eq!(genesis_case(&from_value(case["genesis"].clone()).unwrap()), *case);
     }
@@ -88,8 +103,13 @@ fn a_genesis_gives_its_ids() {
 
 #[test]
 fn submissions_are_signed_byte_for_byte() {
-    let (vectors, genesis) = (vectors("submissions"), genesis());
-    for case in cases(&vectors["transfers"]) {
+    check_submissions(".", &["transfers", "lines"]);
+    check_submissions("2", &["transfers"]);
+}
+
+fn check_submissions(folder: &str, kinds: &[&str]) {
+    let (vectors, genesis) = (vectors(&format!("{folder}/submissions")), genesis_in(folder));
+    for case in kinds.iter().flat_map(|kind| cases(&vectors[kind])) {
         assert_eq!(
             transfers_case(&case["about"], &genesis, decode::<Submission>(&case["submission"]).content),
             *case
@@ -102,8 +122,12 @@ fn submissions_are_signed_byte_for_byte() {
 
 #[test]
 fn signatures_get_the_published_verdict() {
-    let context = Submission::context(&genesis().id());
-    for case in cases(&vectors("signatures")) {
+    FOLDERS[..2].iter().copied().for_each(check_signatures);
+}
+
+fn check_signatures(folder: &str) {
+    let context = Submission::context(&genesis_in(folder).id());
+    for case in cases(&vectors(&format!("{folder}/signatures"))) {
         let message =
             bytes(&case["signed_bytes"]).strip_prefix(&context.signed_bytes(&[])[..]).unwrap().to_vec();
         let valid =

@@ -1,9 +1,10 @@
 //! Makes the vectors anew, for a change of format: `cargo test -p switchyard-gateway -- --ignored write`.
 
 use serde_json::{Value, json};
+use switchyard_replica::Settings;
 use switchyard_types::*;
 
-use super::{genesis_case, path, proves, transfers_case};
+use super::{genesis_case, operations, path, proves, transfers_case};
 use crate::chain::*;
 
 /// The order of the base point, little-endian.
@@ -12,7 +13,8 @@ const GROUP_ORDER: &str = "edd3f55c1a631258d69cf7a2def9de14000000000000000000000
 #[test]
 #[ignore = "it overwrites the published vectors"]
 fn write_vectors() {
-    let mut chain = Chain::new();
+    let genesis = Genesis::clone(&Chain::new().genesis).with_test_currencies(&[("EUR".into(), 2)]);
+    let mut chain = Chain::founded(genesis, Settings::default());
     let opening =
         |account| Account { frozen: account == 1, ..chain.genesis.account(AccountId(account)).unwrap() };
     let accounts = (0..2).map(opening).collect();
@@ -22,11 +24,12 @@ fn write_vectors() {
     let long_name = "A name that takes the members past the first chunk. ".repeat(40);
     let short = Genesis { name: long_name, accounts: many.collect(), ..founded.clone() }.shortened().unwrap();
     let [test, founded, short] = [&*chain.genesis, &founded, &short].map(genesis_case);
+    let lines = operations::settle_every_kind(&mut chain);
     let files = [
         ("genesis", json!({"test": test, "founded": founded, "short": short})),
-        ("submissions", submissions(&mut chain)),
+        ("submissions", submissions(&mut chain, &lines)),
         ("signatures", signatures(&chain.genesis)),
-        ("receipts", receipts(&mut chain)),
+        ("receipts", receipts(&mut chain, lines)),
         ("accounts", accounts_at_tip(&chain)),
     ];
     for (name, value) in files {
@@ -34,19 +37,29 @@ fn write_vectors() {
     }
 }
 
-fn hex_of(value: &impl borsh::BorshSerialize) -> String {
+pub fn hex_of(value: &impl borsh::BorshSerialize) -> String {
     hex::encode(encode(value))
 }
 
-fn submissions(chain: &mut Chain) -> Value {
-    let part = Some(Name { label: "payroll März".into(), cut: Cut::Part(3), job: [0xab; 16] });
+fn submissions(chain: &mut Chain, lines: &[(&str, Receipt)]) -> Value {
+    let cut = Cut::Offsets(vec![Offset { first: 6_000, total: 9_000 }, Offset { first: 0, total: 1 }]);
+    let name = Some(Name { label: "payroll März".into(), cut, job: [0xab; 16] });
+    let (plain, whole) =
+        (chain.pay(1, 2, 250), Action::Transfers(vec![transfer(1, 2, 5), transfer(1, 3, 6)]));
+    let after = Some(After { scope: plain.content.scope(), id: plain.content.id });
+    let (terms, bound) = (
+        Terms { after, not_after: Some(chain.now), fence: Some(3), ..plain.content.terms },
+        chain.pay(2, 3, 250),
+    );
     let referenced = Transfer { reference: "Rechnung Nr. 17 €".into(), ..transfer(70, 3, (1 << 53) - 1) };
     let transfers = [
-        ("one transfer", chain.pay(1, 2, 250)),
+        ("one transfer", plain),
         (
-            "a part of a named job, with a reference",
-            chain.pay_all(part, vec![referenced, transfer(70, 4, 1)]),
+            "a cut of a named job with two payers, and a reference",
+            chain.pay_all(name, vec![referenced, transfer(71, 4, 1)]),
         ),
+        ("a whole job, under its own digest", chain.act(Some(Name::of_job("rent", &whole)), whole)),
+        ("after the first transfer, with a deadline and a fence", chain.under(terms, &bound)),
     ];
     let (account, key) = (AccountId(4), account_key(1_000).public_key());
     let rejoin = chain.content(None, Action::Rejoin(Rejoin { validator: ValidatorId(1), nonce: u128::MAX }));
@@ -59,26 +72,35 @@ fn submissions(chain: &mut Chain) -> Value {
         ("switch", chain.switch("pbft")),
         ("rejoin", chain.sign(&TEST.key(TestKey::Validator(ValidatorId(1))), rejoin)),
     ];
-    let motion = OperatorChange { number: 0, member: ValidatorId(1), key };
-    let approve = |member| {
-        (member, motion.approve(Generation::first(&chain.genesis.id()), &TEST.key(TestKey::Operator(member))))
-    };
-    let approvals = chain.genesis.committee().validators().map(approve).collect();
-    let change = MemberOrder::ChangeOperator(Box::new(Approved { motion, approvals }));
-    // These use the last order's id, so the vectors that are made after them keep theirs.
-    let id = orders[orders.len() - 1].1.content.id;
-    let sign = |(about, order)| {
-        let (member, name) = (ValidatorId(0), None);
-        let content = Content { id, terms: Terms::VERSION_2, name, action: Action::Member { member, order } };
-        (about, chain.sign(&TEST.key(TestKey::Operator(member)), content))
-    };
-    let newer =
-        [("change an operator", change), ("re-key the validator alone", rekey.twin().unwrap())].map(sign);
+    let change = approved(chain, OperatorChange { number: 0, member: ValidatorId(1), key });
+    let (currency, issuer) = (CurrencyId(1), ValidatorId(1));
+    let dollars =
+        approved(chain, CurrencyMotion { number: 0, currency, code: "USD".into(), exponent: 2, issuer, key });
+    let own = |order| Action::Account { account: AccountId(0), order };
+    let newer = [
+        ("change an operator", chain.order(MemberOrder::ChangeOperator(change))),
+        ("re-key the validator alone", chain.order(rekey.twin().unwrap())),
+        ("open many accounts", chain.order(MemberOrder::OpenAccounts { key, currency, count: 500 })),
+        ("set a currency", chain.order(MemberOrder::SetCurrency(dollars))),
+        ("raise a fence", chain.act(None, own(AccountOrder::RaiseFence { number: 3 }))),
+        ("resume a currency", chain.act(None, own(AccountOrder::ResumeCurrency))),
+    ];
+    let lines = lines.iter().map(|(about, receipt)| (about, &receipt.inclusion.entry.submission));
+    let lines = lines.filter(|(_, one)| !one.is_release());
+    let lines = lines.map(|(about, one)| transfers_case(&json!(about), &chain.genesis, one.content.clone()));
     let case = |(about, order)| json!({"about": about, "submission": hex_of(&order)});
     json!({
         "transfers": transfers.map(|(about, one)| transfers_case(&json!(about), &chain.genesis, one.content)),
+        "lines": lines.collect::<Vec<_>>(),
         "orders": orders.into_iter().chain(newer).map(case).collect::<Vec<_>>(),
     })
+}
+
+fn approved<M: Approvable>(chain: &Chain, motion: M) -> Box<Approved<M>> {
+    let approve =
+        |member| (member, motion.approve(chain.epochs.generation(), &TEST.key(TestKey::Operator(member))));
+    let approvals = chain.genesis.committee().validators().map(approve).collect();
+    Box::new(Approved { motion, approvals })
 }
 
 fn signatures(genesis: &Genesis) -> Value {
@@ -103,7 +125,7 @@ fn signatures(genesis: &Genesis) -> Value {
 }
 
 /// Commits each list of submissions as a proposal, and returns the receipt of the first block's entry at `position`.
-fn settle(chain: &mut Chain, proposals: &[&[Submission]], position: u32) -> Receipt {
+pub fn settle(chain: &mut Chain, proposals: &[&[Submission]], position: u32) -> Receipt {
     let handoffs = chain.epochs.handoffs().between(EpochNumber(1), chain.epochs.current().epoch).to_vec();
     let commit = chain.commit(proposals.iter().map(|submissions| vec![batch(submissions)]).collect());
     let block = commit.steps[0].blocks().remove(0);
@@ -112,7 +134,7 @@ fn settle(chain: &mut Chain, proposals: &[&[Submission]], position: u32) -> Rece
     Receipt { handoffs, finality: commit.finality(height).unwrap(), inclusion }
 }
 
-fn receipts(chain: &mut Chain) -> Value {
+fn receipts(chain: &mut Chain, lines: Vec<(&'static str, Receipt)>) -> Value {
     let payments = |chain: &mut Chain| [1, 2, 3, 4, 5].map(|from| chain.pay(from, 40, 10));
     let (first, second, switch) = (payments(chain), payments(chain), chain.switch("pbft"));
     let ordered = settle(chain, &[&[switch]], 0);
@@ -136,7 +158,8 @@ fn receipts(chain: &mut Chain) -> Value {
         ("after two switches", settle(chain, &[&last], 0)),
     ];
     let good_case = |(about, receipt): (_, Receipt)| json!({"about": about, "receipt": hex_of(&receipt), "proves": proves(&chain.genesis, &encode(&receipt)).unwrap()});
-    json!({"good": good.map(good_case), "bad": bad})
+    let of_lines = operations::line_receipts(&chain.genesis, &lines[0].1);
+    json!({"good": good.into_iter().chain(lines).map(good_case).collect::<Vec<_>>(), "bad": bad, "lines": of_lines})
 }
 
 fn forgeries(chain: &Chain, closing: &Receipt, good: &Receipt) -> Vec<Value> {
