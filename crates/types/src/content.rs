@@ -87,11 +87,6 @@ impl Name {
             matches!(&self.cut, Cut::Offsets(offsets) if offsets.iter().all(|offset| offset.first == 0));
         begins.then(|| Self { label: self.label.clone(), job: self.job, cut: Cut::Part(0) })
     }
-
-    /// The number of its [`Cut::Part`], or else 0.
-    pub fn part(&self) -> u32 {
-        if let Cut::Part(part) = self.cut { part } else { 0 }
-    }
 }
 
 impl BorshSerialize for Name {

@@ -99,8 +99,10 @@ async fn a_retry_gets_the_first_receipt_and_its_certificate_is_not_sent_again() 
 #[tokio::test]
 async fn a_name_finds_the_first_receipt_under_a_new_id_unless_the_contents_differ() {
     let mut validator = Validator::new();
-    let [first, rerun, changed] =
-        [5, 5, 6].map(|amount| validator.chain.pay_all(name("rent"), vec![transfer(1, 2, amount)]));
+    let [first, rerun, changed] = [5, 5, 6].map(|amount| {
+        let action = Action::Transfers(vec![transfer(1, 2, amount)]);
+        validator.chain.act(Some(Name::of_job("rent", &action)), action)
+    });
     let receipt = validator.submit(&first).await.unwrap();
     assert_eq!(validator.submit(&rerun).await.unwrap(), receipt);
     let refusal = Refusal::from_status(&validator.submit(&changed).await.unwrap_err()).unwrap();
