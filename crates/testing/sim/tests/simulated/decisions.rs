@@ -132,6 +132,26 @@ fn a_third_decision_gathers_validators_that_two_have_split() {
     });
 }
 
+/// Of seven, a Byzantine quorum is five and an exit quorum is six.
+#[test]
+fn a_decision_that_gives_up_a_crash_epoch_waits_for_an_exit_quorum() {
+    run(Setup::new("pbft", 7), |cluster| {
+        let everyone = cluster.everyone();
+        lose_disks(cluster, &[0, 1, 2]);
+        let undone = Undone { crash_epoch: true, ..Undone::default() };
+        let decision = approve(
+            cluster,
+            Decision { accepts_loss: true, undone, ..decide(cluster, &everyone).into_inner() },
+        );
+        deliver(cluster, &decision, &everyone[..5]);
+        cluster.run_for(seconds(3));
+        assert!(everyone.iter().all(|&machine| cluster.status(machine).unwrap().epoch == EpochNumber(1)));
+        deliver(cluster, &decision, &[5]);
+        cluster.expect_voting(&everyone, SOON);
+        all_settle(cluster, &everyone);
+    });
+}
+
 /// The members could not ask the one validator that holds the newest block.
 #[test]
 fn a_validator_with_a_higher_certificate_refuses_and_a_second_decision_keeps_its_block() {
