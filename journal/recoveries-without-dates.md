@@ -48,3 +48,5 @@ execution, and the log thread saves it before the write that a seal waits for. S
 
 - A recovery without loss now ends payments in flight, approvals and offline orders too. Machines that sign offline need a new checkpoint after each recovery.
 - A decision that 0.6.0 kept in the file `epochs` is dropped. It served only to convince a checker whose every key that recovery had undone, and such a checker now needs a checkpoint.
+- The code was expected to shrink, and did not. `recover`, the ledger's revised rules, the engine's lineages and the types for decisions, ids and handoffs had 2,343 lines without tests, and now have 2,597.
+  Ranks, dates and tied ids went, and look-ups of generations, the checks of a handoff and the rule for `raft` came.

@@ -11,7 +11,7 @@ use tokio::runtime::Runtime;
 
 use crate::damage::replace_key;
 use crate::fixture::*;
-use crate::given_up::{ALL, Doomed};
+use crate::given_up::{ALL, Doomed, copy};
 use crate::recovery::{approve, await_stall_from};
 
 fn start(doomed: &mut Doomed, validators: &[u16]) {
@@ -453,6 +453,36 @@ fn no_account_number_is_given_out_twice_although_nothing_is_left_of_the_first_re
         assert!(number(&opened["account"]) > highest, "a number was given out twice");
         highest = number(&opened["account"]);
     }
+}
+
+#[test]
+fn a_loss_that_goes_back_before_the_upgrade_carries_the_upgrade() {
+    let net = &mut Net::unpack("pbft");
+    ALL.iter().for_each(|its| copy(&net.folder, &format!("validator-{its}/data"), &format!("backup-{its}")));
+    net.start_all();
+    let pay = "transfer --from 0 --to 1 --amount 5";
+    net.folder.run(pay).done();
+    let paid = net.folder.run("balance 1").done()["balance"].take();
+    net.folder.run("checkpoint --out upgraded.json").done();
+    net.processes.kill_all();
+    for its in ALL {
+        fs::remove_dir_all(net.folder.path(format!("validator-{its}/data"))).unwrap();
+        copy(&net.folder, &format!("backup-{its}"), &format!("validator-{its}/data"));
+    }
+    net.processes.start_all().unwrap();
+    let folder = &net.folder;
+    await_stall_from(folder, &ALL, &json!(1));
+    folder.run("recover propose decision.json --accept-loss").done();
+    approve(folder, "recover approve decision.json");
+    folder.run("recover submit decision.json --checkpoint recovered.json").done();
+
+    let genesis = read_genesis(&folder.path("genesis.json")).unwrap();
+    let [upgraded, recovered] = ["upgraded.json", "recovered.json"]
+        .map(|file| read_checkpoint(&folder.path(file), &genesis).unwrap());
+    assert_eq!(recovered.current().version, FormatVersion::V3);
+    assert_eq!(recovered.place_of(upgraded.generation().mark()), GenerationPlace::Superseded);
+    folder.run(pay).done();
+    assert_eq!(folder.run("balance 1").done()["balance"], paid);
 }
 
 /// A known issue. Under release 0.4.0 this network switched, paid, went back to backups from before the switch, paid
