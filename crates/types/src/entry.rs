@@ -1,23 +1,16 @@
-//! The leaves of a block's Merkle tree. A submission with several lines has a tree of its own below its leaf, so that
-//! one line can be proved without showing the others.
+//! The leaves of a block's Merkle tree.
 
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use switchyard_crypto::{HashDomain, hash_all, hash_padded};
+use switchyard_crypto::{HashDomain, hash_all};
 
 use crate::*;
 
 const ENTRY: HashDomain = HashDomain::new("switchyard 1 entry");
-const LIST: HashDomain = HashDomain::new("switchyard 1 list");
-const LIST_ENTRY: HashDomain = HashDomain::new("switchyard 1 list entry");
-const LINE: HashDomain = HashDomain::new("switchyard 1 line");
-const LINE_SALTS: HashDomain = HashDomain::new("switchyard 1 line salts");
 /// Enough entries to fill the lanes, in few enough bytes to stay in the cache.
 const UNHASHED_ENTRIES_MAX: usize = 32;
-
-/// Keeps whoever holds the hash of a line from guessing the line.
-pub type LineSalt = [u8; 16];
+const UNHASHED_LINES_MAX: usize = 512;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Entry {
@@ -35,104 +28,59 @@ impl Entry {
     }
 }
 
-/// What the leaf of a submission with several lines hashes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ListHead {
-    pub id: SubmissionId,
-    /// The hash of the submission up to its first line.
-    pub submission: Digest,
-    pub index: u32,
-    pub lines: u32,
-    pub lines_root: Digest,
-}
-
-impl ListHead {
-    /// The head and the tree of the lines. There are none for a single line, or for the bytes of an earlier version.
-    pub fn of(
-        submission: &Submission,
-        encoding: &[u8],
-        index: u32,
-        outcomes: &[Outcome],
-    ) -> Option<(Self, MerkleTree)> {
-        let content = &submission.content;
-        if content.terms.generation.is_none() || outcomes.len() < 2 || outcomes.len() != content.weight() {
-            return None;
-        }
-        let tree = MerkleTree::new(line_hashes(&line_salts(submission), content.lines(), outcomes));
-        let first_line =
-            Submission::CONTENT_OFFSET + content.action_offset() + size_of::<u8>() + size_of::<u32>();
-        let (submission, lines) = (LIST.hash(&encoding[..first_line]), outcomes.len() as u32);
-        Some((Self { id: content.id, submission, index, lines, lines_root: tree.root() }, tree))
-    }
-
-    pub fn hash(&self) -> Digest {
-        LIST_ENTRY.hash_value(self)
-    }
-}
-
-/// They follow from the signature, which the proof of one line does not show.
-pub(crate) fn line_salts(submission: &Submission) -> Vec<LineSalt> {
-    let mut salts = vec![LineSalt::default(); submission.content.weight()];
-    LINE_SALTS.expand(&submission.signature.0, salts.as_flattened_mut());
-    salts
-}
-
-/// Each line is padded with zeros to whole BLAKE3 blocks, so that many can be hashed at once.
-pub(crate) fn line_hashes<'a>(
-    salts: &[LineSalt],
-    lines: impl Iterator<Item = LineRef<'a>>,
-    outcomes: &[Outcome],
-) -> Vec<Digest> {
-    let (mut bytes, mut places) = (Vec::with_capacity(salts.len() * 128), Vec::with_capacity(salts.len()));
-    lines.enumerate().for_each(|(number, line)| {
-        let start = bytes.len();
-        (&salts[number], line, outcomes[number])
-            .serialize(&mut bytes)
-            .expect("writing to memory cannot fail");
-        bytes.resize(bytes.len().next_multiple_of(64), 0);
-        places.push(start..bytes.len());
-    });
-    let padded: Vec<_> = places.into_iter().map(|place| &bytes[place]).collect();
-    hash_padded(&LINE, &padded)
-}
-
 /// Makes a block's tree from the parts of its entries, which it hashes many at once.
 #[derive(Default)]
 pub struct Leaves {
-    hashed: Vec<Digest>,
-    /// Encoded entries, and where each lies among them.
+    /// Zero for those that have yet to be hashed.
+    leaves: Vec<Digest>,
+    /// Encoded entries, and for each its position in the block and where it lies among them.
     unhashed: Vec<u8>,
-    places: Vec<Range<usize>>,
+    places: Vec<(usize, Range<usize>)>,
+    lists: Lists,
+    list_positions: Vec<usize>,
 }
 
 impl Leaves {
     /// `encoding` is that of `submission`.
     pub fn push(&mut self, submission: &Submission, encoding: &[u8], index: u32, outcomes: &[Outcome]) {
-        if let Some((head, _)) = ListHead::of(submission, encoding, index, outcomes) {
-            self.hash();
-            return self.hashed.push(head.hash());
+        let (position, start) = (self.leaves.len(), self.unhashed.len());
+        self.leaves.push(Digest::ZERO);
+        if self.lists.push(submission, encoding, index, outcomes) {
+            self.list_positions.push(position);
+        } else {
+            self.unhashed.extend_from_slice(encoding);
+            borsh::to_writer(&mut self.unhashed, &(index, outcomes)).expect("writing to memory cannot fail");
+            self.places.push((position, start..self.unhashed.len()));
         }
-        let start = self.unhashed.len();
-        self.unhashed.extend_from_slice(encoding);
-        borsh::to_writer(&mut self.unhashed, &(index, outcomes)).expect("writing to memory cannot fail");
-        self.places.push(start..self.unhashed.len());
         if self.places.len() == UNHASHED_ENTRIES_MAX {
-            self.hash();
+            self.hash_entries();
+        }
+        if self.lists.line_count() >= UNHASHED_LINES_MAX {
+            self.hash_lists();
         }
     }
 
     pub fn count(&self) -> u32 {
-        (self.hashed.len() + self.places.len()) as u32
+        self.leaves.len() as u32
     }
 
     pub fn into_tree(mut self) -> MerkleTree {
-        self.hash();
-        MerkleTree::new(self.hashed)
+        self.hash_entries();
+        self.hash_lists();
+        MerkleTree::new(self.leaves)
     }
 
-    fn hash(&mut self) {
-        let entries: Vec<_> = self.places.drain(..).map(|place| &self.unhashed[place]).collect();
-        hash_all(&ENTRY, &entries, |leaf| self.hashed.push(leaf));
+    fn hash_entries(&mut self) {
+        let entries: Vec<_> = self.places.iter().map(|(_, place)| &self.unhashed[place.clone()]).collect();
+        let mut positions = self.places.drain(..).map(|(position, _)| position);
+        hash_all(&ENTRY, &entries, |leaf| self.leaves[positions.next().expect("each entry has one")] = leaf);
         self.unhashed.clear();
+    }
+
+    fn hash_lists(&mut self) {
+        if !self.list_positions.is_empty() {
+            let hashed = self.list_positions.drain(..).zip(self.lists.take_leaves());
+            hashed.for_each(|(position, leaf)| self.leaves[position] = leaf);
+        }
     }
 }

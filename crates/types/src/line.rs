@@ -7,13 +7,33 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::optional::{flags_of, read_if, write_if};
 use crate::*;
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transfer {
     pub from: AccountId,
     pub to: AccountId,
     /// Whole minor units.
     pub amount: u64,
     pub reference: String,
+}
+
+/// The same bytes as a derived encoding. The three numbers move as one, since every payment passes here several times.
+impl BorshSerialize for Transfer {
+    #[inline]
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (u128::from(self.from.0) | u128::from(self.to.0) << 32 | u128::from(self.amount) << 64)
+            .serialize(writer)?;
+        self.reference.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Transfer {
+    #[inline]
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let numbers = u128::deserialize_reader(reader)?;
+        let (from, to, amount) =
+            (AccountId(numbers as u32), AccountId((numbers >> 32) as u32), (numbers >> 64) as u64);
+        Ok(Self { from, to, amount, reference: String::deserialize_reader(reader)? })
+    }
 }
 
 /// What a line does with its [`Transfer`]. A line that ends a hold repeats the hold's payer, payee and amount, so that
@@ -74,6 +94,7 @@ static PLAIN: LineDetail =
     LineDetail { operation: Operation::Pay, linked: false, tag: None, digest: None, is_return: false };
 
 impl BorshSerialize for LineDetail {
+    #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { operation, linked, tag, digest, is_return } = self;
         flags_of([tag.is_some(), digest.is_some(), *linked, *is_return]).serialize(writer)?;
@@ -84,6 +105,7 @@ impl BorshSerialize for LineDetail {
 }
 
 impl BorshDeserialize for LineDetail {
+    #[inline]
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let [has_tag, has_digest, linked, is_return] = optional::read_flags(reader)?;
         let (tag, digest) = (read_if(has_tag, reader)?, read_if(has_digest, reader)?);
@@ -164,8 +186,14 @@ impl<'a> LineRef<'a> {
     }
 
     /// All that the line did to the accounts, given its `outcome`. An account may have several postings.
-    #[inline]
     pub fn postings(self, outcome: Outcome) -> impl Iterator<Item = Posting> + use<'a> {
+        let all = self.own_postings(outcome).into_iter().chain(self.deal_postings(outcome));
+        all.filter(|posting| posting.balance != 0 || posting.held != 0)
+    }
+
+    /// The first of the [postings](Self::postings): the payer's and the payee's, even if they are zero.
+    #[inline]
+    pub fn own_postings(self, outcome: Outcome) -> [Posting; 2] {
         let (&Transfer { from, to, .. }, amount) = (self.transfer, i128::from(self.transfer.amount));
         let (payer_balance, payer_held, payee_balance) = match self.detail.operation {
             _ if !outcome.is_success() => (0, 0, 0),
@@ -177,19 +205,22 @@ impl<'a> LineRef<'a> {
             Operation::Issue => (0, 0, amount),
             Operation::Redeem => (-amount, 0, 0),
         };
+        let payer = Posting { account: from, balance: payer_balance, held: payer_held };
+        [payer, Posting { account: to, balance: payee_balance, held: 0 }]
+    }
+
+    /// The other [postings](Self::postings): one for each party, if the line has settled a deal.
+    #[inline]
+    pub fn deal_postings(self, outcome: Outcome) -> impl Iterator<Item = Posting> + use<'a> {
         let settled = match &self.detail.operation {
             Operation::Join(deal) if outcome == Outcome::Settled => &deal.parties[..],
             _ => &[],
         };
-        let of_party = |party: &Party| Posting {
+        settled.iter().map(|party| Posting {
             account: party.account,
             balance: party.credit().into(),
             held: -i128::from(party.debit()),
-        };
-        let payer = Posting { account: from, balance: payer_balance, held: payer_held };
-        let payee = Posting { account: to, balance: payee_balance, held: 0 };
-        let all = [payer, payee].into_iter().chain(settled.iter().map(of_party));
-        all.filter(|posting| posting.balance != 0 || posting.held != 0)
+        })
     }
 
     /// Why no submission may hold this line, if none may.

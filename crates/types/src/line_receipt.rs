@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::entry::{line_hashes, line_salts};
+use crate::list::{line_hash, line_salts};
 use crate::receipt::{check_leaf, prove_final};
 use crate::*;
 
@@ -58,7 +58,7 @@ impl LineReceipt {
         let (finality, provenance) = prove_final(epochs, &self.handoffs, &self.finality)?;
         let Self { height, position, head, .. } = *self;
         check_leaf(&finality, height, head.id, head.hash(), position, &self.path)?;
-        let leaf = line_hashes(&[self.salt], [self.line.as_ref()].into_iter(), &[self.outcome])[0];
+        let leaf = line_hash(&self.salt, self.line.as_ref(), self.outcome);
         match MerkleTree::root_from(leaf, self.number, head.lines, &self.line_path) == Some(head.lines_root) {
             true => Ok(provenance),
             false => Err(ProofError::NotIncluded { height }),

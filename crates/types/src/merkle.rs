@@ -16,21 +16,38 @@ fn parent(left: &Digest, right: &Digest) -> Digest {
     NODE.hash([left.0, right.0].as_flattened())
 }
 
+/// The next level of several trees at once. Their `nodes` lie end to end, and `widths` says how many each has.
+fn parents(mut nodes: &[Digest], widths: &[usize]) -> Vec<Digest> {
+    let (mut pairs, mut places) = (Vec::with_capacity(nodes.len()), Vec::with_capacity(nodes.len() / 2));
+    let mut parents = Vec::with_capacity(nodes.len() / 2 + widths.len());
+    for width in widths {
+        let (even, odd) = nodes.split_off(..*width).expect("the widths add up").split_at(width & !1);
+        pairs.extend(even.iter().map(|node| node.0));
+        places.extend(parents.len()..parents.len() + width / 2);
+        parents.resize(parents.len() + width / 2, Digest::ZERO);
+        parents.extend(odd);
+    }
+    let pairs = pairs.as_flattened().as_chunks::<64>().0;
+    hash_each(&NODE, pairs.len(), |i| &pairs[i], |i, parent| parents[places[i]] = Digest(parent));
+    parents
+}
+
 impl MerkleTree {
     pub fn new(leaves: Vec<Digest>) -> Self {
         let mut levels = vec![leaves];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-            let (pairs, odd) = level.as_chunks::<2>();
-            let join = |[left, right]: &[Digest; 2]| {
-                std::array::from_fn(|i| if i < 32 { left.0[i] } else { right.0[i - 32] })
-            };
-            let pairs: Vec<[u8; 64]> = pairs.iter().map(join).collect();
-            let mut parents = Vec::with_capacity(level.len().div_ceil(2));
-            hash_each(&NODE, pairs.len(), |i| &pairs[i], |_, parent| parents.push(Digest(parent)));
-            parents.extend(odd);
-            levels.push(parents);
+            levels.push(parents(level, &[level.len()]));
         }
         Self { levels }
+    }
+
+    /// The roots of several trees, whose leaves lie end to end. Each of the `widths` is at least 1.
+    pub(crate) fn roots(mut nodes: Vec<Digest>, mut widths: Vec<usize>) -> Vec<Digest> {
+        while nodes.len() > widths.len() {
+            nodes = parents(&nodes, &widths);
+            widths.iter_mut().for_each(|width| *width = width.div_ceil(2));
+        }
+        nodes
     }
 
     /// Zero for no leaves.

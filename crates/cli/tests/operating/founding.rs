@@ -177,3 +177,27 @@ fn a_program_cannot_sign_without_its_own_accounts() {
     folder.run("genesis sign --net draft --key alder.operator").fails(2, "give --accounts");
     assert!(!folder.path("draft/signatures").exists());
 }
+
+#[test]
+fn founders_give_each_account_a_currency_and_each_currency_one_issuer() {
+    let folder = Folder::new();
+    let key = keygen(&folder, "account");
+    folder.write("both.csv", &format!("key,currency,balance\n{key},EUR,5\n{key},JPY,7\n"));
+    folder.write("swapped.csv", &format!("key,currency,balance\n{key},JPY,5\n{key},EUR,7\n"));
+    folder.write("none.csv", &format!("key,balance\n{key},5\n"));
+    add(&folder, "alder", "--network-name example --currencies EUR,JPY:0 --accounts both.csv --issues JPY")
+        .done();
+    add(&folder, "birch", "--accounts none.csv").fails(2, "one of the currencies EUR, JPY");
+    add(&folder, "cedar", "--accounts both.csv --issues JPY").fails(2, "has an issuer already");
+    add(&folder, "damson", "--currencies USD").fails(2, "only its first call");
+    add(&folder, "elm", "--currencies euro").fails(2, "three capital letters");
+    folder.run("genesis sign --net draft --key alder.operator --accounts swapped.csv").fails(1, "5 in EUR");
+    folder.run("genesis sign --net draft --key alder.operator --accounts both.csv").done();
+    let listed =
+        json!([{"code": "EUR", "exponent": 2, "issuer": null}, {"code": "JPY", "exponent": 0, "issuer": 1}]);
+    assert_eq!(folder.run("genesis check --net draft").done()["currencies"], listed);
+
+    let plain = signed_by_its_one_member();
+    plain.write("both.csv", &folder.read("both.csv"));
+    add(&plain, "birch", "--accounts both.csv").fails(2, "currenc");
+}

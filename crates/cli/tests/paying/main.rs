@@ -5,6 +5,7 @@ mod bad_disks;
 mod calendar;
 mod clocks;
 mod conditions;
+mod currencies;
 mod cuts;
 mod evidence;
 mod files;

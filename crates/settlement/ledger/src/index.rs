@@ -41,12 +41,15 @@ impl Default for Index {
 }
 
 impl Index {
+    #[inline]
     fn place(&self, start: &[u8; 32]) -> (usize, u32) {
-        let hash = self.hasher.hash_one(start);
+        let halves = start.as_chunks().0;
+        let hash = self.hasher.hash_one((u128::from_le_bytes(halves[0]), u128::from_le_bytes(halves[1])));
         (shard_of(hash), hash as u32)
     }
 
     /// The cells that may start with these bytes. Nearly always that is the right one or none.
+    #[inline]
     pub fn candidates(&self, start: &[u8; 32]) -> impl Iterator<Item = u32> {
         let (shard, mark) = self.place(start);
         self.shards[shard]

@@ -79,7 +79,10 @@ impl State {
     #[inline]
     pub fn settle(&mut self, line: LineRef, verdict: Verdict) -> Outcome {
         let (Ok(outcome) | Err(outcome)) = verdict;
-        line.postings(outcome).for_each(|posting| self.accounts.post(posting));
+        let [payer, payee] = line.own_postings(outcome);
+        self.accounts.post(payer);
+        self.accounts.post(payee);
+        line.deal_postings(outcome).for_each(|posting| self.accounts.post(posting));
         outcome
     }
 

@@ -26,6 +26,8 @@ pub const KEY_BYTES: usize = 14;
 pub type Key = [u8; KEY_BYTES];
 
 const SEGMENT_MEMOS: u64 = 2048;
+/// So many places in the index stay in the nearest cache until they are used.
+const WARMED_MEMOS: u64 = 128;
 /// More than a block can add, yet few enough that the first block after a quiet minute does not stall.
 const FORGOTTEN_PER_BLOCK_MAX: u64 = 2 * BLOCK_TRANSFERS_MAX as u64;
 
@@ -169,7 +171,8 @@ impl<const MEMO: usize> Register<MEMO> {
     /// Pulls the keys' places in the index into the cache, with loads that overlap.
     pub fn warm<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
         let hashes: Vec<_> = keys.map(|key| self.queue.hash(key)).collect();
-        black_box(hashes.iter().filter_map(|hash| self.index[shard_of(*hash)].find(*hash, |_| true)).count());
+        let found = hashes.iter().filter_map(|hash| self.index[shard_of(*hash)].find(*hash, |_| true));
+        black_box(Vec::from_iter(found).into_iter().fold(0, |sum, low| sum ^ low));
     }
 
     pub fn stamp(&self, position: u64) -> Stamp {
@@ -244,7 +247,13 @@ impl<const MEMO: usize> Register<MEMO> {
 
     /// Frees what was forgotten by the time of `committed`.
     pub fn release(&mut self, committed: &Extent) {
-        (self.indexed_from..committed.first).for_each(|position| self.drop_from_index(position));
+        for first in (self.indexed_from..committed.first).step_by(WARMED_MEMOS as usize) {
+            let positions = first..committed.first.min(first + WARMED_MEMOS);
+            self.warm(
+                positions.clone().map(|position| self.memo(position).first_chunk().expect("it has a key")),
+            );
+            positions.for_each(|position| self.drop_from_index(position));
+        }
         self.indexed_from = committed.first;
         while self.queue.start + SEGMENT_MEMOS <= committed.first {
             self.queue.segments.pop_front();
