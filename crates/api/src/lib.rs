@@ -20,8 +20,8 @@ pub const REPLY_BYTES_MAX: usize = 64 << 20;
 pub const STREAM_FINALITIES_KEPT: usize = 256;
 /// The header of a stream of submissions that asks for [`Answers::pulse`].
 pub const PULSES_HEADER: &str = "switchyard-pulses";
-/// For how long a validator seals no recovery after a reply that says [`HandoffsReply::promises`].
-pub const WORD_LIFE: std::time::Duration = std::time::Duration::from_secs(2);
+/// The header of a read whose client checks for itself that the chain stands, so that the validator need not.
+pub const CHECKS_FRESHNESS_HEADER: &str = "switchyard-checks-freshness";
 /// The most handoffs in one reply.
 pub const REPLY_HANDOFFS_MAX: usize = 128;
 /// The most accounts in one read.
@@ -34,3 +34,10 @@ pub const READ_NAMES_MAX: usize = 4096;
 pub const REPLY_NAMES_BYTES: usize = 512 << 10;
 /// The most cuts or parts in the state of one name.
 pub const REPLY_CUTS_MAX: usize = 64;
+
+/// A read with the [`CHECKS_FRESHNESS_HEADER`].
+pub fn checked_by_client<T>(message: T) -> tonic::Request<T> {
+    let mut request = tonic::Request::new(message);
+    request.metadata_mut().insert(CHECKS_FRESHNESS_HEADER, 1.into());
+    request
+}

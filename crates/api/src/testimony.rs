@@ -17,6 +17,8 @@ pub struct Witness<'a> {
     pub validator: u16,
     /// Its current epoch.
     pub epoch: u64,
+    /// That of its chain when the question came.
+    pub generation: Digest,
     pub key: &'a SecretKey,
 }
 
@@ -47,8 +49,16 @@ impl Witness<'_> {
             Ok(reply) => (false, reply),
             Err(status) => (true, Refusal::from_status(&status).ok_or(status)?.encode_to_vec()),
         };
-        let (validator, epoch) = (self.validator.into(), self.epoch);
-        let unsigned = Testimony { validator, epoch, refused, answer: answer.into(), ..Testimony::default() };
+        let (validator, epoch, generation) =
+            (self.validator.into(), self.epoch, self.generation.0.to_vec().into());
+        let unsigned = Testimony {
+            validator,
+            epoch,
+            generation,
+            refused,
+            answer: answer.into(),
+            ..Testimony::default()
+        };
         let signature = self.key.sign(&context(self.network), &unsigned.message(&question));
         Ok(Testimony { signature: signature.0.to_vec().into(), ..unsigned })
     }
@@ -63,7 +73,7 @@ fn context(network: &Digest) -> Context {
 }
 
 impl Testimony {
-    /// Whether the holder of `key` gave this answer to this very question.
+    /// Whether the holder of `key` gave this answer to this very question, in the generation that it names.
     pub fn is_signed_by(&self, key: &PublicKey, network: &Digest, question: &[u8]) -> bool {
         let verifies = |bytes| key.verifies(&context(network), &self.message(question), &Signature(bytes));
         self.signature[..].try_into().is_ok_and(verifies)
@@ -71,6 +81,7 @@ impl Testimony {
 
     fn message(&self, question: &[u8]) -> Vec<u8> {
         let (question, answer) = (QUESTION.hash(question), ANSWER.hash(&self.answer));
-        [&self.validator.to_le_bytes()[..], &question.0, &[self.refused.into()], &answer.0].concat()
+        [&self.validator.to_le_bytes()[..], &question.0, &[self.refused.into()], &answer.0, &self.generation]
+            .concat()
     }
 }

@@ -4,9 +4,7 @@ use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use switchyard_api::question::Call;
-use switchyard_api::{
-    AccountState, AccountsReply, AccountsRequest, Cause, READ_ACCOUNTS_MAX, READ_PROOFS_MAX,
-};
+use switchyard_api::{AccountState, AccountsReply, AccountsRequest, READ_ACCOUNTS_MAX, READ_PROOFS_MAX};
 use switchyard_types::*;
 
 use crate::link::Link;
@@ -59,26 +57,27 @@ impl Client {
         height: Option<Height>,
         proofs: Proofs,
     ) -> Result<Accounts, Error> {
-        if height.is_none() && proofs == Proofs::Checked && accounts.len() < BULK_ACCOUNTS_MIN {
+        if height.is_none() && proofs == Proofs::Checked && accounts.len() <= READ_PROOFS_MAX {
             return self.latest_accounts(accounts).await;
         }
+        if proofs == Proofs::Skipped || height == Some(Height(0)) {
+            return self.pages(accounts, height, proofs).await;
+        }
+        if height.is_some() {
+            return self.standing(None, || self.pages(accounts, height, proofs)).await;
+        }
         loop {
-            let asking = self.asking();
-            let height = match (height, proofs) {
-                (None, Proofs::Checked | Proofs::Witnessed) => Some(self.latest_header().await?.height),
-                _ => height,
-            };
-            let all = self.pages(accounts, height, proofs).await;
-            let read_at = match (&all, height) {
-                (Ok(all), _) => all.height,
-                // The account may be missing only from a chain that was given up.
-                (Err(error), Some(height)) if error.is_refusal(Cause::NotFound) => height,
-                (Err(_), _) => return all,
-            };
-            if proofs == Proofs::Skipped || self.stands(read_at, asking).await? {
+            let (asking, latest) = (self.asking(), self.latest_header().await?);
+            let all = self.pages(accounts, Some(latest.height), proofs).await;
+            if !self.has_news(asking) {
                 return all;
             }
         }
+    }
+
+    /// A clone for a read of so many accounts.
+    pub(crate) fn for_accounts(&self, count: usize) -> Self {
+        Self { is_bulk: self.is_bulk || count >= BULK_ACCOUNTS_MIN, ..self.clone() }
     }
 
     async fn pages(
@@ -100,155 +99,95 @@ impl Client {
         Ok(all)
     }
 
-    /// A header that is as fresh as [`Self::latest_accounts`].
-    pub async fn latest_header(&self) -> Result<Header, Error> {
-        let height = self.latest_accounts(&[]).await?.height;
-        match self.shared.chain.header(height) {
-            Some(header) => Ok(header),
-            None => Ok(self.header(height).await?.0),
-        }
-    }
-
-    /// Up to 1,000 accounts, in a state no older than any acknowledged to anyone before the call. A proof
-    /// cannot show that a state is the latest, so this takes the newest from more validators than can lie.
-    pub async fn latest_accounts(&self, accounts: &[AccountId]) -> Result<Accounts, Error> {
-        let newest = loop {
-            // One of the witnesses is honest, and its proof shows any recovery that has undone another's answer.
-            let (asking, newest) = (self.asking(), self.newest_answer(accounts).await?);
-            if !self.has_news(asking) {
-                break newest;
-            }
-        };
-        match newest {
-            opening if !opening.proved => self.page(accounts, Some(opening.height), Proofs::Witnessed).await,
-            proved => Ok(proved),
-        }
-    }
-
-    async fn newest_answer(&self, accounts: &[AccountId]) -> Result<Accounts, Error> {
-        let question = self.question(accounts, None, Proofs::Checked, true);
-        let mut answers = Vec::new();
-        let judge = |answer: Accounts| {
-            answers.push(answer);
-            match self.witnesses() - answers.len() {
-                0 => Verdict::Done(
-                    answers.drain(..).max_by_key(|answer| answer.height).expect("one was added"),
-                ),
-                more => Verdict::Needs(more),
-            }
-        };
-        self.put(question, self.witnesses(), judge).await
-    }
-
     /// Unless proofs are skipped, it needs a height.
-    async fn page(
+    pub(crate) async fn page(
         &self,
         accounts: &[AccountId],
         height: Option<Height>,
         proofs: Proofs,
     ) -> Result<Accounts, Error> {
-        if proofs == Proofs::Skipped {
-            return self.put(self.question(accounts, height, proofs, false), 1, Verdict::Done).await;
-        }
-        let mut words = Words::new(self.witnesses());
+        let prefer = accounts.first().and_then(|first| self.validator_for(Scope::Account(*first)));
+        let (client, ids) = (self.for_accounts(accounts.len()), Arc::<[_]>::from(accounts));
+        let ask =
+            |validator| ask(client.clone(), client.link(validator).clone(), ids.clone(), height, proofs);
+        let mut words = Words::new(if proofs == Proofs::Skipped { 1 } else { self.witnesses() });
         let judge = |answer: Accounts| if answer.proved { Verdict::Done(answer) } else { words.hear(answer) };
-        self.put(self.question(accounts, height, proofs, true), 1, judge).await
-    }
-
-    fn question(
-        &self,
-        accounts: &[AccountId],
-        height: Option<Height>,
-        proofs: Proofs,
-        needs_witnesses: bool,
-    ) -> Arc<Question> {
-        let request = AccountsRequest {
-            accounts: accounts.iter().map(|account| account.0).collect(),
-            height: height.map(|height| height.0),
-            without_proofs: proofs != Proofs::Checked,
-        };
-        Arc::new(Question { request, needs_witnesses, floor: self.height_seen(), client: self.clone() })
-    }
-
-    async fn put(
-        &self,
-        question: Arc<Question>,
-        width: usize,
-        judge: impl FnMut(Accounts) -> Verdict<Accounts>,
-    ) -> Result<Accounts, Error> {
-        let first = question.request.accounts.first();
-        let prefer = first.and_then(|account| self.validator_for(Scope::Account(AccountId(*account))));
-        let client =
-            if question.request.accounts.len() >= BULK_ACCOUNTS_MIN { &self.for_bulk() } else { self };
-        let ask = |validator| question.clone().ask(client.link(validator).clone());
-        client.race(Plan { kind: Kind::Read, prefer, width, queues: false }, ask, judge).await
+        client.race(Plan { kind: Kind::Read, prefer, width: 1, queues: false }, ask, judge).await
     }
 }
 
-struct Question {
-    request: AccountsRequest,
-    /// Answers are counted, so each must be signed.
-    needs_witnesses: bool,
-    /// The highest block that the client had seen when the read began.
-    floor: Height,
+async fn ask(
     client: Client,
+    link: Arc<Link>,
+    ids: Arc<[AccountId]>,
+    height: Option<Height>,
+    proofs: Proofs,
+) -> Result<Accounts, Setback> {
+    let request = AccountsRequest {
+        accounts: ids.iter().map(|id| id.0).collect(),
+        height: height.map(|height| height.0),
+        without_proofs: proofs != Proofs::Checked,
+        ..AccountsRequest::default()
+    };
+    let (call, floor) = (Call::GetAccounts(request.clone()), client.height_seen());
+    // Answers that may be counted must be signed.
+    let reply: AccountsReply = match proofs {
+        Proofs::Skipped => link.or_signed(link.api.clone().get_accounts(request).await, call).await?,
+        Proofs::Checked | Proofs::Witnessed => link.witness(call).await?,
+    };
+    if reply.accounts.len() != ids.len() || height.is_some_and(|asked| asked.0 != reply.height) {
+        return Err(Setback::lie("it answers another question"));
+    }
+    if height.is_none() && reply.height < floor.0 {
+        // The blocks that this client has seen may have been given up.
+        link.chain.keep_up(&link.api).await.ok();
+        if reply.height < floor.min(link.chain.highest()).0 {
+            return Err(Setback::older_than_seen(Height(reply.height), floor));
+        }
+    }
+    let (height, genesis) = (Height(reply.height), &client.network().genesis);
+    let header = match height {
+        _ if proofs != Proofs::Checked => None,
+        Height(0) => Some(genesis.header()),
+        _ if reply.finality.is_empty() => None,
+        _ => Some(link.chain.prove_at(height, &reply.finality, &link.api).await?.header().clone()),
+    };
+    let proved =
+        header.map(|header| check_proofs(genesis, &header, &ids, &reply.accounts)).transpose()?.flatten();
+    let accounts = reply.accounts.iter().map(stated).collect::<Result<_, _>>()?;
+    Ok(Accounts { height, accounts, proved: proved.is_some() })
 }
 
-impl Question {
-    async fn reply(&self, link: &Link) -> Result<AccountsReply, Setback> {
-        let call = Call::GetAccounts(self.request.clone());
-        if self.needs_witnesses && self.request.height.is_some_and(|height| height > 0) {
-            link.require_newest_recovery().await?;
-        }
-        match self.needs_witnesses {
-            true => link.witness(call).await,
-            false => link.or_signed(link.api.clone().get_accounts(self.request.clone()).await, call).await,
-        }
+/// What the proofs in `states` show of `ids` at the block of `header`. None at block 0 with a short genesis.
+pub(crate) fn check_proofs(
+    genesis: &Genesis,
+    header: &Header,
+    ids: &[AccountId],
+    states: &[AccountState],
+) -> Result<Option<Vec<Option<Account>>>, Setback> {
+    if states.len() != ids.len() {
+        return Err(Setback::lie("it answers another question"));
     }
-
-    async fn ask(self: Arc<Self>, link: Arc<Link>) -> Result<Accounts, Setback> {
-        let reply = self.reply(&link).await?;
-        let (height, latest) = (Height(reply.height), self.request.height.is_none());
-        if latest && height < self.floor {
-            // The blocks that this client has seen may have been given up.
-            link.chain.keep_up(&link.api).await.ok();
-        }
-        let floor = self.floor.min(link.chain.highest());
-        if reply.accounts.len() != self.request.accounts.len()
-            || self.request.height.is_some_and(|asked| asked != height.0)
-        {
-            return Err(Setback::lie("it answers another question"));
-        }
-        if latest && height < floor {
-            let detail = format!("it answered from block {height}, and this client has seen block {floor}");
-            return Err(Setback::refused(Cause::Behind, detail));
-        }
-        let ids = self.request.accounts.iter().copied().map(AccountId);
-        let accounts: Vec<_> = reply.accounts.iter().map(stated).collect::<Result<_, _>>()?;
-        let has_no_proof = match height {
-            Height(0) => self.client.network().genesis.omitted.is_some(),
-            _ => !latest && reply.finality.is_empty(),
+    let check = |(&id, state): (_, &AccountState)| {
+        let proved = match header.height {
+            Height(0) => genesis.account(id),
+            _ => decode::<AccountProof>(&state.proof)?.check(id, header)?,
         };
-        if self.request.without_proofs || has_no_proof {
-            return Ok(Accounts { height, accounts, proved: false });
+        match proved == (!state.missing).then(|| stated(state)).transpose()? {
+            true => Ok(proved),
+            false => {
+                Err(Setback::lie(format!("an account differs from its proof at block {}", header.height)))
+            }
         }
-        let proved: Vec<_> = if height == Height(0) {
-            ids.map(|id| self.client.network().genesis.account(id)).collect()
-        } else {
-            let sealed = link.chain.prove_at(height, &reply.finality, &link.api).await?;
-            let check = |(id, state): (_, &AccountState)| -> Result<_, Setback> {
-                Ok(decode::<AccountProof>(&state.proof)?.check(id, sealed.header())?)
-            };
-            ids.zip(&reply.accounts).map(check).collect::<Result<_, _>>()?
-        };
-        if !proved.into_iter().eq(accounts.iter().copied().map(Some)) {
-            return Err(Setback::lie(format!("an account differs from its proof at block {height}")));
-        }
-        Ok(Accounts { height, accounts, proved: true })
-    }
+    };
+    let can_be_proved = header.height > Height(0) || genesis.omitted.is_none();
+    can_be_proved.then(|| ids.iter().zip(states).map(check).collect()).transpose()
 }
 
 fn stated(state: &AccountState) -> Result<Account, Setback> {
+    if state.missing {
+        return Err(Setback::lie("it answers another question"));
+    }
     let member = ValidatorId(state.member.try_into().map_err(Setback::lie)?);
     Ok(Account { member, key: decode(&state.key)?, balance: state.balance, frozen: state.frozen })
 }

@@ -13,6 +13,7 @@ use switchyard_types::*;
 use crate::Network;
 use crate::channel::Api;
 use crate::setback::{Setback, decode};
+use crate::standing::fetch_proof;
 
 /// Enough for the slowest validator's answers to find a header that the fastest has proved.
 const HEADERS_KEPT: usize = 4096;
@@ -85,6 +86,41 @@ impl Chain {
 
     pub fn era(&self) -> Option<Era> {
         self.epochs.read().current().config.era
+    }
+
+    pub fn current_era(&self) -> Era {
+        self.epochs.read().current().era()
+    }
+
+    /// Fails unless `generation`, which `source` names in `epoch`, is the newest that this client can prove. An honest
+    /// validator that has missed a recovery speaks of the chain that was given up, and would make the liars' word enough.
+    pub async fn require_generation(
+        &self,
+        generation: Generation,
+        epoch: EpochNumber,
+        source: &Api,
+    ) -> Result<(), Setback> {
+        self.learn_epoch(epoch, source).await?;
+        let is_current = || self.epochs.read().generation() == generation;
+        match is_current() || self.take_recovery(source).await? && is_current() {
+            true => Ok(()),
+            false => {
+                Err(Setback::refused(Cause::Behind, "it is not in the newest generation that is proved"))
+            }
+        }
+    }
+
+    /// Runs the `check` of a proof that was gathered in `epoch`, and says in which era it has counted.
+    pub fn check_in_era(
+        &self,
+        epoch: EpochNumber,
+        check: impl FnOnce(&EpochChain) -> Result<(), ProofError>,
+    ) -> Result<Era, Setback> {
+        let epochs = self.epochs.read();
+        match epochs.current().era() {
+            era if epoch < era.first => Err(Setback::refused(Cause::Behind, "its proof is by earlier keys")),
+            era => Ok(check(&epochs).map(|()| era)?),
+        }
     }
 
     /// The network's id, and the validator's key in the newest epoch that is proved.
@@ -271,9 +307,16 @@ impl Chain {
                 break;
             }
         }
+        let is_open = self.epochs.read().precedence(&theirs, decision.as_ref()) == Precedence::Open;
+        if is_open {
+            // Neither recovery knows of the other, so only a live quorum can choose.
+            let (nonce, proof, _) = fetch_proof(source).await?;
+            proof.check_standing(&nonce, &theirs)?;
+        }
         let mut epochs = self.epochs.write();
-        if epochs.gives_way_to(&theirs, decision.as_ref()) {
-            self.forget_given_up(epochs.missed_recoveries(&theirs).next().expect("it gives way to one"));
+        if is_open && epochs.newest_recovery() == known || epochs.gives_way_to(&theirs, decision.as_ref()) {
+            let partings = epochs.missed_recoveries(&theirs).chain(theirs.missed_recoveries(&epochs));
+            partings.for_each(|recovery| self.forget_given_up(recovery));
             *epochs = adopt(theirs);
         }
         Ok(epochs.newest_recovery() != known)

@@ -20,6 +20,11 @@ const CONNECT_WAIT_MAX: Duration = Duration::from_secs(5);
 /// Only clears away connections to machines that have vanished: failing over does not wait for it.
 const KEEP_ALIVE: Duration = Duration::from_secs(10);
 
+/// What a validator may send on one stream before this client reads it, and so what an unread follower holds.
+const STREAM_WINDOW_BYTES: u32 = 2 << 20;
+/// The most that HTTP/2 allows. Unread streams count against it, and would otherwise stop all others on their connection.
+const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
+
 /// Only a commit, or a page of a large network's handoffs, is longer. A liar's reply grows 50-fold as it is decoded.
 const SHORT_REPLY_BYTES_MAX: usize = 4 << 20;
 /// Two keys, a seal and a rejoin in each.
@@ -48,6 +53,8 @@ fn open(address: &str, tls: Option<Arc<Tls>>) -> Result<(Api, Arc<Line>), String
         .filter(|endpoint| endpoint.uri().port().is_some())
         .ok_or("it is not of the form host:port")?
         .connect_timeout(CONNECT_WAIT_MAX)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .http2_keep_alive_interval(KEEP_ALIVE)
         .keep_alive_timeout(KEEP_ALIVE);
     let host = endpoint.uri().host().unwrap_or_default().trim_matches(['[', ']']).to_owned();

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
@@ -15,15 +16,17 @@ use tokio::time::{Instant, timeout_at};
 use crate::backlog::Backlog;
 use crate::chain::Chain;
 use crate::health::Health;
+use crate::latest::Latest;
 use crate::line::{Line, TRANSFER_MAX, TRICKLE_MAX};
 use crate::link::Link;
+use crate::overtime::{REVIEW_INTERVAL, first_review};
 use crate::parts::Jobs;
 use crate::race::{Kind, Plan, Verdict};
-use crate::roll::{ROLL_INTERVAL, Roll, roll_delay};
 use crate::setback::Setback;
+use crate::sharing::Sharing;
 use crate::sieve::Sieve;
 use crate::silence::Lookout;
-use crate::standing::Witnessed;
+use crate::standing::Standing;
 use crate::submit::IN_FLIGHT_MAX;
 use crate::unsent::Unsent;
 use crate::{Confirmation, Error, Network, channel};
@@ -61,8 +64,6 @@ pub struct Client {
     pub(crate) has_new_names: bool,
     /// See [`Self::for_known_cuts`].
     pub(crate) has_known_cuts: bool,
-    /// A read waits at least this long for the last few validators, although they may all be liars.
-    pub(crate) least_wait: Duration,
 }
 
 pub(crate) struct Shared {
@@ -75,15 +76,15 @@ pub(crate) struct Shared {
     pub home: ValidatorId,
     pub in_flight: Semaphore,
     pub backlog: Backlog,
-    pub witnessed: Witnessed,
+    pub standing: Standing,
+    pub latest: Sharing<AccountId, Latest>,
     pub unsent: Unsent,
-    pub roll: Arc<Mutex<Roll>>,
+    /// A proof is being fetched for [`Client::overtime_until`].
+    pub is_reviewing: AtomicBool,
     /// As it was in the options. A clone's may be a mere patience.
     timeout: Duration,
     pub sieve: Sieve,
     pub jobs: Mutex<Jobs>,
-    /// See [`Client::connect_for_roll`].
-    pub roll_connected: tokio::sync::OnceCell<()>,
     /// By id, and so oldest first. See [`Error::refusal_for_now`].
     pub refused_for_now: Mutex<BTreeMap<[u8; 16], Cause>>,
     reads: Arc<Health>,
@@ -125,13 +126,13 @@ impl Client {
             home: ValidatorId(rand::random_range(0..committee.size() as u16)),
             in_flight: Semaphore::new(IN_FLIGHT_MAX),
             backlog: Backlog::new(),
-            witnessed: Witnessed::default(),
+            standing: Standing::default(),
+            latest: Sharing::default(),
             unsent: Unsent::default(),
-            roll: Arc::default(),
+            is_reviewing: AtomicBool::new(false),
             timeout: options.timeout,
             sieve: Sieve::new(),
             jobs: Mutex::default(),
-            roll_connected: Default::default(),
             refused_for_now: Mutex::default(),
             reads: Arc::new(Health::new(committee, READ_WAIT_ASSUMED)),
             submissions,
@@ -146,7 +147,6 @@ impl Client {
             is_bulk: false,
             has_new_names: false,
             has_known_cuts: false,
-            least_wait: Duration::ZERO,
         };
         only.map(|validator| client.checked_link(validator)).transpose()?;
         Ok(client)
@@ -197,15 +197,15 @@ impl Client {
         answer: impl Future<Output = T>,
     ) -> Option<T> {
         let (began, mut waiting) = (Instant::now(), pin!(line.wait(patience, longest, answer)));
-        let mut look_at = began + roll_delay(patience.max(self.timeout));
+        let mut look_at = began + first_review(patience.max(self.timeout));
         loop {
             if let Ok(answer) = timeout_at(look_at, &mut waiting).await {
                 return answer;
             }
             let (now, least) = (Instant::now(), began + patience.max(self.timeout));
             let end =
-                if line.excuse(began, longest) > now { least.max(self.attended_until(began)) } else { least };
-            look_at = Some(end.min(now + ROLL_INTERVAL)).filter(|_| now < end)?;
+                if line.excuse(began, longest) > now { least.max(self.overtime_until(began)) } else { least };
+            look_at = Some(end.min(now + REVIEW_INTERVAL)).filter(|_| now < end)?;
         }
     }
 
@@ -269,11 +269,6 @@ impl Client {
 
     fn links(&self) -> &[Arc<Link>] {
         if self.is_bulk { &self.shared.bulk_links } else { &self.shared.links }
-    }
-
-    /// The connections that this client's calls do not use.
-    pub(crate) fn other_links(&self) -> &[Arc<Link>] {
-        if self.is_bulk { &self.shared.links } else { &self.shared.bulk_links }
     }
 
     pub(crate) fn health(&self, kind: Kind) -> &Arc<Health> {

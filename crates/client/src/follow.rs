@@ -3,13 +3,14 @@
 //! A liar may send true blocks as slowly as it likes. So a validator that sends old blocks has only a turn, and the
 //! next is drawn by chance.
 
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use switchyard_api::{BlockReply, Span};
+use switchyard_api::{BlockReply, Span, checked_by_client};
 use switchyard_types::{Header, Height, ValidatorId, ValidatorSet};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Streaming;
@@ -31,12 +32,15 @@ const BUSY_LINE_GAP_MAX: Duration = Duration::from_millis(100);
 const SLOW_LINE_BYTES_PER_SECOND: f64 = 16_000.0;
 /// The wait for a block that is no older is the network's doing, and not its source's.
 const NEW_BLOCK_AGE_MAX: Duration = Duration::from_secs(1);
+/// A run takes no further block once it has this many bytes. That is several seconds of a busy chain.
+const RUN_BYTES_AMPLE: usize = 16 << 20;
+/// What a reply counts as at least, so that a liar's empty ones fill a run too.
+const REPLY_BYTES_MIN: usize = 256;
 
 /// Yields every block in order. To resume after a restart, give [`Self::next_height`] and [`Self::last_block`] to
 /// [`Client::resume`].
 pub struct Follower {
     client: Client,
-    began: Instant,
     next_height: Height,
     until: Option<Height>,
     /// Asked first, and then never preferred again.
@@ -51,6 +55,8 @@ type Served = (Option<Source>, FinalBlock);
 struct Source {
     link: Arc<Link>,
     blocks: Streaming<BlockReply>,
+    /// Taken off the stream, and not checked yet.
+    arrived: VecDeque<BlockReply>,
     /// For the blocks since it last sent a new one.
     waited: Duration,
     idled: Duration,
@@ -61,10 +67,41 @@ impl Source {
         self.idled < IDLING_MAX && self.waited < TRICKLE_MAX
     }
 
+    /// Takes in blocks while it waits for `other`. As long as it has room for more, that counts as waiting for this source.
+    async fn read_ahead<T>(&mut self, other: impl Future<Output = T>) -> T {
+        let (began, mut other, mut bytes) = (Instant::now(), pin!(other), 0);
+        let done = loop {
+            let reply = tokio::select! {
+                biased;
+                reply = self.blocks.message() => reply,
+                done = &mut other => break Some(done),
+            };
+            let Ok(Some(reply)) = reply else { break None };
+            bytes += REPLY_BYTES_MIN.max(reply.block.len() + reply.finality.len());
+            self.arrived.push_back(reply);
+            if bytes >= RUN_BYTES_AMPLE {
+                break None;
+            }
+        };
+        self.count_wait(began.elapsed(), bytes);
+        match done {
+            Some(done) => done,
+            None => other.await,
+        }
+    }
+
+    fn count_wait(&mut self, waited: Duration, bytes: usize) {
+        let explained = Duration::from_secs_f64(bytes as f64 / SLOW_LINE_BYTES_PER_SECOND);
+        (self.waited, self.idled) = (self.waited + waited, self.idled + waited.saturating_sub(explained));
+    }
+
     /// None if the stream stays quiet.
     async fn receive(&mut self, client: &Client, height: Height) -> Option<Result<FinalBlock, Setback>> {
-        let (Self { link, blocks, .. }, asked_at) = (&mut *self, Instant::now());
+        let (Self { link, blocks, arrived, .. }, asked_at) = (&mut *self, Instant::now());
         let next = async {
+            if let Some(reply) = arrived.pop_front() {
+                return Ok((FinalBlock::check(reply, height, link).await?, 0));
+            }
             let mut message = pin!(blocks.message());
             let (reply, is_busy) = match timeout(BUSY_LINE_GAP_MAX, &mut message).await {
                 Ok(reply) => (reply, true),
@@ -83,12 +120,11 @@ impl Source {
         let received = received
             .or_else(|| (waited >= client.timeout.clamp(2 * SILENCE_MAX, TRICKLE_MAX)).then(cut_off))?;
         Some(received.map(|(block, bytes)| {
-            let explained = Duration::from_secs_f64(bytes as f64 / SLOW_LINE_BYTES_PER_SECOND);
             let made = block.block.header.time;
-            (self.waited, self.idled) = match (now() - made).max(made - now()) <= NEW_BLOCK_AGE_MAX {
-                true => Default::default(),
-                false => (self.waited + waited, self.idled + waited.saturating_sub(explained)),
-            };
+            match (now() - made).max(made - now()) <= NEW_BLOCK_AGE_MAX {
+                true => (self.waited, self.idled) = Default::default(),
+                false => self.count_wait(waited, bytes),
+            }
             block
         }))
     }
@@ -108,8 +144,7 @@ impl Client {
 
     pub(crate) fn follow_after(&self, from: Height, last: Last) -> Follower {
         let (next_height, trail) = (from.max(Height(1)), Trail::new(last));
-        let (client, began) = (self.for_bulk(), Instant::now());
-        Follower { client, began, next_height, until: None, prefer: None, source: None, trail }
+        Follower { client: self.for_bulk(), next_height, until: None, prefer: None, source: None, trail }
     }
 
     /// Blocks that exist already, from `prefer` unless it fails. Calls may run side by side.
@@ -123,7 +158,7 @@ impl Client {
             Follower { until: Some(until), prefer: Some(prefer), ..self.follow_after(from, Last::Nothing) };
         let mut blocks = Vec::new();
         while follower.next_height <= until {
-            blocks.push(follower.next().await?);
+            blocks.extend(follower.next_blocks().await?.into_iter().map(|(block, _)| block));
         }
         Ok(blocks)
     }
@@ -142,27 +177,53 @@ impl Follower {
     /// Waits as long as the network is idle. Fails if the block is pruned, or if no validator has served
     /// it for the client's timeout; calling again carries on. Cancelling a call loses nothing. It also fails if a
     /// recovery has given up a block that was read.
+    ///
+    /// Each call waits a round trip for a proof that its block stands. To keep up with a busy chain, use [`Self::next_blocks`].
     pub async fn next(&mut self) -> Result<FinalBlock, Error> {
-        loop {
-            let asking = self.client.asking_since(self.began);
-            let (source, block) = self.fetch().await?;
-            if self.client.stands(block.block.header.height, asking).await? {
-                self.trail.extend(&self.client, &block).await?;
-                (self.source, self.next_height) = (source.filter(Source::has_turn), self.next_height.next());
-                return Ok(block);
-            }
-        }
+        Ok(self.advance(false).await?.remove(0).0)
     }
 
-    /// Fails if the block of `header`, which was read last, no longer stands. It asks the witnesses anew, for a caller
+    /// As [`Self::next`], but gives all the blocks that arrive while it waits for the proof, and so at least one. Each comes
+    /// with the bookmark from which to resume after it.
+    pub async fn next_blocks(&mut self) -> Result<Vec<(FinalBlock, Bookmark)>, Error> {
+        self.advance(true).await
+    }
+
+    /// Fails if the block of `header`, which this follower has given, no longer stands. It takes a new proof, for a caller
     /// that has waited for something else since, and is about to act on that block.
     pub async fn confirm(&self, header: &Header) -> Result<(), Error> {
+        self.client.standing(None, || self.trail.require_kept(&self.client, header.height)).await
+    }
+
+    /// Changes the follower's place only once nothing is left to wait for.
+    async fn advance(&mut self, reads_ahead: bool) -> Result<Vec<(FinalBlock, Bookmark)>, Error> {
         loop {
             let asking = self.client.asking();
-            self.trail.require_kept(&self.client, header.height).await?;
-            if self.client.stands(header.height, asking).await? {
-                return Ok(());
+            let (mut source, first) = self.fetch().await?;
+            // The call may have waited for hours, so its proof is asked for only now.
+            let (asking, mut blocks) = (asking.again(), vec![first]);
+            if let Some(source) = source.as_mut().filter(|_| reads_ahead) {
+                source.read_ahead(self.client.stands(asking)).await?;
             }
+            while let Some(serving) = source.as_mut().filter(|source| !source.arrived.is_empty()) {
+                let height = Height(self.next_height.0 + blocks.len() as u64);
+                match serving.receive(&self.client, height).await {
+                    Some(Ok(block)) if self.until.is_none_or(|until| height <= until) => blocks.push(block),
+                    _ => source = None,
+                }
+            }
+            // A block of the run may have begun an era, in which the proof so far does not count.
+            if !self.client.stands(asking).await? {
+                continue;
+            }
+            let (mut trail, mut run) = (self.trail.clone(), Vec::with_capacity(blocks.len()));
+            for block in blocks {
+                let bookmark = trail.extend(&self.client, &block).await?;
+                run.push((block, bookmark));
+            }
+            self.next_height = Height(self.next_height.0 + run.len() as u64);
+            (self.trail, self.source) = (trail, source.filter(Source::has_turn));
+            return Ok(run);
         }
     }
 
@@ -204,9 +265,14 @@ impl Follower {
             let blocks = link
                 .api
                 .clone()
-                .follow_blocks(Span { from_height: height.0, until_height, ..Span::default() })
+                .follow_blocks(checked_by_client(Span {
+                    from_height: height.0,
+                    until_height,
+                    ..Span::default()
+                }))
                 .await?;
-            Ok(Source { link, blocks: blocks.into_inner(), waited: Duration::ZERO, idled: Duration::ZERO })
+            let (arrived, waited, idled) = Default::default();
+            Ok(Source { link, blocks: blocks.into_inner(), arrived, waited, idled })
         };
         let mut source = self.client.read(Some(first), open).await?;
         match source.receive(&self.client, height).await {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use switchyard_api::question::Call;
 use switchyard_api::{
     AccountsRequest, BlockReply, BlockRequest, Cause, HeightAtRequest, ReceiptReply, ReceiptRequest,
-    receipt_request,
+    checked_by_client, receipt_request,
 };
 use switchyard_types::*;
 use tokio::time::{Instant, sleep};
@@ -16,6 +16,7 @@ use crate::confirmation::judge_receipts;
 use crate::link::Link;
 use crate::race::{Kind, Plan};
 use crate::setback::{Setback, decode};
+use crate::witness::answer_in;
 use crate::{Client, Confirmation, Error};
 
 const CLOSING_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -55,7 +56,7 @@ impl Client {
         }
         let client = self.for_bulk();
         let ask = || client.read(None, |link| async move { block(&link, height).await });
-        self.standing(ask, |read| &read.block.header).await
+        self.standing(None, ask).await
     }
 
     /// A block's header with its proof, which block 0 does not need. A validator whose history begins with a snapshot
@@ -66,11 +67,11 @@ impl Client {
         }
         let prove = |link: Arc<Link>| async move {
             let request = AccountsRequest { height: Some(height.0), ..AccountsRequest::default() };
-            let plain = link.api.clone().get_accounts(request.clone()).await;
+            let plain = link.api.clone().get_accounts(checked_by_client(request.clone())).await;
             let reply = link.or_signed(plain, Call::GetAccounts(request)).await?;
             link.chain.prove_at(height, &reply.finality, &link.api).await
         };
-        let sealed = self.standing(|| self.read(None, prove), |sealed| sealed.header()).await?;
+        let sealed = self.standing(None, || self.read(None, prove)).await?;
         Ok((sealed.header().clone(), Some(sealed.finality.clone())))
     }
 
@@ -83,7 +84,8 @@ impl Client {
     ) -> Result<(Header, Bytes), Error> {
         self.checked_link(validator)?;
         let ask = |link: Arc<Link>| async move {
-            let reply: BlockReply = link.witness(Call::GetBlock(BlockRequest { height: height.0 })).await?;
+            let reply: BlockReply =
+                answer_in(link.testimony(Call::GetBlock(BlockRequest { height: height.0 })).await?)?;
             Ok((decode::<Block>(&reply.block)?.header, reply.finality))
         };
         self.surveying(validator).for_bulk().read(None, ask).await
@@ -109,7 +111,9 @@ impl Client {
             }
             // If this validator fails, another is asked in the next round.
             let request = HeightAtRequest { time_us: ends[0].0, close: true };
-            let close = |link: Arc<Link>| async move { Ok(link.api.clone().get_height_at(request).await?) };
+            let close = |link: Arc<Link>| async move {
+                Ok(link.api.clone().get_height_at(checked_by_client(request)).await?)
+            };
             if !is_reader {
                 let asked = self.read(Some(self.any_validator()), close).await;
                 is_reader = matches!(asked, Err(Error::Unknown { last: Some(Cause::ReadOnly), .. }));
@@ -124,7 +128,7 @@ impl Client {
         let plan = Plan { kind: Kind::Read, prefer: self.validator_for(scope), width: 1, queues: false };
         let client = self.for_bulk();
         let ask = |validator| receipt(client.link(validator).clone(), scope, lookup.clone());
-        self.standing(|| client.race(plan, ask, judge_receipts(self.witnesses())), Confirmation::header).await
+        self.standing(plan.prefer, || client.race(plan, ask, judge_receipts(self.witnesses()))).await
     }
 
     /// Proves the chain of epochs as far as `epoch`, and says whose signatures count in it.
@@ -143,21 +147,23 @@ impl Client {
             return Ok(newest.height);
         }
         let client = self.for_bulk();
-        let first = self.standing(|| client.read(None, |link| first_from(link, time)), |first| first).await?;
+        let first = self.standing(None, || client.read(None, |link| first_from(link, time))).await?;
         Ok(Height(first.height.0 - 1))
     }
 }
 
 async fn block(link: &Link, height: Height) -> Result<FinalBlock, Setback> {
     let request = BlockRequest { height: height.0 };
-    let reply = link.or_signed(link.api.clone().get_block(request).await, Call::GetBlock(request)).await?;
+    let reply = link
+        .or_signed(link.api.clone().get_block(checked_by_client(request)).await, Call::GetBlock(request))
+        .await?;
     FinalBlock::check(reply, height, link).await
 }
 
 /// The first block from `time` on. Block times never go back, so the blocks on either side prove the answer.
 async fn first_from(link: Arc<Link>, time: Timestamp) -> Result<Header, Setback> {
     let request = HeightAtRequest { time_us: time.0, close: false };
-    let plain = link.api.clone().get_height_at(request).await;
+    let plain = link.api.clone().get_height_at(checked_by_client(request)).await;
     let height = Height(link.or_signed(plain, Call::GetHeightAt(request)).await?.height);
     if height == Height(0) || block(&link, height).await?.block.header.time < time {
         let first = block(&link, height.next()).await?.block.header;

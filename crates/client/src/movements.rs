@@ -4,10 +4,13 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::OptionFuture;
+use futures_util::FutureExt;
+use futures_util::future::{OptionFuture, try_join};
 use parking_lot::Mutex;
 use switchyard_api::question::Call;
-use switchyard_api::{Movements, MovementsDigest, MovementsRequest, Span, movements_request};
+use switchyard_api::{
+    Movements, MovementsDigest, MovementsRequest, Span, checked_by_client, movements_request,
+};
 use switchyard_types::*;
 use tokio::time::{Instant, sleep};
 use tonic::Streaming;
@@ -88,7 +91,7 @@ impl Client {
                 unchecked.take().map(|page| self.check_page(holder, page, asking, &failed)),
             );
             let (fetched, checked) = tokio::join!(fetched, checked);
-            if self.witnesses() > 1 && self.has_news(asking) {
+            if self.has_news(asking) {
                 if next > start {
                     let detail = "there was a recovery while the movements were read: ask again".into();
                     return Err(Error::Unavailable { detail });
@@ -189,7 +192,9 @@ impl Client {
     ) -> Result<Page, Error> {
         let mut digest = MovementsDigest::default();
         page.entries.iter().for_each(|one| digest.add(one.height().0, one.index()));
-        if digest != self.agreed_digest(request(holder, page.first, page.last)).await? {
+        let agreed = self.agreed_digest(request(holder, page.first, page.last));
+        let (agreed, stands) = try_join(agreed, self.stands(asking.again()).map(Ok)).await?;
+        if digest != agreed {
             failed.lock().insert(page.validator);
             let detail = format!("validator {} leaves out movements", page.validator);
             return Err(if self.witnesses() == 1 {
@@ -198,17 +203,13 @@ impl Client {
                 Error::Unavailable { detail }
             });
         }
-        self.stands(page.last, asking).await?;
-        Ok(page)
+        stands.map(|_| page)
     }
 
     async fn agreed_digest(&self, request: MovementsRequest) -> Result<MovementsDigest, Error> {
         let ask = |validator| {
             let (link, request) = (self.link(validator).clone(), request.clone());
-            async move {
-                link.require_newest_recovery().await?;
-                link.witness(Call::GetMovementsDigest(request)).await
-            }
+            async move { link.witness(Call::GetMovementsDigest(request)).await }
         };
         let mut words = Words::new(self.witnesses());
         let plan = Plan { kind: Kind::Read, prefer: None, width: self.witnesses(), queues: false };
@@ -242,7 +243,12 @@ fn request(holder: Holder, first: Height, last: Height) -> MovementsRequest {
 }
 
 async fn open(link: Arc<Link>, holder: Holder, first: Height, last: Height) -> Result<Source, Setback> {
-    let stream = link.api.clone().follow_movements(request(holder, first, last)).await?.into_inner();
+    let stream = link
+        .api
+        .clone()
+        .follow_movements(checked_by_client(request(holder, first, last)))
+        .await?
+        .into_inner();
     Ok(Source { link, stream, last, opened: Instant::now() })
 }
 

@@ -59,7 +59,7 @@ impl Client {
             let look = async {
                 let asking = unsure_at.map(|since| self.asking_since(since));
                 match (self.look_before(content, name, payer).await?, asking) {
-                    (Before::Harmless, Some(asking)) if !self.is_newest(asking).await? => Ok(Before::Unread),
+                    (Before::Harmless, Some(asking)) if !self.stands(asking).await? => Ok(Before::Unread),
                     (before, _) => Ok::<_, Error>(before),
                 }
             };

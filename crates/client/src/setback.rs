@@ -4,7 +4,7 @@ use std::fmt::{self, Display};
 
 use borsh::BorshDeserialize;
 use switchyard_api::{Cause, Refusal};
-use switchyard_types::ProofError;
+use switchyard_types::{Height, ProofError};
 
 use crate::race::is_final;
 
@@ -46,6 +46,14 @@ impl Setback {
 
     pub fn refused(cause: Cause, detail: impl Display) -> Self {
         Self::Refused { cause, detail: printable(detail) }
+    }
+
+    /// For a latest state from before the block at `seen`, which this client had proved when it asked.
+    pub fn older_than_seen(answered: Height, seen: Height) -> Self {
+        Self::refused(
+            Cause::Behind,
+            format!("it answered from block {answered}, and this client has seen block {seen}"),
+        )
     }
 
     pub fn lie(reason: impl Display) -> Self {

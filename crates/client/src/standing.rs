@@ -1,69 +1,76 @@
 //! Whether an answer comes from the chain that stands. A chain that a recovery gave up has true certificates, so a
 //! liar could show its receipts and blocks to a client that has not heard of that recovery.
 //!
-//! So nothing is shown unless enough validators, asked after the call began, have said which recoveries there are. The
-//! answer then stood at some moment of the call. Neither a block's time nor this machine's clock spares that question.
-//!
-//! A follower cannot wait a round trip for each block. It relies on the validators' promise to seal no recovery for
-//! [`WORD_LIFE`] after they have spoken.
+//! So nothing is shown without a [`FreshnessProof`] that was asked for after the call began. It covers a generation, and not
+//! a height: each block of that generation stood when the validators signed, or became final later in the call. A call can
+//! therefore fetch its answer and the proof side by side.
 
-use std::fmt::Display;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use switchyard_api::question::Call;
-use switchyard_api::{Cause, HandoffsReply, HandoffsRequest, WORD_LIFE};
+use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, try_join};
+use parking_lot::Mutex;
+use switchyard_api::FreshnessRequest;
 use switchyard_types::*;
-use tokio::sync::{Mutex, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
+use crate::channel::Api;
 use crate::link::Link;
 use crate::race::{Kind, Plan, Verdict};
-use crate::setback::Setback;
+use crate::setback::{Setback, decode};
+use crate::sharing::Sharing;
 use crate::{Client, Error};
 
-/// A follower asks again this long after the answer, which on most lines is well within the promise.
-const WORD_AGE_MAX: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-/// Of a call's timeout. Were the whole spent waiting for a turn, thousands of calls would each ask as they gave up.
-const TURN_WAIT_SHARE: f64 = 0.9;
 
-/// Calls take turns to ask, and share the answer.
 #[derive(Default)]
-pub(crate) struct Witnessed {
-    turn: Mutex<()>,
-    /// It wakes all that wait at once, since a lock passes on only once in each round of a busy runtime.
-    word: watch::Sender<Option<Word>>,
+pub(crate) struct Standing {
+    requests: Sharing<(), Proved>,
+    newest: Mutex<Option<Proved>>,
 }
 
-/// What the witnesses said last.
+/// A proof that this client has checked.
 #[derive(Clone, Copy)]
-struct Word {
-    /// By both clocks, since the steady one stops while the machine sleeps.
-    asked_at: (Instant, SystemTime),
-    /// A height that an honest one had reached.
-    reached: Height,
-    /// From the question on. None unless enough of them have promised to seal no recovery for [`WORD_LIFE`].
-    life: Option<Duration>,
+pub(crate) struct Proved {
+    /// The nonce was picked no sooner. The clock only puts this in order with the starts of calls, so it may stop.
+    asked_at: Instant,
+    pub checked_at: Instant,
+    /// Whose keys and quorum it was counted by. The era also fixes the generation.
+    era: Era,
+    source: ValidatorId,
 }
 
-impl Word {
-    fn clocks() -> (Instant, SystemTime) {
-        (Instant::now(), SystemTime::now())
-    }
-
-    /// Whether it shows that no recovery had come about by the time of these clocks.
-    fn holds_at(self, (steady, wall): (Instant, SystemTime)) -> bool {
-        let (asked_at, by_wall) = self.asked_at;
-        asked_at > steady || self.life.is_some_and(|life| asked_at + life >= steady && by_wall + life >= wall)
+impl Proved {
+    pub fn new(asked_at: Instant, era: Era, source: ValidatorId) -> Self {
+        Self { asked_at, checked_at: Instant::now(), era, source }
     }
 }
 
-/// When a call began, and the newest recovery that the client knew when it asked for a proof.
+impl Standing {
+    pub fn newest(&self) -> Option<Proved> {
+        *self.newest.lock()
+    }
+
+    pub fn note(&self, proved: Proved) {
+        let newest = &mut *self.newest.lock();
+        *newest = newest.filter(|newest| newest.asked_at > proved.asked_at).or(Some(proved));
+    }
+}
+
+/// When a call began, and the newest recovery that the client knew then.
 #[derive(Clone, Copy)]
 pub(crate) struct Asking {
     since: Instant,
     recovery: Option<RecoveryId>,
+}
+
+impl Asking {
+    /// For a later answer of a long call, which needs a proof of its own.
+    pub fn again(self) -> Self {
+        Self { since: Instant::now(), ..self }
+    }
 }
 
 impl Client {
@@ -76,164 +83,92 @@ impl Client {
         Asking { since, recovery: self.shared.chain.newest_recovery() }
     }
 
-    /// Whether `validator` signs that it knows the last recovery. This client then knows any later one that it does.
-    pub async fn knows_last_recovery(&self, validator: ValidatorId) -> Result<bool, Error> {
-        self.checked_link(validator)?;
-        self.surveying(validator).read(None, |link| async move { link.knows_last_recovery().await }).await
-    }
-
     pub(crate) fn has_news(&self, asking: Asking) -> bool {
         self.shared.chain.newest_recovery() != asking.recovery
     }
 
-    /// Whether the block at `height`, which was proved after `asking`, stands. If not, the client has learnt of a
-    /// recovery since, and must ask again.
-    pub(crate) async fn stands(&self, height: Height, asking: Asking) -> Result<bool, Error> {
-        if self.witnesses() == 1 || height == Height(0) {
-            return Ok(true);
+    /// Whether all that this client has checked since `asking` stands. If not, it has learnt of a recovery meanwhile, and
+    /// must ask again.
+    pub(crate) async fn stands(&self, asking: Asking) -> Result<bool, Error> {
+        if !self.has_news(asking) {
+            self.prove_standing(None, asking.since).await?;
         }
-        Box::pin(self.hear_witnesses(height, asking)).await
-    }
-
-    /// Whether the client knew every recovery that there was when its call began. Even a single validator is asked.
-    pub(crate) async fn is_newest(&self, asking: Asking) -> Result<bool, Error> {
-        if self.witnesses() > 1 {
-            return self.stands(Height(1), asking).await;
-        }
-        self.read(None, |link| async move { link.recoveries_known(false).await }).await?;
         Ok(!self.has_news(asking))
     }
 
-    /// Repeats `ask` until its answer stands. `place` gives the newest block that the answer rests on.
+    /// Repeats `ask` until its answer stands. The proof is fetched beside it, from `prefer` unless that fails.
     pub(crate) async fn standing<T, F: Future<Output = Result<T, Error>>>(
         &self,
+        prefer: Option<ValidatorId>,
         ask: impl Fn() -> F,
-        place: impl Fn(&T) -> &Header,
     ) -> Result<T, Error> {
         loop {
-            let (asking, answer) = (self.asking(), ask().await?);
-            if self.stands(place(&answer).height, asking).await? {
+            let asking = self.asking();
+            // If both fail, the answer's error says more.
+            let (answer, era) = try_join(ask(), self.prove_standing(prefer, asking.since).map(Ok)).await?;
+            if era? == self.shared.chain.current_era() && !self.has_news(asking)
+                || self.stands(asking).await?
+            {
                 return Ok(answer);
             }
         }
     }
 
-    /// Among so many is an honest one that has sealed any recovery. It is not enough that one is honest, since liars can
-    /// keep a validator that has missed a recovery from hearing of it.
-    fn attesters(&self) -> usize {
-        let committee = self.network().committee();
-        let model = self.epochs().current().model;
-        let may_have_missed = committee.size() - committee.quorum(model);
-        match model {
-            FaultModel::Byzantine => may_have_missed + self.witnesses(),
-            FaultModel::Crash => self.witnesses().max(may_have_missed + 1),
-        }
-    }
-
-    async fn hear_witnesses(&self, height: Height, asking: Asking) -> Result<bool, Error> {
-        let has_news = || self.has_news(asking);
-        let (began, deadline) = (Word::clocks(), Instant::now() + self.timeout);
-        let covers =
-            |word: Word| word.asked_at.0 > asking.since && word.holds_at(began) && word.reached >= height;
-        let unconfirmed = |cause: &dyn Display| Error::Unavailable {
-            detail: format!("too few validators say that no recovery has undone block {height}: {cause}"),
-        };
-        let Witnessed { turn, word } = &self.shared.witnessed;
-        let mut words = word.subscribe();
-        let _turn = tokio::select! {
-            biased;
-            _ = words.wait_for(|word| word.is_some_and(covers)) => return Ok(!has_news()),
-            turn = timeout(self.timeout.mul_f64(TURN_WAIT_SHARE), turn.lock()) => {
-                turn.map_err(|_| unconfirmed(&"an earlier question is still open"))?
-            }
-        };
-        while !has_news() && !word.borrow().is_some_and(covers) {
-            // Each round waits as long as all before it, since the last witness that is needed may be far away.
-            let least_wait = began.0.elapsed();
-            let client = Self { is_bulk: false, least_wait, ..self.with_timeout(deadline - Instant::now()) };
-            match client.ask_witnesses(height).await {
-                Ok(said) => {
-                    word.send_replace(Some(said));
-                    break;
+    /// Ends once this client holds a proof that was asked for after `since`, and counted in the newest era that it knows.
+    pub(crate) fn prove_standing(
+        &self,
+        prefer: Option<ValidatorId>,
+        since: Instant,
+    ) -> BoxFuture<'_, Result<Era, Error>> {
+        Box::pin(async move {
+            let (standing, deadline) = (&self.shared.standing, Instant::now() + self.timeout);
+            let mut proved = standing.newest().filter(|newest| newest.asked_at > since);
+            loop {
+                if let Some(Proved { era, .. }) =
+                    proved.filter(|its| its.era == self.shared.chain.current_era())
+                {
+                    return Ok(era);
                 }
-                Err(_) if has_news() || Instant::now() + RETRY_PAUSE < deadline => sleep(RETRY_PAUSE).await,
-                Err(error) => return Err(unconfirmed(&error)),
+                let (client, prefer) = (
+                    self.with_timeout(deadline - Instant::now()),
+                    prefer.or(standing.newest().map(|its| its.source)),
+                );
+                match standing
+                    .requests
+                    .join(&client, &[], move |client, _| request_proof(client, prefer))
+                    .await
+                {
+                    Ok(new) => proved = Some(*new),
+                    Err(_) if Instant::now() + 2 * RETRY_PAUSE < deadline => sleep(RETRY_PAUSE).await,
+                    Err(error) => {
+                        let detail =
+                            format!("nobody proves that no recovery has given up this chain: {error}");
+                        return Err(Error::Unavailable { detail });
+                    }
+                }
             }
-        }
-        Ok(!has_news())
-    }
-
-    /// It tries for a word that lasts, unless an honest validator promises nothing. A liar could otherwise have every block
-    /// cost a question of its own, and so it could if the lowest height counted.
-    async fn ask_witnesses(&self, height: Height) -> Result<Word, Error> {
-        let (attesters, asked_at) = (self.attesters(), Word::clocks());
-        let (mut heights, mut promises) = (Vec::new(), 0);
-        let judge = |reply: HandoffsReply| {
-            heights.push(Height(reply.height));
-            promises += usize::from(reply.promises);
-            let counted = if heights.len() - promises >= self.witnesses() { heights.len() } else { promises };
-            match attesters.saturating_sub(counted) {
-                0 => Verdict::Done(()),
-                more => Verdict::Needs(more),
-            }
-        };
-        let plan = Plan { kind: Kind::Read, prefer: None, width: attesters, queues: false };
-        let end = self.race(plan, |validator| witness(self.link(validator).clone(), height), judge).await;
-        if heights.len() < attesters {
-            end?;
-        }
-        heights.sort_unstable();
-        Ok(Word {
-            asked_at,
-            reached: heights[heights.len() - self.witnesses()],
-            life: (promises >= attesters).then(|| WORD_LIFE.min(asked_at.0.elapsed() + WORD_AGE_MAX)),
         })
     }
 }
 
-/// The validator's word, if it has reached `height`.
-async fn witness(link: Arc<Link>, height: Height) -> Result<HandoffsReply, Setback> {
-    let reply = link.recoveries_known(true).await?;
-    if reply.unconfirmed || reply.height < height.0 {
-        return Err(Setback::refused(Cause::Behind, "it does not know that block to stand"));
-    }
-    Ok(reply)
+async fn request_proof(client: Client, prefer: Option<ValidatorId>) -> Result<Proved, Error> {
+    let plan = Plan { kind: Kind::Read, prefer, width: 1, queues: false };
+    let ask = |validator| check_proof(client.link(validator).clone());
+    client.run_race(plan, ask, Verdict::Done).await.inspect(|proved| client.shared.standing.note(*proved))
 }
 
-impl Link {
-    /// The validator's signed word. The client then knows every recovery that it does.
-    async fn recoveries_known(&self, asks_promise: bool) -> Result<HandoffsReply, Setback> {
-        let reply: HandoffsReply = self
-            .witness(Call::GetHandoffs(HandoffsRequest {
-                known_epoch: u64::MAX,
-                asks_promise,
-                ..Default::default()
-            }))
-            .await?;
-        let is_known = || {
-            let is_it = |known: &Header| known.hash().0 == *reply.newest_recovery;
-            reply.newest_recovery.is_empty() || self.chain.recoveries().iter().any(is_it)
-        };
-        if !is_known() {
-            self.chain.take_recovery(&self.api).await?;
-        }
-        if !is_known() {
-            return Err(Setback::lie("it names a recovery that it does not prove"));
-        }
-        Ok(reply)
-    }
+async fn check_proof(link: Arc<Link>) -> Result<Proved, Setback> {
+    let asked_at = Instant::now();
+    let (nonce, proof, epoch) = fetch_proof(&link.api).await?;
+    link.chain.require_generation(proof.attestations.generation, epoch, &link.api).await?;
+    let era = link.chain.check_in_era(epoch, |epochs| proof.check_standing(&nonce, epochs))?;
+    Ok(Proved::new(asked_at, era, link.validator))
+}
 
-    /// For a word about the past that comes without a proof. An honest validator that has missed a recovery would give
-    /// that of the chain which was given up, and so make the liars' word enough.
-    pub(crate) async fn require_newest_recovery(&self) -> Result<(), Setback> {
-        if self.chain.newest_recovery().is_some() && !self.knows_last_recovery().await? {
-            return Err(Setback::refused(Cause::Behind, "it has not heard of the last recovery"));
-        }
-        Ok(())
-    }
-
-    async fn knows_last_recovery(&self) -> Result<bool, Setback> {
-        let named = self.recoveries_known(false).await?.newest_recovery;
-        Ok(self.chain.recoveries().last().is_none_or(|newest| newest.hash().0 == *named))
-    }
+/// A new nonce, the unchecked proof for it, and the epoch that `source` is in.
+pub(crate) async fn fetch_proof(source: &Api) -> Result<(Nonce, FreshnessProof, EpochNumber), Setback> {
+    let nonce = Nonce(rand::random());
+    let request = FreshnessRequest { nonce: Bytes::copy_from_slice(&nonce.0) };
+    let reply = source.clone().get_freshness(request).await?.into_inner();
+    Ok((nonce, decode(&reply.proof)?, EpochNumber(reply.epoch)))
 }

@@ -348,7 +348,7 @@ impl Client {
             if is_new && receipt.id() == outgoing.content.id {
                 return Ok(receipt);
             }
-            match self.stands(receipt.height(), asking).await {
+            match self.stands(asking).await {
                 Ok(true) => return Ok(receipt),
                 Ok(false) => {}
                 Err(error) => return Err(Error::Unknown { last: None, detail: error.to_string() }),

@@ -11,6 +11,7 @@ use crate::{Bookmark, Client, Error, FinalBlock};
 /// A check that takes longer is left for the next quiet spell.
 const QUIET_CHECK_MAX: Duration = Duration::from_secs(2);
 
+#[derive(Clone)]
 pub(crate) enum Last {
     /// The follower has read nothing, and does not go on from an earlier one.
     Nothing,
@@ -21,6 +22,7 @@ pub(crate) enum Last {
     Read(Bookmark),
 }
 
+#[derive(Clone)]
 pub(crate) struct Trail {
     last: Last,
 }
@@ -38,7 +40,7 @@ impl Trail {
     }
 
     /// Takes the next block, unless it shows that an earlier one was given up.
-    pub async fn extend(&mut self, client: &Client, block: &FinalBlock) -> Result<(), Error> {
+    pub async fn extend(&mut self, client: &Client, block: &FinalBlock) -> Result<Bookmark, Error> {
         let header @ Header { height, parent, .. } = &block.block.header;
         let bookmark = bookmark_of(client, header, block.hash).await?;
         let follows = match &self.last {
@@ -53,8 +55,8 @@ impl Trail {
                 detail: format!("block {height} does not follow the block that was read last"),
             });
         }
-        self.last = Last::Read(bookmark);
-        Ok(())
+        self.last = Last::Read(bookmark.clone());
+        Ok(bookmark)
     }
 
     /// For when block `next` does not come. The chain may have gone back, and be too short to show that in a block.

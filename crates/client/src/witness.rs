@@ -1,23 +1,65 @@
 //! Asking a validator for its signed word. An address or a TLS certificate does not show who answers, so
 //! nothing else counts towards the witnesses that an answer without a proof needs.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use prost::Message;
 use switchyard_api::question::Call;
-use switchyard_api::{Question, Refusal, WitnessRequest};
-use switchyard_types::EpochNumber;
+use switchyard_api::{
+    Cause, HandoffsRequest, Question, Refusal, Testimony, WitnessRequest, checked_by_client,
+};
+use switchyard_types::{EpochNumber, ValidatorId};
 
 use crate::link::Link;
 use crate::race::Verdict;
-use crate::setback::Setback;
+use crate::setback::{Setback, decode};
+use crate::{Client, Error};
+
+impl Client {
+    /// Whether `validator` signs that it knows the last recovery. This client then knows any later one that it does.
+    pub async fn knows_last_recovery(&self, validator: ValidatorId) -> Result<bool, Error> {
+        self.checked_link(validator)?;
+        let ask = |link: Arc<Link>| async move {
+            let call = Call::GetHandoffs(HandoffsRequest { known_epoch: u64::MAX, ..Default::default() });
+            match link.require_generation_of(&link.testimony(call).await?).await {
+                Err(setback) if setback.cause() == Some(Cause::Behind) => Ok(false),
+                known => known.map(|()| true),
+            }
+        };
+        self.surveying(validator).read(None, ask).await
+    }
+}
+
+/// The reply in `testimony`, or its refusal.
+pub(crate) fn answer_in<Reply: Message + Default>(testimony: Testimony) -> Result<Reply, Setback> {
+    if testimony.refused {
+        let refusal = Refusal::decode(testimony.answer).map_err(Setback::lie)?;
+        return Err(Setback::refused(refusal.cause(), refusal.detail));
+    }
+    Reply::decode(testimony.answer).map_err(Setback::lie)
+}
 
 impl Link {
-    /// The reply to `call`, or its refusal, signed by this link's validator under the newest key that the chain
-    /// shows for it.
+    /// The reply to `call`, or its refusal, as this link's validator signs it in the newest generation that the client knows.
+    /// The caller must see to it that this generation [stands](crate::standing).
     pub async fn witness<Reply: Message + Default>(&self, call: Call) -> Result<Reply, Setback> {
+        let testimony = self.testimony(call).await?;
+        self.require_generation_of(&testimony).await?;
+        answer_in(testimony)
+    }
+
+    async fn require_generation_of(&self, testimony: &Testimony) -> Result<(), Setback> {
+        self.chain
+            .require_generation(decode(&testimony.generation)?, EpochNumber(testimony.epoch), &self.api)
+            .await
+    }
+
+    /// An answer from any generation, signed under the newest key that the chain shows for this link's validator.
+    pub async fn testimony(&self, call: Call) -> Result<Testimony, Setback> {
         let challenge = Bytes::copy_from_slice(&rand::random::<[u8; 16]>());
         let question = Bytes::from(Question { challenge, call: Some(call) }.encode_to_vec());
-        let request = WitnessRequest { question: question.clone() };
+        let request = checked_by_client(WitnessRequest { question: question.clone() });
         let testimony = self.api.clone().witness(request).await?.into_inner();
         self.check_identity(testimony.validator)?;
         self.chain.learn_epoch(EpochNumber(testimony.epoch), &self.api).await?;
@@ -29,11 +71,7 @@ impl Link {
         if !(is_signed() || self.chain.take_recovery(&self.api).await.is_ok() && is_signed()) {
             return Err(Setback::unreachable("its answer is not signed with that validator's current key"));
         }
-        if testimony.refused {
-            let refusal = Refusal::decode(testimony.answer).map_err(Setback::lie)?;
-            return Err(Setback::refused(refusal.cause(), refusal.detail));
-        }
-        Reply::decode(testimony.answer).map_err(Setback::lie)
+        Ok(testimony)
     }
 
     /// The `plain` reply to `call`. A refusal that counts only when it is signed is asked for again.

@@ -138,7 +138,7 @@ impl<R: Interposer> Consensus<'_, R> {
                 }
             }
             Output::Dropped { batch, reason, sent } => self.gateway.dropped(batch, reason, sent),
-            Output::ReadSettled { token, height } => self.gateway.read_settled(token, height),
+            Output::ReadSettled { token, verdict } => self.gateway.read_settled(token, verdict),
             Output::WantSnapshot { peers } => self.workers.want_snapshot(peers),
             Output::Behind => self.workers.note_behind(),
             Output::Stored { peer, bytes } => self.workers.take_snapshot_reply(peer, bytes),

@@ -96,6 +96,11 @@ impl Header {
             && self.next_epoch.as_ref().is_none_or(|next| next.version < FormatVersion::V3)
     }
 
+    /// The epoch of the next block.
+    pub fn epoch_after(&self) -> EpochNumber {
+        self.next_epoch.as_ref().map_or(self.epoch, |next| next.number)
+    }
+
     /// Whether the next proposal makes a block even if it is empty.
     pub fn allows_empty_successor(&self) -> bool {
         self.pending_switch.is_some() || self.epoch_ending

@@ -6,7 +6,7 @@ use crate::limits::{BATCH_BYTES_MAX, VALIDATORS_PER_GROUP};
 use crate::{Committee, ValidatorId};
 
 /// Peers compare it when they connect.
-pub const WIRE_VERSION: u16 = 6;
+pub const WIRE_VERSION: u16 = 7;
 
 /// Connections that are not yet authenticated. Each may hold a handoff, so this leaves about a hundred places.
 pub fn handshake_bytes_max(committee: Committee) -> usize {

@@ -1,5 +1,6 @@
 //! The binary tree over a block's entries. A node without a sibling moves up unchanged.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_crypto::{HashDomain, hash_each};
 
 use crate::Digest;
@@ -14,6 +15,22 @@ pub struct MerkleTree {
 
 fn parent(left: &Digest, right: &Digest) -> Digest {
     NODE.hash([left.0, right.0].as_flattened())
+}
+
+/// A step of a path that says on which side its sibling lies, so that paths through several trees can be joined.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Sibling {
+    Left(Digest),
+    Right(Digest),
+}
+
+impl Sibling {
+    pub fn parent_with(&self, node: &Digest) -> Digest {
+        match self {
+            Self::Left(sibling) => parent(sibling, node),
+            Self::Right(sibling) => parent(node, sibling),
+        }
+    }
 }
 
 impl MerkleTree {
@@ -43,6 +60,18 @@ impl MerkleTree {
         let sibling =
             |(depth, level): (usize, &Vec<Digest>)| level.get((position as usize >> depth) ^ 1).copied();
         self.levels.iter().enumerate().filter_map(sibling).collect()
+    }
+
+    /// The same, each with its side.
+    pub fn sided_path(&self, position: usize) -> impl Iterator<Item = Sibling> {
+        self.levels.iter().enumerate().filter_map(move |(depth, level)| {
+            let place = (position >> depth) ^ 1;
+            level.get(place).copied().map(if place.is_multiple_of(2) {
+                Sibling::Left
+            } else {
+                Sibling::Right
+            })
+        })
     }
 
     /// The root to which `path` leads from `leaf`, if it has the right length for that place.

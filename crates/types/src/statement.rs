@@ -125,6 +125,14 @@ pub enum ProofError {
     NotIncluded { height: Height },
     #[error("the account's proof does not lead to the state root of block {height}")]
     WrongState { height: Height },
+    #[error("it answers an earlier question, and so does not show what holds now")]
+    Replayed,
+    #[error("the validators attest another generation")]
+    OtherGenerationAttested,
+    #[error(
+        "only {found} voters attest that they have sealed nothing after block {height}, and it needs {needed}"
+    )]
+    Stale { height: Height, found: usize, needed: usize },
     #[error("the two statements do not conflict")]
     NoConflict,
 }
@@ -205,7 +213,7 @@ impl Signers {
     }
 }
 
-fn key_of(keys: &[PublicKey], signer: ValidatorId) -> Result<&PublicKey, ProofError> {
+pub(crate) fn key_of(keys: &[PublicKey], signer: ValidatorId) -> Result<&PublicKey, ProofError> {
     keys.get(signer.index()).ok_or(ProofError::UnknownSigner { signer })
 }
 

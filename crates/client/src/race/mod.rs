@@ -10,13 +10,13 @@
 //!    that wait on it do not wait out their patience. So does one that leaves a submission lying while more validators
 //!    than can lie answer later ones.
 //! 6. A suspect gets an occasional copy that nobody waits for. A prompt answer clears it.
-//! 7. A refusal stands only when more validators sign it than can lie. A receipt outranks `used`, so
+//! 7. A refusal stands only when more validators sign it than can lie, in a generation that stands. A receipt outranks `used`, so
 //!    that stands only once the others have been asked too. `pruned` stands only once all have answered, and so
 //!    does a `conflict` over a name that version 1 may have had.
 //! 8. A submission that the network has turned away needs a place in the backlog to try again, and keeps it.
 //!    While none is free, new submissions queue for one too.
 //! 9. An attempt whose bytes are [still arriving](crate::line) is not overdue if it is a bulk one, and outlasts the
-//!    timeout unless it is a single payment, or no honest validator [can be](crate::roll) its sender. A short message is
+//!    timeout unless it is a single payment, or [no quorum is live](crate::overtime). A short message is
 //!    cheap to ask for again, so a liar cannot delay it.
 
 mod attempt;
@@ -31,12 +31,12 @@ use switchyard_types::{ValidatorId, ValidatorSet};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use self::attempt::{Attempt, Attempts};
-use self::tally::Tally;
+use self::tally::{Tally, rests_on_chain};
 pub(crate) use self::tally::{is_final, is_for_now};
 use crate::backlog::Place;
 use crate::health::{Health, OVERTAKING_MARGIN, Want};
 use crate::line::{Copies, TRICKLE_MAX};
-use crate::roll::{ROLL_INTERVAL, roll_delay};
+use crate::overtime::{REVIEW_INTERVAL, first_review};
 use crate::setback::Setback;
 use crate::{Client, Error};
 
@@ -77,6 +77,33 @@ impl Client {
     pub(crate) async fn race<T: Send + 'static, U, F>(
         &self,
         plan: Plan,
+        mut ask: impl FnMut(ValidatorId) -> F,
+        mut judge: impl FnMut(T) -> Verdict<U>,
+    ) -> Result<U, Error>
+    where
+        F: Future<Output = Result<T, Setback>> + Send + 'static,
+    {
+        loop {
+            let (asking, result) = (self.asking(), self.run_race(plan, &mut ask, &mut judge).await);
+            let refusal = match result {
+                Err(refusal @ Error::Refused { cause, .. }) if rests_on_chain(cause) => refusal,
+                result => return result,
+            };
+            match (self.stands(asking).await, plan.kind) {
+                (Ok(true), _) => return Err(refusal),
+                (Ok(false), _) => {}
+                (Err(error), Kind::Read) => return Err(error),
+                (Err(error), Kind::Submit) => {
+                    return Err(Error::Unknown { last: None, detail: error.to_string() });
+                }
+            }
+        }
+    }
+
+    /// The same, but a refusal may be one of a chain that a recovery has given up.
+    pub(crate) async fn run_race<T: Send + 'static, U, F>(
+        &self,
+        plan: Plan,
         ask: impl FnMut(ValidatorId) -> F,
         mut judge: impl FnMut(T) -> Verdict<U>,
     ) -> Result<U, Error>
@@ -91,9 +118,6 @@ impl Client {
             race.hold(place.map_err(|_| Error::Unavailable {
                 detail: "busy: this client's older submissions still wait for the network".into(),
             })?);
-        }
-        if self.is_bulk && self.only.is_none() && plan.kind == Kind::Read {
-            Box::pin(self.connect_for_roll()).await;
         }
         race.start(&plan);
         loop {
@@ -166,8 +190,8 @@ struct Race<'a, T, A> {
     hedge_at: Instant,
     /// When to see whether the newest validator has become a suspect since it was asked.
     look_at: Option<Instant>,
-    /// When to see to the roll, which must be answered before the timeout ends.
-    roll_at: Option<Instant>,
+    /// When to ask for the proof that allows overtime, which must come before the timeout ends.
+    review_at: Option<Instant>,
     /// The last look found that others had passed the newest attempt.
     is_passed: bool,
     tally: Tally,
@@ -200,7 +224,7 @@ where
             hedges: 0,
             hedge_at: began,
             look_at: None,
-            roll_at: (kind == Kind::Read || client.is_bulk).then(|| began + roll_delay(client.timeout)),
+            review_at: (kind == Kind::Read || client.is_bulk).then(|| began + first_review(client.timeout)),
             is_passed: false,
             tally: Tally::new(client.network().committee(), client.only.is_some()),
             // One validator's outage must not hold up what can go to others.
@@ -323,7 +347,7 @@ where
     /// In a stall there may be 200,000 requests, so one with nothing running must not wake for a hedge.
     fn wake_at(&self, deadline: Instant) -> Instant {
         let hedge_at = self.look_at.into_iter().chain([self.hedge_at]).filter(|_| !self.running.is_empty());
-        self.retry_at.into_iter().chain(self.roll_at).chain(hedge_at).fold(deadline, Instant::min)
+        self.retry_at.into_iter().chain(self.review_at).chain(hedge_at).fold(deadline, Instant::min)
     }
 
     /// Whether to go on.
@@ -331,10 +355,10 @@ where
         if self.retry_at.take_if(|retry_at| *retry_at <= now).is_some() {
             self.retry(now);
         }
-        if self.roll_at.is_none_or(|roll_at| roll_at <= now)
-            && now >= self.began + roll_delay(self.client.timeout)
+        if self.review_at.is_none_or(|review_at| review_at <= now)
+            && now >= self.began + first_review(self.client.timeout)
         {
-            self.roll_at = (self.arriving_until() > now).then(|| now + ROLL_INTERVAL);
+            self.review_at = (self.arriving_until() > now).then(|| now + REVIEW_INTERVAL);
         }
         let looks = self.look_at.take_if(|look_at| *look_at <= now).is_some();
         if looks && !self.client.is_bulk {
@@ -376,7 +400,7 @@ where
             self.running.iter().any(|attempt| in_time(&attempt)).then(|| self.copies.excuse(self.began));
         match excuses.chain(together).max().filter(|until| *until > Instant::now()) {
             Some(until) if self.tally.may_wait_on_liars() => until.min(self.began + self.client.timeout),
-            Some(until) => until.min(self.client.attended_until(self.began)),
+            Some(until) => until.min(self.client.overtime_until(self.began)),
             None => self.began,
         }
     }
@@ -387,7 +411,7 @@ where
 
     fn only_the_silent_remain(&self, now: Instant) -> bool {
         self.client.only.is_none()
-            && now >= self.began + self.client.least_wait
+            && self.tally.has_heard_honest_one()
             && !self.tally.has_heard_pruned()
             && self.arriving_until() <= now
             && self.running.len() <= self.client.network().committee().liars_max()

@@ -39,6 +39,11 @@ pub(crate) fn is_final(cause: Cause) -> bool {
     )
 }
 
+/// Whether a final refusal could be different on another chain.
+pub(super) fn rests_on_chain(cause: Cause) -> bool {
+    !matches!(cause, Cause::Malformed | Cause::TooLarge | Cause::BadSignature)
+}
+
 /// Whether a copy that is held up, or held back, settles once the key or the account is there.
 pub(crate) fn is_for_now(cause: Cause) -> bool {
     matches!(cause, Cause::Unauthorised | Cause::UnknownPayer)
@@ -130,6 +135,13 @@ impl Tally {
         self.saying(Cause::Pruned).next().is_some()
     }
 
+    /// If not, one that has yet to answer may be the only validator within this client's reach.
+    pub fn has_heard_honest_one(&self) -> bool {
+        let spoken =
+            self.setbacks.iter().filter(|(_, setback)| !matches!(setback, Setback::Unreachable { .. }));
+        spoken.count() + self.answered.len() >= self.witnesses
+    }
+
     /// Whether an honest validator has said that it cannot answer yet.
     pub fn is_too_early(&self) -> bool {
         self.saying(Cause::Behind).count() >= self.witnesses
@@ -164,10 +176,12 @@ impl Tally {
             .or(silent.map(|validator| format!("validator {validator} has not answered")))
             .or(self.setbacks.last().map(describe))
             .unwrap_or_else(|| "the validators' answers differ".into());
-        let heard = self.answered.len() + self.refusers().count();
-        if heard > 0 {
-            let witnesses = self.witnesses;
-            detail += &format!("; {heard} answered, and it takes the word of {witnesses}");
+        match (self.answered.len() + self.refusers().count(), self.witnesses) {
+            (0, _) => {}
+            (heard, needed) if heard < needed => {
+                detail += &format!("; {heard} answered, and it takes the word of {needed}");
+            }
+            (heard, needed) => detail += &format!("; {heard} answered, but no {needed} of them agree"),
         }
         if kind == Kind::Submit {
             let last = spoken.and_then(|(_, setback)| setback.cause()).filter(|cause| !is_for_now(*cause));

@@ -33,6 +33,7 @@ pub enum Purpose {
     Decision = 8,
     Currency = 9,
     Witness = 32,
+    Freshness = 33,
 }
 
 /// The prefix of all signed bytes: the byte 37 (its own length), `SWY1`, the purpose, and the id of

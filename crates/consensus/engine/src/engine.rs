@@ -45,7 +45,7 @@ impl Engine {
                 core.peers.take_deliveries(core.now, &links, core.chain.epochs.current().quorum())
             }
             Input::Submit(batch) => core.on_submit(batch),
-            Input::Read { token } => core.on_read(token),
+            Input::Read(read) => core.on_read(read),
             Input::Checked { job, verdicts } => core.on_checked(job, verdicts),
             Input::Executed(execution) => core.on_executed(execution),
             Input::Durable { ticket } => core.on_durable(ticket),

@@ -44,8 +44,8 @@ pub enum Input {
     Deliveries(Vec<(ValidatorId, link::Delivery)>),
     /// This validator's clients' submissions. The batch ends in a commit or in [`Output::Dropped`].
     Submit(Verified<Batch>),
-    /// Asks how high a read of the latest state must be. Tokens must rise.
-    Read { token: u64 },
+    /// Asks for a proof of freshness.
+    Read(ReadQuestion),
     /// Answers [`Output::Check`], in any order, with the verdicts of [`Batch::check_all`].
     Checked { job: u64, verdicts: Vec<Option<Verified<Batch>>> },
     /// Answers [`LedgerJob::Execute`].
@@ -115,14 +115,34 @@ pub enum Output {
         reason: DropReason,
         sent: bool,
     },
-    /// Settles all reads up to `token`: the state at `height` or later is fresh, or with none, this
-    /// validator is behind.
+    /// Answers the [`Input::Read`] with this token, and all before it.
     ReadSettled {
         token: u64,
-        height: Option<Height>,
+        verdict: ReadVerdict,
     },
     /// The validator must stop serving and exit. The engine outputs nothing more.
     Halt(Halt),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ReadQuestion {
+    /// Rises with each question, from 1.
+    pub token: u64,
+    /// Nobody can have known it before. It covers the nonces of this question, and of all earlier ones that still wait.
+    pub root: Digest,
+    /// Whether a read needs the latest state. Otherwise it is enough that the chain stands.
+    pub wants_latest: bool,
+}
+
+/// The attestations have been checked, and are of the root of the question that is answered.
+#[derive(Clone, Debug)]
+pub enum ReadVerdict {
+    /// No recovery has given up this validator's chain. Reads of the latest state wait on.
+    Stands(Arc<Attestations>),
+    /// The chain stands, and the state at this height or later is the latest.
+    Fresh(Height, Arc<Attestations>),
+    /// This validator cannot give the latest state. Other reads wait on.
+    Behind,
 }
 
 /// A leader's parcel, on its way to the dealers.

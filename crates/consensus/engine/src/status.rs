@@ -68,9 +68,6 @@ pub struct Counters {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EngineStatus {
     pub phase: Phase,
-    /// Enough peers are in touch to show that no recovery has given up its chain.
-    #[serde(default)]
-    pub chain_confirmed: bool,
     pub height: Height,
     pub epoch: EpochNumber,
     pub protocol: String,

@@ -60,8 +60,8 @@ pub enum Message {
         nonce: u128,
     },
     Report(Box<Report>),
-    /// Asks how far the receiver has sealed, for a read of the latest state.
-    Probe {
+    /// Asks how far the receiver has sealed, on the way out of a crash epoch.
+    AskSealed {
         nonce: u128,
     },
     Sealed {
@@ -104,6 +104,16 @@ pub enum Message {
     },
     /// Answers [`Request::Recovery`]: handoffs up to the sender's newest recovery.
     Recovery(Vec<Handoff>),
+    /// Asks for an attestation. The root covers the nonces of all the sender's waiting reads.
+    Probe {
+        root: Digest,
+    },
+    /// Answers the newest `Probe`.
+    Attestation {
+        root: Digest,
+        generation: Generation,
+        attestation: Attestation,
+    },
 }
 
 /// A batch's place among those of its origin, by which a leader proposes them in the order made. The default is none.

@@ -40,11 +40,7 @@ impl Monitor {
                     .into(),
             );
         }
-        let unconfirmed = snapshot
-            .is_none_or(|snapshot| !snapshot.engine.chain_confirmed || snapshot.taken.elapsed() > LAG_MAX);
-        let has_sealed_decision =
-            snapshot.is_some_and(|snapshot| snapshot.engine.frontier.round.is_decided());
-        Health { hung: fault(snapshot).is_some(), unconfirmed, has_sealed_decision, problems, warnings }
+        Health { hung: fault(snapshot).is_some(), problems, warnings }
     }
 }
 

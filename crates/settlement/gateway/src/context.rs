@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::time::Instant;
 
-use parking_lot::Mutex;
 use switchyard_api::{Cause, Refusal};
 use switchyard_engine::budget::CLIENT_BYTES_MAX;
 use switchyard_types::NetworkId;
@@ -12,7 +10,6 @@ use tokio::sync::Semaphore;
 
 use crate::allowance::Allowance;
 use crate::limits::SUBMIT_STREAMS_MAX;
-use crate::notice::Notice;
 use crate::read::{Freshness, Turns};
 use crate::room::Room;
 use crate::submit::{Door, Pending};
@@ -24,9 +21,6 @@ pub struct Context {
     pub sources: Sources,
     pub network: NetworkId,
     pub view: View,
-    /// When the chain on this disk was last found to stand, and whether a decision had been sealed then.
-    pub confirmed: Mutex<Option<(Instant, bool)>>,
-    pub notice: Notice,
     /// Covers each submission from its arrival until its answer is sent.
     pub allowance: Arc<Allowance>,
     pub room: Arc<Room>,
@@ -44,8 +38,6 @@ impl Context {
         Self {
             network: sources.genesis.id(),
             view: View::new(history.tip().height, history.handoffs()),
-            confirmed: Mutex::default(),
-            notice: Notice::new(),
             allowance: Allowance::new(CLIENT_BYTES_MAX),
             room: Room::new(config.connections_bytes, config.sockets_max),
             submit_streams: Arc::new(Semaphore::new(SUBMIT_STREAMS_MAX)),

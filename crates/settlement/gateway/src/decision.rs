@@ -10,12 +10,6 @@ use crate::context::Context;
 
 pub async fn recover(context: &Arc<Context>, request: RecoverRequest) -> Result<RecoverReply, Refusal> {
     let _turn = context.turns.decisions.turn(context, 1).await?;
-    // The decision is delivered even if its sender does not wait out the notice.
-    let delivery = tokio::spawn(deliver(context.clone(), request));
-    delivery.await.unwrap_or_else(|_| Err(context.refusal(Cause::Busy, "this validator is stopping")))
-}
-
-async fn deliver(context: Arc<Context>, request: RecoverRequest) -> Result<RecoverReply, Refusal> {
     let approved: Approved<Decision> = borsh::from_slice(&request.decision)
         .map_err(|error| context.refusal(Cause::Malformed, error.to_string()))?;
     let (handoffs, Decision { epoch, base, .. }) = (context.view.handoffs(), &approved.motion);
@@ -23,9 +17,6 @@ async fn deliver(context: Arc<Context>, request: RecoverRequest) -> Result<Recov
     let decision = approved
         .clone()
         .into_verified(Generation::first(&context.network), &handoffs.operators(&context.sources.genesis));
-    if decision.is_ok() {
-        context.notice.give(&approved.motion, (handoffs.epoch(), height)).await;
-    }
     // It serves a laggard too, which may be holding back from that chain, and one that has just seen it certified.
     let taken = decision.map(|decision| {
         context.sources.memory.note_decision(approved.clone());

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use switchyard_api::Cause;
-use switchyard_engine::DropReason;
+use switchyard_engine::{DropReason, ReadVerdict};
 use switchyard_types::*;
 use tokio::sync::mpsc::UnboundedReceiver;
 
@@ -17,7 +17,7 @@ use crate::view::EncodedFinality;
 pub enum Event {
     Committed { commit: Arc<Commit>, at: Instant },
     Dropped { batch: BatchId, reason: DropReason, sent: bool },
-    ReadSettled { token: u64, height: Option<Height> },
+    ReadSettled { token: u64, verdict: ReadVerdict },
     Stop,
 }
 
@@ -48,7 +48,9 @@ impl Events {
             match event {
                 Event::Committed { commit, at } => self.committed(&commit, at),
                 Event::Dropped { batch, reason, sent } => self.dropped(batch, reason, sent),
-                Event::ReadSettled { token, height } => questions.settle(token, height),
+                Event::ReadSettled { token, verdict } => {
+                    questions.settle(token, &verdict, self.context.view.handoffs().epoch())
+                }
                 Event::Stop => return,
             }
         }

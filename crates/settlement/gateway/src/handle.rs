@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use switchyard_engine::{DropReason, EngineStatus, Input, Room};
+use switchyard_engine::{DropReason, EngineStatus, Input, ReadVerdict, Room};
 use switchyard_replica::{Memory, Reader};
 use switchyard_types::*;
 use tokio::sync::{mpsc, watch};
@@ -55,10 +55,6 @@ pub struct NodeStatus {
 pub struct Health {
     /// The consensus thread has stopped running, so its status is out of date.
     pub hung: bool,
-    /// It hears too few peers to know that no recovery has given up its chain.
-    pub unconfirmed: bool,
-    /// It has sealed the members' decision to recover, perhaps before a restart, and has seen no certificate for it.
-    pub has_sealed_decision: bool,
     /// Why clients should not use this validator. It is ready if there is none.
     pub problems: Vec<String>,
     /// What else its operator should see to.
@@ -127,8 +123,8 @@ impl Gateway {
         self.tell(Event::Dropped { batch, reason, sent });
     }
 
-    pub fn read_settled(&self, token: u64, height: Option<Height>) {
-        self.tell(Event::ReadSettled { token, height });
+    pub fn read_settled(&self, token: u64, verdict: ReadVerdict) {
+        self.tell(Event::ReadSettled { token, verdict });
     }
 
     /// Call it with the engine's `batch_interval()` after every flush.

@@ -17,7 +17,6 @@ mod framed;
 mod handle;
 mod limits;
 mod meter;
-mod notice;
 mod outlet;
 mod read;
 mod room;

@@ -10,6 +10,7 @@ use tonic::{Request, Response, Status, Streaming};
 use crate::context::Context;
 use crate::framed::Framed;
 use crate::outlet::Replies;
+use crate::read::Checker;
 use crate::room::Caller;
 use crate::{decision, read, submit};
 
@@ -56,25 +57,30 @@ impl Validator for Service {
         Ok(Response::new(read::witness(&self.0).await?.testify(self, request).await?))
     }
 
+    async fn get_freshness(&self, request: Request<FreshnessRequest>) -> Reply<FreshnessReply> {
+        reply(read::freshness(&self.0, request.into_inner()).await)
+    }
+
     async fn get_accounts(&self, request: Request<AccountsRequest>) -> Reply<AccountsReply> {
         let _held = read::lists::hold(&self.0, &caller(&request), request.get_ref())?;
-        self.0.require_confirmed().await?;
+        if request.get_ref().height.is_some() {
+            self.0.require_standing(Checker::of(&request)).await?;
+        }
         reply(read::accounts(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn get_block(&self, request: Request<BlockRequest>) -> Reply<BlockReply> {
-        self.0.require_confirmed().await?;
+        self.0.require_standing(Checker::of(&request)).await?;
         reply(read::block(&self.0, request.into_inner()).await)
     }
 
     async fn get_receipt(&self, request: Request<ReceiptRequest>) -> Reply<ReceiptReply> {
-        self.0.require_confirmed().await?;
+        self.0.require_standing(Checker::of(&request)).await?;
         reply(read::receipt(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn get_names(&self, request: Request<NamesRequest>) -> Reply<NamesReply> {
         let _held = read::lists::hold(&self.0, &caller(&request), request.get_ref())?;
-        self.0.require_confirmed().await?;
         let is_from_rust =
             request.metadata().get("user-agent").is_some_and(|agent| agent.as_bytes().starts_with(b"tonic/"));
         reply(read::names(&self.0, request.into_inner(), is_from_rust).await)
@@ -92,7 +98,7 @@ impl Validator for Service {
         if request.get_ref().close {
             self.require_writer(&request)?;
         }
-        self.0.require_confirmed().await?;
+        self.0.require_standing(Checker::of(&request)).await?;
         reply(read::height_at(&self.0, request.into_inner()).await)
     }
 
@@ -106,26 +112,26 @@ impl Validator for Service {
     }
 
     async fn follow_blocks(&self, request: Request<Span>) -> Reply<Replies<BlockReply>> {
-        self.0.require_confirmed().await?;
-        reply(read::follow::blocks(&self.0, caller(&request), request.into_inner()))
+        self.0.require_standing(Checker::of(&request)).await?;
+        reply(read::follow::blocks(&self.0, caller(&request), Checker::of(&request), request.into_inner()))
     }
 
     async fn follow_commits(&self, request: Request<Span>) -> Reply<Replies<CommitReply>> {
-        self.0.require_confirmed().await?;
-        let (caller, span) = (caller(&request), request.into_inner());
+        self.0.require_standing(Checker::of(&request)).await?;
+        let (caller, checker, span) = (caller(&request), Checker::of(&request), request.into_inner());
         match span.in_pieces {
-            true => reply(read::follow::commits_in_pieces(&self.0, caller, span)),
-            false => Ok(Framed::response(read::follow::whole_commits(&self.0, caller, span)?)),
+            true => reply(read::follow::commits_in_pieces(&self.0, caller, checker, span)),
+            false => Ok(Framed::response(read::follow::whole_commits(&self.0, caller, checker, span)?)),
         }
     }
 
     async fn get_movements_digest(&self, request: Request<MovementsRequest>) -> Reply<MovementsDigest> {
-        self.0.require_confirmed().await?;
+        self.0.require_standing(Checker::of(&request)).await?;
         reply(read::movements_digest(&self.0, request.into_inner()).await)
     }
 
     async fn follow_movements(&self, request: Request<MovementsRequest>) -> Reply<Replies<Movements>> {
-        self.0.require_confirmed().await?;
-        reply(read::movements(&self.0, caller(&request), request.into_inner()))
+        self.0.require_standing(Checker::of(&request)).await?;
+        reply(read::movements(&self.0, caller(&request), Checker::of(&request), request.into_inner()))
     }
 }

@@ -146,7 +146,6 @@ pub fn sample_status() -> EngineStatus {
         uptime_us: None,
         age_us: 0,
         phase: Phase::Voting,
-        chain_confirmed: true,
         height: Height(9),
         epoch: EpochNumber(1),
         protocol: "raft".into(),

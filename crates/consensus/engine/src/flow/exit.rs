@@ -16,7 +16,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::*;
 
-/// How far a validator without its disk may have sealed. No read is ever settled by that answer.
+/// How far a validator without its disk may have sealed.
 const ANY_HEIGHT: Height = Height(u64::MAX);
 
 /// What each voter of a crash epoch first said that it had sealed.
@@ -48,7 +48,7 @@ impl Alibi {
 }
 
 pub struct Exit {
-    /// The answers to probes that have this start's own nonce, which no read uses.
+    /// The answers to this start's own questions.
     answers: Vec<Option<Height>>,
     /// The same, with those of an earlier start on this disk if there were any, once they are as many as are sure to come.
     alibi: Option<Alibi>,
@@ -81,16 +81,16 @@ impl Core {
 
     pub(super) fn ask_for_alibi(&mut self) {
         if self.needs_alibi() {
-            self.probe(|core, peer| {
+            self.ask_sealed(|core, peer| {
                 core.peers[peer].voting && core.epoch.exit.answers[peer.index()].is_none()
             });
         }
     }
 
-    fn probe(&mut self, is_asked: impl Fn(&Self, ValidatorId) -> bool) {
+    fn ask_sealed(&mut self, is_asked: impl Fn(&Self, ValidatorId) -> bool) {
         for peer in self.peers.others() {
             if self.peers.is_live(self.now, peer) && is_asked(self, peer) {
-                self.outbox.send_to(peer, &Message::Probe { nonce: self.config.nonce });
+                self.outbox.send_to(peer, &Message::AskSealed { nonce: self.config.nonce });
             }
         }
     }
@@ -131,7 +131,7 @@ impl Core {
     }
 
     /// Whether this validator has all the answers that a crash epoch can be sure to give, and will still have them at its end.
-    pub(super) fn is_ready_to_second(&self, asker: ValidatorId) -> bool {
+    fn is_ready_to_second(&self, asker: ValidatorId) -> bool {
         let (epoch, own, its) =
             (self.chain.epochs.current(), self.chain.position(), self.peers[asker].position);
         self.needs_alibi()
@@ -142,9 +142,14 @@ impl Core {
             && self.outbox.mark.is_some_and(|saved| saved.mark > self.epoch.exit.saved_after)
     }
 
-    pub(super) fn offer_to_second(&mut self, to: ValidatorId, nonce: u128) {
-        self.outbox
-            .send_to(to, &Message::Sealed { nonce, height: ANY_HEIGHT, era: self.chain.position().era });
+    /// Only a validator that remembers all its seals may say how far they go.
+    pub(super) fn on_ask_sealed(&mut self, from: ValidatorId, nonce: u128) {
+        let height = match () {
+            _ if self.is_ready_to_second(from) => ANY_HEIGHT,
+            _ if self.may_sign() => self.chain.sealed_height(),
+            _ => return,
+        };
+        self.outbox.send_to(from, &Message::Sealed { nonce, height, era: self.chain.position().era });
     }
 
     fn is_ready_for_exit(&self, validator: ValidatorId) -> bool {
@@ -171,7 +176,7 @@ impl Core {
         let held = self.chain.due_seals();
         if held.iter().any(|seal| self.chain.is_exit(seal.claim)) {
             held.into_iter().for_each(|seal| self.seal_if_executed(seal.subject));
-            self.probe(|core, peer| !core.is_ready_for_exit(peer));
+            self.ask_sealed(|core, peer| !core.is_ready_for_exit(peer));
         }
     }
 

@@ -87,12 +87,15 @@ impl Core {
             Message::Hello { nonce } => self.on_hello(from, nonce),
             Message::Recovery(handoffs) => self.on_recovery(from, &handoffs),
             Message::Report(report) => self.on_report(from, *report),
-            Message::Probe { nonce } if self.is_ready_to_second(from) => self.offer_to_second(from, nonce),
-            Message::Probe { nonce } => self.on_probe(from, nonce),
+            Message::AskSealed { nonce } => self.on_ask_sealed(from, nonce),
             Message::Sealed { nonce, height, era } if nonce == self.config.nonce => {
                 self.on_exit_answer(from, height, era)
             }
-            Message::Sealed { nonce, height, era } => self.on_sealed(from, nonce, height, era),
+            Message::Sealed { .. } => {}
+            Message::Probe { root } => self.probers.take(from, root),
+            Message::Attestation { root, generation, attestation } => {
+                self.on_attestation(from, root, generation, attestation)
+            }
             Message::Stored(bytes) => self.on_stored(from, bytes),
         }
     }

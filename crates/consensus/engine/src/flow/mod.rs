@@ -11,6 +11,7 @@ mod messages;
 mod own;
 mod proposing;
 mod readmission;
+mod reads;
 mod relaying;
 mod restart;
 mod serving;
@@ -39,6 +40,7 @@ use crate::routing::Router;
 use crate::stagger::Stagger;
 use crate::sync::fetcher::Fetcher;
 use crate::sync::lineage::Lineages;
+use crate::sync::probers::Probers;
 use crate::sync::reads::Reads;
 use crate::sync::recovery::Recovery;
 use crate::sync::server::Server;
@@ -118,6 +120,7 @@ pub struct Core {
     fetcher: Fetcher,
     server: Server,
     reads: Reads,
+    probers: Probers,
     recovery: Recovery,
     lineages: Lineages,
     own_batches: own::OwnBatches,

@@ -69,7 +69,8 @@ impl Core {
             mempool: Mempool::new(me, committee, config.budget.pool_bytes_per_peer, config.verifiers),
             fetcher: Fetcher::default(),
             server: Server::new(committee),
-            reads: Reads::new(config.nonce, pace.probe),
+            reads: Reads::new(pace.probe),
+            probers: Probers::new(committee, pace.probe),
             recovery: Recovery::new(
                 now,
                 committee,

@@ -1,4 +1,4 @@
-//! Asks peers for what the chain lacks, and answers their requests and probes, and clients' reads.
+//! Asks peers for what the chain lacks, and answers their requests.
 
 use bytes::Bytes;
 use switchyard_protocol::Recipient;
@@ -79,47 +79,6 @@ impl Core {
         });
         for frame in frames {
             self.outbox.push(Output::Send { to: Recipient::One(peer), lane: Lane::Bulk, frame });
-        }
-    }
-
-    /// Only a validator that remembers all its seals may say how far they go.
-    pub(super) fn on_probe(&mut self, from: ValidatorId, nonce: u128) {
-        if self.may_sign() {
-            let (height, era) = (self.chain.sealed_height(), self.chain.position().era);
-            self.outbox.send_to(from, &Message::Sealed { nonce, height, era });
-        }
-    }
-
-    /// A height in an era that this chain lacks may be one of another chain. If it is not, the probe is repeated.
-    pub(super) fn on_sealed(&mut self, from: ValidatorId, nonce: u128, height: Height, era: Era) {
-        if self.chain.epochs.has_era(era) {
-            self.reads.take_answer(from, nonce, height);
-        }
-    }
-
-    pub fn on_read(&mut self, token: u64) {
-        if self.recovery.is_asking() || self.is_behind() {
-            self.reads.clear();
-            self.outbox.push(Output::ReadSettled { token, height: None });
-        } else {
-            self.reads.add(token);
-        }
-    }
-
-    pub(super) fn settle_reads(&mut self) {
-        if let Some(nonce) = self.reads.start_probe(self.now) {
-            self.outbox.send(Recipient::Others, &Message::Probe { nonce });
-            if self.may_sign() {
-                self.reads.take_answer(self.me(), nonce, self.chain.sealed_height());
-            }
-        }
-        if let Some(token) =
-            self.reads.take_fresh(self.chain.tip.height, self.chain.epochs.current().quorum())
-        {
-            self.outbox.push(Output::ReadSettled { token, height: Some(self.chain.tip.height) });
-        }
-        while let Some(token) = self.reads.take_overdue(self.now) {
-            self.outbox.push(Output::ReadSettled { token, height: None });
         }
     }
 }

@@ -1,15 +1,9 @@
-//! Keeps this validator on the chain that stands: whom it follows, when it serves, and when it halts.
-
-use std::time::Duration;
+//! Keeps this validator on the chain that stands: whom it follows, and when it halts.
 
 use super::*;
 use crate::chain::Objection;
-use crate::peers::{Peer, heartbeat_interval};
 use crate::sync::lineage::is_on_another_chain;
 use crate::wire::{Heartbeat, Position, Request};
-
-/// Members need longer than this to restore their disks and to decide on a recovery.
-const CONFIRMING_SILENCE_MAX: Duration = Duration::from_secs(2);
 
 impl Core {
     pub fn on_remembered(&mut self, epochs: EpochChain) {
@@ -126,19 +120,6 @@ impl Core {
         (self.lineages.remembers || !self.is_following())
             && !self.lineages.lacks_recovery()
             && !self.recovery.stands_still()
-    }
-
-    /// Whether so many validators now attest its chain that one of them would have taken part in any later recovery.
-    pub(super) fn is_chain_confirmed(&self, now: Time) -> bool {
-        let epoch = self.chain.epochs.current();
-        let silence_max = CONFIRMING_SILENCE_MAX + heartbeat_interval(epoch.committee());
-        let shares = |peer: &Peer| {
-            peer.linked_since.is_some() && peer.shared_chain.is_some_and(|then| now - then < silence_max)
-        };
-        let sharing = self.peers.others().filter(|&peer| shares(&self.peers[peer]));
-        let attesters = usize::from(self.attests()) + sharing.count();
-        !self.lineages.lacks_recovery()
-            && attesters > epoch.committee().size() - self.chain.epochs.least_quorum()
     }
 
     /// A decision must own up to what this validator knows that it gives up: a recovery, or a crash epoch.

@@ -28,7 +28,6 @@ impl Core {
             (self.chain.tip.height, env!("CARGO_PKG_VERSION").into(), self.protocol_names());
         EngineStatus {
             phase: self.phase(),
-            chain_confirmed: self.is_chain_confirmed(now) && !self.recovery.stands_still(),
             height: self.chain.tip.height,
             epoch: epoch.config.number,
             protocol: epoch.config.protocol.clone(),

@@ -64,6 +64,7 @@ impl Core {
         self.start_checks();
         self.serve();
         self.settle_reads();
+        self.answer_probes();
         self.fetch_missing();
         self.send_due_heartbeats();
     }
@@ -79,6 +80,7 @@ impl Core {
             self.mempool.checker.due(self.check_spacing()),
             self.server.due(),
             self.reads.due(),
+            self.probers.due(),
             self.fetcher.due,
         ];
         others.into_iter().flatten().fold(tick.min(heartbeat).min(sweep), Time::min)

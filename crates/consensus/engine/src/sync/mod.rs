@@ -3,6 +3,7 @@
 mod catch_up;
 pub mod fetcher;
 pub mod lineage;
+pub mod probers;
 pub mod reads;
 pub mod recovery;
 mod requester;

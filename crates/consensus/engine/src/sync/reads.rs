@@ -1,42 +1,68 @@
-//! Finds out how high a read of the latest state must be.
-//!
-//! A block that was acknowledged before a probe was sent has a quorum of seals, one of them from an honest
-//! member of any quorum that answers. So once the certified height covers some quorum's answers, it covers
-//! that block. If the block is in a later epoch, the same holds for this epoch's last block.
+//! This validator's probes, and the attestations that answer them. [`FreshnessProof`] says what those prove.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use switchyard_types::*;
 
 use crate::tuning::{PROBE_REPEAT, READ_PATIENCE};
+use crate::{ReadQuestion, ReadVerdict};
 
 struct Probe {
-    nonce: u128,
-    /// Reads up to this one arrived before it was sent.
+    root: Digest,
+    /// It answers the questions up to this one.
     token: u64,
+    /// The newest of those that wants the latest state, or 0.
+    latest_wanted: u64,
     sent: Time,
-    answered: ValidatorSet,
-    heights: Vec<Height>,
+    /// Each peer's lowest.
+    answers: BTreeMap<ValidatorId, Attestation>,
+    /// Those whose answer has a good signature.
+    checked: ValidatorSet,
 }
 
 pub struct Reads {
     spacing: Duration,
-    next_nonce: u128,
-    /// The newest read that no probe covers.
-    unprobed: Option<u64>,
+    /// The newest question, unless a probe covers it.
+    unprobed: Option<ReadQuestion>,
     probes: VecDeque<Probe>,
     last_sent: Option<Time>,
+    /// The newest questions that want the latest state, that have had their verdict on it, and that know the chain to stand.
+    latest_wanted: u64,
+    latest_settled: u64,
+    standing_settled: u64,
+    /// The answers are of this era's generation, and count under its keys.
+    era: Era,
+    /// Those that have spoilt a batch of signatures. Theirs are checked singly, so each can do that only once.
+    forgers: ValidatorSet,
 }
 
 impl Reads {
-    pub fn new(nonce: u128, spacing: Duration) -> Self {
-        // Peers see the start's nonce, but an honest one answers only a probe that has been sent.
-        Self { spacing, next_nonce: nonce, unprobed: None, probes: VecDeque::new(), last_sent: None }
+    pub fn new(spacing: Duration) -> Self {
+        Self {
+            spacing,
+            unprobed: None,
+            probes: VecDeque::new(),
+            last_sent: None,
+            latest_wanted: 0,
+            latest_settled: 0,
+            standing_settled: 0,
+            era: Era::default(),
+            forgers: ValidatorSet::default(),
+        }
     }
 
-    pub fn add(&mut self, token: u64) {
-        self.unprobed = Some(token);
+    pub fn add(&mut self, question: ReadQuestion) {
+        self.unprobed = Some(question);
+        if question.wants_latest {
+            self.latest_wanted = question.token;
+        }
+    }
+
+    /// No question so far needs the latest state any more.
+    pub fn forgo_latest(&mut self) {
+        self.latest_settled = self.latest_wanted;
     }
 
     pub fn due(&self) -> Option<Time> {
@@ -45,52 +71,123 @@ impl Reads {
         self.unprobed.map(|_| after(self.spacing)).or(self.probes.back().map(|_| repeat))
     }
 
-    /// The nonce of a probe to send now, if one is due.
-    pub fn start_probe(&mut self, now: Time) -> Option<u128> {
+    /// The root of a probe to send now, if one is due.
+    pub fn start_probe(&mut self, now: Time) -> Option<Digest> {
         self.due().filter(|&due| due <= now)?;
-        let token = self.unprobed.take().or(self.probes.back().map(|probe| probe.token))?;
-        self.next_nonce = self.next_nonce.wrapping_add(1);
-        let (nonce, answered) = (self.next_nonce, ValidatorSet::default());
-        self.probes.push_back(Probe { nonce, token, sent: now, answered, heights: Vec::new() });
+        if let Some(ReadQuestion { token, root, .. }) = self.unprobed.take() {
+            let (latest_wanted, (answers, checked)) = (self.latest_wanted, Default::default());
+            self.probes.push_back(Probe { root, token, latest_wanted, sent: now, answers, checked });
+        }
         self.last_sent = Some(now);
-        Some(nonce)
+        self.probes.back().map(|probe| probe.root)
     }
 
-    pub fn take_answer(&mut self, from: ValidatorId, nonce: u128, height: Height) {
-        if let Some(probe) = self.probes.iter_mut().rfind(|probe| probe.nonce == nonce)
-            && probe.answered.insert(from)
-        {
-            probe.heights.push(height);
+    pub fn has_forged(&self, peer: ValidatorId) -> bool {
+        self.forgers.contains(peer)
+    }
+
+    /// The answer names the generation of `epochs`.
+    pub fn take_answer(&mut self, from: ValidatorId, root: Digest, answer: Attestation, epochs: &EpochChain) {
+        self.follow(epochs);
+        let Some(probe) = self.probes.iter_mut().rfind(|probe| probe.root == root) else { return };
+        let adds_nothing =
+            |known: &Attestation| answer.sealed.is_none_or(|sealed| known.is_covered_by(sealed));
+        if !probe.answers.get(&from).is_some_and(adds_nothing) {
+            probe.answers.insert(from, answer);
+            probe.checked.remove(from);
+            if self.forgers.contains(from) && !probe.check(&[(from, answer)], epochs) {
+                probe.answers.remove(&from);
+            }
         }
     }
 
-    /// The newest read for which `certified` is fresh.
-    pub fn take_fresh(&mut self, certified: Height, quorum: usize) -> Option<u64> {
-        let is_covered =
-            |probe: &&Probe| probe.heights.iter().filter(|&&height| height <= certified).count() >= quorum;
-        let token = self.probes.iter().rfind(is_covered)?.token;
-        Some(self.settle(token))
+    /// The newest question that has a new verdict, with the chain certified up to `certified`.
+    pub fn take_proved(&mut self, certified: Height, epochs: &EpochChain) -> Option<(u64, ReadVerdict)> {
+        self.follow(epochs);
+        let Self { probes, latest_settled, standing_settled, forgers, .. } = self;
+        probes.retain(|probe| probe.token > *standing_settled || probe.latest_wanted > *latest_settled);
+        let (quorum, attesters) = (epochs.current().quorum(), epochs.current().attesters_needed());
+        probes.iter_mut().rev().find_map(|probe| {
+            let verdict = if probe.latest_wanted > *latest_settled
+                && let Some(proof) = probe.prove(quorum, |one| one.is_covered_by(certified), epochs, forgers)
+            {
+                *latest_settled = probe.token;
+                ReadVerdict::Fresh(certified, proof)
+            } else if probe.token > *standing_settled {
+                ReadVerdict::Stands(probe.prove(attesters, |_| true, epochs, forgers)?)
+            } else {
+                return None;
+            };
+            *standing_settled = probe.token.max(*standing_settled);
+            Some((probe.token, verdict))
+        })
     }
 
     /// Whether a quorum has answered a probe some time ago, with heights that are still not certified.
     pub fn awaits_block(&self, now: Time, quorum: usize) -> bool {
-        self.probes.iter().any(|probe| probe.heights.len() >= quorum && now - probe.sent > PROBE_REPEAT)
+        self.probes.iter().any(|probe| {
+            probe.latest_wanted > self.latest_settled
+                && now - probe.sent > PROBE_REPEAT
+                && probe.answers.values().filter(|one| one.sealed.is_some()).count() >= quorum
+        })
     }
 
-    /// The newest read that has waited too long.
+    /// The newest question that has waited too long.
     pub fn take_overdue(&mut self, now: Time) -> Option<u64> {
-        let token = self.probes.front().filter(|probe| now - probe.sent > READ_PATIENCE)?.token;
-        Some(self.settle(token))
+        let overdue =
+            std::iter::from_fn(|| self.probes.pop_front_if(|probe| now - probe.sent > READ_PATIENCE));
+        let token = overdue.last()?.token;
+        self.latest_settled = token.max(self.latest_settled);
+        Some(token)
     }
 
-    /// Gives up on every read so far.
-    pub fn clear(&mut self) {
-        self.unprobed = None;
-        self.probes.clear();
+    /// A new era may have other keys or another generation, so the peers are asked again at once.
+    fn follow(&mut self, epochs: &EpochChain) {
+        if std::mem::replace(&mut self.era, epochs.current().era()) != epochs.current().era() {
+            self.probes.iter_mut().for_each(|probe| probe.answers.clear());
+            (self.last_sent, self.forgers) = Default::default();
+        }
+    }
+}
+
+impl Probe {
+    /// So many answers that `count`, if there are that many with good signatures. None is checked before then.
+    fn prove(
+        &mut self,
+        needed: usize,
+        counts: impl Fn(&Attestation) -> bool,
+        epochs: &EpochChain,
+        forgers: &mut ValidatorSet,
+    ) -> Option<Arc<Attestations>> {
+        while self.answers.values().filter(|one| counts(one)).count() >= needed {
+            let counting = self.answers.iter().filter(|(_, one)| counts(one));
+            let signed: Vec<_> = counting.map(|(signer, one)| (*signer, *one)).take(needed).collect();
+            let unchecked: Vec<_> =
+                signed.iter().copied().filter(|one| !self.checked.contains(one.0)).collect();
+            if self.check(&unchecked, epochs) {
+                return Some(Arc::new(Attestations {
+                    root: self.root,
+                    generation: epochs.generation(),
+                    signed,
+                }));
+            }
+            for one @ (signer, _) in unchecked {
+                if !self.check(&[one], epochs) {
+                    self.answers.remove(&signer);
+                    forgers.insert(signer);
+                }
+            }
+        }
+        None
     }
 
-    fn settle(&mut self, token: u64) -> u64 {
-        self.probes.retain(|probe| probe.token > token);
-        token
+    /// Whether all the signatures are good.
+    fn check(&mut self, signed: &[(ValidatorId, Attestation)], epochs: &EpochChain) -> bool {
+        let all = Attestations { root: self.root, generation: epochs.generation(), signed: signed.to_vec() };
+        let are_good = all.check_signatures(epochs.network(), epochs.current()).is_ok();
+        if are_good {
+            signed.iter().for_each(|(signer, _)| _ = self.checked.insert(*signer));
+        }
+        are_good
     }
 }

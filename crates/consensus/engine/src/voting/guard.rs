@@ -78,6 +78,11 @@ impl Guard {
         SignedMark { mark, signature: self.key.sign(&self.mark_context(), &encode(&mark)) }
     }
 
+    /// An attestation says how things are now, and promises nothing, so it needs no record.
+    pub fn attest(&self, root: Digest, generation: Generation, sealed: Option<Height>) -> Attestation {
+        Attestation::sign(&self.network, &self.key, root, generation, sealed)
+    }
+
     /// A parcel binds its author to nothing, so it needs no record.
     pub fn cut_parcel(&self, label: Label, contents: Vec<u8>) -> Vec<bytes::Bytes> {
         Piece::cut(&self.network, &self.key, label, contents)

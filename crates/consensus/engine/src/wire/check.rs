@@ -64,6 +64,8 @@ impl Message {
             | Self::Hello { .. }
             | Self::Report(_)
             | Self::Probe { .. }
+            | Self::Attestation { .. }
+            | Self::AskSealed { .. }
             | Self::Sealed { .. }
             | Self::Stored(_)
             | Self::Pong { .. } => Ok(()),

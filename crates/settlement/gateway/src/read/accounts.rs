@@ -28,14 +28,37 @@ pub async fn accounts(
     let is_run = !proofs && request.accounts.is_sorted_by(|a, b| a.checked_add(1) == Some(*b));
     let per_turn = if is_run { RUN_PER_TURN } else { ACCOUNTS_PER_TURN };
     let _turn = context.turns.reads.turn(context, 1 + count / per_turn).await?;
-    let ids: Arc<[_]> = request.accounts.into_iter().map(AccountId).collect();
-    let height = match request.height.map(Height) {
-        Some(height) => context.require(height).map(|()| Wanted::At(height))?,
-        None => Wanted::AtLeast(context.fresh_height().await?),
-    };
-    let wanted = ids.clone();
+    let nonce = (!request.nonce.is_empty()).then(|| context.nonce(&request.nonce)).transpose()?;
+    let request = Arc::new(request);
+    if let Some(height) = request.height.map(Height) {
+        if nonce.is_some() {
+            return Err(context.refusal(Cause::Malformed, "a nonce is for a read of the latest state"));
+        }
+        context.require(height)?;
+        return read(context, caller, request, Wanted::At(height)).await;
+    }
+    loop {
+        let attested = context.prove_latest(nonce).await?;
+        let reply = read(context, caller, request.clone(), Wanted::AtLeast(attested.height)).await?;
+        if nonce.is_none() {
+            return Ok(reply);
+        }
+        // The attestations count only in the era in which they were gathered.
+        if !context.view.handoffs().after(attested.epoch).iter().any(Handoff::begins_era) {
+            return Ok(AccountsReply { freshness: attested.proof().into(), ..reply });
+        }
+    }
+}
+
+async fn read(
+    context: &Arc<Context>,
+    caller: &Caller,
+    request: Arc<AccountsRequest>,
+    height: Wanted,
+) -> Result<AccountsReply, Refusal> {
+    let (wanted, proofs) = (request.clone(), !request.without_proofs);
     let (height, recent) =
-        context.read(Source::Ledger, move |context| recent(context, &wanted, height, proofs)).await?;
+        context.read(Source::Ledger, move |context| recent(context, &wanted, height)).await?;
     let _read =
         caller.charge(recent.iter().flatten().map(|state| size_of_val(state) + state.encoded_len()).sum());
     context.catch_up(height).await?;
@@ -44,10 +67,10 @@ pub async fn accounts(
         Some(accounts) => (accounts, Bytes::new()),
         None => {
             let _turn = context.turn_for_old_state().await?;
-            (context.read(Source::Disk, move |context| old(context, &ids, height)).await?, Bytes::new())
+            (context.read(Source::Disk, move |context| old(context, &request, height)).await?, Bytes::new())
         }
     };
-    Ok(AccountsReply { height: height.0, accounts, finality })
+    Ok(AccountsReply { height: height.0, accounts, finality, freshness: Bytes::new() })
 }
 
 #[derive(Clone, Copy)]
@@ -59,9 +82,8 @@ enum Wanted {
 /// The height to read, with the accounts unless the ledger cannot prove that height.
 fn recent(
     context: &Context,
-    ids: &[AccountId],
+    request: &AccountsRequest,
     wanted: Wanted,
-    proofs: bool,
 ) -> Result<(Height, Option<Vec<AccountState>>), Refusal> {
     let ledger = context.sources.reader.ledger();
     let height = match wanted {
@@ -71,16 +93,16 @@ fn recent(
     if height == Height(0) {
         return Ok((height, None));
     }
-    let mut accounts = Vec::with_capacity(ids.len());
-    for ids in ids.chunks(ACCOUNTS_PER_LOCK_MAX) {
+    let mut accounts = Vec::with_capacity(request.accounts.len());
+    for ids in request.accounts.chunks(ACCOUNTS_PER_LOCK_MAX) {
         let ledger = ledger.read();
-        for &id in ids {
-            let reading = match proofs {
-                true => ledger.read(id, Some(height)).map(|read| (read.account, encode(&read.proof).into())),
-                false => ledger.account_at(id, height).map(|account| (account, Bytes::new())),
+        for id in ids.iter().copied().map(AccountId) {
+            let reading = match request.without_proofs {
+                false => ledger.read(id, Some(height)).map(|read| (read.account, encode(&read.proof).into())),
+                true => ledger.account_at(id, height).map(|account| (account, Bytes::new())),
             };
             match reading {
-                Ok((account, proof)) => accounts.push(state(id, account, height, proof)?),
+                Ok((account, proof)) => accounts.push(state(request, id, account, height, proof)?),
                 Err(ReadError::Behind { certified }) => return Err(behind(certified)),
                 Err(ReadError::Forgotten { .. }) => return Ok((height, None)),
             }
@@ -89,17 +111,22 @@ fn recent(
     Ok((height, Some(accounts)))
 }
 
-fn old(context: &Context, ids: &[AccountId], height: Height) -> Result<Vec<AccountState>, Refusal> {
-    let accounts = context.sources.reader.accounts_at(ids, height).map_err(stored::refusal)?;
-    ids.iter().zip(accounts).map(|(&id, account)| state(id, account, height, Bytes::new())).collect()
+fn old(context: &Context, request: &AccountsRequest, height: Height) -> Result<Vec<AccountState>, Refusal> {
+    let ids: Vec<_> = request.accounts.iter().copied().map(AccountId).collect();
+    let accounts = context.sources.reader.accounts_at(&ids, height).map_err(stored::refusal)?;
+    ids.iter().zip(accounts).map(|(&id, account)| state(request, id, account, height, Bytes::new())).collect()
 }
 
 fn state(
+    request: &AccountsRequest,
     id: AccountId,
     account: Option<Account>,
     height: Height,
     proof: Bytes,
 ) -> Result<AccountState, Refusal> {
+    if account.is_none() && request.with_missing {
+        return Ok(AccountState { missing: true, proof, ..AccountState::default() });
+    }
     let missing =
         || Refusal::new(Cause::NotFound, height.0, format!("there is no account {id} at height {height}"));
     let Account { member, key, balance, frozen } = account.ok_or_else(missing)?;

@@ -40,11 +40,8 @@ pub async fn handoffs(
     request: HandoffsRequest,
 ) -> Result<HandoffsReply, Refusal> {
     let _turn = context.turns.handoffs.turn(context, 1).await?;
-    let has_sealed = context.has_sealed_decision();
     // In this order, the handoffs reach as far as the height.
     let (height, kept) = (context.view.height(), context.view.handoffs());
-    let promises =
-        request.asks_promise && has_sealed == Some(false) && context.notice.promise((kept.epoch(), height));
     let memory = &context.sources.memory;
     let kept = if request.remembered { Arc::new(memory.handoffs()) } else { kept };
     let count = |context: &Context| Ok(context.sources.reader.ledger().read().accounts());
@@ -70,14 +67,10 @@ pub async fn handoffs(
     let _held =
         held.ok_or_else(|| context.refusal(Cause::Busy, "this connection has no room for the handoffs"))?;
     let handoffs = page.iter().map(|handoff| encode(handoff).into()).collect();
-    let newest_recovery = kept.recoveries().next_back().map(|newest| encode(&newest.header.hash()));
     Ok(HandoffsReply {
         handoffs,
         epoch: kept.epoch().0,
         height: height.0,
-        newest_recovery: newest_recovery.unwrap_or_default().into(),
-        unconfirmed: has_sealed.is_none(),
-        promises,
         decision: decision.into(),
         approvals: approvals.into(),
         finality,

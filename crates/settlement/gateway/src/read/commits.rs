@@ -11,6 +11,7 @@ use switchyard_store::{History, Passage, Point, ReadError};
 use switchyard_types::*;
 
 use super::follow::follow;
+use super::freshness::Checker;
 use crate::context::Context;
 use crate::outlet::Replies;
 use crate::room::Caller;
@@ -43,9 +44,10 @@ type Read<T, E = Refusal> = Result<(Vec<T>, Height), E>;
 pub fn commits_in_pieces(
     context: &Arc<Context>,
     caller: Arc<Caller>,
+    checker: Checker,
     span: Span,
 ) -> Result<Replies<CommitReply>, Refusal> {
-    commits(context, caller, span, |history, heights, sent| {
+    commits(context, caller, checker, span, |history, heights, sent| {
         pieces(history, heights, sent, usize::MAX).map_err(stored::refusal)
     })
 }
@@ -54,19 +56,21 @@ pub fn commits_in_pieces(
 pub fn whole_commits(
     context: &Arc<Context>,
     caller: Arc<Caller>,
+    checker: Checker,
     span: Span,
 ) -> Result<Replies<Bytes>, Refusal> {
-    commits(context, caller, span, part_of_message)
+    commits(context, caller, checker, span, part_of_message)
 }
 
 fn commits<T: Message + 'static>(
     context: &Arc<Context>,
     caller: Arc<Caller>,
+    checker: Checker,
     span: Span,
     read: fn(&History, RangeInclusive<Height>, &mut Sent) -> Read<T>,
 ) -> Result<Replies<T>, Refusal> {
     let (sent, in_pieces) = (Mutex::new(None), span.in_pieces);
-    follow(context, caller, span, move |context, heights| {
+    follow(context, caller, checker, span, move |context, heights| {
         let (history, mut kept) = (context.sources.reader.history(), sent.lock());
         let start = || point_before(history, *heights.start(), in_pieces).map(Sent::up_to);
         let mut sent = kept.map_or_else(start, Ok).map_err(stored::refusal)?;

@@ -10,6 +10,7 @@ use switchyard_types::*;
 
 use super::chain::block_reply;
 pub use super::commits::{commits_in_pieces, whole_commits};
+use super::freshness::Checker;
 use super::resumption::await_first_block;
 use super::turns::Source;
 use crate::context::Context;
@@ -24,9 +25,10 @@ const REPLIES_BYTES_AMPLE: usize = 1 << 20;
 pub fn blocks(
     context: &Arc<Context>,
     caller: Arc<Caller>,
+    checker: Checker,
     span: Span,
 ) -> Result<Replies<BlockReply>, Refusal> {
-    follow(context, caller, span, |context, heights| {
+    follow(context, caller, checker, span, |context, heights| {
         each_block(context, heights, |stored| Ok(Some(block_reply(stored))))
     })
 }
@@ -54,6 +56,7 @@ pub fn each_block<T: Message>(
 pub fn follow<T: Message + 'static>(
     context: &Arc<Context>,
     caller: Arc<Caller>,
+    checker: Checker,
     span: Span,
     read: impl Fn(&Context, RangeInclusive<Height>) -> Result<(Vec<T>, Height), Refusal> + Send + Sync + 'static,
 ) -> Result<Replies<T>, Refusal> {
@@ -62,11 +65,16 @@ pub fn follow<T: Message + 'static>(
         return Err(context.refusal(Cause::Malformed, "the span ends before it starts"));
     }
     let (place, context, read) = (context.follower()?, context.clone(), Arc::new(read));
+    // The call itself has waited for a proof.
+    let mut proved = context.view.height();
     Ok(Outlet::spawn(caller, place, |outlet| async move {
         await_first_block(&context, &span).await?;
         while next <= until {
             context.view.reached(next).await;
-            context.require_confirmed().await?;
+            if next > proved {
+                proved = context.view.height();
+                context.require_standing(checker).await?;
+            }
             let read = read.clone();
             let (replies, last) =
                 context.read(Source::Disk, move |context| read(context, next..=until)).await?;

@@ -1,73 +1,60 @@
-//! Asks the engine how high a read of the latest state must be. Reads share a question only if it is
-//! asked after they arrive.
+//! What a read waits for: the word of a quorum, given after the read arrived, that this validator's chain stands, and
+//! perhaps that it has reached the latest block.
 
-use std::collections::VecDeque;
+use switchyard_api::{CHECKS_FRESHNESS_HEADER, Cause, FreshnessReply, FreshnessRequest, Refusal};
+use switchyard_types::{Height, Nonce};
+use tonic::Request;
 
-use switchyard_api::{Cause, Refusal};
-use switchyard_engine::Input;
-use switchyard_types::Height;
-use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep_until, timeout};
-
+use super::questions::Attested;
 use crate::context::Context;
-use crate::limits::*;
 
-type Waiter = oneshot::Sender<Height>;
-
-/// Bounded by [`READS_OPEN_MAX`].
-pub struct Freshness(mpsc::UnboundedSender<Waiter>);
-
-pub struct Questions {
-    arrivals: mpsc::UnboundedReceiver<Waiter>,
-    asked: VecDeque<Question>,
-    token: u64,
-    due: Option<Instant>,
+/// Who sees to it that a read of the past is of a chain that stands.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Checker {
+    Validator,
+    /// One proof serves many of its reads, so none of them need wait.
+    Client,
 }
 
-struct Question {
-    token: u64,
-    waiters: Vec<Waiter>,
+impl Checker {
+    pub fn of<T>(request: &Request<T>) -> Self {
+        if request.metadata().contains_key(CHECKS_FRESHNESS_HEADER) { Self::Client } else { Self::Validator }
+    }
 }
 
-pub fn channel() -> (Freshness, Questions) {
-    let (sender, arrivals) = mpsc::unbounded_channel();
-    (Freshness(sender), Questions { arrivals, asked: VecDeque::new(), token: 0, due: None })
+pub async fn freshness(context: &Context, request: FreshnessRequest) -> Result<FreshnessReply, Refusal> {
+    let attested = context.prove_standing(Some(context.nonce(&request.nonce)?)).await?;
+    Ok(FreshnessReply { proof: attested.proof().into(), epoch: attested.epoch.0 })
 }
 
 impl Context {
     /// The state at this height or later holds all that any validator had acknowledged before the call.
     pub(crate) async fn fresh_height(&self) -> Result<Height, Refusal> {
-        let (waiter, answer) = oneshot::channel();
-        self.freshness.0.send(waiter).ok();
-        let height = timeout(FRESHNESS_WAIT_MAX, answer).await.ok().and_then(Result::ok);
-        height.ok_or_else(|| {
+        Ok(self.prove_latest(None).await?.height)
+    }
+
+    pub(super) async fn prove_latest(&self, nonce: Option<Nonce>) -> Result<Attested, Refusal> {
+        self.freshness.ask(nonce, true).await.ok_or_else(|| {
             self.refusal(Cause::Behind, "this validator is catching up, or is not in touch with a quorum")
         })
     }
-}
 
-impl Questions {
-    /// The next question for the engine. Nothing is lost if the wait is cancelled.
-    pub async fn next(&mut self) -> Input {
-        if let Some(due) = self.due {
-            sleep_until(due).await;
-            self.due = None;
+    /// Refuses a read of the past if a recovery may have given up this validator's chain.
+    pub(crate) async fn require_standing(&self, checker: Checker) -> Result<(), Refusal> {
+        match checker {
+            Checker::Validator => self.prove_standing(None).await.map(drop),
+            Checker::Client => Ok(()),
         }
-        let mut waiters = Vec::new();
-        self.arrivals.recv_many(&mut waiters, READS_OPEN_MAX).await;
-        while self.asked.pop_front_if(|question| question.waiters.iter().all(Waiter::is_closed)).is_some() {}
-        self.token += 1;
-        self.due = Some(Instant::now() + FRESHNESS_INTERVAL);
-        self.asked.push_back(Question { token: self.token, waiters });
-        Input::Read { token: self.token }
     }
 
-    pub fn settle(&mut self, token: u64, height: Option<Height>) {
-        while let Some(question) = self.asked.pop_front_if(|question| question.token <= token) {
-            let Some(height) = height else { continue };
-            for waiter in question.waiters {
-                waiter.send(height).ok();
-            }
-        }
+    async fn prove_standing(&self, nonce: Option<Nonce>) -> Result<Attested, Refusal> {
+        let _turn = self.turns.proofs.turn(self, 1).await?;
+        self.freshness.ask(nonce, false).await.ok_or_else(|| {
+            self.refusal(Cause::Behind, "this validator hears too few peers to know that its chain stands")
+        })
+    }
+
+    pub(super) fn nonce(&self, bytes: &[u8]) -> Result<Nonce, Refusal> {
+        bytes.try_into().map(Nonce).map_err(|_| self.refusal(Cause::Malformed, "a nonce has 16 bytes"))
     }
 }

@@ -12,6 +12,7 @@ use switchyard_api::{Cause, Movement, Movements, MovementsDigest, MovementsReque
 use switchyard_types::*;
 
 use super::follow::{each_block, follow};
+use super::freshness::Checker;
 use super::turns::Source;
 use crate::context::Context;
 use crate::limits::PROGRESS_INTERVAL;
@@ -25,10 +26,11 @@ const LOOKUPS_PER_LOCK_MAX: usize = 512;
 pub fn movements(
     context: &Arc<Context>,
     caller: Arc<Caller>,
+    checker: Checker,
     request: MovementsRequest,
 ) -> Result<Replies<Movements>, Refusal> {
     let (holder, last_sent) = (holder_of(context, &request)?, Mutex::new(Instant::now()));
-    follow(context, caller, request.span.unwrap_or_default(), move |context, heights| {
+    follow(context, caller, checker, request.span.unwrap_or_default(), move |context, heights| {
         let until = *heights.end();
         let (mut replies, last) = read_on(context, holder, heights, |stored, held| {
             Some(of_block(stored, held, request.with_proofs)).filter(|reply| !reply.movements.is_empty())

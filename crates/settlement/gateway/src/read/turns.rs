@@ -21,6 +21,8 @@ pub struct Turns {
     pub(super) status: Pace,
     /// Apart from other reads, since receipts wait for them after a switch.
     pub(super) handoffs: Pace,
+    /// Apart from other reads, since one proof of freshness may be what thousands of a client's calls wait for.
+    pub(super) proofs: Pace,
     /// When a block was last asked for, to close a period.
     pub(super) closed_at: Mutex<Option<Instant>>,
     pub decisions: Pace,
@@ -42,6 +44,7 @@ impl Turns {
             reads: Pace::new(READS_PER_SECOND_MAX),
             status: Pace::new(STATUS_READS_PER_SECOND_MAX),
             handoffs: Pace::new(HANDOFF_READS_PER_SECOND_MAX),
+            proofs: Pace::new(READS_PER_SECOND_MAX),
             closed_at: Mutex::default(),
             decisions: Pace::new(DECISIONS_PER_SECOND_MAX),
             followers: Arc::new(Semaphore::new(FOLLOWERS_MAX)),

@@ -14,7 +14,6 @@ use super::ticket::{Ticket, conflict};
 use crate::allowance::{Allowance, Charge};
 use crate::context::Context;
 use crate::limits::*;
-use crate::read::confirmation::UNCONFIRMED;
 use crate::stored::{self, Proof, StoredBlock};
 
 #[derive(Clone)]
@@ -112,9 +111,6 @@ impl Finder {
     /// The ledger tells a retry from a conflict by a short hash, so the contents are compared again here.
     fn duplicate(&mut self, submission: &Submission, first: Height) -> Result<Proof, Refusal> {
         let content = &submission.content;
-        if !self.context.is_confirmed() {
-            return Err(self.context.refusal(Cause::OutcomeUnknown, UNCONFIRMED));
-        }
         let stored = self.block(first).map_err(|refusal| without_receipt(content, first, refusal))?;
         let mut lookups = [Lookup::Id(content.id)].into_iter().chain(stored::name_of(content));
         let position = lookups.find_map(|lookup| stored.find(content.scope(), lookup));

@@ -5,7 +5,6 @@ mod chain;
 mod crowds;
 mod epochs;
 mod guards;
-mod notice;
 mod pruning;
 mod reads;
 mod submit;

@@ -18,11 +18,18 @@ pub struct Cheat {
     height: AtomicU64,
     /// A true inclusion of somebody else's submission.
     previous: Mutex<Bytes>,
+    /// A true proof for somebody else's nonce.
+    previous_proof: Mutex<Bytes>,
 }
 
 impl Cheat {
     pub fn new(from_height: Height) -> Self {
-        Self { from_height, height: AtomicU64::new(0), previous: Mutex::default() }
+        Self {
+            from_height,
+            height: AtomicU64::new(0),
+            previous: Mutex::default(),
+            previous_proof: Mutex::default(),
+        }
     }
 
     /// Whether to spoil an answer about this height.
@@ -71,6 +78,13 @@ impl Cheat {
         }
         reply.receipt = encode(&receipt).into();
         Ok(reply)
+    }
+
+    pub fn spoil_freshness(&self, mut reply: FreshnessReply) -> FreshnessReply {
+        if self.lies_at(0) {
+            std::mem::swap(&mut reply.proof, &mut self.previous_proof.lock());
+        }
+        reply
     }
 
     pub fn spoil_balances(&self, reply: &mut AccountsReply) {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use prost::Message;
 use switchyard_api::validator_server::Validator;
 use switchyard_api::*;
 use switchyard_types::{NetworkId, SecretKey, ValidatorId};
@@ -45,13 +46,30 @@ impl Validator for Front {
         Ok(Response::new(Box::pin(truth.map(move |answers| answers.map(&spoil)))))
     }
 
-    /// Signs its lies, so that they count.
+    /// Signs its lies in the true generation, so that they count.
     async fn witness(&self, request: Request<WitnessRequest>) -> Reply<Testimony> {
-        let witness = Witness { network: &self.network, validator: self.me.0, epoch: 1, key: &self.key };
+        let truth = Question {
+            call: Some(question::Call::GetHandoffs(HandoffsRequest {
+                known_epoch: u64::MAX,
+                ..HandoffsRequest::default()
+            })),
+            ..Question::default()
+        };
+        let truth =
+            self.validator.clone().witness(WitnessRequest { question: truth.encode_to_vec().into() }).await?;
+        let Testimony { epoch, generation, .. } = truth.into_inner();
+        let generation = borsh::from_slice(&generation).expect("its own validator encoded it");
+        let witness =
+            Witness { network: &self.network, validator: self.me.0, epoch, generation, key: &self.key };
         Ok(witness.testify(self, request).await?.into())
     }
 
-    /// A read of the latest state gets an older one with true proofs, or else wrong balances.
+    async fn get_freshness(&self, request: Request<FreshnessRequest>) -> Reply<FreshnessReply> {
+        let truth = self.validator.clone().get_freshness(request.into_inner()).await?;
+        Ok(truth.map(|reply| self.cheat.spoil_freshness(reply)))
+    }
+
+    /// A read of the latest state gets an older one with true proofs and true attestations, or else wrong balances.
     async fn get_accounts(&self, request: Request<AccountsRequest>) -> Reply<AccountsReply> {
         let (mut request, mut validator) = (request.into_inner(), self.validator.clone());
         let mut reply = validator.get_accounts(request.clone()).await?.into_inner();
@@ -59,8 +77,10 @@ impl Validator for Front {
             return Ok(reply.into());
         }
         if request.height.is_none() && rand::random() {
-            request.height = Some(self.cheat.stale_height(reply.height));
-            return validator.get_accounts(request).await;
+            (request.height, request.nonce) =
+                (Some(self.cheat.stale_height(reply.height)), Default::default());
+            let stale = validator.get_accounts(request).await?;
+            return Ok(stale.map(|stale| AccountsReply { freshness: reply.freshness, ..stale }));
         }
         self.cheat.spoil_balances(&mut reply);
         Ok(reply.into())

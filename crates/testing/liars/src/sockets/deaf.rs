@@ -14,7 +14,8 @@ impl Misuse for Deaf {
     fn turn(&mut self, link: &mut Link, age: u64, _: &str) -> io::Result<()> {
         let stretch =
             Message::Request(Request::Stretch { epoch: EpochNumber(1), after: Sequence(age), gap: None });
-        for request in [stretch, Message::Hello { nonce: age.into() }, Message::Probe { nonce: age.into() }] {
+        for request in [stretch, Message::Hello { nonce: age.into() }, Message::Probe { root: Digest::ZERO }]
+        {
             send(&mut link.votes, &request)?;
         }
         keep_alive(&mut link.bulk)

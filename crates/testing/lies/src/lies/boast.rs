@@ -22,6 +22,10 @@ impl Lie for Boast {
                 Message::Heartbeat(heartbeat) => inflate_heartbeat(pen, heartbeat),
                 Message::Report(report) => inflate(&mut report.position),
                 Message::Sealed { height, .. } => *height = Height(pen.dice.pick(&[0, FAR])),
+                Message::Attestation { root, generation, attestation } => {
+                    let sealed = Some(Height(pen.dice.pick(&[0, FAR])));
+                    *attestation = Attestation::sign(&pen.network, &pen.key, *root, *generation, sealed);
+                }
                 _ => {}
             }
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use switchyard_engine::{DropReason, Input};
+use switchyard_engine::{DropReason, Input, ReadQuestion, ReadVerdict};
 use switchyard_types::limits::*;
 use switchyard_types::*;
 
@@ -19,6 +19,12 @@ const LARGE_PERCENT: u32 = 1;
 /// A read of the latest state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Read(u64);
+
+impl Read {
+    fn nonce(self) -> Nonce {
+        Nonce(u128::from(self.0).to_le_bytes())
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Answer {
@@ -180,7 +186,10 @@ impl Cluster {
         if let Some(process) = &mut self.machines[machine].process {
             process.reads.insert(token, acknowledged);
         }
-        self.give(machine, Input::Read { token });
+        self.give(
+            machine,
+            Input::Read(ReadQuestion { token, root: Read(token).nonce().leaf(), wants_latest: true }),
+        );
         Read(token)
     }
 
@@ -188,7 +197,12 @@ impl Cluster {
         self.clients.answers.get(&read).copied()
     }
 
-    pub(super) fn settle_reads(&mut self, machine: MachineId, token: u64, height: Option<Height>) {
+    pub(super) fn settle_reads(&mut self, machine: MachineId, token: u64, verdict: ReadVerdict) {
+        let height = match verdict {
+            ReadVerdict::Stands(_) => return,
+            ReadVerdict::Fresh(height, _) => Some(height),
+            ReadVerdict::Behind => None,
+        };
         let answer = height.map_or(Answer::Behind, Answer::At);
         self.log(Detail::Messages, format_args!("{machine} answers reads up to {token}: {answer:?}"));
         let settled: Vec<_> = self.process(machine).reads.extract_if(..=token, |_, _| true).collect();

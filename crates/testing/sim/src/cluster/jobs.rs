@@ -128,7 +128,7 @@ impl Cluster {
             }
             Output::Committed(commit) => self.committed(machine, &commit),
             Output::Dropped { batch, reason, sent } => self.dropped(machine, batch, reason, sent),
-            Output::ReadSettled { token, height } => self.settle_reads(machine, token, height),
+            Output::ReadSettled { token, verdict } => self.settle_reads(machine, token, verdict),
             Output::WantSnapshot { peers } => {
                 self.start_job(machine, Job::Download(DownloadInput::Wanted { peers }))
             }

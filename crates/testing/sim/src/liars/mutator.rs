@@ -61,7 +61,8 @@ pub fn mutate(pen: &mut Pen, mut message: Message) -> Message {
         Message::Lacking { held, .. } => held.resize(pen.dice.pick(&[0, 1, 5_000]), false),
         Message::Stored(bytes) => mutate_bytes(pen.dice, bytes),
         Message::Report(report) => mutate_position(pen.dice, &mut report.position),
-        Message::Sealed { height, .. } => nudge(pen.dice, &mut height.0),
+        Message::Attestation { attestation: Attestation { sealed: Some(height), .. }, .. }
+        | Message::Sealed { height, .. } => nudge(pen.dice, &mut height.0),
         Message::Request(
             Request::Proposal { after, .. } | Request::Stretch { after, .. } | Request::History { after, .. },
         ) => {

@@ -33,6 +33,10 @@ fn a_laggard_catches_up_among_liars_that_boast_trickle_and_alter_blocks() {
                 match &mut message {
                     Message::Heartbeat(heartbeat) => heartbeat.position = boast,
                     Message::Report(report) => report.position = boast,
+                    Message::Attestation { root, generation, attestation } => {
+                        *attestation =
+                            Attestation::sign(&pen.network, &pen.key, *root, *generation, Some(boast.height))
+                    }
                     Message::Sealed { height, .. } => *height = boast.height,
                     Message::Proposals { .. } | Message::Fetched(..) => message = liars::mutate(pen, message),
                     _ => return None,

@@ -66,7 +66,8 @@ fn a_lone_seal_does_not_keep_an_idle_network_from_answering_reads() {
     let (mut cluster, stooge) = (evenly_spread("pbft", 4, ONE_WAY), 1);
     assert_eq!(cluster.leader(), Some(LEADER));
     lie_with(&mut cluster, LEADER, |_, message| {
-        matches!(message, Message::Note { .. } | Message::Vote { .. } | Message::Sealed { .. }).then(Vec::new)
+        matches!(message, Message::Note { .. } | Message::Vote { .. } | Message::Attestation { .. })
+            .then(Vec::new)
     });
     let (seal, epoch) = (last_seal(&cluster), cluster.epoch().config.number);
     let batch = batch_of(&cluster.largest_payment());

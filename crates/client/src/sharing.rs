@@ -1,0 +1,115 @@
+//! Lets concurrent calls share one request. A call joins only a request that has yet to leave, so whatever the answer proves
+//! held at some moment after the call began.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use switchyard_types::ValidatorId;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::{Client, Error};
+
+/// With one, a call would wait for the request before its own. With this many it waits an eighth longer at most, and a
+/// caller that makes one call after another does not wait at all.
+const REQUESTS_PER_ROUND_TRIP: u32 = 8;
+const SPACING_MAX: Duration = Duration::from_millis(50);
+/// A request takes no further calls once it asks for this much.
+const ITEMS_AMPLE: usize = 256;
+
+/// The calls ask for items of type `Q`, and share an answer of type `A`. A client that is bound to one validator shares
+/// only with its like.
+pub(crate) struct Sharing<Q, A>(Arc<Mutex<HashMap<Option<ValidatorId>, Lane<Q, A>>>>);
+
+struct Lane<Q, A> {
+    open: Option<Arc<Request<Q, A>>>,
+    /// When the newest request leaves, or has left.
+    leaves_at: Instant,
+    spacing: Duration,
+}
+
+struct Request<Q, A> {
+    items: Mutex<Vec<Q>>,
+    /// The longest of its calls'.
+    timeout: Mutex<Duration>,
+    answer: watch::Sender<Option<Result<Arc<A>, Error>>>,
+}
+
+impl<Q, A> Default for Sharing<Q, A> {
+    fn default() -> Self {
+        Self(Arc::default())
+    }
+}
+
+impl<Q: Clone + Send + 'static, A: Send + Sync + 'static> Sharing<Q, A> {
+    /// The answer to a request for `items` and perhaps for others. The `ask` of its first call makes it.
+    pub async fn join<F>(
+        &self,
+        client: &Client,
+        items: &[Q],
+        ask: impl FnOnce(Client, Vec<Q>) -> F + Send + 'static,
+    ) -> Result<Arc<A>, Error>
+    where
+        F: Future<Output = Result<A, Error>> + Send + 'static,
+    {
+        let (request, mut answers) = {
+            let (lanes, now) = (&mut *self.0.lock(), Instant::now());
+            let lane = lanes.entry(client.only).or_insert(Lane {
+                open: None,
+                leaves_at: now,
+                spacing: Duration::ZERO,
+            });
+            let is_full = lane.open.take_if(|open| open.items.lock().len() >= ITEMS_AMPLE).is_some();
+            if lane.open.is_none() && !is_full {
+                lane.leaves_at = now.max(lane.leaves_at + lane.spacing);
+            }
+            let request = lane.open.get_or_insert_with(|| {
+                let (items, timeout, answer) = Default::default();
+                let request = Arc::new(Request { items, timeout, answer });
+                tokio::spawn(Self(self.0.clone()).send(client.clone(), request.clone(), lane.leaves_at, ask));
+                request
+            });
+            request.items.lock().extend_from_slice(items);
+            let longest = &mut *request.timeout.lock();
+            *longest = client.timeout.max(*longest);
+            (request.clone(), request.answer.subscribe())
+        };
+        // The request ends by itself after its own timeout, and then says why.
+        if timeout(client.timeout, answers.changed()).await.is_err()
+            && client.timeout < *request.timeout.lock()
+        {
+            return Err(Error::Unavailable { detail: "no validator has answered in time".into() });
+        }
+        let answer = answers.wait_for(Option::is_some).await.expect("this call holds the sender");
+        answer.clone().expect("it has waited for one")
+    }
+
+    async fn send<F: Future<Output = Result<A, Error>>>(
+        self,
+        client: Client,
+        request: Arc<Request<Q, A>>,
+        leaves_at: Instant,
+        ask: impl FnOnce(Client, Vec<Q>) -> F,
+    ) {
+        if leaves_at > Instant::now() {
+            sleep_until(leaves_at).await;
+        }
+        self.on_lane(&client, |lane| drop(lane.open.take_if(|open| Arc::ptr_eq(open, &request))));
+        let (items, timeout) = (std::mem::take(&mut *request.items.lock()), *request.timeout.lock());
+        tokio::select! {
+            biased;
+            () = request.answer.closed() => {}
+            answer = ask(Client { is_bulk: false, timeout, ..client.clone() }, items) => {
+                let spacing = SPACING_MAX.min(leaves_at.elapsed() / REQUESTS_PER_ROUND_TRIP);
+                self.on_lane(&client, |lane| lane.spacing = spacing);
+                request.answer.send_replace(Some(answer.map(Arc::new)));
+            }
+        }
+    }
+
+    fn on_lane(&self, client: &Client, change: impl FnOnce(&mut Lane<Q, A>)) {
+        change(self.0.lock().get_mut(&client.only).expect("its first call has made it"));
+    }
+}
