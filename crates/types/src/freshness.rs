@@ -124,6 +124,10 @@ impl FreshnessProof {
             return Err(ProofError::UnknownEpoch { epoch });
         }
         let (signers, height) = (epochs.signers(epoch)?, newest.height);
+        let own = newest.next_epoch.as_ref().map_or(newest.generation, |next| next.generation);
+        if own.is_some_and(|own| own != self.attestations.generation) {
+            return Err(ProofError::OtherGenerationAttested);
+        }
         self.check(nonce, epochs, &signers)?;
         let found = self.attestations.signed.iter().filter(|(_, one)| one.is_covered_by(height)).count();
         match signers.quorum() {

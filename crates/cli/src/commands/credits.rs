@@ -1,7 +1,8 @@
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
+use std::time::Duration;
 
 use serde_json::{Value, json};
-use switchyard_client::{Bookmark, Cause, Client, Error, FinalBlock, Holder, Movement, Proofs};
+use switchyard_client::{Bookmark, Cause, Client, Error, FinalBlock, Holder, Movement, Proofs, Stopwatch};
 use switchyard_types::*;
 
 use crate::failure::Failure;
@@ -14,6 +15,11 @@ use crate::user::table::{Table, Untrusted};
 use crate::user::values::show_time;
 
 const COLUMNS: [&str; 9] = ["time", "height", "index", "id", "from", "to", "amount", "reference", "block"];
+/// Credits that have waited longer for the reader of the output get a new proof that their blocks stand.
+const PRINT_DELAY_MAX: Duration = Duration::from_millis(500);
+
+/// The next block to print, and the one before it.
+type Place = (Height, Option<Bookmark>);
 
 /// Follow incoming payments from a height, as CSV. Whole blocks are checked, so none can be left out
 #[derive(clap::Args)]
@@ -50,39 +56,52 @@ async fn follow(args: Args, json: bool) -> Result<(), Failure> {
         Holder::Account(account) => client.account(account, None).await.map(drop)?,
     }
     let mut payees = Payees { client: &client, holder, members: HashMap::new() };
-    let mut follower = match args.last_block.clone() {
-        Some(last_block) => client.resume(args.from_height, last_block),
-        None => client.follow(args.from_height),
+    let follow_from = |(next_height, last_block): &Place| match last_block.clone() {
+        Some(last_block) => client.resume(*next_height, last_block),
+        None => client.follow(*next_height),
     };
+    let start = (args.from_height.max(Height(1)), args.last_block.clone());
+    let (mut follower, mut printed) = (follow_from(&start), start.clone());
+    let (mut run, mut proved_at) = (VecDeque::new(), Stopwatch::start());
     let (mut gathered, mut separators) = (Spool::new(), std::iter::once("").chain(std::iter::repeat(",")));
     if !json {
         print(&Table::new(&COLUMNS).into_text())?;
     }
-    while args.until_height.is_none_or(|last| follower.next_height() <= last) {
+    while args.until_height.is_none_or(|last| printed.0 <= last) {
         // Nothing that was gathered is printed beside an error.
-        let (next_height, last_block) = match json && args.until_height.is_some() {
-            true => (args.from_height, args.last_block.clone()),
-            false => (follower.next_height(), follower.last_block()),
-        };
+        let (next_height, last_block) = if json && args.until_height.is_some() { &start } else { &printed };
         let resumable = |error: Error| match error {
             Error::GivenUp { .. } => Failure::from(error),
-            _ => Failure::from(error).with("next_height", next_height).with("last_block", &last_block),
+            _ => Failure::from(error).with("next_height", next_height).with("last_block", last_block),
         };
-        let FinalBlock { block: Block { header, entries }, .. } = follower.next().await.map_err(resumable)?;
-        let block = follower.last_block().expect("it has just read one").to_string();
+        let Some((FinalBlock { block: Block { header, entries }, .. }, bookmark)) = run.pop_front() else {
+            (run, proved_at) = (follower.next_blocks().await.map_err(resumable)?.into(), Stopwatch::start());
+            continue;
+        };
         let movements = entries.iter().flat_map(|entry| Movement::all_in(entry, &header));
         let known = payees.members.len();
         let credits =
             payees.keep_credits(movements.filter(|movement| movement.outcome.is_success()).collect());
         let credits = credits.await;
-        // Looking up payees may outlast a recovery, which may have undone their accounts too.
-        if credits
-            .as_ref()
-            .map_or_else(|error| error.is_refusal(Cause::NotFound), |_| payees.members.len() > known)
-        {
-            follower.confirm(&header).await.map_err(resumable)?;
+        // Looking up payees may outlast a recovery, which may have undone their accounts too. So may a full pipe.
+        let may_be_undone = match &credits {
+            Ok(credits) => {
+                payees.members.len() > known || !credits.is_empty() && proved_at.elapsed() > PRINT_DELAY_MAX
+            }
+            Err(error) => error.is_refusal(Cause::NotFound),
+        };
+        if may_be_undone {
+            match follower.confirm(run.back().map_or(&header, |(last, _)| &last.block.header)).await {
+                // A new follower fails in turn if a block that was printed is among those given up.
+                Err(Error::GivenUp { .. }) => {
+                    (follower, run) = (follow_from(&printed), VecDeque::new());
+                    continue;
+                }
+                confirmed => proved_at = confirmed.map(|()| Stopwatch::start()).map_err(resumable)?,
+            }
         }
-        let credits = credits.map_err(resumable)?;
+        let (credits, block) = (credits.map_err(resumable)?, bookmark.to_string());
+        printed = (header.height.next(), Some(bookmark));
         let objects = credits.iter().map(|credit| as_json(credit, &block));
         match (json, args.until_height) {
             (false, _) => print(&as_csv(&credits, &block))?,
@@ -99,12 +118,7 @@ async fn follow(args: Args, json: bool) -> Result<(), Failure> {
     print_with(|out| {
         write!(out, r#"{{"credits":["#)?;
         gathered.copy_to(out)?;
-        writeln!(
-            out,
-            r#"],"last_block":{},"next_height":{}}}"#,
-            json!(follower.last_block()),
-            follower.next_height()
-        )
+        writeln!(out, r#"],"last_block":{},"next_height":{}}}"#, json!(printed.1), printed.0)
     })
 }
 

@@ -1,6 +1,6 @@
 //! Seven validators over one real ledger, each of which misbehaves as it is told to.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -42,12 +42,16 @@ pub enum Conduct {
     Impostor,
     /// Sits before the validator, and changes its signed answers to `expired`.
     Tampers,
-    /// Serves its chain, and cannot say that no recovery has given that up.
+    /// Serves its chain, and attests nothing.
     Unsure,
     /// Takes a second over each read.
     Slow,
-    /// Takes a second to say that its chain stands, and does all else at once.
-    AttestsLate,
+    /// Takes three seconds to prove that its chain stands, and does all else at once.
+    ProvesLate,
+    /// Answers every request for a proof of freshness with the first that it has gathered.
+    RepeatsProof,
+    /// Does all that its peers ask, and is out of the client's reach.
+    Distant,
     /// Streams a true block every 0.4 s.
     Drips,
     /// Has pruned this block, and holds the others.
@@ -68,8 +72,6 @@ pub enum Conduct {
     KnowsOtherUse,
     /// Has heard of no recovery, and its chain has other balances.
     MissedRecovery,
-    /// Has been given a decision to recover, and so does not promise to seal none.
-    Deciding,
 }
 
 pub struct Fake {
@@ -79,6 +81,8 @@ pub struct Fake {
     submissions: Mutex<usize>,
     reads: Mutex<usize>,
     always_attests: Mutex<bool>,
+    first_nonce: OnceLock<Nonce>,
+    all: Arc<OnceLock<Vec<Weak<Fake>>>>,
 }
 
 pub struct Fakes {
@@ -96,6 +100,7 @@ impl Fakes {
     pub fn on(chain: Chain, conducts: &[Conduct]) -> Self {
         let chain = Arc::new(Mutex::new(chain));
         let (mut validators, mut addresses) = (Vec::new(), Vec::new());
+        let all = Arc::new(OnceLock::new());
         for place in 0..VALIDATORS {
             let conduct = Mutex::new(conducts.get(place).copied().unwrap_or(Conduct::Honest));
             let fake = Arc::new(Fake {
@@ -105,6 +110,8 @@ impl Fakes {
                 submissions: Mutex::new(0),
                 reads: Mutex::new(0),
                 always_attests: Mutex::new(false),
+                first_nonce: OnceLock::new(),
+                all: all.clone(),
             });
             let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap().with_nodelay(Some(true));
             let api = incoming.local_addr().unwrap().to_string();
@@ -113,6 +120,7 @@ impl Fakes {
             addresses.push(Addresses { peer: String::new(), api, http: String::new() });
             validators.push(fake);
         }
+        all.get_or_init(|| validators.iter().map(Arc::downgrade).collect());
         let network = Network::new(chain.lock().genesis.clone(), addresses);
         Self { client: Client::new(network, Options::default()).unwrap(), chain, validators }
     }
@@ -159,7 +167,7 @@ impl Fake {
             | Conduct::FallsSilent
             | Conduct::Murmurs
             | Conduct::Babbles => return None,
-            Conduct::Down => return Some(Err(Status::unavailable("down"))),
+            Conduct::Down | Conduct::Distant => return Some(Err(Status::unavailable("down"))),
             Conduct::Refuses(cause) => Err(cause),
             Conduct::KnowsOtherUse => Err(Cause::Conflict),
             Conduct::Impostor | Conduct::Tampers => Err(Cause::Expired),
@@ -187,12 +195,50 @@ impl Fake {
         Some(Ok(Answers { finalities, answers, pulse: false }))
     }
 
+    /// The recovery that it knows of.
+    fn recovery(&self) -> Option<Handoff> {
+        self.chain.lock().recovery.clone().filter(|_| *self.conduct.lock() != Conduct::MissedRecovery)
+    }
+
+    fn generation(&self) -> Generation {
+        let begun = self.recovery().and_then(|recovery| recovery.generation_begun());
+        begun.unwrap_or_else(|| Generation::first(&self.chain.lock().genesis.id()))
+    }
+
+    fn attest(&self, root: Digest) -> Option<(ValidatorId, Attestation)> {
+        let (conduct, generation) = ({ *self.conduct.lock() }, self.generation());
+        let must_attest = self.recovery().is_some() || *self.always_attests.lock();
+        let chain = self.chain.lock();
+        let sealed = match conduct {
+            Conduct::Down | Conduct::Frozen | Conduct::Unsure if !must_attest => return None,
+            Conduct::Replays => Height(1),
+            _ => Height(chain.blocks.len() as u64),
+        };
+        let key = TEST.key(TestKey::Validator(self.id));
+        Some((self.id, Attestation::sign(&chain.genesis.id(), &key, root, generation, Some(sealed))))
+    }
+
+    /// An encoded proof with all the attestations of its own generation. It passes them on even if they are too few.
+    fn gather(&self, nonce: &[u8]) -> Bytes {
+        let Ok(mut nonce) = nonce.try_into().map(Nonce) else { return Bytes::new() };
+        if *self.conduct.lock() == Conduct::RepeatsProof {
+            nonce = *self.first_nonce.get_or_init(|| nonce);
+        }
+        let (root, generation) = (nonce.leaf(), self.generation());
+        let peers = self.all.get().unwrap().iter().filter_map(Weak::upgrade);
+        let signed = peers
+            .filter(|peer| peer.generation() == generation)
+            .filter_map(|peer| peer.attest(root))
+            .collect();
+        bytes(&FreshnessProof { path: Vec::new(), attestations: Attestations { root, generation, signed } })
+    }
+
     async fn admit_read(&self) -> Result<Conduct, Status> {
         *self.reads.lock() += 1;
         let conduct = *self.conduct.lock();
         match conduct {
             Conduct::Frozen | Conduct::Babbles => std::future::pending().await,
-            Conduct::Down => Err(Status::unavailable("down")),
+            Conduct::Down | Conduct::Distant => Err(Status::unavailable("down")),
             Conduct::Refuses(cause) => Err(Refusal::new(cause, 0, "so I say").into()),
             Conduct::Slow => tokio::time::sleep(Duration::from_secs(1)).map(|()| Ok(conduct)).await,
             _ => Ok(conduct),
@@ -264,14 +310,36 @@ impl Validator for Service {
         Ok(Response::new(stream::select(pulses, answers).boxed()))
     }
 
+    async fn get_freshness(&self, request: Request<FreshnessRequest>) -> Reply<FreshnessReply> {
+        let (conduct, has_recovered) = ({ *self.0.conduct.lock() }, self.0.recovery().is_some());
+        if conduct == Conduct::ProvesLate {
+            tokio::time::sleep(Duration::from_secs(3)).await;
+        }
+        // One that refuses a payment, or has pruned a block, still knows its chain.
+        let only_refuses =
+            matches!(conduct, Conduct::Refuses(cause) if ![Cause::Busy, Cause::Behind].contains(&cause));
+        if !(only_refuses || has_recovered || *self.0.always_attests.lock()) {
+            self.0.admit_read().await?;
+        }
+        let (proof, epoch) = (self.0.gather(&request.get_ref().nonce), 1 + u64::from(has_recovered));
+        Ok(Response::new(FreshnessReply { proof, epoch }))
+    }
+
     /// Gives proofs for the latest state only.
     async fn get_accounts(&self, request: Request<AccountsRequest>) -> Reply<AccountsReply> {
         let (conduct, request) = (self.0.admit_read().await?, request.into_inner());
-        let chain = self.0.chain.lock();
+        let (freshness, chain) = (self.0.gather(&request.nonce), self.0.chain.lock());
         let latest = if conduct == Conduct::Replays { 1 } else { chain.blocks.len() as u64 };
         let height = request.height.unwrap_or(latest);
         let state = |account: &u32| {
             let reading = chain.ledger.read(AccountId(*account), Some(Height(height))).unwrap();
+            if reading.account.is_none() {
+                return AccountState {
+                    missing: true,
+                    proof: bytes(&reading.proof),
+                    ..AccountState::default()
+                };
+            }
             let Account { member, key, balance, frozen } = reading.account.unwrap();
             let balance = balance + u64::from(matches!(conduct, Conduct::Alters | Conduct::MissedRecovery));
             AccountState {
@@ -288,6 +356,7 @@ impl Validator for Service {
             height,
             accounts: request.accounts.iter().map(state).collect(),
             finality,
+            freshness,
         }))
     }
 
@@ -345,7 +414,8 @@ impl Validator for Service {
         } else {
             self.0.id
         }));
-        let witness = Witness { network: &network, validator: self.0.id.0, epoch: 1, key: &key };
+        let generation = self.0.generation().0;
+        let witness = Witness { network: &network, validator: self.0.id.0, epoch: 1, generation, key: &key };
         let mut testimony = witness.testify(self, request).await?;
         if conduct == Conduct::Tampers {
             testimony.answer =
@@ -390,32 +460,17 @@ impl Validator for Service {
     }
 
     async fn get_handoffs(&self, request: Request<HandoffsRequest>) -> Reply<HandoffsReply> {
-        let has_missed = *self.0.conduct.lock() == Conduct::MissedRecovery;
-        if let Some(recovery) = self.0.chain.lock().recovery.as_ref().filter(|_| !has_missed) {
+        if let Some(recovery) = &self.0.recovery() {
             return Ok(Response::new(HandoffsReply {
                 handoffs: Vec::from_iter((request.get_ref().known_epoch < 2).then(|| bytes(recovery))),
                 epoch: 2,
                 height: 1,
-                newest_recovery: bytes(&recovery.header.hash()),
                 ..HandoffsReply::default()
             }));
         }
-        if *self.0.conduct.lock() == Conduct::AttestsLate {
-            tokio::time::sleep(Duration::from_secs(1)).await;
-        }
-        // One that has pruned a receipt still knows its chain.
-        let has_pruned = matches!(*self.0.conduct.lock(), Conduct::Refuses(Cause::Used | Cause::Pruned));
-        let attests = has_pruned || *self.0.always_attests.lock();
-        let unconfirmed = !attests && self.0.admit_read().await? == Conduct::Unsure;
+        self.0.admit_read().await?;
         let height = self.0.chain.lock().blocks.len() as u64;
-        let promises = request.get_ref().asks_promise && *self.0.conduct.lock() != Conduct::Deciding;
-        Ok(Response::new(HandoffsReply {
-            epoch: 1,
-            height,
-            unconfirmed,
-            promises,
-            ..HandoffsReply::default()
-        }))
+        Ok(Response::new(HandoffsReply { epoch: 1, height, ..HandoffsReply::default() }))
     }
 
     async fn get_height_at(&self, request: Request<HeightAtRequest>) -> Reply<HeightAtReply> {

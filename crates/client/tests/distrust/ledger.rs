@@ -20,7 +20,6 @@ pub struct Chain {
     pub blocks: Vec<(Finality, Block)>,
     epoch: Epoch,
     anchor: Anchor,
-    /// It gives up every block.
     pub recovery: Option<Handoff>,
 }
 
@@ -87,7 +86,12 @@ impl Chain {
     }
 
     pub fn give_up_all(&mut self) {
-        let (number, first) = (EpochNumber(2), self.blocks[0].1.header.clone());
+        self.give_up_from(Height(1));
+    }
+
+    /// By a recovery that knows of no other.
+    pub fn give_up_from(&mut self, height: Height) {
+        let (number, first) = (EpochNumber(2), self.blocks[height.0 as usize - 1].1.header.clone());
         let mut next = EpochConfig { number, ..self.epoch.config.clone() };
         next.follow_by(&self.epoch.config, &first.parent, Some(Recovery::default()));
         let next_epoch = Some(next.into());

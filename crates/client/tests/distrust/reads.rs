@@ -180,3 +180,19 @@ async fn a_false_stream_does_not_end_a_follower_of_an_idle_network() {
     let mut follower = net.client.with_timeout(Duration::from_secs(2)).follow(Height(1));
     assert!(tokio::time::timeout(Duration::from_secs(3), follower.next()).await.is_err());
 }
+
+#[tokio::test]
+async fn concurrent_reads_share_a_request_and_a_missing_account_fails_only_its_own() {
+    let net = three_blocks(&[]);
+    let client = net.client.only(ValidatorId(0));
+    let accounts = || (0..=TEST.accounts).cycle().take(200);
+    let reads =
+        futures_util::future::join_all(accounts().map(|id| client.account(AccountId(id), None))).await;
+    for (id, read) in accounts().zip(reads) {
+        match id < TEST.accounts {
+            true => assert_eq!(read.unwrap().1.balance, net.chain.lock().balance(id)),
+            false => assert!(read.unwrap_err().is_refusal(Cause::NotFound)),
+        }
+    }
+    assert_eq!(net.reads_max(), 1);
+}

@@ -46,18 +46,14 @@ async fn a_running_follower_asks_again_about_blocks_made_since_it_began() {
     }
     follower.next().await.unwrap();
     cast_doubt(&net);
-    tokio::time::sleep(Duration::from_millis(1_100)).await;
     assert!(matches!(follower.next().await, Err(Error::Unavailable { .. })));
 }
 
-/// The liars and those that miss the recovery promise that there will be none. The rest have been given the decision.
 #[tokio::test(start_paused = true)]
 async fn a_running_follower_hands_out_no_block_that_was_just_undone() {
     tick_while_idle();
-    let net = three_blocks(&[Deciding; VALIDATORS - 2 * LIARS_MAX]);
+    let net = three_blocks(&[]);
     let mut follower = net.hasty().follow(Height(1));
-    // The witnesses must be asked after it began, and this clock stands still during work.
-    tokio::time::sleep(Duration::from_millis(1)).await;
     follower.next().await.unwrap();
     net.chain.lock().give_up_all();
     assert!(follower.next().await.is_err(), "it hands out a block that was undone");
@@ -65,42 +61,73 @@ async fn a_running_follower_hands_out_no_block_that_was_just_undone() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn liars_that_promise_nothing_do_not_cost_a_follower_a_question_for_each_block() {
+async fn one_validator_within_reach_is_enough_although_it_is_far_away() {
     tick_while_idle();
-    let net = three_blocks(&[Deciding; LIARS_MAX]);
-    let mut follower = net.client.follow(Height(1));
-    tokio::time::sleep(Duration::from_millis(1)).await;
-    let (began, _) = (std::time::Instant::now(), follower.next().await.unwrap());
-    cast_doubt(&net);
-    let next = tokio::time::timeout(Duration::from_millis(500), follower.next()).await;
-    // The word also ages by the wall clock, which a test cannot stop.
-    assert!(matches!(next, Ok(Ok(_))) || began.elapsed() >= Duration::from_secs(1));
+    let mut conducts = [Distant; VALIDATORS];
+    conducts[3] = ProvesLate;
+    let client = three_blocks(&conducts).client.with_timeout(Duration::from_secs(5));
+    client.block(Height(1)).await.unwrap();
+    assert_eq!(client.account(AccountId(0), None).await.unwrap().0, Height(3));
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_witness_that_is_needed_is_heard_although_it_is_far_away() {
+async fn one_slow_proof_serves_a_whole_run_of_blocks() {
     tick_while_idle();
-    let net = three_blocks(&[AttestsLate, Down, Down]);
-    net.client.with_timeout(Duration::from_secs(5)).block(Height(1)).await.unwrap();
-}
-
-#[tokio::test(start_paused = true)]
-async fn one_slow_answer_of_the_witnesses_serves_many_blocks() {
-    tick_while_idle();
-    let net = three_blocks(&[AttestsLate; VALIDATORS]);
+    let net = three_blocks(&[ProvesLate; VALIDATORS]);
     let mut follower = net.client.follow(Height(1));
-    tokio::time::sleep(Duration::from_millis(1)).await;
-    let (began, _) = (std::time::Instant::now(), follower.next().await.unwrap());
-    tokio::time::sleep(Duration::from_millis(100)).await;
-    let next = tokio::time::timeout(Duration::from_millis(900), follower.next()).await;
-    // The word also ages by the wall clock, which a test cannot stop.
-    assert!(matches!(next, Ok(Ok(_))) || began.elapsed() >= Duration::from_secs(2));
+    let run = follower.next_blocks().await.unwrap();
+    assert_eq!(run.iter().map(|(read, _)| read.block.header.height.0).collect::<Vec<_>>(), [1, 2, 3]);
+    assert_eq!(follower.next_height(), Height(4));
+    let mut resumed = net.client.resume(Height(2), run[0].1.clone());
+    assert_eq!(resumed.next().await.unwrap().hash, run[1].0.hash);
 }
 
 #[tokio::test]
-async fn a_validator_that_promises_nothing_is_still_a_witness() {
-    let net = three_blocks(&[Deciding, Down, Down]);
-    net.client.block(Height(1)).await.unwrap();
+async fn a_client_that_asks_one_validator_takes_no_earlier_proof_from_it() {
+    let net = three_blocks(&[RepeatsProof]);
+    let client = net.hasty().only(ValidatorId(0));
+    client.block(Height(1)).await.unwrap();
+    assert!(matches!(client.block(Height(1)).await, Err(Error::Unavailable { .. })));
+    assert!(matches!(client.account(AccountId(0), None).await, Err(Error::Wrong { .. })));
+}
+
+#[tokio::test]
+async fn a_true_proof_of_freshness_makes_no_refusal_true() {
+    let mut conducts = [Distant; VALIDATORS];
+    conducts[..LIARS_MAX].fill(SettlesAndRefuses(Cause::Expired));
+    let net = three_blocks(&conducts);
+    let end = net.hasty().submit(&net.payment(5, None), None).await;
+    assert!(matches!(end, Err(Error::Unknown { .. })), "{end:?}");
+    assert!(net.client.latest_header().await.unwrap().height > Height(3), "the liars have true proofs");
+}
+
+#[tokio::test]
+async fn the_liars_and_one_that_has_missed_a_recovery_refuse_nothing() {
+    for refusal in [Cause::Expired, Cause::Conflict] {
+        let mut conducts = [Down; VALIDATORS];
+        conducts[..=LIARS_MAX].fill(Refuses(refusal));
+        let net = three_blocks(&conducts);
+        let end = net.hasty().submit(&net.payment(5, None), None).await;
+        assert!(matches!(end, Err(Error::Unknown { .. })), "{end:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_live_quorum_chooses_between_two_unrelated_recoveries() {
+    let net = three_blocks(&[]);
+    let generation = async || {
+        net.hasty().knows_last_recovery(ValidatorId(0)).await.ok();
+        net.client.epochs().generation()
+    };
+    net.chain.lock().give_up_all();
+    let first = generation().await;
+    net.chain.lock().give_up_from(Height(2));
+    (2 * LIARS_MAX..VALIDATORS).for_each(|validator| net.set(validator, MissedRecovery));
+    assert_eq!(generation().await, first);
+    net.set(VALIDATORS - 1, Honest);
+    let second = generation().await;
+    assert_eq!(Some(second), net.chain.lock().recovery.as_ref().unwrap().generation_begun());
+    assert_ne!(first, second);
 }
 
 /// To a client whose clock is slow, a block that was given up looks new.
@@ -136,7 +163,6 @@ async fn a_follower_that_has_waited_learns_that_its_last_block_was_given_up() {
     let header = follower.next().await.unwrap().block.header;
     follower.confirm(&header).await.unwrap();
     net.chain.lock().give_up_all();
-    tokio::time::sleep(Duration::from_millis(1_100)).await;
     assert!(matches!(follower.confirm(&header).await, Err(Error::GivenUp { kept_height: Height(0), .. })));
 }
 

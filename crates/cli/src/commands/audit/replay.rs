@@ -31,7 +31,10 @@ pub async fn replay(
     }
     let span = Span { from_height: from.0, until_height: Some(until.0), in_pieces: true, ..Span::default() };
     let mut api = client.api(source).expect("it is of this network");
-    let mut commits = served(client, source, api.follow_commits(span)).await?.into_inner();
+    // An audit without a quorum still checks what there is, and does not call that valid.
+    let mut commits = served(client, source, api.follow_commits(switchyard_api::checked_by_client(span)))
+        .await?
+        .into_inner();
     let (network, threads) = (*client.network_id(), switchyard_harness::cores());
     let (mut checks, mut stop, began, mut shown) = (VecDeque::new(), None, Instant::now(), Instant::now());
     while auditor.newest().height < until {

@@ -194,29 +194,14 @@ fn a_validator_that_remembers_a_crash_epoch_seals_only_a_decision_that_says_it_g
     assert_eq!(core.weigh_decision(&decision), Ok(()));
 }
 
-/// The process may be paused between its last event and the status.
-#[test]
-fn a_status_confirms_the_chain_by_its_own_time() {
-    let mut core = survivor();
-    hear_attestation(&mut core, PEERS[0], true);
-    let is_confirmed_after = |pause| core.status(core.now + ms(pause), None).chain_confirmed;
-    assert_eq!([0, 5000].map(is_confirmed_after), [true, false]);
-}
-
 #[test]
 fn a_validator_that_remembers_nothing_bears_out_no_chain_and_follows_no_lone_peer() {
     let mut core = survivor();
-    hear_attestation(&mut core, PEERS[0], false);
-    assert!(!core.is_chain_confirmed(core.now));
-    hear_attestation(&mut core, PEERS[1], true);
-    assert!(core.is_chain_confirmed(core.now));
-
-    let mut core = survivor();
     core.follow("its disk is empty".into());
     hear_attestation(&mut core, PEERS[0], true);
-    assert!(!core.attests() && !core.is_chain_confirmed(core.now) && !core.is_guided_by(PEERS[0]));
+    assert!(!core.attests() && core.attest(Digest::ZERO).is_none() && !core.is_guided_by(PEERS[0]));
     hear_attestation(&mut core, PEERS[1], true);
-    assert!(core.is_chain_confirmed(core.now) && core.is_guided_by(PEERS[0]));
+    assert!(core.is_guided_by(PEERS[0]));
 }
 
 #[test]
@@ -229,7 +214,7 @@ fn a_validator_that_remembers_nothing_copies_a_lone_peer_only_for_a_decision_tha
     core.on_summons(Digest::ZERO);
     assert!(!core.is_guided_by(PEERS[0]));
     core.on_summons(core.recovery.id);
-    assert!(core.is_guided_by(PEERS[0]) && !core.is_chain_confirmed(core.now));
+    assert!(core.is_guided_by(PEERS[0]) && core.attest(Digest::ZERO).is_none());
 }
 
 /// A known issue. One peer has missed the recovery. Another has sealed it, and lies. The third is away.

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use switchyard_api::movements_request::Holder;
 use switchyard_api::validator_client::ValidatorClient;
 use switchyard_api::*;
+use switchyard_engine::ReadVerdict;
 use switchyard_types::*;
 use tokio_stream::StreamExt;
 use tonic::Status;
@@ -31,7 +32,7 @@ async fn a_latest_read_waits_for_the_height_that_the_engine_names_and_is_proved(
     let token = validator.next_read().await;
     let payment = batch(&[validator.chain.pay(1, 2, 5)]);
     validator.commit(vec![vec![payment]]).await;
-    validator.gateway.read_settled(token, Some(Height(1)));
+    validator.gateway.read_settled(token, fresh_at(Height(1)));
 
     let reply = read.await.unwrap().unwrap().into_inner();
 
@@ -52,8 +53,8 @@ async fn a_read_does_not_share_a_question_that_was_asked_before_it_arrived() {
     let first_token = validator.next_read().await;
     let second = read(validator.api());
     let second_token = validator.next_read().await;
-    validator.gateway.read_settled(first_token, Some(Height(0)));
-    validator.gateway.read_settled(second_token, None);
+    validator.gateway.read_settled(first_token, fresh_at(Height(0)));
+    validator.gateway.read_settled(second_token, ReadVerdict::Behind);
     assert_eq!(first.await.unwrap().unwrap().get_ref().accounts[0].balance, 1_000_000);
     assert_eq!(cause(second.await.unwrap()), Cause::Behind);
 }
@@ -169,7 +170,7 @@ async fn a_validator_that_is_behind_does_not_say_that_there_is_no_receipt() {
     let (request, mut api) = (by_id(&validator.chain.pay(1, 2, 5)), validator.api());
     let read = tokio::spawn(async move { api.get_receipt(request).await });
     let token = validator.next_read().await;
-    validator.gateway.read_settled(token, None);
+    validator.gateway.read_settled(token, ReadVerdict::Behind);
     assert_eq!(cause(read.await.unwrap()), Cause::Behind);
 }
 
@@ -182,7 +183,7 @@ async fn a_missing_receipt_is_refused_at_a_height_that_the_search_was_sure_to_co
     // Such a block may as well come between the search and the answer, and hold the payment.
     let other = batch(&[validator.chain.pay(3, 4, 5)]);
     validator.commit(vec![vec![other]]).await;
-    validator.gateway.read_settled(token, Some(Height(0)));
+    validator.gateway.read_settled(token, fresh_at(Height(0)));
     let refusal = Refusal::from_status(&read.await.unwrap().unwrap_err()).unwrap();
     assert_eq!((refusal.cause(), refusal.height), (Cause::NotFound, 0));
 }
@@ -373,7 +374,7 @@ async fn the_submission_that_closes_a_period_shows_the_askers_clock_and_not_the_
     let (mut api, request) = (validator.api(), HeightAtRequest { time_us: end.0, close: true });
     tokio::spawn(async move { api.get_height_at(request).await });
     let token = validator.next_read().await;
-    validator.gateway.read_settled(token, Some(Height(0)));
+    validator.gateway.read_settled(token, fresh_at(Height(0)));
     let batch = validator.next_batch().await;
     assert_eq!(batch.submissions().next().unwrap().0.content.id.time(), end);
 }

@@ -170,7 +170,7 @@ async fn a_new_key_that_is_only_proposed_gets_nobody_refused() {
         tokio::select! {
             answers = stream.answers(1) => panic!("the account's key got {answers:?}"),
             input = validator.inputs.recv() => match input.unwrap() {
-                Input::Read { token } => validator.gateway.read_settled(token, Some(Height(0))),
+                Input::Read { token } => validator.gateway.read_settled(token, fresh_at(Height(0))),
                 Input::Submit(taken) => break assert_eq!(taken.id(), batch(&[payment]).id()),
                 other => panic!("the gateway sent {other:?}"),
             }
@@ -195,7 +195,7 @@ async fn a_key_or_an_account_that_is_only_proposed_gets_no_payment_ordered() {
     for (payment, cause) in [(stranger, Cause::UnknownPayer), (rekeyed, Cause::Unauthorised)] {
         stream.send(&[payment]);
         let token = validator.next_read().await;
-        validator.gateway.read_settled(token, Some(Height(0)));
+        validator.gateway.read_settled(token, fresh_at(Height(0)));
         assert_eq!(stream.answers(1).await, [Err(cause)]);
     }
 }
@@ -209,7 +209,7 @@ async fn a_lagging_validator_takes_a_payment_from_an_account_that_another_has_se
     let token = validator.next_read().await;
     let opening = validator.chain.order(MemberOrder::OpenAccount { key: payment.key });
     validator.commit(vec![vec![batch(&[opening])]]).await;
-    validator.gateway.read_settled(token, Some(Height(1)));
+    validator.gateway.read_settled(token, fresh_at(Height(1)));
     let answers = validator.run(stream.answers(1)).await;
     stream.assert_proves(&validator.chain, &answers[0], &payment);
 }
@@ -230,7 +230,7 @@ async fn a_payment_that_looked_like_junk_keeps_its_place_on_its_stream() {
     let token = validator.next_read().await;
     stream.send(&payments[3..]);
     validator.commit(vec![vec![first.into_inner(), batch(&[opening])]]).await;
-    validator.gateway.read_settled(token, Some(Height(1)));
+    validator.gateway.read_settled(token, fresh_at(Height(1)));
     assert_in_order(&validator.run(stream.answers(4)).await);
 }
 

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use switchyard_api::*;
-use switchyard_engine::{Input, Room};
+use switchyard_engine::{Input, ReadQuestion, ReadVerdict, Room};
 use switchyard_gateway::{Config, Gateway, Health, Sources, StartError, Tls};
 use switchyard_replica::{Disks, Memory, MemoryDisk};
 use switchyard_types::*;
@@ -22,7 +22,7 @@ use crate::chain::Chain;
 
 pub struct Validator {
     pub chain: Chain,
-    pub gateway: Gateway,
+    pub gateway: Arc<Gateway>,
     pub address: SocketAddr,
     pub inputs: mpsc::UnboundedReceiver<Input>,
     is_unconfirmed: Arc<AtomicBool>,
@@ -31,12 +31,21 @@ pub struct Validator {
 pub const CONNECTIONS_BYTES: usize = 12 << 20;
 pub const ROOM: Room = Room { bytes: 64 << 20, window_bytes: 64 << 20, line_bytes: usize::MAX };
 
+/// The gateway leaves it to the engine to check signatures.
+pub fn unsigned(root: Digest) -> Arc<Attestations> {
+    Arc::new(Attestations { root, generation: Generation(Digest::ZERO), signed: Vec::new() })
+}
+
+pub fn fresh_at(height: Height) -> ReadVerdict {
+    ReadVerdict::Fresh(height, unsigned(Digest::ZERO))
+}
+
 impl Validator {
     pub fn new() -> Self {
         Self::start("127.0.0.1:0", None).unwrap()
     }
 
-    /// It hears no peer, so each read waits and is then refused.
+    /// Nobody but the test answers its questions on whether its chain stands.
     pub fn unconfirmed() -> Self {
         let validator = Self::new();
         validator.is_unconfirmed.store(true, Relaxed);
@@ -62,19 +71,30 @@ impl Validator {
             sockets_max: usize::MAX,
         };
         let is_unconfirmed = Arc::new(AtomicBool::new(false));
-        let unconfirmed = is_unconfirmed.clone();
+        let (unconfirmed, (standing, mut questions)) = (is_unconfirmed.clone(), mpsc::unbounded_channel());
         let sources = Sources {
             genesis: chain.genesis.clone(),
             key: SecretKey::from_seed(&[7; 32]),
             reader: chain.replica.reader.clone(),
             memory: Memory::open(&Disks::memory(&MemoryDisk::new(), &MemoryDisk::new()), &chain.genesis)
                 .into(),
-            engine: Box::new(move |input| drop(engine.send(input))),
+            engine: Box::new(move |input| match input {
+                Input::Read(question) if !question.wants_latest && !unconfirmed.load(Relaxed) => {
+                    _ = standing.send(question)
+                }
+                input => drop(engine.send(input)),
+            }),
             status: Box::new(|| None),
-            health: Box::new(move || Health { unconfirmed: unconfirmed.load(Relaxed), ..Health::default() }),
+            health: Box::new(Health::default),
             observe: Box::new(|_, _| {}),
         };
-        let gateway = Gateway::start(listener, config, sources)?;
+        let gateway = Arc::new(Gateway::start(listener, config, sources)?);
+        let running = Arc::downgrade(&gateway);
+        tokio::spawn(async move {
+            while let Some((question, gateway)) = questions.recv().await.zip(running.upgrade()) {
+                gateway.read_settled(question.token, ReadVerdict::Stands(unsigned(question.root)));
+            }
+        });
         gateway.set_intake(Ok(ROOM));
         Ok(Self { chain, gateway, address, inputs, is_unconfirmed })
     }
@@ -101,7 +121,7 @@ impl Validator {
 
     pub async fn next_read(&mut self) -> u64 {
         match self.inputs.recv().await {
-            Some(Input::Read { token }) => token,
+            Some(Input::Read(ReadQuestion { token, .. })) => token,
             other => panic!("expected a read, not {other:?}"),
         }
     }
@@ -125,8 +145,8 @@ impl Validator {
                     self.gateway.committed(self.chain.commit(vec![vec![batch.into_inner()]]));
                     self.gateway.set_intake(Ok(ROOM));
                 }
-                Some(Input::Read { token }) => {
-                    self.gateway.read_settled(token, Some(self.chain.tip().height))
+                Some(Input::Read(ReadQuestion { token, .. })) => {
+                    self.gateway.read_settled(token, fresh_at(self.chain.tip().height))
                 }
                 other => panic!("the gateway sent {other:?}"),
             }

@@ -34,6 +34,8 @@ pub enum Violation {
     WrongBalance { account: AccountId, height: Height, found: u64, expected: u64 },
     #[error("it answered a latest read from height {answered}, after block {acknowledged} was acknowledged")]
     StaleRead { answered: Height, acknowledged: Height },
+    #[error("a client would refuse its proof that block {height} is the latest: {error}")]
+    BadFreshness { height: Height, error: ProofError },
     #[error("it buffers {bytes} bytes for {owner:?}, over that owner's cap of {cap_bytes}")]
     OverCap { owner: String, bytes: usize, cap_bytes: usize },
     #[error("it sent a frame of {bytes} bytes, which its lane does not carry")]

@@ -43,6 +43,8 @@ pub(super) struct Clients {
     refused: BTreeSet<SubmissionId>,
     reads: u64,
     answers: BTreeMap<Read, Answer>,
+    /// The last read for which a chain was proved only to stand.
+    stood: Option<Read>,
 }
 
 impl Clients {
@@ -58,6 +60,7 @@ impl Clients {
             refused: BTreeSet::new(),
             reads: 0,
             answers: BTreeMap::new(),
+            stood: None,
         }
     }
 }
@@ -193,14 +196,47 @@ impl Cluster {
         Read(token)
     }
 
+    /// Whether `machine` can prove within a second that no recovery has given up its chain. Nothing else may be reading.
+    pub fn proves_standing(&mut self, machine: MachineId) -> bool {
+        self.clients.reads += 1;
+        let read = Read(self.clients.reads);
+        self.give(
+            machine,
+            Input::Read(ReadQuestion { token: read.0, root: read.nonce().leaf(), wants_latest: false }),
+        );
+        self.run_for(Duration::from_secs(1));
+        self.clients.stood == Some(read)
+    }
+
+    fn check_as_client(
+        &mut self,
+        machine: MachineId,
+        read: Read,
+        height: Height,
+        attestations: &Attestations,
+    ) {
+        let (chain, proof) =
+            (&self.witness.chain, FreshnessProof { path: Vec::new(), attestations: attestations.clone() });
+        if let Some(header) = chain.headers().get(height.0 as usize).filter(|_| self.is_honest(machine)) {
+            let checked = proof.check_latest(&read.nonce(), header, chain.epochs());
+            self.enforce(machine, checked.map_err(|error| Violation::BadFreshness { height, error }));
+        }
+    }
+
     pub fn answer(&self, read: Read) -> Option<Answer> {
         self.clients.answers.get(&read).copied()
     }
 
     pub(super) fn settle_reads(&mut self, machine: MachineId, token: u64, verdict: ReadVerdict) {
         let height = match verdict {
-            ReadVerdict::Stands(_) => return,
-            ReadVerdict::Fresh(height, _) => Some(height),
+            ReadVerdict::Stands(_) => {
+                self.clients.stood = Some(Read(token));
+                return;
+            }
+            ReadVerdict::Fresh(height, attestations) => {
+                self.check_as_client(machine, Read(token), height, &attestations);
+                Some(height)
+            }
             ReadVerdict::Behind => None,
         };
         let answer = height.map_or(Answer::Behind, Answer::At);

@@ -289,10 +289,10 @@ fn a_validator_that_says_it_votes_needs_no_rejoin_after_a_restart() {
     });
 }
 
-/// Seven validators, of which a majority is four. The other three must not take themselves for too many to be left out.
+/// Seven validators, of which a majority is four. But two can have missed a recovery, and two more can lie.
 #[test]
-fn a_chain_that_once_ran_raft_is_borne_out_only_by_more_than_a_majority_leaves_out() {
-    for (first, is_confirmed) in [("raft", false), ("hotstuff", true)] {
+fn a_chain_is_proved_to_stand_only_by_a_quorum_of_its_present_epoch() {
+    for first in ["raft", "hotstuff"] {
         run(Setup::new(first, 7), |cluster| {
             cluster.run_for(seconds(1));
             let order = cluster.switch_order("pbft", 2);
@@ -301,12 +301,11 @@ fn a_chain_that_once_ran_raft_is_borne_out_only_by_more_than_a_majority_leaves_o
                 |cluster: &Cluster, machine| cluster.status(machine).unwrap().protocol == "pbft";
             cluster
                 .expect("all switch", SOON, |cluster| (0..7).all(|machine| has_switched(cluster, machine)));
-            (4..7).for_each(|machine| cluster.kill(machine));
-            cluster.run_for(seconds(3));
-            assert!(cluster.status(0).unwrap().chain_confirmed);
-            cluster.kill(3);
-            cluster.run_for(seconds(3));
-            assert_eq!(cluster.status(0).unwrap().chain_confirmed, is_confirmed);
+            cluster.set_load(None);
+            for (machine, is_proved) in [(6, true), (5, true), (4, false), (3, false)] {
+                cluster.kill(machine);
+                assert_eq!(cluster.proves_standing(0), is_proved);
+            }
             (3..7).for_each(|machine| cluster.restart(machine));
             cluster.expect_voting(&cluster.everyone(), SOON);
         });

@@ -1,0 +1,19 @@
+//! Measures a wait by both of this machine's clocks. The steady one stops while the machine sleeps, and the other can be
+//! set back. Both can stop in a paused virtual machine, so a stopwatch may only ever add a check to those that are promised.
+
+use std::time::{Duration, SystemTime};
+
+use tokio::time::Instant;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Stopwatch(Instant, SystemTime);
+
+impl Stopwatch {
+    pub fn start() -> Self {
+        Self(Instant::now(), SystemTime::now())
+    }
+
+    pub fn elapsed(&self) -> Duration {
+        self.0.elapsed().max(self.1.elapsed().unwrap_or_default())
+    }
+}
