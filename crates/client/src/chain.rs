@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
-use switchyard_api::{HandoffsReply, HandoffsRequest};
+use switchyard_api::{Cause, HandoffsReply, HandoffsRequest};
 use switchyard_types::*;
 
 use crate::Network;

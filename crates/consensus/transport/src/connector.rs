@@ -19,7 +19,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use crate::hello::{Greeting, Hello, LinkError, Metered, Refusal, check_key, handshake_bytes, metered};
 use crate::lobby::Lobby;
 use crate::notice::{Noticer, Notices};
-use crate::route::{Resolver, Route, system_resolver};
+use crate::route::{Resolver, Route, Source, system_resolver};
 use crate::twins::Clashes;
 
 const BACKLOG: i32 = 1_024;
@@ -80,6 +80,7 @@ struct Shared {
     process: u64,
     committee: Committee,
     addresses: Mutex<watch::Receiver<Vec<String>>>,
+    listening: SocketAddr,
     resolver: Resolver,
     client: TlsConnector,
     server: TlsAcceptor,
@@ -100,6 +101,8 @@ struct Peer {
     /// The peer's hello on the link that is up.
     up: watch::Sender<Option<Hello>>,
     failure: Option<String>,
+    /// That failure was over the wire version.
+    speaks_otherwise: bool,
     clashes: Clashes,
 }
 
@@ -138,6 +141,7 @@ impl Connector {
             lobby: Mutex::new(Lobby::new(lobby_places(committee))),
             peers: peers.iter().map(|_| Mutex::default()).collect(),
             addresses: Mutex::new(watch::channel(peers).1),
+            listening: listener.local_addr()?,
             resolver,
             stranger_logged: Mutex::default(),
             on_link: Box::new(on_link),
@@ -206,6 +210,11 @@ impl Connector {
         self.shared.peers[peer.index()].lock().failure.clone()
     }
 
+    /// Whether `peer` answered the last dial in another wire version.
+    pub fn speaks_otherwise(&self, peer: ValidatorId) -> bool {
+        self.shared.peers[peer.index()].lock().speaks_otherwise
+    }
+
     /// The memory that unauthenticated connections may be holding.
     pub fn handshake_bytes(&self) -> usize {
         self.shared.lobby.lock().occupied() * handshake_bytes(self.shared.committee)
@@ -216,6 +225,10 @@ impl Shared {
     fn greeting<'a>(&'a self, stream: TlsStream<Metered<'a>>) -> Greeting<'a> {
         let may_learn = self.held_until.lock().is_none_or(|until| Instant::now() >= until);
         Greeting { stream, me: self.me, process: self.process, epochs: &self.epochs, may_learn }
+    }
+
+    fn source(&self) -> Source {
+        Source::new(self.listening, &self.addresses.lock().borrow()[self.me.index()])
     }
 
     async fn keep_dialling(self: Arc<Self>, peer: ValidatorId) {
@@ -251,7 +264,7 @@ impl Shared {
     }
 
     async fn dial(&self, peer: ValidatorId, route: &mut Route) -> Result<(), LinkError> {
-        let ((address, [votes, bulk]), attempt) = (route.connect().await?, rand::random());
+        let ((address, [votes, bulk]), attempt) = (route.connect(self.source()).await?, rand::random());
         self.lobby.lock().expect(peer, address.ip());
         let both = async {
             tokio::try_join!(self.open(peer, votes, false, attempt), self.open(peer, bulk, true, attempt))
@@ -266,7 +279,7 @@ impl Shared {
         let Some(notices) = self.notices.get().filter(|its| its.newest_recovery().is_some()) else {
             return Ok(());
         };
-        let (_, [mut socket, _]) = route.connect().await?;
+        let (_, [mut socket, _]) = route.connect(self.source()).await?;
         let mut greeting = self.greet(&mut socket).await?;
         greeting.open_notice(peer).await?;
         notices.give(&mut greeting).await
@@ -310,7 +323,7 @@ impl Shared {
             }
         }
         let ([votes, bulk], (lease, ended)) = (lanes, oneshot::channel());
-        peer.failure = None;
+        (peer.failure, peer.speaks_otherwise) = (None, false);
         peer.up.send_replace(Some(hello));
         let up = peer.up.clone();
         tokio::spawn(async move {
@@ -324,6 +337,7 @@ impl Shared {
         let failure = Some(error.to_string());
         let mut state = self.peers[peer.index()].lock();
         let is_down = state.up.borrow().is_none();
+        state.speaks_otherwise = is_down && matches!(error, LinkError::Version { .. });
         if is_down && std::mem::replace(&mut state.failure, failure.clone()) != failure {
             tracing::warn!(%peer, address, %error, "cannot connect to a peer");
         }

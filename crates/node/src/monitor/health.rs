@@ -40,7 +40,13 @@ impl Monitor {
                     .into(),
             );
         }
-        Health { hung: fault(snapshot).is_some(), problems, warnings }
+        Health {
+            hung: fault(snapshot).is_some(),
+            problems,
+            warnings,
+            datagram_bytes: snapshot.map(|its| its.datagram_bytes.clone()).unwrap_or_default(),
+            other_wire_version: snapshot.map(|its| its.other_wire_version.clone()).unwrap_or_default(),
+        }
     }
 }
 

@@ -12,7 +12,7 @@ use crate::allowance::Allowance;
 use crate::limits::SUBMIT_STREAMS_MAX;
 use crate::read::{Freshness, Turns};
 use crate::room::Room;
-use crate::submit::{Door, Pending};
+use crate::submit::{Door, Pending, Waiting};
 use crate::view::View;
 use crate::{Config, Sources};
 
@@ -28,6 +28,7 @@ pub struct Context {
     pub door: Door,
     pub batch_interval_us: AtomicU64,
     pub pending: Pending,
+    pub waiting: Waiting,
     pub freshness: Freshness,
     pub turns: Turns,
 }
@@ -44,6 +45,7 @@ impl Context {
             door: Door::default(),
             batch_interval_us: AtomicU64::new(0),
             pending: Pending::default(),
+            waiting: Waiting::new(),
             turns: Turns::new(),
             config,
             sources,
