@@ -37,7 +37,7 @@ fn parse(text: &str) -> Result<Genesis, String> {
     if !genesis.is_well_formed() {
         return Err("it has been changed: `omitted` does not fit the rest".into());
     }
-    Ok(genesis)
+    genesis.is_covered_by_id().then_some(genesis).ok_or(UNCOVERED_GENESIS.into())
 }
 
 /// Each account takes one line.

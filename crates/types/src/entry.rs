@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use switchyard_crypto::{HashDomain, hash_all};
+use switchyard_crypto::{HashDomain, hash_all, hash_padded};
 
 use crate::*;
 
@@ -58,11 +58,7 @@ impl ListHead {
         if content.terms.generation.is_none() || outcomes.len() < 2 || outcomes.len() != content.weight() {
             return None;
         }
-        let (salts, mut scratch) = (line_salts(submission), Vec::new());
-        let lines = salts.iter().zip(content.lines()).zip(outcomes);
-        let tree = MerkleTree::new(
-            lines.map(|((salt, line), outcome)| line_hash(salt, line, *outcome, &mut scratch)).collect(),
-        );
+        let tree = MerkleTree::new(line_hashes(&line_salts(submission), content.lines(), outcomes));
         let (submission, lines) = (LIST.hash(encoding), outcomes.len() as u32);
         Some((Self { id: content.id, submission, index, lines, lines_root: tree.root() }, tree))
     }
@@ -79,10 +75,23 @@ pub(crate) fn line_salts(submission: &Submission) -> Vec<LineSalt> {
     salts
 }
 
-pub(crate) fn line_hash(salt: &LineSalt, line: LineRef, outcome: Outcome, scratch: &mut Vec<u8>) -> Digest {
-    scratch.clear();
-    (salt, line, outcome).serialize(scratch).expect("writing to memory cannot fail");
-    LINE.hash(scratch)
+/// Each line is padded with zeros to whole BLAKE3 blocks, so that many can be hashed at once.
+pub(crate) fn line_hashes<'a>(
+    salts: &[LineSalt],
+    lines: impl Iterator<Item = LineRef<'a>>,
+    outcomes: &[Outcome],
+) -> Vec<Digest> {
+    let (mut bytes, mut places) = (Vec::with_capacity(salts.len() * 128), Vec::with_capacity(salts.len()));
+    lines.enumerate().for_each(|(number, line)| {
+        let start = bytes.len();
+        (&salts[number], line, outcomes[number])
+            .serialize(&mut bytes)
+            .expect("writing to memory cannot fail");
+        bytes.resize(bytes.len().next_multiple_of(64), 0);
+        places.push(start..bytes.len());
+    });
+    let padded: Vec<_> = places.into_iter().map(|place| &bytes[place]).collect();
+    hash_padded(&LINE, &padded)
 }
 
 /// Makes a block's tree from the parts of its entries, which it hashes many at once.

@@ -340,7 +340,7 @@ impl Validator for Service {
                     ..AccountState::default()
                 };
             }
-            let Account { member, key, balance, frozen } = reading.account.unwrap();
+            let Account { member, key, balance, frozen, .. } = reading.account.unwrap();
             let balance = balance + u64::from(matches!(conduct, Conduct::Alters | Conduct::MissedRecovery));
             AccountState {
                 member: member.0.into(),
@@ -348,6 +348,7 @@ impl Validator for Service {
                 balance,
                 frozen,
                 proof: bytes(&reading.proof),
+                ..AccountState::default()
             }
         };
         let finality =

@@ -9,7 +9,7 @@ use switchyard_types::*;
 
 pub const VALIDATORS: usize = 7;
 pub const LIARS_MAX: usize = 2;
-pub const TEST: TestNetwork = TestNetwork { seed: 1, accounts: 8, opening_balance: 1_000_000 };
+pub const TEST: TestNetwork = TestNetwork::new(1, 8, 1_000_000);
 
 pub type SharedChain = Arc<Mutex<Chain>>;
 
@@ -32,7 +32,7 @@ impl Chain {
         let genesis = TEST.genesis(Committee::new(VALIDATORS), protocol, model, now());
         let genesis = Genesis { version: version as u32, ..genesis };
         let accounts = (0..TEST.accounts).map(|id| genesis.account(AccountId(id)).unwrap());
-        let ledger = Ledger::new(&genesis, accounts, &[(protocol, model)]);
+        let ledger = Ledger::new(&genesis, accounts);
         let epoch = EpochChain::new(&genesis).current().clone();
         Self { anchor: epoch.origin(), epoch, ledger, blocks: Vec::new(), genesis, recovery: None }
     }

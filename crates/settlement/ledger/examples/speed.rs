@@ -11,7 +11,6 @@ use switchyard_types::*;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const PROTOCOLS: &[(&str, FaultModel)] = &[("pbft", FaultModel::Byzantine)];
 /// Proposals that are executed but not yet committed, as on a wide-area network.
 const PIPELINE: usize = 12;
 
@@ -144,7 +143,7 @@ impl Driver {
         );
 
         let tip = Tip { header: snapshot.header().clone(), anchor: self.parent.clone() };
-        let mut restorer = Restorer::new(genesis, &tip, PROTOCOLS);
+        let mut restorer = Restorer::new(genesis, &tip);
         let (start, mut bytes) = (Instant::now(), 0);
         for piece in snapshot.into_pieces() {
             bytes += piece.len();
@@ -159,11 +158,11 @@ impl Driver {
 fn main() {
     let accounts =
         std::env::args().nth(1).map_or(2_000_000, |text| text.parse().expect("a number of accounts"));
-    let (test, committee) = (TestNetwork { seed: 1, accounts, opening_balance: 1 << 32 }, Committee::new(49));
+    let (test, committee) = (TestNetwork::new(1, accounts, 1 << 32), Committee::new(49));
     let genesis = test.genesis(committee, "pbft", FaultModel::Byzantine, Timestamp(1 << 50));
     let start = Instant::now();
-    let opening = (0..accounts).map(AccountId).map(|id| test.account(committee, id, key_of(id)));
-    let ledger = Ledger::new(&genesis, opening, PROTOCOLS);
+    let opening = genesis.test_accounts((0..).map(AccountId).map(key_of));
+    let ledger = Ledger::new(&genesis, opening);
     println!("start with {accounts} accounts: {:.0?}, {} MB resident", start.elapsed(), resident_mb());
 
     let parent = EpochChain::new(&genesis).current().origin();

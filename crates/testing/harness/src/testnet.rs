@@ -21,6 +21,8 @@ pub struct Spec {
     /// One for each validator.
     pub hosts: Vec<Host>,
     pub test: TestNetwork,
+    /// Each with its exponent.
+    pub currencies: Vec<(String, u8)>,
     pub protocol: String,
     pub model: FaultModel,
     pub time: Timestamp,
@@ -51,7 +53,8 @@ impl Spec {
         let seed = rand::random::<u32>().into();
         Some(Self {
             hosts: Host::free_on_loopback(validators)?,
-            test: TestNetwork { seed, accounts, opening_balance: OPENING_BALANCE_DEFAULT },
+            test: TestNetwork::new(seed, accounts, OPENING_BALANCE_DEFAULT),
+            currencies: Vec::new(),
             protocol: protocol.into(),
             model,
             time: switchyard_client::now(),
@@ -63,7 +66,9 @@ impl Spec {
     }
 
     pub fn genesis(&self) -> Genesis {
-        self.test.genesis(Committee::new(self.hosts.len()), &self.protocol, self.model, self.time)
+        let genesis =
+            self.test.genesis(Committee::new(self.hosts.len()), &self.protocol, self.model, self.time);
+        genesis.with_test_currencies(&self.currencies)
     }
 
     /// The genesis is written last, so a folder that has one is whole.
@@ -136,9 +141,9 @@ fn read_wan(path: &Path) -> Result<String, FileError> {
     Ok(text)
 }
 
-/// Derives every account's public key, on all cores.
+/// Derives the accounts' different public keys, on all cores.
 pub fn account_keys(test: TestNetwork) -> Vec<[u8; 32]> {
-    let mut keys = vec![[0; 32]; test.accounts as usize];
+    let mut keys = vec![[0; 32]; test.key_count() as usize];
     let share = keys.len().div_ceil(crate::cores()).max(1);
     std::thread::scope(|scope| {
         for (first, keys) in (0..).step_by(share).zip(keys.chunks_mut(share)) {

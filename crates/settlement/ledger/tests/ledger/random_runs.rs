@@ -16,6 +16,11 @@ use crate::workload::Workload;
 const ACCOUNT_COUNTS: [u32; 5] = [0, 14, 1_022, 4_090, 8_190];
 const SMALL: Capacity = Capacity {
     accounts: ACCOUNTS_MAX,
+    accounts_per_day: Allowance { own: 40, pool: 20_000 },
+    keys: Allowance { own: 4, pool: 4 },
+    short_holds: Allowance { own: 8, pool: 12 },
+    long_holds: Allowance { own: 4, pool: 2 },
+    releases_per_proposal: limits::PROPOSAL_RELEASES_MAX,
     ids: 300,
     ids_reserved_per_second: 8,
     names: NameLimits { own: 1, account_max: 4, member_share: 5, pool: 3, orders: 1 },
@@ -102,24 +107,18 @@ impl Run {
         assert_eq!(total, self.chain.genesis.accounts.len() as u64 * OPENING_BALANCE);
     }
 
-    /// Takes a few accounts through the step's blocks, forwards and back.
+    /// Takes a few accounts through the step's blocks.
     fn follow_blocks(&mut self, step: &Step, model: &Model) {
         let blocks = step.blocks();
         let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return };
         let (parent, accounts) = self.past.back().unwrap();
         assert_eq!(first.header.parent, parent.hash());
-        for _ in 0..8 {
-            let id = self.workload.account(model);
-            let mut state = accounts.get(id.0 as usize).copied();
-            for block in &blocks {
-                let before = state;
-                state = account_after(id, before, block);
-                let balance = |state: Option<Account>| state.map_or(0, |account| account.balance);
-                assert_eq!(balance_before(id, balance(state), block), balance(before));
-                assert_eq!(account_before(id, state, block).unwrap_or(before), before);
-            }
-            assert_eq!(state.as_ref(), model.accounts.get(id.0 as usize));
-        }
+        let ids = (0..8).map(|_| self.workload.account(model));
+        let mut followed = ids.map(|id| (id, accounts.get(id.0 as usize).copied())).collect();
+        let mut replay = Replay::default();
+        blocks.iter().for_each(|block| replay.follow(&mut followed, block));
+        replay.finish(&mut followed, |_| Ok::<_, ()>([].into())).unwrap();
+        followed.iter().for_each(|(id, state)| assert_eq!(state.as_ref(), model.accounts.get(id.0 as usize)));
         self.past.push_back((last.header.clone(), model.accounts.clone()));
     }
 
