@@ -64,10 +64,6 @@ impl Line {
         self.heard_at.lock().filter(|heard_at| *heard_at > since)
     }
 
-    pub fn has_been_heard(&self) -> bool {
-        self.arrived_bytes.load(Relaxed) > 0
-    }
-
     /// Until when the bytes so far show that an answer is on its way, for at most `longest` after it was asked for.
     pub fn excuse(&self, asked_at: Instant, longest: Duration) -> Instant {
         self.may_pause_until(asked_at).min(asked_at + longest).min(self.busy_until.lock().unwrap_or(asked_at))

@@ -131,7 +131,7 @@ fn state(
         || Refusal::new(Cause::NotFound, height.0, format!("there is no account {id} at height {height}"));
     let Account { member, key, balance, frozen, currency, held, fence } = account.ok_or_else(missing)?;
     let (member, key, currency) = (member.0.into(), Bytes::copy_from_slice(&key.0), currency.0.into());
-    Ok(AccountState { member, key, balance, frozen, proof, currency, held, fence })
+    Ok(AccountState { member, key, balance, frozen, proof, currency, held, fence, missing: false })
 }
 
 pub(super) async fn finality(context: &Arc<Context>, height: Height) -> Result<Bytes, Refusal> {

@@ -16,7 +16,7 @@ use crate::chain::*;
 use crate::validator::*;
 
 pub fn accounts(accounts: &[u32], height: Option<u64>) -> AccountsRequest {
-    AccountsRequest { accounts: accounts.into(), height, without_proofs: false }
+    AccountsRequest { accounts: accounts.into(), height, ..AccountsRequest::default() }
 }
 
 async fn settle(validator: &mut Validator, from: u32, to: u32, amount: u64) -> Receipt {

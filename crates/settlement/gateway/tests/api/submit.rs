@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use switchyard_api::*;
-use switchyard_engine::{DropReason, Input};
+use switchyard_engine::{DropReason, Input, ReadQuestion};
 use switchyard_types::*;
 
 use crate::chain::*;
@@ -170,7 +170,7 @@ async fn a_new_key_that_is_only_proposed_gets_nobody_refused() {
         tokio::select! {
             answers = stream.answers(1) => panic!("the account's key got {answers:?}"),
             input = validator.inputs.recv() => match input.unwrap() {
-                Input::Read { token } => validator.gateway.read_settled(token, fresh_at(Height(0))),
+                Input::Read(ReadQuestion { token, .. }) => validator.gateway.read_settled(token, fresh_at(Height(0))),
                 Input::Submit(taken) => break assert_eq!(taken.id(), batch(&[payment]).id()),
                 other => panic!("the gateway sent {other:?}"),
             }
