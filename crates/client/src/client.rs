@@ -20,11 +20,9 @@ use crate::latest::Latest;
 use crate::line::{Line, TRANSFER_MAX, TRICKLE_MAX};
 use crate::link::Link;
 use crate::overtime::{REVIEW_INTERVAL, first_review};
-use crate::parts::Jobs;
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::Setback;
 use crate::sharing::Sharing;
-use crate::sieve::Sieve;
 use crate::silence::Lookout;
 use crate::standing::Standing;
 use crate::submit::IN_FLIGHT_MAX;
@@ -60,10 +58,6 @@ pub struct Client {
     pub(crate) overtime_for_one: Duration,
     /// See [`Self::for_bulk`].
     pub(crate) is_bulk: bool,
-    /// See [`Self::for_new_names`].
-    pub(crate) has_new_names: bool,
-    /// See [`Self::for_known_cuts`].
-    pub(crate) has_known_cuts: bool,
 }
 
 pub(crate) struct Shared {
@@ -83,8 +77,8 @@ pub(crate) struct Shared {
     pub is_reviewing: AtomicBool,
     /// As it was in the options. A clone's may be a mere patience.
     timeout: Duration,
-    pub sieve: Sieve,
-    pub jobs: Mutex<Jobs>,
+    /// See [`Client::learn_generation`].
+    pub asked_generation: std::sync::Once,
     /// By id, and so oldest first. See [`Error::refusal_for_now`].
     pub refused_for_now: Mutex<BTreeMap<[u8; 16], Cause>>,
     reads: Arc<Health>,
@@ -131,23 +125,15 @@ impl Client {
             unsent: Unsent::default(),
             is_reviewing: AtomicBool::new(false),
             timeout: options.timeout,
-            sieve: Sieve::new(),
-            jobs: Mutex::default(),
+            asked_generation: std::sync::Once::new(),
             refused_for_now: Mutex::default(),
             reads: Arc::new(Health::new(committee, READ_WAIT_ASSUMED)),
             submissions,
             network,
         };
         let Options { only, timeout } = options;
-        let client = Self {
-            shared: Arc::new(shared),
-            only,
-            timeout,
-            overtime_for_one: TRANSFER_MAX,
-            is_bulk: false,
-            has_new_names: false,
-            has_known_cuts: false,
-        };
+        let client =
+            Self { shared: Arc::new(shared), only, timeout, overtime_for_one: TRANSFER_MAX, is_bulk: false };
         only.map(|validator| client.checked_link(validator)).transpose()?;
         Ok(client)
     }

@@ -3,7 +3,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use switchyard_types::{AccountId, SubmissionId, Transfer};
 
@@ -12,7 +12,8 @@ use crate::user::table::undefused;
 use crate::user::values;
 
 /// No run of its job can pay a line with one of these results, so it is safe to send under another name.
-const REFUSED_FOR_GOOD: [&str; 3] = ["insufficient_funds", "unknown_account", "frozen"];
+const REFUSED_FOR_GOOD: [&str; 6] =
+    ["insufficient_funds", "unknown_account", "frozen", "wrong_currency", "paused", "linked_failed"];
 /// The header of a job's results.
 pub const RESULT_COLUMNS: [&str; 10] =
     ["line", "from", "to", "amount", "reference", "status", "height", "index", "id", "name"];
@@ -33,8 +34,6 @@ pub struct PaymentFile {
     /// The name of the job whose results the file holds.
     pub first_job: Option<String>,
     pub refused: Refused,
-    /// Those of all its lines of results, the settled ones too.
-    pub payers: BTreeSet<AccountId>,
     records: usize,
     /// Its columns among those that only results need.
     result_columns: Vec<&'static str>,
@@ -56,7 +55,6 @@ impl PaymentFile {
         if *self.first_job.get_or_insert_with(|| name.clone()) != name {
             return Err("name: the lines must all be those of one job".into());
         }
-        self.payers.extend(columns.get(row, "from", values::account).ok());
         columns.get(row, "status", |status| match status {
             "settled" => Ok(false),
             _ if REFUSED_FOR_GOOD.contains(&status) => Ok(true),

@@ -90,8 +90,8 @@ impl Validator {
         };
         let gateway = Arc::new(Gateway::start(listener, config, sources)?);
         let running = Arc::downgrade(&gateway);
-        tokio::spawn(async move {
-            while let Some((question, gateway)) = questions.recv().await.zip(running.upgrade()) {
+        std::thread::spawn(move || {
+            while let Some((question, gateway)) = questions.blocking_recv().zip(running.upgrade()) {
                 gateway.read_settled(question.token, ReadVerdict::Stands(unsigned(question.root)));
             }
         });
