@@ -31,7 +31,7 @@ const ADMISSION_WAIT_MAX: Duration = Duration::from_secs(5);
 const SERIES_BYTES_AHEAD: usize = 2 << 20;
 /// A submission of this size travels as a series does.
 const BULK_BYTES_MIN: usize = 16 << 10;
-/// A call that has taken longer asks the witnesses even about a new submission, as a recovery may have come meanwhile.
+/// A call that has taken longer takes a proof of freshness even for a new submission, as a recovery may have come meanwhile.
 const RECEIPT_DELAY_MAX: Duration = Duration::from_secs(5);
 /// A call that has used up its timeout takes this long at most to look for a recovery.
 const LOOK_WAIT_MAX: Duration = Duration::from_secs(1);
@@ -42,8 +42,8 @@ struct Outgoing {
     bytes: Bytes,
     /// When the call began.
     began: Instant,
-    /// No validator had it before this call.
-    is_new: bool,
+    /// Started with the call, if no validator had it before.
+    new_since: Option<Stopwatch>,
     /// Somebody has given an answer that counts only if it is signed, so later attempts ask for signed ones.
     is_disputed: AtomicBool,
 }
@@ -56,8 +56,8 @@ impl Outgoing {
             return Err(SubmissionError::Size { bytes: bytes.len() });
         }
         let (content, began) = (submission.content.clone(), Instant::now());
-        let is_new = client.shared.unsent.take(content.id);
-        Ok(Arc::new(Self { content, bytes, began, is_new, is_disputed: AtomicBool::new(false) }))
+        let new_since = client.shared.unsent.take(content.id).then(Stopwatch::start);
+        Ok(Arc::new(Self { content, bytes, began, new_since, is_disputed: AtomicBool::new(false) }))
     }
 
     /// One validator's answer: from its stream if there is a `ticket`, and otherwise signed.
@@ -302,7 +302,7 @@ impl Client {
                 }
             }
             let receipt = answer.map_err(|error| self.with_first_cause(outgoing.content.id, error))?;
-            let is_new = outgoing.is_new && outgoing.began.elapsed() <= RECEIPT_DELAY_MAX;
+            let is_new = outgoing.new_since.is_some_and(|since| since.elapsed() <= RECEIPT_DELAY_MAX);
             if is_new && receipt.id() == outgoing.content.id {
                 return Ok(receipt);
             }
