@@ -20,7 +20,7 @@ use crate::link::{Link, Ticket};
 use crate::names::HISTORY_UNKNOWN;
 use crate::race::{Kind, Plan};
 use crate::setback::Setback;
-use crate::{Client, Confirmation, Error, now};
+use crate::{Client, Confirmation, Error, Stopwatch, now};
 
 /// More than this only wait. Without a limit, a process that is offered more than it can check falls so far
 /// behind that every validator looks slow, and its copies then crowd out all useful work.

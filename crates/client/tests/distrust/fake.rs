@@ -92,7 +92,7 @@ pub struct Fakes {
 impl Fakes {
     /// The first validators behave as given, and the rest are honest. Account `a` prefers validator `a`.
     pub fn start(conducts: &[Conduct]) -> Self {
-        Self::on(Chain::in_version(FormatVersion::V2), conducts)
+        Self::on(Chain::in_version(FormatVersion::V3), conducts)
     }
 
     pub fn on(chain: Chain, conducts: &[Conduct]) -> Self {

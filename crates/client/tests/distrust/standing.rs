@@ -199,7 +199,7 @@ async fn the_liars_and_all_that_can_have_missed_a_recovery_do_not_show_that_a_bl
 #[tokio::test]
 async fn under_raft_all_but_a_majority_can_have_missed_a_recovery() {
     let sealers = VALIDATORS / 2 + 1;
-    let net = Fakes::on(Chain::under(FormatVersion::V2, "raft", FaultModel::Crash), &vec![Down; sealers]);
+    let net = Fakes::on(Chain::under(FormatVersion::V3, "raft", FaultModel::Crash), &vec![Down; sealers]);
     let payment = net.payment(1, None);
     net.chain.lock().order(payment).unwrap();
     assert!(matches!(net.hasty().block(Height(1)).await, Err(Error::Unavailable { .. })));
