@@ -207,8 +207,13 @@ impl Fake {
         begun.unwrap_or_else(|| Generation::first(&self.chain.lock().genesis.id()))
     }
 
+    fn attested_generation(&self) -> Generation {
+        let newest = self.chain.lock().recovery.as_ref().and_then(Handoff::generation_begun);
+        newest.filter(|_| *self.always_attests.lock()).unwrap_or_else(|| self.generation())
+    }
+
     fn attest(&self, root: Digest) -> Option<(ValidatorId, Attestation)> {
-        let (conduct, generation) = ({ *self.conduct.lock() }, self.generation());
+        let (conduct, generation) = ({ *self.conduct.lock() }, self.attested_generation());
         let must_attest = self.recovery().is_some() || *self.always_attests.lock();
         let chain = self.chain.lock();
         let sealed = match conduct {
@@ -229,7 +234,7 @@ impl Fake {
         let (root, generation) = (nonce.leaf(), self.generation());
         let peers = self.all.get().unwrap().iter().filter_map(Weak::upgrade);
         let signed = peers
-            .filter(|peer| peer.generation() == generation)
+            .filter(|peer| peer.attested_generation() == generation)
             .filter_map(|peer| peer.attest(root))
             .collect();
         bytes(&FreshnessProof { path: Vec::new(), attestations: Attestations { root, generation, signed } })
@@ -354,7 +359,7 @@ impl Validator for Service {
             }
         };
         let finality =
-            if request.height.is_none() { bytes(&chain.receipt(Height(height)).0) } else { Bytes::new() };
+            if request.height.is_none() { bytes(&chain.blocks[height as usize - 1].0) } else { Bytes::new() };
         Ok(Response::new(AccountsReply {
             height,
             accounts: request.accounts.iter().map(state).collect(),
@@ -427,19 +432,6 @@ impl Validator for Service {
 
     async fn get_names(&self, _: Request<NamesRequest>) -> Reply<NamesReply> {
         not_served()
-    }
-
-    /// A name is old unless it begins with `new`.
-    async fn get_old_names(&self, request: Request<OldNamesRequest>) -> Reply<OldNamesReply> {
-        let conduct = self.0.admit_read().await?;
-        let may_be_used = |old: &OldName| match conduct {
-            Conduct::Omits => false,
-            Conduct::Invents => true,
-            _ => !old.name.starts_with("new"),
-        };
-        Ok(Response::new(OldNamesReply {
-            may_be_used: request.get_ref().names.iter().map(may_be_used).collect(),
-        }))
     }
 
     async fn get_handoffs(&self, request: Request<HandoffsRequest>) -> Reply<HandoffsReply> {

@@ -18,8 +18,6 @@ use crate::reads::three_blocks;
 const TIMEOUT: Duration = Duration::from_secs(1);
 /// Beyond a call's timeout. The junk would be good for 30 s at least.
 const SLACK: Duration = Duration::from_millis(100);
-/// The least time that validators have to answer a roll call, since on a full line that takes seconds.
-const ROLL_CALL: Duration = Duration::from_secs(5);
 
 fn babbling_among(honest: Conduct) -> Fakes {
     let mut conducts = [honest; VALIDATORS];
@@ -28,12 +26,7 @@ fn babbling_among(honest: Conduct) -> Fakes {
 }
 
 async fn assert_calls_end(honest: Conduct) {
-    let waits = |count: u32| if honest == Frozen { ROLL_CALL + SLACK } else { (TIMEOUT + SLACK) * count };
-    assert_calls_end_within(honest, waits).await;
-}
-
-/// `waits` is the limit for a call that makes so many attempts.
-async fn assert_calls_end_within(honest: Conduct, waits: impl Fn(u32) -> Duration) {
+    let waits = |attempts: u32| (TIMEOUT + SLACK) * attempts;
     let net = babbling_among(honest);
     let (client, parts) = (net.client.with_timeout(TIMEOUT), [net.payment(1, None)]);
     let ends = tokio::join!(
@@ -50,14 +43,6 @@ async fn junk_at_the_rate_of_a_slow_line_prolongs_no_wait() {
     tick_while_idle();
     let honest = [Down, Frozen, Refuses(Cause::Busy), Refuses(Cause::Behind)];
     futures_util::future::join_all(honest.map(assert_calls_end)).await;
-}
-
-/// A known issue. Until the roll call has had its time, frozen validators look like a full line.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "Frozen: (Err(Elapsed")]
-async fn known_bug_junk_prolongs_a_short_wait_while_the_honest_are_frozen() {
-    tick_while_idle();
-    assert_calls_end_within(Frozen, |_| Duration::from_secs(2)).await;
 }
 
 #[tokio::test(start_paused = true)]

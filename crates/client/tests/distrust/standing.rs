@@ -253,5 +253,6 @@ async fn the_liars_and_one_that_has_missed_a_recovery_give_no_old_balance() {
     let read = || net.client.account(AccountId(0), Some(Height(1)));
     assert!(matches!(read().await, Err(Error::Behind { .. })));
     (LIARS_MAX + 1..VALIDATORS).for_each(|honest| net.set(honest, Honest));
+    net.let_all_attest();
     assert_eq!(read().await.unwrap().1.balance, TEST.opening_balance - 10);
 }

@@ -56,6 +56,7 @@ async fn no_conduct_of_the_liars_changes_an_outcome_or_pays_twice() {
 #[tokio::test]
 async fn a_refusal_stands_only_when_more_give_it_than_can_lie() {
     let net = Fakes::start(&[Refuses(Cause::Expired), Refuses(Cause::Expired), Down, Down, Down, Down, Down]);
+    net.let_all_attest();
     let payment = net.payment(5, None);
     assert!(matches!(net.hasty().submit(&payment, None).await, Err(Error::Unknown { .. })));
     net.set(2, Refuses(Cause::Expired));
