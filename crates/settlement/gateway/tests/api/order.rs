@@ -7,7 +7,7 @@ use switchyard_engine::DropReason;
 use switchyard_types::*;
 
 use crate::chain::*;
-use crate::validator::*;
+use crate::validator::{fresh_at, *};
 
 fn after(chain: &Chain, before: &Submission, payment: &Submission) -> Submission {
     let after = Some(After { scope: before.content.scope(), id: before.content.id });
@@ -90,7 +90,7 @@ async fn a_payment_that_looked_like_junk_keeps_its_place() {
     let (first, token) = (validator.next_batch().await, validator.next_read().await);
     stream.send(&payments[3..]);
     validator.commit(vec![vec![first, batch(&[opening])]]).await;
-    validator.gateway.read_settled(token, Some(Height(1)));
+    validator.gateway.read_settled(token, fresh_at(Height(1)));
     assert_in_order(&validator.run(stream.answers(4)).await);
 }
 

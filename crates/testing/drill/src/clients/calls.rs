@@ -77,6 +77,7 @@ impl Scene {
                     accounts: accounts.iter().map(|account| account.0).collect(),
                     height: height.map(|height| height.0),
                     without_proofs: accounts.len() > 2 || rand::random(),
+                    ..AccountsRequest::default()
                 };
                 let balances = |reply: switchyard_api::AccountsReply| Answer::Balances {
                     height: Height(reply.height),
