@@ -79,6 +79,8 @@ pub(crate) struct Shared {
     timeout: Duration,
     /// See [`Client::learn_generation`].
     pub asked_generation: std::sync::Once,
+    /// Held during [`Client::look_for_recovery`].
+    pub recovery_look: Arc<tokio::sync::Mutex<()>>,
     /// By id, and so oldest first. See [`Error::refusal_for_now`].
     pub refused_for_now: Mutex<BTreeMap<[u8; 16], Cause>>,
     reads: Arc<Health>,
@@ -126,6 +128,7 @@ impl Client {
             is_reviewing: AtomicBool::new(false),
             timeout: options.timeout,
             asked_generation: std::sync::Once::new(),
+            recovery_look: Arc::default(),
             refused_for_now: Mutex::default(),
             reads: Arc::new(Health::new(committee, READ_WAIT_ASSUMED)),
             submissions,
