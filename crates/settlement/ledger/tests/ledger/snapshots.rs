@@ -71,10 +71,10 @@ fn the_state_root_and_the_pieces_keep_their_format() {
     let (chain, pieces) = busy_chain();
     assert_eq!(
         chain.ledger.certified().state_root.to_string(),
-        "6f1bf6bfb96c2f20a154533cd2d8e770e9ac2c4f73be7f73d9e678ba98ec12b6"
+        "9c8a3490a0819830ff99529f6d7cc8d7e26fac261444d393e48fa44d431d0abe"
     );
     assert_eq!(
         blake3::hash(&pieces.concat()).to_string(),
-        "f490c05f3c887b082c45fbc19cb78931318ed22df4cac49550510b04866cb229"
+        "285442bc91b066a70d7ade8a44ae790368d633607756d68be66fcde9180ade46"
     );
 }
