@@ -19,7 +19,7 @@ offsets, and a cut has at most 2,000 lines, so 13 candidates cover any line. The
 the same look-up finds an old record, which closes the name. Pages, indexes and filters stay as they are.
 
 **What it costs.** No record holds the count, so a read of an unfinished job finds it by a binary search: at most 19 rounds of 13 keys in the test
-with 3,000 cuts. A finished job takes one round. A later cut hashes 13 more keys for each actor. A record of one line takes 99 bytes in its page,
+with 3,000 cuts. A finished job takes one round. A later cut hashes 13 more keys for each actor. A record of one line takes 91 bytes in its page,
 against 76, and every actor now has its own results.
 
 **Which refusal goes first.** If one actor's lines are overtaken and another actor has the name for another job, the fate is `Overtaken`. `Conflict`

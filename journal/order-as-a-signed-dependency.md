@@ -6,7 +6,7 @@ to keep a pipeline quick when its batches arrive in the wrong order.
 
 **What went.** A leader no longer waits for a missing batch. With that went the release of waiting batches, ripeness, the fifth rule of reports, and the
 door's holding of a stream behind a suspect or an order. A batch keeps its number, as a hint for sorting. The engine's mempool and `flow/own.rs`
-went from 2,612 lines to 2,502, without `tests.rs`. The gateway's `waiting.rs` adds 159.
+went from 2,612 lines to 2,502, without `tests.rs` and with the new rules for junk. The gateway's `waiting.rs` adds 159.
 
 **Who tries again.** These were weighed on paper, and the last was built.
 

@@ -67,7 +67,7 @@ fn read(context: &Context, queries: &[Query], needed: Height) -> Result<(NamesRe
         }
     }
     let oldest_height = context.sources.reader.history().oldest().0;
-    Ok((NamesReply { states, oldest_height, ..NamesReply::default() }, results))
+    Ok((NamesReply { states, oldest_height }, results))
 }
 
 fn parse(NameQuery { scope, name: label, start, job }: NameQuery) -> Result<Query, &'static str> {

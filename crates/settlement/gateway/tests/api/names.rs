@@ -15,7 +15,7 @@ pub fn query(account: u32, start: u32) -> NameQuery {
     }
 }
 
-async fn states(validator: &mut Validator, queries: Vec<NameQuery>) -> Vec<NameState> {
+pub async fn states(validator: &mut Validator, queries: Vec<NameQuery>) -> Vec<NameState> {
     let reply = validator.run(validator.api().get_names(NamesRequest { queries })).await.unwrap();
     reply.get_ref().states.iter().map(|state| borsh::from_slice(state).unwrap()).collect()
 }

@@ -7,6 +7,7 @@ use switchyard_replica::Settings;
 use switchyard_types::*;
 
 use crate::chain::*;
+use crate::names::{query, states};
 use crate::validator::*;
 
 /// Checks both at once, and again when the ledger has forgotten their ids. Neither is ordered again.
@@ -55,6 +56,16 @@ async fn the_bytes_and_the_names_of_version_2_keep_their_receipts_after_the_upgr
         [0, 1].map(|line| validator.chain.pay_all(name_from("rent", line), vec![transfer(1, 2, 5)]));
     assert_eq!(validator.submit(&rerun).await.unwrap().inclusion.entry.submission, named);
     assert_eq!(cause(validator.submit(&next).await), Cause::Overtaken);
+
+    // The old names are not imported yet. The engine would charge this as junk, so the door must stop it.
+    let (new, before) =
+        (validator.chain.pay_all(name("new"), vec![transfer(1, 2, 5)]), validator.chain.tip());
+    assert_eq!(cause(validator.submit(&new).await), Cause::HistoryUnknown);
+    assert_eq!(validator.chain.tip(), before);
+    let states = states(&mut validator, vec![query(1, 0), query(2, 0)]).await;
+    assert!(
+        matches!(&states[..], [NameState::Closed(closed), NameState::HistoryUnknown] if closed.parts.len() == 1)
+    );
 }
 
 /// Its signer may know of a recovery that has given up this validator's block.
