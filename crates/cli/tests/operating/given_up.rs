@@ -7,7 +7,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use switchyard_api::{Cause, Refusal, Span};
+use switchyard_api::{BlockRequest, Cause, Refusal, Span, checked_by_client};
 use switchyard_client::{Client, Error, Network, Options};
 use switchyard_harness::testnet::Spec;
 use switchyard_types::*;
@@ -113,7 +113,7 @@ impl Doomed {
     /// Neither a look-up nor a rerun at validator 0 may say that the payment of 500 has settled.
     pub fn assert_survivor_calls_nothing_settled(&self) {
         for read in ["receipt --from 0 --name n500", "balance 1 --height 2", "block 2"] {
-            self.run(&format!("{read} --validator 0 --timeout 3")).fails(3, "know that its chain stands");
+            self.run(&format!("{read} --validator 0 --timeout 3")).fails(3, "nobody proves that no recovery");
         }
         let runtime = Runtime::new().unwrap();
         let client = self.client(&runtime).with_timeout(Duration::from_secs(3));
@@ -433,12 +433,17 @@ fn a_liar_cannot_show_a_new_client_what_a_recovery_has_undone() {
     let mut doomed = Doomed::start();
     let undone = doomed.pay(500);
     doomed.await_height(&doomed.pay_each(1..4)["height"]);
-    let _old = recover_beside_old_machines(&mut doomed, &[0]);
-
-    // Blocks of the last second need no witnesses, since members take longer to decide than this test.
-    std::thread::sleep(Duration::from_secs(1));
+    let mut old = recover_beside_old_machines(&mut doomed, &[0]);
     let look_up = "receipt --from 0 --name n500";
     assert_eq!(doomed.run(&format!("{look_up} --validator 0")).done()["id"], undone["id"]);
+    // At most two can sign for the old chain: the liar, and a validator that has missed the recovery.
+    [2, 3].into_iter().for_each(|sealer| old.processes.kill(ValidatorId(sealer)));
+    let runtime = Runtime::new().unwrap();
+    let (mut liar, height) =
+        (doomed.client(&runtime).api(ValidatorId(0)).unwrap(), number(&undone["height"]));
+    let request = checked_by_client(BlockRequest { height });
+    runtime.block_on(liar.get_block(request)).expect("the liar still shows the undone block");
+
     doomed.run(look_up).fails(1, "not_found");
     let verified = doomed.run("verify --genesis genesis.json r500").done();
     assert_eq!(verified["not_checked"], "recoveries");

@@ -89,7 +89,7 @@ fn keeps_the_first_recovery(are_new_machines: bool) {
     await_answers(&doomed, &[0, 2, 3]);
     doomed
         .run("receipt --from 0 --name n500 --validator 0 --timeout 3")
-        .fails(3, "know that its chain stands");
+        .fails(3, "nobody proves that no recovery");
     start(&mut doomed, &[1]);
     let deadline = Instant::now() + PATIENCE;
     let mut halted = Vec::new();

@@ -57,6 +57,7 @@ async fn read(
     height: Wanted,
 ) -> Result<AccountsReply, Refusal> {
     let (wanted, proofs) = (request.clone(), !request.without_proofs);
+    let is_latest = matches!(height, Wanted::AtLeast(_));
     let (height, recent) =
         context.read(Source::Ledger, move |context| recent(context, &wanted, height)).await?;
     let _read =
@@ -65,6 +66,8 @@ async fn read(
     let (accounts, finality) = match recent {
         Some(accounts) if proofs => (accounts, finality(context, height).await?),
         Some(accounts) => (accounts, Bytes::new()),
+        // The latest state has no proofs until the block of the upgrade to version 3 is final.
+        None if proofs && is_latest && height > Height(0) => return Err(behind(height)),
         None => {
             let _turn = context.turn_for_old_state().await?;
             (context.read(Source::Disk, move |context| old(context, &request, height)).await?, Bytes::new())
