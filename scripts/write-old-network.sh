@@ -68,7 +68,8 @@ pay_file_and_cut_another() {
   "$old" submit wages.csv --name wages >/dev/null
   repeat_line 100000 8,9,1, >cut.csv
   "$old" submit cut.csv --name cut >/dev/null &
-  until [ "$("$old" balance 9 --json | jq .balance)" != 1000000000 ]; do :; done
+  # The job runs in short turns, so that it cannot finish unseen.
+  until kill -STOP $! && [ "$("$old" balance 9 --json | jq .balance)" != 1000000000 ]; do kill -CONT $!; sleep 0.02; done
   kill_all
 }
 

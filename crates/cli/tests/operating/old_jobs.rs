@@ -85,7 +85,7 @@ fn a_pruned_network_refuses_new_names_until_its_members_import_the_names_that_on
     assert_eq!(folder.run(&format!("account open --member 0 --public-key {key}")).done()["account"], 100);
     let young = folder.run("transfer --from 100 --to 0 --amount 1 --name new --key firm.key");
     assert_eq!(young.json["status"], "insufficient_funds", "{young:?}");
-    assert_eq!(folder.run(&format!("{FURTHER_PAYERS_NAME} --timeout 2")).json["error"], "history_unknown");
+    folder.run(&format!("{FURTHER_PAYERS_NAME} --timeout 5")).fails(4, "have not imported the old names");
 
     let own = |member: u16| format!("validator-{member}/data/old-names.list");
     folder.await_status(|_| (0..4).all(|member| folder.path(own(member)).exists()));

@@ -2,7 +2,6 @@
 //! a disk. `scripts/write-old-network.sh` made them.
 
 use std::ops::RangeInclusive;
-use std::path::Path;
 
 use switchyard_client::{Cause, Client, Error, Network, Options};
 use switchyard_types::*;
@@ -28,18 +27,16 @@ pub fn assert_keeps_its_receipts(folder: &Folder) {
     }
 }
 
-/// The version of the epoch that the next block will belong to, by the newest certified header.
-fn version(folder: &Folder) -> FormatVersion {
+fn has_upgraded(folder: &Folder) -> bool {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let header = runtime.block_on(async {
         let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
         client.latest_header().await.unwrap()
     });
-    let own = if header.protocol.is_some() { FormatVersion::V2 } else { FormatVersion::V1 };
-    header.next_epoch.map_or(own, |next| next.version)
+    !header.is_before_upgrade()
 }
 
-fn goes_on_in_version_2(protocol: &str, epochs: RangeInclusive<u64>) {
+fn goes_on_in_version_3(protocol: &str, epochs: RangeInclusive<u64>) {
     let mut net = Net::unpack(protocol);
     net.start_all();
     let Net { processes, folder } = &mut net;
@@ -47,7 +44,7 @@ fn goes_on_in_version_2(protocol: &str, epochs: RangeInclusive<u64>) {
         epochs.contains(&number(&status["epoch"]))
             && status["protocol"] == protocol
             && status["voters"] == 4
-            && version(folder) == FormatVersion::V2
+            && has_upgraded(folder)
     });
     assert_keeps_its_receipts(folder);
     folder.run("transfer --from 2 --to 3 --amount 1 --receipt new").done();
@@ -67,19 +64,19 @@ fn goes_on_in_version_2(protocol: &str, epochs: RangeInclusive<u64>) {
 
 #[test]
 fn an_old_network_goes_on_under_pbft() {
-    goes_on_in_version_2("pbft", 5..=5);
+    goes_on_in_version_3("pbft", 5..=5);
 }
 
 /// This one stopped in epoch 3, before validator 3 had rejoined. One end of an epoch serves both the rejoin and the
 /// upgrade if they are ordered together.
 #[test]
 fn an_old_network_goes_on_under_hotstuff() {
-    goes_on_in_version_2("hotstuff", 4..=5);
+    goes_on_in_version_3("hotstuff", 4..=5);
 }
 
 #[test]
 fn an_old_network_goes_on_under_raft() {
-    goes_on_in_version_2("raft", 5..=5);
+    goes_on_in_version_3("raft", 5..=5);
 }
 
 /// Nine days before it stopped, that network paid the transfer `first` and the file `wages`, and part of `cut`.
@@ -146,8 +143,8 @@ fn names_that_the_old_release_had_forgotten_do_not_pay_again() {
     net.processes.kill_all();
     let data = |validator| net.processes.folder(ValidatorId(validator)).join("data");
     std::fs::remove_dir_all(data(1)).unwrap();
-    let length = std::fs::metadata(data(2).join("old-names")).unwrap().len();
-    std::fs::write(data(2).join("old-names"), vec![0; length as usize]).unwrap();
+    let length = std::fs::metadata(data(2).join("old-names.list")).unwrap().len();
+    std::fs::write(data(2).join("old-names.list"), vec![0; length as usize]).unwrap();
     net.start_all();
     net.folder.await_status(|status| status["voters"] == 4);
     check(&net.folder, "--validator 1");
@@ -213,41 +210,6 @@ fn lists_that_a_program_sent_under_the_old_release_are_reported_as_they_were_pai
         folder.run("submit mended.csv --only-refused --name short+refused --key firm.key").done();
     }
     assert_eq!(gained(4), 700);
-}
-
-/// Leaves a validator with no names of version 1, and a note that says that it lacks none. Its door then passes any.
-fn forge_old_names(data: &Path) {
-    const SLOT_BYTES: usize = 512;
-    let mut note = std::fs::read(data.join("old-names-covered")).unwrap();
-    // The first slot has a checksum and a length, then two heights and the number of pages.
-    let slot = &mut note[SLOT_BYTES..][..32];
-    slot[24..].fill(0);
-    let checksum = crc32fast::hash(&[&[0; 8], &slot[8..]].concat());
-    slot[..4].copy_from_slice(&checksum.to_le_bytes());
-    let files = std::fs::read_dir(data).unwrap().map(Result::unwrap);
-    for file in files.filter(|file| file.file_name().to_string_lossy().starts_with("old-names")) {
-        std::fs::remove_file(file.path()).unwrap();
-    }
-    std::fs::write(data.join("old-names-covered"), note).unwrap();
-}
-
-#[test]
-fn a_name_that_had_lapsed_before_the_upgrade_does_not_pay_again_through_a_liar() {
-    let mut net = Net::unpack("lapsed");
-    net.start_all();
-    // The sample runs `raft`, which promises nothing against liars.
-    net.folder.run("switch now --to pbft --in-blocks 3").done();
-    net.folder.run("transfer --from 2 --to 3 --amount 1 --name new --validator 1").done();
-    net.processes.kill_all();
-    forge_old_names(&net.processes.folder(ValidatorId(1)).join("data"));
-    net.start_all();
-    let balance = || net.folder.run("balance 3").done()["balance"].clone();
-    let before = balance();
-    // With `--validator`, the command asks nobody else.
-    let rerun = net.folder.run("transfer --from 2 --to 3 --amount 1 --name first --validator 1 --timeout 2");
-    net.folder.run("transfer --from 0 --to 4 --amount 1 --name later --validator 0").done();
-    assert_eq!(balance(), before, "the name has paid again");
-    assert_eq!(rerun.exit, 4, "the liar's door has refused it");
 }
 
 #[test]

@@ -10,6 +10,8 @@ use std::time::Duration;
 use switchyard_store::Point;
 use switchyard_types::*;
 
+use super::proof::ALLOWED_STEPS;
+
 /// So long after a peer first overran, silent ones get a last turn, and are then done without.
 const SILENCE_MAX: Duration = Duration::from_secs(120);
 
@@ -54,6 +56,9 @@ impl Lengths {
         let Some(Contest { overruns, unrivalled, excused, .. }) = self.contests.get(&after) else {
             return Some(0);
         };
+        if self.has_overrun_just_before(after, peer) {
+            return Some(0);
+        }
         if unrivalled.contains(peer) {
             return None;
         }
@@ -68,6 +73,15 @@ impl Lengths {
         };
         let honest = overruns.values().copied().filter(is_honest).max().unwrap_or(0);
         Some(shortest_rival.max(honest))
+    }
+
+    /// Its long commit for that earlier hole will cover this one too. If this one were filled first, it would hide the
+    /// certificates at which the other can end, and so make that longer.
+    fn has_overrun_just_before(&self, after: Point, peer: ValidatorId) -> bool {
+        let near = Point { sequence: Sequence(after.sequence.0.saturating_sub(ALLOWED_STEPS)), ..after };
+        self.contests
+            .range(near..after)
+            .any(|(_, its)| its.overruns.contains_key(&peer) && !its.excused.contains(peer))
     }
 
     pub fn overrun(&mut self, now: Time, after: Point, peer: ValidatorId, doublings: u32) -> Overrun {

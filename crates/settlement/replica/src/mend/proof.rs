@@ -16,7 +16,7 @@ const COMMIT_BYTES_MAX: usize = PINNED_OR_UNWRITTEN_BYTES_MAX * 5 / 3;
 /// What even an empty step counts for.
 const STEP_BYTES_MIN: usize = 4 << 10;
 /// Any peer may send so many steps or bytes without a certificate. The bytes hold one full step beside small ones.
-const ALLOWED_STEPS: u64 = 64;
+pub(super) const ALLOWED_STEPS: u64 = 64;
 const ALLOWED_BYTES: u64 = PAGE_BYTES_MAX as u64 + ALLOWED_STEPS * STEP_BYTES_MIN as u64;
 
 #[derive(Debug, thiserror::Error)]

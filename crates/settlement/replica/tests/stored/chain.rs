@@ -65,7 +65,11 @@ impl Chain {
 
     /// As an earlier release made it. This release makes whatever follows.
     pub fn of_earlier_release(version: FormatVersion, seed: u64, commits: usize) -> Self {
-        let chain = Self { rules: Rules::Original, ..Self::in_version(version, seed, 0, PAYERS) };
+        Self::of_release(Rules::Original, version, seed, commits)
+    }
+
+    pub fn of_release(rules: Rules, version: FormatVersion, seed: u64, commits: usize) -> Self {
+        let chain = Self { rules, ..Self::in_version(version, seed, 0, PAYERS) };
         Self { rules: Rules::Version3, ..chain.continued(commits) }
     }
 

@@ -37,12 +37,12 @@ fn disks_of_sample(version: u32) -> (MemoryDisk, MemoryDisk) {
     (data, mark)
 }
 
-/// Whether `bytes` begin with a sound preamble that releases up to 0.5.0 refuse.
+/// Whether `bytes` begin with a sound preamble that releases up to 0.6.0 refuse.
 fn bars_earlier_releases(bytes: &[u8]) -> bool {
     let Ok((_, version, _, checksum)) = <([u8; 8], u32, NetworkId, u32)>::deserialize(&mut &*bytes) else {
         return false;
     };
-    checksum == crc32fast::hash(&bytes[..44]) && version > 2
+    checksum == crc32fast::hash(&bytes[..44]) && version > 3
 }
 
 #[test]
@@ -83,12 +83,13 @@ fn the_newest_sample_holds_the_chain_that_this_release_makes() {
     assert_eq!(process.replica.recovered.tip, machine.recover().tip);
 }
 
-/// An earlier release takes a revised proposal for damage, and cuts the log there. Only its snapshots does it open before
+/// An earlier release takes a new proposal for damage, and cuts the log there. Only its snapshots does it open before
 /// it changes anything.
 #[test]
 fn a_start_shuts_earlier_releases_out_before_it_changes_their_log() {
-    for (version, rules) in [(1, FormatVersion::V1), (2, FormatVersion::V2)] {
-        let chain = Chain::of_earlier_release(rules, 6, 24).continued(6);
+    for (version, rules) in [(1, FormatVersion::V1), (2, FormatVersion::V2), (3, FormatVersion::V2)] {
+        let release = if version < 3 { Rules::Original } else { Rules::Revised };
+        let chain = Chain::of_release(release, rules, 6, 24).continued(6);
         let (data, mark) = disks_of_sample(version);
         let old = Machine { data, mark, ..Machine::new(&chain, SETTINGS) };
         let segments = |machine: &Machine| -> Vec<_> {

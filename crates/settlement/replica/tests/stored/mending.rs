@@ -393,7 +393,8 @@ fn a_liar_cannot_hurry_the_wait_for_silent_peers() {
 fn holes_and_lengths() -> [(Machine<'static>, RangeInclusive<usize>); 2] {
     let ([short, _], (long, _)) = (with_holes(), Machine::at_tip(&EPOCH, SETTINGS));
     let segments = long.files(".log");
-    segments[1..segments.len() - 3].iter().for_each(|segment| long.data.remove(segment).unwrap());
+    // The start replays the last four.
+    segments[1..segments.len() - 4].iter().for_each(|segment| long.data.remove(segment).unwrap());
     [(short, 64..=66), (long, 201..=usize::MAX)]
 }
 

@@ -22,7 +22,7 @@ const REPLY_NAMES: u8 = 6;
 const KEEPING: Settings = Settings { segment_bytes: 256 << 10, ..SETTINGS };
 const FORGETTING: Settings = Settings { segment_bytes: 256 << 10, ..PRUNING };
 
-/// About fifteen pages.
+/// About eighteen pages.
 static CHAIN: LazyLock<Chain> = LazyLock::new(|| Chain::with_names(9, 80, 100));
 static USES: LazyLock<Vec<(Scope, String, Height)>> = LazyLock::new(|| {
     let named = |Block { header, entries }| {
@@ -119,7 +119,7 @@ fn names_outlast_pruning_and_a_restart_and_only_the_newest_are_in_memory() {
     assert!(process.history().oldest() > Height(50) && USES.len() > 10_000, "{} names", USES.len());
     assert_eq!(process.replica.reader.ledger().read().closed_name_pages(0).count(), 0);
     let runs = machine.files(".names-index");
-    assert!(runs.len() <= 3 && runs[0].starts_with("0000000000-0000000008"), "{runs:?}");
+    assert!(runs.len() <= 3 && runs[0].starts_with("0000000000-0000000016"), "{runs:?}");
     assert_whole(&process, 1);
     machine.crash(None);
     assert_whole(&machine.run_to(usize::MAX), 1);

@@ -216,9 +216,9 @@ fn a_full_disk_refuses_to_start_rather_than_prune_names_that_are_not_saved() {
     drop(machine.run_to(*upgrade));
     let segments = machine.files(".log");
     machine.settings = FORGETTING;
-    machine.data.remove("spare").unwrap();
-    machine.data.set_capacity(Some(machine.data.used()));
-    assert!(machine.start().is_err() && machine.files(".log").starts_with(&segments));
+    machine.data.set_capacity(Some(machine.data.used() / 2));
+    assert!(machine.start().is_err());
+    assert!(machine.files(".log").starts_with(&segments));
     machine.crash(None);
     assert!(machine.run_to(*import).history().oldest() > Height(1));
     assert_eq!(list_of(&machine).as_ref(), Some(list));
@@ -243,8 +243,14 @@ fn a_snapshot_from_either_side_of_the_upgrade_or_the_import_leads_to_the_same_ch
             drop(download(&machine, &peer.replica.reader));
             let mut process = machine.run_to(usize::MAX);
             assert_eq!(*process.replica.reader.ledger().read().certified(), chain.tip.header);
-            process.ask(&[&peer.replica.reader], 30).unwrap();
-            assert_eq!(process.history().oldest(), Height(1));
+            // Its peers have been silent so far, so it has put them off for a minute.
+            process.ask(&[&peer.replica.reader], 90).unwrap();
+            assert_eq!(
+                process.history().oldest(),
+                Height(1),
+                "at turn {turn}: {:?}",
+                process.history().gaps()
+            );
         }
     }
 }
