@@ -34,6 +34,7 @@ pub enum Purpose {
     Currency = 9,
     Import = 10,
     Witness = 32,
+    Freshness = 33,
 }
 
 /// The prefix of all signed bytes: the byte 37 (its own length), `SWY1`, the purpose, and the id of

@@ -8,6 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use switchyard_types::limits::*;
 use switchyard_types::*;
 
+use crate::freshness::{NONCE, proof};
 use crate::network::*;
 
 const ROUNDS: usize = 5_000;
@@ -163,6 +164,15 @@ fn receipts() {
 fn handoffs() {
     let network = network();
     fuzz(&network.receipt().handoffs[0], |handoff| network.epochs().extend(handoff).is_ok());
+}
+
+#[test]
+fn proofs_of_freshness() {
+    let network = network();
+    let (epochs, header) = (network.epochs(), network.first_header(None));
+    fuzz(&proof(&epochs, &[(1, None), (2, Some(0)), (1, Some(1))]), |proof| {
+        proof.check_standing(&NONCE, &epochs).is_ok() | proof.check_latest(&NONCE, &header, &epochs).is_ok()
+    });
 }
 
 #[test]
