@@ -4,6 +4,7 @@
 #
 # usage: write-old-network.sh OLD_BINARY LAST_PROTOCOL ARCHIVE.tar.xz [TRANSFERS_PER_SECOND]
 # With LAPSE=1 it only pays, kills a job, and lets nine days pass so that the release forgets the names.
+# THEN=BINARY goes on to upgrade that network to a later release.
 # With PROGRAM=1 a program begins two lists with several payers. That needs a PYTHON that has the client of release 0.6.0.
 # With JOBS=1, for release 0.4.0 or later, that program runs, a file is paid and another is cut short. RECOVER=1 then adds a
 # recovery that accepts a loss. PRUNE_UNDER=BINARY instead goes on under that release, until it has pruned all of those blocks.
@@ -85,6 +86,12 @@ if [ -n "${LAPSE:-}" ]; then
   FAKETIME=$((${FAKETIME%d} + 9))d
   start_all
   pay ninth-day
+  if [ -n "${THEN:-}" ]; then
+    kill_all
+    old=$THEN
+    start_all
+    pay upgraded
+  fi
   pack
   exit
 fi

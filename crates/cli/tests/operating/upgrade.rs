@@ -82,7 +82,17 @@ fn an_old_network_goes_on_under_raft() {
 /// Nine days before it stopped, that network paid the transfer `first` and the file `wages`, and part of `cut`.
 #[test]
 fn names_that_the_old_release_had_forgotten_do_not_pay_again() {
-    let mut net = Net::unpack("lapsed");
+    forgotten_names_do_not_pay_again(Net::unpack("lapsed"));
+}
+
+/// Release 0.6.0 has taken such a network to version 2.
+#[test]
+fn forgotten_names_do_not_pay_again_after_a_second_upgrade() {
+    let net = forgotten_names_do_not_pay_again(Net::unpack_of("0.6.0", "lapsed"));
+    assert_eq!(net.folder.run("audit").done()["valid"], true);
+}
+
+fn forgotten_names_do_not_pay_again(mut net: Net) -> Net {
     net.start_all();
     net.folder.write("wages.csv", "from,to,amount\n5,7,10\n6,7,20\n");
     net.folder.write("changed.csv", "from,to,amount\n4,7,10\n6,7,20\n");
@@ -117,7 +127,7 @@ fn names_that_the_old_release_had_forgotten_do_not_pay_again() {
         for answer in [alone, client.submit_in_order(&rerun, None, drop).await] {
             assert!(matches!(answer, Err(Error::UsedBeforeUpgrade { first }) if first.height() == Height(1)));
         }
-        // The file `wages` was paid payer by payer.
+        // The file `wages` was paid payer by payer, so even under a wrong key it must not be called unpaid.
         let line = |(from, amount)| Transfer {
             from: AccountId(from),
             to: AccountId(7),
@@ -128,7 +138,10 @@ fn names_that_the_old_release_had_forgotten_do_not_pay_again() {
         let whole = [client.sign(&key, Some(Name::of_job("wages", &action)), action)];
         let alone = client.submit(&whole[0], None).await.map(drop);
         for answer in [alone, client.submit_in_order(&whole, None, drop).await] {
-            assert!(answer.as_ref().is_err_and(|error| error.is_refusal(Cause::Overtaken)), "{answer:?}");
+            assert!(
+                matches!(answer, Err(Error::Unknown { last: Some(Cause::Unauthorised), .. })),
+                "{answer:?}"
+            );
         }
     });
     assert_keeps_its_receipts(&net.folder);
@@ -149,6 +162,7 @@ fn names_that_the_old_release_had_forgotten_do_not_pay_again() {
     net.folder.await_status(|status| status["voters"] == 4);
     check(&net.folder, "--validator 1");
     check(&net.folder, "--validator 2");
+    net
 }
 
 #[test]

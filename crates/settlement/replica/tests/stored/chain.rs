@@ -160,9 +160,11 @@ impl Chain {
 
     /// One in ten of the named payments is the rerun of an earlier one.
     pub fn with_names(seed: u64, commits: usize, names_per_batch: usize) -> Self {
-        let mut chain = Self { names_per_batch, ..Self::new(seed, 0) };
-        (0..commits).for_each(|_| chain.grow());
-        chain
+        Self::new(seed, 0).named_under(Rules::Version3, commits, names_per_batch)
+    }
+
+    pub fn named_under(self, rules: Rules, commits: usize, names_per_batch: usize) -> Self {
+        Self { rules, names_per_batch, ..self }.continued(commits)
     }
 
     /// Begins an era, as a recovery would, and goes on in another way than its seed would, with other names.

@@ -128,8 +128,13 @@ fn names_outlast_pruning_and_a_restart_and_only_the_newest_are_in_memory() {
 /// Later releases must read this file, so a change of its checksum needs a new format version.
 #[test]
 fn names_are_written_as_they_always_were() {
-    let file = Machine::at_tip(&CHAIN, FORGETTING).0.data.open("names").unwrap().unwrap();
-    assert_eq!(crc32fast::hash(&file.read(PAGE_BYTES, 4 * PAGE_BYTES as usize).unwrap()), 3_126_099_383);
+    let checksum = |chain| {
+        let file = Machine::at_tip(chain, FORGETTING).0.data.open("names").unwrap().unwrap();
+        crc32fast::hash(&file.read(PAGE_BYTES, 4 * PAGE_BYTES as usize).unwrap())
+    };
+    let of_0_6_0 =
+        Chain::of_release(Rules::Revised, FormatVersion::V2, 9, 0).named_under(Rules::Revised, 30, 100);
+    assert_eq!([&of_0_6_0, &CHAIN].map(checksum), [3_126_099_383, 743_733_097]);
 }
 
 #[test]

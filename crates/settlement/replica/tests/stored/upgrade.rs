@@ -112,6 +112,13 @@ fn the_upgrade_block_is_empty_and_changes_no_account_and_older_heights_stay_read
     }
 }
 
+/// Stored chains hold these blocks and pieces, so no later release may make others.
+#[test]
+fn the_upgrade_and_the_list_are_made_as_they_always_were() {
+    let made = STORIES.each_ref().map(|Story { list, .. }| crc32fast::hash(&encode(list)));
+    assert_eq!(made, [328_429_015, 2_796_147_212]);
+}
+
 #[test]
 fn the_ids_of_the_last_old_blocks_are_remembered() {
     let chain = Chain::of_earlier_release(FormatVersion::V2, 1, 10).continued(1);
