@@ -113,6 +113,9 @@ pub struct EngineStatus {
     /// Its ledger falls short of its log, so it seals nothing, not even a decision.
     #[serde(default)]
     pub stands_still: bool,
+    /// Its epoch is of version 1 or 2, so whatever is signed now will expire with the upgrade.
+    #[serde(default)]
+    pub is_before_upgrade: bool,
     pub counters: Counters,
 }
 

@@ -29,6 +29,9 @@ impl Monitor {
         let (snapshot, surroundings) = (self.snapshot(), self.surroundings.lock().clone());
         let snapshot = snapshot.as_deref();
         let mut problems = reasons(self.me, snapshot);
+        if snapshot.is_some_and(|snapshot| snapshot.engine.is_before_upgrade) {
+            problems.push("upgrading: its chain has not come to version 3 yet".into());
+        }
         if surroundings.certificate_seconds() == Some(0) {
             problems.push("certificate: that of its client API has expired, or is not valid yet".into());
         }

@@ -157,7 +157,10 @@ impl Processes {
     pub async fn wait_ready(&mut self, client: &Client, patience: Duration) -> Result<(), ProcessError> {
         let (began, running) = (Instant::now(), self.running());
         let ready = |status: &EngineStatus| {
-            status.phase == Phase::Voting && status.leader.is_some() && status.voters >= running.len()
+            status.phase == Phase::Voting
+                && status.leader.is_some()
+                && status.voters >= running.len()
+                && !status.is_before_upgrade
         };
         for &validator in &running {
             while !View::of(client, validator).await.is_ok_and(|view| ready(&view.engine)) {

@@ -142,6 +142,7 @@ pub fn sample_status() -> EngineStatus {
         key: None,
         attests: false,
         stands_still: false,
+        is_before_upgrade: false,
         start: Digest::ZERO,
         uptime_us: None,
         age_us: 0,

@@ -53,6 +53,7 @@ impl Core {
             age_us: 0,
             attests: self.attests(),
             stands_still: self.recovery.stands_still(),
+            is_before_upgrade: self.chain.tip.is_before_upgrade(),
             key: Some(self.guard.public_key),
             counters: Counters { parcels_missed: self.router.parcels_missed, ..self.counters.clone() },
         }
