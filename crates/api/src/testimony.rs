@@ -38,6 +38,8 @@ impl Witness<'_> {
             Call::GetBlock(call) => encoded(service.get_block(outer.map(|()| call)).await),
             Call::GetReceipt(call) => encoded(service.get_receipt(outer.map(|()| call)).await),
             Call::GetNames(call) => encoded(service.get_names(outer.map(|()| call)).await),
+            Call::GetHolds(call) => encoded(service.get_holds(outer.map(|()| call)).await),
+            Call::GetCurrencies(call) => encoded(service.get_currencies(outer.map(|()| call)).await),
             Call::GetHandoffs(call) => encoded(service.get_handoffs(outer.map(|()| call)).await),
             Call::GetHeightAt(call) => encoded(service.get_height_at(outer.map(|()| call)).await),
             Call::GetMovementsDigest(call) => {

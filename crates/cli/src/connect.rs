@@ -47,6 +47,7 @@ impl From<Error> for Failure {
             Error::Wrong { .. } => Self::refused("wrong", error),
             Error::Behind { .. } => Self::not_now("behind", error),
             Error::Unavailable { .. } | Error::MaybePruned { .. } => Self::not_now("unavailable", error),
+            Error::UnknownHold { .. } => Self::unknown("unknown", error).with("state", "unknown"),
             Error::Unknown { .. } => Self::unknown("unknown", error),
         }
     }

@@ -82,6 +82,12 @@ pub enum Error {
     #[error("{detail}")]
     MaybePruned { detail: String },
 
+    /// The ledger has no record of the hold or the deal. It may have ended in any way, or may never have begun.
+    #[error(
+        "the ledger has no record of {id}. It was never placed, or a recovery has undone it, or it had no name and has \
+         ended long ago. It may have settled: a statement of that time shows whether it did"
+    )]
+    UnknownHold { id: Digest },
     /// The submission has left this process, so it may have settled or may yet. `last` is the cause that
     /// a validator last gave, if any. See also [`Self::refusal_for_now`].
     #[error("no receipt came in time: {detail}")]

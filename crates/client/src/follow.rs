@@ -218,7 +218,7 @@ impl Follower {
             }
             let (mut trail, mut run) = (self.trail.clone(), Vec::with_capacity(blocks.len()));
             for block in blocks {
-                let bookmark = trail.extend(&self.client, &block).await?;
+                let bookmark = trail.extend(&self.client, &block.block.header, block.hash).await?;
                 run.push((block, bookmark));
             }
             self.next_height = Height(self.next_height.0 + run.len() as u64);

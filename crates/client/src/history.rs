@@ -152,7 +152,7 @@ impl Client {
     }
 }
 
-async fn block(link: &Link, height: Height) -> Result<FinalBlock, Setback> {
+pub(crate) async fn block(link: &Link, height: Height) -> Result<FinalBlock, Setback> {
     let request = BlockRequest { height: height.0 };
     let reply = link
         .or_signed(link.api.clone().get_block(checked_by_client(request)).await, Call::GetBlock(request))

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use switchyard_api::question::Call;
-use switchyard_api::{AccountsRequest, Cause};
+use switchyard_api::{AccountsRequest, Cause, LatestBlock};
 use switchyard_types::*;
 use tokio::time::Instant;
 
@@ -64,33 +64,62 @@ async fn request(client: Client, mut ids: Vec<AccountId>) -> Result<Latest, Erro
     }
 }
 
-/// The client had seen the block at `floor` when the read began. Keys that have retired since could attest an older one.
 async fn ask(
     client: Client,
     link: Arc<Link>,
     ids: Arc<[AccountId]>,
     floor: Height,
 ) -> Result<Latest, Setback> {
-    let (asked_at, nonce) = (Instant::now(), Nonce(rand::random()));
+    let challenge = Challenge::new();
     let request = AccountsRequest {
         accounts: ids.iter().map(|id| id.0).collect(),
-        nonce: Bytes::copy_from_slice(&nonce.0),
+        nonce: challenge.nonce(),
         with_missing: true,
         ..AccountsRequest::default()
     };
     let plain = link.api.clone().get_accounts(request.clone()).await;
     let reply = link.or_signed(plain, Call::GetAccounts(request)).await?;
-    let header = match Height(reply.height) {
-        Height(0) => client.network().genesis.header(),
-        height => link.chain.prove_at(height, &reply.finality, &link.api).await?.header().clone(),
-    };
-    let (proof, epoch) = (decode::<FreshnessProof>(&reply.freshness)?, header.epoch_after());
-    link.chain.require_generation(proof.attestations.generation, epoch, &link.api).await?;
-    if header.height < floor {
-        return Err(Setback::older_than_seen(header.height, floor));
-    }
-    let era = link.chain.check_in_era(epoch, |epochs| proof.check_latest(&nonce, &header, epochs))?;
-    client.shared.standing.note(Proved::new(asked_at, era, link.validator));
+    let block = LatestBlock { height: reply.height, finality: reply.finality, freshness: reply.freshness };
+    let header = challenge.check(&client, &link, &block, floor).await?;
     let accounts = check_proofs(&client.network().genesis, &header, &ids, &reply.accounts)?;
     Ok(Latest { header, ids, accounts })
+}
+
+/// What one request for the latest state must be answered with a proof for.
+pub(crate) struct Challenge {
+    asked_at: Instant,
+    nonce: Nonce,
+}
+
+impl Challenge {
+    pub fn new() -> Self {
+        Self { asked_at: Instant::now(), nonce: Nonce(rand::random()) }
+    }
+
+    pub fn nonce(&self) -> Bytes {
+        Bytes::copy_from_slice(&self.nonce.0)
+    }
+
+    /// The client had seen the block at `floor` when the read began. Keys that have retired since could attest an older one.
+    pub async fn check(
+        self,
+        client: &Client,
+        link: &Link,
+        reply: &LatestBlock,
+        floor: Height,
+    ) -> Result<Header, Setback> {
+        let Self { asked_at, nonce } = self;
+        let header = match Height(reply.height) {
+            Height(0) => client.network().genesis.header(),
+            height => link.chain.prove_at(height, &reply.finality, &link.api).await?.header().clone(),
+        };
+        let (proof, epoch) = (decode::<FreshnessProof>(&reply.freshness)?, header.epoch_after());
+        link.chain.require_generation(proof.attestations.generation, epoch, &link.api).await?;
+        if header.height < floor {
+            return Err(Setback::older_than_seen(header.height, floor));
+        }
+        let era = link.chain.check_in_era(epoch, |epochs| proof.check_latest(&nonce, &header, epochs))?;
+        client.shared.standing.note(Proved::new(asked_at, era, link.validator));
+        Ok(header)
+    }
 }

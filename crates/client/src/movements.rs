@@ -1,4 +1,4 @@
-//! The transfers of one holder over a span of blocks.
+//! The lines of one holder over a span of blocks.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -21,7 +21,7 @@ use crate::race::{Kind, Plan};
 use crate::setback::{Setback, decode};
 use crate::standing::Asking;
 use crate::witness::Words;
-use crate::{Cause, Client, Confirmation, Error};
+use crate::{Cause, Client, Confirmation, Error, Holder, Movement};
 
 /// Validators mark their progress every second.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
@@ -33,39 +33,95 @@ const PAGE_TIME_MAX: Duration = Duration::from_secs(1);
 /// A page has at most twice the blocks of the last, or this many, so a liar cannot make its witnesses read all.
 const PAGE_BLOCKS_MIN: u64 = 2_000;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Holder {
-    Member(ValidatorId),
-    Account(AccountId),
+/// Reads a holder's submissions a page at a time. Cancelling a call loses nothing.
+pub(crate) struct Pages {
+    client: Client,
+    holder: Holder,
+    start: Height,
+    next: Height,
+    last: Height,
+    asking: Asking,
+    /// The most that the next page may span.
+    blocks: u64,
+    unchecked: Option<Page>,
+    failed: Mutex<ValidatorSet>,
 }
 
-/// One transfer in a final block.
-#[derive(Clone, Copy, Debug)]
-pub struct Movement<'a> {
-    pub header: &'a Header,
-    /// Its place in the block.
-    pub index: u32,
-    pub id: SubmissionId,
-    pub transfer: &'a Transfer,
-    pub outcome: Outcome,
-}
+impl Pages {
+    pub fn new(client: &Client, holder: Holder, span: RangeInclusive<Height>) -> Self {
+        let (start, last, asking) = ((*span.start()).max(Height(1)), *span.end(), client.asking());
+        let (client, failed) = (client.clone(), Mutex::default());
+        Self {
+            client,
+            holder,
+            start,
+            next: start,
+            last,
+            asking,
+            blocks: PAGE_BLOCKS_MIN,
+            unchecked: None,
+            failed,
+        }
+    }
 
-impl<'a> Movement<'a> {
-    pub fn all_in(entry: &'a Entry, header: &'a Header) -> impl Iterator<Item = Self> {
-        let content = &entry.submission.content;
-        let places = content.transfers().iter().zip(&entry.outcomes).zip(entry.index..);
-        places.map(move |((transfer, &outcome), index)| Self {
-            header,
-            index,
-            id: content.id,
-            transfer,
-            outcome,
-        })
+    /// The last block of the next page, and all the holder's submissions up to it. None once the span has ended.
+    pub async fn next(&mut self) -> Result<Option<(Height, Vec<Confirmation>)>, Error> {
+        let (client, holder, failed, mut progress_at) =
+            (&self.client, self.holder, &self.failed, Instant::now());
+        while self.next <= self.last {
+            let failures = failed.lock().len();
+            // The next page is fetched while the witnesses read this one.
+            let first = self.unchecked.as_ref().map_or(self.next, |page| page.last.next());
+            let until = self.last.min(Height(first.0.saturating_add(self.blocks - 1)));
+            let rest = self.unchecked.as_mut().and_then(|page| page.rest.take());
+            let fetched = OptionFuture::from(
+                (first <= self.last).then(|| client.fetch_page(holder, first..=until, rest, failed)),
+            );
+            let checked = OptionFuture::from(
+                self.unchecked.take().map(|page| client.check_page(holder, page, self.asking, failed)),
+            );
+            let (fetched, checked) = tokio::join!(fetched, checked);
+            if client.has_news(self.asking) {
+                if self.next > self.start {
+                    return Err(recovered());
+                }
+                self.asking = client.asking();
+                continue;
+            }
+            if let Some(Ok(Page { first, last, entries, .. })) = checked {
+                self.blocks = PAGE_BLOCKS_MIN.max(2 * (last.0 + 1 - first.0));
+                (self.next, self.unchecked) = (last.next(), fetched.and_then(Result::ok));
+                return Ok(Some((last, entries)));
+            }
+            if failed.lock().len() > failures {
+                // The witnesses answer, so the time that a source has wasted is no reason to give up.
+                progress_at = Instant::now();
+            }
+            let failed_blocks = first.0 - self.next.0;
+            let was_checking = checked.is_some();
+            match checked.transpose().and(fetched.transpose()) {
+                Ok(page) => self.unchecked = page,
+                // A witness must hold a whole page, and each may lack another part of this one.
+                Err(Error::Pruned { .. } | Error::MaybePruned { .. })
+                    if was_checking && failed_blocks > 1 && progress_at.elapsed() <= client.timeout =>
+                {
+                    self.blocks = failed_blocks / 2;
+                }
+                Err(pruned @ Error::Pruned { .. }) => return Err(pruned),
+                Err(error) if progress_at.elapsed() >= client.timeout => return Err(error),
+                Err(_) => sleep(REOPEN_PAUSE).await,
+            }
+        }
+        Ok(None)
     }
 }
 
+pub(crate) fn recovered() -> Error {
+    Error::Unavailable { detail: "there was a recovery while the movements were read: ask again".into() }
+}
+
 impl Client {
-    /// Passes on, in order, the transfers of every submission that concerns `holder`. Each is proved, and more
+    /// Passes on, in order, the lines of every submission that concerns `holder`. Each is proved, and more
     /// validators than can lie have signed that none is left out. If it fails, what it has passed on may be of a chain
     /// that a recovery has given up meanwhile.
     pub async fn movements(
@@ -74,57 +130,9 @@ impl Client {
         span: RangeInclusive<Height>,
         mut each: impl FnMut(Movement),
     ) -> Result<(), Error> {
-        let (start, last) = ((*span.start()).max(Height(1)), *span.end());
-        let (mut next, mut asking) = (start, self.asking());
-        let (mut progress_at, mut blocks, mut unchecked) = (Instant::now(), PAGE_BLOCKS_MIN, None::<Page>);
-        let failed = Mutex::new(ValidatorSet::default());
-        while next <= last {
-            let failures = failed.lock().len();
-            // The next page is fetched while the witnesses read this one.
-            let first = unchecked.as_ref().map_or(next, |page| page.last.next());
-            let until = last.min(Height(first.0.saturating_add(blocks - 1)));
-            let rest = unchecked.as_mut().and_then(|page| page.rest.take());
-            let fetched = OptionFuture::from(
-                (first <= last).then(|| self.fetch_page(holder, first..=until, rest, &failed)),
-            );
-            let checked = OptionFuture::from(
-                unchecked.take().map(|page| self.check_page(holder, page, asking, &failed)),
-            );
-            let (fetched, checked) = tokio::join!(fetched, checked);
-            if self.has_news(asking) {
-                if next > start {
-                    let detail = "there was a recovery while the movements were read: ask again".into();
-                    return Err(Error::Unavailable { detail });
-                }
-                asking = self.asking();
-                continue;
-            }
-            if let Some(Ok(Page { first, last, entries, .. })) = &checked {
-                entries
-                    .iter()
-                    .flat_map(|one| Movement::all_in(one.entry(), one.header()))
-                    .for_each(&mut each);
-                blocks = PAGE_BLOCKS_MIN.max(2 * (last.0 + 1 - first.0));
-                (next, progress_at) = (last.next(), Instant::now());
-            }
-            if failed.lock().len() > failures {
-                // The witnesses answer, so the time that a source has wasted is no reason to give up.
-                progress_at = Instant::now();
-            }
-            let failed_blocks = first.0 - next.0;
-            let was_checking = matches!(checked, Some(Err(_)));
-            match checked.transpose().and(fetched.transpose()) {
-                Ok(page) => unchecked = page,
-                // A witness must hold a whole page, and each may lack another part of this one.
-                Err(Error::Pruned { .. } | Error::MaybePruned { .. })
-                    if was_checking && failed_blocks > 1 && progress_at.elapsed() <= self.timeout =>
-                {
-                    blocks = failed_blocks / 2;
-                }
-                Err(pruned @ Error::Pruned { .. }) => return Err(pruned),
-                Err(error) if progress_at.elapsed() >= self.timeout => return Err(error),
-                Err(_) => sleep(REOPEN_PAUSE).await,
-            }
+        let mut pages = Pages::new(self, holder, span);
+        while let Some((_, entries)) = pages.next().await? {
+            entries.iter().flat_map(|one| Movement::all_in(one.entry(), one.header())).for_each(&mut each);
         }
         Ok(())
     }
@@ -233,13 +241,13 @@ struct Source {
     opened: Instant,
 }
 
-fn request(holder: Holder, first: Height, last: Height) -> MovementsRequest {
+pub(crate) fn request(holder: Holder, first: Height, last: Height) -> MovementsRequest {
     let holder = match holder {
         Holder::Member(member) => movements_request::Holder::Member(member.0.into()),
         Holder::Account(account) => movements_request::Holder::Account(account.0),
     };
     let span = Span { from_height: first.0, until_height: Some(last.0), ..Span::default() };
-    MovementsRequest { span: Some(span), holder: Some(holder), with_proofs: true }
+    MovementsRequest { span: Some(span), holder: Some(holder), with_proofs: true, without_movements: true }
 }
 
 async fn open(link: Arc<Link>, holder: Holder, first: Height, last: Height) -> Result<Source, Setback> {

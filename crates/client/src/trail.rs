@@ -6,7 +6,7 @@ use std::time::Duration;
 use switchyard_types::*;
 
 use crate::bookmark::Landmark;
-use crate::{Bookmark, Client, Error, FinalBlock};
+use crate::{Bookmark, Client, Error};
 
 /// A check that takes longer is left for the next quiet spell.
 const QUIET_CHECK_MAX: Duration = Duration::from_secs(2);
@@ -40,13 +40,18 @@ impl Trail {
     }
 
     /// Takes the next block, unless it shows that an earlier one was given up.
-    pub async fn extend(&mut self, client: &Client, block: &FinalBlock) -> Result<Bookmark, Error> {
-        let header @ Header { height, parent, .. } = &block.block.header;
-        let bookmark = bookmark_of(client, header, block.hash).await?;
+    pub async fn extend(
+        &mut self,
+        client: &Client,
+        header: &Header,
+        hash: Digest,
+    ) -> Result<Bookmark, Error> {
+        let Header { height, parent, .. } = header;
+        let bookmark = bookmark_of(client, header, hash).await?;
         let follows = match &self.last {
             Last::Nothing => true,
             Last::Unknown => bookmark.recoveries.is_empty(),
-            Last::Given(last) => last.block == *parent || last.block == block.hash,
+            Last::Given(last) => last.block == *parent || last.block == hash,
             Last::Read(last) => last.block == *parent,
         };
         if !follows {
@@ -114,7 +119,7 @@ impl Trail {
     }
 }
 
-async fn bookmark_of(client: &Client, header: &Header, block: Digest) -> Result<Bookmark, Error> {
+pub(crate) async fn bookmark_of(client: &Client, header: &Header, block: Digest) -> Result<Bookmark, Error> {
     if header.next_epoch.is_some() && header.entries == 0 {
         // It may itself be the block of a recovery.
         client.epoch(header.epoch.next()).await?;

@@ -9,14 +9,40 @@ use switchyard_api::question::Call;
 use switchyard_api::{
     Cause, HandoffsRequest, Question, Refusal, Testimony, WitnessRequest, checked_by_client,
 };
-use switchyard_types::{EpochNumber, ValidatorId};
+use switchyard_types::{EpochNumber, Height, ValidatorId};
 
 use crate::link::Link;
-use crate::race::Verdict;
+use crate::race::{Kind, Plan, Verdict};
 use crate::setback::{Setback, decode};
 use crate::{Client, Error};
 
 impl Client {
+    /// The first answer to `ask` that is proved, or else the same word from more validators than can lie. Each answer must
+    /// have passed a [challenge](crate::latest::Challenge), against the height that `ask` is given.
+    pub(crate) async fn latest_or_agreed<T: PartialEq + Send + 'static, F>(
+        &self,
+        ask: impl Fn(Self, Arc<Link>, Height) -> F,
+    ) -> Result<T, Error>
+    where
+        F: Future<Output = Result<Backing<T>, Setback>> + Send + 'static,
+    {
+        loop {
+            let (asking, floor, mut words) =
+                (self.asking(), self.height_seen(), Words::new(self.witnesses()));
+            let judge = |answer| match answer {
+                Backing::Proof(proved) => Verdict::Done(proved),
+                Backing::Word(word) => words.hear(word),
+            };
+            let plan = Plan { kind: Kind::Read, prefer: None, width: 1, queues: false };
+            let answer = self
+                .race(plan, |validator| ask(self.clone(), self.link(validator).clone(), floor), judge)
+                .await;
+            if !self.has_news(asking) {
+                return answer;
+            }
+        }
+    }
+
     /// Whether `validator` signs that it knows the last recovery. This client then knows any later one that it does.
     pub async fn knows_last_recovery(&self, validator: ValidatorId) -> Result<bool, Error> {
         self.checked_link(validator)?;
@@ -29,6 +55,12 @@ impl Client {
         };
         self.surveying(validator).read(None, ask).await
     }
+}
+
+/// What one validator's answer rests on.
+pub(crate) enum Backing<T> {
+    Proof(T),
+    Word(T),
 }
 
 /// The reply in `testimony`, or its refusal.

@@ -1,5 +1,6 @@
 //! What a submission asks the ledger to do.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::ops::Range;
 
@@ -33,6 +34,22 @@ impl Action {
             true => Self::Transfers(lines.into_iter().map(|line| line.transfer).collect()),
             false => Self::Lines(lines),
         }
+    }
+
+    /// What a job's digest covers. A rerun counts a hold's deadline from another moment, and is still the same job.
+    pub fn without_deadlines(&self) -> Cow<'_, Self> {
+        let mut action = Cow::Borrowed(self);
+        if let Self::Lines(lines) = self
+            && lines.iter().any(|line| matches!(line.detail.operation, Operation::Hold { .. }))
+            && let Self::Lines(lines) = action.to_mut()
+        {
+            for line in lines {
+                if let Operation::Hold { until } = &mut line.detail.operation {
+                    *until = Timestamp(0);
+                }
+            }
+        }
+        action
     }
 
     /// An order has none.

@@ -76,7 +76,8 @@ pub struct Offset {
 impl Name {
     /// The name of a job that is all of `action`.
     pub fn of_job(label: impl Into<String>, action: &Action) -> Self {
-        let job = *JOB.hash_value(action).0.first_chunk().expect("a digest has 32 bytes");
+        let job =
+            *JOB.hash_value(&*action.without_deadlines()).0.first_chunk().expect("a digest has 32 bytes");
         let offsets = action.actors().into_iter().map(|(_, total)| Offset { first: 0, total }).collect();
         Self { label: label.into(), job, cut: Cut::Offsets(offsets) }
     }
@@ -260,13 +261,5 @@ impl Content {
 
     pub fn lines(&self) -> impl DoubleEndedIterator<Item = LineRef<'_>> + Clone {
         self.action.lines()
-    }
-
-    /// Those of [`Action::Transfers`] only. [`Self::lines`] covers every operation.
-    pub fn transfers(&self) -> &[Transfer] {
-        match &self.action {
-            Action::Transfers(transfers) => transfers,
-            _ => &[],
-        }
     }
 }

@@ -38,6 +38,10 @@ impl Party {
 }
 
 impl Deal {
+    /// What [`Self::is_well_formed`] demands, in words.
+    pub const FORM: &str =
+        "a deal lists 2 to 1,024 different accounts in ascending order, with amounts that add up to zero";
+
     pub fn id(&self) -> DealId {
         DEAL.hash_value(self)
     }

@@ -241,9 +241,7 @@ impl<'a> LineRef<'a> {
             Operation::Join(_) | Operation::Cancel(_) | Operation::Redeem if from != to => {
                 "a line that joins, cancels or redeems names its own account as payer and as payee"
             }
-            Operation::Join(deal) | Operation::Cancel(deal) if !deal.is_well_formed() => {
-                "a deal lists 2 to 1,024 accounts in ascending order, with amounts that add up to zero"
-            }
+            Operation::Join(deal) | Operation::Cancel(deal) if !deal.is_well_formed() => Deal::FORM,
             Operation::Join(deal) if deal.party(from).map(Party::debit) != Some(amount) => {
                 "only a party joins a deal, and with exactly its debit"
             }

@@ -12,6 +12,7 @@ pub mod opened;
 pub mod order_file;
 pub mod payment_file;
 pub mod receipts;
+pub mod rows;
 pub mod sending;
 pub mod signing;
 pub mod spool;

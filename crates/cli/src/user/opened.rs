@@ -6,7 +6,6 @@ use switchyard_types::*;
 
 use crate::failure::Failure;
 use crate::report::Report;
-use crate::user::holder::account_count;
 
 pub fn default_label(key: &PublicKey) -> String {
     format!("open-{:.48}", key.to_string())
@@ -23,7 +22,7 @@ pub async fn before_upgrade(
         return Ok(None);
     }
     let newest = client.latest_header().await?.height;
-    let count = account_count(client, newest).await?;
+    let count = client.account_count(newest).await?;
     let ids: Vec<_> = (genesis.account_count()..count).map(AccountId).collect();
     if ids.is_empty() {
         return Ok(None);

@@ -2,6 +2,7 @@
 
 use std::io::{self, Seek, Write};
 
+use serde::Serialize;
 use tempfile::SpooledTempFile;
 
 use crate::failure::Failure;
@@ -23,5 +24,30 @@ impl Spool {
     pub fn copy_to(mut self, out: &mut dyn Write) -> io::Result<()> {
         self.0.rewind()?;
         io::copy(&mut self.0, out).map(drop)
+    }
+}
+
+/// The items of a JSON array, without its brackets.
+pub struct SpooledList {
+    spool: Spool,
+    is_empty: bool,
+}
+
+impl SpooledList {
+    pub fn new() -> Self {
+        Self { spool: Spool::new(), is_empty: true }
+    }
+
+    pub fn extend(&mut self, items: impl Iterator<Item = impl Serialize>) -> Result<(), Failure> {
+        let mut text = String::new();
+        for item in items {
+            text += if std::mem::take(&mut self.is_empty) { "" } else { "," };
+            text += &serde_json::to_string(&item).expect("an item is plain data");
+        }
+        self.spool.push(&text)
+    }
+
+    pub fn copy_to(self, out: &mut dyn Write) -> io::Result<()> {
+        self.spool.copy_to(out)
     }
 }

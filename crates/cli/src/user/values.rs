@@ -1,5 +1,6 @@
 //! Amounts, names, references and times as people write them.
 
+use serde_json::Value;
 use switchyard_types::limits::{NAME_BYTES_MAX, REFERENCE_BYTES_MAX};
 use switchyard_types::{AccountId, Currency, PublicKey, Timestamp};
 
@@ -24,8 +25,25 @@ pub fn balance(text: &str) -> Result<u64, String> {
 }
 
 /// A sum of amounts for JSON, as text if it is too large for a whole number there.
-pub fn wide(sum: u128) -> serde_json::Value {
+pub fn wide(sum: u128) -> Value {
     u64::try_from(sum).map_or_else(|_| sum.to_string().into(), Into::into)
+}
+
+/// Puts a decimal string beside each of these amounts in `object`, as `balance_text` beside `balance`. JavaScript rounds
+/// a number above 2^53.
+pub fn with_texts(mut object: Value, amounts: &[&str]) -> Value {
+    for amount in amounts {
+        object[format!("{amount}_text")] = match &object[amount] {
+            Value::Number(number) => number.to_string().into(),
+            other => other.clone(),
+        };
+    }
+    object
+}
+
+/// As a UUID, which a UETR is.
+pub fn show_tag(tag: &[u8; 16]) -> String {
+    [&tag[..4], &tag[4..6], &tag[6..8], &tag[8..10], &tag[10..]].map(hex::encode).join("-")
 }
 
 /// A currency's code and its exponent, from `EUR` or `JPY:0`.

@@ -430,6 +430,18 @@ impl Validator for Service {
         Ok(Response::new(testimony))
     }
 
+    async fn get_holds(&self, _: Request<HoldsRequest>) -> Reply<HoldsReply> {
+        not_served()
+    }
+
+    async fn get_open_holds(&self, _: Request<OpenHoldsRequest>) -> Reply<OpenHoldsReply> {
+        not_served()
+    }
+
+    async fn get_currencies(&self, _: Request<CurrenciesRequest>) -> Reply<CurrenciesReply> {
+        not_served()
+    }
+
     async fn get_names(&self, _: Request<NamesRequest>) -> Reply<NamesReply> {
         not_served()
     }

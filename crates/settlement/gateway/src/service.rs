@@ -84,6 +84,18 @@ impl Validator for Service {
         reply(read::names(&self.0, request.into_inner()).await)
     }
 
+    async fn get_holds(&self, request: Request<HoldsRequest>) -> Reply<HoldsReply> {
+        reply(read::holds(&self.0, &caller(&request), request.into_inner()).await)
+    }
+
+    async fn get_open_holds(&self, request: Request<OpenHoldsRequest>) -> Reply<OpenHoldsReply> {
+        reply(read::open_holds(&self.0, request.into_inner()).await)
+    }
+
+    async fn get_currencies(&self, request: Request<CurrenciesRequest>) -> Reply<CurrenciesReply> {
+        reply(read::currencies(&self.0, request.into_inner()).await)
+    }
+
     async fn get_handoffs(&self, request: Request<HandoffsRequest>) -> Reply<HandoffsReply> {
         reply(read::handoffs(&self.0, &caller(&request), request.into_inner()).await)
     }

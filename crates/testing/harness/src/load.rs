@@ -90,7 +90,8 @@ pub async fn drive(
             if start + due > Instant::now() {
                 tokio::time::sleep_until(start + due).await;
             }
-            let member = crate::holder(committee, submission.content.transfers()[0].from);
+            let member =
+                crate::holder(committee, submission.content.lines().next().expect("it is a payment").actor());
             turn += 1;
             let first = match routing {
                 Routing::Holder => member,

@@ -4,33 +4,41 @@ use std::path::Path;
 
 use serde_json::Value;
 
+use super::layout::{self, Shown};
 use crate::failure::Failure;
 use crate::output::print_with;
 use crate::report::Report;
 use crate::user::destination::Destination;
-use crate::user::spool::Spool;
+use crate::user::spool::{Spool, SpooledList};
 
 pub enum Sink {
     File(Destination),
     Output,
-    /// The field `csv` of the JSON object, which is printed only when it is whole.
-    Json(Spool),
+    /// The fields `csv` and `rows` of the JSON object, which is printed only when it is whole.
+    Json(Spool, SpooledList),
 }
 
 impl Sink {
     pub fn new(file: Option<&Path>, json: bool) -> Result<Self, Failure> {
         match file {
             Some(path) => Destination::reserve(path).map(Self::File),
-            None if json => Ok(Self::Json(Spool::new())),
+            None if json => Ok(Self::Json(Spool::new(), SpooledList::new())),
             None => Ok(Self::Output),
         }
+    }
+
+    pub fn push_rows(&mut self, rows: &[Shown]) -> Result<(), Failure> {
+        if let Self::Json(_, objects) = self {
+            objects.extend(rows.iter())?;
+        }
+        self.push(&layout::rows(rows))
     }
 
     pub fn push(&mut self, rows: &str) -> Result<(), Failure> {
         match self {
             Self::File(file) => file.push(rows),
             Self::Output => print_with(|out| out.write_all(rows.as_bytes())),
-            Self::Json(spool) => {
+            Self::Json(spool, _) => {
                 let quoted = Value::from(rows).to_string();
                 spool.push(&quoted[1..quoted.len() - 1])
             }
@@ -41,11 +49,13 @@ impl Sink {
         match self {
             Self::File(file) => file.finish().map(|()| Report::new("", totals)),
             Self::Output => Ok(Report::printed()),
-            Self::Json(spool) => {
+            Self::Json(spool, objects) => {
                 let printed = print_with(|out| {
                     write!(out, r#"{{"csv":""#)?;
                     spool.copy_to(out)?;
-                    writeln!(out, r#"",{}"#, &totals.to_string()[1..])
+                    write!(out, r#"","rows":["#)?;
+                    objects.copy_to(out)?;
+                    writeln!(out, "],{}", &totals.to_string()[1..])
                 });
                 printed.map(|()| Report::printed())
             }

@@ -28,7 +28,7 @@ pub async fn accounts(
     let is_run = !proofs && request.accounts.is_sorted_by(|a, b| a.checked_add(1) == Some(*b));
     let per_turn = if is_run { RUN_PER_TURN } else { ACCOUNTS_PER_TURN };
     let _turn = context.turns.reads.turn(context, 1 + count / per_turn).await?;
-    let nonce = (!request.nonce.is_empty()).then(|| context.nonce(&request.nonce)).transpose()?;
+    let nonce = context.nonce_if_any(&request.nonce)?;
     let request = Arc::new(request);
     if let Some(height) = request.height.map(Height) {
         if nonce.is_some() {
@@ -37,17 +37,9 @@ pub async fn accounts(
         context.require(height)?;
         return read(context, caller, request, Wanted::At(height)).await;
     }
-    loop {
-        let attested = context.prove_latest(nonce).await?;
-        let reply = read(context, caller, request.clone(), Wanted::AtLeast(attested.height)).await?;
-        if nonce.is_none() {
-            return Ok(reply);
-        }
-        // The attestations count only in the era in which they were gathered.
-        if !context.view.handoffs().after(attested.epoch).iter().any(Handoff::begins_era) {
-            return Ok(AccountsReply { freshness: attested.proof().into(), ..reply });
-        }
-    }
+    let read = |height| read(context, caller, request.clone(), Wanted::AtLeast(height));
+    let (reply, freshness) = context.read_latest(nonce, read).await?;
+    Ok(AccountsReply { freshness, ..reply })
 }
 
 async fn read(

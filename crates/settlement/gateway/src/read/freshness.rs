@@ -1,10 +1,16 @@
 //! What a read waits for: the word of a quorum, given after the read arrived, that this validator's chain stands, and
 //! perhaps that it has reached the latest block.
 
-use switchyard_api::{CHECKS_FRESHNESS_HEADER, Cause, FreshnessReply, FreshnessRequest, Refusal};
-use switchyard_types::{Height, Nonce};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use switchyard_api::{
+    CHECKS_FRESHNESS_HEADER, Cause, FreshnessReply, FreshnessRequest, LatestBlock, Refusal,
+};
+use switchyard_types::{Handoff, Height, Nonce};
 use tonic::Request;
 
+use super::accounts::finality;
 use super::questions::Attested;
 use crate::context::Context;
 
@@ -39,6 +45,32 @@ impl Context {
         })
     }
 
+    /// What `read` finds at the height that it is given or at a later one, and the proof for `nonce` that this is fresh.
+    pub(super) async fn read_latest<T, F: Future<Output = Result<T, Refusal>>>(
+        &self,
+        nonce: Option<Nonce>,
+        read: impl Fn(Height) -> F,
+    ) -> Result<(T, Bytes), Refusal> {
+        loop {
+            let attested = self.prove_latest(nonce).await?;
+            let found = read(attested.height).await?;
+            if nonce.is_none() {
+                return Ok((found, Bytes::new()));
+            }
+            // The attestations count only in the era in which they were gathered.
+            if !self.view.handoffs().after(attested.epoch).iter().any(Handoff::begins_era) {
+                return Ok((found, attested.proof().into()));
+            }
+        }
+    }
+
+    /// For a read of the ledger at `height`. The caller adds the proof of freshness.
+    pub(super) async fn latest_block(self: &Arc<Self>, height: Height) -> Result<LatestBlock, Refusal> {
+        self.catch_up(height).await?;
+        let finality = if height == Height(0) { Bytes::new() } else { finality(self, height).await? };
+        Ok(LatestBlock { height: height.0, finality, freshness: Bytes::new() })
+    }
+
     /// Refuses a read of the past if a recovery may have given up this validator's chain.
     pub(crate) async fn require_standing(&self, checker: Checker) -> Result<(), Refusal> {
         match checker {
@@ -54,7 +86,11 @@ impl Context {
         })
     }
 
-    pub(super) fn nonce(&self, bytes: &[u8]) -> Result<Nonce, Refusal> {
+    pub(super) fn nonce_if_any(&self, bytes: &[u8]) -> Result<Option<Nonce>, Refusal> {
+        (!bytes.is_empty()).then(|| self.nonce(bytes)).transpose()
+    }
+
+    fn nonce(&self, bytes: &[u8]) -> Result<Nonce, Refusal> {
         bytes.try_into().map(Nonce).map_err(|_| self.refusal(Cause::Malformed, "a nonce has 16 bytes"))
     }
 }

@@ -30,11 +30,10 @@ pub fn movements(
     request: MovementsRequest,
 ) -> Result<Replies<Movements>, Refusal> {
     let (holder, last_sent) = (holder_of(context, &request)?, Mutex::new(Instant::now()));
-    follow(context, caller, checker, request.span.unwrap_or_default(), move |context, heights| {
+    follow(context, caller, checker, request.span.clone().unwrap_or_default(), move |context, heights| {
         let until = *heights.end();
-        let (mut replies, last) = read_on(context, holder, heights, |stored, held| {
-            Some(of_block(stored, held, request.with_proofs)).filter(|reply| !reply.movements.is_empty())
-        })?;
+        let (mut replies, last) =
+            read_on(context, holder, heights, |stored, held| of_block(stored, held, &request))?;
         let mut last_sent = last_sent.lock();
         let is_due = last == until || (replies.is_empty() && last_sent.elapsed() >= PROGRESS_INTERVAL);
         if is_due && replies.last().is_none_or(|reply| reply.height < last.0) {
@@ -43,6 +42,7 @@ pub fn movements(
         if !replies.is_empty() {
             *last_sent = Instant::now();
         }
+        replies.iter_mut().for_each(|reply| reply.newest_height = context.view.height().0);
         Ok((replies, last))
     })
 }
@@ -58,7 +58,7 @@ pub async fn movements_digest(
     let (_place, mut digest) = (context.follower()?, MovementsDigest::default());
     // Of each submission that concerns the holder, only the place of its first transfer is filled in.
     let places = |stored: &StoredBlock, held: &HashSet<AccountId>| {
-        let entries = stored.block.entries.iter().filter(|entry| of_entry(entry, held).next().is_some());
+        let entries = stored.block.entries.iter().filter(|entry| concerns(entry, held));
         let movements = entries.map(|entry| Movement { index: entry.index, ..Movement::default() }).collect();
         Some(Movements { height: stored.height().0, movements, ..Movements::default() })
     };
@@ -105,8 +105,8 @@ fn held(context: &Context, block: &Block, holder: Holder) -> Result<HashSet<Acco
         Holder::Account(account) => return Ok([AccountId(account)].into_iter().collect()),
         Holder::Member(member) => ValidatorId(member as u16),
     };
-    let transfers = block.entries.iter().flat_map(|entry| entry.submission.content.transfers());
-    let named: Vec<_> = transfers.flat_map(|transfer| [transfer.from, transfer.to]).collect();
+    let lines = block.entries.iter().flat_map(|entry| entry.submission.content.lines());
+    let named: Vec<_> = lines.flat_map(LineRef::accounts).collect();
     let mut held = HashSet::default();
     for ids in named.chunks(LOOKUPS_PER_LOCK_MAX) {
         let ledger = context.sources.reader.ledger().read();
@@ -127,13 +127,19 @@ fn mark_of(header: &Header) -> Movements {
     Movements { height: header.height.0, time_us: header.time.0, block_hash, ..Movements::default() }
 }
 
-fn of_block(stored: &StoredBlock, held: &HashSet<AccountId>, with_proofs: bool) -> Movements {
-    let Block { header, entries } = &stored.block;
-    let mut reply = mark_of(header);
-    for (position, entry) in entries.iter().enumerate() {
-        let before = reply.movements.len();
-        reply.movements.extend(of_entry(entry, held));
-        if with_proofs && reply.movements.len() > before {
+/// None if no entry concerns the holder.
+fn of_block(
+    stored: &StoredBlock,
+    held: &HashSet<AccountId>,
+    request: &MovementsRequest,
+) -> Option<Movements> {
+    let (Block { header, entries }, mut reply) = (&stored.block, None);
+    for (position, entry) in entries.iter().enumerate().filter(|(_, entry)| concerns(entry, held)) {
+        let reply = reply.get_or_insert_with(|| mark_of(header));
+        if !request.without_movements {
+            reply.movements.extend(of_entry(entry, held));
+        }
+        if request.with_proofs {
             reply.inclusions.push(stored.prove(position).inclusion);
             reply.finality = stored.finality.bytes.clone();
         }
@@ -141,23 +147,49 @@ fn of_block(stored: &StoredBlock, held: &HashSet<AccountId>, with_proofs: bool) 
     reply
 }
 
+fn concerns(entry: &Entry, held: &HashSet<AccountId>) -> bool {
+    let mut lines = entry.submission.content.lines().zip(&entry.outcomes);
+    lines.any(|(line, outcome)| !line.effects(*outcome, |account| held.contains(&account)).is_empty())
+}
+
 fn of_entry(entry: &Entry, held: &HashSet<AccountId>) -> impl Iterator<Item = Movement> {
     let content = &entry.submission.content;
-    let transfers = content.transfers().iter().zip(&entry.outcomes).zip(entry.index..);
-    transfers.filter_map(|((transfer, &outcome), index)| {
-        // A payee that did not exist then may have been opened since: leave it out, whenever this is read.
-        let credit = outcome != Outcome::UnknownAccount && held.contains(&transfer.to);
-        let debit = held.contains(&transfer.from);
-        (debit || credit).then(|| Movement {
-            index,
-            id: Bytes::copy_from_slice(&content.id.0),
-            from_account: transfer.from.0,
-            to_account: transfer.to.0,
-            amount: transfer.amount,
-            reference: transfer.reference.clone(),
-            status: outcome.name().into(),
-            debit,
-            credit,
+    let lines = content.lines().zip(&entry.outcomes).zip(entry.index..).zip(content.record_ids());
+    lines.flat_map(move |(((line, &outcome), index), record)| {
+        let (is_payment, detail) = (line.detail.operation == Operation::Pay, line.detail);
+        let effects = line.effects(outcome, |account| held.contains(&account));
+        // One movement is both the debit and the credit of a payment between two of the holder's accounts.
+        effects.into_iter().take(if is_payment { 1 } else { usize::MAX }).map(move |effect| {
+            let (from, to) = line.ends(&effect);
+            let (debit, credit) = match is_payment {
+                true => (
+                    held.contains(&from),
+                    !line.effects(outcome, |its| its == to && held.contains(&to)).is_empty(),
+                ),
+                false => (effect.kind == EffectKind::Debit, effect.kind == EffectKind::Credit),
+            };
+            Movement {
+                index,
+                id: Bytes::copy_from_slice(&content.id.0),
+                from_account: from.0,
+                to_account: to.0,
+                amount: effect.amount,
+                reference: line.transfer.reference.clone(),
+                status: outcome.name().into(),
+                debit,
+                credit,
+                operation: detail.operation.name().into(),
+                reserved: effect.posting.held.max(0) as u64,
+                freed: (-effect.posting.held).max(0) as u64,
+                hold: bytes_of(record.map(|id| id.0)),
+                tag: bytes_of(detail.tag),
+                digest: bytes_of(detail.digest.map(|digest| digest.0)),
+                is_return: detail.is_return,
+            }
         })
     })
+}
+
+fn bytes_of<const N: usize>(field: Option<[u8; N]>) -> Bytes {
+    field.map(|bytes| Bytes::copy_from_slice(&bytes)).unwrap_or_default()
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use switchyard_api::{Cause, Refusal};
+use switchyard_ledger::{Ledger, ReadError};
 use switchyard_types::Height;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -110,6 +111,17 @@ impl Context {
     /// Waits for a height that the ledger or the log has a moment before the view.
     pub(super) async fn catch_up(&self, height: Height) -> Result<(), Refusal> {
         timeout(LAG_WAIT_MAX, self.view.reached(height)).await.map_err(|_| behind(self.view.height()))
+    }
+
+    /// Holds the ledger's lock for one short `read`, so it belongs within [`Self::read`].
+    pub(super) fn with_ledger<T>(
+        &self,
+        read: impl FnOnce(&Ledger) -> Result<T, ReadError>,
+    ) -> Result<T, Refusal> {
+        self.sources.reader.ledger().read().live().and_then(read).map_err(|error| match error {
+            ReadError::Behind { certified } => behind(certified),
+            ReadError::Forgotten { oldest } => Refusal::new(Cause::Pruned, oldest.0, error.to_string()),
+        })
     }
 
     /// Runs `read` on another thread, and again for a while if its source has not reached the view.

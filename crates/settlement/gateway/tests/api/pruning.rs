@@ -125,6 +125,7 @@ async fn no_number_in_a_request_makes_a_validator_panic() {
                     [movements_request::Holder::Account(small), movements_request::Holder::Member(small)]
                 {
                     let request = MovementsRequest {
+                        without_movements: false,
                         span: Some(span.clone()),
                         holder: Some(holder),
                         with_proofs: true,

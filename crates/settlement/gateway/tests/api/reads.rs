@@ -224,7 +224,12 @@ async fn movements_are_the_holders_own_and_reach_the_end_of_the_span() {
         (Holder::Member(1), [(1, true, false), (2, false, true)]),
         (Holder::Account(2), [(1, false, true), (3, true, false)]),
     ] {
-        let request = MovementsRequest { span: Some(span(1, 3)), holder: Some(holder), with_proofs: true };
+        let request = MovementsRequest {
+            span: Some(span(1, 3)),
+            holder: Some(holder),
+            with_proofs: true,
+            without_movements: false,
+        };
         let blocks = all(validator.api().follow_movements(request).await).await;
         let sides =
             |block: &Movements| block.movements.first().map(|one| (block.height, one.debit, one.credit));

@@ -1,9 +1,8 @@
 //! Joining and cancelling a deal. The deal has one record, and so has each party that waits for the others.
 
-use switchyard_types::limits::CURRENCIES_MAX;
+use switchyard_types::limits::{CURRENCIES_MAX, END_REMEMBERED};
 use switchyard_types::*;
 
-use super::expiry::END_REMEMBERED;
 use super::table::Found;
 use crate::lines::{Occasion, Verdict, require};
 use crate::state::State;

@@ -10,8 +10,6 @@ use crate::lines::Occasion;
 use crate::register::Stamp;
 use crate::state::State;
 
-/// So long after the deadline, no submission that was in time for it can still be included.
-pub const END_REMEMBERED: Duration = ID_EARLY_MAX.saturating_add(ID_LATE_MAX);
 /// More than a block can end, yet few enough that the first block after a quiet minute does not stall.
 const FORGOTTEN_PER_BLOCK_MAX: usize = 2 * BLOCK_TRANSFERS_MAX;
 /// A proposal may end one record for each such span since the block before it. So a backlog takes only a small part of

@@ -55,7 +55,7 @@ impl<'a> Books<'a> {
         let timely = header.time <= id.time() + LATE_MAX && id.time() <= header.time + EARLY_MAX;
         findings
             .require(Promise::Ledger, timely, || format!("{id} is in block {height}, outside its window"));
-        for (transfer, outcome) in entry.submission.content.transfers().iter().zip(&entry.outcomes) {
+        for (LineRef { transfer, .. }, outcome) in entry.submission.content.lines().zip(&entry.outcomes) {
             let right = self.pay(transfer, height);
             findings.require(Promise::Ledger, *outcome == right, || {
                 format!("{id} is {outcome:?} and not {right:?}")
@@ -85,19 +85,15 @@ impl<'a> Books<'a> {
     }
 
     fn check_owners(&self, chain: &Chain, findings: &mut Findings) {
-        let transfers = self.entries.values().flat_map(|(_, entry)| entry.submission.content.transfers());
-        let payers = Vec::from_iter(transfers.map(|transfer| transfer.from).collect::<HashSet<_>>());
+        let lines = self.entries.values().flat_map(|(_, entry)| entry.submission.content.lines());
+        let payers = Vec::from_iter(lines.map(LineRef::actor).collect::<HashSet<_>>());
         let keys: HashMap<_, _> =
             map_in_parallel(&payers, |payer| (*payer, account_key(self.test, *payer))).into_iter().collect();
         let is_authorised = |sighting: &Sighting| {
             let mut signatures = Signatures::new(SUBMISSION, &chain.network);
             let owned = sighting.block.entries.iter().all(|Entry { submission, .. }| {
                 signatures.add(&submission.key, &submission.content, &submission.signature);
-                submission
-                    .content
-                    .transfers()
-                    .iter()
-                    .all(|transfer| keys.get(&transfer.from) == Some(&submission.key))
+                submission.content.lines().all(|line| keys.get(&line.actor()) == Some(&submission.key))
             });
             owned && signatures.are_good()
         };
@@ -126,7 +122,7 @@ impl<'a> Books<'a> {
 fn is_junk_of(liar: ValidatorId, content: &Content) -> bool {
     let reference = "x".repeat(limits::REFERENCE_BYTES_MAX);
     let junk = Transfer { from: AccountId(liar.0.into()), to: AccountId(1), amount: 0, reference };
-    content.name.is_none() && content.transfers().iter().all(|transfer| *transfer == junk)
+    content.name.is_none() && content.lines().all(|line| line == LineRef::from(&junk))
 }
 
 #[cfg(test)]

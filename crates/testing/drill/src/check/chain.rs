@@ -170,7 +170,7 @@ fn carried_motion(entry: &Entry) -> Option<&ApprovedMotion> {
 fn is_whole(Block { header, entries }: &Block) -> bool {
     let mut places = 0;
     let numbered = entries.iter().all(|entry| {
-        let weight = entry.submission.content.transfers().len().max(1);
+        let weight = entry.submission.content.lines().count().max(1);
         places += weight;
         entry.index as usize + weight == places && entry.outcomes.len() == weight
     });

@@ -171,7 +171,7 @@ fn a_stale_read_or_a_write_ordered_in_the_past() {
     breaks(Promise::RealTime, "first sent", |record| acknowledged(record).span.began.0 += 5_000_000);
     breaks(Promise::RealTime, "not_found", |record| {
         let Write { submission: Submission { content, .. }, span, .. } = acknowledged(record).clone();
-        let question = Question::Receipt { payer: content.transfers()[0].from, id: content.id };
+        let question = Question::Receipt { payer: content.lines().next().unwrap().actor(), id: content.id };
         let (span, answer) = (Span { began: span.ended.next(), ..span }, Answer::Refused("not_found".into()));
         record.reads.push(Read { question, route: Route::Direct(ValidatorId(0)), span, answer });
     });

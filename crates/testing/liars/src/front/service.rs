@@ -96,6 +96,18 @@ impl Validator for Front {
         Ok(self.cheat.spoil_receipt(truth)?.into())
     }
 
+    async fn get_holds(&self, request: Request<HoldsRequest>) -> Reply<HoldsReply> {
+        self.validator.clone().get_holds(request.into_inner()).await
+    }
+
+    async fn get_open_holds(&self, request: Request<OpenHoldsRequest>) -> Reply<OpenHoldsReply> {
+        self.validator.clone().get_open_holds(request.into_inner()).await
+    }
+
+    async fn get_currencies(&self, request: Request<CurrenciesRequest>) -> Reply<CurrenciesReply> {
+        self.validator.clone().get_currencies(request.into_inner()).await
+    }
+
     async fn get_names(&self, request: Request<NamesRequest>) -> Reply<NamesReply> {
         self.validator.clone().get_names(request.into_inner()).await
     }

@@ -60,7 +60,7 @@ impl Books {
             if !self.is_authorised(submission) {
                 return Err(Violation::Forged { id });
             }
-            for (transfer, &outcome) in submission.content.transfers().iter().zip(outcomes) {
+            for (LineRef { transfer, .. }, &outcome) in submission.content.lines().zip(outcomes) {
                 if settle(&mut balances, transfer) != (outcome == Outcome::Settled) {
                     return Err(Violation::WrongOutcome { id, outcome });
                 }
@@ -71,8 +71,8 @@ impl Books {
     }
 
     fn is_authorised(&self, submission: &Submission) -> bool {
-        let owned = |transfer: &Transfer| self.owners.get(transfer.from.0 as usize) == Some(&submission.key);
-        submission.content.transfers().iter().all(owned) && submission.is_signed_for(&self.network)
+        let owned = |line: LineRef| self.owners.get(line.actor().0 as usize) == Some(&submission.key);
+        submission.content.lines().all(owned) && submission.is_signed_for(&self.network)
     }
 }
 

@@ -1,0 +1,61 @@
+//! A row of a statement or of a feed, as people and scripts read it.
+
+use serde::Serialize;
+use switchyard_client::Row;
+use switchyard_types::*;
+
+use crate::user::values::{show_tag, show_time};
+
+/// The columns of [`Cells::details`], which end each row.
+pub const DETAIL_COLUMNS: [&str; 6] = ["account", "operation", "hold", "tag", "digest", "return"];
+
+#[derive(Serialize)]
+pub struct Cells<'a> {
+    pub kind: &'static str,
+    pub time: String,
+    pub height: Height,
+    pub index: u32,
+    pub id: String,
+    pub from: AccountId,
+    pub to: AccountId,
+    pub amount: u64,
+    amount_text: String,
+    pub status: &'static str,
+    pub reference: &'a str,
+    account: AccountId,
+    operation: &'static str,
+    hold: Option<Digest>,
+    tag: Option<String>,
+    digest: Option<Digest>,
+    #[serde(rename = "return")]
+    is_return: bool,
+}
+
+impl<'a> Cells<'a> {
+    pub fn of(row @ Row { line, effect, .. }: &'a Row) -> Self {
+        let (from, to) = line.as_ref().ends(effect);
+        Self {
+            kind: effect.kind.name(),
+            time: show_time(row.time),
+            height: row.height,
+            index: row.index,
+            id: row.id.to_string(),
+            from,
+            to,
+            amount: effect.amount,
+            amount_text: effect.amount.to_string(),
+            status: row.outcome.name(),
+            reference: &line.transfer.reference,
+            account: effect.posting.account,
+            operation: line.detail.operation.name(),
+            hold: row.hold,
+            tag: line.detail.tag.as_ref().map(show_tag),
+            digest: line.detail.digest,
+            is_return: line.detail.is_return,
+        }
+    }
+
+    pub fn details(&self) -> impl Serialize {
+        (self.account, self.operation, self.hold, &self.tag, self.digest, self.is_return.then_some(true))
+    }
+}

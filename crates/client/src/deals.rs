@@ -1,0 +1,189 @@
+//! Deals: payments among several parties, which the last to join settles all at once.
+
+use std::sync::Arc;
+
+use switchyard_types::limits::END_REMEMBERED;
+use switchyard_types::*;
+
+use crate::link::Link;
+use crate::records::{self, Records};
+use crate::setback::Setback;
+use crate::witness::Backing;
+use crate::{Answered, Client, Error, Job, Keys, ProvedLine};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DealStatus {
+    pub state: DealState,
+    /// While it is open: the parties that have joined, each with the block in which it did.
+    pub joined: Vec<(AccountId, Height)>,
+    /// The block that has ended it. There is none if it has expired with no party, or only just now.
+    pub ended: Option<Height>,
+}
+
+impl Client {
+    /// A new deal among `parties`, in any order. It sends nothing, but checks that their accounts exist, and that their
+    /// amounts add up to zero in each currency. Store it before anyone joins: a second call makes another deal.
+    pub async fn make_deal(&self, mut parties: Vec<Party>, until: Timestamp) -> Result<Deal, Error> {
+        parties.sort_by_key(|party| party.account);
+        let deal = Deal { nonce: rand::random(), until, parties };
+        require_form(&deal)?;
+        let mut sums = [0; 1 << u8::BITS];
+        for (party, currency) in deal.parties.iter().zip(self.deal_currencies(&deal).await?) {
+            sums[usize::from(currency.0)] += party.net;
+        }
+        let reason = "a deal's amounts must add up to zero in each currency";
+        sums.iter()
+            .all(|sum| *sum == 0)
+            .then_some(deal)
+            .ok_or(SubmissionError::Inconsistent { reason }.into())
+    }
+
+    /// The currency of each party's amount.
+    pub async fn deal_currencies(&self, deal: &Deal) -> Result<Vec<CurrencyId>, Error> {
+        let ids: Vec<_> = deal.parties.iter().map(|party| party.account).collect();
+        let accounts = self.accounts(&ids, None, crate::Proofs::Checked).await?.accounts;
+        Ok(accounts.iter().map(|account| account.currency).collect())
+    }
+
+    /// The deal's latest state. Fails with [`Error::UnknownHold`] if its deadline is long past and it has no record.
+    pub async fn deal(&self, deal: &Deal) -> Result<DealStatus, Error> {
+        require_form(deal)?;
+        let (client, shared) = (self.for_accounts(deal.parties.len()), Arc::new(deal.clone()));
+        let read = || client.latest_or_agreed(|client, link, floor| ask(client, link, shared.clone(), floor));
+        let mut status = read().await?;
+        // An idle network makes no block for the deadline of a deal that nobody has joined.
+        if status.as_ref().is_some_and(|status| status.state == DealState::Open)
+            && self.id_time() > deal.until
+            && self.hasty().close_period(Timestamp(deal.until.0 + 1)).await.is_ok()
+        {
+            status = read().await?;
+        }
+        status.ok_or(Error::UnknownHold { id: deal.id() })
+    }
+
+    /// Joins as `party`, which holds its debit. The outcome is [`Outcome::Held`] until the last party has joined. Call it
+    /// again after any error or refusal: a party joins only once.
+    pub async fn join_deal(&self, keys: &dyn Keys, deal: &Deal, party: AccountId) -> Result<Answered, Error> {
+        self.act_in(keys, deal, party, DealState::Settled).await
+    }
+
+    /// Ends a deal that has not settled, as any `party`. It is a repeat if that or another party has cancelled it before.
+    pub async fn cancel_deal(
+        &self,
+        keys: &dyn Keys,
+        deal: &Deal,
+        party: AccountId,
+    ) -> Result<Answered, Error> {
+        self.act_in(keys, deal, party, DealState::Cancelled).await
+    }
+
+    /// The line that has settled or cancelled the deal, if one has. It shows every party's amount.
+    pub async fn deal_receipt(&self, deal: &Deal, status: &DealStatus) -> Result<Option<ProvedLine>, Error> {
+        let Some(height) = status.ended.filter(|_| status.state != DealState::Expired) else {
+            return Ok(None);
+        };
+        self.line_in(height, deal.id(), |line, outcome| {
+            outcome == Outcome::Settled || matches!(line.detail.operation, Operation::Cancel(_))
+        })
+        .await
+    }
+
+    /// Does what `account` can towards the `aim`, unless that has been done.
+    async fn act_in(
+        &self,
+        keys: &dyn Keys,
+        deal: &Deal,
+        account: AccountId,
+        aim: DealState,
+    ) -> Result<Answered, Error> {
+        let party = deal
+            .party(account)
+            .ok_or(SubmissionError::Inconsistent { reason: "the account is no party to the deal" })?;
+        if let Some(done) = self.acted_before(deal, account, aim).await? {
+            return Ok(done);
+        }
+        let (operation, amount) = match aim {
+            DealState::Settled => (Operation::Join(deal.clone().into()), party.debit()),
+            _ => (Operation::Cancel(deal.clone().into()), 0),
+        };
+        let line =
+            Line::new(operation, Transfer { from: account, to: account, amount, reference: String::new() });
+        // The name only makes the ledger keep the deal's end for good. A refusal uses it up, so each attempt has its own.
+        let label = format!("deal {:.32} {:016x}", deal.id().to_string(), rand::random::<u64>());
+        let payment = self.pay(keys, &Job::new(label, [line])).await?;
+        let outcome = payment.outcome();
+        let sent = Answered {
+            outcome,
+            repeat: false,
+            line: payment.receipt.map(|receipt| ProvedLine { receipt, position: 0 }),
+        };
+        if outcome.is_success() {
+            return Ok(sent);
+        }
+        Ok(self.acted_before(deal, account, aim).await.map_err(records::unread)?.unwrap_or(sent))
+    }
+
+    async fn acted_before(
+        &self,
+        deal: &Deal,
+        account: AccountId,
+        aim: DealState,
+    ) -> Result<Option<Answered>, Error> {
+        let (status, hasty) = (self.deal(deal).await?, self.hasty());
+        let joined = status.joined.iter().find(|(party, _)| *party == account && aim == DealState::Settled);
+        let (outcome, line) = match (status.state, joined) {
+            (DealState::Open, None) => return Ok(None),
+            (DealState::Open, Some(&(_, height))) => (
+                Outcome::Held,
+                hasty.line_in(height, deal.id(), move |line, _| line.actor() == account).await,
+            ),
+            (DealState::Settled, _) if aim == status.state => {
+                (Outcome::Settled, hasty.deal_receipt(deal, &status).await)
+            }
+            (DealState::Cancelled, _) if aim == status.state => {
+                (Outcome::Released, hasty.deal_receipt(deal, &status).await)
+            }
+            (DealState::Settled, _) => (Outcome::AlreadySettled, Ok(None)),
+            (DealState::Cancelled, _) => (Outcome::AlreadyCancelled, Ok(None)),
+            (DealState::Expired, _) => (Outcome::DeadlinePassed, Ok(None)),
+        };
+        Ok(Some(Answered { outcome, repeat: outcome.is_success(), line: line.ok().flatten() }))
+    }
+}
+
+fn require_form(deal: &Deal) -> Result<(), SubmissionError> {
+    deal.is_well_formed().then_some(()).ok_or(SubmissionError::Inconsistent { reason: Deal::FORM })
+}
+
+async fn ask(
+    client: Client,
+    link: Arc<Link>,
+    deal: Arc<Deal>,
+    floor: Height,
+) -> Result<Backing<Option<DealStatus>>, Setback> {
+    let id = deal.id();
+    let shares = deal.parties.iter().map(|party| share_id(id, party.account));
+    let ids: Vec<_> = std::iter::once(id).chain(shares).collect();
+    judge(&deal, &records::ask(&client, &link, &ids, floor).await?)
+}
+
+fn judge(
+    deal: &Deal,
+    Records { header, proved, end }: &Records,
+) -> Result<Backing<Option<DealStatus>>, Setback> {
+    let backing = if proved[0].is_some() { Backing::Proof } else { Backing::Word };
+    let (state, count, ended) = match proved[0].or(*end) {
+        Some(HoldRecord { kind: HoldKind::Deal { state, joined, .. }, ended, .. }) => (state, joined, ended),
+        None if header.time - deal.until <= END_REMEMBERED => (DealState::Open, 0, None),
+        _ => return Ok(backing(None)),
+    };
+    // Its record and its shares may end in different blocks, but nobody can join once a block is past the deadline.
+    let state = if state == DealState::Open && header.time > deal.until { DealState::Expired } else { state };
+    let shares = deal.parties.iter().zip(&proved[1..]).filter(|_| state == DealState::Open);
+    let joined: Vec<_> =
+        shares.filter_map(|(party, share)| Some((party.account, share.as_ref()?.placed))).collect();
+    if state == DealState::Open && joined.len() != usize::from(count) {
+        return Err(Setback::lie("it leaves out a party that has joined"));
+    }
+    Ok(backing(Some(DealStatus { state, joined, ended })))
+}

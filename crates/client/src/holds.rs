@@ -1,0 +1,173 @@
+//! Holds: money that is reserved for a payee, who accepts or rejects it before a deadline.
+//!
+//! The ledger ends a hold only once, so an answer needs no name. A rerun learns from the hold's record whether it repeats.
+
+use switchyard_types::*;
+
+use crate::witness::Backing;
+use crate::{Answered, Client, Error, Job, Keys, Payment, ProvedLine, records};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hold {
+    pub id: HoldId,
+    pub payer: AccountId,
+    pub payee: AccountId,
+    pub amount: u64,
+    /// No block with a later time accepts it. A block from before may become final long after, so only the state says
+    /// whether it has expired, and no clock does.
+    pub until: Timestamp,
+    pub state: HoldState,
+    pub placed: Height,
+    pub ended: Option<Height>,
+}
+
+impl Hold {
+    /// None for the record of a deal or of a share.
+    pub fn of(HoldRecord { id, until, placed, ended, kind, .. }: HoldRecord) -> Option<Self> {
+        let HoldKind::Hold { payer, payee, amount, state } = kind else { return None };
+        Some(Self { id, payer, payee, amount, until, state, placed, ended })
+    }
+}
+
+#[derive(Clone, Debug)]
+#[must_use = "it may have been refused"]
+pub struct Placed {
+    pub payment: Payment,
+    /// As it was placed, or for a repeat as it is now. None if the ledger has refused it.
+    pub hold: Option<Hold>,
+}
+
+/// What a payee does with a hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HoldAnswer {
+    /// Takes this much and frees the rest, or else takes all.
+    Accept(Option<u64>),
+    /// With a reason code of four capitals or digits, such as `AC04`.
+    Reject([u8; 4]),
+}
+
+impl HoldAnswer {
+    fn end(self, held: u64) -> HoldState {
+        match self {
+            Self::Accept(part) => HoldState::Accepted { amount: part.unwrap_or(held) },
+            Self::Reject(reason) => HoldState::Rejected { reason },
+        }
+    }
+
+    /// It keeps the reference, the tag and the digest of the line that has `placed` the hold.
+    fn line(self, hold: HoldId, placed: Line) -> Line {
+        let held = placed.transfer.amount;
+        let (operation, amount) = match self {
+            Self::Accept(part) => (Operation::Accept { hold, held }, part.unwrap_or(held)),
+            Self::Reject(reason) => (Operation::Reject { hold, reason }, held),
+        };
+        let detail = LineDetail { operation, linked: false, ..placed.detail };
+        Line { transfer: Transfer { amount, ..placed.transfer }, detail }
+    }
+}
+
+impl Client {
+    /// The hold's latest state. Fails with [`Error::UnknownHold`] if the ledger has no record of it.
+    pub async fn hold(&self, id: HoldId) -> Result<Hold, Error> {
+        let ask = |client, link: std::sync::Arc<_>, floor| async move {
+            let found = records::ask(&client, &link, &[id], floor).await?;
+            Ok(if found.proved[0].is_some() {
+                Backing::Proof(found.proved[0])
+            } else {
+                Backing::Word(found.end)
+            })
+        };
+        self.latest_or_agreed(ask).await?.and_then(Hold::of).ok_or(Error::UnknownHold { id })
+    }
+
+    /// Reserves the amount of `payment` exactly once under the name `label`, as [`Self::pay`] would pay it. A repeat may
+    /// give another deadline, and the first one stands.
+    pub async fn place_hold(
+        &self,
+        keys: &dyn Keys,
+        label: &str,
+        payment: impl Into<Line>,
+        until: Timestamp,
+    ) -> Result<Placed, Error> {
+        let mut line = payment.into();
+        line.detail.operation = Operation::Hold { until };
+        let Transfer { from: payer, to: payee, amount, .. } = line.transfer;
+        let payment = self.pay(keys, &Job::new(label, [line])).await?;
+        let result = payment.results[0];
+        let (id, placed) = (self.hold_placed_by(payer, &result), result.height);
+        let hold = match (result.outcome, result.repeat) {
+            (Outcome::Held, true) => Some(self.hold(id).await?),
+            (Outcome::Held, false) => {
+                Some(Hold { id, payer, payee, amount, until, state: HoldState::Open, placed, ended: None })
+            }
+            _ => None,
+        };
+        Ok(Placed { payment, hold })
+    }
+
+    /// Accepts or rejects a hold with its payee's key. Call it again after any error: if the hold has ended in just that
+    /// way, the result is a repeat.
+    ///
+    /// A payee that has the line which `placed` the hold, from its feed or from a receipt, saves two reads by giving it.
+    pub async fn answer_hold(
+        &self,
+        keys: &dyn Keys,
+        id: HoldId,
+        placed: Option<Line>,
+        answer: HoldAnswer,
+    ) -> Result<Answered, Error> {
+        let placed = match placed {
+            Some(placed) => placed,
+            None => {
+                let hold @ Hold { payer: from, payee: to, amount, .. } = self.hold(id).await?;
+                if let Some(ended) = self.answered_before(&hold, answer).await {
+                    return Ok(ended);
+                }
+                // A hold may outlive its block, and only its reference and its identity are lost with that.
+                match self.hasty().hold_placement(&hold).await {
+                    Ok(placement) => placement.line().to_line(),
+                    Err(Error::Pruned { .. } | Error::MaybePruned { .. }) => {
+                        Transfer { from, to, amount, reference: String::new() }.into()
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+        };
+        let action = Action::Lines(vec![answer.line(id, placed)]);
+        let sent = Answered::by(self.pay_unnamed(keys, self.terms(), &action, &[], |_| Ok(())).await?);
+        if sent.outcome.is_success() {
+            return Ok(sent);
+        }
+        // The ledger refuses a late answer as an unknown hold even if the book of names has its end.
+        Ok(self.answered_before(&self.hold(id).await.map_err(records::unread)?, answer).await.unwrap_or(sent))
+    }
+
+    /// What `answer` comes to, if the hold has ended.
+    pub async fn answered_before(&self, hold: &Hold, answer: HoldAnswer) -> Option<Answered> {
+        let (success, refusal) = match hold.state {
+            HoldState::Open => return None,
+            HoldState::Expired => return Some(Answered::refused(Outcome::DeadlinePassed)),
+            HoldState::Accepted { .. } => (Outcome::Settled, Outcome::AlreadyAccepted),
+            HoldState::Rejected { .. } => (Outcome::Released, Outcome::AlreadyRejected),
+        };
+        Some(match hold.state == answer.end(hold.amount) {
+            true => {
+                Answered { outcome: success, repeat: true, line: self.hasty().hold_receipt(hold).await.ok() }
+            }
+            false => Answered::refused(refusal),
+        })
+    }
+
+    /// The line that has placed `hold`.
+    pub async fn hold_placement(&self, hold: &Hold) -> Result<ProvedLine, Error> {
+        self.hold_receipt(&Hold { ended: None, ..*hold }).await
+    }
+
+    /// The line that has ended `hold`, or that has placed it if it is open.
+    pub async fn hold_receipt(&self, hold: &Hold) -> Result<ProvedLine, Error> {
+        let (height, is_open) = (hold.ended.unwrap_or(hold.placed), hold.ended.is_none());
+        let line =
+            self.line_in(height, hold.id, move |_, outcome| (outcome == Outcome::Held) == is_open).await?;
+        line.ok_or(Error::UnknownHold { id: hold.id })
+    }
+}

@@ -1,0 +1,163 @@
+//! What holds and deals share: reading their records, and finding the lines that began and ended them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use switchyard_api::question::Call;
+use switchyard_api::{HoldsReply, HoldsRequest, OpenHoldsRequest};
+use switchyard_types::*;
+
+use crate::latest::Challenge;
+use crate::link::Link;
+use crate::setback::{Setback, decode};
+use crate::{Client, Confirmation, Error, FinalBlock, history};
+
+/// The result is known already, so a frozen validator that may hold what the others have pruned gets only a moment.
+const RECEIPT_WAIT: Duration = Duration::from_secs(3);
+
+/// The result of accepting or rejecting a hold, or of joining or cancelling a deal.
+#[derive(Clone, Debug)]
+#[must_use = "it may have been refused"]
+pub struct Answered {
+    /// A success if what was asked for has happened, now or before. Otherwise it says why that cannot happen now.
+    pub outcome: Outcome,
+    /// It had happened before, and this call has changed nothing.
+    pub repeat: bool,
+    /// The line that has that outcome. There is none if its block cannot be read, or for a refusal that took no line.
+    pub line: Option<ProvedLine>,
+}
+
+impl Answered {
+    pub(crate) fn by(receipt: Confirmation) -> Self {
+        Self {
+            outcome: receipt.outcomes()[0],
+            repeat: false,
+            line: Some(ProvedLine { receipt, position: 0 }),
+        }
+    }
+
+    pub(crate) fn refused(outcome: Outcome) -> Self {
+        Self { outcome, repeat: false, line: None }
+    }
+}
+
+/// One line of a final submission.
+#[derive(Clone, Debug)]
+pub struct ProvedLine {
+    pub receipt: Confirmation,
+    /// The line's place in its submission.
+    pub position: u32,
+}
+
+impl ProvedLine {
+    pub fn line(&self) -> LineRef<'_> {
+        self.receipt.entry().submission.content.lines().nth(self.position as usize).expect("it has that line")
+    }
+}
+
+/// The error of a read that follows a refused line, which alone does not show what an earlier run has done.
+pub(crate) fn unread(error: Error) -> Error {
+    match error {
+        Error::UnknownHold { .. } => error,
+        _ => Error::Unknown {
+            last: None,
+            detail: format!("this line was refused, and an earlier one may not have been: {error}"),
+        },
+    }
+}
+
+/// One validator's answer about some ids, in a state that is proved to be the latest.
+pub(crate) struct Records {
+    pub header: Header,
+    /// One for each id.
+    pub proved: Vec<Option<HoldRecord>>,
+    /// The first id's end, on the validator's word.
+    pub end: Option<HoldRecord>,
+}
+
+pub(crate) async fn ask(
+    client: &Client,
+    link: &Link,
+    ids: &[Digest],
+    floor: Height,
+) -> Result<Records, Setback> {
+    let challenge = Challenge::new();
+    let request = HoldsRequest { ids: ids.iter().flat_map(|id| id.0).collect(), nonce: challenge.nonce() };
+    let HoldsReply { block, proofs, end } = link.witness(Call::GetHolds(request)).await?;
+    if proofs.len() != ids.len() {
+        return Err(Setback::lie("it answers another question"));
+    }
+    let header = challenge.check(client, link, &block.unwrap_or_default(), floor).await?;
+    let check = |(id, proof): (_, &bytes::Bytes)| match proof.is_empty() {
+        true => Ok(None),
+        false => Ok(Some(decode::<HoldProof>(proof)?.check(id, &header)?)),
+    };
+    let proved = ids.iter().zip(&proofs).map(check).collect::<Result<_, Setback>>()?;
+    Ok(Records { header, proved, end: (!end.is_empty()).then(|| decode(&end)).transpose()? })
+}
+
+impl Client {
+    /// The first line in the block at `height` that has succeeded on the hold or the deal `id`, and is `wanted`.
+    pub(crate) async fn line_in(
+        &self,
+        height: Height,
+        id: Digest,
+        wanted: impl Fn(LineRef, Outcome) -> bool + Copy + Send + Sync + 'static,
+    ) -> Result<Option<ProvedLine>, Error> {
+        let position_in = move |entry: &Entry| {
+            let content = &entry.submission.content;
+            content.lines().zip(&entry.outcomes).zip(content.record_ids()).position(
+                |((line, &outcome), record)| {
+                    record == Some(id) && outcome.is_success() && wanted(line, outcome)
+                },
+            )
+        };
+        let find = move |link: Arc<Link>| async move {
+            let FinalBlock { block, finality, .. } = history::block(&link, height).await?;
+            let found = (0..)
+                .zip(&block.entries)
+                .find_map(|(place, entry)| Some((place, entry, position_in(entry)?)));
+            let Some(((place, entry, position), finality)) = found.zip(finality) else { return Ok(None) };
+            let inclusion =
+                Inclusion { height, position: place, entry: entry.clone(), path: block.tree().path(place) };
+            let proved = link.chain.prove_decoded(Finality::clone(&finality), &link.api).await?;
+            let receipt = Confirmation::check(link.validator, inclusion, &proved)?;
+            Ok(Some(ProvedLine { receipt, position: position as u32 }))
+        };
+        let client = self.for_bulk();
+        self.standing(None, || client.read(None, find)).await
+    }
+
+    /// A clone for a line that a call can do without.
+    pub(crate) fn hasty(&self) -> Self {
+        self.with_timeout(RECEIPT_WAIT.min(self.timeout))
+    }
+
+    /// The holds, deals and shares that are open after the recent block at `height`, on the word of `validator` alone. It
+    /// needs no quorum, so it serves a recovery. A liar's list may be endless, so limit the wait.
+    pub async fn open_holds(&self, validator: ValidatorId, height: Height) -> Result<Vec<HoldRecord>, Error> {
+        self.checked_link(validator)?;
+        let (client, mut all, mut next) = (self.surveying(validator).for_bulk(), Vec::new(), Some(0));
+        while let Some(start) = next {
+            let ask = |link: Arc<Link>| async move {
+                let page = link
+                    .api
+                    .clone()
+                    .get_open_holds(OpenHoldsRequest { height: height.0, start })
+                    .await?
+                    .into_inner();
+                Ok((
+                    page.records
+                        .iter()
+                        .map(|record| decode(record))
+                        .collect::<Result<Vec<HoldRecord>, _>>()?,
+                    page.next,
+                ))
+            };
+            let (records, after) = client.read(None, ask).await?;
+            all.extend(records);
+            next = after.filter(|after| *after > start);
+        }
+        Ok(all)
+    }
+}

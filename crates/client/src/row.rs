@@ -1,0 +1,51 @@
+//! Lines in final blocks, and the rows that they make in a holder's statement or feed.
+
+use switchyard_types::*;
+
+use crate::is_claim;
+
+/// One line in a final block. Not every line that succeeds is a payment, so take what it moved from [`Self::rows`].
+#[derive(Clone, Copy, Debug)]
+pub struct Movement<'a> {
+    pub header: &'a Header,
+    /// Its place in the block.
+    pub index: u32,
+    pub id: SubmissionId,
+    pub line: LineRef<'a>,
+    pub outcome: Outcome,
+    /// The id of its hold or its deal, if it has one.
+    pub hold: Option<Digest>,
+}
+
+/// One effect of a line on one of a holder's accounts.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Row {
+    pub height: Height,
+    pub time: Timestamp,
+    /// The line's place in its block. With the height, the kind of effect and the account, it identifies the row.
+    pub index: u32,
+    pub id: SubmissionId,
+    pub line: Line,
+    pub outcome: Outcome,
+    /// The id of the line's hold or deal, if it has one.
+    pub hold: Option<Digest>,
+    pub effect: LineEffect,
+}
+
+impl<'a> Movement<'a> {
+    pub fn all_in(entry: &'a Entry, header: &'a Header) -> impl Iterator<Item = Self> {
+        let (content, id) = (&entry.submission.content, entry.submission.content.id);
+        let places = content.lines().zip(&entry.outcomes).zip(entry.index..).zip(content.record_ids());
+        places.map(move |(((line, &outcome), index), hold)| Self { header, index, id, line, outcome, hold })
+    }
+
+    /// Its [effects](LineRef::effects) on the accounts that are the holder's `own`. A list's claim of its name has none.
+    pub fn rows(self, is_own: impl FnMut(AccountId) -> bool) -> Vec<Row> {
+        let Self { header: &Header { height, time, .. }, index, id, line, outcome, hold } = self;
+        if outcome == Outcome::ZeroAmount && is_claim(line.transfer) {
+            return Vec::new();
+        }
+        let row = |effect| Row { height, time, index, id, line: line.to_line(), outcome, hold, effect };
+        line.effects(outcome, is_own).into_iter().map(row).collect()
+    }
+}

@@ -1,0 +1,203 @@
+//! A holder's rows over a period, and the balances that they must add up to.
+
+use std::collections::BTreeMap;
+
+use switchyard_types::*;
+
+use crate::movements::{Pages, recovered};
+use crate::standing::Asking;
+use crate::{Client, Error, Holder, Movement, Proofs, Row, now};
+
+/// Gives its rows a page at a time, so it may be of any length. It is complete only once [`Self::next`] has given None.
+pub struct HolderStatement {
+    pub opening: Position,
+    pub closing: Position,
+    /// Of the rows so far, for each currency in which the holder has an account.
+    pub turnover: BTreeMap<CurrencyId, Turnover>,
+    client: Client,
+    asking: Asking,
+    pages: Pages,
+    /// Ascending.
+    accounts: Vec<AccountId>,
+    /// One for each account.
+    books: Vec<Book>,
+}
+
+/// The holder's money after the last block before a moment.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Position {
+    pub time: Timestamp,
+    pub height: Height,
+    /// It has the currencies of [`HolderStatement::turnover`].
+    pub balances: BTreeMap<CurrencyId, Balance>,
+}
+
+/// What all the holder's accounts in one currency have together.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Balance {
+    /// What they can spend.
+    pub balance: u64,
+    pub held: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Turnover {
+    /// Empty if the currency has none.
+    pub code: String,
+    pub debited: u128,
+    pub credited: u128,
+    pub debits: u64,
+    pub credits: u64,
+    pub refusals: u64,
+    /// After the last row so far.
+    pub running: Balance,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StatementRow {
+    pub row: Row,
+    pub currency: CurrencyId,
+    pub after: Balance,
+}
+
+struct Book {
+    currency: CurrencyId,
+    running: Balance,
+    closing: Balance,
+}
+
+impl Balance {
+    /// True sums fit, since a currency's supply does. Rows that do not add up are reported at the end, and must not panic.
+    fn add(&mut self, balance: impl Into<i128>, held: impl Into<i128>) {
+        self.balance = self.balance.wrapping_add(balance.into() as u64);
+        self.held = self.held.wrapping_add(held.into() as u64);
+    }
+
+    fn of(&Account { balance, held, .. }: &Account) -> Self {
+        Self { balance, held }
+    }
+}
+
+impl Client {
+    /// The statement of the blocks from `since` on and before `until`, which must have passed. Without that, it covers all
+    /// that has settled, whatever this machine's clock says. The same period always gives the same rows.
+    pub async fn statement(
+        &self,
+        holder: Holder,
+        since: Timestamp,
+        until: Option<Timestamp>,
+    ) -> Result<HolderStatement, Error> {
+        let (until, newest) = self.close(since, until).await?;
+        let asking = self.asking();
+        let (first, last) =
+            (self.height_before(since, &newest).await?, self.height_before(until, &newest).await?);
+        let accounts = self.accounts_of(holder, last).await?;
+        let at_end = self.states(&accounts, last).await?;
+        // The others had not been opened, and count as empty.
+        let existing = self.account_count(first).await?;
+        let at_start =
+            self.states(&accounts[..accounts.partition_point(|id| id.0 < existing)], first).await?;
+        let book = |(place, end): (usize, &Account)| {
+            let running = at_start.get(place).map(Balance::of).unwrap_or_default();
+            Book { currency: end.currency, running, closing: Balance::of(end) }
+        };
+        let books: Vec<_> = at_end.iter().enumerate().map(book).collect();
+        let opening = Position { time: since, height: first, balances: sums(&books, |book| book.running) };
+        let closing = Position { time: until, height: last, balances: sums(&books, |book| book.closing) };
+        let codes = self.currency_codes(closing.balances.keys().copied().max().unwrap_or_default()).await?;
+        let start = |(&currency, &running): (&CurrencyId, _)| {
+            (
+                currency,
+                Turnover { code: codes[usize::from(currency.0)].clone(), running, ..Turnover::default() },
+            )
+        };
+        let (turnover, pages) =
+            (opening.balances.iter().map(start).collect(), Pages::new(self, holder, first.next()..=last));
+        Ok(HolderStatement {
+            opening,
+            closing,
+            turnover,
+            client: self.clone(),
+            asking,
+            pages,
+            accounts,
+            books,
+        })
+    }
+
+    /// The period's end, and a header after which no block can fall within the period.
+    async fn close(&self, since: Timestamp, until: Option<Timestamp>) -> Result<(Timestamp, Header), Error> {
+        let require_period = |until| {
+            let reason = "`until` is the first moment not covered, so it must be after `since`";
+            (since < until).then_some(()).ok_or(SubmissionError::Inconsistent { reason })
+        };
+        if let Some(until) = until {
+            require_period(until)?;
+            return Ok((until, self.close_period(until).await?));
+        }
+        // This machine's clock may be wrong either way, so the next block says when now is.
+        let latest = self.latest_header().await?.time;
+        require_period(now().max(Timestamp(latest.0 + 1)))?;
+        let next = self.close_period(Timestamp(since.max(latest).0 + 1)).await?;
+        Ok((next.time, next))
+    }
+
+    async fn states(&self, accounts: &[AccountId], height: Height) -> Result<Vec<Account>, Error> {
+        let proofs = if accounts.len() == 1 { Proofs::Checked } else { Proofs::Witnessed };
+        Ok(self.accounts(accounts, Some(height), proofs).await?.accounts)
+    }
+}
+
+/// A member without accounts has nothing in the first currency.
+fn sums(books: &[Book], part: impl Fn(&Book) -> Balance) -> BTreeMap<CurrencyId, Balance> {
+    let mut sums = BTreeMap::from_iter(books.is_empty().then(<(CurrencyId, Balance)>::default));
+    for book in books {
+        sums.entry(book.currency).or_default().add(part(book).balance, part(book).held);
+    }
+    sums
+}
+
+impl HolderStatement {
+    /// The next rows, which may be none. At the end it fails unless the rows have taken every account to its closing balance
+    /// and held amount. Cancelling a call loses nothing.
+    pub async fn next(&mut self) -> Result<Option<Vec<StatementRow>>, Error> {
+        let page = self.pages.next().await?;
+        if self.client.has_news(self.asking) {
+            return Err(recovered());
+        }
+        let Some((_, entries)) = page else {
+            let detail = "the movements that validators list do not add up to the balances".into();
+            return self
+                .books
+                .iter()
+                .all(|book| book.running == book.closing)
+                .then_some(None)
+                .ok_or(Error::Wrong { detail });
+        };
+        let mut rows = Vec::new();
+        for movement in entries.iter().flat_map(|one| Movement::all_in(one.entry(), one.header())) {
+            let own = movement.rows(|account| self.accounts.binary_search(&account).is_ok());
+            rows.extend(own.into_iter().map(|row| self.enter(row)));
+        }
+        Ok(Some(rows))
+    }
+
+    fn enter(&mut self, row: Row) -> StatementRow {
+        let LineEffect { kind, amount, posting: Posting { account, balance, held } } = row.effect;
+        let book = &mut self.books[self.accounts.binary_search(&account).expect("the row is the holder's")];
+        let sums = self.turnover.get_mut(&book.currency).expect("it has each account's currency");
+        book.running.add(balance, held);
+        sums.running.add(balance, held);
+        match kind {
+            EffectKind::Debit => {
+                (sums.debits, sums.debited) = (sums.debits + 1, sums.debited + u128::from(amount))
+            }
+            EffectKind::Credit => {
+                (sums.credits, sums.credited) = (sums.credits + 1, sums.credited + u128::from(amount))
+            }
+            EffectKind::Refused => sums.refusals += 1,
+            EffectKind::Held | EffectKind::Released | EffectKind::Notice => {}
+        }
+        StatementRow { row, currency: book.currency, after: sums.running }
+    }
+}

@@ -1,0 +1,83 @@
+//! What a line means to the holder of an account. Statements and feeds have one row for each effect.
+
+use crate::*;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EffectKind {
+    /// Money has left the account for good, out of its balance or out of what it held.
+    Debit,
+    /// Money has come to the account for good.
+    Credit,
+    /// Its own money is reserved for a hold or a deal.
+    Held,
+    /// Its own money is free again.
+    Released,
+    /// The line names the account, but moves none of its money. A payee learns of a hold in this way.
+    Notice,
+    Refused,
+}
+
+impl EffectKind {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Debit => "debit",
+            Self::Credit => "credit",
+            Self::Held => "held",
+            Self::Released => "released",
+            Self::Notice => "notice",
+            Self::Refused => "refused",
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LineEffect {
+    pub kind: EffectKind,
+    /// What has moved. A notice and a refusal have the amount of their line.
+    pub amount: u64,
+    /// It changes nothing for a notice or a refusal.
+    pub posting: Posting,
+}
+
+impl From<Posting> for LineEffect {
+    fn from(posting: Posting) -> Self {
+        let (kind, amount) = match (posting.balance + posting.held, posting.held) {
+            (gain @ 1.., _) => (EffectKind::Credit, gain),
+            (loss @ ..0, _) => (EffectKind::Debit, loss),
+            (0, reserved @ 1..) => (EffectKind::Held, reserved),
+            (0, freed) => (EffectKind::Released, freed),
+        };
+        Self { kind, amount: amount.unsigned_abs() as u64, posting }
+    }
+}
+
+impl LineRef<'_> {
+    /// The effects on the accounts that are the holder's `own`: one for each posting, or else a notice or a refusal if the
+    /// line names such an account. `is_own` is asked only about accounts that existed in the line's block.
+    pub fn effects(self, outcome: Outcome, mut is_own: impl FnMut(AccountId) -> bool) -> Vec<LineEffect> {
+        let mut effects: Vec<_> =
+            self.postings(outcome).filter(|posting| is_own(posting.account)).map(LineEffect::from).collect();
+        let &Transfer { from, to, amount, .. } = self.transfer;
+        // An account that did not exist then may have been opened since, and its statement must not change by that.
+        let both_existed = outcome.is_success()
+            || matches!(self.detail.operation, Operation::Pay | Operation::Hold { .. })
+                && !matches!(outcome, Outcome::UnknownAccount | Outcome::LinkedFailed);
+        let named = if both_existed { [from, to] } else { [self.actor(); 2] };
+        if effects.is_empty()
+            && let Some(account) = named.into_iter().find(|account| is_own(*account))
+        {
+            let kind = if outcome.is_success() { EffectKind::Notice } else { EffectKind::Refused };
+            effects.push(LineEffect { kind, amount, posting: Posting { account, balance: 0, held: 0 } });
+        }
+        effects
+    }
+
+    /// The payer and the payee to show beside one of its effects. A party to a deal pays no single other party, so it
+    /// stands as both.
+    pub fn ends(self, effect: &LineEffect) -> (AccountId, AccountId) {
+        match self.detail.operation {
+            Operation::Join(_) => (effect.posting.account, effect.posting.account),
+            _ => (self.transfer.from, self.transfer.to),
+        }
+    }
+}
