@@ -22,7 +22,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let protocol = client.epochs().protocol_of(&header).to_owned();
     let signatures = finality.iter().flat_map(|finality| &finality.certificate.signatures);
     let signers: Vec<_> = signatures.map(|(signer, _)| *signer).collect();
-    let transfers: usize = entries.iter().map(|entry| entry.submission.content.transfers().len()).sum();
+    let transfers: usize = entries.iter().map(|entry| entry.submission.content.lines().count()).sum();
     let Header { height, parent, epoch, state_root, .. } = header;
     let time = show_time(header.time);
     let mut text = format!(
