@@ -28,6 +28,10 @@ impl Report {
         Self::new("", Value::Null)
     }
 
+    pub fn field(&self, name: &str) -> &Value {
+        &self.json[name]
+    }
+
     /// Adds the lines and the fields of `more`.
     #[must_use]
     pub fn followed_by(mut self, more: Self) -> Self {
@@ -35,7 +39,7 @@ impl Report {
         if let (Value::Object(fields), Value::Object(more)) = (&mut self.json, more.json) {
             fields.extend(more);
         }
-        self
+        Self { unwritten: self.unwritten.or(more.unwritten), ..self }
     }
 
     /// For a full result that is not a success, such as a receipt for a refused transfer.

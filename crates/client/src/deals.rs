@@ -20,6 +20,13 @@ pub struct DealStatus {
     pub ended: Option<Height>,
 }
 
+impl DealStatus {
+    /// Whether the deal is open, and holds the debit of `party`.
+    pub fn has_joined(&self, party: AccountId) -> bool {
+        self.joined.iter().any(|(joined, _)| *joined == party)
+    }
+}
+
 impl Client {
     /// A new deal among `parties`, in any order. It sends nothing, but checks that their accounts exist, and that their
     /// amounts add up to zero in each currency. Store it before anyone joins: a second call makes another deal.
@@ -169,16 +176,16 @@ async fn ask(
 
 fn judge(
     deal: &Deal,
-    Records { header, proved, end }: &Records,
+    Records { time, proved, end }: &Records,
 ) -> Result<Backing<Option<DealStatus>>, Setback> {
     let backing = if proved[0].is_some() { Backing::Proof } else { Backing::Word };
     let (state, count, ended) = match proved[0].or(*end) {
         Some(HoldRecord { kind: HoldKind::Deal { state, joined, .. }, ended, .. }) => (state, joined, ended),
-        None if header.time - deal.until <= END_REMEMBERED => (DealState::Open, 0, None),
+        None if *time - deal.until <= END_REMEMBERED => (DealState::Open, 0, None),
         _ => return Ok(backing(None)),
     };
     // Its record and its shares may end in different blocks, but nobody can join once a block is past the deadline.
-    let state = if state == DealState::Open && header.time > deal.until { DealState::Expired } else { state };
+    let state = if state == DealState::Open && *time > deal.until { DealState::Expired } else { state };
     let shares = deal.parties.iter().zip(&proved[1..]).filter(|_| state == DealState::Open);
     let joined: Vec<_> =
         shares.filter_map(|(party, share)| Some((party.account, share.as_ref()?.placed))).collect();
@@ -186,4 +193,42 @@ fn judge(
         return Err(Setback::lie("it leaves out a party that has joined"));
     }
     Ok(backing(Some(DealStatus { state, joined, ended })))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_validator_can_hide_a_party_and_a_forgotten_deal_is_not_expired() {
+        let parties =
+            [(1, -5), (2, 5)].map(|(account, net)| Party { account: AccountId(account), net }).into();
+        let deal = Deal { nonce: [0; 16], until: Timestamp(100), parties };
+        let record = |kind| {
+            let (id, until, member) = (deal.id(), deal.until, ValidatorId(0));
+            Some(HoldRecord {
+                id,
+                until,
+                placed: Height(1),
+                ended: None,
+                member,
+                is_long: false,
+                is_named: true,
+                kind,
+            })
+        };
+        let state =
+            |time, proved: [_; 3]| match judge(&deal, &Records { time, proved: proved.into(), end: None }) {
+                Ok(Backing::Proof(status)) => ("proof", status.map(|status| status.state)),
+                Ok(Backing::Word(status)) => ("word", status.map(|status| status.state)),
+                Err(_) => ("lie", None),
+            };
+        let open = record(HoldKind::Deal { parties: 2, joined: 1, state: DealState::Open });
+        let share = record(HoldKind::Share { account: AccountId(1), amount: 5 });
+        assert_eq!(state(deal.until, [open, share, None]), ("proof", Some(DealState::Open)));
+        assert_eq!(state(deal.until, [open, None, None]), ("lie", None));
+        assert_eq!(state(deal.until, [None; 3]), ("word", Some(DealState::Open)));
+        assert_eq!(state(deal.until + END_REMEMBERED, [None; 3]), ("word", Some(DealState::Expired)));
+        assert_eq!(state(Timestamp(101) + END_REMEMBERED, [None; 3]), ("word", None));
+    }
 }

@@ -47,7 +47,8 @@ pub enum HoldAnswer {
 }
 
 impl HoldAnswer {
-    fn end(self, held: u64) -> HoldState {
+    /// The state in which it leaves a hold of the `held` amount.
+    pub fn end(self, held: u64) -> HoldState {
         match self {
             Self::Accept(part) => HoldState::Accepted { amount: part.unwrap_or(held) },
             Self::Reject(reason) => HoldState::Rejected { reason },
@@ -143,7 +144,7 @@ impl Client {
     }
 
     /// What `answer` comes to, if the hold has ended.
-    pub async fn answered_before(&self, hold: &Hold, answer: HoldAnswer) -> Option<Answered> {
+    async fn answered_before(&self, hold: &Hold, answer: HoldAnswer) -> Option<Answered> {
         let (success, refusal) = match hold.state {
             HoldState::Open => return None,
             HoldState::Expired => return Some(Answered::refused(Outcome::DeadlinePassed)),

@@ -68,7 +68,8 @@ pub(crate) fn unread(error: Error) -> Error {
 
 /// One validator's answer about some ids, in a state that is proved to be the latest.
 pub(crate) struct Records {
-    pub header: Header,
+    /// That of the state's block.
+    pub time: Timestamp,
     /// One for each id.
     pub proved: Vec<Option<HoldRecord>>,
     /// The first id's end, on the validator's word.
@@ -93,7 +94,7 @@ pub(crate) async fn ask(
         false => Ok(Some(decode::<HoldProof>(proof)?.check(id, &header)?)),
     };
     let proved = ids.iter().zip(&proofs).map(check).collect::<Result<_, Setback>>()?;
-    Ok(Records { header, proved, end: (!end.is_empty()).then(|| decode(&end)).transpose()? })
+    Ok(Records { time: header.time, proved, end: (!end.is_empty()).then(|| decode(&end)).transpose()? })
 }
 
 impl Client {

@@ -114,17 +114,23 @@ impl Client {
         }
     }
 
+    /// Test networks only: `motion` with every member's approval.
+    pub fn approved_by_all<M: Approvable>(&self, motion: M) -> Result<Approved<M>, Error> {
+        let (test, generation) =
+            (self.network().genesis.test.ok_or(Error::NotTestNetwork)?, self.generation());
+        let approve = |member| (member, motion.approve(generation, &test.key(TestKey::Operator(member))));
+        let approvals = self.network().committee().validators().map(approve).collect();
+        Ok(Approved { motion, approvals })
+    }
+
     /// Test networks only: approves the switch for every member and has it ordered. `newest` is a recent
     /// header, for the motion's number.
     pub async fn schedule_switch(&self, switch: Switch, newest: &Header) -> Result<Confirmation, Error> {
         let test = self.network().genesis.test.ok_or(Error::NotTestNetwork)?;
         let motion = Motion { number: newest.motions, switch, cancel: false };
         let operator = |member| test.key(TestKey::Operator(member));
-        let generation = self.epochs().generation();
-        let approve = |member| (member, motion.approve(generation, &operator(member)));
-        let approvals = self.network().committee().validators().map(approve).collect();
         let member = self.ready(None).await?;
-        let order = MemberOrder::Switch(Box::new(ApprovedMotion { motion, approvals }));
+        let order = MemberOrder::Switch(Box::new(self.approved_by_all(motion)?));
         let confirmation =
             self.submit(&self.sign(&operator(member), None, Action::Member { member, order }), None).await?;
         match confirmation.outcomes()[0] {

@@ -29,23 +29,29 @@ fn padded_hold(
     padded
 }
 
+impl Operation {
+    /// The id of the hold or the deal that it names. That of a new hold follows from where its line stands.
+    pub fn record_id(&self) -> Option<Digest> {
+        match self {
+            Self::Accept { hold, .. } | Self::Reject { hold, .. } | Self::Release { hold } => Some(*hold),
+            Self::Join(deal) | Self::Cancel(deal) => Some(deal.id()),
+            Self::Pay | Self::Hold { .. } | Self::Issue | Self::Redeem => None,
+        }
+    }
+}
+
 impl Content {
     /// For each line, the id of the hold or the deal that it concerns, if any.
     pub fn record_ids(&self) -> Vec<Option<Digest>> {
         let mut placed = Vec::new();
-        let id_of = |(place, line): (usize, LineRef)| match &line.detail.operation {
-            Operation::Accept { hold, .. } | Operation::Reject { hold, .. } | Operation::Release { hold } => {
-                Some(*hold)
-            }
-            Operation::Join(deal) | Operation::Cancel(deal) => Some(deal.id()),
-            Operation::Hold { .. } => {
+        let id_of = |(place, line): (usize, LineRef)| {
+            if let Operation::Hold { .. } = line.detail.operation {
                 placed.push((
                     place,
                     padded_hold(self.terms.generation?, line.transfer.from, self.id, place as u32),
                 ));
-                None
             }
-            Operation::Pay | Operation::Issue | Operation::Redeem => None,
+            line.detail.operation.record_id()
         };
         let mut ids: Vec<_> = self.lines().enumerate().map(id_of).collect();
         hash_each(&HOLD, placed.len(), |i| &placed[i].1, |i, id| ids[placed[i].0] = Some(Digest(id)));

@@ -66,6 +66,14 @@ pub enum Outcome {
 }
 
 impl Outcome {
+    /// One outcome for several lines: the cause of the first refusal, and `Settled` only if every line has settled.
+    pub fn overall(outcomes: &[Self]) -> Self {
+        let rank =
+            |outcome: &Self| (outcome.is_success(), matches!(outcome, Self::LinkedFailed | Self::Settled));
+        outcomes.iter().copied().min_by_key(rank).unwrap_or(Self::Settled)
+    }
+
+    /// Whether the line has done what it says. That need not be a payment: its [effects](crate::LineRef::effects) tell.
     pub fn is_success(self) -> bool {
         matches!(self, Self::Settled | Self::Opened(_) | Self::Held | Self::Released)
     }

@@ -14,11 +14,17 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Order {
-    /// Open an empty account, and print its number. A key opens one account, and one more for each --name
+    /// Open an empty account, and print its number. Running it again opens nothing more, unless under another --name
     Open {
         /// The key that will sign its payments
         #[arg(long, value_name = "HEX", value_parser = values::public_key)]
         public_key: PublicKey,
+        /// Open this many accounts with consecutive numbers, all under that key
+        #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=i64::from(limits::OPENED_AT_ONCE_MAX)))]
+        count: u32,
+        /// Its currency for life, by code or by number [default: the network's first]
+        #[arg(long, value_name = "CODE")]
+        currency: Option<String>,
         #[command(flatten)]
         options: OrderOptions,
     },
@@ -47,9 +53,20 @@ struct Target {
 pub async fn run(args: Args) -> Result<Report, Failure> {
     let frozen = matches!(args.order, Order::Freeze(_));
     match args.order {
-        Order::Open { public_key, mut options } => {
-            options.name.get_or_insert_with(|| opened::default_label(&public_key));
-            options.give(MemberOrder::OpenAccount { key: public_key }, None).await
+        Order::Open { public_key: key, count, currency, mut options } => {
+            let currency = match currency {
+                Some(wanted) => options.currency(&wanted).await?,
+                None => CurrencyId(0),
+            };
+            let (order, label) = match (currency, count) {
+                (CurrencyId(0), 1) => (MemberOrder::OpenAccount { key }, opened::default_label(&key)),
+                _ => (
+                    MemberOrder::OpenAccounts { key, currency, count },
+                    format!("{}-{currency}-{count}", opened::default_label(&key)),
+                ),
+            };
+            options.name.get_or_insert(label);
+            options.give(order, None).await
         }
         Order::Freeze(Target { account, options }) | Order::Unfreeze(Target { account, options }) => {
             options.give(MemberOrder::FreezeAccount { account, frozen }, Some(account)).await

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use serde_json::json;
 use switchyard_client::Proofs;
 use switchyard_types::*;
@@ -6,6 +8,8 @@ use crate::failure::Failure;
 use crate::options::NetOptions;
 use crate::report::Report;
 use crate::user::values;
+
+const CODE_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// Read an account's balance, and check its proof
 #[derive(clap::Args)]
@@ -21,14 +25,22 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
     let client = args.net.connect()?;
-    let read = match args.height {
-        Some(height) => client.accounts(&[args.account], Some(height), Proofs::Checked).await?,
-        None => client.latest_accounts(&[args.account]).await?,
+    let read = async {
+        match args.height {
+            Some(height) => client.accounts(&[args.account], Some(height), Proofs::Checked).await,
+            None => client.latest_accounts(&[args.account]).await,
+        }
     };
+    // An old balance can be read without a quorum, and a code that the genesis lacks cannot.
+    let asker = args.height.map_or_else(|| client.clone(), |_| client.with_timeout(CODE_WAIT_MAX));
+    let (read, mut codes) = tokio::try_join!(read, async { Ok(asker.currency_codes(CurrencyId(0)).await) })?;
     let (id, height, Account { member, key, balance, frozen, currency, held, fence }) =
         (args.account, read.height, read.accounts[0]);
-    let code =
-        client.network().genesis.currencies.get(usize::from(currency.0)).map(|founding| &founding.code);
+    if codes.as_ref().is_ok_and(|codes| codes.len() <= usize::from(currency.0)) {
+        codes = asker.currency_codes(currency).await;
+    }
+    let codes = if args.height.is_some() { codes.unwrap_or_default() } else { codes? };
+    let code = codes.get(usize::from(currency.0)).filter(|code| !code.is_empty());
     let mut text = format!("{balance} in account {id} at height {height}");
     if held > 0 {
         text += &format!(", and {held} held");
@@ -45,9 +57,9 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         text += " (too old for a proof: one validator's word)";
     }
     let json = json!({
-        "account": id, "balance": balance, "balance_text": balance.to_string(), "held": held,
-        "held_text": held.to_string(), "currency": code, "currency_number": currency, "height": height,
+        "account": id, "balance": balance, "held": held,
+        "currency": code, "currency_number": currency, "height": height,
         "member": member, "key": key, "fence": fence, "frozen": frozen, "proved": read.proved,
     });
-    Ok(Report::new(text, json))
+    Ok(Report::new(text, values::with_texts(json, &["balance", "held"])))
 }

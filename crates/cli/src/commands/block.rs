@@ -5,6 +5,7 @@ use switchyard_types::*;
 use crate::failure::Failure;
 use crate::options::NetOptions;
 use crate::report::Report;
+use crate::user::operations::Operations;
 use crate::user::values::show_time;
 
 /// Read a block, and check it against its certificate
@@ -32,6 +33,9 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         signers.len(),
         validators.len(),
     );
+    let mut operations = Operations::default();
+    operations.count(&entries);
+    text += &format!("operations   {operations}\n");
     if let Some(Switch { protocol, height, .. }) = &header.pending_switch {
         text += &format!("pending      a switch to {protocol} at height {height}\n");
     }
@@ -43,6 +47,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         "epoch": epoch, "protocol": protocol, "model": model,
         "transfers": transfers, "submissions": entries.len(), "signatures": signers.len(), "signers": signers,
         "pending_switch": header.pending_switch, "next_protocol": header.next_epoch.map(|next| next.protocol),
+        "operations": operations,
     });
     Ok(Report::new(text, json))
 }

@@ -19,9 +19,6 @@ const COLUMNS: [&str; 11] =
 /// Credits that have waited longer for the reader of the output get a new proof that their blocks stand.
 const PRINT_DELAY_MAX: Duration = Duration::from_millis(500);
 
-/// The next block to print, and the one before it.
-type Place = (Height, Option<Bookmark>);
-
 /// Follow incoming payments from a height, as CSV, with none left out. A hold is no credit until it is accepted
 #[derive(clap::Args)]
 pub struct Args {

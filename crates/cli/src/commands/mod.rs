@@ -7,10 +7,15 @@ mod bench;
 mod block;
 mod checkpoint;
 mod credits;
+mod currency;
+mod deal;
 mod demo;
 mod evidence;
+mod fence;
 mod genesis;
+mod hold;
 mod init;
+mod issue;
 mod keygen;
 mod node;
 mod old_names;
@@ -18,6 +23,7 @@ mod operator;
 mod order;
 mod receipt;
 mod recover;
+mod redeem;
 mod statement;
 mod status;
 mod submit;
@@ -43,6 +49,12 @@ pub enum Command {
     Audit(audit::Args),
     // Using a network.
     Transfer(transfer::Args),
+    Hold(hold::Args),
+    Deal(deal::Args),
+    Currency(currency::Args),
+    Issue(issue::Args),
+    Redeem(redeem::Args),
+    Fence(fence::Args),
     Receipt(receipt::Args),
     Verify(verify::Args),
     Checkpoint(checkpoint::Args),
@@ -76,6 +88,12 @@ impl Command {
             Self::Bench(args) => bench::run(*args),
             Self::Audit(args) => block_on(audit::run(args)),
             Self::Transfer(args) => block_on(transfer::run(args)),
+            Self::Hold(args) => block_on(hold::run(args)),
+            Self::Deal(args) => block_on(deal::run(args)),
+            Self::Currency(args) => block_on(currency::run(args)),
+            Self::Issue(args) => block_on(issue::run(args)),
+            Self::Redeem(args) => block_on(redeem::run(args)),
+            Self::Fence(args) => block_on(fence::run(args)),
             Self::Receipt(args) => block_on(receipt::run(args)),
             Self::Verify(args) => block_on(verify::run(args)),
             Self::Checkpoint(args) => block_on(checkpoint::run(args)),

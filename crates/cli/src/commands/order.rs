@@ -16,7 +16,7 @@ use crate::user::receipts::Summary;
 use crate::user::sending::{earlier_run, send, send_signed};
 use crate::user::signing::{OperatorOptions, live_generation};
 use crate::user::values;
-use crate::user::{carried, opened};
+use crate::user::{carried, currencies, opened};
 
 const CROWDED_PAUSE: Duration = Duration::from_millis(500);
 
@@ -73,6 +73,18 @@ pub struct OrderOptions {
 impl OrderOptions {
     pub fn genesis(&self) -> Result<Genesis, Failure> {
         Ok(read_genesis(&self.net.net.join(Network::GENESIS_FILE))?)
+    }
+
+    /// Offline, only the genesis can say which currency has a code.
+    pub async fn currency(&self, wanted: &str) -> Result<CurrencyId, Failure> {
+        if self.sign_to.is_none() {
+            return Ok(currencies::look_up(&self.net.connect()?, Some(wanted)).await?.0);
+        }
+        let advice =
+            "the genesis has no such currency: to sign offline, give its `number` in `currency list --json`";
+        let founding =
+            currencies::find(wanted, self.genesis()?.currencies.iter().map(|currency| &currency.code));
+        founding.or(wanted.parse().map(CurrencyId)).map_err(|_| Failure::input("unknown_currency", advice))
     }
 
     /// Joins the approvals on these copies of a motion, which the order is then to submit.

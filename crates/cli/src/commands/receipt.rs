@@ -8,7 +8,7 @@ use crate::failure::Failure;
 use crate::options::NetOptions;
 use crate::report::Report;
 use crate::user::destination::Destination;
-use crate::user::receipts::Summary;
+use crate::user::receipts::{Expectation, Summary};
 use crate::user::{line_receipt, values};
 
 /// Find a submission's receipt, and check it
@@ -37,6 +37,8 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
     #[command(flatten)]
+    expectation: Expectation,
+    #[command(flatten)]
     net: NetOptions,
 }
 
@@ -45,14 +47,16 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let scope =
         args.from.map(Scope::Account).or(args.member.map(Scope::Member)).expect("the group is required");
     let destination = args.receipt.as_deref().map(Destination::reserve).transpose()?;
-    let summary = match (args.id, args.name) {
+    let report = match (args.id, args.name) {
         (Some(id), _) => match (client.receipt(scope, &Lookup::Id(id)).await?, args.index) {
-            (receipt, Some(index)) => return line_receipt::report(&client, receipt, index, destination),
-            (receipt, None) => Summary::of(receipt),
+            (receipt, Some(index)) => line_receipt::report(&client, receipt, index, destination)?,
+            (receipt, None) => Summary::of(receipt).saved(&client, destination),
         },
-        (None, label) => by_name(&client, scope, label.expect("the group is required"), args.part).await?,
+        (None, label) => by_name(&client, scope, label.expect("the group is required"), args.part)
+            .await?
+            .saved(&client, destination),
     };
-    Ok(summary.saved(&client, destination))
+    Ok(args.expectation.judge(report))
 }
 
 /// The receipt of the payer's submission number `part`, or else the results that are kept with the name.

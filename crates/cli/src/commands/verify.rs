@@ -9,7 +9,7 @@ use crate::failure::Failure;
 use crate::report::Report;
 use crate::user::document::Document;
 use crate::user::line_receipt::{self, LineReceiptFile};
-use crate::user::receipts::{ReceiptFile, Summary};
+use crate::user::receipts::{Expectation, ReceiptFile, Summary};
 
 /// Check a receipt offline, and say what it proves. The exit status is 0 only if all in it settled
 #[derive(clap::Args)]
@@ -22,6 +22,8 @@ pub struct Args {
     checkpoint: Option<PathBuf>,
     /// A file saved by --receipt
     receipt: PathBuf,
+    #[command(flatten)]
+    expectation: Expectation,
 }
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
@@ -40,7 +42,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     json["not_checked"] =
         json!(if fingerprint.is_some() { "recoveries_after_checkpoint" } else { "recoveries" });
     json["network"] = json!(genesis.id());
-    Ok(summary.report())
+    Ok(args.expectation.judge(summary.report()))
 }
 
 fn check_either(path: &Path, known: EpochChain) -> Result<(Summary, Provenance), Failure> {

@@ -27,7 +27,14 @@ pub fn summarise(receipt: &LineReceipt) -> Summary {
     let LineReceipt { finality, head, line, outcome, .. } = receipt;
     let header = finality.header(receipt.height).expect("the receipt has been checked");
     let (action, signatures) = (Action::of_lines(vec![line.clone()]), finality.certificate.signatures.len());
-    Summary::proved(None, &action, head.id, &[*outcome], (header, receipt.index()), signatures)
+    Summary::proved(
+        None,
+        &action,
+        (head.id, receipt.number),
+        &[*outcome],
+        (header, receipt.index()),
+        signatures,
+    )
 }
 
 /// Reports the line at `index` in the confirmed block, and saves a receipt that shows no other line.

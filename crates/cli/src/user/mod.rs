@@ -1,15 +1,21 @@
 //! What the commands for a network's users share.
 
 pub mod accounts_file;
+pub mod answers;
 pub mod carried;
+pub mod currencies;
+pub mod deal_file;
 pub mod destination;
 pub mod document;
 pub mod holder;
 pub mod line_receipt;
+pub mod lines;
 pub mod money_file;
 pub mod motion_file;
 pub mod opened;
+pub mod operations;
 pub mod order_file;
+pub mod payment;
 pub mod payment_file;
 pub mod receipts;
 pub mod rows;

@@ -12,6 +12,7 @@ use crate::failure::{Exit, Failure};
 use crate::report::Report;
 use crate::user::destination::Destination;
 use crate::user::document::Document;
+use crate::user::lines::ShownLine;
 use crate::user::values::show_time;
 
 /// A summary lists no more transfers than this.
@@ -44,11 +45,27 @@ pub enum Run {
     RepeatOrNew,
 }
 
+/// A script may hand over goods on a receipt's exit status, so that of a hold must not pass for a payment's.
+#[derive(clap::Args)]
+pub struct Expectation {
+    /// The exit status is 0 only if the receipt shows this: that all in it has settled, or that money was held or released
+    #[arg(long, value_name = "STATUS", default_value = "settled", value_parser = ["settled", "held", "released"])]
+    expect: String,
+}
+
+impl Expectation {
+    pub fn judge(&self, report: Report) -> Report {
+        if *report.field("status") == self.expect { report } else { report.exit(Exit::Refused) }
+    }
+}
+
 /// What a checked receipt says.
 pub struct Summary {
     pub text: String,
     pub json: Value,
     pub success: bool,
+    /// The hold that its first line has placed, and in which block.
+    pub hold: Option<(HoldId, Height)>,
     id: SubmissionId,
     confirmation: Option<Confirmation>,
     /// Why the receipt could not be fetched.
@@ -59,20 +76,22 @@ impl Summary {
     pub fn new(entry: &Entry, header: &Header, signatures: usize) -> Self {
         let Content { id, name, action, .. } = &entry.submission.content;
         let label = name.as_ref().map(|name| &name.label[..]);
-        Self::proved(label, action, *id, &entry.outcomes, (header, entry.index), signatures)
+        Self::proved(label, action, (*id, 0), &entry.outcomes, (header, entry.index), signatures)
     }
 
+    /// `action` holds the lines of the submission `id` from number `first` on.
     pub fn proved(
         label: Option<&str>,
         action: &Action,
-        id: SubmissionId,
+        (id, first): (SubmissionId, u32),
         outcomes: &[Outcome],
         (header, index): (&Header, u32),
         signatures: usize,
     ) -> Self {
         let (place, warrant) =
             ((header.height, index, header.time), format!("under {signatures} signatures"));
-        let mut summary = Self::vouched(label, Some(action), id, outcomes, place, &warrant);
+        let placed = |payer, nth: u32| Some(hold_id(header.generation?.mark(), payer, id, first + nth));
+        let mut summary = Self::vouched(label, Some(action), id, outcomes, place, placed, &warrant);
         (summary.json["epoch"], summary.json["signatures"]) = (json!(header.epoch), json!(signatures));
         summary
     }
@@ -94,27 +113,40 @@ impl Summary {
         };
         let outcomes: Vec<_> = result.outcomes().collect();
         let place = (height, result.index, time);
-        let summary =
-            Self::vouched(Some(label), rerun, result.id, &outcomes, place, "on the validators' word");
+        let summary = Self::vouched(
+            Some(label),
+            rerun,
+            result.id,
+            &outcomes,
+            place,
+            |_, _| None,
+            "on the validators' word",
+        );
         Ok(Self { lack: Some(lack), ..summary })
     }
 
-    fn vouched(
+    fn vouched<'a>(
         label: Option<&str>,
-        action: Option<&Action>,
+        action: Option<&'a Action>,
         id: SubmissionId,
         outcomes: &[Outcome],
         (height, index, time): (Height, u32, Timestamp),
+        placed: impl Fn(AccountId, u32) -> Option<HoldId>,
         warrant: &str,
     ) -> Self {
-        let refusal = outcomes.iter().find(|outcome| !outcome.is_success());
-        let status = refusal.unwrap_or(&Outcome::Settled).name();
-        let transfer = |(transfer, outcome): (&Transfer, &Outcome)| {
-            let Transfer { from, to, amount, reference } = transfer;
-            json!({"from": from, "to": to, "amount": amount, "reference": reference, "status": outcome.name()})
+        let (outcome, shown) = (Outcome::overall(outcomes), action.into_iter().flat_map(Action::lines));
+        let show = |((line, &outcome), nth): ((LineRef<'a>, _), _)| {
+            let record = match &line.detail.operation {
+                Operation::Hold { .. } => placed(line.transfer.from, nth),
+                other => other.record_id(),
+            };
+            ShownLine { line, outcome, record }
         };
-        let transfers =
-            action.map(|action| if let Action::Transfers(transfers) = action { &transfers[..] } else { &[] });
+        let (status, lines) = (outcome.name(), Vec::from_iter(shown.zip(outcomes).zip(0..).map(show)));
+        let has_placed = |first: &&ShownLine| {
+            first.outcome == Outcome::Held && matches!(first.line.detail.operation, Operation::Hold { .. })
+        };
+        let hold = lines.first().filter(has_placed).and_then(|first| Some((first.record?, height)));
         let mut json = json!({
             "id": id.to_string(),
             "name": label,
@@ -122,20 +154,28 @@ impl Summary {
             "height": height,
             "index": index,
             "time": show_time(time),
-            "transfers": transfers.map(|transfers| transfers.iter().zip(outcomes).map(transfer).collect::<Vec<_>>()),
+            "transfers": action.map(|_| Vec::from_iter(lines.iter().map(ShownLine::json))),
         });
         let mut text = action.map_or_else(
             || format!("{status}: no validator that answers has the receipt and its contents\n"),
-            |action| describe(action, outcomes),
+            |action| describe(action, &lines, outcomes),
         );
         if let [Outcome::Opened(account)] = outcomes {
             json["account"] = json!(account);
-            let _ = writeln!(text, "account {account}");
+            let _ = match action {
+                Some(Action::Member {
+                    order: MemberOrder::OpenAccounts { count: count @ 2.., .. }, ..
+                }) => {
+                    (json["count"], json["last_account"]) = (json!(count), json!(account.0 + (count - 1)));
+                    writeln!(text, "accounts {account} to {}", json["last_account"])
+                }
+                _ => writeln!(text, "account {account}"),
+            };
         }
         let time = show_time(time);
         let _ = writeln!(text, "id {id}");
         let _ = writeln!(text, "final in block {height} at index {index}, {time}, {warrant}");
-        Self { text, json, success: refusal.is_none(), id, confirmation: None, lack: None }
+        Self { text, json, success: outcome.is_success(), hold, id, confirmation: None, lack: None }
     }
 
     pub fn of(confirmation: Confirmation) -> Self {
@@ -200,12 +240,16 @@ impl Summary {
     }
 }
 
-fn describe(action: &Action, outcomes: &[Outcome]) -> String {
+fn describe(action: &Action, lines: &[ShownLine], outcomes: &[Outcome]) -> String {
     let lines: Vec<String> = match action {
-        Action::Lines(lines) => vec![format!("{} lines", lines.len())],
-        Action::Account { account, .. } => vec![format!("an order of account {account}")],
-        Action::Transfers(transfers) => {
-            transfers.iter().take(LINES_SHOWN_MAX).map(describe_transfer).collect()
+        Action::Transfers(_) | Action::Lines(_) => {
+            lines.iter().take(LINES_SHOWN_MAX).map(ShownLine::text).collect()
+        }
+        Action::Account { account, order: AccountOrder::RaiseFence { number } } => {
+            vec![format!("account {account} raises its key's fence to {number}")]
+        }
+        Action::Account { account, order: AccountOrder::ResumeCurrency } => {
+            vec![format!("account {account} resumes its currency")]
         }
         Action::Member { member, order } => vec![format!("member {member} {}", describe_order(order))],
         Action::Rejoin(rejoin) => vec![format!("validator {} rejoins", rejoin.validator)],
@@ -226,16 +270,15 @@ fn describe(action: &Action, outcomes: &[Outcome]) -> String {
     text
 }
 
-fn describe_transfer(Transfer { from, to, amount, reference }: &Transfer) -> String {
-    let reference = if reference.is_empty() { String::new() } else { format!(", reference {reference:?}") };
-    format!("{amount} from account {from} to account {to}{reference}")
-}
-
 pub fn describe_order(order: &MemberOrder) -> String {
     match order {
-        MemberOrder::OpenAccounts { count, .. } => format!("open {count} accounts"),
+        MemberOrder::OpenAccounts { key, currency, count } => {
+            format!("opens {count} account(s) in currency {currency} under the key {key}")
+        }
         MemberOrder::ImportNames(_) => "import the old names".into(),
-        MemberOrder::SetCurrency(approved) => format!("set the currency {}", approved.motion.code),
+        MemberOrder::SetCurrency(approved) => {
+            format!("submits the motion to {}", describe_currency_motion(&approved.motion))
+        }
         MemberOrder::OpenAccount { key } => format!("opens an account under the key {key}"),
         MemberOrder::FreezeAccount { account, frozen: true } => format!("freezes account {account}"),
         MemberOrder::FreezeAccount { account, frozen: false } => format!("unfreezes account {account}"),
@@ -262,6 +305,15 @@ pub fn describe_operator_change(OperatorChange { member, key, .. }: &OperatorCha
     format!("give member {member} the operator key {key}")
 }
 
+pub fn describe_currency_motion(
+    CurrencyMotion { currency, code, exponent, issuer, key, .. }: &CurrencyMotion,
+) -> String {
+    format!(
+        "make currency {currency} {}, with {exponent} decimal places, and let member {issuer} issue it with the key {key}",
+        code.escape_debug()
+    )
+}
+
 pub fn describe_model(model: FaultModel) -> &'static str {
     match model {
         FaultModel::Crash => "crash faults only",
@@ -278,7 +330,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let is_passed_over = |lack| {
             let place = (Height(1), 0, Timestamp(0));
-            let summary = Summary::vouched(None, None, SubmissionId([0; 16]), &[], place, "");
+            let summary = Summary::vouched(None, None, SubmissionId([0; 16]), &[], place, |_, _| None, "");
             Summary { lack: Some(lack), ..summary }.is_saved_at(&folder.path().join("receipt")).is_ok()
         };
         let detail = String::new;

@@ -20,6 +20,7 @@ pub struct Manner {
     pub expires_in: Option<Duration>,
     /// The ledger has refused the payment under its name, and it is to be tried again.
     pub is_retry: bool,
+    pub fence: Option<u64>,
 }
 
 pub async fn send(
@@ -45,7 +46,7 @@ pub async fn send_as(
     }
     let not_after = manner.expires_in.map(|span| client.id_time() + span);
     let Some(label) = label else {
-        let (terms, mut id) = (Terms { not_after, ..client.terms() }, None);
+        let (terms, mut id) = (Terms { not_after, fence: manner.fence, ..client.terms() }, None);
         let note_id = |signing: &Submission| {
             id = Some(signing.content.id);
             Ok(())
@@ -56,6 +57,7 @@ pub async fn send_as(
         };
     };
     let job = not_after.into_iter().fold(Job::of(label, action), Job::not_after);
+    let job = manner.fence.into_iter().fold(job, Job::fence);
     let paid = if manner.is_retry { client.retry(key, &job).await } else { client.pay(key, &job).await };
     summarise(client, &job, paid).await
 }
@@ -90,6 +92,15 @@ pub async fn send_signed(
         },
     };
     summary.map_err(|failure| failure.with("id", id.to_string()))
+}
+
+/// Fails, with nothing sent, unless `key` owns `account`.
+pub async fn require_owner(client: &Client, account: AccountId, key: &SecretKey) -> Result<(), Failure> {
+    let scope = Scope::Account(account);
+    let validator = client.ready(client.validator_for(scope)).await?;
+    lack_of_authority(client, validator, scope, key.public_key())
+        .await?
+        .map_or(Ok(()), |refusal| Err(refusal.into()))
 }
 
 /// The refusal that the ledger would give `key` now. That is final only while nothing has been sent, since a copy
@@ -159,10 +170,13 @@ async fn summarise(client: &Client, job: &Job, paid: Result<Payment, Error>) -> 
     let elsewhere = Error::Pruned { detail: "several submissions have paid it".into() };
     let whole = |receipt: Confirmation| {
         Some(receipt)
-            .filter(|receipt| receipt.entry().submission.content.action == *job.action())
+            .filter(|receipt| {
+                receipt.entry().submission.content.action.without_deadlines()
+                    == job.action().without_deadlines()
+            })
             .ok_or(elsewhere)
     };
-    let summary = match receipt.and_then(whole) {
+    let mut summary = match receipt.and_then(whole) {
         Ok(receipt) => Summary::of(receipt),
         Err(lack) => {
             let outcomes: Vec<_> = payment.results.iter().map(|result| result.outcome).collect();
@@ -176,6 +190,9 @@ async fn summarise(client: &Client, job: &Job, paid: Result<Payment, Error>) -> 
             )?
         }
     };
+    if let Some(line) = job.action().lines().next().filter(|_| first.outcome == Outcome::Held) {
+        summary.hold = Some((client.hold_placed_by(line.transfer.from, &first), first.height));
+    }
     Ok(summary.of_run(run))
 }
 

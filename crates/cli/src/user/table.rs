@@ -52,11 +52,6 @@ impl Table {
         self.0.serialize(row).expect("rows are flat and of one width");
     }
 
-    /// Roughly how long its text is.
-    pub fn bytes(&self) -> usize {
-        self.0.get_ref().len()
-    }
-
     pub fn into_text(self) -> String {
         String::from_utf8(self.0.into_inner().expect("writing to memory cannot fail"))
             .expect("cells are text")

@@ -1,8 +1,10 @@
 //! Amounts, names, references and times as people write them.
 
+use std::time::Duration;
+
 use serde_json::Value;
-use switchyard_types::limits::{NAME_BYTES_MAX, REFERENCE_BYTES_MAX};
-use switchyard_types::{AccountId, Currency, PublicKey, Timestamp};
+use switchyard_types::limits::{HOLD_LIFE_MAX, NAME_BYTES_MAX, REFERENCE_BYTES_MAX};
+use switchyard_types::{AccountId, Currency, Digest, PublicKey, Timestamp};
 
 use crate::failure::Failure;
 
@@ -39,6 +41,36 @@ pub fn with_texts(mut object: Value, amounts: &[&str]) -> Value {
         };
     }
     object
+}
+
+/// What a party to a deal gains, or if negative what it pays, in the form of [`wide`].
+pub fn signed(net: i128) -> Value {
+    serde_json::Number::from_i128(net).map_or_else(|| net.to_string().into(), Into::into)
+}
+
+pub fn net(text: &str) -> Result<i128, String> {
+    match text.strip_prefix('-') {
+        Some(debit) => balance(debit).map(|debit| -i128::from(debit)),
+        None => balance(text.strip_prefix('+').unwrap_or(text)).map(i128::from),
+    }
+}
+
+/// For how long a hold or a deal lasts.
+pub fn life(text: &str) -> Result<Duration, String> {
+    let life = crate::options::seconds(text).ok().filter(|life| !life.is_zero() && *life <= HOLD_LIFE_MAX);
+    life.ok_or_else(|| {
+        format!("expected a number of seconds above 0, and up to {} (31 days)", HOLD_LIFE_MAX.as_secs())
+    })
+}
+
+/// Also a hold's id.
+pub fn digest(text: &str) -> Result<Digest, String> {
+    text.parse().map_err(|_| "expected 64 hexadecimal digits".into())
+}
+
+pub fn tag(text: &str) -> Result<[u8; 16], String> {
+    let tag = hex::FromHex::from_hex(text.replace('-', ""));
+    tag.map_err(|_| "a tag is a UUID, such as a UETR, or its 32 hexadecimal digits".into())
 }
 
 /// As a UUID, which a UETR is.

@@ -18,5 +18,6 @@ mod slow_lines;
 mod status;
 mod switches;
 mod testnet;
+mod undone_holds;
 mod undone_jobs;
 mod upgrade;

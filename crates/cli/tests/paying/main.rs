@@ -15,6 +15,7 @@ mod fixture;
 mod mixed;
 mod names;
 mod output;
+mod settling;
 mod statements;
 mod switching;
 mod transfers;

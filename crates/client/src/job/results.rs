@@ -116,11 +116,9 @@ pub struct Payment {
 }
 
 impl Payment {
-    /// The cause of its first refusal, or else the outcome of its first line.
+    /// The [overall](Outcome::overall) outcome of its lines.
     pub fn outcome(&self) -> Outcome {
-        let mut outcomes = self.results.iter().map(|result| result.outcome);
-        let cause = outcomes.find(|outcome| !outcome.is_success() && *outcome != Outcome::LinkedFailed);
-        cause.unwrap_or(self.results[0].outcome)
+        Outcome::overall(&Vec::from_iter(self.results.iter().map(|result| result.outcome)))
     }
 
     /// Whether it was final before this call, which has then moved no money.

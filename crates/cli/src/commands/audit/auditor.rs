@@ -7,6 +7,9 @@ use switchyard_harness::testnet::account_keys;
 use switchyard_replica::{AnyLedger, Application};
 use switchyard_types::*;
 
+use super::money::Money;
+use crate::user::operations::Operations;
+
 #[derive(Debug, thiserror::Error)]
 pub enum Flaw {
     #[error("a commit cannot be decoded")]
@@ -63,6 +66,7 @@ pub struct Auditor {
     /// Of every block so far, by height.
     pub hashes: Vec<Digest>,
     pub totals: Totals,
+    pub operations: Operations,
     /// The hashes of blocks that are known to stand. A chain that was given up, or that retired keys have made, passes
     /// every other check.
     pins: BTreeMap<Height, Digest>,
@@ -77,11 +81,24 @@ impl Auditor {
         let epochs = EpochChain::new(genesis);
         let (anchor, hashes) = (epochs.current().origin(), vec![genesis.header().hash()]);
         let pins = standing.map(|header| (header.height, header.hash())).collect();
-        Self { ledger, epochs, anchor, loose: Vec::new(), hashes, totals: Totals::default(), pins }
+        Self {
+            ledger,
+            epochs,
+            anchor,
+            loose: Vec::new(),
+            hashes,
+            totals: Totals::default(),
+            operations: Operations::default(),
+            pins,
+        }
     }
 
     pub fn newest(&self) -> &Header {
         self.ledger.certified()
+    }
+
+    pub fn money(&self) -> Vec<Money> {
+        Money::count(&self.ledger)
     }
 
     /// After a flaw it goes on from the same place, with another validator's commits. Those may end elsewhere, so the
@@ -106,7 +123,8 @@ impl Auditor {
         }
         let sealed = commit.headers().next_back().unwrap_or(self.ledger.certified()).clone();
         self.epochs.current().check_certificate(&sealed, &commit.certificate)?;
-        let executed = self.execute(&commit, &sealed).and_then(|()| {
+        let mut operations = self.operations.clone();
+        let executed = self.execute(&commit, &sealed, &mut operations).and_then(|()| {
             commit.handoff().map_or(Ok(()), |handoff| self.epochs.extend(&handoff).map_err(Flaw::from))
         });
         if let Err(flaw) = executed {
@@ -129,6 +147,7 @@ impl Auditor {
         if commit.handoff().is_some() {
             (self.anchor, self.loose) = (self.epochs.current().origin(), Vec::new());
         }
+        self.operations = operations;
         self.totals.certificates += 1;
         for header in commit.headers() {
             self.hashes.push(header.hash());
@@ -140,14 +159,16 @@ impl Auditor {
     }
 
     /// The commit's proposals and the `sealed` header are certified.
-    fn execute(&mut self, commit: &Commit, sealed: &Header) -> Result<(), Flaw> {
+    fn execute(&mut self, commit: &Commit, sealed: &Header, operations: &mut Operations) -> Result<(), Flaw> {
         let (mut newest, mut differing) = (self.newest().clone(), None);
         for step @ Step { proposal, batches, execution } in &commit.steps {
             // What was left out of the blocks is not certified, and in mended history is a peer's word.
             let again =
                 self.ledger.fetch_and_execute(proposal, batches).expect("its names are all in memory");
             let own = Step { execution: again.into(), ..step.clone() };
-            if own.execution.proposal != execution.proposal || step.blocks_if_whole() != Some(own.blocks()) {
+            let blocks = own.blocks();
+            blocks.iter().for_each(|block| operations.count(&block.entries));
+            if own.execution.proposal != execution.proposal || step.blocks_if_whole() != Some(blocks) {
                 differing.get_or_insert(proposal.sequence);
             }
             newest = own.execution.headers.last().cloned().unwrap_or(newest);

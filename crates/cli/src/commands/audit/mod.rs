@@ -1,4 +1,5 @@
 mod auditor;
+mod money;
 mod replay;
 mod sources;
 
@@ -15,11 +16,13 @@ use switchyard_types::*;
 use tokio::time::timeout;
 
 use self::auditor::{Auditor, Flaw, Totals};
+use self::money::Money;
 use self::replay::replay;
 use self::sources::{Ends, Stop, Turn, go_round};
 use crate::failure::{Exit, Failure};
 use crate::options::NetOptions;
 use crate::report::Report;
+use crate::user::operations::Operations;
 
 /// A validator that takes longer is left out of the comparison.
 const PATIENCE_MAX: Duration = Duration::from_secs(3);
@@ -43,6 +46,8 @@ pub struct Audit {
     epochs: EpochNumber,
     #[serde(flatten)]
     pub totals: Totals,
+    operations: Operations,
+    currencies: Vec<Money>,
     /// Those that have signed for the block that was the newest when the audit began.
     pub agreeing: Vec<ValidatorId>,
     not_compared: Vec<ValidatorId>,
@@ -70,6 +75,8 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         audit.agreeing.len(),
         audit.not_compared.len(),
     );
+    text += &format!("operations: {}\n", audit.operations);
+    text.extend(audit.currencies.iter().map(|money| money.text() + "\n"));
     text.extend(audit.problems.iter().map(|problem| format!("problem: {problem}\n")));
     text.extend(audit.warnings.iter().map(|warning| format!("warning: {warning}\n")));
     let exit = match audit.valid {
@@ -126,6 +133,8 @@ pub async fn audit(
     if lies.len() >= client.witnesses() {
         problems.append(&mut lies);
     }
+    let currencies = auditor.money();
+    problems.extend(currencies.iter().filter_map(Money::problem));
     let mut warnings = [lies, stale].concat();
     if ends.is_flawed { &mut problems } else { &mut warnings }.splice(..0, ends.flaws);
     let (is_whole, newest) = (target.is_some() && agreeing.len() >= client.witnesses(), auditor.newest());
@@ -136,6 +145,8 @@ pub async fn audit(
         state_root: newest.state_root,
         epochs: auditor.epochs.current().config.number,
         totals: auditor.totals,
+        operations: auditor.operations.clone(),
+        currencies,
         not_compared: client.network().committee().validators().filter(|id| !agreeing.contains(id)).collect(),
         agreeing,
         problems,

@@ -85,6 +85,7 @@ pub fn run(args: Args) -> Result<Report, Failure> {
         count => format!("accounts {first_account} to {}", first_account + count - 1),
     };
     let json = json!({ "member": member, "first_account": first_account, "accounts": accounts.len(), "total": values::wide(total) });
+    let json = values::with_texts(json, &["total"]);
     Ok(Report::new(format!("{name} is member {member}, with {holding} and {total} in all"), json))
 }
 

@@ -18,6 +18,7 @@ const KEYS_SHOWN_MAX: usize = 5;
 pub struct Holding {
     accounts: usize,
     money: u64,
+    money_text: String,
     frozen: usize,
     /// How many different keys the accounts have.
     keys: usize,
@@ -31,6 +32,7 @@ pub struct Holding {
 struct KeyHolding {
     key: PublicKey,
     money: u64,
+    money_text: String,
 }
 
 impl Holding {
@@ -44,11 +46,16 @@ impl Holding {
     fn of(accounts: &[&Account]) -> Self {
         let mut by_key = HashMap::<_, u64>::new();
         accounts.iter().for_each(|account| *by_key.entry(account.key).or_default() += account.balance);
-        let mut keys: Vec<_> = by_key.into_iter().map(|(key, money)| KeyHolding { key, money }).collect();
+        let mut keys: Vec<_> = by_key
+            .into_iter()
+            .map(|(key, money)| KeyHolding { key, money, money_text: money.to_string() })
+            .collect();
         keys.sort_unstable_by_key(|held| (std::cmp::Reverse(held.money), held.key.0));
+        let money = keys.iter().map(|held| held.money).sum();
         Self {
             accounts: accounts.len(),
-            money: keys.iter().map(|held| held.money).sum(),
+            money,
+            money_text: money.to_string(),
             frozen: accounts.iter().filter(|account| account.frozen).count(),
             keys: keys.len(),
             largest_keys: keys.into_iter().take(KEYS_SHOWN_MAX).collect(),
@@ -63,7 +70,7 @@ impl Holding {
         let largest = self
             .largest_keys
             .iter()
-            .map(|KeyHolding { key, money }| format!("  key        {key} holds {money}\n"));
+            .map(|KeyHolding { key, money, .. }| format!("  key        {key} holds {money}\n"));
         let lines =
             largest.collect::<String>() + &format!("  accounts   {digest}, under {keys} keys in all\n");
         (format!(": {accounts} accounts holding {money}{frozen}"), lines)

@@ -15,7 +15,7 @@ use crate::failure::{Exit, Failure};
 use crate::protocols;
 use crate::report::Report;
 use crate::user::money_file::Checks;
-use crate::user::values::show_time;
+use crate::user::values::{show_time, with_texts};
 
 /// No block is older than the genesis, so one that is dated later than this would make payments expire.
 const AHEAD_MAX: Duration = Duration::from_secs(limits::ID_LATE_MAX.as_secs() / 2);
@@ -174,7 +174,7 @@ fn check(draft: &Draft) -> Result<Report, Failure> {
         "money": money(genesis.accounts.iter()), "unsigned": unsigned, "time": show_time(genesis.time),
         "holdings": Holding::all(&genesis), "currencies": genesis.currencies,
     });
-    Ok(Report::new(describe(&genesis) + &verdict, json).exit(exit))
+    Ok(Report::new(describe(&genesis) + &verdict, with_texts(json, &["money"])).exit(exit))
 }
 
 fn unsigned_line(unsigned: &[ValidatorId]) -> String {

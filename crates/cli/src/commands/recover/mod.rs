@@ -1,5 +1,6 @@
 mod chains;
 mod findings;
+mod open_holds;
 mod standstill;
 
 use std::io::{IsTerminal, stderr, stdin};
@@ -102,6 +103,22 @@ struct Asking {
 }
 
 impl Asking {
+    /// Adds the open holds to the `report` of a decision that accepts a loss. Until it is carried out, its base may lie a
+    /// few blocks beyond the last that can be read.
+    async fn with_holds(
+        &self,
+        client: &Client,
+        report: Report,
+        findings: &Findings,
+        decision: &Decision,
+    ) -> Report {
+        if !decision.accepts_loss {
+            return report;
+        }
+        let place = (findings.holder, findings.certified.height.min(decision.base.height));
+        report.followed_by(open_holds::report(client, place, self.net.timeout).await)
+    }
+
     async fn findings(&self, client: &Client) -> Result<Findings, Failure> {
         let proof_in =
             |path: &PathBuf| Ok(verify::check(path, EpochChain::new(&client.network().genesis))?.0.finality);
@@ -190,7 +207,8 @@ fn undone_text(Decision { accepts_loss, undone, .. }: &Decision) -> String {
     let mut text = format!(
         "\naccounts    any that were opened later are gone, and their numbers pay nobody. The next is number {next_account}\n\
          room        {left} numbers are left for good, and those below take about {mib} MiB of each validator's memory\n\
-         orders      later orders and motions are undone too: replaced keys sign again, and frozen accounts pay"
+         orders      later orders and motions are undone too: replaced keys sign again, and frozen accounts pay\n\
+         currencies  each that has an issuer is paused until the issuer resumes it"
     );
     if !generations.is_empty() {
         let marks: Vec<_> = generations.iter().map(ToString::to_string).collect();
@@ -236,7 +254,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             if next_account.is_none() {
                 findings.require_numbers_known(&decision)?;
             }
-            let found = findings.report(&decision);
+            let found = asking.with_holds(&client, findings.report(&decision), &findings, &decision).await;
             let operators = findings.epochs.operators().to_vec();
             let report = MotionFile::draft(
                 &client,
@@ -255,7 +273,9 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             findings.require_risk_taken(&file.motion)?;
             findings.require_numbers_spared(&file.motion, retiring.highest_account)?;
             let opening = "the validators bear out the motion to".into();
-            Ok(file.report(opening, genesis).followed_by(findings.report(&file.motion)))
+            let found =
+                asking.with_holds(&client, findings.report(&file.motion), &findings, &file.motion).await;
+            Ok(file.report(opening, genesis).followed_by(found))
         }
         Step::Approve { approval, accept_risk } => {
             MotionFile::approve_if(approval, |decision| confirm(decision, accept_risk))
@@ -268,7 +288,9 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             let destination = Destination::reserve_checkpoint(&path)?;
             let findings = submit(&client, &approved, &asking).await?;
             let recovered = recovered(&approved.motion, findings.epoch());
-            Ok(checkpoint::save(findings.epochs, destination, &path)?.followed_by(recovered))
+            let report =
+                checkpoint::save(findings.epochs.clone(), destination, &path)?.followed_by(recovered);
+            Ok(asking.with_holds(&client, report, &findings, &approved.motion).await)
         }
     }
 }

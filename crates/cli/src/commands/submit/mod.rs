@@ -102,6 +102,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     if args.dry_run {
         payees::require_known(&client, &job, &earlier, &lines).await?;
         let json = json!({"name": label, "count": count, "total": values::wide(total), "dry_run": true});
+        let json = values::with_texts(json, &["total"]);
         return Ok(Report::new(format!("{plan}; nothing was sent"), json));
     }
     run.claim(&keys).await?;

@@ -157,12 +157,13 @@ pub fn report(job: &Job, lines: &[usize], results: Results, destination: Option<
     let Results { verdicts, had_lapsed, .. } = &results;
     let totals = Totals::of(transfers(job), verdicts);
     let Totals { settled, refused, used, unknown, not_sent, total, repeats, .. } = totals;
-    let mut json = json!({
+    let json = json!({
         "name": job.label(), "count": verdicts.len(), "total": values::wide(total),
         "settled_total": values::wide(settled.amount), "unknown_total": values::wide(totals.in_doubt()),
         "settled": settled.lines, "refused": refused.lines, "unknown": unknown.lines, "not_sent": not_sent.lines,
         "repeats": repeats, "used": used.lines,
     });
+    let mut json = values::with_texts(json, &["total", "settled_total", "unknown_total"]);
     let lapsed =
         || (LAPSED, Exit::Refused, format!("those earlier lines were not paid now: {LAPSED_ADVICE}"));
     let mut message = totals.describe();

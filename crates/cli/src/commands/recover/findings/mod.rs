@@ -26,7 +26,7 @@ pub struct Findings {
     slot: Option<Slot>,
     /// The epochs of its chain as far as that block, and the validator that showed them.
     pub epochs: EpochChain,
-    holder: ValidatorId,
+    pub holder: ValidatorId,
     /// The newest in that validator's log, whose keys its links take.
     pub linked: Signers,
     /// Those of the epoch that follows that block.

@@ -1,0 +1,169 @@
+use std::path::PathBuf;
+
+use serde_json::json;
+use switchyard_client::{Client, Error};
+use switchyard_types::limits::CURRENCIES_MAX;
+use switchyard_types::*;
+
+use super::order::{OrderOptions, Risks};
+use crate::failure::Failure;
+use crate::options::NetOptions;
+use crate::report::Report;
+use crate::user::motion_file::{ApproveArgs, Business, MotionFile};
+use crate::user::payment::SignerOptions;
+use crate::user::receipts::{Run, Summary, describe_currency_motion};
+use crate::user::sending::{require_owner, send};
+use crate::user::signing::check_member;
+use crate::user::{currencies, values};
+
+/// List the currencies, or add one or name its issuer by a motion that members approve
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    step: Step,
+}
+
+#[derive(clap::Subcommand)]
+enum Step {
+    /// Show each currency's supply and issuer, and check their proof
+    List(NetOptions),
+    /// Write a motion to add a currency or to give it a new issuer, for members to approve
+    Propose {
+        /// The file to write
+        file: PathBuf,
+        #[command(flatten)]
+        terms: MotionOptions,
+        /// The key that will issue and redeem it
+        #[arg(long, value_name = "HEX", value_parser = values::public_key)]
+        public_key: PublicKey,
+    },
+    Approve(ApproveArgs),
+    /// Have an approved motion ordered, as any member, and print the issuer's new account
+    Submit {
+        /// Copies of one motion, whose approvals are joined
+        #[arg(required = true, value_name = "FILE")]
+        files: Vec<PathBuf>,
+        #[command(flatten)]
+        options: OrderOptions,
+    },
+    /// Test networks only: propose, approve and submit a motion
+    Now {
+        #[command(flatten)]
+        terms: MotionOptions,
+        /// The key that will issue and redeem it [default: one that `issue` derives]
+        #[arg(long, value_name = "HEX", value_parser = values::public_key)]
+        public_key: Option<PublicKey>,
+    },
+    /// Let a currency move again after an accepted loss, as its issuer. Put its supply right first
+    Resume {
+        code: String,
+        #[command(flatten)]
+        signer: SignerOptions,
+    },
+}
+
+#[derive(clap::Args)]
+struct MotionOptions {
+    /// Such as CHF. A number gives the decimal places instead of 2, as in JPY:0
+    #[arg(long, value_parser = values::currency)]
+    code: (String, u8),
+    /// The member that issues it. The motion opens an account for that
+    #[arg(long, value_name = "M")]
+    issuer: ValidatorId,
+    /// Give the code to the money of a network that was founded without currencies, instead of adding a currency
+    #[arg(long)]
+    existing_money: bool,
+    #[command(flatten)]
+    net: NetOptions,
+}
+
+impl MotionOptions {
+    async fn motion(
+        &self,
+        client: &Client,
+        newest: &Header,
+        key: PublicKey,
+    ) -> Result<CurrencyMotion, Failure> {
+        let (issuer, (code, exponent)) =
+            (check_member(&client.network().genesis, self.issuer)?, self.code.clone());
+        let all = client.currencies().await?;
+        let place = match all.iter().position(|currency| currency.code == code) {
+            Some(place) if all[place].exponent != exponent => Err(format!(
+                "{code} has {0} decimal places for good: give --code {code}:{0}",
+                all[place].exponent
+            )),
+            Some(1..) if self.existing_money => Err(format!("{code} is another currency already")),
+            Some(place) => Ok(place),
+            None if self.existing_money && all[0].code.is_empty() => Ok(0),
+            None if self.existing_money => Err(format!("the existing money is {} for good", all[0].code)),
+            None if all.len() < CURRENCIES_MAX => Ok(all.len()),
+            None => Err(format!("a network has at most {CURRENCIES_MAX} currencies")),
+        };
+        let currency = CurrencyId(place.map_err(|message| Failure::input("usage", message))? as u8);
+        Ok(CurrencyMotion { number: newest.motions, currency, code, exponent, issuer, key })
+    }
+}
+
+impl Business for CurrencyMotion {
+    const FORMAT: &str = "switchyard currency motion";
+
+    fn describe(&self) -> String {
+        describe_currency_motion(self)
+    }
+}
+
+pub async fn run(args: Args) -> Result<Report, Failure> {
+    match args.step {
+        Step::List(net) => Ok(list(&net.connect()?.currencies().await?)),
+        Step::Propose { file, terms, public_key } => {
+            let client = terms.net.connect()?;
+            let newest = client.latest_header().await?;
+            MotionFile::propose(&client, &newest, terms.motion(&client, &newest, public_key).await?, &file)
+                .await
+        }
+        Step::Approve(args) => MotionFile::<CurrencyMotion>::approve(args),
+        Step::Submit { files, mut options } => {
+            let order = MemberOrder::SetCurrency(Box::new(options.take_motion(&files)?));
+            options.give_made(|_, _| order, |_| Some(ValidatorId(0)), Risks::default()).await
+        }
+        Step::Now { terms, public_key } => now(&terms.net.connect()?, &terms, public_key).await,
+        Step::Resume { code, signer } => resume(&signer.net.connect()?, &code, &signer).await,
+    }
+}
+
+fn list(all: &[Currency]) -> Report {
+    let (mut text, mut objects) = (String::new(), Vec::new());
+    for (id, currency @ Currency { code, exponent, issuer, supply, paused }) in (0..).map(CurrencyId).zip(all)
+    {
+        let issuer = issuer.map_or("no issuer".into(), |issuer| format!("issued by account {issuer}"));
+        let (label, pause) = (currencies::label(id, code), if *paused { ", PAUSED" } else { "" });
+        text += &format!("{label}: a supply of {supply}, {exponent} decimal places, {issuer}{pause}\n");
+        let mut object = values::with_texts(json!(currency), &["supply"]);
+        object["number"] = json!(id);
+        objects.push(object);
+    }
+    Report::new(text, json!({"currencies": objects}))
+}
+
+async fn now(client: &Client, terms: &MotionOptions, key: Option<PublicKey>) -> Result<Report, Failure> {
+    let (test, newest) =
+        (client.network().genesis.test.ok_or(Error::NotTestNetwork)?, client.latest_header().await?);
+    let next_account = AccountId(client.account_count(newest.height).await?);
+    let key = key.unwrap_or(test.key(TestKey::Account(next_account)).public_key());
+    let approved = client.approved_by_all(terms.motion(client, &newest, key).await?)?;
+    let action = Action::Member { member: terms.issuer, order: MemberOrder::SetCurrency(approved.into()) };
+    Ok(send(client, &test.key(TestKey::Operator(terms.issuer)), None, action).await?.report())
+}
+
+async fn resume(client: &Client, code: &str, signer: &SignerOptions) -> Result<Report, Failure> {
+    let issuer = currencies::issuer_of(&currencies::look_up(client, Some(code)).await?)?;
+    let (key, destination) = (signer.key_of(client, issuer)?, signer.destination()?);
+    require_owner(client, issuer, &key).await?;
+    Ok(match client.resume_currency(&key, issuer).await? {
+        Some(receipt) => Summary::of(receipt).of_run(Run::First).saved(client, destination),
+        None => Report::new(
+            format!("{code} is not paused, so nothing was sent"),
+            json!({"status": Outcome::Settled.name(), "repeat": true, "receipt_saved": false}),
+        ),
+    })
+}

@@ -1,0 +1,36 @@
+use switchyard_types::*;
+
+use crate::failure::Failure;
+use crate::report::Report;
+use crate::user::payment::SignerOptions;
+use crate::user::receipts::Summary;
+use crate::user::sending::require_owner;
+use crate::user::values;
+
+/// Shut out payments that may still be on their way
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    step: Step,
+}
+
+#[derive(clap::Subcommand)]
+enum Step {
+    /// Raise the fence of an account's key, and print it. Nothing that was signed with a lower --fence can settle after that
+    Raise {
+        #[arg(value_parser = values::account)]
+        account: AccountId,
+        #[command(flatten)]
+        signer: SignerOptions,
+    },
+}
+
+pub async fn run(Args { step: Step::Raise { account, signer } }: Args) -> Result<Report, Failure> {
+    let (client, destination) = (signer.net.connect()?, signer.destination()?);
+    let key = signer.key_of(&client, account)?;
+    require_owner(&client, account, &key).await?;
+    let (fence, receipt) = client.raise_fence(&key, account).await?;
+    let mut summary = Summary::of(receipt);
+    summary.json["fence"] = fence.into();
+    Ok(summary.saved(&client, destination))
+}

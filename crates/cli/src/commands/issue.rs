@@ -1,0 +1,31 @@
+use switchyard_types::*;
+
+use crate::failure::Failure;
+use crate::report::Report;
+use crate::user::currencies::{self, IssuerOptions};
+use crate::user::payment::PaymentOptions;
+use crate::user::values;
+
+/// Create money for an account, as the issuer of its currency. It needs a --name
+#[derive(clap::Args)]
+pub struct Args {
+    /// The account that gets the money
+    #[arg(long, value_name = "ACCOUNT", value_parser = values::account)]
+    to: AccountId,
+    #[command(flatten)]
+    payment: PaymentOptions,
+    #[command(flatten)]
+    from: IssuerOptions,
+}
+
+pub async fn run(Args { to, payment, from }: Args) -> Result<Report, Failure> {
+    let (client, destination) = (payment.signer.net.connect()?, payment.signer.destination()?);
+    let issuer = match from.issuer {
+        Some(issuer) => issuer,
+        None => currencies::implied_issuer(
+            &client.network().genesis,
+            &currencies::of_account(&client, to).await?,
+        )?,
+    };
+    Ok(payment.send(&client, Operation::Issue, (issuer, to), None).await?.saved(&client, destination))
+}

@@ -1,0 +1,41 @@
+//! A loss that undoes what cannot be taken back: an accepted hold, and a redemption for which cash has left.
+
+use crate::given_up::{ALL, Doomed};
+
+#[test]
+fn a_loss_lists_the_open_holds_and_pauses_the_currency_until_its_issuer_has_mended_the_supply() {
+    let mut doomed = Doomed::start();
+    let issuer = doomed.run("currency now --code EUR --issuer 0 --existing-money").done()["account"].take();
+    doomed.run(&format!("transfer --from 5 --to {issuer} --amount 400")).done();
+    doomed.net.folder.write("net.csv", "account,net\n6,-10\n7,10\n");
+    let deal = doomed.run("deal make deal --from net.csv --expires-in 900").done()["deal"].take();
+    doomed.run("deal join deal --account 6").done();
+    let placed = doomed.run("hold place --from 2 --to 3 --amount 70 --expires-in 900 --name goods").done();
+    doomed.back_up(&placed["height"]);
+    let (accept, redeem) =
+        (format!("hold accept {}", placed["hold"].as_str().unwrap()), "redeem --amount 400 --name cash");
+    doomed.run(&accept).done();
+    doomed.await_height(&doomed.run(redeem).done()["height"]);
+
+    doomed.recover(&ALL);
+    let listed = doomed.run("recover submit decision.json").done();
+    assert_eq!(
+        [&listed["open_holds"][0]["hold"], &listed["open_deals"][0]["deal"]],
+        [&placed["hold"], &deal]
+    );
+    let currency = || doomed.run("currency list").done()["currencies"][0].take();
+    assert!(currency()["paused"] == true && currency()["supply"] == 100_000);
+    for line in
+        [&accept, &format!("transfer --from {issuer} --to 5 --amount 400"), "deal join deal --account 7"]
+    {
+        assert_eq!(doomed.run(line).json["status"], "paused");
+    }
+    assert_eq!(doomed.run(redeem).done()["repeat"], false);
+    for repeat in [false, true] {
+        assert_eq!(doomed.run("currency resume EUR").done()["repeat"], repeat);
+        assert_eq!(doomed.run(&accept).done()["repeat"], repeat);
+    }
+    assert!(currency()["paused"] == false && currency()["supply"] == 99_600);
+    assert_eq!(doomed.run("balance 3").done()["balance"], 1070);
+    assert_eq!(doomed.run("audit").done()["currencies"][0]["held"], 10);
+}
