@@ -196,3 +196,24 @@ async fn concurrent_reads_share_a_request_and_a_missing_account_fails_only_its_o
     }
     assert_eq!(net.reads_max(), 1);
 }
+
+#[tokio::test]
+async fn followers_that_nobody_reads_hold_up_no_other_read() {
+    let net = Fakes::start(&[]);
+    let transfer = Transfer { from: PAYER, to: AccountId(1), amount: 1, reference: "x".repeat(35) };
+    // Each follower leaves more unread than one stream may.
+    for _ in 0..25 {
+        let list = Action::Transfers(vec![transfer.clone(); limits::SUBMISSION_TRANSFERS_MAX]);
+        let list = net.client.sign_under(net.client.terms(), &TEST.key(TestKey::Account(PAYER)), None, list);
+        net.chain.lock().order(list).unwrap();
+    }
+    let client = net.client.only(ValidatorId(0));
+    let mut followers = [(); 8].map(|()| client.follow(Height(1)));
+    let reads = async {
+        for follower in &mut followers {
+            follower.next().await.unwrap();
+            client.blocks(Height(1)..=Height(25), ValidatorId(0)).await.unwrap();
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(20), reads).await.expect("a read hangs");
+}
