@@ -14,7 +14,7 @@ pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors"
 
 /// The largest message that a validator accepts. It holds the largest submission.
 pub const REQUEST_BYTES_MAX: usize = 256 << 10;
-/// The largest message that a validator sends. Only a [`CommitReply`] can pass 4 MiB.
+/// The largest message that a validator sends. Only a [`CommitReply`], or the proofs of over 600 accounts, can pass 4 MiB.
 pub const REPLY_BYTES_MAX: usize = 64 << 20;
 /// How many of a stream's newest finalities both of its ends remember.
 pub const STREAM_FINALITIES_KEPT: usize = 256;

@@ -25,8 +25,9 @@ const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 /// The most that HTTP/2 allows. Unread streams count against it, and would otherwise stop all others on their connection.
 const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
 
-/// Only a commit, or a page of a large network's handoffs, is longer. A liar's reply grows 50-fold as it is decoded.
-const SHORT_REPLY_BYTES_MAX: usize = 4 << 20;
+/// Holds 1,000 accounts with the longest proofs. Only a commit, or a page of a large network's handoffs, is longer.
+/// A liar's reply grows 50-fold as it is decoded.
+const SHORT_REPLY_BYTES_MAX: usize = 6 << 20;
 /// Two keys, a seal and a rejoin in each.
 const HANDOFF_PAGE_BYTES_PER_VALIDATOR: usize = REPLY_HANDOFFS_MAX * 192;
 

@@ -72,8 +72,8 @@ impl Leaves {
 
     fn hash_entries(&mut self) {
         let entries: Vec<_> = self.places.iter().map(|(_, place)| &self.unhashed[place.clone()]).collect();
-        let mut positions = self.places.drain(..).map(|(position, _)| position);
-        hash_all(&ENTRY, &entries, |leaf| self.leaves[positions.next().expect("each entry has one")] = leaf);
+        let hashed = self.places.drain(..).zip(hash_all(&ENTRY, &entries));
+        hashed.for_each(|((position, _), leaf)| self.leaves[position] = leaf);
         self.unhashed.clear();
     }
 

@@ -32,22 +32,29 @@ fn padded_hold(
 impl Content {
     /// For each line, the id of the hold or the deal that it concerns, if any.
     pub fn record_ids(&self) -> Vec<Option<Digest>> {
-        let mut placed = Vec::new();
-        let id_of = |(place, line): (usize, LineRef)| match &line.detail.operation {
-            Operation::Accept { hold, .. } | Operation::Reject { hold, .. } | Operation::Release { hold } => {
-                Some(*hold)
-            }
-            Operation::Join(deal) | Operation::Cancel(deal) => Some(deal.id()),
-            Operation::Hold { .. } => {
-                placed.push((
-                    place,
-                    padded_hold(self.terms.generation?, line.transfer.from, self.id, place as u32),
-                ));
-                None
-            }
-            Operation::Pay | Operation::Issue | Operation::Redeem => None,
-        };
-        let mut ids: Vec<_> = self.lines().enumerate().map(id_of).collect();
+        Self::record_ids_of([self])
+    }
+
+    /// The [`Self::record_ids`] of several contents, end to end.
+    pub fn record_ids_of<'a>(contents: impl IntoIterator<Item = &'a Self>) -> Vec<Option<Digest>> {
+        use Operation::*;
+        let (mut ids, mut placed) = (Vec::new(), Vec::new());
+        for content in contents {
+            ids.reserve(content.weight());
+            content.lines().enumerate().for_each(|(number, line)| {
+                if let (Hold { .. }, Some(generation)) = (&line.detail.operation, content.terms.generation) {
+                    placed.push((
+                        ids.len(),
+                        padded_hold(generation, line.transfer.from, content.id, number as u32),
+                    ));
+                }
+                ids.push(match &line.detail.operation {
+                    Accept { hold, .. } | Reject { hold, .. } | Release { hold } => Some(*hold),
+                    Join(deal) | Cancel(deal) => Some(deal.id()),
+                    Hold { .. } | Pay | Issue | Redeem => None,
+                });
+            });
+        }
         hash_each(&HOLD, placed.len(), |i| &placed[i].1, |i, id| ids[placed[i].0] = Some(Digest(id)));
         ids
     }

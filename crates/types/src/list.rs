@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use switchyard_crypto::{HashDomain, hash_padded};
+use switchyard_crypto::{HashDomain, hash_all};
 
 use crate::*;
 
@@ -42,7 +42,7 @@ impl Padded {
 
     fn take_hashes(&mut self, domain: &HashDomain) -> Vec<Digest> {
         let inputs: Vec<_> = self.places.drain(..).map(|place| &self.bytes[place]).collect();
-        let hashes = hash_padded(domain, &inputs);
+        let hashes = hash_all(domain, &inputs);
         self.bytes.clear();
         hashes
     }

@@ -12,8 +12,6 @@ const ROOT: u8 = 1 << 3;
 const KEYED_HASH: u8 = 1 << 4;
 
 const GROUP_INPUTS: usize = 64;
-/// The whole blocks of an entry with one transfer.
-const HEAD_BYTES: usize = 2 * BLOCK_LEN;
 
 /// Calls `emit(i, domain.hash(input(i)))` for each `i` below `count`, in order.
 pub fn hash_each<'a, const BYTES: usize>(
@@ -25,47 +23,50 @@ pub fn hash_each<'a, const BYTES: usize>(
     compress_each(domain, count, input, CHUNK_END | ROOT, emit);
 }
 
-/// Calls `emit(domain.hash(input))` for each input, in order. It is quickest for those of 129 to 192 bytes,
-/// whose first two blocks share the lanes.
-pub fn hash_all(domain: &HashDomain, inputs: &[&[u8]], mut emit: impl FnMut(Digest)) {
-    let fits = |input: &[u8]| (HEAD_BYTES + 1..=HEAD_BYTES + BLOCK_LEN).contains(&input.len());
-    let platform = Platform::detect();
-    for run in inputs.chunk_by(|a, b| fits(a) == fits(b)) {
-        if !fits(run[0]) {
-            run.iter().for_each(|input| emit(domain.hash(input)));
-            continue;
+/// The hash of each input. Those of 64 to 319 bytes, in any mix, share the lanes for their whole blocks.
+pub fn hash_all(domain: &HashDomain, inputs: &[&[u8]]) -> Vec<Digest> {
+    let mut digests = vec![Digest::ZERO; inputs.len()];
+    // By the number of whole blocks, and by whether any bytes follow those.
+    let mut alike: [[Vec<usize>; 2]; 4] = Default::default();
+    for (i, input) in inputs.iter().enumerate() {
+        match alike.get_mut((input.len() / BLOCK_LEN).wrapping_sub(1)) {
+            Some(by_tail) => {
+                let those = &mut by_tail[usize::from(input.len() % BLOCK_LEN > 0)];
+                those.reserve(inputs.len() - i);
+                those.push(i);
+            }
+            None => digests[i] = domain.hash(input),
         }
-        let head = |i: usize| run[i].first_chunk::<HEAD_BYTES>().expect("it fits");
-        compress_each(domain, run.len(), head, 0, |i, state| {
-            let (tail, mut block, mut state) =
-                (&run[i][HEAD_BYTES..], [0; BLOCK_LEN], words_from_le_bytes_32(&state));
-            block[..tail.len()].copy_from_slice(tail);
-            platform.compress_in_place(
-                &mut state,
-                &block,
-                tail.len() as u8,
-                0,
-                KEYED_HASH | CHUNK_END | ROOT,
-            );
-            emit(Digest(le_bytes_from_words_32(&state)));
-        });
     }
+    let hashers = [hash_alike::<64>, hash_alike::<128>, hash_alike::<192>, hash_alike::<256>];
+    for (hash, by_tail) in hashers.into_iter().zip(alike) {
+        by_tail
+            .iter()
+            .filter(|those| !those.is_empty())
+            .for_each(|those| hash(domain, inputs, those, &mut digests));
+    }
+    digests
 }
 
-/// The hash of each input. It is quickest for those of exactly one, two or three blocks, in any mix.
-pub fn hash_padded(domain: &HashDomain, inputs: &[&[u8]]) -> Vec<Digest> {
-    fn hash_those_of<const BYTES: usize>(domain: &HashDomain, inputs: &[&[u8]], digests: &mut [Digest]) {
-        let mut those: Vec<(usize, &[u8; BYTES])> = Vec::with_capacity(inputs.len());
-        those.extend(inputs.iter().enumerate().filter_map(|(i, input)| Some((i, (*input).try_into().ok()?))));
-        hash_each(domain, those.len(), |i| those[i].1, |i, digest| digests[those[i].0] = Digest(digest));
+/// The whole blocks of `those` inputs have `BYTES`. Either all of them have further bytes, or none has.
+fn hash_alike<const BYTES: usize>(
+    domain: &HashDomain,
+    inputs: &[&[u8]],
+    those: &[usize],
+    digests: &mut [Digest],
+) {
+    let head = |i: usize| inputs[those[i]].first_chunk::<BYTES>().expect("it is long enough");
+    if inputs[those[0]].len() == BYTES {
+        return hash_each(domain, those.len(), head, |i, digest| digests[those[i]] = Digest(digest));
     }
-    let alone =
-        |input: &&[u8]| if matches!(input.len(), 64 | 128 | 192) { Digest::ZERO } else { domain.hash(input) };
-    let mut digests: Vec<_> = inputs.iter().map(alone).collect();
-    hash_those_of::<64>(domain, inputs, &mut digests);
-    hash_those_of::<128>(domain, inputs, &mut digests);
-    hash_those_of::<192>(domain, inputs, &mut digests);
-    digests
+    let platform = Platform::detect();
+    compress_each(domain, those.len(), head, 0, |i, state| {
+        let (tail, mut block, mut state) =
+            (&inputs[those[i]][BYTES..], [0; BLOCK_LEN], words_from_le_bytes_32(&state));
+        block[..tail.len()].copy_from_slice(tail);
+        platform.compress_in_place(&mut state, &block, tail.len() as u8, 0, KEYED_HASH | CHUNK_END | ROOT);
+        digests[those[i]] = Digest(le_bytes_from_words_32(&state));
+    });
 }
 
 /// Emits the chaining value after each input, whose last block has `last_flags`.
@@ -117,14 +118,12 @@ mod tests {
 
     #[test]
     fn inputs_of_every_length_hash_as_they_do_alone() {
-        let (domain, mut bytes) = (HashDomain::new("a test"), [0; 1000]);
+        let (domain, mut bytes) = (HashDomain::new("a test"), [0; 1100]);
         rand_chacha::ChaCha8Rng::seed_from_u64(1).fill_bytes(&mut bytes);
-        let lengths = (0..300).chain([147; 70]).chain((0..200).map(|i| i * 37 % 300));
+        let lengths = (0..400).chain([147; 70]).chain((0..200).map(|i| i * 37 % 300));
         let inputs: Vec<_> = lengths.zip(0..).map(|(length, start)| &bytes[start..start + length]).collect();
-        let mut together = Vec::new();
-        hash_all(&domain, &inputs, |digest| together.push(digest));
+        let together = hash_all(&domain, &inputs);
         assert_eq!(together, inputs.iter().map(|input| domain.hash(input)).collect::<Vec<_>>());
-        assert_eq!(hash_padded(&domain, &inputs), together);
     }
 
     #[test]

@@ -8,6 +8,6 @@ mod prefix;
 mod signature;
 
 pub use hash::{Digest, HashDomain};
-pub use lanes::{hash_all, hash_each, hash_padded};
+pub use lanes::{hash_all, hash_each};
 pub use prefix::provable_prefix_bytes;
 pub use signature::{Context, PublicKey, Purpose, SecretKey, Signature, SignatureBatch};

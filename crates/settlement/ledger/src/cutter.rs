@@ -42,6 +42,11 @@ pub struct Cutter<'a> {
     execution: Execution,
 }
 
+/// How many of its lines can concern a hold or a deal.
+fn operation_count(content: &Content) -> usize {
+    if let Action::Lines(lines) = &content.action { lines.len() } else { 0 }
+}
+
 fn newest(versions: &VecDeque<Version>) -> &Header {
     &versions.back().expect("there is always a version").header
 }
@@ -65,9 +70,15 @@ impl<'a> Cutter<'a> {
             batch.submissions().map(move |(submission, encoding)| (submission, encoding, number))
         });
         while let Some(window) = self.look_ahead(&mut submissions) {
+            let contents = window.iter().map(|candidate| &candidate.submission.content);
+            let records = Content::record_ids_of(contents.filter(|content| operation_count(content) > 0));
+            self.state.holds.warm(&records);
+            let mut records = &records[..];
             for candidate in &window {
+                let records =
+                    records.split_off(..operation_count(&candidate.submission.content)).unwrap_or_default();
                 self.note_start(candidate.batch);
-                let Some(fate) = self.decide(candidate) else {
+                let Some(fate) = self.decide(candidate, records) else {
                     return Execution { batches_used: candidate.batch, ..self.execution };
                 };
                 self.execution.fates.push(fate);
@@ -134,13 +145,13 @@ impl<'a> Cutter<'a> {
     }
 
     /// None if the epoch ends before the submission.
-    fn decide(&mut self, candidate: &Candidate) -> Option<Fate> {
+    fn decide(&mut self, candidate: &Candidate, records: &[Option<Digest>]) -> Option<Fate> {
         let admission = match self.state.admit(candidate, self.block.stamp.time) {
             Ok(admission) => admission,
             Err(fate) => return Some(fate),
         };
         self.make_room(candidate.submission.content.weight())?;
-        self.include(candidate, admission);
+        self.include(candidate, records, admission);
         Some(Fate::Included)
     }
 
@@ -157,12 +168,13 @@ impl<'a> Cutter<'a> {
         Some(())
     }
 
-    fn include(&mut self, candidate: &Candidate, admission: Admission) {
+    fn include(&mut self, candidate: &Candidate, records: &[Option<Digest>], admission: Admission) {
         let start = self.execution.outcomes.len();
         match &candidate.submission.content.action {
             Action::Transfers(_) | Action::Lines(_) => {
                 self.state.execute_lines(
                     &candidate.submission.content,
+                    records,
                     self.block.stamp,
                     &mut self.execution.outcomes,
                 );

@@ -21,16 +21,20 @@ pub struct Occasion {
 }
 
 impl State {
-    /// Adds one outcome for each line.
-    pub fn execute_lines(&mut self, content: &Content, stamp: Stamp, outcomes: &mut Vec<Outcome>) {
+    /// Adds one outcome for each line. Unless all are plain, `records` are the [`Content::record_ids`].
+    pub fn execute_lines(
+        &mut self,
+        content: &Content,
+        records: &[Option<Digest>],
+        stamp: Stamp,
+        outcomes: &mut Vec<Outcome>,
+    ) {
         let Action::Lines(lines) = &content.action else {
             return content
                 .lines()
                 .for_each(|line| outcomes.push(self.settle(line, self.pay(line.transfer))));
         };
         let (occasion, start) = (Occasion { stamp, is_named: content.name.is_some() }, outcomes.len());
-        let records = content.record_ids();
-        self.holds.warm(&records);
         for group in lines.split_inclusive(|line| !line.detail.linked) {
             self.execute_group(group, &records[outcomes.len() - start..], occasion, outcomes);
         }

@@ -82,14 +82,12 @@ impl Holds {
 
     /// Pulls the records with these ids into the cache, with loads that overlap.
     pub fn warm(&self, ids: &[Option<Digest>]) {
-        if ids.len() > 1 {
-            let (index, ids) = (&self.derived.index, ids.iter().flatten().map(|id| &id.0));
-            index.warm(ids.clone());
-            let cells = Vec::from_iter(
-                ids.filter_map(|id| index.candidates(id).next()).map(|cell| self.slots.column.get(cell)),
-            );
-            black_box(cells.iter().fold(0, |sum, [first, .., last]| sum ^ first ^ last));
-        }
+        let (index, ids) = (&self.derived.index, ids.iter().flatten().map(|id| &id.0));
+        index.warm(ids.clone());
+        let cells = Vec::from_iter(
+            ids.filter_map(|id| index.candidates(id).next()).map(|cell| self.slots.column.get(cell)),
+        );
+        black_box(cells.iter().fold(0, |sum, [first, .., last]| sum ^ first ^ last));
     }
 
     pub fn tally(&self, is_long: bool) -> &Tally {
