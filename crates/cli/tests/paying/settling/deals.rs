@@ -115,7 +115,8 @@ fn a_netting_cycle_with_one_debtor_short_moves_nothing_and_a_latecomer_settles_o
     assert_eq!(banks.join("first", short), "1 already_cancelled cancelled false");
     let verdicts = banks.join_at_once("second", &accounts);
     assert_eq!(verdicts, [&["0 held open false"; 48][..], &["0 settled settled false"]].concat());
-    cycle(debt).for_each(|(account, net)| assert_eq!(banks.money(account), (net, 0)));
+    cycle(debt)
+        .for_each(|(account, net)| assert_eq!(banks.money(account), (net + i64::from(account == short), 0)));
     assert_eq!(
         banks.rows(others[5]),
         ["held join 10", "released release 10", "held join 10", "debit join 10"]

@@ -4,6 +4,7 @@ mod currencies;
 mod deals;
 mod holds;
 mod library;
+mod manual;
 
 use std::time::{Duration, Instant};
 
