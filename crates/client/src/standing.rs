@@ -123,6 +123,8 @@ impl Client {
         Box::pin(async move {
             let (standing, deadline) = (&self.shared.standing, Instant::now() + self.timeout);
             let mut proved = standing.newest().filter(|newest| newest.asked_at > since);
+            // The last try is cut short by the deadline, so an earlier one says more.
+            let mut earlier = None;
             loop {
                 if let Some(Proved { era, .. }) =
                     proved.filter(|its| its.era == self.shared.chain.current_era())
@@ -139,8 +141,12 @@ impl Client {
                     .await
                 {
                     Ok(new) => proved = Some(*new),
-                    Err(_) if Instant::now() + 2 * RETRY_PAUSE < deadline => sleep(RETRY_PAUSE).await,
+                    Err(error) if Instant::now() + 2 * RETRY_PAUSE < deadline => {
+                        earlier = Some(error);
+                        sleep(RETRY_PAUSE).await;
+                    }
                     Err(error) => {
+                        let error = earlier.unwrap_or(error);
                         let detail =
                             format!("nobody proves that no recovery has given up this chain: {error}");
                         return Err(Error::Unavailable { detail });
