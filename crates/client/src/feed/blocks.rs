@@ -40,7 +40,7 @@ impl ByBlocks {
             }
             let is_own = |account| self.is_own(client, account) == Some(true);
             let of_block = |(FinalBlock { block, .. }, bookmark)| {
-                let rows = movements(&block).flat_map(|movement| movement.rows(is_own)).collect();
+                let rows = naming(&block, is_own).flat_map(|movement| movement.rows(is_own)).collect();
                 FeedBlock { height: block.header.height, bookmark, rows }
             };
             return Ok(run.into_iter().map(of_block).collect());
@@ -59,10 +59,12 @@ impl ByBlocks {
 
     /// The accounts that have effects in `run`, and may or may not be the holder's.
     fn strangers(&self, client: &Client, run: &[(FinalBlock, Bookmark)]) -> Vec<AccountId> {
-        let mut strangers = BTreeSet::new();
-        for Movement { line, outcome, .. } in run.iter().flat_map(|(one, _)| movements(&one.block)) {
+        let (mut strangers, is_stranger) =
+            (BTreeSet::new(), |account| self.is_own(client, account).is_none());
+        for Movement { line, outcome, .. } in run.iter().flat_map(|(one, _)| naming(&one.block, is_stranger))
+        {
             line.effects(outcome, |account| {
-                strangers.extend(self.is_own(client, account).is_none().then_some(account));
+                strangers.extend(is_stranger(account).then_some(account));
                 false
             });
         }
@@ -70,6 +72,8 @@ impl ByBlocks {
     }
 }
 
-fn movements(block: &Block) -> impl Iterator<Item = Movement<'_>> {
-    block.entries.iter().flat_map(|entry| Movement::all_in(entry, &block.header))
+/// The block's lines that name a `wanted` account. That is far cheaper to tell than their effects.
+fn naming(block: &Block, wanted: impl Fn(AccountId) -> bool) -> impl Iterator<Item = Movement<'_>> {
+    let all = block.entries.iter().flat_map(|entry| Movement::all_in(entry, &block.header));
+    all.filter(move |movement| movement.line.accounts().any(&wanted))
 }

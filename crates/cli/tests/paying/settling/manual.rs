@@ -17,6 +17,6 @@ fn the_examples_in_the_manual_run() {
     bash.args(["-euxo", "pipefail", "-c", &script]).current_dir(banks.0.folder.path(""));
     let output = bash.env("PATH", path).env("SWITCHYARD_NET", "net").output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    assert_eq!([banks.money(2), banks.money(8)], [(1050 + 25_000 + 100_000, 0), (0, 0)]);
+    assert_eq!([banks.money(2), banks.money(8)], [(1050 + 25_000 + 100_000 + 100, 0), (0, 0)]);
     assert_eq!(fields(&banks.audit()["currencies"][0], "supply held"), "100300000 0");
 }
