@@ -50,6 +50,8 @@ impl Default for Options {
 pub struct Client {
     pub(crate) shared: Arc<Shared>,
     pub(crate) only: Option<ValidatorId>,
+    /// See [`Self::starting_at`].
+    pub(crate) first: Option<ValidatorId>,
     pub(crate) timeout: Duration,
     /// How long the bytes of the `only` validator can keep a call open.
     pub(crate) overtime_for_one: Duration,
@@ -134,6 +136,7 @@ impl Client {
         let client = Self {
             shared: Arc::new(shared),
             only,
+            first: None,
             timeout,
             overtime_for_one: TRANSFER_MAX,
             is_bulk: false,
@@ -148,6 +151,11 @@ impl Client {
     pub fn only(&self, validator: ValidatorId) -> Self {
         assert!(validator.index() < self.shared.links.len(), "there is no validator {validator}");
         Self { only: Some(validator), ..self.clone() }
+    }
+
+    /// A clone whose requests start at `validator`, whichever member holds the account. It still fails over.
+    pub fn starting_at(&self, validator: ValidatorId) -> Result<Self, Error> {
+        self.checked_link(validator).map(|_| Self { first: Some(validator), ..self.clone() })
     }
 
     /// As [`Self::only`], for a validator that the user has not chosen to trust. No honest one can give its answer for

@@ -70,6 +70,11 @@ impl Confirmation {
         self.sealed.hash
     }
 
+    /// All of its [`Receipt`] but the handoffs. The receipts of a block share the first part.
+    pub fn into_parts(self) -> (Arc<Verified<Finality>>, Box<Inclusion>) {
+        (self.sealed.finality.clone(), self.inclusion)
+    }
+
     /// How many validators signed its certificate.
     pub fn signatures(&self) -> usize {
         self.sealed.finality.certificate.signatures.len()

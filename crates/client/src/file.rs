@@ -22,7 +22,9 @@ impl FileError {
 }
 
 pub(crate) fn read_text(path: &Path) -> Result<String, FileError> {
-    std::fs::read_to_string(path).map_err(|error| FileError::new(path, error))
+    let text = std::fs::read_to_string(path).map_err(|error| FileError::new(path, error))?;
+    // Some editors begin a file with a byte-order mark.
+    Ok(text.strip_prefix('\u{feff}').map(String::from).unwrap_or(text))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -9,10 +9,11 @@ use switchyard_types::*;
 use crate::file::{FileError, Placement, read_text, write_file};
 
 pub fn read_genesis(path: &Path) -> Result<Genesis, FileError> {
-    parse(&read_text(path)?).map_err(|reason| FileError::new(path, reason))
+    parse_genesis(&read_text(path)?).map_err(|reason| FileError::new(path, reason))
 }
 
-fn parse(text: &str) -> Result<Genesis, String> {
+/// Reads the text of a genesis file.
+pub fn parse_genesis(text: &str) -> Result<Genesis, String> {
     #[derive(Deserialize)]
     struct Versioned {
         version: u32,

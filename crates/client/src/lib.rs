@@ -48,7 +48,7 @@ pub use confirmation::Confirmation;
 pub use error::Error;
 pub use file::{Draft, FileError, Placement, create_folder, write_file};
 pub use follow::Follower;
-pub use genesis_file::{read_genesis, write_genesis};
+pub use genesis_file::{parse_genesis, read_genesis, write_genesis};
 pub use history::FinalBlock;
 pub use job::{
     Job, LineResult, Payment, RefusedLine, Results, Run, Verdict, claim_label, is_claim, refused_label,

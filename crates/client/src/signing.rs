@@ -39,6 +39,18 @@ impl Client {
         self.sign_under(self.terms(), key, name, action)
     }
 
+    /// As [`Self::sign`], with any signer and the conditions of `terms`. It refuses what is beyond the limits.
+    pub fn try_sign(
+        &self,
+        terms: Terms,
+        keys: &dyn Keys,
+        name: Option<Name>,
+        action: Action,
+    ) -> Result<Submission, Error> {
+        self.block_on_generation();
+        self.sign_with(Terms { generation: Some(self.generation().mark()), ..terms }, keys, name, action)
+    }
+
     /// Signs `action` under a new id and these `terms`, such as `Terms { not_after, ..client.terms() }`.
     pub fn sign_under(
         &self,
@@ -145,7 +157,7 @@ impl Client {
 
     /// Asks one validator for the generation, unless the client has heard from the network already. Its handoffs prove the
     /// answer. If it withholds some, the first submission expires, and the refusals then show the true generation.
-    pub(crate) async fn learn_generation(&self) {
+    pub async fn learn_generation(&self) {
         if !self.has_heard_generation() && self.learn_through(self).await.is_ok() {
             self.shared.asked_generation.call_once(|| ());
         }

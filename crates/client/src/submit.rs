@@ -204,9 +204,10 @@ impl Client {
         choice.map(|validator| self.checked_link(validator).map(|_| validator)).transpose()
     }
 
-    /// The validator of the member behind `scope`, if the genesis says.
+    /// Where requests about `scope` start. Unless the client was told, that is its member's validator, if the genesis says.
     pub fn validator_for(&self, scope: Scope) -> Option<ValidatorId> {
         match scope {
+            _ if self.first.is_some() => self.first,
             Scope::Account(account) => self.network().member_of(account),
             Scope::Member(member) => Some(member),
         }

@@ -1,30 +1,14 @@
-"""The client for programs that do not use asyncio. It runs an `AsyncClient` on a background thread."""
+"""The two clients. `_native.pyi` gives each call's arguments, and `help` describes it."""
 
-import asyncio
-import os
-import threading
-import weakref
-from collections.abc import Coroutine, Iterable, Iterator
-from functools import partial
-from typing import Any, Self, TypeVar
-from uuid import UUID
+from typing import Self
 
-from .async_client import AsyncClient
-from .credits import Credit
-from .crypto import SecretKey
-from .genesis import Account
+from ._native import Engine, SecretKey, Submission
+from .lines import Lines, Terms
 from .network import Network
-from .receipt import Confirmation
-from .submission import Submission, Transfer
-
-T = TypeVar("T")
-
-_LOOPS: dict[int, asyncio.AbstractEventLoop] = {}
+from .waiting import awaitable, awaitable_feed, blocking, blocking_feed, wait_for
 
 
-class Client:
-    """Threads may share one. Each call is as `AsyncClient` describes it."""
-
+class _Signer:
     def __init__(
         self,
         network: Network,
@@ -33,9 +17,30 @@ class Client:
         *,
         cross_check: bool = True,
     ) -> None:
-        self._new_client = partial(AsyncClient, network, validator, timeout_seconds, cross_check=cross_check)
-        self._client, self._process = self._new_client(), os.getpid()
-        self._finalizer: weakref.finalize[Any, Any] | None = None
+        """Requests start at `validator`, or else at that of the member which holds the account.
+
+        `cross_check` has no effect, since one validator within reach can prove every answer.
+        """
+        self._engine = Engine(network, validator, timeout_seconds)
+
+    def sign(
+        self,
+        key: SecretKey,
+        transfers: Lines,
+        name: str | None = None,
+        *,
+        terms: Terms | None = None,
+        cut: range | None = None,
+    ) -> Submission:
+        """Signs for `submit`, under a new id that is good for a minute. `cut` picks some lines of a long job.
+
+        A client that has not heard from the network yet first asks it for the generation, for up to 2 s.
+        """
+        return self._engine.sign(key, transfers, name, terms, cut)
+
+
+class Client(_Signer):
+    """Its calls block, and threads may share it."""
 
     def __enter__(self) -> Self:
         return self
@@ -44,79 +49,49 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        if self._finalizer is not None:
-            _run(self._connected().close())
+        """Calls that are running end as `Unanswered`. A later call opens new connections."""
+        self._engine.close()
 
-    def sign(self, key: SecretKey, transfers: Iterable[Transfer], name: str | None = None) -> Submission:
-        return self._own().sign(key, transfers, name)
+    submit = blocking(Engine.submit)
+    pay = blocking(Engine.pay)
+    pay_list = blocking(Engine.pay_list)
+    retry = blocking(Engine.retry)
+    retry_list = blocking(Engine.retry_list)
+    payment = blocking(Engine.payment)
+    pay_unnamed = blocking(Engine.pay_unnamed)
+    receipt = blocking(Engine.receipt)
+    account = latest_account = blocking(Engine.account)
+    accounts = blocking(Engine.accounts)
+    height = blocking(Engine.height)
+    generation = blocking(Engine.generation)
+    block_hash = blocking(Engine.block_hash)
+    credits = blocking_feed(Engine.credits)
 
-    def submit(self, submission: Submission) -> Confirmation:
-        return _run(self._connected().submit(submission))
+class AsyncClient(_Signer):
+    """Any number of its calls may run at once, in any event loops."""
 
-    def receipt(self, payer: int, id_or_name: UUID | str, part: int = 0) -> Confirmation:
-        return _run(self._connected().receipt(payer, id_or_name, part))
+    async def __aenter__(self) -> Self:
+        await wait_for(self._engine.connect())
+        return self
 
-    def account(self, number: int) -> Account:
-        return _run(self._connected().account(number))
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
 
-    def latest_account(self, number: int) -> Account:
-        return _run(self._connected().latest_account(number))
+    async def close(self) -> None:
+        """Calls that are running end as `Unanswered`. A later call opens new connections."""
+        self._engine.close()
 
-    def block_hash(self, height: int) -> bytes:
-        return _run(self._connected().block_hash(height))
-
-    def credits(
-        self,
-        from_height: int,
-        until_height: int | None = None,
-        *,
-        account: int | None = None,
-        member: int | None = None,
-        last_block: bytes | None = None,
-    ) -> Iterator[Credit]:
-        # The event loop closes the generator once it is dropped.
-        runs = self._connected().runs_of_credits(from_height, until_height, account, member, last_block)
-
-        async def next_run() -> Iterator[Credit] | None:
-            return await anext(runs, None)
-
-        while credits := _run(next_run()):
-            yield from credits
-
-    def _own(self) -> AsyncClient:
-        if self._process != os.getpid():
-            # A fork has copied the parent's connections, and not its thread.
-            self._client, self._process, self._finalizer = self._new_client(), os.getpid(), None
-        return self._client
-
-    def _connected(self) -> AsyncClient:
-        self._own()
-        if self._finalizer is None:
-            self._finalizer = weakref.finalize(self, _close_dropped, self._client, self._process)
-            self._finalizer.atexit = False
-        return self._client
-
-
-def _close_dropped(client: AsyncClient, process: int) -> None:
-    if process == os.getpid():
-        asyncio.run_coroutine_threadsafe(client.close(), _loop())
-
-
-def _run(call: Coroutine[Any, Any, T]) -> T:
-    answer = asyncio.run_coroutine_threadsafe(call, _loop())
-    try:
-        return answer.result()
-    finally:
-        answer.cancel()
-
-
-def _loop() -> asyncio.AbstractEventLoop:
-    """All the clients of a process share one, since many threads would only contend for the interpreter."""
-    process = os.getpid()
-    if process not in _LOOPS:
-        loop = asyncio.new_event_loop()
-        if _LOOPS.setdefault(process, loop) is loop:
-            threading.Thread(target=loop.run_forever, name="switchyard", daemon=True).start()
-        else:
-            loop.close()
-    return _LOOPS[process]
+    submit = awaitable(Engine.submit)
+    pay = awaitable(Engine.pay)
+    pay_list = awaitable(Engine.pay_list)
+    retry = awaitable(Engine.retry)
+    retry_list = awaitable(Engine.retry_list)
+    payment = awaitable(Engine.payment)
+    pay_unnamed = awaitable(Engine.pay_unnamed)
+    receipt = awaitable(Engine.receipt)
+    account = latest_account = awaitable(Engine.account)
+    accounts = awaitable(Engine.accounts)
+    height = awaitable(Engine.height)
+    generation = awaitable(Engine.generation)
+    block_hash = awaitable(Engine.block_hash)
+    credits = awaitable_feed(Engine.credits)

@@ -1,22 +1,33 @@
-"""How a request ends without a proved answer."""
+"""How a call ends without a proved answer."""
+
+from collections.abc import Iterable
+from typing import Any
+
+from .values import LineResult
 
 
-class Refused(Exception):
-    """More validators signed this cause than can lie, and asking again would not help."""
+class Error(Exception):
+    """The base of the exceptions below. A bad argument raises `ValueError` instead."""
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        # The constructors do not take their own messages, which is what pickling would give them.
+        return _unpickle, (type(self), self.args), self.__dict__
+
+
+def _unpickle(kind: type[Error], args: tuple[object, ...]) -> Error:
+    return kind.__new__(kind, *args)
+
+
+class ProofError(Error):
+    """The bytes are malformed, or do not prove what they claim."""
+
+
+class Refused(Error):
+    """More validators have signed this cause than can lie, and asking again would not help."""
 
     def __init__(self, cause: str, detail: str) -> None:
         self.cause = cause
         super().__init__(f"{cause}: {detail}")
-
-
-class AlreadyFinal(Exception):
-    """An earlier submission with this name and these contents is final, and its receipt is pruned."""
-
-    def __init__(self, height: int, outcomes: tuple[str, ...] | None) -> None:
-        self.height = height
-        self.outcomes = outcomes
-        """None if release 0.3.0 ordered it, which kept no result."""
-        super().__init__(f"it is final since block {height}, and nothing was done again")
 
 
 class UsedBeforeUpgrade(Refused):
@@ -31,27 +42,56 @@ class UsedBeforeUpgrade(Refused):
         super().__init__("used_before_upgrade", f"{detail}. If you mean a new payment, give it a new name")
 
 
-class Unanswered(Exception):
-    """There is no final answer yet. A submission may still settle: submit it again to find out."""
+class UnfinishedAtUpgrade(Refused):
+    """An earlier release began the job, and its name takes no further line."""
+
+    def __init__(self, detail: str, open_lines: Iterable[int], are_unpaid: bool) -> None:
+        self.open_lines = tuple(open_lines)
+        """The places of the lines without a result, counted from 0."""
+        self.are_unpaid = are_unpaid
+        """If this is false, only a statement of that time shows whether they were paid."""
+        super().__init__("unfinished_at_upgrade", detail)
+
+
+class AlreadyFinal(Error):
+    """The name is final with these contents, but no one receipt can be had for them."""
+
+    def __init__(self, height: int, outcomes: tuple[str, ...] | None) -> None:
+        self.height = height
+        self.outcomes = outcomes
+        """None if release 0.3.0 ordered it, which kept no result."""
+        super().__init__(f"it is final since block {height}, and nothing was done again")
+
+
+class Unanswered(Error):
+    """There is no final answer yet. A payment may have settled, or may yet: make the same call again."""
 
     def __init__(self, detail: str, cause: str | None = None) -> None:
         self.cause = cause
-        """`unauthorised` or `unknown_payer` if that holds for now. Otherwise the time has run out."""
+        """What must be mended first, such as `unauthorised`. None if the time has simply run out."""
         super().__init__(detail)
 
 
-class MaybePruned(Unanswered):
-    """More validators have pruned it than can lie, but one that gives no answer now may hold it."""
+class Unfinished(Unanswered):
+    """Some lines of a list have no final result. Others may have been paid."""
+
+    def __init__(
+        self, statuses: Iterable[str], results: tuple[LineResult | None, ...], stopped_by: Exception | None
+    ) -> None:
+        self.statuses = tuple(statuses)
+        """For each line its outcome, or `unknown`, `not_sent`, `conflict` or `used`."""
+        self.results, self.stopped_by = results, stopped_by
+        left = [status for status, result in zip(self.statuses, results, strict=True) if result is None]
+        cause = stopped_by.cause if isinstance(stopped_by, Refused | Unanswered) else left[0]
+        super().__init__(f"{len(left)} of {len(results)} lines have no result: {stopped_by or cause}", cause)
 
 
-class GivenUp(Exception):
+class GivenUp(Error):
     """A recovery has given up blocks that were followed, or may have been.
 
-    Undo the credits above `kept_height`, and go on with `credits(kept_height + 1, last_block=kept_block)`.
+    Undo what you took from the blocks above `kept_height`, and go on after it with `last_block=kept_block`.
     """
 
     def __init__(self, kept_height: int, kept_block: bytes) -> None:
         self.kept_height, self.kept_block = kept_height, kept_block
-        super().__init__(
-            f"a recovery has given up the blocks after {kept_height}, and their credits with them"
-        )
+        super().__init__(f"a recovery has given up the blocks after {kept_height}, and all that they held")

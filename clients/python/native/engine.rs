@@ -1,0 +1,249 @@
+//! The calls of `Client` and `AsyncClient`. Each checks its arguments, and returns a [`Call`] for either to wait for.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use pyo3::IntoPyObjectExt;
+use pyo3::prelude::*;
+use switchyard_client::{Client, Error, Network, Options, Proofs};
+use switchyard_types::*;
+
+use crate::arguments::{self, *};
+use crate::call::{Answer, Call, answer};
+use crate::feed::Feed;
+use crate::lines::action;
+use crate::network::{self, PyKey};
+use crate::paying::{self, Unnamed, job};
+use crate::runtime::{OfRuntime, runtime};
+use crate::session::Session;
+use crate::submission::{self, PySubmission, named};
+use crate::{Object, values};
+
+/// Longer timeouts count as this, so that no deadline overflows.
+const TIMEOUT_MAX: Duration = Duration::from_secs(365 * 86_400);
+/// The longest that entering `async with` waits for a network that does not answer.
+const CONNECT_WAIT_MAX: Duration = Duration::from_secs(2);
+
+#[pyclass(frozen, module = "switchyard._native")]
+pub struct Engine {
+    network: Network,
+    validator: Option<ValidatorId>,
+    timeout: Duration,
+    session: Mutex<Option<OfRuntime<Arc<Session>>>>,
+}
+
+impl Engine {
+    fn session(&self) -> PyResult<Arc<Session>> {
+        let runtime = runtime()?;
+        let mut session = self.session.lock();
+        if let Some(session) = &*session {
+            return Ok(Arc::clone(session));
+        }
+        let _entered = runtime.enter();
+        let client = Client::new(self.network.clone(), Options { only: None, timeout: self.timeout });
+        let client = client.and_then(|client| match self.validator {
+            Some(validator) => client.starting_at(validator),
+            None => Ok(client),
+        });
+        Ok(Arc::clone(session.insert(OfRuntime::new(Session::new(client.map_err(invalid)?)))))
+    }
+
+    fn call<F>(&self, work: impl FnOnce(Arc<Session>) -> F + Send + 'static) -> PyResult<Call>
+    where
+        F: Future<Output = Result<Answer, Error>> + Send,
+    {
+        Ok(self.session()?.call(work))
+    }
+}
+
+fn plain(value: impl for<'py> IntoPyObject<'py> + Send + 'static) -> Answer {
+    answer(|py| value.into_bound_py_any(py))
+}
+
+#[pymethods]
+impl Engine {
+    #[new]
+    fn new(network: &Object, validator: Option<&Object>, timeout_seconds: f64) -> PyResult<Self> {
+        let (network, validator) = (network::network(network)?, validator.map(member).transpose()?);
+        let validators = network.validators.len();
+        if let Some(validator) = validator.filter(|validator| validator.index() >= validators) {
+            return Err(invalid(Error::NoSuchValidator { validator, validators }));
+        }
+        let timeout = Duration::try_from_secs_f64(timeout_seconds.clamp(f64::MIN, TIMEOUT_MAX.as_secs_f64()))
+            .map_err(|_| invalid(format!("{timeout_seconds} is not a timeout")))?;
+        Ok(Self { network, validator, timeout, session: Mutex::default() })
+    }
+
+    fn close(&self) {
+        if let Some(session) = self.session.lock().take().filter(|_| runtime().is_ok()) {
+            session.close();
+        }
+    }
+
+    /// Learns the generation, so that the first `sign` need not block an event loop for it.
+    fn connect(&self) -> PyResult<Call> {
+        let wait = CONNECT_WAIT_MAX.min(self.timeout);
+        self.call(move |session| async move {
+            session.client.with_timeout(wait).learn_generation().await;
+            Ok(plain(None::<bool>))
+        })
+    }
+
+    #[pyo3(signature = (key, transfers, name, terms, cut, /))]
+    fn sign(
+        &self,
+        key: &PyKey,
+        transfers: &Object,
+        name: Option<&Object>,
+        terms: Option<&Object>,
+        cut: Option<&Object>,
+    ) -> PyResult<PySubmission> {
+        let (terms, action) = (submission::terms(terms)?, action(transfers)?);
+        let (name, action) = match (name, cut) {
+            (Some(label), _) => named(label, action, cut).map(|(name, action)| (Some(name), action))?,
+            (None, None) => (None, action),
+            (None, Some(_)) => return Err(invalid("only a job with a name can be cut")),
+        };
+        let session = self.session()?;
+        let signed = transfers.py().detach(|| session.client.try_sign(terms, &key.key, name, action));
+        signed.map(PySubmission::from).map_err(invalid)
+    }
+
+    /// Sends these very bytes until they have a receipt. They settle at most once, so the call is safe to repeat.
+    fn submit(&self, submission: &PySubmission) -> PyResult<Call> {
+        let signed = submission.signed.clone();
+        self.call(|session| paying::submit(session, signed))
+    }
+
+    /// Pays up to 2,000 lines, or gives an order, exactly once. After any error or crash, make the same call again.
+    #[pyo3(signature = (key, lines, name, *, terms=None))]
+    fn pay(&self, key: &PyKey, lines: &Object, name: &Object, terms: Option<&Object>) -> PyResult<Call> {
+        let (key, job) = (key.key.clone(), job(lines, name, terms)?);
+        self.call(|session| async move {
+            Ok(paying::payment(&session, &job, session.client.pay(&key, &job).await?))
+        })
+    }
+
+    /// As `pay`, for any number of lines, payers and keys. It raises `Unfinished` unless every line is final.
+    #[pyo3(signature = (keys, lines, name, *, terms=None))]
+    fn pay_list(&self, keys: &Object, lines: &Object, name: &Object, terms: Option<&Object>) -> PyResult<Call> {
+        let (keys, job) = (paying::keys(keys)?, job(lines, name, terms)?);
+        self.call(|session| async move {
+            let keys = paying::signer(&session.client, keys, &job).await?;
+            Ok(paying::list_payment(&session, &job, session.client.pay_list(keys, &job).await?))
+        })
+    }
+
+    /// Tries the refused lines of a final payment once more, and gives each line's newest result.
+    #[pyo3(signature = (key, lines, name, *, terms=None))]
+    fn retry(&self, key: &PyKey, lines: &Object, name: &Object, terms: Option<&Object>) -> PyResult<Call> {
+        let (key, job) = (key.key.clone(), job(lines, name, terms)?);
+        self.call(|session| async move {
+            Ok(paying::payment(&session, &job, session.client.retry(&key, &job).await?))
+        })
+    }
+
+    /// As `retry`, for a job of `pay_list`.
+    #[pyo3(signature = (keys, lines, name, *, terms=None))]
+    fn retry_list(&self, keys: &Object, lines: &Object, name: &Object, terms: Option<&Object>) -> PyResult<Call> {
+        let (keys, job) = (paying::keys(keys)?, job(lines, name, terms)?);
+        self.call(|session| async move {
+            let keys = paying::signer(&session.client, keys, &job).await?;
+            Ok(paying::list_payment(&session, &job, session.client.retry_list(keys, &job).await?))
+        })
+    }
+
+    /// The results of a job's first try, or None unless all its lines are final. It sends nothing.
+    fn payment(&self, lines: &Object, name: &Object) -> PyResult<Call> {
+        let job = job(lines, name, None)?;
+        self.call(|session| async move {
+            let found = session.client.payment(&job).await?;
+            Ok(found.map_or_else(|| plain(None::<bool>), |found| paying::payment(&session, &job, found)))
+        })
+    }
+
+    /// Pays exactly once without a name. `signings` are all that `keep` has ever stored for this payment.
+    #[pyo3(signature = (key, lines, signings, keep, *, terms=None))]
+    fn pay_unnamed(
+        &self,
+        key: &PyKey,
+        lines: &Object,
+        signings: &Object,
+        keep: Py<PyAny>,
+        terms: Option<&Object>,
+    ) -> PyResult<Call> {
+        let signings = each(signings, |one| Ok(one.cast::<PySubmission>()?.get().signed.clone()))?;
+        let (key, terms, action) = (key.key.clone(), submission::terms(terms)?, action(lines)?);
+        Ok(Unnamed { key, terms, action, signings, keep }.call(self.session()?))
+    }
+
+    /// Finds an earlier submission. Under a name, it is the one that holds this `line` of the payer's, counted from 0.
+    #[pyo3(signature = (payer, id_or_name, *, line=None))]
+    fn receipt(&self, payer: &Object, id_or_name: &Object, line: Option<&Object>) -> PyResult<Call> {
+        let line = line.map(|line| whole(line, "the number of a line")).transpose()?;
+        let lookup = match (text(id_or_name), uuid(id_or_name)) {
+            (Ok(label), _) => Lookup::Line { label, line: line.unwrap_or(0) },
+            (_, Ok(id)) if line.is_none() => Lookup::Id(SubmissionId(id)),
+            (_, Ok(_)) => return Err(invalid("only a name takes a `line`")),
+            _ => return Err(invalid(format!("{id_or_name:?} is neither a UUID nor a name"))),
+        };
+        let scope = Scope::Account(account(payer)?);
+        self.call(move |session| paying::receipt(session, scope, lookup))
+    }
+
+    /// The account after the block at `height`, or else in a state that covers every receipt that anyone holds.
+    #[pyo3(signature = (number, height=None))]
+    fn account(&self, number: &Object, height: Option<&Object>) -> PyResult<Call> {
+        let (id, height) = (account(number)?, height.map(arguments::height).transpose()?);
+        self.call(move |session| async move {
+            let (_, account) = session.client.account(id, height).await?;
+            Ok(answer(move |py| values::account(py, account)))
+        })
+    }
+
+    /// As `account`, for any number of accounts at one height.
+    #[pyo3(signature = (numbers, height=None))]
+    fn accounts(&self, numbers: &Object, height: Option<&Object>) -> PyResult<Call> {
+        let (ids, height) = (each(numbers, account)?, height.map(arguments::height).transpose()?);
+        self.call(move |session| async move {
+            let accounts = session.client.accounts(&ids, height, Proofs::Checked).await?.accounts;
+            Ok(answer(|py| values::tuple(py, accounts.into_iter().map(|account| values::account(py, account)))))
+        })
+    }
+
+    /// The height of the newest final block.
+    fn height(&self) -> PyResult<Call> {
+        self.call(|session| async move { Ok(plain(session.client.latest_header().await?.height.0)) })
+    }
+
+    /// The eight bytes that a `Content` must give to be included now. Every recovery changes them.
+    fn generation(&self) -> PyResult<Call> {
+        self.call(|session| async move {
+            session.client.latest_header().await?;
+            Ok(plain(session.client.generation().mark().0))
+        })
+    }
+
+    /// The hash of a final block, for a feed that is to start there.
+    fn block_hash(&self, height: &Object) -> PyResult<Call> {
+        let height = Some(arguments::height(height)?).filter(|height| height.0 > 0);
+        let height = height.ok_or_else(|| invalid("the first block is block 1"))?;
+        self.call(move |session| async move { Ok(plain(session.client.block(height).await?.hash.0)) })
+    }
+
+    #[pyo3(signature = (from_height, until_height=None, *, account=None, member=None, last_block=None))]
+    /// Each payment to `account`, or to any account of `member`, as its block becomes final.
+    fn credits(
+        &self,
+        from_height: &Object,
+        until_height: Option<&Object>,
+        account: Option<&Object>,
+        member: Option<&Object>,
+        last_block: Option<&Object>,
+    ) -> PyResult<Feed> {
+        let holder = crate::feed::holder(&self.network, account, member)?;
+        let (from, until) = (height(from_height)?, until_height.map(height).transpose()?);
+        Ok(Feed::of_credits(self.session()?, holder, from, until, last_block.map(bookmark).transpose()?))
+    }
+}

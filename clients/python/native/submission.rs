@@ -1,0 +1,162 @@
+//! Signed submissions, and what they sign.
+
+use std::hash::{Hash, Hasher};
+
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+use pyo3::types::{PyRange, PyRangeMethods, PyTuple};
+use switchyard_client::Job;
+use switchyard_types::*;
+
+use crate::Object;
+use crate::arguments::*;
+use crate::lines::{action, action_object};
+use crate::network::PyKey;
+use crate::values::{self, class};
+
+/// One signature over some lines or an order.
+#[pyclass(frozen, eq, hash, name = "Submission", module = "switchyard")]
+pub struct PySubmission {
+    pub signed: Submission,
+    content: PyOnceLock<Py<PyAny>>,
+}
+
+impl From<Submission> for PySubmission {
+    fn from(signed: Submission) -> Self {
+        Self { signed, content: PyOnceLock::new() }
+    }
+}
+
+impl PartialEq for PySubmission {
+    fn eq(&self, other: &Self) -> bool {
+        self.signed == other.signed
+    }
+}
+
+impl Hash for PySubmission {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.signed.signature.0.hash(state);
+    }
+}
+
+#[pymethods]
+impl PySubmission {
+    /// Signs without a client, as an offline machine does. The content must give its generation.
+    #[staticmethod]
+    fn sign(network_id: &Object, key: &PyKey, content: &Object) -> PyResult<Self> {
+        let generation = optional(field!(content.generation), array)?.map(GenerationMark).ok_or_else(|| {
+            invalid("a submission must sign a generation: use `client.sign`, or give the Content `client.generation()`")
+        })?;
+        let content = Content {
+            id: SubmissionId(uuid(field!(content.id))?),
+            terms: Terms { generation: Some(generation), ..terms(Some(field!(content.terms)))? },
+            name: optional(field!(content.name), name)?,
+            action: action(field!(content.action))?,
+        };
+        content.check_limits().map_err(invalid)?;
+        Ok(Submission::sign(&Digest(array(network_id)?), &key.key, content).into())
+    }
+
+    /// The submission whose `encode()` was stored.
+    #[staticmethod]
+    fn decode(encoded: &Object) -> PyResult<Self> {
+        let encoded = stored(encoded)?;
+        let mut rest = encoded.as_bytes();
+        let problem = match Submission::read(&mut rest) {
+            Ok(signed) if rest.is_empty() => return Ok(signed.into()),
+            Ok(_) => "bytes are left over".into(),
+            Err(error) => error.to_string(),
+        };
+        Err(PyErr::from_value(class!(encoded.py(), ProofError).call1((problem,))?))
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        encode(&self.signed)
+    }
+
+    #[getter]
+    fn key(&self) -> [u8; 32] {
+        self.signed.key.0
+    }
+
+    #[getter]
+    fn signature(&self) -> [u8; 64] {
+        self.signed.signature.0
+    }
+
+    #[getter]
+    fn content(&self, py: Python) -> PyResult<&Py<PyAny>> {
+        self.content.get_or_try_init(py, || content_object(py, &self.signed.content).map(Bound::unbind))
+    }
+
+    fn __repr__(&self, py: Python) -> PyResult<String> {
+        Ok(format!("<Submission of {:?}>", self.content(py)?.bind(py)))
+    }
+
+    fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<(Object<'py>, (Vec<u8>,))> {
+        Ok((py.get_type::<Self>().getattr("decode")?, (self.encode(),)))
+    }
+}
+
+/// They lack the generation.
+pub fn terms(value: Option<&Object>) -> PyResult<Terms> {
+    let none = Terms { generation: None, after: None, not_after: None, fence: None };
+    let Some(value) = value else { return Ok(none) };
+    let after = |after: &Object| {
+        let scope = match optional(field!(after.account), account)? {
+            Some(account) => Scope::Account(account),
+            None => Scope::Member(member(field!(after.member))?),
+        };
+        Ok(After { scope, id: SubmissionId(uuid(field!(after.id))?) })
+    };
+    Ok(Terms {
+        after: optional(field!(value.after), after)?,
+        not_after: optional(field!(value.not_after_us), time)?,
+        fence: optional(field!(value.fence), fence)?,
+        ..none
+    })
+}
+
+fn name(value: &Object) -> PyResult<Name> {
+    let offset = |pair: &Object| {
+        let [first, total] = [0, 1].map(|place| whole(&pair.get_item(place)?, "a number of lines"));
+        Ok(Offset { first: first?, total: total? })
+    };
+    let (label, job) = (text(field!(value.label))?, array(field!(value.job))?);
+    Ok(Name { label, job, cut: Cut::Offsets(each(field!(value.offsets), offset)?) })
+}
+
+/// The name and the action of the submission that holds the `cut` of a job, or else all of it.
+pub fn named(label: &Object, action: Action, cut: Option<&Object>) -> PyResult<(Name, Action)> {
+    let Some(cut) = cut else { return Ok((Name::of_job(text(label)?, &action), action)) };
+    let lines = cut.cast::<PyRange>().ok().filter(|range| range.step().ok() == Some(1)).and_then(|range| {
+        Some(usize::try_from(range.start().ok()?).ok()?..usize::try_from(range.stop().ok()?).ok()?)
+    });
+    let lines = lines.filter(|lines| !lines.is_empty() && lines.end <= action.weight()).ok_or_else(|| {
+        unfit(cut, "a range of the job's lines. A name has no numbered parts, and `pay_list` pays a job of any length")
+    })?;
+    Ok(Job::of(text(label)?, action).cut(lines))
+}
+
+#[pyfunction]
+pub fn name_of_job<'py>(label: &Object<'py>, lines: &Object, cut: Option<&Object>) -> PyResult<Object<'py>> {
+    name_object(label.py(), &named(label, action(lines)?, cut)?.0)
+}
+
+fn name_object<'py>(py: Python<'py>, name: &Name) -> PyResult<Object<'py>> {
+    let offsets = if let Cut::Offsets(offsets) = &name.cut { &offsets[..] } else { &[] };
+    let offsets = PyTuple::new(py, offsets.iter().map(|offset| (offset.first, offset.total)))?;
+    class!(py, Name).call1((&name.label, name.job, offsets))
+}
+
+fn content_object<'py>(py: Python<'py>, content: &Content) -> PyResult<Object<'py>> {
+    let Content { id, terms: Terms { generation, after, not_after, fence }, name, action } = content;
+    let after = after.map(|After { scope, id }| match scope {
+        Scope::Account(account) => class!(py, After).call1((values::uuid(py, id.0)?, account.0)),
+        Scope::Member(member) => class!(py, After).call1((values::uuid(py, id.0)?, py.None(), member.0)),
+    });
+    let terms = class!(py, Terms).call1((not_after.map(|time| time.0), after.transpose()?, fence))?;
+    let name = name.as_ref().map(|name| name_object(py, name)).transpose()?;
+    let (id, generation) = (values::uuid(py, id.0)?, generation.map(|mark| mark.0));
+    class!(py, Content).call1((id, name, action_object(py, action)?, generation, terms))
+}

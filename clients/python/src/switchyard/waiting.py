@@ -1,0 +1,115 @@
+"""Makes a blocking method and an asynchronous one out of each call of the engine."""
+
+import asyncio
+import time
+from collections.abc import AsyncGenerator, Callable, Coroutine, Generator
+from functools import wraps
+from typing import Any, Concatenate, ParamSpec, Protocol, TypeVar
+from weakref import WeakKeyDictionary
+
+from ._native import Call, Engine, Feed, Mailbox
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+# A feed gets many items under one proof. A reader that is slower than this gets the rest under a new one.
+_PROOF_AGE_MAX_SECONDS = 1.0
+
+_MAILBOXES: WeakKeyDictionary[asyncio.AbstractEventLoop, Mailbox] = WeakKeyDictionary()
+
+
+class _HasEngine(Protocol):
+    _engine: Engine
+
+
+def block_on(call: Call[T]) -> T:
+    call.wait()
+    result = call.result()
+    return block_on(result) if isinstance(result, Call) else result
+
+
+async def wait_for(call: Call[T]) -> T:
+    loop = asyncio.get_running_loop()
+    ended: asyncio.Future[None] = loop.create_future()
+    call.start(_MAILBOXES.get(loop) or _open_mailbox(loop), ended)
+    try:
+        await ended
+    except BaseException:
+        call.cancel()
+        raise
+    result = call.result()
+    return await wait_for(result) if isinstance(result, Call) else result
+
+
+def _open_mailbox(loop: asyncio.AbstractEventLoop) -> Mailbox:
+    mailbox = _MAILBOXES[loop] = Mailbox()
+    loop.add_reader(mailbox.fileno(), _wake, mailbox)
+    return mailbox
+
+
+def _wake(mailbox: Mailbox) -> None:
+    for ended in mailbox.take():
+        if not ended.done():
+            ended.set_result(None)
+
+
+class _Age:
+    """It reads both clocks, since one stops while the machine is suspended and the other can be set back."""
+
+    def __init__(self) -> None:
+        self._monotonic, self._wall = time.monotonic(), time.time()
+
+    def is_too_great(self) -> bool:
+        return max(time.monotonic() - self._monotonic, time.time() - self._wall) > _PROOF_AGE_MAX_SECONDS
+
+
+def blocking(begin: Callable[Concatenate[Engine, P], Call[T]]) -> Callable[Concatenate[_HasEngine, P], T]:
+    @wraps(begin)
+    def method(client: _HasEngine, /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return block_on(begin(client._engine, *args, **kwargs))
+
+    return method
+
+
+def awaitable(
+    begin: Callable[Concatenate[Engine, P], Call[T]],
+) -> Callable[Concatenate[_HasEngine, P], Coroutine[Any, Any, T]]:
+    @wraps(begin)
+    async def method(client: _HasEngine, /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return await wait_for(begin(client._engine, *args, **kwargs))
+
+    return method
+
+
+def blocking_feed(
+    begin: Callable[Concatenate[Engine, P], Feed[T]],
+) -> Callable[Concatenate[_HasEngine, P], Generator[T, None, None]]:
+    @wraps(begin)
+    def method(client: _HasEngine, /, *args: P.args, **kwargs: P.kwargs) -> Generator[T, None, None]:
+        feed = begin(client._engine, *args, **kwargs)
+        while (run := block_on(feed.next())) is not None:
+            age = _Age()
+            for item in run:
+                if age.is_too_great():
+                    block_on(feed.confirm())
+                    age = _Age()
+                yield item
+
+    return method
+
+
+def awaitable_feed(
+    begin: Callable[Concatenate[Engine, P], Feed[T]],
+) -> Callable[Concatenate[_HasEngine, P], AsyncGenerator[T, None]]:
+    @wraps(begin)
+    async def method(client: _HasEngine, /, *args: P.args, **kwargs: P.kwargs) -> AsyncGenerator[T, None]:
+        feed = begin(client._engine, *args, **kwargs)
+        while (run := await wait_for(feed.next())) is not None:
+            age = _Age()
+            for item in run:
+                if age.is_too_great():
+                    await wait_for(feed.confirm())
+                    age = _Age()
+                yield item
+
+    return method
