@@ -1,19 +1,26 @@
 """Headers and certificates, as they are encoded."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from itertools import pairwise
 from typing import Self
 
 from .crypto import digest
-from .encoding import Reader, decode, listed, optional, require, string, uint
+from .encoding import NewerFormat, Reader, decode, listed, optional, require, string, uint
 from .genesis import Genesis, Model
 from .submission import read_rejoin, read_switch
 
 SEAL = 0
 BLOCK_CLAIM = 2
-NAMES_PROTOCOL = 2
-FIRST_DECIDED_ROUND = 2**63
-FIRST_RANKED_ROUND = 2**63 + 2**62
+RECOVERY_EXTENSION = 2
+FIRST_OLD_RECOVERY_ROUND = 2**63
+FIRST_RECOVERY_ROUND = 2**63 + 2**62 + 2**61
+
+
+def read_extensions(reader: Reader) -> dict[int, bytes]:
+    pairs = reader.listed(lambda item: (item.uint(2), item.take(item.uint(4))))
+    require(all(a < b for (a, _), (b, _) in pairwise(pairs)), "the extensions do not ascend")
+    return dict(pairs)
 
 
 @dataclass(frozen=True)
@@ -33,29 +40,41 @@ class Era:
 
 @dataclass(frozen=True)
 class Epoch:
+    version: int
     number: int
     protocol: str
     model: Model
     validator_keys: tuple[bytes, ...]
-    operator_keys: tuple[bytes, ...]
-    era: Era | None
+    operator_keys: tuple[bytes, ...] = ()
+    era: Era | None = None
     """None in version 1, where each epoch is an era of its own."""
+    generation: bytes | None = None
+    extensions: dict[int, bytes] = field(default_factory=dict)
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
-        number = reader.uint(8)
-        is_version_1 = number != 0
-        if not is_version_1:
-            require(reader.uint(1) == 2, "the epoch has an unknown version")
+        version, number = 1, reader.uint(8)
+        if number == 0:
+            if (version := reader.uint(1)) > 3:
+                raise NewerFormat(f"an epoch of version {version}")
+            require(version > 1, "an epoch of version 1 does not give its version")
             number = reader.uint(8)
-        epoch = number, reader.string(), Model.read(reader), reader.listed(Reader.digest)
+        epoch = version, number, reader.string(), Model.read(reader), reader.listed(Reader.digest)
         _first_leader, _rejoined = reader.uint(2), reader.listed(read_rejoin)
-        if is_version_1:
-            return cls(*epoch, (), None)
-        return cls(*epoch, reader.listed(Reader.digest), Era(reader.uint(8), reader.digest()))
+        if version == 1:
+            return cls(*epoch)
+        era = reader.listed(Reader.digest), Era(reader.uint(8), reader.digest())
+        if version == 2:
+            return cls(*epoch, *era)
+        return cls(*epoch, *era, reader.digest(), read_extensions(reader))
+
+    def is_after_recovery(self) -> bool:
+        return RECOVERY_EXTENSION in self.extensions
 
     def own_era(self, parent: bytes) -> Era:
         """The era that this epoch would begin after a header whose parent is `parent`."""
+        if self.is_after_recovery():
+            parent = digest("recovery", parent + self.extensions[RECOVERY_EXTENSION])
         return Era.beginning(parent, self.number, self.model, self.validator_keys, self.operator_keys)
 
     def has_signers_of(self, other: "Epoch") -> bool:
@@ -79,6 +98,8 @@ class Header:
     entries_root: bytes
     state_root: bytes
     protocol: str | None
+    generation: bytes | None
+    extensions: dict[int, bytes]
     next_epoch: Epoch | None
     hash: bytes
 
@@ -88,11 +109,12 @@ class Header:
         height, parent, epoch, time_us = reader.uint(8), reader.digest(), reader.uint(8), reader.uint(8)
         _sequence, _part, entries, _transfers = reader.uint(8), reader.uint(4), reader.uint(4), reader.uint(4)
         roots = reader.digest(), reader.digest()
-        _motions, _pending_switch, flags = reader.uint(8), reader.optional(read_switch), reader.variant(4)
-        protocol = reader.string() if flags & NAMES_PROTOCOL else None
-        next_epoch = reader.optional(Epoch.read)
-        block_hash = digest("header", reader.since(start))
-        return cls(height, parent, epoch, time_us, entries, *roots, protocol, next_epoch, block_hash)
+        _motions, _pending_switch = reader.uint(8), reader.optional(read_switch)
+        _epoch_ending, has_protocol, has_generation = reader.flags(3)
+        protocol = reader.string() if has_protocol else None
+        generation, extensions = (reader.digest(), read_extensions(reader)) if has_generation else (None, {})
+        rest = protocol, generation, extensions, reader.optional(Epoch.read)
+        return cls(height, parent, epoch, time_us, entries, *roots, *rest, digest("header", reader.since(start)))
 
     @classmethod
     def of_genesis(cls, genesis: Genesis) -> Self:
@@ -101,13 +123,11 @@ class Header:
         if genesis.version > 1:
             keys = genesis.validator_keys, genesis.operator_keys
             era = uint(1, 8) + Era.beginning(genesis.network_id, 1, genesis.model, *keys).id
-            first_epoch = uint(0, 8) + uint(2, 1) + first_epoch + listed(genesis.operator_keys) + era
+            first_epoch = uint(0, 8) + uint(genesis.version, 1) + first_epoch + listed(genesis.operator_keys) + era
+        if genesis.version > 2:
+            first_epoch += genesis.network_id + listed([])
         head = uint(0, 8) + genesis.network_id + uint(0, 8) + uint(genesis.time_us, 8)
         return decode(head + bytes(8 + 4 + 4 + 4 + 32 + 32 + 8 + 1 + 1) + optional(first_epoch), cls.read)
-
-    def place(self) -> tuple[int, int]:
-        """It grows along the chain, and also across a recovery that goes back to a lower height."""
-        return (self.next_epoch.number if self.next_epoch else self.epoch), self.height
 
 
 def read_signatures(reader: Reader) -> tuple[tuple[int, bytes], ...]:
@@ -132,47 +152,28 @@ class Certificate:
         statement = reader.since(start)
         return cls(statement, round, *claim, read_signatures(reader))
 
+    def is_of_old_recovery(self) -> bool:
+        return FIRST_OLD_RECOVERY_ROUND <= self.round < FIRST_RECOVERY_ROUND
+
+    def gives_up_crash_epoch(self) -> bool:
+        return self.round >= FIRST_RECOVERY_ROUND and self.round % 2 == 1
+
 
 @dataclass(frozen=True)
 class Handoff:
     header: Header
     certificate: Certificate
-    encoding: bytes
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
-        start = reader.position
-        return cls(Header.read(reader), Certificate.read(reader), reader.since(start))
-
-    def is_recovery(self) -> bool:
-        """Whether it gives up every other block from its own height on. A later one has a higher round."""
-        epoch = self.header.next_epoch
-        return epoch is not None and epoch.begins_era() and self.certificate.round >= FIRST_DECIDED_ROUND
-
-
-@dataclass(frozen=True)
-class Decision:
-    """The members' decision to recover, with its approvals, which are unchecked."""
-
-    round: int
-    validator_keys: tuple[bytes, ...]
-    encoding: bytes
-    approvals: dict[int, bytes]
-
-    @classmethod
-    def decode(cls, encoding: bytes, approvals: bytes) -> Self:
-        start = Reader(encoding)
-        signed = decode(approvals, read_signatures)
-        return cls(FIRST_RANKED_ROUND | start.uint(8), start.listed(Reader.digest), encoding, dict(signed))
+        return cls(Header.read(reader), Certificate.read(reader))
 
 
 @dataclass(frozen=True)
 class Finality:
     headers: tuple[Header, ...]
     certificate: Certificate
-    encoding: bytes
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
-        start = reader.position
-        return cls(reader.listed(Header.read), Certificate.read(reader), reader.since(start))
+        return cls(reader.listed(Header.read), Certificate.read(reader))

@@ -12,15 +12,13 @@ from nacl.signing import VerifyKey
 
 from . import zip215
 
-# The clients of one process get the same certificates at about the same time.
+# Receipts share their handoffs, and those of one block share its certificate.
 SIGNATURES_KEPT = 1024
 
 
 class Purpose(IntEnum):
     SUBMISSION = 1
     STATEMENT = 2
-    DECISION = 8
-    WITNESS = 32
 
 
 @cache
@@ -28,8 +26,8 @@ def hash_key(label: str) -> bytes:
     return f"switchyard 1 {label}".encode().ljust(32, b"\0")
 
 
-def digest(label: str, data: bytes) -> bytes:
-    return blake3(data, key=hash_key(label)).digest()
+def digest(label: str, data: bytes, size: int = 32) -> bytes:
+    return blake3(data, key=hash_key(label)).digest(size)
 
 
 def signed_bytes(purpose: Purpose, scope: bytes, message: bytes) -> bytes:
@@ -44,18 +42,3 @@ def verifies(key: bytes, signed: bytes, signature: bytes) -> bool:
     except BadSignatureError:
         return zip215.verifies(key, signed, signature)
     return True
-
-
-class SecretKey:
-    def __init__(self, seed: bytes) -> None:
-        self.public_key, self._key = crypto_sign_seed_keypair(seed)
-
-    @classmethod
-    def load(cls, path: Path) -> Self:
-        """Reads a key file, as `switchyard keygen` writes it."""
-        if path.stat().st_mode & 0o077:
-            raise PermissionError(f"other users can read or change {path}: run `chmod 600` on it")
-        return cls(bytes.fromhex(path.read_text()))
-
-    def sign(self, signed: bytes) -> bytes:
-        return crypto_sign(signed, self._key)[:64]

@@ -10,20 +10,16 @@ class ProofError(Exception):
     """The bytes are malformed, or do not prove what they claim."""
 
 
+class NewerFormat(Exception):
+    """The bytes may well be sound, but only a later release can tell."""
+
+    def __init__(self, novelty: str) -> None:
+        super().__init__(f"upgrade this verifier, which has met {novelty}")
+
+
 def require(condition: bool, problem: str) -> None:
     if not condition:
         raise ProofError(problem)
-
-
-def whole(value: int, bits: int, meaning: str) -> int:
-    """A caller's number. Python would take `True` for 1, and "7" would equal no account."""
-    if not isinstance(value, int) or isinstance(value, bool) or value < 0 or value >> bits:
-        raise ValueError(f"{value!r} is not {meaning}")
-    return value
-
-
-def account_number(value: int) -> int:
-    return whole(value, 32, "the number of an account")
 
 
 def uint(value: int, size: int) -> bytes:
@@ -31,8 +27,6 @@ def uint(value: int, size: int) -> bytes:
 
 
 def string(text: str) -> bytes:
-    if not isinstance(text, str):
-        raise ValueError(f"{text!r} is not a string")
     encoded = text.encode()
     return uint(len(encoded), 4) + encoded
 
@@ -59,12 +53,6 @@ class Reader:
             raise ProofError("the bytes end too soon")
         return self._data[start:end]
 
-    def skip(self, expected: bytes) -> bool:
-        """Takes `expected` if that comes next."""
-        is_next = self._data.startswith(expected, self.position)
-        self.position += is_next * len(expected)
-        return is_next
-
     def since(self, start: int) -> bytes:
         """The encoding of all that was read from position `start` on."""
         return self._data[start : self.position]
@@ -83,6 +71,11 @@ class Reader:
 
     def flag(self) -> bool:
         return self.variant(2) == 1
+
+    def flags(self, count: int) -> list[bool]:
+        if (bits := self.uint(1)) >> count:
+            raise NewerFormat("an unknown flag")
+        return [bool(bits >> bit & 1) for bit in range(count)]
 
     def string(self) -> str:
         try:

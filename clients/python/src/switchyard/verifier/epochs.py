@@ -10,7 +10,7 @@ from typing import Self
 
 from .chain import Certificate, Decision, Epoch, Finality, Handoff, Header
 from .crypto import Purpose, digest, signed_bytes, verifies
-from .encoding import ProofError, decode, require, uint
+from .encoding import NewerFormat, ProofError, decode, require, uint
 from .genesis import Genesis, Model, liars_max
 
 
@@ -54,51 +54,8 @@ class Epochs:
                 break
             self._trusted_from = epoch.era.first if epoch.era else epoch.number
 
-    def copy(self) -> Self:
-        twin = copy(self)
-        twin._epochs, twin._handoffs = list(self._epochs), list(self._handoffs)
-        return twin
-
     def current(self) -> Epoch:
         return self._epochs[-1]
-
-    def newest(self) -> int:
-        return self.current().number
-
-    def recoveries(self) -> list[Handoff]:
-        """The oldest first."""
-        return [handoff for handoff in self._handoffs if handoff.is_recovery()]
-
-    def vouches_for(self, theirs: "Epochs", decision: Decision | None) -> bool:
-        """Whether more members than can lie stand behind their newest recovery, with keys that hold here.
-
-        So retired keys take nobody back, unless the `decision` shows that the members have gone back to them.
-        """
-        recovery, present, liars = theirs.recoveries()[-1], self.current(), liars_max(self._validators)
-
-        def keys_of(handoff: Handoff) -> tuple[bytes, ...]:
-            return theirs.get(handoff.header.epoch)[1].validator_keys
-
-        def is_sealed(handoff: Handoff) -> bool:
-            keys, seals = keys_of(handoff), handoff.certificate.signatures
-            return sum(keys[sealer] == present.validator_keys[sealer] for sealer, _ in seals) > liars
-
-        held = {handoff.header.hash for handoff in self._handoffs}
-        parting = next((handoff for handoff in theirs._handoffs if handoff.header.hash not in held), recovery)
-        if is_sealed(recovery) or is_sealed(parting):
-            return True
-        named = recovery.certificate.round, keys_of(recovery)
-        if decision is None or (decision.round, decision.validator_keys) != named:
-            return False
-        signed = signed_bytes(Purpose.DECISION, self._origin.parent, decision.encoding)
-        operators = enumerate(present.operator_keys or self._founding_operators)
-        approvals = ((key, decision.approvals.get(member)) for member, key in operators)
-        return sum(bool(approval and verifies(key, signed, approval)) for key, approval in approvals) > liars
-
-    def upgrade(self) -> Header | None:
-        """The last header of version 1, once a network that began in it has left it."""
-        headers = (handoff.header for handoff in self._handoffs)
-        return next((last for last in headers if last.next_epoch and last.next_epoch.era), None)
 
     def get(self, number: int) -> tuple[bytes, Epoch]:
         """What the epoch's statements are signed under, and the configuration of an epoch of its era."""
@@ -113,25 +70,15 @@ class Epochs:
         epoch = self.get(header.epoch)[1]
         return replace(epoch, number=header.epoch, protocol=header.protocol or epoch.protocol)
 
-    def proof_of(self, number: int) -> list[bytes]:
-        """The encoded handoffs that a receipt from this epoch holds."""
-        begun = zip(self._handoffs, self._epochs[1:], strict=True)
-        return [handoff.encoding for handoff, epoch in begun if epoch.number <= number and epoch.begins_era()]
-
     def extend(self, handoff: Handoff) -> None:
         header, newest = handoff.header, self._epochs[-1]
         if handoff in self._handoffs:
             return
         self._check(header, handoff.certificate)
         epoch = self._epoch_after(header)
-        # The id of a recovery's era may rest on its decision, which no proof holds.
-        if epoch.era and epoch.begins_era() and not handoff.is_recovery():
-            is_own = epoch.era == epoch.own_era(header.parent)
-            require(is_own, f"the id of the era that epoch {epoch.number} begins is not that of its keys")
+        _require_successor(self.get(header.epoch)[1], epoch, handoff)
         if epoch.number <= newest.number:
             return
-        continues = replace(epoch, number=newest.number, protocol=newest.protocol) == newest
-        require(epoch.begins_era() or continues, f"epoch {epoch.number} does not continue its era")
         if not newest.begins_era():
             del self._epochs[-1], self._handoffs[-1]
         self._epochs.append(epoch)
@@ -144,13 +91,13 @@ class Epochs:
         self.check_finality(finality)
         return header
 
-    def check_finality(self, finality: Finality, *, despite_checkpoint: bool = False) -> None:
+    def check_finality(self, finality: Finality) -> None:
         headers = finality.headers
         linked = all(
             (child.parent, child.epoch) == (parent.hash, parent.epoch) for parent, child in pairwise(headers)
         )
         require(bool(headers) and linked, "the headers do not form a chain")
-        self._check(headers[-1], finality.certificate, despite_checkpoint)
+        self._check(headers[-1], finality.certificate)
 
     def _index_of(self, number: int) -> int:
         require(number >= 1, "there is no epoch 0")
@@ -174,15 +121,16 @@ class Epochs:
         is_rival = header.next_epoch and (header.next_epoch.begins_era() or header.epoch == last.epoch)
         return header.height < last.height and header.time_us <= last.time_us and not is_rival
 
-    def _signers_needed(self, epoch: Epoch, needs: Model) -> int:
+    def _signers_needed(self, epoch: Epoch, needs: Model, certificate: Certificate) -> int:
         count = self._validators
-        if epoch.era and needs > epoch.model:
+        leaves_crash_epoch = epoch.model is Model.CRASH or certificate.gives_up_crash_epoch()
+        if epoch.era and needs is Model.BYZANTINE and leaves_crash_epoch:
             return max(needs.quorum(count), count + liars_max(count) - Model.CRASH.quorum(count) + 1)
         return needs.quorum(count)
 
-    def _check(self, header: Header, certificate: Certificate, despite_checkpoint: bool = False) -> None:
+    def _check(self, header: Header, certificate: Certificate) -> None:
         scope, epoch = self.get(header.epoch)
-        is_old = header.epoch < self._trusted_from and not despite_checkpoint
+        is_old = header.epoch < self._trusted_from
         if is_old and self._opening(self._index_of(header.epoch + 1)) != header:
             raise BeforeCheckpoint(f"epoch {header.epoch} had older keys than the checkpoint")
         require(self._lies_within_its_epoch(header), f"block {header.height} lies outside its epoch")
@@ -192,7 +140,27 @@ class Epochs:
         signers = [signer for signer, _ in certificate.signatures]
         ascending = all(a < b for a, b in pairwise([*signers, self._validators]))
         require(ascending, "the signers are repeated, unknown or out of order")
-        require(len(signers) >= self._signers_needed(epoch, needs), "the certificate has too few signatures")
+        needed = self._signers_needed(epoch, needs, certificate)
+        require(len(signers) >= needed, "the certificate has too few signatures")
         signed = signed_bytes(Purpose.STATEMENT, scope, certificate.statement)
         for signer, signature in certificate.signatures:
             require(verifies(epoch.validator_keys[signer], signed, signature), f"signature {signer} is wrong")
+        if any(number % 2 for number in header.extensions | (header.next_epoch or header).extensions):
+            raise NewerFormat(f"an extension in block {header.height} that it may not ignore")
+        require(header.generation == epoch.generation, f"block {header.height} is of another generation")
+
+
+def _require_successor(ended: Epoch, epoch: Epoch, handoff: Handoff) -> None:
+    require(epoch.version >= ended.version, f"epoch {epoch.number} lowers the version")
+    if epoch.era is None:
+        return
+    if not epoch.begins_era():
+        continues = epoch.era == ended.era and epoch.has_signers_of(ended) and not epoch.is_after_recovery()
+        require(continues, f"epoch {epoch.number} does not continue its era")
+    # The id of an old recovery's era may rest on its decision, which no proof holds.
+    elif epoch.version > 2 or not handoff.certificate.is_of_old_recovery():
+        is_own = epoch.era == epoch.own_era(handoff.header.parent)
+        require(is_own, f"the id of the era that epoch {epoch.number} begins is not that of its keys")
+    begins_generation = epoch.is_after_recovery() or ended.version < 3 <= epoch.version
+    generation = epoch.era.id if begins_generation else ended.generation
+    require(epoch.generation == generation, f"epoch {epoch.number} has the wrong generation")

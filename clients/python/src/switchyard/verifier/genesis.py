@@ -10,9 +10,9 @@ from typing import Any, Self
 
 from .blake3_tree import CHUNK_BYTES, hash_from_left_edge
 from .crypto import SecretKey, digest, hash_key
-from .encoding import Reader, listed, optional, string, uint
+from .encoding import NewerFormat, Reader, listed, optional, string, uint
 
-VERSIONS = (1, 2)
+VERSIONS = (1, 2, 3)
 
 
 class Model(IntEnum):
@@ -48,7 +48,7 @@ class Genesis:
     def __init__(self, fields: dict[str, Any]) -> None:
         self.version: int = fields["version"]
         if self.version not in VERSIONS:
-            raise ValueError(f"the genesis has version {self.version}, and this client reads {VERSIONS}")
+            raise NewerFormat(f"a genesis of version {self.version}")
         self.time_us: int = fields["time"]
         self.protocol: str = fields["protocol"]
         self.model = Model[fields["model"].upper()]
@@ -58,10 +58,7 @@ class Genesis:
         self.is_short = "omitted" in fields
         """It leaves out the founding accounts, and still gives the network's id."""
         self._accounts: list[Account] = []
-        self._member_ends: list[int] = []
         self._head = self._encode_head(fields)
-        self.omitted_count: int = fields["omitted"]["accounts"] if self.is_short else 0
-        """How many founding accounts it leaves out."""
         if self.is_short:
             self.network_id = self._read_omitted(fields)
         else:
@@ -72,47 +69,6 @@ class Genesis:
     def load(cls, path: Path) -> Self:
         return cls(json.loads(path.read_text(encoding="utf-8-sig")))
 
-    def account(self, number: int) -> Account | None:
-        """The account's opening state. A short genesis has none."""
-        if self._test is None:
-            return self._accounts[number] if number < len(self._accounts) else None
-        if number >= self._test["accounts"]:
-            return None
-        key = self.test_account_key(number).public_key
-        return Account(number % len(self.validator_keys), key, self._test["opening_balance"])
-
-    def likely_member(self, number: int) -> int | None:
-        """The member that holds a founding account. A short genesis says so without proof."""
-        if self.is_short:
-            member = bisect_right(self._member_ends, number)
-            return member if member < len(self._member_ends) else None
-        return self.member_of(number)
-
-    def member_of(self, number: int) -> int | None:
-        """The member that holds a founding account, if the network's id covers that."""
-        if self._test is not None:
-            return number % len(self.validator_keys) if number < self._test["accounts"] else None
-        return self._accounts[number].member if number < len(self._accounts) else None
-
-    def claimed_accounts(self, member: int) -> tuple[range, range] | None:
-        """What a short genesis says, without proof, are the member's founding accounts and everybody's."""
-        if not self._member_ends:
-            return None
-        bounds = [0, *self._member_ends]
-        return range(bounds[member], bounds[member + 1]), range(bounds[-1])
-
-    def has_accounts(self, encoded: bytes) -> bool:
-        """Whether these, each encoded, are the accounts that a short genesis leaves out."""
-        return (
-            digest("genesis", self._head + uint(self.omitted_count, 4) + encoded + optional(None))
-            == self.network_id
-        )
-
-    def test_account_key(self, number: int) -> SecretKey:
-        if self._test is None:
-            raise ValueError("only a test network's keys can be derived")
-        return SecretKey(digest("test key", uint(self._test["seed"], 8) + b"\2" + uint(number, 4)))
-
     def _read_omitted(self, fields: dict[str, Any]) -> bytes:
         omitted = fields["omitted"]
         start = self._head + uint(omitted["accounts"], 4) + bytes.fromhex(omitted["next_bytes"])
@@ -121,14 +77,6 @@ class Genesis:
         is_edge = is_subtree and {len(subtree) for subtree in subtrees} == {32}
         if not is_edge or self._test is not None or fields.get("accounts"):
             raise ValueError("the genesis's `omitted` does not stand for its accounts")
-        if (counts := omitted.get("by_member")) is not None:
-            if (
-                len(counts) != len(self.validator_keys)
-                or min(counts) < 0
-                or sum(counts) != omitted["accounts"]
-            ):
-                raise ValueError("the genesis's `by_member` does not add up to its accounts")
-            self._member_ends = list(accumulate(counts))
         return hash_from_left_edge(hash_key("genesis"), start, subtrees)
 
     def _encode_head(self, fields: dict[str, Any]) -> bytes:

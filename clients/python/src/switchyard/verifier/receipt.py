@@ -1,208 +1,149 @@
 """Checks a receipt, knowing nothing of the protocol that ordered it."""
 
 import json
-import os
-import shutil
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from struct import Struct
-from tempfile import TemporaryDirectory
 from typing import NamedTuple, Self
-
-from blake3 import blake3
+from uuid import UUID
 
 from .chain import Epoch, Finality, Handoff, Header
-from .crypto import digest, hash_key
-from .encoding import ProofError, Reader, decode, listed
+from .crypto import digest
+from .encoding import Reader, decode, require, uint
 from .epochs import Epochs
 from .genesis import Genesis
-from .submission import ID_EARLY_US, Submission
+from .submission import Line, Submission
 
-INCLUSION_PLACE = Struct("<QI")
-NODE_KEY = hash_key("entry node")
-FILE_KIND = {"format": "switchyard receipt", "version": 1}
-ONE_SETTLED, ONE_SETTLED_ENCODING = ("settled",), listed([b"\0"])
-SUCCESSES = frozenset({"settled", "opened"})
-OUTCOMES = (
-    "settled",
-    "insufficient_funds",
-    "unknown_account",
-    "frozen",
-    "zero_amount",
-    "opened",
-    "weak_key",
-    "not_held",
-    "ledger_full",
-    "not_approved",
-    "lapsed",
-    "unsuitable_protocol",
-    "height_passed",
-    "switch_pending",
-    "no_such_switch",
-    "too_soon",
-)
+ID_EARLY_US = 5_000_000
+SALT_BYTES = 16
+BLOCK_BYTES = 64
+OUTCOMES = """
+    settled insufficient_funds unknown_account frozen zero_amount opened weak_key not_held ledger_full
+    not_approved lapsed unsuitable_protocol height_passed switch_pending no_such_switch too_soon held released
+    linked_failed wrong_currency unknown_currency unknown_hold duplicate_hold already_accepted
+    already_rejected deadline_passed deadline_too_far too_many_holds already_joined already_settled
+    already_cancelled unbalanced not_issuer supply_full paused
+""".split()  # noqa: SIM905
 
 
 @dataclass(frozen=True)
-class Confirmation:
-    """What a checked receipt proves."""
-
-    submission: Submission
-    outcomes: tuple[str, ...]
-    """One for each transfer, such as `settled` or `insufficient_funds`."""
-    height: int
-    index: int
-    time_us: int
+class _Proved:
+    header: Header
     epoch: Epoch
     signatures: int
-    receipt: bytes
-    """The whole `Receipt`, which anyone can check from the genesis."""
-    block: bytes
-    """The hash of its block."""
-
-    def __bool__(self) -> bool:
-        """True only if all in it succeeded, so that `if client.submit(...)` means "if it is paid"."""
-        return SUCCESSES.issuperset(self.outcomes)
-
-    def save(self, path: Path) -> None:
-        """Writes the file that `switchyard verify` checks. It replaces no file but another receipt."""
-        if path.exists() and path.stat().st_size > 0:
-            try:
-                _read_file(path)
-            except ValueError:
-                raise FileExistsError(f"{path} is not a receipt, so it is not replaced") from None
-        with TemporaryDirectory(dir=path.parent) as folder, open(Path(folder, "draft"), "w") as draft:
-            print(json.dumps({**FILE_KIND, "receipt": self.receipt.hex()}, indent=2), file=draft, flush=True)
-            os.fsync(draft.fileno())
-            if path.exists():
-                shutil.copymode(path, draft.name)
-            os.replace(draft.name, path)
+    index: int
+    """The place in the block of the first line that the receipt shows."""
 
 
-class Entry(NamedTuple):
+@dataclass(frozen=True)
+class ProvedSubmission(_Proved):
     submission: Submission
-    first_index: int
     outcomes: tuple[str, ...]
-    leaf: bytes
-
-    @classmethod
-    def read(cls, reader: Reader, expected: Submission | None = None) -> Self:
-        """If the entry holds the very bytes of `expected`, they are not decoded again."""
-        start = reader.position
-        submission = expected if expected and reader.skip(expected.encode()) else Submission.read(reader)
-        index = reader.uint(4)
-        outcomes = ONE_SETTLED if reader.skip(ONE_SETTLED_ENCODING) else reader.listed(read_outcome)
-        return cls(submission, index, outcomes, digest("entry", reader.since(start)))
 
 
-Trail = dict[int, tuple[bytes, int, bytes, bytes]]
-"""By the width of a level of a tree: a block's hash, a position, the node there and the rest of its path."""
+@dataclass(frozen=True)
+class ProvedLine(_Proved):
+    id: UUID
+    line: Line
+    outcome: str
 
 
-class Inclusion(NamedTuple):
-    height: int
-    position: int
-    entry: Entry
-    path: bytes
+class _Outcome(NamedTuple):
+    name: str
     encoding: bytes
 
     @classmethod
-    def read(cls, reader: Reader, expected: Submission | None = None) -> Self:
-        start = reader.position
-        height, position = INCLUSION_PLACE.unpack(reader.take(INCLUSION_PLACE.size))
-        entry = Entry.read(reader, expected)
-        return cls(height, position, entry, reader.take(32 * reader.uint(4)), reader.since(start))
-
-    def is_in(self, header: Header, trail: Trail) -> bool:
-        """`trail` holds the paths last proved. Neighbours' paths soon meet, and are then equal to the end."""
-        node, position, width, path = self.entry.leaf, self.position, header.entries, self.path
-        if position >= width:
-            return False
-        steps = []
-        while width > 1:
-            step = header.hash, position, node, path
-            if trail.get(width) == step:
-                break
-            steps.append((width, step))
-            if position ^ 1 < width:
-                if len(path) < 32:
-                    return False
-                node = blake3(path[:32] + node if position & 1 else node + path[:32], key=NODE_KEY).digest()
-                path = path[32:]
-            position, width = position >> 1, (width + 1) >> 1
-        else:
-            if path or node != header.entries_root:
-                return False
-        trail.update(steps)
-        return True
-
-
-class Receipt(NamedTuple):
-    handoffs: tuple[Handoff, ...]
-    finality: Finality
-    inclusion: Inclusion
-
-    @classmethod
     def read(cls, reader: Reader) -> Self:
-        return cls(reader.listed(Handoff.read), Finality.read(reader), Inclusion.read(reader))
+        start, name = reader.position, OUTCOMES[reader.variant(len(OUTCOMES))]
+        if name == "opened":
+            reader.uint(4)
+        return cls(name, reader.since(start))
 
 
-class Sealed:
-    """Headers whose certificate has been checked, and what the receipts of their blocks have in common."""
+def check_receipt(known: Genesis | Epochs, receipt: bytes) -> ProvedSubmission:
+    """Raises `ProofError` unless the receipt follows from the genesis, or from `Epochs`, which learn from it."""
 
-    def __init__(self, epochs: Epochs, finality: Finality, *, despite_checkpoint: bool = False) -> None:
-        epochs.check_finality(finality, despite_checkpoint=despite_checkpoint)
-        last = finality.headers[-1]
-        self.headers = {header.height: header for header in finality.headers}
-        self._trail: Trail = {}
-        self._epoch = epochs.epoch_of(last)
-        self._signatures = len(finality.certificate.signatures)
-        self._proof = listed(epochs.proof_of(last.epoch)) + finality.encoding
+    def read(reader: Reader) -> ProvedSubmission:
+        block, position = _final_block(known, reader), reader.uint(4)
+        start = reader.position
+        submission, index, outcomes = Submission.read(reader), reader.uint(4), reader.listed(_Outcome.read)
+        leaf = _list_leaf(submission, index, outcomes) or digest("entry", reader.since(start))
+        _require_in(block[0], submission.content.id, leaf, position, reader.listed(Reader.digest))
+        return ProvedSubmission(*block, index, submission, tuple(outcome.name for outcome in outcomes))
 
-    def header(self, height: int) -> Header:
-        if height not in self.headers:
-            raise ProofError(f"the proof has no block {height}")
-        return self.headers[height]
-
-    def confirm(self, inclusion: Inclusion) -> Confirmation:
-        header, entry = self.header(inclusion.height), inclusion.entry
-        if not inclusion.is_in(header, self._trail):
-            raise ProofError(f"the submission and its outcomes are not in block {header.height}")
-        if (entry.submission.content.id.int >> 80) * 1000 > header.time_us + ID_EARLY_US:
-            raise ProofError(f"the submission was made after block {header.height}")
-        place = header.height, entry.first_index, header.time_us
-        receipt = self._proof + inclusion.encoding
-        return Confirmation(
-            entry.submission, entry.outcomes, *place, self._epoch, self._signatures, receipt, header.hash
-        )
+    return decode(receipt, read)
 
 
-def read_outcome(reader: Reader) -> str:
-    outcome = OUTCOMES[reader.variant(len(OUTCOMES))]
-    if outcome == "opened":
-        reader.uint(4)
-    return outcome
+def check_line_receipt(known: Genesis | Epochs, receipt: bytes) -> ProvedLine:
+    """The same for the receipt of one line among several."""
+
+    def read(reader: Reader) -> ProvedLine:
+        block, position, path = _final_block(known, reader), reader.uint(4), reader.listed(Reader.digest)
+        start, id, _submission = reader.position, UUID(bytes=reader.take(16)), reader.digest()
+        index, lines, lines_root = reader.uint(4), reader.uint(4), reader.digest()
+        _require_in(block[0], id, digest("list entry", reader.since(start)), position, path)
+        number, line_path, salt = reader.uint(4), reader.listed(Reader.digest), reader.take(SALT_BYTES)
+        line, outcome = Line.read(reader), _Outcome.read(reader)
+        root = _climb(_line_leaf(salt, line, outcome), number, lines, line_path)
+        require(root == lines_root, "the line and its outcome are not in the submission")
+        return ProvedLine(*block, index + number, id, line, outcome.name)
+
+    return decode(receipt, read)
 
 
-def check_receipt(known: Genesis | Epochs, receipt: bytes) -> Confirmation:
-    """Raises `ProofError` unless the receipt follows from the genesis, or from `Epochs`, which learn from it.
-
-    It needs no network.
-    """
-    handoffs, finality, inclusion = decode(receipt, Receipt.read)
-    epochs = Epochs(known) if isinstance(known, Genesis) else known
-    for handoff in handoffs:
-        epochs.extend(handoff)
-    return Sealed(epochs, finality).confirm(inclusion)
-
-
-def check_receipt_file(known: Genesis | Epochs, path: Path) -> Confirmation:
-    """Checks a file from `Confirmation.save`, or from a command's `--receipt`."""
-    return check_receipt(known, _read_file(path))
-
-
-def _read_file(path: Path) -> bytes:
+def check_receipt_file(known: Genesis | Epochs, path: Path) -> ProvedSubmission | ProvedLine:
     match json.loads(path.read_bytes()):
-        case {"receipt": str(receipt), **kind} if kind == FILE_KIND:
-            return bytes.fromhex(receipt)
+        case {"format": "switchyard receipt", "version": 1, "receipt": str(receipt), **rest} if not rest:
+            return check_receipt(known, bytes.fromhex(receipt))
+        case {"format": "switchyard line receipt", "version": 1, "receipt": str(receipt), **rest} if not rest:
+            return check_line_receipt(known, bytes.fromhex(receipt))
     raise ValueError(f"{path} is not a switchyard receipt of version 1")
+
+
+def _final_block(known: Genesis | Epochs, reader: Reader) -> tuple[Header, Epoch, int]:
+    """Both kinds of receipt begin with handoffs, a finality and a height."""
+    epochs = Epochs(known) if isinstance(known, Genesis) else known
+    for handoff in reader.listed(Handoff.read):
+        epochs.extend(handoff)
+    finality = Finality.read(reader)
+    header = epochs.final_header(finality, reader.uint(8))
+    return header, epochs.epoch_of(header), len(finality.certificate.signatures)
+
+
+def _require_in(header: Header, id: UUID, leaf: bytes, position: int, path: Sequence[bytes]) -> None:
+    root = _climb(leaf, position, header.entries, path)
+    require(root == header.entries_root, f"the submission and its outcomes are not in block {header.height}")
+    made_us = (id.int >> 80) * 1000
+    require(made_us <= header.time_us + ID_EARLY_US, f"the submission was made after block {header.height}")
+
+
+def _climb(node: bytes, position: int, width: int, path: Sequence[bytes]) -> bytes:
+    require(position < width, "the position lies outside the tree")
+    siblings = list(reversed(path))
+    while width > 1:
+        if position ^ 1 < width:
+            require(bool(siblings), "the path is too short")
+            node = digest("entry node", siblings.pop() + node if position & 1 else node + siblings.pop())
+        position, width = position // 2, (width + 1) // 2
+    require(not siblings, "the path is too long")
+    return node
+
+
+def _line_leaf(salt: bytes, line: Line, outcome: _Outcome) -> bytes:
+    data = salt + line.encoding + outcome.encoding
+    return digest("line", data + bytes(-len(data) % BLOCK_BYTES))
+
+
+def _list_leaf(submission: Submission, index: int, outcomes: Sequence[_Outcome]) -> bytes | None:
+    """None unless the submission is of version 3 and has several lines."""
+    content, lines = submission.content, submission.content.action
+    if content.generation is None or isinstance(lines, bytes) or len(lines) < 2:
+        return None
+    require(len(outcomes) == len(lines), "the entry has not one outcome for each line")
+    salts = Reader(digest("line salts", submission.signature, SALT_BYTES * len(lines)))
+    level = [_line_leaf(salts.take(SALT_BYTES), *pair) for pair in zip(lines, outcomes, strict=True)]
+    while len(level) > 1:
+        pairs = (level[place : place + 2] for place in range(0, len(level), 2))
+        level = [digest("entry node", b"".join(pair)) if len(pair) == 2 else pair[0] for pair in pairs]
+    head = content.id.bytes + digest("list", submission.encoding) + uint(index, 4) + uint(len(lines), 4)
+    return digest("list entry", head + level[0])

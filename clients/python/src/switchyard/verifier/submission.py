@@ -1,129 +1,112 @@
-"""What a payer signs."""
+"""Reads what a payer has signed."""
 
-import os
-import time
-from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, field
-from functools import cache
-from itertools import count
-from struct import Struct
-from typing import Self
+from dataclasses import dataclass
+from typing import Any, Self
 from uuid import UUID
 
-from .crypto import Purpose, SecretKey, digest, signed_bytes
-from .encoding import Reader, account_number, decode, listed, optional, string, uint, whole
+from .encoding import NewerFormat, Reader, require
 from .genesis import Model
 
-ID_EARLY_US = 5_000_000
-ID_LATE_MAX_US = 60_000_000
-TRANSFERS_MAX = 2_000
-REFERENCE_BYTES_MAX = 35
-LABEL_BYTES_MAX = 64
-UUID_KIND_MASK, UUID_VERSION_7 = 0xF << 76 | 0b11 << 62, 7 << 76 | 0b10 << 62
-TIED = bytes.fromhex("8e7ab1")
-TRANSFER_NUMBERS = Struct("<IIQ")
-
-
-def new_id(block_time_us: int = 0) -> UUID:
-    """A UUIDv7, dated now or by a block that is later. Its submission must be ordered within 60 seconds."""
-    raw = max(time.time_ns() // 1000, block_time_us) // 1000 << 80 | int.from_bytes(os.urandom(10))
-    return UUID(int=raw & ~UUID_KIND_MASK | UUID_VERSION_7)
-
-
-def unnamed_id(block_time_us: int, era: bytes) -> UUID:
-    """An accepted loss outdates ids by the clocks. One that is dated ahead of them is tied to its era."""
-    if block_time_us - time.time_ns() // 1000 <= ID_EARLY_US:
-        return new_id(block_time_us)
-    serial = next(_serials(os.getpid())) % 2**32
-    return UUID(bytes=(block_time_us // 1000).to_bytes(6) + TIED + era[:3] + serial.to_bytes(4))
-
-
-@cache
-def _serials(_process: int) -> Iterator[int]:
-    """Many tied ids have one time, and too few bits to be drawn singly. Each process counts on its own."""
-    return count(int.from_bytes(os.urandom(4)))
-
-
-def id_time_us(id: UUID) -> int:
-    return (id.int >> 80) * 1000
+OPERATIONS = ("pay", "hold", "accept", "reject", "release", "join", "cancel", "issue", "redeem")
+PLAIN_DETAIL = bytes(2)
 
 
 @dataclass(frozen=True)
-class Transfer:
+class Line:
     payer: int
     payee: int
     amount: int
-    """Whole minor units."""
-    reference: str = ""
+    reference: str
+    operation: str
+    details: dict[str, Any]
+    """Its flags and its operation's fields, under the names that the formats page gives them."""
+    encoding: bytes
+
+    @classmethod
+    def read_transfer(cls, reader: Reader) -> Self:
+        start = reader.position
+        return cls(*_read_transfer(reader), "pay", {}, reader.since(start) + PLAIN_DETAIL)
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
-        payer, payee, amount = TRANSFER_NUMBERS.unpack(reader.take(TRANSFER_NUMBERS.size))
-        return cls(payer, payee, amount, reader.string())
+        start, transfer = reader.position, _read_transfer(reader)
+        has_tag, has_digest, linked, is_return = reader.flags(4)
+        flagged = {
+            "tag": has_tag and reader.take(16),
+            "digest": has_digest and reader.digest(),
+            "linked": linked,
+            "is_return": is_return,
+        }
+        operation = OPERATIONS[reader.variant(len(OPERATIONS))]
+        details = {name: value for name, value in flagged.items() if value} | _read_fields(reader, operation)
+        return cls(*transfer, operation, details, reader.since(start))
 
-    def encode(self) -> bytes:
-        amount = whole(self.amount, 64, "an amount in whole minor units: 10.50 is written 1050")
-        numbers = TRANSFER_NUMBERS.pack(account_number(self.payer), account_number(self.payee), amount)
-        return numbers + string(self.reference)
+
+def _read_transfer(reader: Reader) -> tuple[int, int, int, str]:
+    return reader.uint(4), reader.uint(4), reader.uint(8), reader.string()
 
 
-def part_number(value: int) -> int:
-    return whole(value, 32, "the number of a part")
+def _read_fields(reader: Reader, operation: str) -> dict[str, Any]:
+    match operation:
+        case "hold":
+            return {"until": reader.uint(8)}
+        case "accept":
+            return {"hold": reader.digest(), "held": reader.uint(8)}
+        case "reject":
+            return {"hold": reader.digest(), "reason": reader.take(4)}
+        case "release":
+            return {"hold": reader.digest()}
+        case "join" | "cancel":
+            return {"nonce": reader.take(16), "until": reader.uint(8), "parties": reader.listed(_read_party)}
+    return {}
+
+
+def _read_party(reader: Reader) -> tuple[int, int]:
+    return reader.uint(4), int.from_bytes(reader.take(16), "little", signed=True)
 
 
 @dataclass(frozen=True)
 class Name:
     label: str
-    part: int
     job: bytes
-
-    @classmethod
-    def of_job(cls, label: str, transfers: Sequence[Transfer], part: int = 0) -> Self:
-        """`transfers` are those of the whole job, in all its parts."""
-        return cls(label, part, digest("job", _encode_transfers(transfers))[:16])
+    offsets: tuple[tuple[int, int], ...] = ()
+    part: int | None = None
+    """Versions 1 and 2 have this in place of offsets."""
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
-        return cls(reader.string(), reader.uint(4), reader.take(16))
+        return cls(reader.string(), reader.take(16), reader.listed(lambda it: (it.uint(4), it.uint(4))))
 
-    def encode(self) -> bytes:
-        return string(self.label) + uint(part_number(self.part), 4) + self.job
+    @classmethod
+    def read_old(cls, reader: Reader) -> Self:
+        return cls(label=reader.string(), part=reader.uint(4), job=reader.take(16))
 
 
 @dataclass(frozen=True)
 class Content:
     id: UUID
     name: Name | None
-    action: tuple[Transfer, ...] | bytes
-    """Transfers, or the encoding of a member's order."""
+    action: tuple[Line, ...] | bytes
+    """Lines, or the encoding of an order."""
+    generation: bytes | None = None
+    """Versions 1 and 2 have none, and none of the conditions below."""
+    after: tuple[str, int, UUID] | None = None
+    not_after: int | None = None
+    fence: int | None = None
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
-        return cls(UUID(bytes=reader.take(16)), reader.optional(Name.read), _read_action(reader))
-
-    def encode(self) -> bytes:
-        action = self.action if isinstance(self.action, bytes) else _encode_transfers(self.action)
-        return self.id.bytes + optional(self.name.encode() if self.name else None) + action
-
-    def check_limits(self) -> None:
-        if self.name and not (1 <= len(self.name.label.encode()) <= LABEL_BYTES_MAX):
-            raise ValueError(f"a name has 1 to {LABEL_BYTES_MAX} bytes")
-        if isinstance(self.action, bytes):
-            return
-        if not 1 <= len(self.action) <= TRANSFERS_MAX:
-            raise ValueError(f"a submission holds 1 to {TRANSFERS_MAX} transfers")
-        for transfer in self.action:
-            if len(transfer.reference.encode()) > REFERENCE_BYTES_MAX:
-                raise ValueError(f"a reference has up to {REFERENCE_BYTES_MAX} bytes")
-
-    def payer(self) -> int | None:
-        """The first account debited, to which its id and its name belong."""
-        return None if isinstance(self.action, bytes) or not self.action else self.action[0].payer
-
-    def repeats(self, first: "Content") -> bool:
-        """Whether the receipt of `first` answers this content."""
-        same_job = self.id == first.id or self.name is not None
-        return same_job and (self.name, self.action) == (first.name, first.action)
+        id, version = UUID(bytes=reader.take(16)), reader.uint(1)
+        if version < 2:
+            return cls(id, Name.read_old(reader) if version else None, _read_action(reader, is_old=True))
+        if version > 3:
+            raise NewerFormat(f"a submission of version {version}")
+        require(version == 3, "a submission of version 2 does not give its version")
+        generation, (has_name, has_after, has_deadline, has_fence) = reader.take(8), reader.flags(4)
+        name = Name.read(reader) if has_name else None
+        after = (*_read_scope(reader), UUID(bytes=reader.take(16))) if has_after else None
+        not_after, fence = (reader.uint(8) if is_there else None for is_there in (has_deadline, has_fence))
+        return cls(id, name, _read_action(reader, is_old=False), generation, after, not_after, fence)
 
 
 @dataclass(frozen=True)
@@ -131,32 +114,12 @@ class Submission:
     key: bytes
     signature: bytes
     content: Content
-    _encoded: bytes = field(default=b"", init=False, repr=False, compare=False)
-
-    @classmethod
-    def sign(cls, network_id: bytes, key: SecretKey, content: Content) -> Self:
-        encoded = content.encode()
-        content.check_limits()
-        signature = key.sign(signed_bytes(Purpose.SUBMISSION, network_id, encoded))
-        submission = cls(key.public_key, signature, content)
-        object.__setattr__(submission, "_encoded", key.public_key + signature + encoded)
-        return submission
+    encoding: bytes
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
-        return cls(reader.take(32), reader.take(64), Content.read(reader))
-
-    @classmethod
-    def decode(cls, encoded: bytes) -> Self:
-        """The submission whose `encode()` was stored."""
-        return decode(bytes(encoded), cls.read)
-
-    def encode(self) -> bytes:
-        return self._encoded or self.key + self.signature + self.content.encode()
-
-
-def _encode_transfers(transfers: Sequence[Transfer]) -> bytes:
-    return b"\0" + listed([transfer.encode() for transfer in transfers])
+        start = reader.position
+        return cls(reader.take(32), reader.take(64), Content.read(reader), reader.since(start))
 
 
 def read_switch(reader: Reader) -> tuple[str, Model, int]:
@@ -167,23 +130,37 @@ def read_rejoin(reader: Reader) -> tuple[int, int]:
     return reader.uint(2), reader.uint(16)
 
 
-def _read_action(reader: Reader) -> tuple[Transfer, ...] | bytes:
+def _read_scope(reader: Reader) -> tuple[str, int]:
+    return ("member", reader.uint(2)) if reader.flag() else ("account", reader.uint(4))
+
+
+def _read_action(reader: Reader, is_old: bool) -> tuple[Line, ...] | bytes:
     start = reader.position
-    match reader.variant(4):
+    match reader.variant(4 if is_old else 7):
         case 0:
-            return reader.listed(Transfer.read)
+            return reader.listed(Line.read_transfer)
         case 1:
             reader.uint(2)
-            _skip_order(reader)
+            _skip_order(reader, is_old)
         case 2:
             read_rejoin(reader)
-        case _:
+        case 3:
             reader.take(2 + 1)
+        case 4:
+            return reader.listed(Line.read)
+        case 5:
+            reader.uint(4)
+            reader.take(0 if reader.variant(2) else 8)
+        case 6:
+            reader.uint(2)
+            if reader.variant(2):
+                reader.listed(lambda old_name: old_name.take(14 + 8 + 8 + 8 + 8))
+            reader.digest()
     return reader.since(start)
 
 
-def _skip_order(reader: Reader) -> None:
-    match reader.variant(7):
+def _skip_order(reader: Reader, is_old: bool) -> None:
+    match order := reader.variant(7 if is_old else 10):
         case 0:
             reader.take(32)
         case 1:
@@ -197,11 +174,16 @@ def _skip_order(reader: Reader) -> None:
             reader.uint(8)
             read_switch(reader)
             reader.flag()
-            _skip_approvals(reader)
-        case _:
+        case 5:
             reader.take(8 + 2 + 32)
-            _skip_approvals(reader)
-
-
-def _skip_approvals(reader: Reader) -> None:
-    reader.listed(lambda approval: approval.take(2 + 64))
+        case 7:
+            reader.take(32 + 1 + 4)
+        case 8:
+            reader.take(8 + 1)
+            reader.string()
+            reader.take(1 + 2 + 32)
+        case 9:
+            reader.take(8 + 32)
+            reader.optional(lambda gap: gap.take(8 + 8))
+    if order in (4, 5, 8, 9):
+        reader.listed(lambda approval: approval.take(2 + 64))

@@ -1,0 +1,14 @@
+"""Checks receipts and account proofs in pure Python, as an independent check of the formats.
+
+It is written from docs/formats.md, and shares no code with the validator or with the rest of this package.
+It needs the extra `verifier`.
+"""
+
+from .encoding import NewerFormat, ProofError
+from .epochs import Epochs
+from .genesis import Account, Genesis
+from .receipt import ProvedLine, ProvedSubmission, check_line_receipt, check_receipt, check_receipt_file
+from .state import check_account
+
+__all__ = ["Account", "Epochs", "Genesis", "NewerFormat", "ProofError", "ProvedLine", "ProvedSubmission", "check_account",
+    "check_line_receipt", "check_receipt", "check_receipt_file"]
