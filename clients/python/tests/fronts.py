@@ -9,7 +9,6 @@ from typing import Any
 import grpc
 
 from switchyard import Network
-from switchyard.v1 import validator_pb2 as api
 
 Messages = Iterator[bytes]
 Hook = Callable[[Messages, grpc.ServicerContext], Messages]
@@ -17,10 +16,13 @@ Hook = Callable[[Messages, grpc.ServicerContext], Messages]
 Hooks = dict[str, Hook]
 
 
-def refusing(cause: api.Cause.ValueType) -> Hook:
+BUSY, BEHIND = 1, 2
+
+
+def refusing(cause: int) -> Hook:
     def refuse(_: Messages, context: grpc.ServicerContext) -> Messages:
-        refusal = api.Refusal(cause=cause).SerializeToString()
-        context.set_trailing_metadata((("switchyard-refusal-bin", refusal),))
+        # This is a `Refusal` with only its first field.
+        context.set_trailing_metadata((("switchyard-refusal-bin", bytes([8, cause])),))
         context.abort(grpc.StatusCode.UNKNOWN, "refused")
 
     return refuse

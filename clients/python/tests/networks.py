@@ -11,10 +11,11 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
+from uuid import UUID
 
 import pytest
 
-from switchyard import AsyncClient, Client, Content, Name, Network, Submission, Transfer, new_id
+from switchyard import AsyncClient, Client, Content, Name, Network, SecretKey, Submission, Transfer, new_id
 
 VALIDATORS = 4
 OPENING_BALANCE = 1_000
@@ -43,11 +44,19 @@ def pay(
     return client.sign(network.genesis.test_account_key(transfer.payer), [transfer], name)
 
 
-def cut(network: Network, name: str, lines: list[Transfer], size: int) -> list[Submission]:
-    genesis, parts = network.genesis, (tuple(lines[at : at + size]) for at in range(0, len(lines), size))
-    contents = (Content(new_id(), Name.of_job(name, lines, part), its) for part, its in enumerate(parts))
-    key = genesis.test_account_key(lines[0].payer)
-    return [Submission.sign(genesis.network_id, key, content) for content in contents]
+def dated(network: Network, key: SecretKey, transfer: Transfer, seconds: int, name: str | None = None) -> Submission:
+    """Signs in the first generation, as a machine does whose clock is so many seconds fast."""
+    id, network_id = UUID(int=new_id().int + (seconds * 1000 << 80)), network.genesis.network_id
+    job = None if name is None else Name.of_job(name, transfer)
+    return Submission.sign(network_id, key, Content(id, job, (transfer,), network_id[:8]))
+
+
+def unsigned(submission: Submission) -> Submission:
+    return Submission.decode(submission.encode().replace(submission.signature, bytes(64)))
+
+
+def in_seconds(seconds: float) -> int:
+    return int((time.time() + seconds) * 1e6)
 
 
 class Cluster:
@@ -73,7 +82,7 @@ class Cluster:
         """Proposes a motion or a decision, has a quorum approve it, and submits it."""
         self.run(f"{kind} propose {kind}.json {' '.join(options)}")
         for member in range(3):
-            self.run(f"{kind} approve {kind}.json --member {member}")
+            self.run(f"{kind} approve {kind}.json --member {member}" + " --accept-risk" * (kind == "recover"))
         return self.run(f"{kind} submit {kind}.json")
 
     def data(self, validator: int) -> Path:

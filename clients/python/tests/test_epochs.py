@@ -1,37 +1,52 @@
 """Receipts of 49 validators whose epochs, keys or fault model have changed."""
 
 import json
+from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
 
 import pytest
-from fakes import fakes, validator_key
-from test_vectors import vectors
+from nacl.signing import SigningKey
+from vectors import vectors
 
-from switchyard import Client, Epochs, Genesis, ProofError, check_receipt
-from switchyard.chain import Era, Handoff
-from switchyard.crypto import Purpose, digest, signed_bytes
-from switchyard.encoding import decode, listed, uint
+from switchyard.verifier import Epochs, Genesis, NewerFormat, ProofError, check_receipt
+from switchyard.verifier.chain import Era, Handoff
+from switchyard.verifier.crypto import Purpose, digest, signed_bytes
+from switchyard.verifier.encoding import decode, listed, uint
 
-VECTORS = json.loads((Path(__file__).parents[3] / "vectors/epochs.json").read_text(encoding="utf-8"))
-
-
-def load(network: str, name: str) -> tuple[Genesis, bytes]:
-    return Genesis(VECTORS[network]["genesis"]), bytes.fromhex(VECTORS[network][name])
+Load = Callable[[str, str], tuple[Genesis, bytes]]
 
 
-def test_an_epoch_that_has_ended_certifies_no_later_height() -> None:
+@pytest.fixture(params=["epochs", "2/epochs"])
+def load(request: pytest.FixtureRequest) -> Load:
+    cases = vectors(request.param)
+    return lambda network, name: (Genesis(cases[network]["genesis"]), bytes.fromhex(cases[network][name]))
+
+
+def resealed(genesis: Genesis, true: bytes, change: Callable[[bytes], bytes]) -> Handoff:
+    """The first handoff with its header changed, which all the validators then seal."""
+    assert genesis._test is not None
+    handoff, seed = decode(true, Handoff.read), uint(genesis._test["seed"], 8)
+    header = change(true[: true.index(handoff.certificate.statement)])
+    statement = handoff.certificate.statement.replace(handoff.header.hash, digest("header", header))
+    signed = signed_bytes(Purpose.STATEMENT, Epochs(genesis).get(1)[0], statement)
+    keys = (SigningKey(digest("test key", seed + b"\0" + uint(signer, 2))) for signer in range(49))
+    seals = [uint(signer, 2) + key.sign(signed).signature for signer, key in enumerate(keys)]
+    return decode(header + statement + listed(seals), Handoff.read)
+
+
+def test_an_epoch_that_has_ended_certifies_no_later_height(load: Load) -> None:
     with pytest.raises(ProofError, match="outside its epoch"):
         check_receipt(*load("raft", "forged after the pilot"))
 
 
-def test_leaving_a_crash_epoch_takes_41_seals() -> None:
+def test_leaving_a_crash_epoch_takes_41_seals(load: Load) -> None:
     assert check_receipt(*load("raft", "after the pilot")).epoch.protocol == "pbft"
     with pytest.raises(ProofError, match="too few"):
         check_receipt(*load("raft", "with 40 seals on the handoff"))
 
 
-def test_a_receipt_that_leaves_out_a_new_key_proves_nothing() -> None:
+def test_a_receipt_that_leaves_out_a_new_key_proves_nothing(load: Load) -> None:
     with pytest.raises(ProofError, match="is wrong"):
         check_receipt(*load("pbft", "without the handoff of a new key"))
 
@@ -42,34 +57,22 @@ def test_a_checkpoint_drops_the_pilot_and_completes_later_receipts(tmp_path: Pat
     (tmp_path / "file").write_text(json.dumps({"format": "switchyard checkpoint", "version": 1, **fields}))
     epochs = Epochs.from_checkpoint(genesis, tmp_path / "file")
     whole = load("raft", "after the pilot")[1]
-    assert check_receipt(epochs, bytes(4) + whole[4 + len(handoff) :]).receipt == whole
+    assert check_receipt(epochs, bytes(4) + whole[4 + len(handoff) :]) == check_receipt(genesis, whole)
     assert check_receipt(*load("raft", "in the pilot")).outcomes == ("settled",)
     with pytest.raises(ProofError, match="older keys"):
         check_receipt(epochs, load("raft", "in the pilot")[1])
 
 
-def test_a_true_receipt_arrives_after_96_minutes_of_one_members_rejoins() -> None:
-    genesis, receipt = load("pbft", "after 96 minutes of rejoins")
-    submission = check_receipt(genesis, receipt).submission
-
-    with fakes(genesis, [receipt] * 49) as network, Client(network, timeout_seconds=5) as client:
-        assert client.submit(submission).outcomes == ("settled",)
+def test_a_true_receipt_arrives_after_96_minutes_of_one_members_rejoins(load: Load) -> None:
+    assert check_receipt(*load("pbft", "after 96 minutes of rejoins")).outcomes == ("settled",)
 
 
-def test_old_keys_cannot_hand_the_true_eras_id_to_other_keys() -> None:
+def test_old_keys_cannot_hand_the_true_eras_id_to_other_keys(load: Load) -> None:
     genesis, true = load("raft", "handoff")
-    handoff = decode(true, Handoff.read)
-    header = true[: true.index(handoff.certificate.statement)]
-
-    def sealed(header: bytes) -> Handoff:
-        statement = handoff.certificate.statement.replace(handoff.header.hash, digest("header", header))
-        signed = signed_bytes(Purpose.STATEMENT, Epochs(genesis).get(1)[0], statement)
-        seals = [uint(signer, 2) + validator_key(genesis, signer).sign(signed) for signer in range(49)]
-        return decode(header + statement + listed(seals), Handoff.read)
-
-    Epochs(genesis).extend(sealed(header))
+    Epochs(genesis).extend(resealed(genesis, true, bytes))
+    false = resealed(genesis, true, lambda header: header.replace(genesis.validator_keys[0], bytes(32)))
     with pytest.raises(ProofError, match="not that of its keys"):
-        Epochs(genesis).extend(sealed(header.replace(genesis.validator_keys[0], bytes(32))))
+        Epochs(genesis).extend(false)
 
 
 def test_a_checkpoint_retires_no_epoch_of_version_1_whose_signers_are_unchanged() -> None:
@@ -84,3 +87,21 @@ def test_a_checkpoint_retires_no_epoch_of_version_1_whose_signers_are_unchanged(
         return epochs._trusted_from
 
     assert [trusted_from(genesis.operator_keys), trusted_from(genesis.operator_keys[::-1])] == [1, 3]
+
+
+def test_a_handoff_keeps_its_generation_and_only_even_extensions_may_be_ignored() -> None:
+    case = vectors("epochs")["raft"]
+    genesis, true = Genesis(case["genesis"]), bytes.fromhex(case["handoff"])
+
+    def extend(generation: bytes, extension: int) -> None:
+        """A configuration ends with its generation and its extensions, of which this one has none."""
+        end = generation + listed([uint(extension, 2) + listed([b"\0"])])
+        Epochs(genesis).extend(resealed(genesis, true, lambda header: header[:-36] + end))
+
+    extend(genesis.network_id, 100)
+    with pytest.raises(NewerFormat):
+        extend(genesis.network_id, 101)
+    with pytest.raises(ProofError, match="wrong generation"):
+        extend(bytes(32), 100)
+    with pytest.raises(ProofError, match="not that of its keys"):
+        extend(genesis.network_id, 2)

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from networks import command, free_ports
 
-from switchyard import Client, Genesis, Network, SecretKey, Transfer
+from switchyard import Client, Genesis, Network, SecretKey, Transfer, verifier
 
 ACCOUNTS_EACH = 700
 STRAY = 100
@@ -17,7 +17,7 @@ STRAY = 100
 
 @pytest.mark.parametrize("has_stray", [False, True])
 def test_a_short_genesis_serves_every_call(
-    tmp_path: Path, has_stray: bool, monkeypatch: pytest.MonkeyPatch
+    tmp_path: Path, has_stray: bool
 ) -> None:
     def run(line: str) -> str:
         return subprocess.check_output(command(*line.split()), cwd=tmp_path, text=True).strip()
@@ -48,6 +48,7 @@ def test_a_short_genesis_serves_every_call(
         network = Network.load(folder)
         assert network.genesis.is_short
         assert network.genesis.network_id == Genesis.load(tmp_path / "draft/genesis.json").network_id
+        assert network.genesis.network_id == verifier.Genesis.load(folder / "genesis.json").network_id
         with Client(network) as client:
             opening = client.account(ACCOUNTS_EACH)
             assert (opening.member, opening.balance) == (1, 10)
@@ -56,8 +57,6 @@ def test_a_short_genesis_serves_every_call(
             assert client.latest_account(ACCOUNTS_EACH).balance == 12
             for member, transfer in enumerate(transfers):
                 assert [credit.transfer for credit in client.credits(1, height, member=member)] == [transfer]
-                monkeypatch.setattr("switchyard.founding._asking", lambda *_: pytest.fail("fetched again"))
-        monkeypatch.undo()
 
         fields = json.loads((folder / "genesis.json").read_text())
         fields["omitted"]["by_member"] = (

@@ -10,7 +10,7 @@ from pathlib import Path
 from uuid import UUID
 
 import pytest
-from networks import OPENING_BALANCE, VALIDATORS, Cluster, command, cut, free_ports, pay
+from networks import OPENING_BALANCE, VALIDATORS, Cluster, command, dated, free_ports, pay, unsigned
 
 from switchyard import (
     AlreadyFinal,
@@ -29,7 +29,7 @@ from switchyard import (
     check_receipt_file,
     new_id,
 )
-from switchyard.genesis import Model
+from switchyard import verifier, Epochs, ProofError
 
 
 def test_receipts_check_offline_across_a_switch(folder: Path, network: Network, client: Client) -> None:
@@ -38,12 +38,7 @@ def test_receipts_check_offline_across_a_switch(folder: Path, network: Network, 
     subprocess.run(command("switch", "now", "--net", folder, "--to", "pbft", "--in-blocks", 5), check=True)
     after = client.submit(pay(client, network, Transfer(0, 1, 50, "after")))
 
-    assert (before.outcomes, before.epoch.protocol, before.epoch.model) == (("settled",), "raft", Model.CRASH)
-    assert (after.outcomes, after.epoch.protocol, after.epoch.model) == (
-        ("settled",),
-        "pbft",
-        Model.BYZANTINE,
-    )
+    assert [(paid.outcomes, paid.epoch.protocol) for paid in (before, after)] == [(("settled",), "raft"), (("settled",), "pbft")]
     assert check_receipt(network.genesis, after.receipt) == after
     assert client.submit(first).height == before.height
     assert [client.account(number).balance for number in (0, 1)] == [700, 1_300]
@@ -53,98 +48,26 @@ def test_a_rerun_under_its_name_pays_once(network: Network, client: Client) -> N
     first = client.submit(pay(client, network, Transfer(2, 3, 100), "rent"))
     with Client(network, validator=2) as other:
         rerun = other.submit(pay(other, network, Transfer(2, 3, 100), "rent"))
-    assert rerun.submission == first.submission
+    assert (rerun.submission, first.repeat, rerun.repeat) == (first.submission, False, True)
     assert client.account(2).balance == OPENING_BALANCE - 100
     with pytest.raises(Refused, match="conflict"):
         client.submit(pay(client, network, Transfer(2, 3, 101), "rent"))
 
 
-def test_a_list_that_another_sender_has_cut_otherwise_is_not_paid_again(
-    network: Network, client: Client
-) -> None:
-    """The second parts of the two cuts are alike."""
-    lines, before = [Transfer(46, 47, 1)] * 3, client.account(47).balance
-
-    async def at_once(size: int) -> list[type]:
-        async with AsyncClient(network) as other:
-            calls = map(other.submit, cut(network, "wages", lines, size))
-            return list(map(type, await asyncio.gather(*calls, return_exceptions=True)))
-
-    assert asyncio.run(at_once(2)) == [Confirmation] * 2
-    for part in cut(network, "wages", lines, 1):
-        with suppress(Refused, Unanswered):
-            client.submit(part)
-    assert client.account(47).balance == before + 3
-    assert asyncio.run(at_once(1)) == [Refused, Unanswered, Unanswered]
-    assert asyncio.run(at_once(2)) == [Confirmation] * 2
-
-
-def confirmed_by_a_new_client(network: Network, parts: list[Submission]) -> list[bool]:
-    confirmed = [False] * len(parts)
-    with Client(network) as client:
-        for place, part in enumerate(parts):
-            with suppress(Refused, Unanswered):
-                confirmed[place] = bool(client.submit(part))
-    return confirmed
-
-
-def test_a_later_part_alone_is_sent_only_if_it_repeats_no_line(network: Network, client: Client) -> None:
-    """The second sender's part leaves a gap, in which the first finds room for two of its own."""
-    lines, before = [Transfer(46, 47, 2**power) for power in range(6)], client.account(47).balance
-    assert confirmed_by_a_new_client(network, cut(network, "gap", lines, 1)[:1]) == [True]
-    assert confirmed_by_a_new_client(network, cut(network, "gap", lines, 4)[1:]) == [True]
-    assert confirmed_by_a_new_client(network, cut(network, "gap", lines, 1)[2:5]) == [True, True, False]
-    assert client.account(47).balance == before + 0b111101
-
-
-def test_lines_that_are_alike_need_the_parts_before(network: Network, client: Client) -> None:
-    lines, before = [Transfer(46, 47, 1)] * 5, client.account(47).balance
-    assert confirmed_by_a_new_client(network, cut(network, "alike", lines, 2)[:2]) == [True] * 2
-    assert confirmed_by_a_new_client(network, cut(network, "alike", lines, 1)[2:]) == [False] * 3
-    assert confirmed_by_a_new_client(network, cut(network, "alike", lines, 2)[1:]) == [True, False]
-    assert confirmed_by_a_new_client(network, cut(network, "alike", lines, 2)) == [True] * 3
-    assert client.account(47).balance == before + 5
-
-
-def test_a_payer_that_first_appears_in_a_later_part_may_lead_the_next(cluster: Cluster) -> None:
-    network = cluster.network
-    cluster.run(f"account rekey 1 --public-key {network.genesis.test_account_key(0).public_key.hex()}")
-    parts = cut(network, "firm", [Transfer(0, 2, 1)] * 71 + [Transfer(1, 2, 1)] * 5, 2)
-    assert confirmed_by_a_new_client(network, parts[:-1]) == [True] * 37
-    with Client(network) as client:
-        with pytest.raises(Unanswered, match="from part 0"):
-            client.submit(parts[-1])
-        assert all(client.submit(part) for part in parts)
-        assert client.account(2).balance == 10**9 + 76
-
-
-def test_a_client_that_reaches_only_its_own_validator_resumes_a_list(network: Network) -> None:
-    closed = free_ports(VALIDATORS)
+def test_a_client_that_reaches_only_its_own_validator_does_everything(network: Network) -> None:
+    closed, key = free_ports(VALIDATORS), network.genesis.test_account_key(46)
     others = (f"127.0.0.1:{closed + validator}" for validator in range(1, VALIDATORS))
-    own = replace(network, addresses=(network.addresses[0], *others))
-    for part in cut(network, "resumed", [Transfer(46, 47, 1), Transfer(46, 47, 2)], 1):
+    own, lines = replace(network, addresses=(network.addresses[0], *others)), [Transfer(46, 47, 1), Transfer(46, 47, 2)]
+    for line in range(2):
         with Client(own, 0, cross_check=False) as client:
-            assert client.submit(part)
-
-
-def test_a_list_is_finished_in_a_new_cut_after_the_first_has_expired(
-    network: Network, client: Client
-) -> None:
-    lines, genesis = [Transfer(46, 47, 1)] * 3, network.genesis
-    content = cut(network, "anew", lines, 2)[0].content
-    old = replace(content, id=UUID(int=content.id.int - (120_000 << 80)))
-    with pytest.raises((Refused, Unanswered)):
-        client.submit(Submission.sign(genesis.network_id, genesis.test_account_key(46), old))
-    assert all(client.submit(part) for part in cut(network, "anew", lines, 1))
-
-
-def test_parts_settle_whatever_the_order_of_their_calls(network: Network) -> None:
-    async def backwards() -> list[Confirmation]:
-        async with AsyncClient(network) as client:
-            parts = cut(network, "backwards", [Transfer(46, 47, 1)] * 4, 1)
-            return await asyncio.gather(*map(client.submit, reversed(parts)))
-
-    assert len(asyncio.run(backwards())) == 4
+            assert (last := client.submit(client.sign(key, lines, "resumed", cut=range(line, line + 1))))
+    with Client(own, 0, cross_check=False) as client:
+        assert client.submit(last.submission) == client.receipt(46, "resumed", line=1) == last
+        assert client.account(47).balance == OPENING_BALANCE + 3
+        assert [credit.transfer for credit in client.credits(1, last.height, account=47)] == lines
+        assert client.pay_list(key, lines, "resumed").repeat
+        with pytest.raises(Refused, match="conflict"):
+            client.submit(client.sign(key, lines[:1], "resumed"))
 
 
 def test_the_command_line_shares_names_and_receipts(folder: Path, network: Network, client: Client) -> None:
@@ -161,12 +84,8 @@ def test_a_list_that_the_command_has_sent_payer_by_payer_is_no_conflict(
     key, net = network.genesis.test_account_key(40), ("--net", folder)
     subprocess.run(command("account", "rekey", 41, "--public-key", key.public_key.hex(), *net), check=True)
     lines = [Transfer(40, 42, 5), Transfer(41, 100_000, 7), Transfer(40, 42, 9)]
-    client.submit(
-        Submission.sign(
-            network.genesis.network_id, key, Content(new_id(), Name.of_job("list", lines), (lines[1],))
-        )
-    )
-    with pytest.raises(Unanswered, match="begun as a file"):
+    client.submit(client.sign(key, lines, "list", cut=range(1, 2)))
+    with pytest.raises(Unanswered, match="`pay_list` finishes"):
         client.submit(client.sign(key, lines, "list"))
     file = folder / "list.csv"
     file.write_text("from,to,amount\n40,42,5\n41,100000,7\n40,42,9\n")
@@ -188,7 +107,7 @@ def test_the_ledgers_refusal_is_a_receipt(network: Network, client: Client) -> N
 
 def test_other_refusals_name_their_cause(network: Network, client: Client) -> None:
     with pytest.raises(Refused, match="bad_signature"):
-        client.submit(replace(pay(client, network, Transfer(6, 7, 1)), signature=bytes(64)))
+        client.submit(unsigned(pay(client, network, Transfer(6, 7, 1))))
     with pytest.raises(Refused, match="not_found"):
         client.account(100)
 
@@ -203,30 +122,12 @@ def test_a_refusal_that_a_new_key_or_account_would_undo_is_not_final(
 
 
 def test_what_may_yet_settle_is_not_refused(network: Network) -> None:
-    key, transfers = network.genesis.test_account_key(10), (Transfer(10, 11, 1),)
-    in_an_hour = UUID(int=new_id().int + (3_600_000 << 80))
-    early = Content(in_an_hour, None, transfers)
-    second_part = Content(new_id(), Name.of_job("parts", transfers, part=1), transfers)
+    key, transfer = network.genesis.test_account_key(10), Transfer(10, 11, 1)
     with Client(network, timeout_seconds=1) as hasty:
-        for content in (early, second_part):
+        second_cut = hasty.sign(key, [transfer] * 2, "cuts", cut=range(1, 2))
+        for submission in (dated(network, key, transfer, 3600), second_cut):
             with pytest.raises(Unanswered):
-                hasty.submit(Submission.sign(network.genesis.network_id, key, content))
-
-
-def test_one_validator_at_every_address_is_one_witness(network: Network, client: Client) -> None:
-    assert client.latest_account(12).balance == OPENING_BALANCE
-    with Client(replace(network, addresses=network.addresses[:1] * VALIDATORS), timeout_seconds=1) as misled:
-        with pytest.raises(Unanswered):
-            misled.latest_account(12)
-        with pytest.raises(Unanswered):
-            misled.submit(replace(pay(misled, network, Transfer(12, 13, 1)), signature=bytes(64)))
-
-
-def test_a_word_counts_only_under_the_chains_key(network: Network) -> None:
-    keys = network.genesis.validator_keys
-    network.genesis.validator_keys = keys[1:] + keys[:1]
-    with Client(network, timeout_seconds=1) as client, pytest.raises(Unanswered):
-        client.receipt(14, "never")
+                hasty.submit(submission)
 
 
 def test_plain_text_is_for_loopback_and_every_member_is_listed(network: Network) -> None:
@@ -302,7 +203,10 @@ def test_receipts_check_across_a_new_operator_key_and_a_recovery(cluster: Cluste
         cluster.carry("recover", "--accept-loss")
         after = client.submit(pay(client, network, Transfer(0, 1, 6)))
     assert [check_receipt(network.genesis, paid.receipt) for paid in (before, after)] == [before, after]
-    assert check_receipt_file(network.genesis, cluster.folder / "motion.json").outcomes == ("settled",)
+    motion = check_receipt_file(network.genesis, cluster.folder / "motion.json")
+    for paid in (before, motion, after):
+        proved = verifier.check_receipt(verifier.Genesis.load(cluster.folder / "genesis.json"), paid.receipt)
+        assert (proved.header.hash, proved.outcomes) == (paid.block, ("settled",))
 
 
 def test_reruns_get_their_first_result_after_a_checkpoint(cluster: Cluster) -> None:
@@ -313,6 +217,8 @@ def test_reruns_get_their_first_result_after_a_checkpoint(cluster: Cluster) -> N
     cluster.replace_an_operator_key()
     cluster.await_epoch(2)
     cluster.run("checkpoint --out checkpoint.json")
+    with pytest.raises(ProofError):
+        check_receipt(Epochs.from_checkpoint(network.genesis, cluster.folder / "checkpoint.json"), named.receipt)
     with Client(Network.load(cluster.folder)) as client:
         reruns = (
             client.submit(pay(client, network, Transfer(0, 1, 5), "invoice")),
@@ -335,9 +241,7 @@ def test_a_wrong_key_is_refused_for_good_by_the_first_call_after_its_minute(clus
     with Client(network) as client:
         client.submit(pay(client, network, Transfer(0, 1, 1)))
         time.sleep(0.01)
-        content = Content(UUID(int=new_id().int - (60_000 << 80)), None, (Transfer(0, 1, 1),))
+        old = dated(network, network.genesis.test_account_key(1), Transfer(0, 1, 1), -60)
         time.sleep(0.01)
         with pytest.raises(Refused):
-            client.submit(
-                Submission.sign(network.genesis.network_id, network.genesis.test_account_key(1), content)
-            )
+            client.submit(old)

@@ -1,4 +1,4 @@
-"""The programs on the client's page, run as they stand."""
+"""The programs on the client's page, and the service that release 0.6.0 had there, run as they stand."""
 
 import re
 import signal
@@ -9,13 +9,13 @@ import time
 from contextlib import closing, suppress
 from pathlib import Path
 
-from networks import OPENING_BALANCE, Cluster
+from networks import OPENING_BALANCE, Cluster, dated
 
 from switchyard import Client, check_receipt
 
-FIRST, SERVICE = re.findall(
-    r"```python\n(.*?)```", (Path(__file__).parents[1] / "README.md").read_text(), re.DOTALL
-)
+HERE = Path(__file__).parent
+FIRST, *FURTHER = re.findall(r"```python\n(.*?)```", (HERE.parent / "README.md").read_text(), re.DOTALL)
+SERVICE = (HERE / "programs/service-of-0.6.0.txt").read_text()
 
 
 def stored(folder: Path, column: str) -> list[bytes]:
@@ -25,9 +25,15 @@ def stored(folder: Path, column: str) -> list[bytes]:
 
 
 def test_the_first_program_pays_once(folder: Path) -> None:
-    for _ in range(2):
+    for repeat in (False, True):
         printed = subprocess.check_output([sys.executable, "-c", FIRST], cwd=folder.parent, text=True)
-        assert re.fullmatch(rf"\('settled',\) \d+ raft\n{OPENING_BALANCE + 250}\n", printed)
+        assert printed == f"settled {repeat} {OPENING_BALANCE + 250}\n"
+
+
+def test_the_further_programs_print_what_their_comments_say(folder: Path) -> None:
+    program = FIRST + "".join(FURTHER)
+    printed = subprocess.check_output([sys.executable, "-c", program], cwd=folder.parent, text=True)
+    assert printed.splitlines()[1:] == re.findall(r"print\(.*  # (.*)", "".join(FURTHER))
 
 
 def test_the_service_pays_each_invoice_once_across_a_crash_and_a_lost_database(cluster: Cluster) -> None:
@@ -79,14 +85,9 @@ def test_the_service_pays_once_its_wrong_key_is_mended(cluster: Cluster) -> None
 def test_the_service_pays_once_its_fast_clock_is_right_again(cluster: Cluster) -> None:
     folder = cluster.folder
     (folder / "invoices.csv").write_text("invoice-17,2,1050\n")
-    an_hour_fast = "import time\ntime.time_ns = lambda right=time.time_ns: right() + 3600 * 10**9\n"
-    fast, right = (
-        [sys.executable, "-c", start + SERVICE, ".", "invoices.csv"] for start in (an_hour_fast, "")
-    )
-    with subprocess.Popen(fast, cwd=folder) as early:
-        while not stored(folder, "signed"):
-            assert early.poll() is None
-            time.sleep(0.05)
-        early.kill()
-    subprocess.run(right, cwd=folder, timeout=60, check=True)
+    early = dated(cluster.network, cluster.network.genesis.test_account_key(0), Transfer(0, 2, 1050), 3600, "invoice-17")
+    with closing(sqlite3.connect(folder / "payments.db")) as db, db:
+        db.execute("CREATE TABLE payments (name PRIMARY KEY, payee, amount, signed, outcome, receipt)")
+        db.execute("INSERT INTO payments VALUES ('invoice-17', 2, 1050, ?, NULL, NULL)", [early.encode()])
+    subprocess.run([sys.executable, "-c", SERVICE, ".", "invoices.csv"], cwd=folder, timeout=60, check=True)
     assert cluster.run("balance 2")["balance"] == 10**9 + 1050

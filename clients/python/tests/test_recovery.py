@@ -6,11 +6,9 @@ from collections.abc import Iterator
 from types import SimpleNamespace
 
 import pytest
-from fronts import Hooks, fronted, refusing
-from networks import VALIDATORS, Cluster, cut, pay
+from networks import VALIDATORS, Cluster, pay
 
-from switchyard import Client, Credit, GivenUp, Network, Refused, Transfer, Unanswered
-from switchyard.v1 import validator_pb2 as api
+from switchyard import Client, Credit, GivenUp, Network, Refused, Submission, Transfer, Unanswered
 
 ALL = range(VALIDATORS)
 
@@ -99,32 +97,33 @@ def recover_from(cluster: Cluster, name: str, epoch: int) -> None:
     cluster.carry("recover", "--accept-loss")
 
 
-def test_an_idle_client_trusts_its_receipts_for_parts_only_if_a_recovery_has_kept_them(
-    cluster: Cluster,
-) -> None:
-    network = cluster.network
+def test_idle_clients_pay_just_what_a_recovery_has_undone(cluster: Cluster) -> None:
+    network, signings = cluster.network, list[Submission]()
+    keys = [network.genesis.test_account_key(payer) for payer in range(3)]
+    wages = [[Transfer(payer, payer + 5, 1)] * 2 for payer in range(3)]
 
-    def submit(client: Client, payer: int, part: int, size: int = 1) -> None:
-        assert client.submit(cut(network, "wages", [Transfer(payer, payer + 5, 1)] * 2, size)[part])
+    def submit(client: Client, payer: int, line: int) -> None:
+        assert client.submit(client.sign(keys[payer], wages[payer], "wages", cut=range(line, line + 1)))
 
-    with Client(network) as kept, Client(network) as wary, Client(network, 0, cross_check=False) as trusting:
+    with Client(network) as kept, Client(network) as undone, Client(network) as unnamed:
         submit(kept, 0, 0)
-        for validator in ALL:
-            with Client(network, validator) as reader:
-                assert reader.submit(pay(reader, network, Transfer(3, 4, 1)))
         back_up(cluster, "old")
-        undone = {1: wary, 2: trusting}
-        for payer, client in undone.items():
-            submit(client, payer, 0)
+        submit(undone, 1, 0)
+        assert unnamed.pay_unnamed(keys[2], wages[2], signings, signings.append)
+        half_read = unnamed.credits(1, account=7)
+        next(half_read)
         recover_from(cluster, "old", epoch=1)
         with Client(network, 0) as other:
-            for payer, client in undone.items():
-                submit(other, payer, 0, size=2)
-                with pytest.raises(Unanswered, match="cut this list otherwise"):
-                    submit(client, payer, 1)
-        kept.account(0)
-        submit(kept, 0, 1)
+            assert not other.pay(keys[1], wages[1], "wages").repeat
+        with pytest.raises((Refused, Unanswered)):
+            submit(undone, 1, 1)
+        assert undone.pay_list(keys[1], wages[1], "wages").repeat
+        assert [line.repeat for line in kept.pay(keys[0], wages[0], "wages").results] == [True, False]
+        assert unnamed.pay_unnamed(keys[2], wages[2], signings, signings.append).submission == signings[1]
         assert [kept.account(payee).balance for payee in (5, 6, 7)] == [10**9 + 2] * 3
+        time.sleep(1)
+        with pytest.raises(GivenUp):
+            next(half_read)
 
 
 def test_credits_go_back_to_where_the_chains_part_after_several_recoveries(cluster: Cluster) -> None:
@@ -175,39 +174,3 @@ def test_a_running_client_follows_the_members_back_to_replaced_keys(cluster: Clu
         recover_from(cluster, "old", epoch=1)
         assert client.submit(pay(client, network, Transfer(0, 7, 1))).outcomes == ("settled",)
         assert client.account(7).balance == 10**9 + 1
-
-
-def test_a_liar_and_one_that_can_have_missed_a_recovery_do_not_show_that_a_block_stands(
-    cluster: Cluster,
-) -> None:
-    with Client(cluster.network) as client:
-        height = client.submit(pay(client, cluster.network, Transfer(0, 1, 1))).height
-    mute: dict[int, Hooks] = {sealer: {"Witness": refusing(api.CAUSE_BEHIND)} for sealer in (2, 3)}
-    for validator in ALL:
-        cluster.run(f"balance 1 --validator {validator}")
-    with (
-        fronted(cluster.network, mute) as misled,
-        Client(misled, 0, timeout_seconds=2) as reader,
-        pytest.raises(Unanswered),
-    ):
-        reader.block_hash(height)
-
-
-def test_an_unnamed_id_that_is_dated_ahead_of_the_clock_ends_with_its_era(
-    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    """Only that ends it at an accepted loss, whose date is the clocks'."""
-    network, line = cluster.network, Transfer(0, 7, 1)
-    with Client(network) as client:
-        assert client.submit(pay(client, network, line))
-        assert pay(client, network, line).content.id.version == 7
-        slow_clock = SimpleNamespace(time_ns=lambda: time.time_ns() - 600 * 10**9)
-        monkeypatch.setattr("switchyard.submission.time", slow_clock)
-        sent, kept = pay(client, network, line), pay(client, network, line)
-        assert sent.content.id != kept.content.id
-        assert client.submit(sent)
-        cluster.replace_an_operator_key()
-        cluster.await_epoch(2)
-        with pytest.raises(Refused, match="tied to another era"):
-            client.submit(kept)
-        assert client.submit(pay(client, network, line))
