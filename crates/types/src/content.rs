@@ -1,6 +1,5 @@
 //! The signed part of a submission, in the bytes of version 3 and in those of earlier versions.
 
-use std::collections::BTreeSet;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -87,11 +86,6 @@ impl Name {
         let begins =
             matches!(&self.cut, Cut::Offsets(offsets) if offsets.iter().all(|offset| offset.first == 0));
         begins.then(|| Self { label: self.label.clone(), job: self.job, cut: Cut::Part(0) })
-    }
-
-    /// The number of its [`Cut::Part`], or else 0.
-    pub fn part(&self) -> u32 {
-        if let Cut::Part(part) = self.cut { part } else { 0 }
     }
 }
 
@@ -258,14 +252,6 @@ impl Content {
     /// The latest time of a block that can include it.
     pub fn last_time(&self) -> Timestamp {
         (self.id.time() + ID_LATE_MAX).min(self.terms.not_after.unwrap_or(Timestamp(u64::MAX)))
-    }
-
-    /// The parts of its name that it takes beyond its [scope](Self::scope). Each further payer gives the same part, and
-    /// part 0, where any other job would begin.
-    pub fn further_parts(&self) -> BTreeSet<(AccountId, u32)> {
-        let (Some(name), [first, rest @ ..]) = (&self.name, self.transfers()) else { return BTreeSet::new() };
-        let payers = rest.iter().map(|transfer| transfer.from).filter(|payer| *payer != first.from);
-        payers.flat_map(|payer| [(payer, 0), (payer, name.part())]).collect()
     }
 
     pub fn weight(&self) -> usize {
