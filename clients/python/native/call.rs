@@ -13,6 +13,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use parking_lot::{Condvar, Mutex};
+use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use tokio::task::AbortHandle;
@@ -28,6 +29,10 @@ pub type Answer = Box<dyn for<'py> FnOnce(Python<'py>) -> PyResult<Object<'py>> 
 
 pub fn answer(make: impl for<'py> FnOnce(Python<'py>) -> PyResult<Object<'py>> + Send + 'static) -> Answer {
     Box::new(make)
+}
+
+pub fn plain(value: impl for<'py> IntoPyObject<'py> + Send + 'static) -> Answer {
+    answer(|py| value.into_bound_py_any(py))
 }
 
 #[derive(Default)]

@@ -156,7 +156,11 @@ impl Confirmation {
 
     fn __repr__(&self, py: Python) -> PyResult<String> {
         let (outcomes, repeat) = (self.outcomes(py)?, if self.repeat { ", a repeat" } else { "" });
-        Ok(format!("<Confirmation {outcomes:?} in block {} at index {}{repeat}>", self.height(), self.index()))
+        Ok(format!(
+            "<Confirmation {outcomes:?} in block {} at index {}{repeat}>",
+            self.height(),
+            self.index()
+        ))
     }
 
     fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<(Object<'py>, (Vec<u8>,))> {

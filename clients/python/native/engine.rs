@@ -4,13 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use switchyard_client::{Client, Error, Network, Options, Proofs};
 use switchyard_types::*;
 
 use crate::arguments::{self, *};
-use crate::call::{Answer, Call, answer};
+use crate::call::{Answer, Call, answer, plain};
 use crate::feed::Feed;
 use crate::lines::action;
 use crate::network::{self, PyKey};
@@ -55,10 +54,6 @@ impl Engine {
     {
         Ok(self.session()?.call(work))
     }
-}
-
-fn plain(value: impl for<'py> IntoPyObject<'py> + Send + 'static) -> Answer {
-    answer(|py| value.into_bound_py_any(py))
 }
 
 #[pymethods]
@@ -127,7 +122,13 @@ impl Engine {
 
     /// As `pay`, for any number of lines, payers and keys. It raises `Unfinished` unless every line is final.
     #[pyo3(signature = (keys, lines, name, *, terms=None))]
-    fn pay_list(&self, keys: &Object, lines: &Object, name: &Object, terms: Option<&Object>) -> PyResult<Call> {
+    fn pay_list(
+        &self,
+        keys: &Object,
+        lines: &Object,
+        name: &Object,
+        terms: Option<&Object>,
+    ) -> PyResult<Call> {
         let (keys, job) = (paying::keys(keys)?, job(lines, name, terms)?);
         self.call(|session| async move {
             let keys = paying::signer(&session.client, keys, &job).await?;
@@ -146,7 +147,13 @@ impl Engine {
 
     /// As `retry`, for a job of `pay_list`.
     #[pyo3(signature = (keys, lines, name, *, terms=None))]
-    fn retry_list(&self, keys: &Object, lines: &Object, name: &Object, terms: Option<&Object>) -> PyResult<Call> {
+    fn retry_list(
+        &self,
+        keys: &Object,
+        lines: &Object,
+        name: &Object,
+        terms: Option<&Object>,
+    ) -> PyResult<Call> {
         let (keys, job) = (paying::keys(keys)?, job(lines, name, terms)?);
         self.call(|session| async move {
             let keys = paying::signer(&session.client, keys, &job).await?;
@@ -208,7 +215,9 @@ impl Engine {
         let (ids, height) = (each(numbers, account)?, height.map(arguments::height).transpose()?);
         self.call(move |session| async move {
             let accounts = session.client.accounts(&ids, height, Proofs::Checked).await?.accounts;
-            Ok(answer(|py| values::tuple(py, accounts.into_iter().map(|account| values::account(py, account)))))
+            Ok(answer(|py| {
+                values::tuple(py, accounts.into_iter().map(|account| values::account(py, account)))
+            }))
         })
     }
 

@@ -34,10 +34,12 @@ mod _native {
     };
 
     #[pymodule_init]
-    fn require_unwinding(_: &Bound<PyModule>) -> PyResult<()> {
+    fn require_unwinding(_module: &Bound<PyModule>) -> PyResult<()> {
         match cfg!(panic = "unwind") {
             true => Ok(()),
-            false => Err(PyImportError::new_err("a panic would abort Python: build with the profile `wheel`")),
+            false => {
+                Err(PyImportError::new_err("a panic would abort Python: build with the profile `wheel`"))
+            }
         }
     }
 }

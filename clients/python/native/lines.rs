@@ -49,7 +49,8 @@ fn operation(line: &Object) -> PyResult<Operation> {
         Operation::Accept { hold: hold()?, held: amount(field!(line.held))? }
     } else if line.is_instance(class!(py, Reject))? {
         let code = field!(line.reason);
-        let reason = text(code)?.as_bytes().try_into().map_err(|_| unfit(code, "a code of four characters"))?;
+        let reason =
+            text(code)?.as_bytes().try_into().map_err(|_| unfit(code, "a code of four characters"))?;
         Operation::Reject { hold: hold()?, reason }
     } else if line.is_instance(class!(py, Release))? {
         Operation::Release { hold: hold()? }

@@ -139,11 +139,14 @@ pub fn network(value: &Object) -> PyResult<Network> {
     let validators = each(field!(value.addresses), address)?;
     let (listed, members) = (validators.len(), genesis.members.len());
     if listed != members {
-        return Err(invalid(format!("{listed} validators are listed, and the genesis has {members} members")));
+        return Err(invalid(format!(
+            "{listed} validators are listed, and the genesis has {members} members"
+        )));
     }
     let tls: Option<PathBuf> = field!(value.tls_folder).extract()?;
     let checkpoint: Option<PathBuf> = field!(value.checkpoint).extract()?;
-    let checkpoint = checkpoint.map(|path| read_checkpoint(&path, &genesis)).transpose().map_err(file_error)?;
+    let checkpoint =
+        checkpoint.map(|path| read_checkpoint(&path, &genesis)).transpose().map_err(file_error)?;
     Ok(Network { genesis, validators, tls: tls.as_deref().map(Credentials::in_folder), checkpoint })
 }
 

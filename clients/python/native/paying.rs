@@ -10,7 +10,7 @@ use switchyard_types::*;
 
 use crate::Object;
 use crate::arguments::*;
-use crate::call::{Answer, Call, answer};
+use crate::call::{Answer, Call, answer, plain};
 use crate::errors::{already_final, exception};
 use crate::lines::action;
 use crate::network::PyKey;
@@ -42,7 +42,11 @@ pub async fn signer(client: &Client, mut keys: Vec<SecretKey>, job: &Job) -> Res
 /// A line's result, with the id of the hold that it has placed.
 type Placed = (LineResult, Option<HoldId>);
 
-fn with_holds(client: &Client, job: &Job, results: impl Iterator<Item = Option<LineResult>>) -> Vec<Option<Placed>> {
+fn with_holds(
+    client: &Client,
+    job: &Job,
+    results: impl Iterator<Item = Option<LineResult>>,
+) -> Vec<Option<Placed>> {
     let mut lines = job.action().lines();
     let with_hold = |result: Option<LineResult>| {
         let (line, result) = (lines.next(), result?);
@@ -93,8 +97,7 @@ pub async fn submit(session: Arc<Session>, submission: Submission) -> Result<Ans
     let error = match session.client.submit(&submission, None).await {
         Ok(receipt) => {
             let repeat = receipt.id() != submission.content.id;
-            let confirmation = session.confirmation(receipt, repeat);
-            return Ok(answer(|py| confirmation.into_bound_py_any(py)));
+            return Ok(plain(session.confirmation(receipt, repeat)));
         }
         Err(error) => error,
     };
@@ -118,7 +121,8 @@ pub async fn submit(session: Arc<Session>, submission: Submission) -> Result<Ans
             Err(error) => return Err(error),
         }
     }
-    let detail = format!("{error}. Some of its lines are final: `pay_list` finishes the job and gives its results");
+    let detail =
+        format!("{error}. Some of its lines are final: `pay_list` finishes the job and gives its results");
     Ok(answer(move |py| Err(PyErr::from_value(class!(py, Unanswered).call1((detail, cause.name()))?))))
 }
 
@@ -128,10 +132,7 @@ async fn first_use(client: &Client, scope: Scope, label: &str) -> Result<Option<
 
 pub async fn receipt(session: Arc<Session>, scope: Scope, lookup: Lookup) -> Result<Answer, Error> {
     match (session.client.receipt(scope, &lookup).await, lookup) {
-        (Ok(receipt), _) => {
-            let confirmation = session.confirmation(receipt, false);
-            Ok(answer(|py| confirmation.into_bound_py_any(py)))
-        }
+        (Ok(receipt), _) => Ok(plain(session.confirmation(receipt, false))),
         (Err(lack @ (Error::Pruned { .. } | Error::MaybePruned { .. })), Lookup::Line { label, line: 0 }) => {
             let first = first_use(&session.client, scope, &label).await?.ok_or(lack)?;
             Ok(already_final(first.height, first.result.map(|result| result.outcomes().collect())))
@@ -157,10 +158,10 @@ impl Unnamed {
                 new = Some(signing.clone());
                 Err(Error::Signing { detail: "the signing is not stored yet".into() })
             };
-            let paid = session.client.pay_unnamed(&self.key, self.terms, &self.action, &self.signings, stop).await;
+            let paid =
+                session.client.pay_unnamed(&self.key, self.terms, &self.action, &self.signings, stop).await;
             let Some(new) = new else {
-                let confirmation = session.confirmation(paid?, false);
-                return Ok(answer(|py| confirmation.into_bound_py_any(py)));
+                return Ok(plain(session.confirmation(paid?, false)));
             };
             Ok(answer(|py| self.store(py, new)?.call(session).into_bound_py_any(py)))
         })
@@ -168,7 +169,9 @@ impl Unnamed {
 
     fn store(mut self, py: Python, new: Submission) -> PyResult<Self> {
         if self.keep.bind(py).call1((PySubmission::from(new.clone()),))?.hasattr("__await__")? {
-            return Err(PyTypeError::new_err("`keep` must have stored the signing when it returns, so it cannot be async"));
+            return Err(PyTypeError::new_err(
+                "`keep` must have stored the signing when it returns, so it cannot be async",
+            ));
         }
         self.signings.push(new);
         Ok(self)

@@ -16,7 +16,9 @@ def folder(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
     folder = tmp_path_factory.mktemp("live") / "net"
     sizes = ("--validators", VALIDATORS, "--accounts", 100, "--opening-balance", OPENING_BALANCE)
     port = free_ports(3 * VALIDATORS)
-    testnet = command("testnet", "--dir", folder, "--protocol", "raft", "--base-port", port, "--currencies", "EUR", *sizes)
+    testnet = command(
+        "testnet", "--dir", folder, "--protocol", "raft", "--base-port", port, "--currencies", "EUR", *sizes
+    )
     with subprocess.Popen(testnet, stdout=subprocess.PIPE, text=True) as process:
         try:
             assert process.stdout is not None
@@ -50,5 +52,7 @@ def silent(tmp_path: Path) -> Iterator[Path]:
         address = f'"127.0.0.1:{server.getsockname()[1]}"'
         listed = f"[[validators]]\npeer = {address}\napi = {address}\nhttp = {address}\n"
         (tmp_path / "network.toml").write_text(listed * VALIDATORS, encoding="utf-8-sig")
-        (tmp_path / "genesis.json").write_text(json.dumps(vectors("genesis")["test"]["genesis"]), encoding="utf-8-sig")
+        (tmp_path / "genesis.json").write_text(
+            json.dumps(vectors("genesis")["test"]["genesis"]), encoding="utf-8-sig"
+        )
         yield tmp_path

@@ -44,7 +44,9 @@ def pay(
     return client.sign(network.genesis.test_account_key(transfer.payer), [transfer], name)
 
 
-def dated(network: Network, key: SecretKey, transfer: Transfer, seconds: int, name: str | None = None) -> Submission:
+def dated(
+    network: Network, key: SecretKey, transfer: Transfer, seconds: int, name: str | None = None
+) -> Submission:
     """Signs in the first generation, as a machine does whose clock is so many seconds fast."""
     id, network_id = UUID(int=new_id().int + (seconds * 1000 << 80)), network.genesis.network_id
     job = None if name is None else Name.of_job(name, transfer)

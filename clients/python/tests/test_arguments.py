@@ -6,7 +6,21 @@ from typing import Any
 
 import pytest
 
-from switchyard import Client, Content, Hold, Line, Name, Network, Reject, Release, SecretKey, Submission, Terms, Transfer, new_id
+from switchyard import (
+    Client,
+    Content,
+    Hold,
+    Line,
+    Name,
+    Network,
+    Reject,
+    Release,
+    SecretKey,
+    Submission,
+    Terms,
+    Transfer,
+    new_id,
+)
 
 KEY, LINE = SecretKey(bytes(32)), Transfer(0, 1, 1)
 NO_NUMBERS = [10.5, 10.0, Decimal("10.50"), "1050", True, -1, 2**64]

@@ -16,9 +16,7 @@ STRAY = 100
 
 
 @pytest.mark.parametrize("has_stray", [False, True])
-def test_a_short_genesis_serves_every_call(
-    tmp_path: Path, has_stray: bool
-) -> None:
+def test_a_short_genesis_serves_every_call(tmp_path: Path, has_stray: bool) -> None:
     def run(line: str) -> str:
         return subprocess.check_output(command(*line.split()), cwd=tmp_path, text=True).strip()
 

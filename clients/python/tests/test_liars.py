@@ -4,13 +4,11 @@ import asyncio
 import time
 from contextlib import aclosing
 from itertools import repeat
-from types import SimpleNamespace
-from typing import Any
 
 import grpc
 import pytest
 from fronts import Hooks, Messages, fronted, refusing
-from networks import OPENING_BALANCE, pay
+from networks import pay
 
 from switchyard import AsyncClient, Client, Network, Transfer, Unanswered
 
@@ -27,7 +25,10 @@ def test_requests_start_at_the_validator_that_is_given(network: Network) -> None
         asked.append(True)
         return replies
 
-    with fronted(network, {2: {"GetAccounts": note, "SubmitStream": note}}) as watched, Client(watched, 2) as client:
+    with (
+        fronted(network, {2: {"GetAccounts": note, "SubmitStream": note}}) as watched,
+        Client(watched, 2) as client,
+    ):
         client.account(1)
         assert len(asked) == 1
         assert client.submit(pay(client, network, Transfer(1, 1, 1)))

@@ -1,35 +1,28 @@
 """Against `switchyard testnet`, whose binary the environment variable SWITCHYARD names."""
 
-import asyncio
 import json
 import subprocess
 import time
-from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
-from uuid import UUID
 
 import pytest
 from networks import OPENING_BALANCE, VALIDATORS, Cluster, command, dated, free_ports, pay, unsigned
 
 from switchyard import (
     AlreadyFinal,
-    AsyncClient,
     Client,
-    Confirmation,
-    Content,
-    Name,
+    Epochs,
     Network,
+    ProofError,
     Refused,
     SecretKey,
-    Submission,
     Transfer,
     Unanswered,
     check_receipt,
     check_receipt_file,
-    new_id,
+    verifier,
 )
-from switchyard import verifier, Epochs, ProofError
 
 
 def test_receipts_check_offline_across_a_switch(folder: Path, network: Network, client: Client) -> None:
@@ -38,7 +31,10 @@ def test_receipts_check_offline_across_a_switch(folder: Path, network: Network, 
     subprocess.run(command("switch", "now", "--net", folder, "--to", "pbft", "--in-blocks", 5), check=True)
     after = client.submit(pay(client, network, Transfer(0, 1, 50, "after")))
 
-    assert [(paid.outcomes, paid.epoch.protocol) for paid in (before, after)] == [(("settled",), "raft"), (("settled",), "pbft")]
+    assert [(paid.outcomes, paid.epoch.protocol) for paid in (before, after)] == [
+        (("settled",), "raft"),
+        (("settled",), "pbft"),
+    ]
     assert check_receipt(network.genesis, after.receipt) == after
     assert client.submit(first).height == before.height
     assert [client.account(number).balance for number in (0, 1)] == [700, 1_300]
@@ -57,7 +53,10 @@ def test_a_rerun_under_its_name_pays_once(network: Network, client: Client) -> N
 def test_a_client_that_reaches_only_its_own_validator_does_everything(network: Network) -> None:
     closed, key = free_ports(VALIDATORS), network.genesis.test_account_key(46)
     others = (f"127.0.0.1:{closed + validator}" for validator in range(1, VALIDATORS))
-    own, lines = replace(network, addresses=(network.addresses[0], *others)), [Transfer(46, 47, 1), Transfer(46, 47, 2)]
+    own, lines = (
+        replace(network, addresses=(network.addresses[0], *others)),
+        [Transfer(46, 47, 1), Transfer(46, 47, 2)],
+    )
     for line in range(2):
         with Client(own, 0, cross_check=False) as client:
             assert (last := client.submit(client.sign(key, lines, "resumed", cut=range(line, line + 1))))
@@ -218,7 +217,9 @@ def test_reruns_get_their_first_result_after_a_checkpoint(cluster: Cluster) -> N
     cluster.await_epoch(2)
     cluster.run("checkpoint --out checkpoint.json")
     with pytest.raises(ProofError):
-        check_receipt(Epochs.from_checkpoint(network.genesis, cluster.folder / "checkpoint.json"), named.receipt)
+        check_receipt(
+            Epochs.from_checkpoint(network.genesis, cluster.folder / "checkpoint.json"), named.receipt
+        )
     with Client(Network.load(cluster.folder)) as client:
         reruns = (
             client.submit(pay(client, network, Transfer(0, 1, 5), "invoice")),

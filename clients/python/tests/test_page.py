@@ -85,7 +85,9 @@ def test_the_service_pays_once_its_wrong_key_is_mended(cluster: Cluster) -> None
 def test_the_service_pays_once_its_fast_clock_is_right_again(cluster: Cluster) -> None:
     folder = cluster.folder
     (folder / "invoices.csv").write_text("invoice-17,2,1050\n")
-    early = dated(cluster.network, cluster.network.genesis.test_account_key(0), Transfer(0, 2, 1050), 3600, "invoice-17")
+    early = dated(
+        cluster.network, cluster.network.genesis.test_account_key(0), Transfer(0, 2, 1050), 3600, "invoice-17"
+    )
     with closing(sqlite3.connect(folder / "payments.db")) as db, db:
         db.execute("CREATE TABLE payments (name PRIMARY KEY, payee, amount, signed, outcome, receipt)")
         db.execute("INSERT INTO payments VALUES ('invoice-17', 2, 1050, ?, NULL, NULL)", [early.encode()])

@@ -10,14 +10,31 @@ from pathlib import Path
 import pytest
 from networks import OPENING_BALANCE, Cluster, command, in_seconds
 
-from switchyard import After, AlreadyFinal, AsyncClient, Client, Confirmation, Network, Refused, Submission, Terms, Transfer, Unanswered, Unfinished, verifier
+from switchyard import (
+    After,
+    AlreadyFinal,
+    AsyncClient,
+    Client,
+    Confirmation,
+    Network,
+    Refused,
+    Submission,
+    Terms,
+    Transfer,
+    Unanswered,
+    Unfinished,
+    verifier,
+)
 
 
 def test_an_invoice_is_paid_once_and_says_when_it_is_a_repeat(network: Network, client: Client) -> None:
     key, line = network.genesis.test_account_key(0), Transfer(0, 1, 5)
     assert client.payment(line, "rent") is None
     first, second = client.pay(key, line, "rent"), client.pay(key, [line], "rent")
-    assert [(bool(paid), paid.outcome, paid.repeat) for paid in (first, second)] == [(True, "settled", False), (True, "settled", True)]
+    assert [(bool(paid), paid.outcome, paid.repeat) for paid in (first, second)] == [
+        (True, "settled", False),
+        (True, "settled", True),
+    ]
     assert first.confirmation == second.confirmation == client.receipt(0, first.results[0].id)
     assert client.payment(line, "rent") == replace(second, confirmation=None)
     with pytest.raises(Refused, match="conflict"):
@@ -56,7 +73,9 @@ def test_a_long_list_that_two_senders_pay_at_once_is_paid_once(cluster: Cluster)
 
 
 @pytest.mark.parametrize("sizes", list(permutations([1, 2, 4], 2)))
-def test_senders_that_cut_a_list_differently_pay_no_line_twice(network: Network, client: Client, sizes: tuple[int, int]) -> None:
+def test_senders_that_cut_a_list_differently_pay_no_line_twice(
+    network: Network, client: Client, sizes: tuple[int, int]
+) -> None:
     """The first sender stops after one cut, and the second sends all of its own. The lines are alike."""
     key, lines, name = network.genesis.test_account_key(6), [Transfer(6, 7, 1)] * 4, f"cuts of {sizes}"
     before = client.account(7).balance
@@ -82,7 +101,9 @@ def test_what_has_signed_its_order_keeps_it_whatever_the_order_of_the_calls(netw
     assert places == sorted(places, reverse=True)
 
 
-def test_a_job_past_its_deadline_is_unpaid_and_can_be_paid_under_another(network: Network, client: Client) -> None:
+def test_a_job_past_its_deadline_is_unpaid_and_can_be_paid_under_another(
+    network: Network, client: Client
+) -> None:
     key, lines, late = network.genesis.test_account_key(10), [Transfer(10, 11, 1)] * 2, Terms(in_seconds(-10))
     assert client.submit(client.sign(key, lines, "begun", cut=range(1)))
     with pytest.raises(Refused, match="expired"):

@@ -122,7 +122,12 @@ def test_closed_clients_and_closed_event_loops_keep_no_descriptors(network: Netw
 
 def test_closing_a_client_ends_its_calls_as_unanswered(silent: Path) -> None:
     async def scenario(client: AsyncClient) -> None:
-        calls = asyncio.gather(client.account(0), client.receipt(0, "rent"), anext(client.credits(1, account=0)), return_exceptions=True)
+        calls = asyncio.gather(
+            client.account(0),
+            client.receipt(0, "rent"),
+            anext(client.credits(1, account=0)),
+            return_exceptions=True,
+        )
         await asyncio.sleep(0.1)
         await client.close()
         assert [(type(error), "closed" in str(error)) for error in await calls] == [(Unanswered, True)] * 3
@@ -130,7 +135,14 @@ def test_closing_a_client_ends_its_calls_as_unanswered(silent: Path) -> None:
     asyncio.run(scenario(AsyncClient(Network.load(silent))))
 
 
-@pytest.mark.parametrize("call", ["client.account(0)", "next(client.credits(1, account=0))", "asyncio.run(AsyncClient(network, 0, 600).account(0))"])
+@pytest.mark.parametrize(
+    "call",
+    [
+        "client.account(0)",
+        "next(client.credits(1, account=0))",
+        "asyncio.run(AsyncClient(network, 0, 600).account(0))",
+    ],
+)
 def test_other_threads_run_during_a_call_and_control_c_ends_it(silent: Path, call: str) -> None:
     text = f"""
         import signal

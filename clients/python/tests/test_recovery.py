@@ -3,7 +3,6 @@
 import shutil
 import time
 from collections.abc import Iterator
-from types import SimpleNamespace
 
 import pytest
 from networks import VALIDATORS, Cluster, pay

@@ -7,7 +7,19 @@ import pytest
 from vectors import Case, each
 
 import switchyard
-from switchyard import After, Content, Deal, Genesis, Line, Name, ProofError, SecretKey, Submission, Terms, check_receipt
+from switchyard import (
+    After,
+    Content,
+    Deal,
+    Genesis,
+    Line,
+    Name,
+    ProofError,
+    SecretKey,
+    Submission,
+    Terms,
+    check_receipt,
+)
 
 
 def line_of(published: Case) -> Line:
@@ -37,7 +49,9 @@ def test_lines_are_signed_byte_for_byte_and_read_back(case: Case) -> None:
         bytes.fromhex(terms["generation"]),
         Terms(terms["not_after"], after and After(UUID(after["id"]), after["account"]), terms["fence"]),
     )
-    signed = Submission.sign(Genesis(case["genesis"]).network_id, SecretKey(bytes.fromhex(case["seed"])), content)
+    signed = Submission.sign(
+        Genesis(case["genesis"]).network_id, SecretKey(bytes.fromhex(case["seed"])), content
+    )
     assert signed.encode().hex() == case["submission"]
     assert Submission.decode(memoryview(signed.encode())).content == content
 

@@ -6,7 +6,16 @@ from itertools import product
 import pytest
 from vectors import FOLDERS, Case, each, vectors
 
-from switchyard.verifier import Account, Epochs, Genesis, NewerFormat, ProofError, check_account, check_line_receipt, check_receipt
+from switchyard.verifier import (
+    Account,
+    Epochs,
+    Genesis,
+    NewerFormat,
+    ProofError,
+    check_account,
+    check_line_receipt,
+    check_receipt,
+)
 from switchyard.verifier.blake3_tree import chaining_value, hash_from_left_edge
 from switchyard.verifier.chain import Finality, Handoff, Header
 from switchyard.verifier.crypto import Purpose, digest, hash_key, signed_bytes, verifies
@@ -14,7 +23,9 @@ from switchyard.verifier.encoding import decode
 from switchyard.verifier.submission import Line, Submission
 
 
-@pytest.mark.parametrize(("folder", "kind"), [*product(FOLDERS, ["test", "founded"]), ("", "short"), ("2/", "short")])
+@pytest.mark.parametrize(
+    ("folder", "kind"), [*product(FOLDERS, ["test", "founded"]), ("", "short"), ("2/", "short")]
+)
 def test_a_genesis_gives_its_ids(folder: str, kind: str) -> None:
     case = vectors(folder + "genesis")[kind]
     genesis = Genesis(case["genesis"])
@@ -47,9 +58,13 @@ def assert_is(line: Line, published: Case) -> None:
 
     detail = dict(published.get("detail", {"operation": "pay", "arguments": {}}))
     detail |= {name: value for name, value in detail.pop("arguments").items() if name != "id"}
-    assert [line.payer, line.payee, line.amount, line.reference] == [published[field] for field in ("from", "to", "amount", "reference")]
+    assert [line.payer, line.payee, line.amount, line.reference] == [
+        published[field] for field in ("from", "to", "amount", "reference")
+    ]
     assert line.operation == detail.pop("operation")
-    assert {name: plain(value) for name, value in line.details.items()} == {name: value for name, value in detail.items() if value}
+    assert {name: plain(value) for name, value in line.details.items()} == {
+        name: value for name, value in detail.items() if value
+    }
 
 
 def read_signed(case: Case) -> Submission:
@@ -112,7 +127,9 @@ def test_a_line_receipt_proves_its_line_or_is_refused(case: Case) -> None:
             check_line_receipt(genesis, receipt)
         return
     proved = check_line_receipt(genesis, receipt)
-    assert [proved.header.height, proved.index, proved.outcome] == [proves[field] for field in ("height", "index", "outcome")]
+    assert [proved.header.height, proved.index, proved.outcome] == [
+        proves[field] for field in ("height", "index", "outcome")
+    ]
     assert_is(proved.line, proves["line"])
 
 

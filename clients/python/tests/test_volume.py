@@ -3,17 +3,13 @@
 import asyncio
 import os
 import signal
-import subprocess
-import sys
 from collections.abc import AsyncIterator, Callable
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import replace
 from functools import partial
-from pathlib import Path
 
 import pytest
-from networks import OPENING_BALANCE, Cluster, pay
+from networks import Cluster, pay
 
 from switchyard import AsyncClient, Client, Network, Transfer, check_receipt
 from switchyard.verifier.chain import Finality, Handoff

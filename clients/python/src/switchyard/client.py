@@ -67,6 +67,7 @@ class Client(_Signer):
     block_hash = blocking(Engine.block_hash)
     credits = blocking_feed(Engine.credits)
 
+
 class AsyncClient(_Signer):
     """Any number of its calls may run at once, in any event loops."""
 

@@ -221,7 +221,8 @@ where
 
     /// Rules 1 and 6.
     fn start(&mut self, plan: &Plan) {
-        let preferred = self.client.only.or(plan.prefer).or(self.client.first).unwrap_or(self.client.shared.home);
+        let preferred =
+            self.client.only.or(plan.prefer).or(self.client.first).unwrap_or(self.client.shared.home);
         let first = if self.health.is_suspected(preferred) { self.pick() } else { None }.unwrap_or(preferred);
         let now = Instant::now();
         self.launch(first, now);

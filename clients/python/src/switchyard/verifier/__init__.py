@@ -10,5 +10,16 @@ from .genesis import Account, Genesis
 from .receipt import ProvedLine, ProvedSubmission, check_line_receipt, check_receipt, check_receipt_file
 from .state import check_account
 
-__all__ = ["Account", "Epochs", "Genesis", "NewerFormat", "ProofError", "ProvedLine", "ProvedSubmission", "check_account",
-    "check_line_receipt", "check_receipt", "check_receipt_file"]
+__all__ = [
+    "Account",
+    "Epochs",
+    "Genesis",
+    "NewerFormat",
+    "ProofError",
+    "ProvedLine",
+    "ProvedSubmission",
+    "check_account",
+    "check_line_receipt",
+    "check_receipt",
+    "check_receipt_file",
+]

@@ -114,7 +114,9 @@ class Header:
         protocol = reader.string() if has_protocol else None
         generation, extensions = (reader.digest(), read_extensions(reader)) if has_generation else (None, {})
         rest = protocol, generation, extensions, reader.optional(Epoch.read)
-        return cls(height, parent, epoch, time_us, entries, *roots, *rest, digest("header", reader.since(start)))
+        return cls(
+            height, parent, epoch, time_us, entries, *roots, *rest, digest("header", reader.since(start))
+        )
 
     @classmethod
     def of_genesis(cls, genesis: Genesis) -> Self:
@@ -123,7 +125,9 @@ class Header:
         if genesis.version > 1:
             keys = genesis.validator_keys, genesis.operator_keys
             era = uint(1, 8) + Era.beginning(genesis.network_id, 1, genesis.model, *keys).id
-            first_epoch = uint(0, 8) + uint(genesis.version, 1) + first_epoch + listed(genesis.operator_keys) + era
+            first_epoch = (
+                uint(0, 8) + uint(genesis.version, 1) + first_epoch + listed(genesis.operator_keys) + era
+            )
         if genesis.version > 2:
             first_epoch += genesis.network_id + listed([])
         head = uint(0, 8) + genesis.network_id + uint(0, 8) + uint(genesis.time_us, 8)

@@ -2,11 +2,8 @@
 
 from enum import IntEnum
 from functools import cache, lru_cache
-from pathlib import Path
-from typing import Self
 
 from blake3 import blake3
-from nacl.bindings import crypto_sign, crypto_sign_seed_keypair
 from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
 

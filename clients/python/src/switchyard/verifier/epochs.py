@@ -2,13 +2,12 @@
 
 import json
 from bisect import bisect_right
-from copy import copy
 from dataclasses import replace
 from itertools import pairwise
 from pathlib import Path
 from typing import Self
 
-from .chain import Certificate, Decision, Epoch, Finality, Handoff, Header
+from .chain import Certificate, Epoch, Finality, Handoff, Header
 from .crypto import Purpose, digest, signed_bytes, verifies
 from .encoding import NewerFormat, ProofError, decode, require, uint
 from .genesis import Genesis, Model, liars_max

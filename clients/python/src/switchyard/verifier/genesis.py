@@ -1,15 +1,13 @@
 """The one file from which every proof starts."""
 
 import json
-from bisect import bisect_right
 from dataclasses import dataclass
 from enum import IntEnum
-from itertools import accumulate
 from pathlib import Path
 from typing import Any, Self
 
 from .blake3_tree import CHUNK_BYTES, hash_from_left_edge
-from .crypto import SecretKey, digest, hash_key
+from .crypto import digest, hash_key
 from .encoding import NewerFormat, Reader, listed, optional, string, uint
 
 VERSIONS = (1, 2, 3)
