@@ -8,7 +8,9 @@ use crate::ledger::VALIDATORS;
 #[tokio::test]
 async fn one_validator_at_every_address_is_one_witness() {
     let net = Fakes::start(&[]);
-    net.client.submit(&net.payment(5, None), None).await.unwrap();
+    for _ in 0..2 {
+        net.client.submit(&net.payment(5, None), None).await.unwrap();
+    }
     let mut network = net.client.network().clone();
     network.validators = vec![network.validators[0].clone(); VALIDATORS];
     let client =

@@ -3,6 +3,7 @@
 mod batches;
 mod certificates;
 mod decoders;
+mod freshness;
 mod generations;
 mod line_receipts;
 mod merkle;

@@ -9,8 +9,10 @@ mod heartbeats;
 mod host;
 mod messages;
 mod own;
+mod own_actions;
 mod proposing;
 mod readmission;
+mod reads;
 mod relaying;
 mod restart;
 mod serving;
@@ -18,7 +20,6 @@ mod standing;
 #[cfg(test)]
 mod standing_tests;
 mod status;
-mod upgrade;
 mod upkeep;
 mod votes;
 mod watch;
@@ -39,6 +40,7 @@ use crate::routing::Router;
 use crate::stagger::Stagger;
 use crate::sync::fetcher::Fetcher;
 use crate::sync::lineage::Lineages;
+use crate::sync::probers::Probers;
 use crate::sync::reads::Reads;
 use crate::sync::recovery::Recovery;
 use crate::sync::server::Server;
@@ -93,7 +95,7 @@ impl EpochState {
 struct Timers {
     tick: Time,
     heartbeat: Time,
-    upgrade: Time,
+    nudge: Time,
     sweep: Time,
     proposal: Time,
     vote_repeat: Time,
@@ -118,6 +120,7 @@ pub struct Core {
     fetcher: Fetcher,
     server: Server,
     reads: Reads,
+    probers: Probers,
     recovery: Recovery,
     lineages: Lineages,
     own_batches: own::OwnBatches,

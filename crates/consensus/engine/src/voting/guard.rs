@@ -78,6 +78,11 @@ impl Guard {
         SignedMark { mark, signature: self.key.sign(&self.mark_context(), &encode(&mark)) }
     }
 
+    /// An attestation says how things are now, and promises nothing, so it needs no record.
+    pub fn attest(&self, root: Digest, generation: Generation, sealed: Option<Height>) -> Attestation {
+        Attestation::sign(&self.network, &self.key, root, generation, sealed)
+    }
+
     /// A parcel binds its author to nothing, so it needs no record.
     pub fn cut_parcel(&self, label: Label, contents: Vec<u8>) -> Vec<bytes::Bytes> {
         Piece::cut(&self.network, &self.key, label, contents)
@@ -99,10 +104,14 @@ impl Guard {
         self.sign_action(id, terms, Action::Upgrade { validator: self.me, version: FormatVersion::NEWEST })
     }
 
+    pub fn sign_import(&self, id: SubmissionId, terms: Terms, step: ImportStep) -> Verified<Batch> {
+        self.sign_action(id, terms, Action::Import { member: self.me, step })
+    }
+
     fn sign_action(&self, id: SubmissionId, terms: Terms, action: Action) -> Verified<Batch> {
         let submission =
             Submission::sign(&self.network, &self.key, Content { id, terms, name: None, action });
-        let batch = Batch::of(&[submission]).expect("a validator's action is small");
+        let batch = Batch::of(&[submission]).expect("a validator's action fits a batch");
         batch.check(&self.network).expect("it was signed just now")
     }
 }

@@ -128,7 +128,7 @@ impl Cluster {
             }
             Output::Committed(commit) => self.committed(machine, &commit),
             Output::Dropped { batch, reason, sent } => self.dropped(machine, batch, reason, sent),
-            Output::ReadSettled { token, height } => self.settle_reads(machine, token, height),
+            Output::ReadSettled { token, verdict } => self.settle_reads(machine, token, verdict),
             Output::WantSnapshot { peers } => {
                 self.start_job(machine, Job::Download(DownloadInput::Wanted { peers }))
             }
@@ -222,6 +222,9 @@ impl Cluster {
     fn follow_up_download(&mut self, machine: MachineId) {
         for (peer, frame) in self.process(machine).chores.take_frames() {
             self.send(machine, Recipient::One(peer), Lane::Votes, frame);
+        }
+        if let Some(step) = self.process(machine).chores.take_import_step() {
+            self.give(machine, Input::Import(step));
         }
         if self.process(machine).chores.take_progress() {
             self.give(machine, Input::Downloading);

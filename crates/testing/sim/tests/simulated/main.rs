@@ -20,6 +20,7 @@ mod fixture;
 mod floods;
 mod forgeries;
 mod forks;
+mod freshness;
 mod fuzz;
 mod growth;
 mod hard_times;
