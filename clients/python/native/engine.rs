@@ -45,10 +45,10 @@ impl Engine {
             Some(validator) => client.starting_at(validator),
             None => Ok(client),
         });
-        Ok(Arc::clone(session.insert(OfRuntime::new(Session::new(client.map_err(invalid)?)))))
+        Ok(Arc::clone(session.insert(OfRuntime::new(Session::new(client.map_err(invalid)?, self.timeout)))))
     }
 
-    fn call<F>(&self, work: impl FnOnce(Arc<Session>) -> F + Send + 'static) -> PyResult<Call>
+    fn call<F>(&self, work: impl FnOnce(Arc<Session>) -> F + Clone + Send + 'static) -> PyResult<Call>
     where
         F: Future<Output = Result<Answer, Error>> + Send,
     {
@@ -182,7 +182,14 @@ impl Engine {
     ) -> PyResult<Call> {
         let signings = each(signings, |one| Ok(one.cast::<PySubmission>()?.get().signed.clone()))?;
         let (key, terms, action) = (key.key.clone(), submission::terms(terms)?, action(lines)?);
-        Ok(Unnamed { key, terms, action, signings, keep }.call(self.session()?))
+        Ok(Unnamed { key, terms, action, signings, keep: Arc::new(keep) }.call(self.session()?))
+    }
+
+    /// Raises the fence of the key that owns `account`, and returns the new number. Nothing that has signed a lower one can
+    /// be included afterwards.
+    fn raise_fence(&self, key: &PyKey, account: &Object) -> PyResult<Call> {
+        let (key, account) = (key.key.clone(), arguments::account(account)?);
+        self.call(move |session| async move { Ok(plain(session.client.raise_fence(&key, account).await?.0)) })
     }
 
     /// Finds an earlier submission. Under a name, it is the one that holds this `line` of the payer's, counted from 0.

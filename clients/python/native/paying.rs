@@ -33,6 +33,7 @@ pub fn keys(value: &Object) -> PyResult<Vec<SecretKey>> {
 }
 
 pub async fn signer(client: &Client, mut keys: Vec<SecretKey>, job: &Job) -> Result<Arc<dyn Keys>, Error> {
+    job.check()?;
     Ok(match job.actors().next() {
         Some(Scope::Member(_)) if keys.len() == 1 => Arc::new(keys.remove(0)),
         _ => Arc::new(client.key_ring(keys, Vec::from_iter(job.actors())).await?),
@@ -66,7 +67,7 @@ fn results_object(py: Python, results: Vec<Option<Placed>>) -> PyResult<Object> 
 }
 
 pub fn payment(session: &Session, job: &Job, payment: Payment) -> Answer {
-    let (outcome, repeat) = (payment.outcome().name(), payment.is_repeat());
+    let (outcome, repeat) = (values::outcome_name(payment.outcome()), payment.is_repeat());
     let results = with_holds(&session.client, job, payment.results.into_iter().map(Some));
     let confirmation = payment.receipt.map(|receipt| session.confirmation(receipt, repeat));
     answer(move |py| class!(py, Payment).call1((outcome, repeat, results_object(py, results)?, confirmation)))
@@ -142,12 +143,13 @@ pub async fn receipt(session: Arc<Session>, scope: Scope, lookup: Lookup) -> Res
 }
 
 /// A call of `pay_unnamed`. It stops at each new signing, so that `keep` runs on its caller's thread, and then begins again.
+#[derive(Clone)]
 pub struct Unnamed {
     pub key: SecretKey,
     pub terms: Terms,
     pub action: Action,
     pub signings: Vec<Submission>,
-    pub keep: Py<PyAny>,
+    pub keep: Arc<Py<PyAny>>,
 }
 
 impl Unnamed {

@@ -135,7 +135,7 @@ pub fn named(label: &Object, action: Action, cut: Option<&Object>) -> PyResult<(
     let lines = lines.filter(|lines| !lines.is_empty() && lines.end <= action.weight()).ok_or_else(|| {
         unfit(cut, "a range of the job's lines. A name has no numbered parts, and `pay_list` pays a job of any length")
     })?;
-    Ok(Job::of(text(label)?, action).cut(lines))
+    Job::of(text(label)?, action).cut(lines).map_err(invalid)
 }
 
 #[pyfunction]

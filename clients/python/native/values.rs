@@ -37,8 +37,13 @@ pub fn tuple<'py>(
     PyTuple::new(py, items.into_iter().collect::<PyResult<Vec<_>>>()?).map(Bound::into_any)
 }
 
+/// Commands call an opening `settled`, and Python calls it `opened`.
+pub fn outcome_name(outcome: Outcome) -> &'static str {
+    if matches!(outcome, Outcome::Opened(_)) { "opened" } else { outcome.name() }
+}
+
 pub fn outcomes<'py>(py: Python<'py>, outcomes: &[Outcome]) -> PyResult<Bound<'py, PyTuple>> {
-    PyTuple::new(py, outcomes.iter().map(|outcome| outcome.name()))
+    PyTuple::new(py, outcomes.iter().copied().map(outcome_name))
 }
 
 pub fn account(py: Python, account: Account) -> PyResult<Object> {
@@ -51,6 +56,7 @@ pub fn line_result(py: Python, result: LineResult, hold: Option<HoldId>) -> PyRe
     let LineResult { outcome, height, time, index, id, repeat, .. } = result;
     let opened = if let Outcome::Opened(account) = outcome { Some(account.0) } else { None };
     let (id, hold) = (uuid(py, id.0)?, hold.map(|hold| hold.0));
-    let fields = (outcome.name(), outcome.is_success(), repeat, height.0, index, time.0, id, hold, opened);
+    let fields =
+        (outcome_name(outcome), outcome.is_success(), repeat, height.0, index, time.0, id, hold, opened);
     class!(py, LineResult).call1(fields)
 }

@@ -15,7 +15,19 @@ from uuid import UUID
 
 import pytest
 
-from switchyard import AsyncClient, Client, Content, Name, Network, SecretKey, Submission, Transfer, new_id
+from switchyard import (
+    AsyncClient,
+    Client,
+    Confirmation,
+    Content,
+    Name,
+    Network,
+    Refused,
+    SecretKey,
+    Submission,
+    Transfer,
+    new_id,
+)
 
 VALIDATORS = 4
 OPENING_BALANCE = 1_000
@@ -42,6 +54,16 @@ def pay(
     client: Client | AsyncClient, network: Network, transfer: Transfer, name: str | None = None
 ) -> Submission:
     return client.sign(network.genesis.test_account_key(transfer.payer), [transfer], name)
+
+
+def pay_across_a_recovery(client: Client, network: Network, transfer: Transfer) -> Confirmation:
+    """What a client signs before it has heard of a recovery expires, so it signs twice at most."""
+    try:
+        return client.submit(pay(client, network, transfer))
+    except Refused as refusal:
+        if refusal.cause != "expired":
+            raise
+    return client.submit(pay(client, network, transfer))
 
 
 def dated(

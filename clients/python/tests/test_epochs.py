@@ -51,7 +51,7 @@ def test_a_receipt_that_leaves_out_a_new_key_proves_nothing(load: Load) -> None:
         check_receipt(*load("pbft", "without the handoff of a new key"))
 
 
-def test_a_checkpoint_drops_the_pilot_and_completes_later_receipts(tmp_path: Path) -> None:
+def test_a_checkpoint_drops_the_pilot_and_completes_later_receipts(load: Load, tmp_path: Path) -> None:
     genesis, handoff = load("raft", "handoff")
     fields = {"network": genesis.network_id.hex(), "handoffs": [handoff.hex()]}
     (tmp_path / "file").write_text(json.dumps({"format": "switchyard checkpoint", "version": 1, **fields}))

@@ -7,7 +7,7 @@ from itertools import repeat
 
 import grpc
 import pytest
-from fronts import Hooks, Messages, fronted, refusing
+from fronts import BEHIND, BUSY, Hooks, Messages, fronted, refusing
 from networks import pay
 
 from switchyard import AsyncClient, Client, Network, Transfer, Unanswered

@@ -7,7 +7,17 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
-from networks import OPENING_BALANCE, VALIDATORS, Cluster, command, dated, free_ports, pay, unsigned
+from networks import (
+    OPENING_BALANCE,
+    VALIDATORS,
+    Cluster,
+    command,
+    dated,
+    free_ports,
+    pay,
+    pay_across_a_recovery,
+    unsigned,
+)
 
 from switchyard import (
     AlreadyFinal,
@@ -200,7 +210,7 @@ def test_receipts_check_across_a_new_operator_key_and_a_recovery(cluster: Cluste
         cluster.wipe(range(3))
         cluster.await_epoch(2)
         cluster.carry("recover", "--accept-loss")
-        after = client.submit(pay(client, network, Transfer(0, 1, 6)))
+        after = pay_across_a_recovery(client, network, Transfer(0, 1, 6))
     assert [check_receipt(network.genesis, paid.receipt) for paid in (before, after)] == [before, after]
     motion = check_receipt_file(network.genesis, cluster.folder / "motion.json")
     for paid in (before, motion, after):

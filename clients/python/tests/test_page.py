@@ -11,7 +11,7 @@ from pathlib import Path
 
 from networks import OPENING_BALANCE, Cluster, dated
 
-from switchyard import Client, check_receipt
+from switchyard import Client, Transfer, check_receipt
 
 HERE = Path(__file__).parent
 FIRST, *FURTHER = re.findall(r"```python\n(.*?)```", (HERE.parent / "README.md").read_text(), re.DOTALL)

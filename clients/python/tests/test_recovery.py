@@ -5,7 +5,7 @@ import time
 from collections.abc import Iterator
 
 import pytest
-from networks import VALIDATORS, Cluster, pay
+from networks import VALIDATORS, Cluster, pay, pay_across_a_recovery
 
 from switchyard import Client, Credit, GivenUp, Network, Refused, Submission, Transfer, Unanswered
 
@@ -47,7 +47,7 @@ def test_credits_stop_at_a_recovery_and_go_on_from_what_it_kept(
         cluster.start(ALL)
         cluster.await_epoch(1)
         cluster.carry("recover", "--accept-loss")
-        credit(201)
+        assert pay_across_a_recovery(client, network, Transfer(0, 7, 201))
         assert reader.account(7).balance == 10**9 + 202
 
         def stop_of(feed: Iterator[Credit]) -> tuple[int, bytes]:
@@ -171,5 +171,5 @@ def test_a_running_client_follows_the_members_back_to_replaced_keys(cluster: Clu
         for member in range(3):
             (folder / f"{member}.old").rename(folder / f"validator-{member}/validator.key")
         recover_from(cluster, "old", epoch=1)
-        assert client.submit(pay(client, network, Transfer(0, 7, 1))).outcomes == ("settled",)
+        assert pay_across_a_recovery(client, network, Transfer(0, 7, 1)).outcomes == ("settled",)
         assert client.account(7).balance == 10**9 + 1

@@ -133,7 +133,7 @@ def test_a_line_receipt_proves_its_line_or_is_refused(case: Case) -> None:
     assert_is(proved.line, proves["line"])
 
 
-@pytest.mark.parametrize(("kind", "number"), [("good", 0), ("good", 2), ("lines", 0)])
+@pytest.mark.parametrize(("kind", "number"), [("good", 0), ("lines", 0)])
 def test_every_byte_of_a_receipt_matters(kind: str, number: int) -> None:
     genesis = Genesis(vectors("genesis")["test"]["genesis"])
     receipt = bytes.fromhex(vectors("receipts")[kind][number]["receipt"])

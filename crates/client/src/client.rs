@@ -137,7 +137,14 @@ impl Client {
             network,
         };
         let Options { only, timeout } = options;
-        let client = Self { shared: Arc::new(shared), only, first: None, timeout, overtime_for_one: TRANSFER_MAX, is_bulk: false };
+        let client = Self {
+            shared: Arc::new(shared),
+            only,
+            first: None,
+            timeout,
+            overtime_for_one: TRANSFER_MAX,
+            is_bulk: false,
+        };
         only.map(|validator| client.checked_link(validator)).transpose()?;
         Ok(client)
     }

@@ -14,7 +14,12 @@ use crate::Confirmation;
 use crate::link::Link;
 use crate::setback::{Setback, decode};
 
-/// Runs until the stream breaks, falls silent or brings a false certificate.
+/// An honest validator's pulses lie five times further apart.
+const IDLE_MESSAGE_GAP_MIN: Duration = Duration::from_millis(5);
+/// The pulses of a long pause may arrive together.
+const IDLE_BURST_MAX: Duration = Duration::from_secs(10);
+
+/// Runs until the stream breaks, falls silent, floods or brings a false certificate.
 pub(crate) async fn run(
     link: &Link,
     requests: impl Stream<Item = Submissions> + Send + 'static,
@@ -26,7 +31,7 @@ pub(crate) async fn run(
     let mut replies = link.api.clone().submit_stream(request).await?.into_inner();
     // The shortest wait for a first sign of life. There is none until the validator has shown that it sends pulses.
     let mut round_trip: Option<Duration> = None;
-    let (mut newest_first, mut answered) = (VecDeque::new(), 0);
+    let (mut newest_first, mut answered, mut idle_until) = (VecDeque::new(), 0, opened_at);
     while let Some(reply) = next(link, &mut replies, round_trip).await? {
         round_trip = round_trip.or(reply.pulse.then(|| opened_at.elapsed()));
         if let (Some(shortest), Some(since)) = (&mut round_trip, link.debt_since()) {
@@ -35,6 +40,12 @@ pub(crate) async fn run(
         answered += reply.answers.len() as u64;
         if answered > link.sent() || reply.finalities.len() > reply.answers.len() {
             return Err(Setback::lie("it answers what was not sent"));
+        }
+        if reply.answers.is_empty() {
+            idle_until = idle_until.max(Instant::now()) + IDLE_MESSAGE_GAP_MIN;
+            if idle_until > Instant::now() + IDLE_BURST_MAX {
+                return Err(Setback::lie("it floods its stream"));
+            }
         }
         for finality in &reply.finalities {
             newest_first.push_front(link.chain.prove_for_receipts(decode(finality)?, &link.api).await?);

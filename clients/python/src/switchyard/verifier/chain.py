@@ -113,10 +113,8 @@ class Header:
         _epoch_ending, has_protocol, has_generation = reader.flags(3)
         protocol = reader.string() if has_protocol else None
         generation, extensions = (reader.digest(), read_extensions(reader)) if has_generation else (None, {})
-        rest = protocol, generation, extensions, reader.optional(Epoch.read)
-        return cls(
-            height, parent, epoch, time_us, entries, *roots, *rest, digest("header", reader.since(start))
-        )
+        rest = *roots, protocol, generation, extensions, reader.optional(Epoch.read)
+        return cls(height, parent, epoch, time_us, entries, *rest, digest("header", reader.since(start)))
 
     @classmethod
     def of_genesis(cls, genesis: Genesis) -> Self:

@@ -37,9 +37,15 @@ class Account:
     key: bytes
     balance: int
     frozen: bool = False
+    currency: int = 0
+    held: int = 0
+    fence: int = 0
 
     def encode(self) -> bytes:
-        return uint(self.member, 2) + self.key + uint(self.balance, 8) + uint(self.frozen, 1)
+        """Its bytes in a genesis."""
+        return (
+            uint(self.member, 2) + self.key + uint(self.balance, 8) + uint(2 * self.currency + self.frozen, 1)
+        )
 
 
 class Genesis:
@@ -60,7 +66,9 @@ class Genesis:
         if self.is_short:
             self.network_id = self._read_omitted(fields)
         else:
-            self._accounts = [Account(**{**a, "key": bytes.fromhex(a["key"])}) for a in fields["accounts"]]
+            self._accounts = [
+                Account(**{**a, "key": bytes.fromhex(a["key"])}) for a in fields.get("accounts", [])
+            ]
             self.network_id = digest("genesis", self._head + self._encode_accounts())
 
     @classmethod
@@ -83,11 +91,26 @@ class Genesis:
             for member in fields["members"]
         ]
         head = uint(self.version, 4) + string(fields["name"]) + uint(self.time_us, 8)
-        return head + string(self.protocol) + uint(self.model, 1) + listed(members)
+        head += string(self.protocol) + uint(self.model, 1) + listed(members)
+        currencies = [
+            string(currency["code"]) + uint(currency["exponent"], 1) + _optional_u32(currency.get("issuer"))
+            for currency in fields.get("currencies", [])
+        ]
+        return head + self._since_version_3(listed(currencies))
+
+    def _since_version_3(self, encoded: bytes) -> bytes:
+        if self.version < 3 and any(encoded):
+            raise ValueError("the genesis has a field that the id of its version does not cover")
+        return encoded if self.version >= 3 else b""
 
     def _encode_accounts(self) -> bytes:
         test = None
         if self._test is not None:
             sizes = {"seed": 8, "accounts": 4, "opening_balance": 8}
             test = b"".join(uint(self._test[field], size) for field, size in sizes.items())
+            test += self._since_version_3(_optional_u32(self._test.get("account_keys")))
         return listed([account.encode() for account in self._accounts]) + optional(test)
+
+
+def _optional_u32(number: int | None) -> bytes:
+    return optional(None if number is None else uint(number, 4))

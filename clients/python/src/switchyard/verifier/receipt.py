@@ -61,7 +61,7 @@ class _Outcome(NamedTuple):
 
 
 def check_receipt(known: Genesis | Epochs, receipt: bytes) -> ProvedSubmission:
-    """Raises `ProofError` unless the receipt follows from the genesis, or from `Epochs`, which learn from it."""
+    """Raises `ProofError` unless the receipt follows from what is `known`. `Epochs` learn its handoffs."""
 
     def read(reader: Reader) -> ProvedSubmission:
         block, position = _final_block(known, reader), reader.uint(4)
@@ -81,7 +81,7 @@ def check_line_receipt(known: Genesis | Epochs, receipt: bytes) -> ProvedLine:
         block, position, path = _final_block(known, reader), reader.uint(4), reader.listed(Reader.digest)
         start, id, _submission = reader.position, UUID(bytes=reader.take(16)), reader.digest()
         index, lines, lines_root = reader.uint(4), reader.uint(4), reader.digest()
-        _require_in(block[0], id, digest("list entry", reader.since(start)), position, path)
+        _require_in(block[0], id, _padded_digest("list entry", reader.since(start)), position, path)
         number, line_path, salt = reader.uint(4), reader.listed(Reader.digest), reader.take(SALT_BYTES)
         line, outcome = Line.read(reader), _Outcome.read(reader)
         root = _climb(_line_leaf(salt, line, outcome), number, lines, line_path)
@@ -129,9 +129,12 @@ def _climb(node: bytes, position: int, width: int, path: Sequence[bytes]) -> byt
     return node
 
 
+def _padded_digest(label: str, data: bytes) -> bytes:
+    return digest(label, data + bytes(-len(data) % BLOCK_BYTES))
+
+
 def _line_leaf(salt: bytes, line: Line, outcome: _Outcome) -> bytes:
-    data = salt + line.encoding + outcome.encoding
-    return digest("line", data + bytes(-len(data) % BLOCK_BYTES))
+    return _padded_digest("line", salt + line.encoding + outcome.encoding)
 
 
 def _list_leaf(submission: Submission, index: int, outcomes: Sequence[_Outcome]) -> bytes | None:
@@ -145,5 +148,7 @@ def _list_leaf(submission: Submission, index: int, outcomes: Sequence[_Outcome])
     while len(level) > 1:
         pairs = (level[place : place + 2] for place in range(0, len(level), 2))
         level = [digest("entry node", b"".join(pair)) if len(pair) == 2 else pair[0] for pair in pairs]
-    head = content.id.bytes + digest("list", submission.encoding) + uint(index, 4) + uint(len(lines), 4)
-    return digest("list entry", head + level[0])
+    start = _padded_digest("list", submission.encoding[: -sum(line.signed_size for line in lines)])
+    return _padded_digest(
+        "list entry", content.id.bytes + start + uint(index, 4) + uint(len(lines), 4) + level[0]
+    )

@@ -21,11 +21,15 @@ class Line:
     details: dict[str, Any]
     """Its flags and its operation's fields, under the names that the formats page gives them."""
     encoding: bytes
+    signed_size: int
+    """A plain transfer takes fewer bytes in its submission than as a line."""
 
     @classmethod
     def read_transfer(cls, reader: Reader) -> Self:
         start = reader.position
-        return cls(*_read_transfer(reader), "pay", {}, reader.since(start) + PLAIN_DETAIL)
+        return cls(
+            *_read_transfer(reader), "pay", {}, reader.since(start) + PLAIN_DETAIL, reader.position - start
+        )
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
@@ -39,7 +43,7 @@ class Line:
         }
         operation = OPERATIONS[reader.variant(len(OPERATIONS))]
         details = {name: value for name, value in flagged.items() if value} | _read_fields(reader, operation)
-        return cls(*transfer, operation, details, reader.since(start))
+        return cls(*transfer, operation, details, reader.since(start), reader.position - start)
 
 
 def _read_transfer(reader: Reader) -> tuple[int, int, int, str]:
@@ -53,7 +57,7 @@ def _read_fields(reader: Reader, operation: str) -> dict[str, Any]:
         case "accept":
             return {"hold": reader.digest(), "held": reader.uint(8)}
         case "reject":
-            return {"hold": reader.digest(), "reason": reader.take(4)}
+            return {"hold": reader.digest(), "reason": reader.take(4).decode("latin-1")}
         case "release":
             return {"hold": reader.digest()}
         case "join" | "cancel":
