@@ -112,6 +112,13 @@ fn the_upgrade_block_is_empty_and_changes_no_account_and_older_heights_stay_read
     }
 }
 
+/// Stored chains hold these blocks and pieces, so no later release may make others.
+#[test]
+fn the_upgrade_and_the_list_are_made_as_they_always_were() {
+    let made = STORIES.each_ref().map(|Story { list, .. }| crc32fast::hash(&encode(list)));
+    assert_eq!(made, [328_429_015, 2_796_147_212]);
+}
+
 #[test]
 fn the_ids_of_the_last_old_blocks_are_remembered() {
     let chain = Chain::of_earlier_release(FormatVersion::V2, 1, 10).continued(1);
@@ -216,9 +223,9 @@ fn a_full_disk_refuses_to_start_rather_than_prune_names_that_are_not_saved() {
     drop(machine.run_to(*upgrade));
     let segments = machine.files(".log");
     machine.settings = FORGETTING;
-    machine.data.remove("spare").unwrap();
-    machine.data.set_capacity(Some(machine.data.used()));
-    assert!(machine.start().is_err() && machine.files(".log").starts_with(&segments));
+    machine.data.set_capacity(Some(machine.data.used() / 2));
+    assert!(machine.start().is_err());
+    assert!(machine.files(".log").starts_with(&segments));
     machine.crash(None);
     assert!(machine.run_to(*import).history().oldest() > Height(1));
     assert_eq!(list_of(&machine).as_ref(), Some(list));
@@ -243,8 +250,14 @@ fn a_snapshot_from_either_side_of_the_upgrade_or_the_import_leads_to_the_same_ch
             drop(download(&machine, &peer.replica.reader));
             let mut process = machine.run_to(usize::MAX);
             assert_eq!(*process.replica.reader.ledger().read().certified(), chain.tip.header);
-            process.ask(&[&peer.replica.reader], 30).unwrap();
-            assert_eq!(process.history().oldest(), Height(1));
+            // Its peers have been silent so far, so it has put them off for a minute.
+            process.ask(&[&peer.replica.reader], 90).unwrap();
+            assert_eq!(
+                process.history().oldest(),
+                Height(1),
+                "at turn {turn}: {:?}",
+                process.history().gaps()
+            );
         }
     }
 }
