@@ -1,20 +1,39 @@
 #!/usr/bin/env bash
 # Checks that the release archive, and `cargo install` from this repository's last commit, each run `demo`
-# outside the checkout and leave nothing behind.
+# outside the checkout and leave nothing behind. Then checks that the Python client works once it is installed from
+# the archive's wheel, from its source distribution, from a path and from a git URL.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-elsewhere=$(mktemp -d)
+checkout=$PWD elsewhere=$(mktemp -d)
+CARGO_TARGET_DIR=$(realpath "${CARGO_TARGET_DIR:-target}")
+export CARGO_TARGET_DIR
 trap 'rm -rf "$elsewhere"' EXIT
 mkdir "$elsewhere"/{archive,tmp}
 # Sharing the build folder saves compiling the dependencies again. The install takes the binary out of it,
 # so the release comes second and puts one back.
-cargo install --locked --git "file://$PWD" --rev "$(git rev-parse HEAD)" --root "$elsewhere/installed" \
-  --target-dir "${CARGO_TARGET_DIR:-target}" switchyard
+cargo install --locked --git "file://$PWD" --rev "$(git rev-parse HEAD)" --root "$elsewhere/installed" switchyard
 tar -xzf "$(scripts/release.sh)" -C "$elsewhere/archive" --strip-components 1
 
 cd "$elsewhere"
 for binary in archive/switchyard installed/bin/switchyard; do
   TMPDIR=$elsewhere/tmp "$binary" demo
   [[ -z $(ls -A tmp) ]] || { echo "$binary left files behind" >&2 && exit 1; }
+done
+
+program='
+import importlib.resources, json, pathlib, sys, switchyard
+vectors = lambda name: json.loads(pathlib.Path(f"archive/vectors/{name}.json").read_bytes())
+genesis = switchyard.Genesis(vectors("genesis")["test"]["genesis"])
+assert switchyard.__file__.startswith(sys.prefix)
+assert importlib.resources.files("switchyard").joinpath("_native.pyi").is_file()
+assert switchyard.check_receipt(genesis, bytes.fromhex(vectors("receipts")["good"][0]["receipt"]))
+'
+python3 -m venv python
+for source in archive/clients/python/*.{whl,tar.gz} "$checkout/clients/python" \
+  "git+file://$checkout@$(git -C "$checkout" rev-parse HEAD)#subdirectory=clients/python"; do
+  python/bin/pip install --quiet --disable-pip-version-check --no-cache-dir "$source"
+  python/bin/python -c "$program"
+  python/bin/pip uninstall --quiet --yes switchyard-client
+  echo "the Python client installs from $source (at $SECONDS s)"
 done

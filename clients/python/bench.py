@@ -2,6 +2,7 @@
 
     python bench.py NET --in-flight 2000              as fast as it can
     python bench.py NET --rate 5000 --freeze PID      at a rate, with that validator's process stopped midway
+    python bench.py NET --reads 10000                 balances of so many accounts, in place of payments
 
 Nothing else may use the network meanwhile. A payment's time runs from when it was due, and includes signing.
 """
@@ -29,7 +30,7 @@ async def measure(options: argparse.Namespace) -> dict[str, float]:
     async with AsyncClient(network, options.validator) as client:
 
         async def balances() -> list[int]:
-            return [account.balance for account in await asyncio.gather(*map(client.account, range(PAYERS)))]
+            return [account.balance for account in await client.accounts(range(max(PAYERS, options.reads)))]
 
         async def pay(due: float) -> None:
             payer, payee, amount = (int(random.random() * limit) for limit in (PAYERS, PAYERS, 1000))
@@ -41,9 +42,17 @@ async def measure(options: argparse.Namespace) -> dict[str, float]:
             gains[payer] -= transfer.amount
             gains[payee] += transfer.amount
 
-        async def keep_paying() -> None:
+        async def read(due: float) -> None:
+            number = int(random.random() * options.reads)
+            if (await client.account(number)).balance != before[number]:
+                raise RuntimeError(f"account {number} has changed")
+            waits.append(time.monotonic() - due)
+
+        call = read if options.reads else pay
+
+        async def keep_calling() -> None:
             while (now := time.monotonic()) < began + options.seconds:
-                await pay(now)
+                await call(now)
 
         before = await balances()
         began, processor = time.monotonic(), time.process_time()
@@ -54,12 +63,12 @@ async def measure(options: argparse.Namespace) -> dict[str, float]:
         try:
             async with asyncio.TaskGroup() as tasks:
                 for _ in range(0 if options.rate else options.in_flight):
-                    tasks.create_task(keep_paying())
+                    tasks.create_task(keep_calling())
                 for number in range(int(options.rate * options.seconds)):
                     due = began + number / options.rate
                     if due > time.monotonic():
                         await asyncio.sleep(due - time.monotonic())
-                    tasks.create_task(pay(due))
+                    tasks.create_task(call(due))
         finally:
             if options.freeze:
                 os.kill(options.freeze, signal.SIGCONT)
@@ -81,6 +90,7 @@ if __name__ == "__main__":
     parser.add_argument("--seconds", type=float, default=10)
     parser.add_argument("--in-flight", type=int, default=2000)
     parser.add_argument("--rate", type=float, default=0)
+    parser.add_argument("--reads", type=int, default=0, metavar="ACCOUNTS")
     parser.add_argument("--named", action="store_true")
     parser.add_argument("--validator", type=int, default=0)
     parser.add_argument("--freeze", type=int, metavar="PID")

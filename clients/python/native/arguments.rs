@@ -55,6 +55,10 @@ pub fn text(value: &Object) -> PyResult<String> {
     Ok(value.cast::<PyString>().map_err(|_| unfit(value, "a string"))?.to_str()?.into())
 }
 
+pub fn reason(value: &Object) -> PyResult<[u8; 4]> {
+    text(value)?.as_bytes().try_into().map_err(|_| unfit(value, "a code of four characters"))
+}
+
 pub fn array<const N: usize>(value: &Object) -> PyResult<[u8; N]> {
     let bytes = value.cast::<PyBytes>().ok().and_then(|bytes| bytes.as_bytes().try_into().ok());
     bytes.ok_or_else(|| unfit(value, &format!("{N} bytes")))

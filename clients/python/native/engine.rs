@@ -1,23 +1,23 @@
 //! The calls of `Client` and `AsyncClient`. Each checks its arguments, and returns a [`Call`] for either to wait for.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use pyo3::prelude::*;
-use switchyard_client::{Client, Error, Network, Options, Proofs};
+use switchyard_client::{Client, Error, HoldAnswer, Holder, Network, Options, Proofs};
 use switchyard_types::*;
 
 use crate::arguments::{self, *};
 use crate::call::{Answer, Call, answer, plain};
-use crate::feed::Feed;
-use crate::lines::action;
+use crate::feed::{self, Feed, Wanted};
+use crate::lines::{self, action};
 use crate::network::{self, PyKey};
 use crate::paying::{self, Unnamed, job};
 use crate::runtime::{OfRuntime, runtime};
 use crate::session::Session;
 use crate::submission::{self, PySubmission, named};
-use crate::{Object, values};
+use crate::{Object, banking, values};
 
 /// Longer timeouts count as this, so that no deadline overflows.
 const TIMEOUT_MAX: Duration = Duration::from_secs(365 * 86_400);
@@ -27,7 +27,9 @@ const CONNECT_WAIT_MAX: Duration = Duration::from_secs(2);
 #[pyclass(frozen, module = "switchyard._native")]
 pub struct Engine {
     network: Network,
-    validator: Option<ValidatorId>,
+    validator: OnceLock<ValidatorId>,
+    /// Without it, the client asks that validator alone.
+    cross_check: bool,
     timeout: Duration,
     session: Mutex<Option<OfRuntime<Arc<Session>>>>,
 }
@@ -40,12 +42,73 @@ impl Engine {
             return Ok(Arc::clone(session));
         }
         let _entered = runtime.enter();
-        let client = Client::new(self.network.clone(), Options { only: None, timeout: self.timeout });
-        let client = client.and_then(|client| match self.validator {
+        let validator = self.validator.get().copied();
+        let unnamed = || invalid("a client without `cross_check` needs a `validator`");
+        let only = (!self.cross_check).then(|| validator.ok_or_else(unnamed)).transpose()?;
+        let client = Client::new(self.network.clone(), Options { only, timeout: self.timeout });
+        let client = client.and_then(|client| match validator {
             Some(validator) => client.starting_at(validator),
             None => Ok(client),
         });
         Ok(Arc::clone(session.insert(OfRuntime::new(Session::new(client.map_err(invalid)?, self.timeout)))))
+    }
+
+    /// A client that asks one validator, and was not told which, takes that of the first account that it meets.
+    fn meet(&self, scope: Scope) {
+        let member = match scope {
+            _ if self.cross_check => None,
+            Scope::Account(account) => self.network.member_of(account),
+            Scope::Member(member) => Some(member),
+        };
+        if let Some(member) = member {
+            self.validator.get_or_init(|| member);
+        }
+    }
+
+    fn holder(&self, account: Option<&Object>, member: Option<&Object>) -> PyResult<Holder> {
+        let (holder, scope) = match (
+            account.map(arguments::account).transpose()?,
+            member.map(arguments::member).transpose()?,
+        ) {
+            (Some(account), None) => (Holder::Account(account), Scope::Account(account)),
+            (None, Some(member)) if member.index() < self.network.validators.len() => {
+                (Holder::Member(member), Scope::Member(member))
+            }
+            (None, Some(member)) => return Err(invalid(format!("there is no member {member}"))),
+            _ => return Err(invalid("give either an account or a member")),
+        };
+        self.meet(scope);
+        Ok(holder)
+    }
+
+    fn wanted(
+        &self,
+        holder: Holder,
+        from: &Object,
+        until: Option<&Object>,
+        last_block: Option<&Object>,
+    ) -> PyResult<Wanted> {
+        let (from, until) = (height(from)?, until.map(height).transpose()?);
+        Ok(Wanted {
+            holder,
+            from,
+            until,
+            last_block: last_block.map(bookmark).transpose()?,
+            only_credits: false,
+        })
+    }
+
+    fn answer_hold(
+        &self,
+        key: &PyKey,
+        hold: &Object,
+        placed: Option<&Object>,
+        answer: HoldAnswer,
+    ) -> PyResult<Call> {
+        let (key, id, placed) = (key.key.clone(), Digest(array(hold)?), placed.map(lines::line).transpose()?);
+        self.call(move |session| async move {
+            Ok(banking::answered(&session, session.client.answer_hold(&key, id, placed, answer).await?))
+        })
     }
 
     fn call<F>(&self, work: impl FnOnce(Arc<Session>) -> F + Clone + Send + 'static) -> PyResult<Call>
@@ -59,7 +122,12 @@ impl Engine {
 #[pymethods]
 impl Engine {
     #[new]
-    fn new(network: &Object, validator: Option<&Object>, timeout_seconds: f64) -> PyResult<Self> {
+    fn new(
+        network: &Object,
+        validator: Option<&Object>,
+        timeout_seconds: f64,
+        cross_check: bool,
+    ) -> PyResult<Self> {
         let (network, validator) = (network::network(network)?, validator.map(member).transpose()?);
         let validators = network.validators.len();
         if let Some(validator) = validator.filter(|validator| validator.index() >= validators) {
@@ -67,7 +135,8 @@ impl Engine {
         }
         let timeout = Duration::try_from_secs_f64(timeout_seconds.clamp(f64::MIN, TIMEOUT_MAX.as_secs_f64()))
             .map_err(|_| invalid(format!("{timeout_seconds} is not a timeout")))?;
-        Ok(Self { network, validator, timeout, session: Mutex::default() })
+        let validator = validator.map(OnceLock::from).unwrap_or_default();
+        Ok(Self { network, validator, cross_check, timeout, session: Mutex::default() })
     }
 
     fn close(&self) {
@@ -100,6 +169,9 @@ impl Engine {
             (None, None) => (None, action),
             (None, Some(_)) => return Err(invalid("only a job with a name can be cut")),
         };
+        if action.weight() > 0 {
+            self.meet(action.scope());
+        }
         let session = self.session()?;
         let signed = transfers.py().detach(|| session.client.try_sign(terms, &key.key, name, action));
         signed.map(PySubmission::from).map_err(invalid)
@@ -108,6 +180,7 @@ impl Engine {
     /// Sends these very bytes until they have a receipt. They settle at most once, so the call is safe to repeat.
     fn submit(&self, submission: &PySubmission) -> PyResult<Call> {
         let signed = submission.signed.clone();
+        self.meet(signed.content.scope());
         self.call(|session| paying::submit(session, signed))
     }
 
@@ -203,6 +276,7 @@ impl Engine {
             _ => return Err(invalid(format!("{id_or_name:?} is neither a UUID nor a name"))),
         };
         let scope = Scope::Account(account(payer)?);
+        self.meet(scope);
         self.call(move |session| paying::receipt(session, scope, lookup))
     }
 
@@ -210,6 +284,7 @@ impl Engine {
     #[pyo3(signature = (number, height=None))]
     fn account(&self, number: &Object, height: Option<&Object>) -> PyResult<Call> {
         let (id, height) = (account(number)?, height.map(arguments::height).transpose()?);
+        self.meet(Scope::Account(id));
         self.call(move |session| async move {
             let (_, account) = session.client.account(id, height).await?;
             Ok(answer(move |py| values::account(py, account)))
@@ -248,8 +323,8 @@ impl Engine {
         self.call(move |session| async move { Ok(plain(session.client.block(height).await?.hash.0)) })
     }
 
+    /// Each gain of `account`, or of any account of `member`, as its block becomes final.
     #[pyo3(signature = (from_height, until_height=None, *, account=None, member=None, last_block=None))]
-    /// Each payment to `account`, or to any account of `member`, as its block becomes final.
     fn credits(
         &self,
         from_height: &Object,
@@ -258,8 +333,112 @@ impl Engine {
         member: Option<&Object>,
         last_block: Option<&Object>,
     ) -> PyResult<Feed> {
-        let holder = crate::feed::holder(&self.network, account, member)?;
-        let (from, until) = (height(from_height)?, until_height.map(height).transpose()?);
-        Ok(Feed::of_credits(self.session()?, holder, from, until, last_block.map(bookmark).transpose()?))
+        let wanted = self.wanted(self.holder(account, member)?, from_height, until_height, last_block)?;
+        Ok(Feed::new(self.session()?, Wanted { only_credits: true, ..wanted }))
+    }
+
+    /// As `credits`, with debits, holds and refusals too.
+    #[pyo3(signature = (from_height, until_height=None, *, account=None, member=None, last_block=None))]
+    fn feed(
+        &self,
+        from_height: &Object,
+        until_height: Option<&Object>,
+        account: Option<&Object>,
+        member: Option<&Object>,
+        last_block: Option<&Object>,
+    ) -> PyResult<Feed> {
+        let wanted = self.wanted(self.holder(account, member)?, from_height, until_height, last_block)?;
+        Ok(Feed::new(self.session()?, wanted))
+    }
+
+    /// The rows from `since_us` on and before `until_us`, or up to now. They are checked to add up to the balances.
+    #[pyo3(signature = (since_us, until_us=None, *, account=None, member=None))]
+    fn statement(
+        &self,
+        since_us: &Object,
+        until_us: Option<&Object>,
+        account: Option<&Object>,
+        member: Option<&Object>,
+    ) -> PyResult<Call> {
+        let (holder, since, until) =
+            (self.holder(account, member)?, time(since_us)?, until_us.map(time).transpose()?);
+        self.call(move |session| async move { feed::statement(&session.client, holder, since, until).await })
+    }
+
+    /// The latest state of the hold with this id.
+    fn hold(&self, hold: &Object) -> PyResult<Call> {
+        let id = Digest(array(hold)?);
+        self.call(move |session| async move { session.client.hold(id).await.map(banking::hold) })
+    }
+
+    /// Takes `amount`, or else all of the hold, with the payee's key. Giving the line that `placed` it saves two reads.
+    #[pyo3(signature = (key, hold, amount=None, *, placed=None))]
+    fn accept_hold(
+        &self,
+        key: &PyKey,
+        hold: &Object,
+        amount: Option<&Object>,
+        placed: Option<&Object>,
+    ) -> PyResult<Call> {
+        self.answer_hold(key, hold, placed, HoldAnswer::Accept(amount.map(arguments::amount).transpose()?))
+    }
+
+    /// Frees the hold with the payee's key. The `reason` is four capitals or digits, such as `AC04`.
+    #[pyo3(signature = (key, hold, reason, *, placed=None))]
+    fn reject_hold(
+        &self,
+        key: &PyKey,
+        hold: &Object,
+        reason: &Object,
+        placed: Option<&Object>,
+    ) -> PyResult<Call> {
+        self.answer_hold(key, hold, placed, HoldAnswer::Reject(arguments::reason(reason)?))
+    }
+
+    /// A new deal, from what each account gains. It sends nothing. Store the deal, since a second call makes another.
+    fn make_deal(&self, parties: &Object, until_us: &Object) -> PyResult<Call> {
+        let pairs =
+            parties.call_method0("items").map_err(|_| unfit(parties, "a mapping of accounts to amounts"))?;
+        let (parties, until) = (each(&pairs, lines::party)?, time(until_us)?);
+        self.call(move |session| async move {
+            let deal = session.client.make_deal(parties, until).await?;
+            Ok(answer(move |py| lines::deal_object(py, &deal)))
+        })
+    }
+
+    /// The deal's latest state.
+    fn deal(&self, deal: &Object) -> PyResult<Call> {
+        let deal = lines::deal(deal)?;
+        self.call(|session| async move { session.client.deal(&deal).await.map(banking::deal) })
+    }
+
+    /// Joins as `account`. The outcome is `held` until the last party has joined, and then `settled`.
+    fn join_deal(&self, key: &PyKey, deal: &Object, account: &Object) -> PyResult<Call> {
+        let (key, deal, party) = (key.key.clone(), lines::deal(deal)?, arguments::account(account)?);
+        self.call(move |session| async move {
+            Ok(banking::answered(&session, session.client.join_deal(&key, &deal, party).await?))
+        })
+    }
+
+    /// Ends a deal that has not settled, as any of its parties.
+    fn cancel_deal(&self, key: &PyKey, deal: &Object, account: &Object) -> PyResult<Call> {
+        let (key, deal, party) = (key.key.clone(), lines::deal(deal)?, arguments::account(account)?);
+        self.call(move |session| async move {
+            Ok(banking::answered(&session, session.client.cancel_deal(&key, &deal, party).await?))
+        })
+    }
+
+    /// The latest state of every currency, by its number.
+    fn currencies(&self) -> PyResult<Call> {
+        self.call(|session| async move { session.client.currencies().await.map(banking::currencies) })
+    }
+
+    /// Lets the issuer's currency move again after an accepted loss. None if it is not paused.
+    fn resume_currency(&self, key: &PyKey, issuer: &Object) -> PyResult<Call> {
+        let (key, issuer) = (key.key.clone(), account(issuer)?);
+        self.call(move |session| async move {
+            let receipt = session.client.resume_currency(&key, issuer).await?;
+            Ok(plain(receipt.map(|receipt| session.confirmation(receipt, false))))
+        })
     }
 }

@@ -57,6 +57,7 @@ pub fn exception(py: Python, error: Error) -> PyResult<Object> {
             unanswered(*last)
         }
         Error::Unknown { .. } => unanswered(error.refusal_for_now()),
+        Error::UnknownHold { .. } => class!(py, Unanswered).call1((&message, "unknown_hold")),
         Error::Wrong { .. }
         | Error::Behind { .. }
         | Error::Unavailable { .. }

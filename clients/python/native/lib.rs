@@ -2,6 +2,7 @@
 //! paying and reading are all in `switchyard-client`.
 
 mod arguments;
+mod banking;
 mod call;
 mod confirmation;
 mod engine;

@@ -22,7 +22,7 @@ pub fn action(value: &Object) -> PyResult<Action> {
     }
 }
 
-fn line(value: &Object) -> PyResult<Line> {
+pub fn line(value: &Object) -> PyResult<Line> {
     let detail = LineDetail {
         operation: operation(value)?,
         linked: flag(field!(value.linked))?,
@@ -48,10 +48,7 @@ fn operation(line: &Object) -> PyResult<Operation> {
     } else if line.is_instance(class!(py, Accept))? {
         Operation::Accept { hold: hold()?, held: amount(field!(line.held))? }
     } else if line.is_instance(class!(py, Reject))? {
-        let code = field!(line.reason);
-        let reason =
-            text(code)?.as_bytes().try_into().map_err(|_| unfit(code, "a code of four characters"))?;
-        Operation::Reject { hold: hold()?, reason }
+        Operation::Reject { hold: hold()?, reason: reason(field!(line.reason))? }
     } else if line.is_instance(class!(py, Release))? {
         Operation::Release { hold: hold()? }
     } else if line.is_instance(class!(py, Join))? {
@@ -67,11 +64,12 @@ fn operation(line: &Object) -> PyResult<Operation> {
     })
 }
 
+pub fn party(pair: &Object) -> PyResult<Party> {
+    let net = whole(&pair.get_item(1)?, "a net amount in whole minor units")?;
+    Ok(Party { account: account(&pair.get_item(0)?)?, net })
+}
+
 pub fn deal(value: &Object) -> PyResult<Box<Deal>> {
-    let party = |pair: &Object| {
-        let net = whole(&pair.get_item(1)?, "a net amount in whole minor units")?;
-        Ok(Party { account: account(&pair.get_item(0)?)?, net })
-    };
     let (nonce, until) = (uuid(field!(value.nonce))?, time(field!(value.until_us))?);
     Ok(Box::new(Deal { nonce, until, parties: each(field!(value.parties), party)? }))
 }
@@ -84,9 +82,7 @@ pub fn deal_id(deal: &Object) -> PyResult<[u8; 32]> {
 fn order(value: &Object) -> PyResult<Action> {
     let (py, key) = (value.py(), || array(field!(value.key)).map(PublicKey));
     let account = || account(field!(value.account));
-    let order = if value.is_instance(class!(py, ResumeCurrency))? {
-        return Ok(Action::Account { account: account()?, order: AccountOrder::ResumeCurrency });
-    } else if value.is_instance(class!(py, OpenAccounts))? {
+    let order = if value.is_instance(class!(py, OpenAccounts))? {
         let currency = CurrencyId(whole(field!(value.currency), "the number of a currency")?);
         MemberOrder::OpenAccounts { key: key()?, currency, count: whole(field!(value.count), "a count")? }
     } else if value.is_instance(class!(py, FreezeAccount))? {
@@ -141,7 +137,7 @@ pub fn line_object<'py>(py: Python<'py>, line: LineRef) -> PyResult<Object<'py>>
     }
 }
 
-fn deal_object<'py>(py: Python<'py>, deal: &Deal) -> PyResult<Object<'py>> {
+pub fn deal_object<'py>(py: Python<'py>, deal: &Deal) -> PyResult<Object<'py>> {
     let parties: Vec<_> = deal.parties.iter().map(|party| (party.account.0, party.net)).collect();
     class!(py, Deal).call1((parties, deal.until.0, values::uuid(py, deal.nonce)?))
 }

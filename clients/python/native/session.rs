@@ -27,7 +27,12 @@ pub struct Session {
 
 impl Session {
     pub fn new(client: Client, timeout: Duration) -> Arc<Self> {
-        Arc::new(Self { client, timeout, is_closed: watch::Sender::new(false), last_backing: Mutex::default() })
+        Arc::new(Self {
+            client,
+            timeout,
+            is_closed: watch::Sender::new(false),
+            last_backing: Mutex::default(),
+        })
     }
 
     /// Ends the calls that are running. The connections close once those have let go of the client.
@@ -47,7 +52,8 @@ impl Session {
             loop {
                 // The future is large, so the runtime's thread allocates it, and not Python's.
                 match Box::pin(work.clone()(self.clone())).await {
-                    Err(Error::Behind { .. } | Error::Unavailable { .. }) if Instant::now() + PAUSE < deadline => {}
+                    Err(Error::Behind { .. } | Error::Unavailable { .. })
+                        if Instant::now() + PAUSE < deadline => {}
                     answer => return answer.unwrap_or_else(failure),
                 }
                 sleep(PAUSE).await;

@@ -35,6 +35,24 @@ def test_requests_start_at_the_validator_that_is_given(network: Network) -> None
         assert len(asked) == 2
 
 
+def test_the_feed_of_an_account_fetches_no_other_accounts_lines(network: Network, client: Client) -> None:
+    key, received = network.genesis.test_account_key(20), list[int]()
+    others = [client.submit(client.sign(key, [Transfer(20, 20, 1, "x" * 35)] * 2_000)) for _ in range(5)]
+    own = client.submit(client.sign(key, Transfer(20, 21, 1)))
+
+    def count(replies: Messages, _: grpc.ServicerContext) -> Messages:
+        for reply in replies:
+            received.append(len(reply))
+            yield reply
+
+    counting: Hooks = dict.fromkeys(
+        ["FollowBlocks", "FollowMovements", "GetAccounts", "GetBlock", "Witness"], count
+    )
+    with fronted(network, dict.fromkeys((LIAR, *HONEST), counting)) as watched, Client(watched) as reader:
+        assert [row.height for row in reader.feed(others[0].height, own.height, account=21)] == [own.height]
+    assert 0 < sum(received) < len(others[0].receipt) / 2
+
+
 def test_a_follower_asks_those_again_that_have_failed_once(network: Network, client: Client) -> None:
     height = client.submit(pay(client, network, Transfer(7, 8, 1))).height
     no_block: Hooks = {

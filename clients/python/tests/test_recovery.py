@@ -125,6 +125,22 @@ def test_idle_clients_pay_just_what_a_recovery_has_undone(cluster: Cluster) -> N
             next(half_read)
 
 
+def test_a_slow_reader_gets_all_that_was_kept_before_it_is_told_to_go_back(cluster: Cluster) -> None:
+    with Client(cluster.network) as client:
+        for amount in range(1, 5):
+            last = client.submit(pay(client, cluster.network, Transfer(0, 7, amount)))
+            if amount == 3:
+                back_up(cluster, "old")
+        feeds = client.credits(1, last.height, account=7), client.credits(1, last.height, member=3)
+        assert [next(feed).transfer.amount for feed in feeds] == [1, 1]
+        recover_from(cluster, "old", epoch=1)
+        time.sleep(1)
+        for feed in feeds:
+            assert [next(feed).transfer.amount for _ in range(2)] == [2, 3]
+            with pytest.raises(GivenUp):
+                next(feed)
+
+
 def test_credits_go_back_to_where_the_chains_part_after_several_recoveries(cluster: Cluster) -> None:
     network = cluster.network
 

@@ -1,14 +1,25 @@
 from asyncio import Future
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from os import PathLike
 from pathlib import Path
 from types import GenericAlias
 from typing import Any, Generic, Self, TypeAlias, TypeVar, final
 from uuid import UUID
 
-from .lines import Content, Deal, Lines, Name, Terms
+from .lines import Content, Deal, Line, Lines, Name, Terms
 from .network import Network
-from .values import Account, Credit, Epoch, Payment
+from .values import (
+    Account,
+    Answered,
+    Credit,
+    Currency,
+    DealStatus,
+    Epoch,
+    FeedRow,
+    HoldStatus,
+    Payment,
+    Statement,
+)
 
 __all__ = [
     "Call",
@@ -105,7 +116,9 @@ class Confirmation:
 
 @final
 class Engine:
-    def __new__(cls, network: Network, validator: int | None, timeout_seconds: float) -> Self: ...
+    def __new__(
+        cls, network: Network, validator: int | None, timeout_seconds: float, cross_check: bool
+    ) -> Self: ...
     def close(self) -> None: ...
     def connect(self) -> Call[None]: ...
     def sign(
@@ -152,6 +165,36 @@ class Engine:
         member: int | None = None,
         last_block: _Bytes | None = None,
     ) -> Feed[Credit]: ...
+    def feed(
+        self,
+        from_height: int,
+        until_height: int | None = None,
+        *,
+        account: int | None = None,
+        member: int | None = None,
+        last_block: _Bytes | None = None,
+    ) -> Feed[FeedRow]: ...
+    def statement(
+        self,
+        since_us: int,
+        until_us: int | None = None,
+        *,
+        account: int | None = None,
+        member: int | None = None,
+    ) -> Call[Statement]: ...
+    def hold(self, hold: bytes) -> Call[HoldStatus]: ...
+    def accept_hold(
+        self, key: SecretKey, hold: bytes, amount: int | None = None, *, placed: Line | None = None
+    ) -> Call[Answered]: ...
+    def reject_hold(
+        self, key: SecretKey, hold: bytes, reason: str, *, placed: Line | None = None
+    ) -> Call[Answered]: ...
+    def make_deal(self, parties: Mapping[int, int], until_us: int) -> Call[Deal]: ...
+    def deal(self, deal: Deal) -> Call[DealStatus]: ...
+    def join_deal(self, key: SecretKey, deal: Deal, account: int) -> Call[Answered]: ...
+    def cancel_deal(self, key: SecretKey, deal: Deal, account: int) -> Call[Answered]: ...
+    def currencies(self) -> Call[tuple[Currency, ...]]: ...
+    def resume_currency(self, key: SecretKey, issuer: int) -> Call[Confirmation | None]: ...
 
 @final
 class Call(Generic[_T]):
@@ -164,8 +207,8 @@ class Call(Generic[_T]):
 @final
 class Feed(Generic[_T]):
     def __class_getitem__(cls, key: Any) -> GenericAlias: ...
-    def next(self) -> Call[tuple[_T, ...] | None]: ...
-    def confirm(self) -> Call[None]: ...
+    def fill(self) -> Call[bool]: ...
+    def take(self) -> _T | None: ...
 
 @final
 class Mailbox:

@@ -19,9 +19,9 @@ class _Signer:
     ) -> None:
         """Requests start at `validator`, or else at that of the member which holds the account.
 
-        `cross_check` has no effect, since one validator within reach can prove every answer.
+        Without `cross_check` it asks that validator alone, and takes its word for all that has no proof.
         """
-        self._engine = Engine(network, validator, timeout_seconds)
+        self._engine = Engine(network, validator, timeout_seconds, cross_check)
 
     def sign(
         self,
@@ -67,6 +67,17 @@ class Client(_Signer):
     generation = blocking(Engine.generation)
     block_hash = blocking(Engine.block_hash)
     credits = blocking_feed(Engine.credits)
+    feed = blocking_feed(Engine.feed)
+    statement = blocking(Engine.statement)
+    hold = blocking(Engine.hold)
+    accept_hold = blocking(Engine.accept_hold)
+    reject_hold = blocking(Engine.reject_hold)
+    make_deal = blocking(Engine.make_deal)
+    deal = blocking(Engine.deal)
+    join_deal = blocking(Engine.join_deal)
+    cancel_deal = blocking(Engine.cancel_deal)
+    currencies = blocking(Engine.currencies)
+    resume_currency = blocking(Engine.resume_currency)
 
 
 class AsyncClient(_Signer):
@@ -98,3 +109,14 @@ class AsyncClient(_Signer):
     generation = awaitable(Engine.generation)
     block_hash = awaitable(Engine.block_hash)
     credits = awaitable_feed(Engine.credits)
+    feed = awaitable_feed(Engine.feed)
+    statement = awaitable(Engine.statement)
+    hold = awaitable(Engine.hold)
+    accept_hold = awaitable(Engine.accept_hold)
+    reject_hold = awaitable(Engine.reject_hold)
+    make_deal = awaitable(Engine.make_deal)
+    deal = awaitable(Engine.deal)
+    join_deal = awaitable(Engine.join_deal)
+    cancel_deal = awaitable(Engine.cancel_deal)
+    currencies = awaitable(Engine.currencies)
+    resume_currency = awaitable(Engine.resume_currency)

@@ -5,7 +5,7 @@ import time
 from collections.abc import Iterable, Mapping
 from dataclasses import KW_ONLY, dataclass, field
 from typing import TypeAlias
-from uuid import UUID, uuid4
+from uuid import UUID
 
 from . import _native
 
@@ -99,13 +99,13 @@ class Deal:
     """Each account with what it gains, which is negative if it pays."""
     until_us: int
     nonce: UUID
-    """All parties must give the same, and so must a rerun."""
+    """It tells two deals with the same amounts apart. `make_deal` draws it."""
 
     def __init__(
-        self, parties: Mapping[int, int] | Iterable[tuple[int, int]], until_us: int, nonce: UUID | None = None
+        self, parties: Mapping[int, int] | Iterable[tuple[int, int]], until_us: int, nonce: UUID
     ) -> None:
         pairs = parties.items() if isinstance(parties, Mapping) else parties
-        self.__dict__.update(parties=tuple(sorted(pairs)), until_us=until_us, nonce=nonce or uuid4())
+        self.__dict__.update(parties=tuple(sorted(pairs)), until_us=until_us, nonce=nonce)
 
     @property
     def id(self) -> bytes:
@@ -144,13 +144,6 @@ class RekeyAccount(Order):
     member: int
     account: int
     key: bytes
-
-
-@dataclass(frozen=True)
-class ResumeCurrency(Order):
-    """The issuer's account ends the pause that follows an accepted loss."""
-
-    account: int
 
 
 Lines: TypeAlias = Line | Iterable[Line] | Order

@@ -1,10 +1,11 @@
 """What calls return. Times are microseconds since 1970, in UTC."""
 
 from dataclasses import dataclass
+from typing import Literal
 from uuid import UUID
 
 from ._native import Confirmation
-from .lines import Line
+from .lines import Line, Transfer
 
 
 @dataclass(frozen=True, slots=True)
@@ -65,13 +66,118 @@ class Payment:
 
 
 @dataclass(frozen=True, slots=True)
+class Answered:
+    """The result of answering a hold or a deal. It is true if what was asked has happened, now or before."""
+
+    outcome: str
+    is_success: bool
+    repeat: bool
+    confirmation: Confirmation | None
+
+    def __bool__(self) -> bool:
+        return self.is_success
+
+
+@dataclass(frozen=True, slots=True)
+class HoldStatus:
+    id: bytes
+    payer: int
+    payee: int
+    amount: int
+    until_us: int
+    state: Literal["open", "accepted", "rejected", "expired"]
+    """Only this says whether it has expired. No clock does."""
+    accepted_amount: int
+    reason: str | None
+    placed_height: int
+    ended_height: int | None
+
+
+@dataclass(frozen=True, slots=True)
+class DealStatus:
+    state: Literal["open", "settled", "cancelled", "expired"]
+    joined: tuple[int, ...]
+    """The accounts that have joined, while it is open."""
+    ended_height: int | None
+
+
+@dataclass(frozen=True, slots=True)
+class Currency:
+    code: str
+    exponent: int
+    """How many decimal places a minor unit has."""
+    issuer: int | None
+    supply: int
+    paused: bool
+
+
+@dataclass(frozen=True, slots=True)
 class Credit:
-    """Money that an account has received. Its block and index identify it."""
+    """Money that an account has gained for good. Its block, its index and its payee identify it."""
 
     height: int
     index: int
     time_us: int
     id: UUID
-    transfer: Line
+    transfer: Transfer
+    """Who has gained what. A deal has no single payer, so its transfer names the payee twice."""
     block: bytes
-    """Its block's hash and the recoveries before it, which `credits` takes as `last_block`."""
+    """Its block's hash and the recoveries before it, which a feed takes as `last_block`."""
+    line: Line
+    """What was signed: the transfer itself, an `Accept`, an `Issue`, or the last `Join` of a deal."""
+
+
+@dataclass(frozen=True, slots=True)
+class Row:
+    """One effect of a line on one account. Its block, index, account and kind identify it."""
+
+    height: int
+    index: int
+    time_us: int
+    id: UUID
+    account: int
+    kind: Literal["debit", "credit", "held", "released", "notice", "refused"]
+    amount: int
+    """What has moved, which can differ from the amount of the line."""
+    line: Line
+    outcome: str
+    hold: bytes | None
+    """The id of the line's hold or deal."""
+
+
+@dataclass(frozen=True, slots=True)
+class FeedRow(Row):
+    block: bytes
+    """As in a `Credit`."""
+
+
+@dataclass(frozen=True, slots=True)
+class StatementRow(Row):
+    currency: int
+    balance: int
+    """After this row, in all the holder's accounts in that currency."""
+    held: int
+
+
+@dataclass(frozen=True, slots=True)
+class Totals:
+    """All of a holder's accounts in one currency, over a statement's period."""
+
+    code: str
+    opening_balance: int
+    opening_held: int
+    debited: int
+    credited: int
+    closing_balance: int
+    closing_held: int
+
+
+@dataclass(frozen=True, slots=True)
+class Statement:
+    since_us: int
+    until_us: int
+    opening_height: int
+    closing_height: int
+    totals: dict[int, Totals]
+    """By the number of the currency."""
+    rows: tuple[StatementRow, ...]

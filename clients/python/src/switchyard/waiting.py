@@ -1,7 +1,6 @@
 """Makes a blocking method and an asynchronous one out of each call of the engine."""
 
 import asyncio
-import time
 from collections.abc import AsyncGenerator, Callable, Coroutine, Generator
 from functools import wraps
 from typing import Any, Concatenate, ParamSpec, Protocol, TypeVar
@@ -11,9 +10,6 @@ from ._native import Call, Engine, Feed, Mailbox
 
 P = ParamSpec("P")
 T = TypeVar("T")
-
-# A feed gets many items under one proof. A reader that is slower than this gets the rest under a new one.
-_PROOF_AGE_MAX_SECONDS = 1.0
 
 _MAILBOXES: WeakKeyDictionary[asyncio.AbstractEventLoop, Mailbox] = WeakKeyDictionary()
 
@@ -53,16 +49,6 @@ def _wake(mailbox: Mailbox) -> None:
             ended.set_result(None)
 
 
-class _Age:
-    """It reads both clocks, since one stops while the machine is suspended and the other can be set back."""
-
-    def __init__(self) -> None:
-        self._monotonic, self._wall = time.monotonic(), time.time()
-
-    def is_too_great(self) -> bool:
-        return max(time.monotonic() - self._monotonic, time.time() - self._wall) > _PROOF_AGE_MAX_SECONDS
-
-
 def blocking(begin: Callable[Concatenate[Engine, P], Call[T]]) -> Callable[Concatenate[_HasEngine, P], T]:
     @wraps(begin)
     def method(client: _HasEngine, /, *args: P.args, **kwargs: P.kwargs) -> T:
@@ -87,13 +73,8 @@ def blocking_feed(
     @wraps(begin)
     def method(client: _HasEngine, /, *args: P.args, **kwargs: P.kwargs) -> Generator[T, None, None]:
         feed = begin(client._engine, *args, **kwargs)
-        while (run := block_on(feed.next())) is not None:
-            age = _Age()
-            for item in run:
-                if age.is_too_great():
-                    block_on(feed.confirm())
-                    age = _Age()
-                yield item
+        while block_on(feed.fill()):
+            yield from iter(feed.take, None)
 
     return method
 
@@ -104,12 +85,8 @@ def awaitable_feed(
     @wraps(begin)
     async def method(client: _HasEngine, /, *args: P.args, **kwargs: P.kwargs) -> AsyncGenerator[T, None]:
         feed = begin(client._engine, *args, **kwargs)
-        while (run := await wait_for(feed.next())) is not None:
-            age = _Age()
-            for item in run:
-                if age.is_too_great():
-                    await wait_for(feed.confirm())
-                    age = _Age()
+        while await wait_for(feed.fill()):
+            for item in iter(feed.take, None):
                 yield item
 
     return method
