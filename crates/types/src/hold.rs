@@ -29,6 +29,17 @@ fn padded_hold(
     padded
 }
 
+impl Operation {
+    /// The id of the hold or the deal that it names. That of a new hold follows from where its line stands.
+    pub fn record_id(&self) -> Option<Digest> {
+        match self {
+            Self::Accept { hold, .. } | Self::Reject { hold, .. } | Self::Release { hold } => Some(*hold),
+            Self::Join(deal) | Self::Cancel(deal) => Some(deal.id()),
+            Self::Pay | Self::Hold { .. } | Self::Issue | Self::Redeem => None,
+        }
+    }
+}
+
 impl Content {
     /// For each line, the id of the hold or the deal that it concerns, if any.
     pub fn record_ids(&self) -> Vec<Option<Digest>> {
@@ -37,22 +48,19 @@ impl Content {
 
     /// The [`Self::record_ids`] of several contents, end to end.
     pub fn record_ids_of<'a>(contents: impl IntoIterator<Item = &'a Self>) -> Vec<Option<Digest>> {
-        use Operation::*;
         let (mut ids, mut placed) = (Vec::new(), Vec::new());
         for content in contents {
             ids.reserve(content.weight());
             content.lines().enumerate().for_each(|(number, line)| {
-                if let (Hold { .. }, Some(generation)) = (&line.detail.operation, content.terms.generation) {
+                if let (Operation::Hold { .. }, Some(generation)) =
+                    (&line.detail.operation, content.terms.generation)
+                {
                     placed.push((
                         ids.len(),
                         padded_hold(generation, line.transfer.from, content.id, number as u32),
                     ));
                 }
-                ids.push(match &line.detail.operation {
-                    Accept { hold, .. } | Reject { hold, .. } | Release { hold } => Some(*hold),
-                    Join(deal) | Cancel(deal) => Some(deal.id()),
-                    Hold { .. } | Pay | Issue | Redeem => None,
-                });
+                ids.push(line.detail.operation.record_id());
             });
         }
         hash_each(&HOLD, placed.len(), |i| &placed[i].1, |i, id| ids[placed[i].0] = Some(Digest(id)));
