@@ -107,12 +107,10 @@ impl Feed {
 }
 
 fn credit(row: Row, block: Object) -> PyResult<Object> {
-    // Whatever the line was, a credit's transfer says who has gained what. A deal has no single payer.
-    let (py, account, mut gain) = (block.py(), row.effect.posting.account, row.line.clone());
-    if let Operation::Join(_) = std::mem::take(&mut gain.detail.operation) {
-        gain = Transfer { from: account, to: account, amount: row.effect.amount, reference: String::new() }
-            .into();
-    }
+    // Whatever the line was, a credit's transfer says who has gained what.
+    let (py, mut gain) = (block.py(), row.line.clone());
+    (gain.transfer.from, gain.transfer.to) = row.line.as_ref().ends(&row.effect);
+    (gain.transfer.amount, gain.detail.operation) = (row.effect.amount, Operation::Pay);
     let line = line_object(py, row.line.as_ref())?;
     let transfer = if gain == row.line { line.clone() } else { line_object(py, gain.as_ref())? };
     class!(py, Credit).call1((

@@ -63,13 +63,13 @@ def test_holds_end_in_each_way_and_feeds_and_statements_show_what_moved(
     statement = client.statement(0, account=1)
     assert statement.totals == {0: Totals("EUR", OPENING_BALANCE, 0, 70, 0, OPENING_BALANCE - 70, 0)}
     assert (statement.rows[1].balance, statement.rows[1].held) == (OPENING_BALANCE - 200, 200)
+    assert (statement.rows[2].balance, statement.rows[2].held) == (OPENING_BALANCE - 170, 100)
     moved = [(row.kind, row.amount) for row in statement.rows]
     assert moved == [(row.kind, row.amount) for row in client.feed(1, release.height, account=1)]
     assert [f"{kind} {amount}" for kind, amount in moved if kind != "refused"] == [
         "held 100",
         "held 100",
         "debit 70",
-        "released 30",
         "released 100",
         "held 5",
         "released 5",
