@@ -21,7 +21,9 @@ const ITEMS_AMPLE: usize = 256;
 
 /// The calls ask for items of type `Q`, and share an answer of type `A`. A client that is bound to one validator shares
 /// only with its like.
-pub(crate) struct Sharing<Q, A>(Arc<Mutex<HashMap<Option<ValidatorId>, Lane<Q, A>>>>);
+pub(crate) struct Sharing<Q, A>(Arc<Mutex<Lanes<Q, A>>>);
+
+type Lanes<Q, A> = HashMap<Option<ValidatorId>, Lane<Q, A>>;
 
 struct Lane<Q, A> {
     open: Option<Arc<Request<Q, A>>>,

@@ -14,11 +14,12 @@ fn one_validator_listed_at_every_address_is_one_witness() {
     let audit = folder.run("audit");
     assert!(audit.exit == 3 && audit.json["agreeing"] == serde_json::json!([0]), "{audit:?}");
     folder.write("pay.csv", "from,to,amount\n0,2,7\n");
-    for line in ["balance 0", "receipt --from 0 --name never", "submit pay.csv --name wages"] {
+    for line in ["balance 999 --height 1", "receipt --from 0 --name never", "submit pay.csv --name wages"] {
         folder.run(&format!("{line} --timeout 5")).fails(3, "it takes the word of 2");
     }
-    folder.run("balance 0 --validator 1").fails(3, "network.toml is that of validator 0");
-    assert_eq!(folder.run("balance 0 --validator 0").done()["balance"], OPENING - 5);
+    folder.run("receipt --from 0 --name never --validator 1").fails(3, "network.toml is that of validator 0");
+    // The latest balance has a proof, so it does not matter who brings it.
+    assert_eq!(folder.run("balance 0").done()["balance"], OPENING - 5);
     folder.run("transfer --from 1 --to 2 --amount 5").done();
 }
 
