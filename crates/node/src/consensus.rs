@@ -7,6 +7,7 @@ use switchyard_engine::wire::Lane;
 use switchyard_engine::{Engine, Input, Output, Phase, Recipient};
 use switchyard_gateway::Gateway;
 use switchyard_transport::{Event, Transport};
+use switchyard_types::link::DELIVERIES_INTERVAL;
 use switchyard_types::*;
 
 use crate::NodeError;
@@ -17,7 +18,6 @@ use crate::monitor::Recorder;
 use crate::workers::Workers;
 
 const WALL_CLOCK_INTERVAL: Duration = Duration::from_secs(1);
-const DELIVERIES_INTERVAL: Duration = Duration::from_millis(100);
 const DISK_RETRY_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Why the engine ended, if not for a failure.

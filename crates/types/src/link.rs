@@ -28,6 +28,11 @@ pub fn held_bytes_max(committee: Committee) -> usize {
 /// The largest frame of [`Lane::Pieces`]. One fits a packet of 1,500 bytes.
 pub const PIECE_FRAME_BYTES: usize = 1_400;
 
+/// An unreliable frame that has waited so long is dropped, since it is of less use than those behind it.
+pub const UNRELIABLE_WAIT_MAX: Duration = Duration::from_millis(500);
+/// How often the engine is given each link's [`Delivery`].
+pub const DELIVERIES_INTERVAL: Duration = Duration::from_millis(100);
+
 /// A sample of how one link fares.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Delivery {
@@ -77,6 +82,12 @@ impl Lane {
             Self::Signals | Self::Votes => 96 << 10,
             Self::Batches | Self::Bulk => BATCH_BYTES_MAX + (16 << 10),
         }
+    }
+
+    /// How much of a peer's share of the outbound queues may be in use with a frame of this lane. Heavy frames never
+    /// take the last eighth, so they cannot crowd out votes.
+    pub const fn queued_bytes_max(self, share_bytes: usize) -> usize {
+        if matches!(self, Self::Signals | Self::Votes) { share_bytes } else { share_bytes - share_bytes / 8 }
     }
 
     pub const fn is_reliable(self) -> bool {

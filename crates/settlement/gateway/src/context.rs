@@ -4,15 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use switchyard_api::{Cause, Refusal};
-use switchyard_engine::budget::CLIENT_BYTES_MAX;
+use switchyard_door::Door;
 use switchyard_types::NetworkId;
 use tokio::sync::Semaphore;
 
-use crate::allowance::Allowance;
 use crate::limits::SUBMIT_STREAMS_MAX;
 use crate::read::{Freshness, Turns};
 use crate::room::Room;
-use crate::submit::{Door, Pending, Waiting};
+use crate::submit::{Pending, Ticket, Waiting};
 use crate::view::View;
 use crate::{Config, Sources};
 
@@ -21,11 +20,9 @@ pub struct Context {
     pub sources: Sources,
     pub network: NetworkId,
     pub view: View,
-    /// Covers each submission from its arrival until its answer is sent.
-    pub allowance: Arc<Allowance>,
     pub room: Arc<Room>,
     pub submit_streams: Arc<Semaphore>,
-    pub door: Door,
+    pub door: Door<Ticket>,
     pub batch_interval_us: AtomicU64,
     pub pending: Pending,
     pub waiting: Waiting,
@@ -39,7 +36,6 @@ impl Context {
         Self {
             network: sources.genesis.id(),
             view: View::new(history.tip().height, history.handoffs()),
-            allowance: Allowance::new(CLIENT_BYTES_MAX),
             room: Room::new(config.connections_bytes, config.sockets_max),
             submit_streams: Arc::new(Semaphore::new(SUBMIT_STREAMS_MAX)),
             door: Door::default(),
@@ -54,7 +50,7 @@ impl Context {
     }
 
     pub fn buffered_bytes(&self) -> [(&'static str, usize); 2] {
-        [("clients", self.allowance.held_bytes()), ("connections", self.room.allowance.held_bytes())]
+        [("clients", self.door.reserved_bytes()), ("connections", self.room.allowance.held_bytes())]
     }
 
     /// A refusal that carries the height that this validator has reached.

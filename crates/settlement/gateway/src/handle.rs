@@ -141,12 +141,7 @@ impl Gateway {
 
     /// Call it with the engine's `intake()` after every flush.
     pub fn set_intake(&self, intake: Result<Room, DropReason>) {
-        let room = match intake {
-            Ok(room) => Some(room),
-            Err(DropReason::Busy | DropReason::TimedOut) => Some(Room::default()),
-            Err(DropReason::Behind) => None,
-        };
-        self.context.door.set_room(room);
+        self.context.door.set_intake(intake);
     }
 
     /// Its terms of the buffer cap.

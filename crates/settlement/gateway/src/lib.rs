@@ -8,7 +8,6 @@
 //! | `retries`, `searches` | find first receipts on disk |
 //! | `reads` | read the ledger and the history |
 
-mod allowance;
 mod connection;
 mod context;
 mod decision;

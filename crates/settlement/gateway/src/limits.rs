@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+pub use switchyard_door::ANSWER_OVERHEAD_BYTES;
 use switchyard_engine::budget::CLIENT_BYTES_MAX;
 
 pub const CONNECTIONS_MAX: usize = 512;
@@ -58,20 +59,9 @@ pub const MESSAGE_SUBMISSIONS_MAX: usize = 4096;
 pub const SUBMISSION_BYTES_MIN: usize = 32 + 64 + 16;
 /// A message of answers is closed once it passes this.
 pub const ANSWERS_BYTES_TARGET: usize = 64 << 10;
-/// What an answer adds to its submission, with the longest path. Set aside at the door.
-pub const ANSWER_OVERHEAD_BYTES: usize = 384;
 /// A refusal at the door, until it is in a message.
 pub const REFUSAL_BYTES: usize = 256;
 
-/// One stream's submissions that wait for a batch.
-pub const BACKLOG_BYTES_MAX: usize = CLIENT_BYTES_MAX / 4;
-/// How long a submission waits for room in the engine before it is answered `busy`. A burst takes about this long
-/// to widen the window.
-pub const ROOM_WAIT_MAX: Duration = Duration::from_millis(400);
-/// Submissions of this size, such as the parts of a file, may wait this long instead.
-pub const LARGE_SUBMISSION_BYTES: usize = 16 << 10;
-pub const TURN_WAIT_MAX: Duration = Duration::from_secs(3);
-pub const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// The engine ends every batch sooner. This frees the room of one that it never does.
 pub const PENDING_TIME_MAX: Duration = Duration::from_secs(90);
 

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use prost::Message;
+use switchyard_door::Charge;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio_stream::StreamExt;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 use tonic::codegen::BoxStream;
 
-use crate::allowance::Charge;
 use crate::limits::UNREAD_TIME_MAX;
 use crate::room::Caller;
 

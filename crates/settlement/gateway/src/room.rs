@@ -11,10 +11,10 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
+use switchyard_door::{Allowance, Charge};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout};
 
-use crate::allowance::{Allowance, Charge};
 use crate::limits::*;
 
 pub struct Room {

@@ -7,10 +7,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::HashMap;
 use switchyard_api::{Cause, ReceiptReply, Refusal};
+use switchyard_door::Charge;
 use switchyard_replica::ReadError;
 use switchyard_types::*;
 
-use crate::allowance::Charge;
 use crate::context::Context;
 use crate::room::Caller;
 use crate::view::{EncodedFinality, View};

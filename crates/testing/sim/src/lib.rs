@@ -5,6 +5,7 @@ mod agenda;
 mod check;
 mod cluster;
 mod gullible;
+mod hardware;
 pub mod liars;
 mod map;
 mod network;
@@ -13,6 +14,7 @@ mod trace;
 
 pub use check::{Books, Chain, PEER_MESSAGES_BYTES_MAX, Violation, Witness};
 pub use cluster::*;
+pub use hardware::{Costs, Hardware};
 pub use map::Map;
 use network::Network;
 pub use network::{Effect, Rule, RuleId, Topic, Weather};

@@ -51,6 +51,8 @@ pub struct Label {
     pub topic: Topic,
     /// For a proposal, a vote or a seal: its epoch and round, and the kind of vote.
     pub step: Option<(EpochNumber, Round, Option<u8>)>,
+    /// Those of a vote or a quorum, which the receiver pays for.
+    pub signatures: u32,
 }
 
 impl Label {
@@ -67,7 +69,13 @@ impl Label {
             }
             _ => None,
         };
-        Self { lane: message.lane(), topic: Topic::of(message), step }
+        let signatures = match message {
+            Message::Vote { .. } => 1,
+            Message::Quorum { quorum, .. } => quorum.signatures.len() as u32,
+            Message::Note { note, .. } => note.votes.len() as u32,
+            _ => 0,
+        };
+        Self { lane: message.lane(), topic: Topic::of(message), step, signatures }
     }
 }
 
@@ -191,12 +199,19 @@ impl Network {
             + self.map.as_ref().map_or(Duration::ZERO, |map| map.one_way(from, to))
     }
 
+    /// With the delays of the rules that apply to every frame.
+    pub fn round_trip(&self, one: MachineId, other: MachineId) -> Duration {
+        let way =
+            |from, to| self.delay(from, to) + self.added_delay(from, to, Topic::Other).unwrap_or_default();
+        way(one, other) + way(other, one)
+    }
+
     /// When a frame sent now arrives: never, once or twice.
     pub fn arrivals(
         &mut self,
         now: Time,
         (from, to): (MachineId, MachineId),
-        Label { lane, topic, step }: Label,
+        Label { lane, topic, step, .. }: Label,
     ) -> [Option<Time>; 2] {
         let Some(added) = self.added_delay(from, to, topic) else { return [None; 2] };
         if self.dice.percent(self.weather.loss_percent) || step.is_some_and(|step| self.is_deaf(to, step)) {

@@ -26,8 +26,12 @@ impl Trace {
         Self { detail, sink: Box::new(sink) }
     }
 
+    pub(crate) fn shows(&self, detail: Detail) -> bool {
+        detail <= self.detail
+    }
+
     pub(crate) fn add(&mut self, detail: Detail, now: Time, event: fmt::Arguments) {
-        if detail <= self.detail {
+        if self.shows(detail) {
             (self.sink)(format!("{:>4}.{:06} {event}", now.0 / 1_000_000, now.0 % 1_000_000));
         }
     }

@@ -1,16 +1,13 @@
 //! Frames that may be lost: their queue, and the joining of those that were split.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
-use switchyard_types::link::Lane;
+use switchyard_types::link::{Lane, UNRELIABLE_WAIT_MAX};
 
 use super::ENTRY_BYTES;
 use super::packet::{Head, Packet, cut};
-
-/// A frame that has waited so long is of less use than those behind it.
-const WAIT_MAX: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Queue {
@@ -28,7 +25,7 @@ impl Queue {
     }
 
     pub fn expire(&mut self, now: Instant) {
-        while self.frames.front().is_some_and(|(queued, _)| now > *queued + WAIT_MAX) {
+        while self.frames.front().is_some_and(|(queued, _)| now > *queued + UNRELIABLE_WAIT_MAX) {
             self.pop();
         }
     }

@@ -57,9 +57,7 @@ impl Sending {
 
     pub fn queue(&mut self, now: Instant, links: &mut Links, peer: ValidatorId, lane: Lane, frame: &Bytes) {
         let Some(Some(link)) = links.open.get_mut(peer.index()) else { return };
-        // Heavy frames never take the last eighth, so they cannot crowd out votes.
-        let kept_bytes = if matches!(lane, Lane::Signals | Lane::Votes) { 0 } else { self.share_bytes / 8 };
-        if link.outbound_bytes() + frame.len() + kept_bytes > self.share_bytes {
+        if link.outbound_bytes() + frame.len() > lane.queued_bytes_max(self.share_bytes) {
             links.counters.frames_dropped += 1;
             return;
         }

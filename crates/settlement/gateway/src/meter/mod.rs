@@ -10,6 +10,7 @@ use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use parking_lot::Mutex;
 use switchyard_api::{Cause, DESCRIPTORS, REQUEST_BYTES_MAX, Refusal};
+use switchyard_door::Charge;
 use tonic::Status;
 use tonic::body::Body;
 use tonic::codegen::http::{HeaderName, HeaderValue, Request, Response};
@@ -17,7 +18,6 @@ use tonic::service::Routes;
 use tower::ServiceExt;
 
 use self::request::RequestBody;
-use crate::allowance::Charge;
 use crate::framed::Framed;
 use crate::limits::*;
 use crate::room::Caller;

@@ -7,10 +7,10 @@ use std::task::{Context, Poll, Wake, Waker};
 use bytes::Bytes;
 use hyper::body::{Body, Frame, Incoming};
 use parking_lot::Mutex;
+use switchyard_door::Charge;
 use tonic::Status;
 
 use super::{Call, Kind, busy};
-use crate::allowance::Charge;
 use crate::limits::CODEC_BUFFER_BYTES;
 use crate::room::Caller;
 

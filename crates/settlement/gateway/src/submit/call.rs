@@ -6,13 +6,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use switchyard_api::*;
+use switchyard_door::StreamId;
 use switchyard_types::limits::BATCH_BYTES_MAX;
 use switchyard_types::{EpochNumber, Height};
 use tokio::sync::mpsc::{self, UnboundedSender};
 use tokio::time::{Instant, sleep_until};
 use tonic::{Request, Status, Streaming};
 
-use super::door::StreamId;
 use super::ticket::{Reply, Ticket};
 use super::{BEHIND, BUSY};
 use crate::context::Context;
@@ -123,7 +123,7 @@ impl<'a> Entrance<'a> {
                 }
             }
         }
-        for ticket in self.context.door.push(self.stream, tickets) {
+        for ticket in self.context.door.push(std::time::Instant::now(), self.stream, tickets) {
             ticket.refuse(self.context.refusal(Cause::Busy, BUSY));
         }
     }
@@ -142,8 +142,7 @@ impl<'a> Entrance<'a> {
         if behind {
             return Err(context.refusal(Cause::Behind, BEHIND));
         }
-        let held = context.allowance.take(bytes + ANSWER_OVERHEAD_BYTES);
-        let held = held.ok_or_else(|| context.refusal(Cause::Busy, BUSY))?;
+        let held = context.door.reserve(bytes).ok_or_else(|| context.refusal(Cause::Busy, BUSY))?;
         // A slice of the request would keep all of it alive, whatever else it holds.
         let submission = Bytes::copy_from_slice(&submission);
         Ok(Ticket {

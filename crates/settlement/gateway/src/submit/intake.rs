@@ -5,16 +5,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use switchyard_api::Cause;
+use switchyard_door::{Cut, ROOM_POLL_INTERVAL};
 use switchyard_engine::Input;
 use switchyard_types::*;
 
-use super::door::Cut;
 use super::junk::is_suspect;
 use super::ticket::Ticket;
 use super::{BEHIND, BUSY, Junk};
 use crate::Stage;
 use crate::context::Context;
-use crate::limits::ROOM_POLL_INTERVAL;
 
 pub struct Intake {
     context: Arc<Context>,
@@ -29,7 +28,8 @@ impl Intake {
     pub fn run(self) {
         let context = &self.context;
         let mut due = Instant::now();
-        while let Some(Cut { runs, first_arrival, overdue }) = context.door.cut(due) {
+        while context.door.wait(due) {
+            let Cut { runs, first_arrival, overdue } = context.door.cut(Instant::now());
             let (cause, detail) =
                 context.door.room().map_or((Cause::Behind, BEHIND), |_| (Cause::Busy, BUSY));
             overdue.into_iter().for_each(|ticket| ticket.refuse(context.refusal(cause, detail)));

@@ -4,8 +4,10 @@
 //! that any validator had acknowledged, such as the opening of the payer's account.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use switchyard_api::{Cause, Refusal};
+use switchyard_door::{Allowance, Charge};
 use switchyard_ledger::{Names, fate_by_name};
 use switchyard_types::*;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
@@ -13,7 +15,6 @@ use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use super::answers::{answer_excluded, is_generation_over};
 use super::ticket::Ticket;
 use super::{BUSY, Retries};
-use crate::allowance::{Allowance, Charge};
 use crate::context::Context;
 use crate::limits::ANSWER_OVERHEAD_BYTES;
 use crate::read::Source;
@@ -60,7 +61,7 @@ async fn run(context: Arc<Context>, retries: Retries, mut received: UnboundedRec
             match fates.as_ref().map(|fates| fates[place]) {
                 Ok(Some((fate, height))) => answer_excluded(&context, &retries, ticket, fate, height),
                 Ok(None) => {
-                    for unplaced in context.door.push(ticket.stream, vec![ticket]) {
+                    for unplaced in context.door.push(Instant::now(), ticket.stream, vec![ticket]) {
                         unplaced.refuse(context.refusal(Cause::Busy, BUSY));
                     }
                 }

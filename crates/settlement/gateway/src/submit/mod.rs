@@ -1,10 +1,9 @@
-//! A submission's way: [`call`], the [`Door`], [`Intake`], [`Pending`], then [`answer`] or [`Retries`].
+//! A submission's way: [`call`], the door, [`Intake`], [`Pending`], then [`answer`] or [`Retries`].
 //! What no block could include leaves the way at the intake, for [`Junk`]. What came before its turn stays in
 //! [`Waiting`], and then goes back to the door.
 
 mod answers;
 pub mod call;
-mod door;
 mod intake;
 mod junk;
 mod pending;
@@ -13,11 +12,11 @@ mod ticket;
 mod waiting;
 
 pub use answers::answer;
-pub use door::Door;
 pub use intake::Intake;
 pub use junk::Junk;
 pub use pending::Pending;
 pub use retries::Retries;
+pub use ticket::Ticket;
 pub use waiting::Waiting;
 
 pub const BUSY: &str = "too much is waiting at this validator";

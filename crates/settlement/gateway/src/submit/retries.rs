@@ -6,12 +6,12 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use switchyard_api::{Cause, Refusal};
+use switchyard_door::{Allowance, Charge};
 use switchyard_ledger::{NameReader, Wanted, fate_by_name};
 use switchyard_replica::{Application, Search};
 use switchyard_types::*;
 
 use super::ticket::{Ticket, conflict};
-use crate::allowance::{Allowance, Charge};
 use crate::context::Context;
 use crate::limits::*;
 use crate::stored::{self, Proof, StoredBlock};

@@ -2,11 +2,10 @@
 
 use bytes::Bytes;
 use switchyard_api::{Cause, Refusal};
+use switchyard_door::{Charge, Queued, StreamId};
 use switchyard_types::{Height, Submission};
 use tokio::sync::mpsc::UnboundedSender;
 
-use super::door::StreamId;
-use crate::allowance::Charge;
 use crate::stored::Proof;
 
 pub struct Ticket {
@@ -25,6 +24,12 @@ pub struct Reply {
     pub number: u64,
     pub result: Result<Proof, Refusal>,
     pub _held: Charge,
+}
+
+impl Queued for Ticket {
+    fn bytes(&self) -> usize {
+        self.submission.len()
+    }
 }
 
 impl Ticket {

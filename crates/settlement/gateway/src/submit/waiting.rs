@@ -8,13 +8,13 @@ use std::time::Instant;
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use switchyard_api::{Cause, Refusal};
+use switchyard_door::{Allowance, Charge};
 use switchyard_ledger::NameReader;
 use switchyard_types::*;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::ticket::Ticket;
-use crate::allowance::{Allowance, Charge};
 use crate::context::Context;
 use crate::limits::*;
 use crate::read::Source;
@@ -95,7 +95,7 @@ impl Waiting {
             let true_facts =
                 context.read(Source::Disk, move |context| true_among(context, &awaited, height)).await;
             let ready = take_ready(&mut waiters, true_facts.unwrap_or_default());
-            let unplaced = context.door.push(stream, ready);
+            let unplaced = context.door.push(Instant::now(), stream, ready);
             let overdue = waiters.extract_if(.., |waiter| waiter.is_overdue(oldest_batch));
             for ticket in overdue.map(|waiter| waiter.ticket).chain(unplaced) {
                 ticket.refuse(context.refusal(Cause::OutOfOrder, OUT_OF_ORDER));

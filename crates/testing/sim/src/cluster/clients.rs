@@ -3,12 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use switchyard_engine::{DropReason, Input, ReadQuestion, ReadVerdict};
+use switchyard_engine::{Input, ReadQuestion, ReadVerdict};
 use switchyard_types::limits::*;
 use switchyard_types::*;
 
 use super::{ACCOUNTS, Cluster, Event, MachineId, OPENING_BALANCE, protocol};
-use crate::trace::Brief;
 use crate::{Detail, Violation};
 
 const TURN: Duration = Duration::from_millis(10);
@@ -106,10 +105,8 @@ impl Cluster {
         }
     }
 
-    pub(super) fn dropped(&mut self, machine: MachineId, batch: BatchId, reason: DropReason, sent: bool) {
-        self.log(Detail::Events, format_args!("{machine} drops batch {}: {reason:?}", Brief(&batch.digest)));
-        let submissions = self.process(machine).own_batches.remove(&batch).unwrap_or_default();
-        self.clients.refused.extend(submissions.into_iter().filter(|_| !sent));
+    pub(super) fn note_refusal(&mut self, id: SubmissionId) {
+        self.clients.refused.insert(id);
     }
 
     /// Whether the submission has been refused at the door since this was last asked.

@@ -5,12 +5,13 @@ use std::panic::{self, AssertUnwindSafe};
 use std::time::Duration;
 
 use switchyard_engine::wire::Lane;
-use switchyard_engine::{EngineStatus, Input, Output, Phase, Recipient};
+use switchyard_engine::{EngineStatus, Input, LedgerJob, Output, Phase, Recipient};
 use switchyard_replica::{DownloadInput, Served};
 use switchyard_types::*;
 
 use super::{Cluster, Job, MachineId};
 use crate::check::check_buffers;
+use crate::hardware::Thread;
 use crate::trace::Brief;
 use crate::{Detail, Violation};
 
@@ -34,13 +35,22 @@ impl Cluster {
             }
             Job::Links => self.update_links(machine),
             Job::Door => self.cut_batches(machine),
+            Job::Submit(batch) => {
+                self.hand_over(machine, batch);
+                self.cut_batches(machine);
+            }
+            Job::EndTurn(outputs) => self.end_turn(machine, outputs),
+            Job::Processor => self.run_processor(machine),
+            Job::Uplink => self.run_uplink(machine),
+            Job::Deliveries => self.sample_links(machine),
             Job::Ledger => self.run_ledger(machine),
             Job::Log => self.run_log(machine),
             Job::Chores => self.run_chores(machine),
             Job::Download(input) => self.run_download(machine, input),
             Job::Check { job, batches } => {
                 self.machines[machine].batches_checked += batches.len();
-                let verdicts = Batch::check_all(&self.network_id, &batches);
+                let verdicts =
+                    batches.into_iter().map(|batch| self.checks.verdict(&self.network_id, batch)).collect();
                 self.give(machine, Input::Checked { job, verdicts });
             }
             Job::Serve { peer, request } => {
@@ -65,8 +75,9 @@ impl Cluster {
 
     fn run_engine(&mut self, machine: MachineId) {
         let (now, honest) = (self.now(), self.is_honest(machine));
+        let is_busy = self.is_busy(machine, Thread::Consensus);
         let process = self.process(machine);
-        if process.wake.take_if(|wake| *wake == now).is_none() || process.paused_since.is_some() {
+        if process.wake.take_if(|wake| *wake == now).is_none() || is_busy || process.paused_since.is_some() {
             return;
         }
         let (clock, mut outputs) = (process.clock(now), Vec::new());
@@ -88,7 +99,19 @@ impl Cluster {
             process.memory.note_epochs(epochs.clone());
             process.memory.save().expect("that disk is never told to fail");
         }
-        let deadline = process.true_time(process.engine.deadline());
+        match self.is_limited() {
+            true => self.pay_for_turn(machine, Job::EndTurn(outputs)),
+            false => self.end_turn(machine, outputs),
+        }
+    }
+
+    fn end_turn(&mut self, machine: MachineId, outputs: Vec<Output>) {
+        let (now, process) = (self.now(), self.process(machine));
+        if process.limited.is_some() {
+            process.gateway.door.set_intake(process.engine.intake());
+        }
+        let deadline =
+            if process.inbox.is_empty() { process.true_time(process.engine.deadline()) } else { now };
         self.wake_by(machine, deadline.max(now + WAKE_GAP_MIN));
         for output in outputs {
             if self.machines[machine].is_running() {
@@ -102,14 +125,23 @@ impl Cluster {
         match output {
             Output::Deal(deal) => self.deal(machine, &deal),
             Output::Send { to, lane, frame } => self.send(machine, to, lane, frame),
+            Output::Check { job, batches } if self.is_limited() => {
+                self.work_on(machine, Thread::Verifier, &batches.clone(), Job::Check { job, batches })
+            }
             Output::Check { job, batches } => self.start_job(machine, Job::Check { job, batches }),
             Output::Serve { peer, request } => self.start_job(machine, Job::Serve { peer, request }),
             Output::Ledger(job) => {
+                match &job {
+                    _ if !self.is_limited() => self.start_job(machine, Job::Ledger),
+                    LedgerJob::Execute { batches, .. } => {
+                        self.work_on(machine, Thread::Ledger, batches, Job::Ledger)
+                    }
+                    LedgerJob::Commit(_) => self.work_on(machine, Thread::Ledger, &[], Job::Ledger),
+                }
                 self.process(machine).ledger_jobs.push_back(job);
                 let backlog = self.process(machine).ledger_jobs.len();
                 let most = &mut self.machines[machine].ledger_backlog_max;
                 *most = backlog.max(*most);
-                self.start_job(machine, Job::Ledger);
             }
             Output::Write { records, ticket } => {
                 for record in &records {

@@ -6,6 +6,7 @@ use switchyard_engine::{Config, Engine, Input};
 use switchyard_replica::{Disks, Memory, Replica, Settings};
 use switchyard_types::*;
 
+use super::gateway::Gateway;
 use super::{ACCOUNTS, Cluster, Job, Machine, MachineId, Process};
 use crate::{Detail, Violation};
 
@@ -43,8 +44,8 @@ impl Cluster {
         }
         self.machines[machine].process = Some(Process {
             vouched,
-            own_batches: Default::default(),
-            door: Default::default(),
+            gateway: Gateway::new(),
+            limited: None,
             schemer: None,
             engine,
             memory,
@@ -65,6 +66,9 @@ impl Cluster {
             height,
             was_voting: false,
         });
+        if self.is_limited() {
+            self.limit(machine);
+        }
         unwitnessed.into_iter().for_each(|last| self.committed(machine, &last));
         self.wake_by(machine, self.now());
         self.start_scheming(machine);

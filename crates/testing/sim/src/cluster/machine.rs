@@ -4,14 +4,15 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use switchyard_engine::wire::Request;
-use switchyard_engine::{Engine, Input, LedgerJob};
+use switchyard_engine::{Engine, Input, LedgerJob, Output};
 use switchyard_replica::{Chores, DownloadInput, Executor, Memory, MemoryDisk, Reader, Writer};
 use switchyard_types::*;
 
-use super::door::Door;
+use super::gateway::Gateway;
+use super::limited::Limited;
 use crate::check::Saved;
 use crate::liars::Liar;
-use crate::{Habit, Kind};
+use crate::{Habit, Hardware, Kind};
 
 /// Validator `v` runs on machine `v`. Twins come after.
 pub type MachineId = usize;
@@ -43,6 +44,8 @@ pub struct Machine {
     pub batches_checked: usize,
     /// The most jobs that have waited for its ledger at once.
     pub ledger_backlog_max: usize,
+    /// In place of the setup's.
+    pub(super) hardware: Option<Hardware>,
     pub(super) process: Option<Process>,
     /// Counts its starts, so that a dead process's jobs die with it.
     pub(super) life: u64,
@@ -73,9 +76,8 @@ pub(super) struct Process {
     /// Its monotonic clock starts here.
     pub started: Time,
     pub vouched: bool,
-    /// Submitted, and neither committed nor dropped yet.
-    pub own_batches: BTreeMap<BatchId, Vec<SubmissionId>>,
-    pub door: Door,
+    pub gateway: Gateway,
+    pub limited: Option<Limited>,
     pub schemer: Option<switchyard_lies::Liar>,
     pub paused_since: Option<Time>,
     pub inbox: Vec<Input>,
@@ -104,6 +106,16 @@ pub(super) enum Job {
     Links,
     /// The gateway may cut the next batch.
     Door,
+    /// The intake has checked a batch.
+    Submit(Verified<Batch>),
+    /// The consensus thread has paid for the turn that gave these.
+    EndTurn(Vec<Output>),
+    /// A thread may have finished a task.
+    Processor,
+    /// The line may take more frames.
+    Uplink,
+    /// The transport samples its links.
+    Deliveries,
     Ledger,
     Log,
     Chores,
@@ -146,6 +158,7 @@ impl Machine {
             downloads: 0,
             batches_checked: 0,
             ledger_backlog_max: 0,
+            hardware: None,
             process: None,
             life: 0,
             saved: Saved::default(),

@@ -1,11 +1,14 @@
 //! A whole network in one thread: the fixture of every scenario and every seeded run.
 //! A broken promise is a panic that names the time and the machine.
 
+mod checks;
 mod clients;
-mod door;
+mod crowds;
 mod faults;
+mod gateway;
 mod jobs;
 mod lifecycle;
+mod limited;
 mod machine;
 mod progress;
 mod schemers;
@@ -16,6 +19,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 pub use clients::{Answer, Read};
+pub use crowds::{Crowd, CrowdId, Figures, Tally, Usage};
 pub use faults::Backup;
 use machine::{Job, Process};
 pub use machine::{Machine, MachineId};
@@ -25,6 +29,7 @@ use switchyard_protocol::Protocol;
 use switchyard_types::*;
 
 use crate::agenda::Agenda;
+use crate::hardware::Downlink;
 use crate::liars::Overheard;
 use crate::*;
 
@@ -54,6 +59,8 @@ pub struct Setup {
     pub is_cramped: bool,
     /// No Byzantine module hears that its leader is late, so the backstop must do the deadline's work.
     pub is_gullible: bool,
+    /// Limits every machine's processor and line, and has its door refuse what the engine has no room for.
+    pub hardware: Option<Hardware>,
 }
 
 impl Setup {
@@ -72,6 +79,19 @@ impl Setup {
             map: None,
             is_cramped: false,
             is_gullible: false,
+            hardware: None,
+        }
+    }
+
+    /// For runs under load: the hardware and the map make the delays, and there are no snapshots.
+    pub fn on(hardware: Hardware, protocol: &'static str, validators: usize) -> Self {
+        Self {
+            hardware: Some(hardware),
+            delay_max: Duration::ZERO,
+            job_max: Duration::from_millis(1),
+            segment_bytes: 16 << 20,
+            snapshot_every_transfers: u64::MAX,
+            ..Self::new(protocol, validators)
         }
     }
 
@@ -84,9 +104,20 @@ impl Setup {
 }
 
 enum Event {
-    Frame { from: ValidatorId, to: MachineId, frame: Bytes },
-    Job { machine: MachineId, life: u64, job: Job },
+    /// The receiver's processor pays the `cost`.
+    Frame {
+        from: ValidatorId,
+        to: MachineId,
+        frame: Bytes,
+        cost: Duration,
+    },
+    Job {
+        machine: MachineId,
+        life: u64,
+        job: Job,
+    },
     Clients,
+    Crowd(CrowdId),
 }
 
 pub struct Cluster {
@@ -105,6 +136,11 @@ pub struct Cluster {
     network: Network,
     network_id: NetworkId,
     clients: clients::Clients,
+    crowds: Vec<crowds::Paying>,
+    checks: checks::Checks,
+    /// By machine, with room for twins. Empty on unlimited hardware.
+    downlinks: Vec<Downlink>,
+    usage: Usage,
     agenda: Agenda<Event>,
     trace: Option<Trace>,
 }
@@ -124,6 +160,8 @@ impl Cluster {
             (0..ACCOUNTS).filter_map(|account| genesis.account(AccountId(account))).collect();
         let machine = |validator| Machine::new(validator, keys.key(TestKey::Validator(validator)), &accounts);
         let mut dice = Dice::new(setup.seed);
+        let machines_max = setup.validators + committee.liars_max();
+        let downlinks = |its: Hardware| vec![Downlink::new(its.downlink_mbit, machines_max); machines_max];
         let mut cluster = Self {
             machines: committee.validators().map(machine).collect(),
             witness: Witness::new(&genesis, &accounts),
@@ -131,14 +169,13 @@ impl Cluster {
             liars_rest: false,
             longest_wait: Duration::ZERO,
             most_buffered_bytes: 0,
-            network: Network::new(
-                dice.fork(),
-                setup.validators + committee.liars_max(),
-                setup.delay_max,
-                setup.map.clone(),
-            ),
+            network: Network::new(dice.fork(), machines_max, setup.delay_max, setup.map.clone()),
             network_id: genesis.id(),
             clients: clients::Clients::new(keys),
+            crowds: Vec::new(),
+            checks: Default::default(),
+            downlinks: setup.hardware.map(downlinks).unwrap_or_default(),
+            usage: Usage::default(),
             agenda: Agenda::new(),
             setup,
             genesis,
@@ -170,12 +207,16 @@ impl Cluster {
         let end = self.now() + limit;
         while !done(self) {
             match self.agenda.advance(end) {
-                Some(Event::Frame { from, to, frame }) => self.deliver(from, to, frame),
+                Some(Event::Frame { from, to, frame, cost }) => {
+                    self.charge_receipt(to, from, frame.len(), cost);
+                    self.deliver(from, to, frame)
+                }
                 Some(Event::Job { machine, life, job }) if self.is_alive(machine, life) => {
                     self.run_job(machine, job)
                 }
                 Some(Event::Job { .. }) => {}
                 Some(Event::Clients) => self.run_clients(),
+                Some(Event::Crowd(crowd)) => self.run_crowd(crowd),
                 None => return false,
             }
         }
@@ -234,10 +275,7 @@ impl Cluster {
 
     /// Whether a batch submitted to the machine's running process is still neither committed nor dropped.
     pub fn owes_answer(&self, machine: MachineId) -> bool {
-        self.machines[machine]
-            .process
-            .as_ref()
-            .is_some_and(|process| !process.own_batches.is_empty() || !process.door.is_empty())
+        self.machines[machine].process.as_ref().is_some_and(|process| process.gateway.owes_answer())
     }
 
     /// How far the machine's running process has committed.

@@ -87,7 +87,12 @@ impl Cluster {
     /// As [`Self::inject`], for bytes that need not decode.
     pub fn inject_bytes(&mut self, machine: MachineId, to: ValidatorId, frame: Bytes) {
         self.witness.faulty.insert(self.machines[machine].validator);
-        self.transmit(machine, to, Label { lane: Lane::Bulk, topic: Topic::Other, step: None }, &frame);
+        self.transmit(
+            machine,
+            to,
+            Label { lane: Lane::Bulk, topic: Topic::Other, step: None, signatures: 0 },
+            &frame,
+        );
     }
 
     /// Signs with the machine's key.
@@ -130,18 +135,31 @@ impl Cluster {
     }
 
     fn transmit(&mut self, machine: MachineId, to: ValidatorId, label: Label, frame: &Bytes) {
-        let from = self.machines[machine].validator;
         for to in self.machines_of(to) {
-            for arrival in
-                self.network.arrivals(self.agenda.now(), (machine, to), label).into_iter().flatten()
-            {
-                self.agenda.at(arrival, Event::Frame { from, to, frame: frame.clone() });
+            match self.is_limited() {
+                true => self.queue_frame(machine, to, label, frame),
+                false => self.launch(self.now(), (machine, to), label, frame, Duration::ZERO),
             }
         }
     }
 
+    /// Puts a frame on its way at the time when it `leaves`.
+    pub(super) fn launch(
+        &mut self,
+        leaves: Time,
+        (machine, to): (MachineId, MachineId),
+        label: Label,
+        frame: &Bytes,
+        cost: Duration,
+    ) {
+        let from = self.machines[machine].validator;
+        for arrival in self.network.arrivals(leaves, (machine, to), label).into_iter().flatten() {
+            self.agenda.at(arrival, Event::Frame { from, to, frame: frame.clone(), cost });
+        }
+    }
+
     pub(super) fn deliver(&mut self, from: ValidatorId, to: MachineId, mut frame: Bytes) {
-        if self.trace.is_some()
+        if self.trace.as_ref().is_some_and(|trace| trace.shows(Detail::Everything))
             && let Ok(message) = Message::decode(&frame)
         {
             self.log(Detail::Everything, format_args!("{to} gets from {from}: {}", Brief(&message)));
@@ -185,6 +203,7 @@ impl Cluster {
             let link = self.machines_of(peer).filter(reachable).map(|end| self.machines[end].life).sum();
             let before = std::mem::replace(&mut self.process(machine).links[peer.index()], link);
             if link != before && before != 0 {
+                self.drop_queued_frames(machine, peer);
                 self.give(machine, Input::Link { peer, up: false });
             }
             if link != before && link != 0 {

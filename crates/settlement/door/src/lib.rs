@@ -1,0 +1,10 @@
+//! Decides which submissions wait, which go into the next batch, and which are refused as busy.
+//!
+//! The gateway and the simulator run the same [`Door`]. So it knows nothing of connections, and every decision takes
+//! the time as an argument.
+
+mod allowance;
+mod door;
+
+pub use allowance::{Allowance, Charge};
+pub use door::{ANSWER_OVERHEAD_BYTES, Cut, Door, Queued, ROOM_POLL_INTERVAL, StreamId};

@@ -1,0 +1,131 @@
+//! Offers a network on limited hardware one load after another, in virtual time, and prints what it makes of each.
+//!
+//! `cargo run --profile sim -p switchyard-sim --example load -- 4000 8000 20000 4000,20000x8,4000x30`
+
+use std::fmt::Write;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::Duration;
+
+use clap::Parser;
+use switchyard_sim::*;
+use switchyard_types::link::Lane;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Lets the validators measure their distances, and settle on a leader and a panel.
+const WARM_UP: Duration = Duration::from_secs(8);
+const WARM_UP_RATE: u64 = 200;
+const STEP_SECONDS: u64 = 20;
+const HEADING: &str = "until s  offered/s  committed/s  refused/s   p50 ms   p99 ms  bytes each  in batches  views  dropped  cores";
+
+#[derive(Parser)]
+#[command(
+    about = "Prints committed rate, waits, bytes for each transfer and view changes against offered load"
+)]
+struct Args {
+    /// Each is one run on a new network, on a thread of its own: steps of RATE or RATExSECONDS, joined by commas. A rate
+    /// is in transfers a second, and a step lasts 20 seconds unless it says otherwise.
+    #[arg(required = true)]
+    runs: Vec<Run>,
+    #[arg(long, default_value = "panel")]
+    protocol: String,
+    #[arg(long, default_value_t = 49)]
+    validators: usize,
+    /// Of each machine.
+    #[arg(long, default_value_t = 0.2)]
+    cores: f64,
+    /// Of each machine's line, each way.
+    #[arg(long, default_value_t = 1000.0)]
+    mbit: f64,
+    /// Under each signature.
+    #[arg(long, default_value = "1")]
+    transfers: std::num::NonZeroUsize,
+    /// Sends all the load through so many validators.
+    #[arg(long)]
+    origins: Option<usize>,
+    /// The seconds that one row covers.
+    #[arg(long, default_value = "10")]
+    every: std::num::NonZeroU64,
+    /// Another map, in the form of `wan5.toml`.
+    #[arg(long)]
+    wan: Option<PathBuf>,
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+}
+
+/// Rates, each with its seconds.
+#[derive(Clone)]
+struct Run(Vec<(u64, u64)>);
+
+impl FromStr for Run {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let step = |step: &str| match step.split_once('x') {
+            Some((rate, seconds)) => Ok((rate.parse()?, seconds.parse()?)),
+            None => Ok((step.parse()?, STEP_SECONDS)),
+        };
+        text.split(',').map(step).collect::<Result<_, _>>().map(Self)
+    }
+}
+
+fn main() {
+    let args = &Args::parse();
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = args.runs.iter().map(|steps| scope.spawn(move || run(args, steps))).collect();
+        println!("{HEADING}");
+        threads.into_iter().for_each(|thread| println!("{}", thread.join().expect("the run has failed")));
+    });
+}
+
+fn start(args: &Args) -> Cluster {
+    let wan = args.wan.as_ref().map(|path| std::fs::read_to_string(path).expect("the map can be read"));
+    let wan: toml::Table =
+        wan.as_deref().unwrap_or(include_str!("../../../../wan5.toml")).parse().expect("the map is TOML");
+    let setup = Setup {
+        seed: args.seed,
+        map: Some(Map::new(wan["round_trip_ms"].clone().try_into().expect("the map has round trips"))),
+        ..Setup::on(Hardware::new(args.cores, args.mbit), protocol(&args.protocol).name, args.validators)
+    };
+    let mut cluster = Cluster::start(setup, None);
+    cluster.expect_voting(&cluster.everyone(), WARM_UP);
+    cluster
+}
+
+fn run(args: &Args, Run(steps): &Run) -> String {
+    let (mut cluster, mut rows, mut elapsed) = (start(args), String::new(), 0);
+    let origins = Vec::from_iter(cluster.everyone().into_iter().take(args.origins.unwrap_or(usize::MAX)));
+    let crowd = cluster.add_crowd(
+        Crowd { transfers_per_payment: args.transfers.get(), ..Crowd::at(&origins) },
+        WARM_UP_RATE,
+    );
+    cluster.run_for(WARM_UP);
+    for &(rate, seconds) in steps {
+        cluster.set_rate(crowd, rate);
+        let end = elapsed + seconds;
+        while elapsed < end {
+            let seconds = args.every.get().min(end - elapsed);
+            elapsed += seconds;
+            let figures = cluster.measure(Duration::from_secs(seconds));
+            let tally = figures.of(crowd);
+            let wait = |percent| tally.wait(percent).map_or("-".into(), |wait| wait.as_millis().to_string());
+            writeln!(
+                rows,
+                "{elapsed:>7} {rate:>10} {:>12} {:>10} {:>8} {:>8} {:>11} {:>11} {:>6} {:>8} {:>6.2}",
+                figures.committed_per_second(),
+                tally.refused / seconds,
+                wait(50),
+                wait(99),
+                figures.bytes_per_transfer(&Lane::ALL),
+                figures.bytes_per_transfer(&[Lane::Batches, Lane::Bulk]),
+                figures.view_changes,
+                figures.usage.frames_dropped,
+                figures.usage.processor_time.div_duration_f64(figures.span) / args.validators as f64,
+            )
+            .expect("a string takes anything");
+        }
+    }
+    rows
+}

@@ -1,0 +1,186 @@
+//! Clients that pay at a set rate whatever becomes of their payments, and the figures by which a load is judged.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::time::Duration;
+
+use switchyard_types::link::Lane;
+use switchyard_types::*;
+
+use super::gateway::Sent;
+use super::{Cluster, Event, MachineId};
+
+/// The longest gap between two turns of a crowd.
+const TURN_MAX: Duration = Duration::from_millis(4);
+
+/// Each payment takes one of the streams at one of the machines, at random. A refused one is not sent again.
+#[derive(Clone, Debug)]
+pub struct Crowd {
+    pub machines: Vec<MachineId>,
+    pub streams_per_machine: usize,
+    pub transfers_per_payment: usize,
+}
+
+impl Crowd {
+    /// One stream of singly signed transfers at each of the machines.
+    pub fn at(machines: &[MachineId]) -> Self {
+        Self { machines: machines.to_vec(), streams_per_machine: 1, transfers_per_payment: 1 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CrowdId(pub(super) usize);
+
+pub(super) struct Paying {
+    crowd: Crowd,
+    payment_bytes: usize,
+    transfers_per_second: u64,
+    last_turn: Time,
+    /// In millionths of a transfer.
+    owed: u64,
+    tally: Tally,
+}
+
+/// What a crowd has sent and been answered in some span, in transfers. The answers may be to earlier payments.
+#[derive(Clone, Debug, Default)]
+pub struct Tally {
+    pub offered: u64,
+    /// In a block, whatever their outcome there.
+    pub committed: u64,
+    /// At the door, or by the ledger.
+    pub refused: u64,
+    waits: Vec<Duration>,
+}
+
+/// What all machines have used together. It is counted only on limited hardware.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    pub processor_time: Duration,
+    /// Of frames that were sent, without the packets' headers.
+    pub bytes_by_lane: [u64; Lane::ALL.len()],
+    /// For want of room in the queue to their peer.
+    pub frames_dropped: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Figures {
+    pub span: Duration,
+    pub usage: Usage,
+    /// As the median validator has counted them.
+    pub view_changes: u64,
+    validators: usize,
+    tallies: Vec<Tally>,
+}
+
+impl Paying {
+    pub fn count_refusal(&mut self) {
+        self.tally.refused += self.crowd.transfers_per_payment as u64;
+    }
+
+    pub fn count_answer(&mut self, fate: Fate, wait: Duration) {
+        if fate != Fate::Included {
+            return self.count_refusal();
+        }
+        self.tally.committed += self.crowd.transfers_per_payment as u64;
+        self.tally.waits.push(wait);
+    }
+}
+
+impl Tally {
+    /// A percentile of the time from a payment's arrival at a validator to its commit there. None without any commit.
+    pub fn wait(&self, percent: usize) -> Option<Duration> {
+        Some(self.waits[self.waits.len().checked_sub(1)? * percent / 100])
+    }
+}
+
+impl Figures {
+    pub fn of(&self, crowd: CrowdId) -> &Tally {
+        &self.tallies[crowd.0]
+    }
+
+    /// The transfers of all crowds.
+    pub fn committed_per_second(&self) -> u64 {
+        (self.committed() as f64 / self.span.as_secs_f64()) as u64
+    }
+
+    /// What the mean validator was sent on these lanes, for each committed transfer.
+    pub fn bytes_per_transfer(&self, lanes: &[Lane]) -> u64 {
+        let bytes: u64 = lanes.iter().map(|&lane| self.usage.bytes_by_lane[lane as usize]).sum();
+        bytes / self.validators as u64 / self.committed().max(1)
+    }
+
+    fn committed(&self) -> u64 {
+        self.tallies.iter().map(|tally| tally.committed).sum()
+    }
+}
+
+impl Cluster {
+    pub fn add_crowd(&mut self, crowd: Crowd, transfers_per_second: u64) -> CrowdId {
+        let (id, now) = (CrowdId(self.crowds.len()), self.now());
+        let payment_bytes = encode(&self.payment(crowd.transfers_per_payment)).len();
+        let tally = Tally::default();
+        self.crowds.push(Paying {
+            crowd,
+            payment_bytes,
+            transfers_per_second,
+            last_turn: now,
+            owed: 0,
+            tally,
+        });
+        self.agenda.at(now, Event::Crowd(id));
+        id
+    }
+
+    pub fn set_rate(&mut self, crowd: CrowdId, transfers_per_second: u64) {
+        self.crowds[crowd.0].transfers_per_second = transfers_per_second;
+    }
+
+    /// Runs for `span`, and says what happened in it.
+    pub fn measure(&mut self, span: Duration) -> Figures {
+        let view_changes = |cluster: &Self| {
+            let of = |machine| cluster.status(machine).map_or(0, |status| status.counters.view_changes);
+            Vec::from_iter(cluster.everyone().into_iter().map(of))
+        };
+        let before = view_changes(self);
+        self.usage = Usage::default();
+        self.crowds.iter_mut().for_each(|paying| paying.tally = Tally::default());
+        self.run_for(span);
+        let mut tallies = Vec::from_iter(self.crowds.iter_mut().map(|paying| mem::take(&mut paying.tally)));
+        tallies.iter_mut().for_each(|tally| tally.waits.sort_unstable());
+        let mut changes = view_changes(self);
+        changes.iter_mut().zip(before).for_each(|(count, before)| *count = count.saturating_sub(before));
+        changes.sort_unstable();
+        let validators = self.setup.validators;
+        Figures { span, usage: self.usage, view_changes: changes[validators / 2], validators, tallies }
+    }
+
+    pub(super) fn crowd_payment(&mut self, crowd: CrowdId) -> Submission {
+        self.payment(self.crowds[crowd.0].crowd.transfers_per_payment)
+    }
+
+    pub(super) fn run_crowd(&mut self, id: CrowdId) {
+        let now = self.now();
+        self.agenda.at(now + self.dice.up_to(TURN_MAX), Event::Crowd(id));
+        let Paying { crowd, payment_bytes, transfers_per_second, last_turn, owed, tally } =
+            &mut self.crowds[id.0];
+        *owed += *transfers_per_second * (now.0 - mem::replace(last_turn, now).0);
+        let (transfers, mut messages) = (crowd.transfers_per_payment as u64, BTreeMap::<_, Vec<_>>::new());
+        while let Some(rest) = owed.checked_sub(transfers * 1_000_000) {
+            (*owed, tally.offered) = (rest, tally.offered + transfers);
+            let stream = (self.dice.pick(&crowd.machines), self.dice.below(crowd.streams_per_machine));
+            messages.entry(stream).or_default().push(Sent::ByCrowd {
+                crowd: id,
+                since: now,
+                bytes: *payment_bytes,
+            });
+        }
+        for ((machine, stream), message) in messages {
+            if self.machines[machine].is_running() {
+                self.admit(machine, Some((id, stream)), message);
+                self.cut_batches(machine);
+            } else {
+                message.iter().for_each(|sent| self.refuse(sent));
+            }
+        }
+    }
+}

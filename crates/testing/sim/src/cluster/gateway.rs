@@ -1,0 +1,227 @@
+//! What the gateway's threads do around the production [`Door`]: they admit, cut batches, and answer.
+//!
+//! On unlimited hardware the door is told of unlimited room, so that a scenario decides what its engines are given.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Instant;
+
+use switchyard_door::{Charge, Cut, Door, Queued, ROOM_POLL_INTERVAL, StreamId};
+use switchyard_engine::{DropReason, Input, Room};
+use switchyard_types::*;
+
+use super::{Cluster, CrowdId, Job, MachineId};
+use crate::Detail;
+use crate::hardware::Thread;
+use crate::trace::Brief;
+
+const UNLIMITED: Room = Room { bytes: usize::MAX, window_bytes: usize::MAX, line_bytes: usize::MAX };
+
+pub(super) struct Gateway {
+    pub door: Door<Ticket>,
+    /// Stands for time zero. The door only compares times, so its value changes nothing.
+    origin: Instant,
+    streams: BTreeMap<Option<(CrowdId, usize)>, StreamId>,
+    /// No batch leaves before this unless it is full.
+    due: Time,
+    /// The last cut found no room.
+    rests_until: Time,
+    /// Submitted, and neither committed nor dropped yet.
+    pending: BTreeMap<BatchId, Vec<Ticket>>,
+    /// Those that were ordered before what they come after.
+    out_of_order: Vec<Submission>,
+}
+
+pub(super) struct Ticket {
+    sent: Sent,
+    _held: Option<Charge>,
+}
+
+#[derive(Clone)]
+pub(super) enum Sent {
+    Signed {
+        id: SubmissionId,
+        encoding: Vec<u8>,
+    },
+    /// It is signed only if it gets into a batch, so a flood costs the simulator little.
+    ByCrowd {
+        crowd: CrowdId,
+        since: Time,
+        bytes: usize,
+    },
+}
+
+impl Sent {
+    fn of(submission: &Submission) -> Self {
+        Self::Signed { id: submission.content.id, encoding: encode(submission) }
+    }
+
+    fn bytes(&self) -> usize {
+        match self {
+            Self::Signed { encoding, .. } => encoding.len(),
+            Self::ByCrowd { bytes, .. } => *bytes,
+        }
+    }
+}
+
+impl Queued for Ticket {
+    fn bytes(&self) -> usize {
+        self.sent.bytes()
+    }
+}
+
+impl Gateway {
+    pub fn new() -> Self {
+        let (door, streams, pending, out_of_order) = Default::default();
+        Self {
+            door,
+            origin: Instant::now(),
+            streams,
+            due: Time(0),
+            rests_until: Time(0),
+            pending,
+            out_of_order,
+        }
+    }
+
+    pub fn owes_answer(&self) -> bool {
+        !self.pending.is_empty() || !self.door.is_empty()
+    }
+
+    fn instant(&self, now: Time) -> Instant {
+        self.origin + (now - Time(0))
+    }
+
+    fn is_due(&self, now: Time) -> bool {
+        now >= self.rests_until && !self.door.is_empty() && (now >= self.due || self.door.has_full_batch())
+    }
+}
+
+impl Cluster {
+    /// Hands a submission to the machine's gateway, if it is running. After a quiet spell it leaves at once,
+    /// in a batch of its own.
+    pub fn submit(&mut self, machine: MachineId, submission: &Submission) {
+        if self.machines[machine].is_running() {
+            self.admit(machine, None, vec![Sent::of(submission)]);
+            self.cut_batches(machine);
+        }
+    }
+
+    /// Takes one message of a crowd's stream, or of the one stream that all other clients share.
+    pub(super) fn admit(&mut self, machine: MachineId, stream: Option<(CrowdId, usize)>, message: Vec<Sent>) {
+        let (now, is_limited) = (self.now(), self.is_limited());
+        let gateway = &mut self.process(machine).gateway;
+        let (mut tickets, mut refused) = (Vec::new(), Vec::new());
+        let is_behind = gateway.door.room().is_none();
+        for sent in message {
+            match gateway.door.reserve(sent.bytes()).filter(|_| !is_behind) {
+                None if is_limited => refused.push(sent),
+                _held => tickets.push(Ticket { sent, _held }),
+            }
+        }
+        let stream = *gateway.streams.entry(stream).or_insert_with(|| gateway.door.new_stream());
+        let unplaced = gateway.door.push(gateway.instant(now), stream, tickets);
+        refused.iter().chain(unplaced.iter().map(|ticket| &ticket.sent)).for_each(|sent| self.refuse(sent));
+    }
+
+    pub(super) fn refuse(&mut self, sent: &Sent) {
+        match *sent {
+            Sent::Signed { id, .. } => self.note_refusal(id),
+            Sent::ByCrowd { crowd, .. } => self.crowds[crowd.0].count_refusal(),
+        }
+    }
+
+    pub(super) fn cut_batches(&mut self, machine: MachineId) {
+        let (now, is_limited) = (self.now(), self.is_limited());
+        while !self.is_busy(machine, Thread::Intake) && self.process(machine).gateway.is_due(now) {
+            let gateway = &self.process(machine).gateway;
+            if !is_limited {
+                gateway.door.set_intake(Ok(UNLIMITED));
+            }
+            let Cut { runs, overdue, .. } = gateway.door.cut(gateway.instant(now));
+            overdue.iter().for_each(|ticket| self.refuse(&ticket.sent));
+            if runs.is_empty() {
+                self.process(machine).gateway.rests_until = now + ROOM_POLL_INTERVAL;
+                return self.schedule(machine, now + ROOM_POLL_INTERVAL, Job::Door);
+            }
+            self.make_batch(machine, runs.into_iter().flatten().collect());
+        }
+    }
+
+    fn make_batch(&mut self, machine: MachineId, tickets: Vec<Ticket>) {
+        let mut bytes = Vec::with_capacity(tickets.iter().map(Ticket::bytes).sum());
+        for ticket in &tickets {
+            match &ticket.sent {
+                Sent::Signed { encoding, .. } => bytes.extend(encoding),
+                Sent::ByCrowd { crowd, .. } => bytes.extend(encode(&self.crowd_payment(*crowd))),
+            }
+        }
+        let batch = Batch::new(bytes.into()).expect("they fit a batch");
+        let (now, process) = (self.now(), self.process(machine));
+        let due = now + process.engine.batch_interval();
+        process.gateway.due = due;
+        process.gateway.pending.insert(batch.id(), tickets);
+        let checked = self.checks.verdict(&self.network_id, batch.clone()).expect("the signatures are good");
+        match self.is_limited() {
+            true => self.work_on(machine, Thread::Intake, &[batch], Job::Submit(checked)),
+            false => self.hand_over(machine, checked),
+        }
+        self.schedule(machine, due, Job::Door);
+    }
+
+    pub(super) fn hand_over(&mut self, machine: MachineId, batch: Verified<Batch>) {
+        self.log(Detail::Events, format_args!("{machine} is given batch {}", Brief(&batch.id().digest)));
+        self.process(machine).gateway.door.use_room(batch.bytes().len());
+        self.give(machine, Input::Submit(batch));
+    }
+
+    pub(super) fn dropped(&mut self, machine: MachineId, batch: BatchId, reason: DropReason, sent: bool) {
+        self.log(Detail::Events, format_args!("{machine} drops batch {}: {reason:?}", Brief(&batch.digest)));
+        let tickets = self.process(machine).gateway.pending.remove(&batch).unwrap_or_default();
+        tickets.iter().filter(|_| !sent).for_each(|ticket| self.refuse(&ticket.sent));
+    }
+
+    /// Ends the machine's own batches in `commit`.
+    pub(super) fn end_own_batches(&mut self, machine: MachineId, commit: &Commit) {
+        let now = self.now();
+        for Step { batches, execution, .. } in &commit.steps {
+            for (batch, start) in batches[..execution.batches_used as usize].iter().zip(&execution.starts) {
+                let gateway = &mut self.process(machine).gateway;
+                let Some(tickets) = gateway.pending.remove(&batch.id()) else { continue };
+                let fates = &execution.fates[start.fates as usize..][..tickets.len()];
+                if fates.contains(&Fate::OutOfOrder) {
+                    let early = batch.submissions().zip(fates).filter(|(_, fate)| **fate == Fate::OutOfOrder);
+                    gateway.out_of_order.extend(early.map(|((submission, _), _)| submission));
+                }
+                for (ticket, &fate) in tickets.iter().zip(fates) {
+                    if let Sent::ByCrowd { crowd, since, .. } = ticket.sent {
+                        self.crowds[crowd.0].count_answer(fate, now - since);
+                    }
+                }
+            }
+        }
+        if let Some(newest) = commit.headers().next_back() {
+            self.batch_again(machine, newest.height);
+        }
+    }
+
+    /// What was out of order goes back to the door once the submission that it comes after has been committed, or has
+    /// gone back itself.
+    fn batch_again(&mut self, machine: MachineId, height: Height) {
+        let process = self.machines[machine].process.as_mut().expect("only a running machine commits");
+        let (waiting, books) = (&mut process.gateway.out_of_order, &self.witness.books);
+        let is_committed =
+            |after: After| books.height_of_id(after.scope, after.id).is_some_and(|its| its <= height);
+        let mut ready: VecDeque<_> =
+            waiting.extract_if(.., |its| its.content.terms.after.is_some_and(is_committed)).collect();
+        let mut message = Vec::new();
+        while let Some(submission) = ready.pop_front() {
+            let after = Some(After { scope: submission.content.scope(), id: submission.content.id });
+            ready.extend(waiting.extract_if(.., |its| its.content.terms.after == after));
+            message.push(Sent::of(&submission));
+        }
+        if !message.is_empty() {
+            self.admit(machine, None, message);
+            self.schedule(machine, self.now(), Job::Door);
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! What a machine can do in a second. Unless a setup names its hardware, lines and processors have no limit.
+
+mod line;
+mod processor;
+
+use std::time::Duration;
+
+pub(crate) use line::{Departure, Downlink, Uplink};
+pub(crate) use processor::{Processor, Thread};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Hardware {
+    /// A fraction stands for one slow core, so that a small load can fill a machine.
+    pub cores: f64,
+    /// Of the line to the other validators. Clients do not use it.
+    pub uplink_mbit: f64,
+    pub downlink_mbit: f64,
+    pub costs: Costs,
+}
+
+impl Hardware {
+    pub fn new(cores: f64, mbit: f64) -> Self {
+        assert!(cores > 0.0 && mbit > 0.0, "a machine needs a processor and a line");
+        Self { cores, uplink_mbit: mbit, downlink_mbit: mbit, costs: Costs::default() }
+    }
+}
+
+/// The time of one whole core.
+#[derive(Clone, Copy, Debug)]
+pub struct Costs {
+    /// For the consensus thread to wake, run its timers and flush.
+    pub turn: Duration,
+    /// On the consensus threads of both the sender and the receiver.
+    pub packet: Duration,
+    pub byte: Duration,
+    /// On the consensus thread, for each signature that arrives in a vote or a quorum.
+    pub vote_signature: Duration,
+    /// For each submission, at its origin's intake and on everybody else's verifiers.
+    pub signature: Duration,
+    /// On the ledger's thread, each time that they are executed.
+    pub submission: Duration,
+    pub transfer: Duration,
+}
+
+/// Those of a release build on a Xeon with AVX-512. `journal/simulated-hardware.md` says where each comes from.
+impl Default for Costs {
+    fn default() -> Self {
+        Self {
+            turn: Duration::from_micros(30),
+            packet: Duration::from_micros(6),
+            byte: Duration::from_nanos(3),
+            vote_signature: Duration::from_micros(20),
+            signature: Duration::from_micros(9),
+            submission: Duration::from_nanos(2_600),
+            transfer: Duration::from_nanos(600),
+        }
+    }
+}
+
+impl Costs {
+    pub(crate) fn of_frame(&self, bytes: usize, packets: usize) -> Duration {
+        self.byte * bytes as u32 + self.packet * packets as u32
+    }
+}
