@@ -57,7 +57,7 @@ impl ValidatorSet {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.len() == 0
+        self.0 == [0; WORDS]
     }
 
     pub fn iter(self) -> impl Iterator<Item = ValidatorId> {

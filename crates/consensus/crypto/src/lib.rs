@@ -4,10 +4,14 @@
 mod bytes;
 mod hash;
 mod lanes;
+#[cfg(feature = "memo")]
+mod memo;
 mod prefix;
 mod signature;
 
 pub use hash::{Digest, HashDomain};
 pub use lanes::{hash_all, hash_each, hash_padded};
+#[cfg(feature = "memo")]
+pub use memo::remember_good_signatures;
 pub use prefix::provable_prefix_bytes;
 pub use signature::{Context, PublicKey, Purpose, SecretKey, Signature, SignatureBatch};

@@ -39,7 +39,7 @@ pub enum Purpose {
 
 /// The prefix of all signed bytes: the byte 37 (its own length), `SWY1`, the purpose, and the id of
 /// the network or the epoch.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Context([u8; 37]);
 
 impl Context {
@@ -78,7 +78,7 @@ impl SecretKey {
 impl PublicKey {
     #[must_use]
     pub fn verifies(&self, context: &Context, message: &[u8], signature: &Signature) -> bool {
-        decode::<signing::VerifyingKey>(&self.0).verify(&context.0, message, &decode(&signature.0))
+        all_valid(context, &[Signed { key: *self, message, signature: *signature }])
     }
 
     /// Whether this is no point on the curve, or one of small order, for which anyone can sign.
@@ -90,7 +90,14 @@ impl PublicKey {
 /// Signatures to check together, which costs about a quarter of checking each alone.
 pub struct SignatureBatch<'a> {
     context: Context,
-    items: Vec<(signing::VerifyingKey, signing::Signature, &'a [u8])>,
+    items: Vec<Signed<'a>>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Signed<'a> {
+    pub key: PublicKey,
+    pub message: &'a [u8],
+    pub signature: Signature,
 }
 
 impl<'a> SignatureBatch<'a> {
@@ -99,28 +106,40 @@ impl<'a> SignatureBatch<'a> {
     }
 
     pub fn push(&mut self, key: &PublicKey, message: &'a [u8], signature: &Signature) {
-        self.items.push((decode(&key.0), decode(&signature.0), message));
+        self.items.push(Signed { key: *key, message, signature: *signature });
     }
 
     /// Whether every signature is good. The weights are random, but the verdict does not depend on them.
     #[must_use]
     pub fn all_valid(&self) -> bool {
-        let namespace = &self.context.0[..];
-        match self.items.as_slice() {
-            [] => true,
-            [(key, signature, message)] => key.verify(namespace, message, signature),
-            items => signing::VerifyingKey::verify_batch(
-                &mut rand::rng(),
-                items,
-                |_, (public_key, signature, message)| BatchEntry {
-                    namespace,
-                    message,
-                    public_key,
-                    signature,
-                },
-                &Sequential,
+        all_valid(&self.context, &self.items)
+    }
+}
+
+fn all_valid(context: &Context, items: &[Signed]) -> bool {
+    #[cfg(feature = "memo")]
+    return crate::memo::all_valid(context, items, check);
+    #[cfg(not(feature = "memo"))]
+    check(context, items)
+}
+
+fn check(context: &Context, items: &[Signed]) -> bool {
+    let namespace = &context.0[..];
+    match items {
+        [] => true,
+        [one] => decode::<signing::VerifyingKey>(&one.key.0).verify(
+            namespace,
+            one.message,
+            &decode(&one.signature.0),
+        ),
+        _ => signing::VerifyingKey::verify_batch(
+            &mut rand::rng(),
+            &Vec::from_iter(
+                items.iter().map(|its| (decode(&its.key.0), decode(&its.signature.0), its.message)),
             ),
-        }
+            |_, (public_key, signature, message)| BatchEntry { namespace, message, public_key, signature },
+            &Sequential,
+        ),
     }
 }
 

@@ -39,6 +39,9 @@ struct Args {
     /// Of each machine's line, each way.
     #[arg(long, default_value_t = 1000.0)]
     mbit: f64,
+    /// The processor time for each byte that is sent or received.
+    #[arg(long, default_value_t = Costs::default().byte.as_nanos() as u64)]
+    byte_ns: u64,
     /// Under each signature.
     #[arg(long, default_value = "1")]
     transfers: std::num::NonZeroUsize,
@@ -84,10 +87,12 @@ fn start(args: &Args) -> Cluster {
     let wan = args.wan.as_ref().map(|path| std::fs::read_to_string(path).expect("the map can be read"));
     let wan: toml::Table =
         wan.as_deref().unwrap_or(include_str!("../../../../wan5.toml")).parse().expect("the map is TOML");
+    let mut hardware = Hardware::new(args.cores, args.mbit);
+    hardware.costs.byte = Duration::from_nanos(args.byte_ns);
     let setup = Setup {
         seed: args.seed,
         map: Some(Map::new(wan["round_trip_ms"].clone().try_into().expect("the map has round trips"))),
-        ..Setup::on(Hardware::new(args.cores, args.mbit), protocol(&args.protocol).name, args.validators)
+        ..Setup::on(hardware, protocol(&args.protocol).name, args.validators)
     };
     let mut cluster = Cluster::start(setup, None);
     cluster.expect_voting(&cluster.everyone(), WARM_UP);

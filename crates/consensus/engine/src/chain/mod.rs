@@ -85,7 +85,7 @@ impl Chain {
     /// The newest header once `id` is executed, if it has been.
     pub fn newest_after(&self, id: ProposalId) -> Option<&Header> {
         match self.tree.get(id) {
-            Some(node) => node.executed.as_ref().map(|(_, newest)| newest),
+            Some(node) => node.executed.as_ref().map(|its| &its.newest),
             None => (id == self.tree.anchor.id).then_some(&self.tip),
         }
     }
@@ -262,7 +262,8 @@ impl Chain {
         let newest = execution.headers.last().unwrap_or(before).clone();
         self.stirred |= node.is_final();
         outbox.log(Record::Execution(execution.clone()));
-        Some(&self.tree.get_mut(id)?.executed.insert((execution, newest)).1)
+        let claim = self.epochs.current().claim_of(&newest);
+        Some(&self.tree.get_mut(id)?.executed.insert(tree::Executed { execution, newest, claim }).newest)
     }
 
     /// Commits up to the lowest certificate, if its subject has been executed. The batches of the commit
@@ -356,7 +357,7 @@ impl Chain {
         let step = |node: &Node| Step {
             proposal: node.proposal.clone(),
             batches: batches_of(&node.proposal, pool),
-            execution: node.executed.as_ref().expect("parents are executed first").0.clone(),
+            execution: node.executed.as_ref().expect("parents are executed first").execution.clone(),
         };
         let mut steps: Vec<_> = self.tree.ancestry(subject).map(step).collect();
         steps.reverse();

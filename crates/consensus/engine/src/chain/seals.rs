@@ -36,9 +36,8 @@ impl Chain {
     /// The seal of `subject`, if one is wanted and it has been executed.
     pub fn due_seal(&self, subject: ProposalId) -> Option<Statement> {
         let (round, node) = (*self.seals.wanted.get(&subject)?, self.tree.get(subject)?);
-        let (_, newest) = node.executed.as_ref()?;
         let slot = Slot { kind: SEAL, round, sequence: node.proposal.sequence };
-        Some(Statement { slot, subject, claim: self.epochs.current().claim_of(newest) })
+        Some(Statement { slot, subject, claim: node.executed.as_ref()?.claim })
     }
 
     /// All such seals, lowest first.

@@ -66,8 +66,15 @@ pub struct Node {
     pub since: Time,
     /// When it or a descendant was last accepted.
     accepted: Time,
-    /// Its execution, and the newest header after it.
-    pub executed: Option<(Arc<Execution>, Header)>,
+    pub executed: Option<Executed>,
+}
+
+pub struct Executed {
+    pub execution: Arc<Execution>,
+    /// The newest header after it.
+    pub newest: Header,
+    /// What its seal claims. A seal that is held back is looked at on every tick, which is too often to hash a header.
+    pub claim: Claim,
 }
 
 /// A proposal that is known only by its id.

@@ -63,7 +63,7 @@ impl Core {
             chain.drain(..chain.iter().rposition(is_early).map_or(0, |oldest| oldest + 1));
         }
         let ends_epoch =
-            |node: &&Node| node.executed.as_ref().is_some_and(|(_, newest)| self.chain.ends_epoch(newest));
+            |node: &&Node| node.executed.as_ref().is_some_and(|its| self.chain.ends_epoch(&its.newest));
         let is_ending = chain.iter().any(ends_epoch);
         let depth_max = if self.has_steady_leader() { PIPELINE_DEPTH_MAX as usize * 3 / 4 } else { 1 };
         let proposals = newest.map_or(tree.anchor.sequence, |newest| newest.sequence);

@@ -44,12 +44,12 @@ pub fn bytes_per_origin_max(committee: Committee) -> usize {
 
 type Key = (ValidatorId, Digest);
 
-fn has(bits: &[u8], place: usize) -> bool {
-    bits.get(place / 8).is_some_and(|byte| byte >> (place % 8) & 1 == 1)
-}
-
-fn withdraw(holdings: &mut Holdings, place: usize) {
-    holdings.held.get_mut(place / 8).into_iter().for_each(|byte| *byte &= !(1 << (place % 8)));
+/// Everybody's holdings in one manifest. They are counted anew many times a second, so they share one allocation.
+struct Counted {
+    reporters: Vec<ValidatorId>,
+    /// For each reporter, the held bits and then the available ones, each padded to `width` bytes.
+    bits: Vec<u8>,
+    width: usize,
 }
 
 pub struct Manifests {
@@ -61,7 +61,7 @@ pub struct Manifests {
     /// Each validator's newest holdings, and its height at the time.
     told: Vec<(Vec<Holdings>, Height)>,
     /// The holdings of the live, in each manifest that more than f of them name.
-    counted: BTreeMap<Key, Vec<(ValidatorId, Holdings)>>,
+    counted: BTreeMap<Key, Counted>,
     /// What this validator has lately asked for, as leader: a manifest, or else its batches.
     asked: Set<(Key, bool)>,
 }
@@ -128,22 +128,19 @@ impl Manifests {
 
     /// Counts the holdings of the `live`, but for batches `committed_after` the reporter's height or a later one.
     pub fn count(&mut self, live: ValidatorSet, committed_after: impl Fn(BatchId) -> Option<Height>) {
-        self.counted.clear();
+        let mut named = Map::<Key, Vec<_>>::default();
         for reporter in live.iter() {
             for holdings in &self.told[reporter.index()].0 {
-                self.counted
-                    .entry((holdings.origin, holdings.manifest))
-                    .or_default()
-                    .push((reporter, holdings.clone()));
+                named.entry((holdings.origin, holdings.manifest)).or_default().push((reporter, holdings));
             }
         }
-        self.counted.retain(|_, all| all.len() > self.committee.liars_max());
+        named.retain(|_, all| all.len() > self.committee.liars_max());
+        self.counted = named.into_iter().map(|(key, all)| (key, Counted::of(&all))).collect();
         self.drop_spares();
         for (key, all) in &mut self.counted {
             for (place, &id) in self.kept.get(key).into_iter().flatten().enumerate() {
                 let Some(after) = committed_after(id) else { continue };
-                let stale = all.iter_mut().filter(|(reporter, _)| self.told[reporter.index()].1 <= after);
-                stale.for_each(|(_, holdings)| withdraw(holdings, place));
+                all.withdraw(place, |reporter| self.told[reporter.index()].1 <= after);
             }
         }
     }
@@ -152,7 +149,7 @@ impl Manifests {
     pub fn forget(&mut self, id: BatchId) {
         for (key, all) in &mut self.counted {
             if let Some(place) = self.kept.get(key).and_then(|batches| batches.binary_search(&id).ok()) {
-                all.iter_mut().for_each(|(_, holdings)| withdraw(holdings, place));
+                all.withdraw(place, |_| true);
             }
         }
     }
@@ -162,18 +159,14 @@ impl Manifests {
         let of_origin = (batch.source, Digest::ZERO)..=(batch.source, Digest([u8::MAX; 32]));
         self.counted.range(of_origin).filter_map(move |(key, all)| {
             let batches = self.kept.get(key)?;
-            Some((count_at(all, batches.binary_search(&batch.id).ok()?), key.1, &batches[..]))
+            Some((all.at(batches.binary_search(&batch.id).ok()?), key.1, &batches[..]))
         })
     }
 
     /// Rule 3: the manifests that a leader lacks, each with who names it and who calls any of its batches available.
     pub fn lacking(&mut self) -> Vec<(Key, Count)> {
         let lacking = self.counted.iter().filter(|(key, _)| !self.kept.contains_key(key));
-        let count = |(&key, all): (&Key, &Vec<(ValidatorId, Holdings)>)| {
-            let calling = all.iter().filter(|(_, holdings)| holdings.available.iter().any(|byte| *byte != 0));
-            let holders = all.iter().map(|(reporter, _)| *reporter).collect();
-            (key, Count { holders, available_at: calling.map(|(reporter, _)| *reporter).collect() })
-        };
+        let count = |(&key, all): (&Key, &Counted)| (key, all.of_any());
         lacking.filter(|(key, _)| self.asked.insert((**key, true))).map(count).collect()
     }
 
@@ -181,10 +174,7 @@ impl Manifests {
     pub fn unasked(&mut self) -> impl Iterator<Item = (BatchRef, Count)> {
         let held = self.counted.iter().filter_map(|(key, all)| Some((*key, all, self.kept.get(key)?)));
         held.filter(|(key, ..)| self.asked.insert((*key, false))).flat_map(|((source, _), all, batches)| {
-            batches
-                .iter()
-                .enumerate()
-                .map(move |(place, &id)| (BatchRef { id, source }, count_at(all, place)))
+            batches.iter().enumerate().map(move |(place, &id)| (BatchRef { id, source }, all.at(place)))
         })
     }
 
@@ -195,20 +185,56 @@ impl Manifests {
     }
 
     pub fn bytes(&self) -> usize {
-        let told = self.told.iter().flat_map(|(all, _)| all);
+        let told = self.told.iter().flat_map(|(all, _)| all).map(Holdings::bytes);
         let holdings =
-            told.chain(self.counted.values().flatten().map(|(_, holdings)| holdings)).map(Holdings::bytes);
+            told.chain(self.counted.values().map(|all| size_of_val(&all.reporters[..]) + all.bits.len()));
         holdings.chain(self.kept.values().map(|batches| size_of_val(&batches[..]))).sum()
     }
 }
 
-fn count_at(all: &[(ValidatorId, Holdings)], place: usize) -> Count {
-    let mut count = Count::default();
-    for (reporter, holdings) in all.iter().filter(|(_, holdings)| has(&holdings.held, place)) {
-        count.holders.insert(*reporter);
-        if has(&holdings.available, place) {
-            count.available_at.insert(*reporter);
+impl Counted {
+    fn of(all: &[(ValidatorId, &Holdings)]) -> Self {
+        let width = all.iter().map(|(_, holdings)| holdings.held.len()).max().expect("somebody names it");
+        let mut bits = vec![0; all.len() * 2 * width];
+        for (row, (_, Holdings { held, available, .. })) in bits.chunks_mut(2 * width).zip(all) {
+            row[..held.len()].copy_from_slice(held);
+            row[width..][..available.len()].copy_from_slice(available);
+        }
+        Self { reporters: all.iter().map(|(reporter, _)| *reporter).collect(), bits, width }
+    }
+
+    fn rows(&self) -> impl Iterator<Item = (ValidatorId, (&[u8], &[u8]))> {
+        self.reporters
+            .iter()
+            .copied()
+            .zip(self.bits.chunks(2 * self.width).map(|row| row.split_at(self.width)))
+    }
+
+    fn at(&self, place: usize) -> Count {
+        let has = |bits: &[u8]| bits.get(place / 8).is_some_and(|byte| byte >> (place % 8) & 1 == 1);
+        let mut count = Count::default();
+        for (reporter, (_, available)) in self.rows().filter(|(_, (held, _))| has(held)) {
+            count.holders.insert(reporter);
+            if has(available) {
+                count.available_at.insert(reporter);
+            }
+        }
+        count
+    }
+
+    /// Who names the manifest, and who calls any of its batches available.
+    fn of_any(&self) -> Count {
+        let calling = self.rows().filter(|(_, (_, available))| available.iter().any(|byte| *byte != 0));
+        Count {
+            holders: self.reporters.iter().copied().collect(),
+            available_at: calling.map(|(reporter, _)| reporter).collect(),
         }
     }
-    count
+
+    fn withdraw(&mut self, place: usize, is_stale: impl Fn(ValidatorId) -> bool) {
+        let rows = self.reporters.iter().zip(self.bits.chunks_mut(2 * self.width));
+        for (_, row) in rows.filter(|(reporter, _)| place / 8 < self.width && is_stale(**reporter)) {
+            row[place / 8] &= !(1 << (place % 8));
+        }
+    }
 }

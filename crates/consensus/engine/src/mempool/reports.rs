@@ -18,6 +18,7 @@ use switchyard_types::*;
 use super::Outlook;
 use super::manifests::Manifests;
 use crate::Map;
+use crate::Map;
 use crate::peers::heartbeat_interval;
 use crate::wire::{Holdings, Overdue, Request};
 
@@ -148,18 +149,23 @@ impl Reports {
     /// Counts the reports of the `live`, but for batches that were `committed_after` the reporter's height or a later one.
     pub fn count(&mut self, live: ValidatorSet, committed_after: impl Fn(BatchId) -> Option<Height>) {
         self.manifests.count(live, &committed_after);
-        let is_settled = |id, height| committed_after(id).is_some_and(|after| after >= height);
-        self.counts.clear();
+        // Most lists name the same batches, so each is looked up once.
+        let mut counts = Map::<Key, (Option<Height>, Count)>::default();
         for reporter in live.iter() {
             let (list, height) = &self.lists[reporter.index()];
-            for Overdue { batch, available } in list.iter().filter(|its| !is_settled(its.batch.id, *height)) {
-                let count = self.counts.entry((batch.id, batch.source)).or_default();
-                count.holders.insert(reporter);
-                if *available {
-                    count.available_at.insert(reporter);
+            for Overdue { batch, available } in list {
+                let new = || (committed_after(batch.id), Count::default());
+                let (after, count) = counts.entry((batch.id, batch.source)).or_insert_with(new);
+                if after.is_none_or(|after| after < *height) {
+                    count.holders.insert(reporter);
+                    if *available {
+                        count.available_at.insert(reporter);
+                    }
                 }
             }
         }
+        let reported = counts.into_iter().filter(|(_, (_, count))| !count.holders.is_empty());
+        self.counts = reported.map(|(key, (_, count))| (key, count)).collect();
     }
 
     fn count_of(&self, batch: BatchRef) -> Count {

@@ -274,8 +274,23 @@ impl Cluster {
             if !expired && (!self.is_final(&submission) || self.dice.percent(10)) {
                 let machine = self.dice.below(self.machines.len());
                 self.submit(machine, &submission);
-                self.clients.retries.push((now + RETRY_AFTER, submission));
+                self.clients.retries.push((now + RETRY_AFTER, self.in_this_generation(submission)));
             }
+        }
+    }
+
+    /// No block after an upgrade or a recovery includes what was signed before it, so an unpaid payer signs anew. The id
+    /// stays, by which the books would notice if both signings were included.
+    fn in_this_generation(&self, mut submission: Submission) -> Submission {
+        let terms = self.epoch().config.terms();
+        match submission.content.scope() {
+            Scope::Account(payer)
+                if submission.content.terms.generation != terms.generation && !self.is_final(&submission) =>
+            {
+                submission.content.terms.generation = terms.generation;
+                Submission::sign(&self.network_id, self.account_key(payer), submission.content)
+            }
+            _ => submission,
         }
     }
 

@@ -152,6 +152,7 @@ pub fn protocol(name: &str) -> Protocol {
 impl Cluster {
     /// Sets up the validators' disks and starts them all.
     pub fn start(setup: Setup, trace: Option<Trace>) -> Self {
+        switchyard_crypto::remember_good_signatures();
         let (committee, model) = (Committee::new(setup.validators), protocol(setup.protocol).model);
         let keys = TestNetwork::new(0, ACCOUNTS, OPENING_BALANCE);
         let genesis = keys.genesis(committee, setup.protocol, model, GENESIS_TIME);

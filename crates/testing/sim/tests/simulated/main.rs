@@ -2,6 +2,7 @@
 //! Beside what a scenario asserts, the cluster checks every promise at every step.
 
 mod admission;
+mod allocator;
 mod ambition;
 mod carried_junk;
 mod catch_up;

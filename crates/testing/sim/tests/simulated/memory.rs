@@ -2,6 +2,7 @@
 
 use switchyard_engine::wire::{BatchNumber, Message, WireNote};
 
+use crate::allocator::weigh;
 use crate::fixture::*;
 
 const LIAR: MachineId = 3;
@@ -28,8 +29,7 @@ fn weight_after(protocol: &'static str, flood: Option<Flood>) -> usize {
         cluster.run_for(millis(1) / 10);
     }
     cluster.run_for(millis(50));
-    let engine = cluster.take_engine(VICTIM);
-    allocation_counter::measure(|| drop(engine)).bytes_current.unsigned_abs() as usize
+    weigh(cluster.take_engine(VICTIM))
 }
 
 fn made_up(cluster: &mut Cluster, turn: u64) -> Statement {
