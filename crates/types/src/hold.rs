@@ -29,25 +29,40 @@ fn padded_hold(
     padded
 }
 
+impl Operation {
+    /// The id of the hold or the deal that it names. That of a new hold follows from where its line stands.
+    pub fn record_id(&self) -> Option<Digest> {
+        match self {
+            Self::Accept { hold, .. } | Self::Reject { hold, .. } | Self::Release { hold } => Some(*hold),
+            Self::Join(deal) | Self::Cancel(deal) => Some(deal.id()),
+            Self::Pay | Self::Hold { .. } | Self::Issue | Self::Redeem => None,
+        }
+    }
+}
+
 impl Content {
     /// For each line, the id of the hold or the deal that it concerns, if any.
     pub fn record_ids(&self) -> Vec<Option<Digest>> {
-        let mut placed = Vec::new();
-        let id_of = |(place, line): (usize, LineRef)| match &line.detail.operation {
-            Operation::Accept { hold, .. } | Operation::Reject { hold, .. } | Operation::Release { hold } => {
-                Some(*hold)
-            }
-            Operation::Join(deal) | Operation::Cancel(deal) => Some(deal.id()),
-            Operation::Hold { .. } => {
-                placed.push((
-                    place,
-                    padded_hold(self.terms.generation?, line.transfer.from, self.id, place as u32),
-                ));
-                None
-            }
-            Operation::Pay | Operation::Issue | Operation::Redeem => None,
-        };
-        let mut ids: Vec<_> = self.lines().enumerate().map(id_of).collect();
+        Self::record_ids_of([self])
+    }
+
+    /// The [`Self::record_ids`] of several contents, end to end.
+    pub fn record_ids_of<'a>(contents: impl IntoIterator<Item = &'a Self>) -> Vec<Option<Digest>> {
+        let (mut ids, mut placed) = (Vec::new(), Vec::new());
+        for content in contents {
+            ids.reserve(content.weight());
+            content.lines().enumerate().for_each(|(number, line)| {
+                if let (Operation::Hold { .. }, Some(generation)) =
+                    (&line.detail.operation, content.terms.generation)
+                {
+                    placed.push((
+                        ids.len(),
+                        padded_hold(generation, line.transfer.from, content.id, number as u32),
+                    ));
+                }
+                ids.push(line.detail.operation.record_id());
+            });
+        }
         hash_each(&HOLD, placed.len(), |i| &placed[i].1, |i, id| ids[placed[i].0] = Some(Digest(id)));
         ids
     }

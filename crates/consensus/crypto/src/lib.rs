@@ -10,7 +10,7 @@ mod prefix;
 mod signature;
 
 pub use hash::{Digest, HashDomain};
-pub use lanes::{hash_all, hash_each, hash_padded};
+pub use lanes::{hash_all, hash_each};
 #[cfg(feature = "memo")]
 pub use memo::remember_good_signatures;
 pub use prefix::provable_prefix_bytes;
