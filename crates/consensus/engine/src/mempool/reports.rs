@@ -18,7 +18,6 @@ use switchyard_types::*;
 use super::Outlook;
 use super::manifests::Manifests;
 use crate::Map;
-use crate::Map;
 use crate::peers::heartbeat_interval;
 use crate::wire::{Holdings, Overdue, Request};
 
