@@ -1,7 +1,9 @@
 //! Payments that settle only before a deadline, behind a fence, all together, or after a refusal.
 
+use std::time::Duration;
+
 use futures_util::future::try_join_all;
-use switchyard_client::{Cause, Job};
+use switchyard_client::{Cause, Error, Job};
 use switchyard_types::*;
 
 use crate::OPENING;
@@ -24,6 +26,24 @@ fn a_missed_deadline_is_reported_only_after_a_later_block_and_hides_no_earlier_r
         let receipt =
             client.receipt(Scope::Account(AccountId(1)), &Lookup::Id(again.results[0].id)).await.unwrap();
         assert!(receipt.entry().submission.content.terms.not_after > Some(receipt.header().time));
+    });
+}
+
+#[test]
+fn a_deadline_that_passes_in_a_stall_leaves_the_outcome_unknown_until_the_chain_goes_on() {
+    Firm::run(async |firm @ Firm { client, key, net }| {
+        client.connect().await;
+        let (stalling, wait) = ([2, 3].map(ValidatorId), Duration::from_secs(1));
+        stalling.iter().for_each(|validator| net.processes.pause(*validator));
+        let deadline = client.id_time() + wait;
+        let job = Job::of("rent", action_of([(1, 20, 5)])).not_after(deadline);
+        let stalled = client.with_timeout(2 * wait).pay(key, &job).await;
+        assert!(matches!(stalled, Err(Error::Unknown { .. })), "{stalled:?}");
+        stalling.iter().for_each(|validator| net.processes.resume(*validator));
+        match client.pay(key, &job).await {
+            Ok(paid) => assert!(paid.results[0].time <= deadline && firm.gained(20) == 5),
+            Err(error) => assert!(error.is_refusal(Cause::Expired) && firm.gained(20) == 0, "{error}"),
+        }
     });
 }
 
