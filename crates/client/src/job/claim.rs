@@ -20,10 +20,12 @@ use crate::{Error, Keys};
 
 const CLAIM: HashDomain = HashDomain::new("switchyard 1 claim");
 const PLACES: [&str; 2] = ["claim", "second claim"];
-/// A job takes its second places after so many first ones, so a rival's wait does not grow with the job's length.
-const PAYERS_CLAIMED_TOGETHER: usize = 16_384;
-/// A rival gets this long to finish its claims, and twice the time that the job's own took.
+/// A job claims its payers in groups of these sizes, the last of which repeats, and goes on only while it is ahead. Most rivals
+/// meet in a small group. Thousands of conflicting claims would use up the validators' ration for junk, and stall both jobs.
+const GROUP_SIZES: [usize; 3] = [1, 1024, 16_384];
+/// A rival gets this long to finish its claims, and more for each payer that this job has.
 const RIVAL_WAIT_MIN: Duration = Duration::from_secs(5);
+const RIVAL_WAIT_PER_PAYER: Duration = Duration::from_micros(300);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Jobs that start within this of each other meet at an id. Twice this is half of an id's life.
 const ID_PERIOD: Duration = Duration::from_secs(limits::ID_LATE_MAX.as_secs() / 4);
@@ -106,20 +108,21 @@ impl Run {
             (self.job.actors().filter_map(account).collect(), Instant::now());
         payers.sort_by_cached_key(|payer| CLAIM.hash_value(&(self.label(), payer)).0);
         let place = |place| (claim_label(self.label(), place), self.job.digest);
-        let (mut is_contested, mut out_of_names) = (false, Vec::new());
-        // Most rivals share the first payer, so it goes alone, and the loser then has no more to send.
-        let (first, rest) = payers.split_at(1);
-        for group in [first].into_iter().chain(rest.chunks(PAYERS_CLAIMED_TOGETHER)) {
+        let (mut claimed, mut out_of_names) = (0, Vec::new());
+        let mut sizes = GROUP_SIZES.into_iter();
+        while claimed < payers.len() {
+            let group = &payers[claimed..payers.len().min(claimed + sizes.next().unwrap_or(GROUP_SIZES[2]))];
             let missed = self.use_name(place(0), group, keys).await?;
-            if missed.taken == first {
+            if missed.taken == payers[..1] {
                 return Err(self.lost());
             }
-            self.use_name(place(1), &missed.taken, keys).await?;
-            is_contested |= !missed.taken.is_empty();
+            claimed += group.len();
+            if !missed.taken.is_empty() {
+                self.use_name(place(1), &missed.taken, keys).await?;
+                let wait = RIVAL_WAIT_MIN + RIVAL_WAIT_PER_PAYER * payers.len() as u32 + 2 * began.elapsed();
+                self.await_rivals(&payers[..claimed], Instant::now() + wait).await?;
+            }
             out_of_names.extend(missed.out_of_names);
-        }
-        if is_contested {
-            self.await_rivals(&payers, Instant::now() + RIVAL_WAIT_MIN + 2 * began.elapsed()).await?;
         }
         match payers.iter().find(|payer| !out_of_names.contains(payer)) {
             Some(claimed) if !self.claim_ids(&out_of_names, &**keys).await? => {
@@ -134,8 +137,8 @@ impl Run {
             match standing(job_mark(&self.job.digest), self.queues(payers).await?) {
                 Standing::Ahead => return Ok(()),
                 Standing::Behind => return Err(self.lost()),
-                // The rival has won if it pays.
-                Standing::Undecided => _ = self.client.begin(&self.job).await?,
+                Standing::Undecided if self.has_rival_paid(payers).await? => return Err(self.lost()),
+                Standing::Undecided => {}
             }
             if Instant::now() >= deadline {
                 return Err(self.undecided());
@@ -204,14 +207,21 @@ impl Run {
         Ok(missed)
     }
 
-    async fn queues(&self, payers: &[AccountId]) -> Result<impl Iterator<Item = Queue> + use<>, Error> {
+    /// For each of `payers`, the mark of the job that has the name `label` there.
+    async fn holders(&self, label: &str, payers: &[AccountId]) -> Result<Vec<Option<[u8; 8]>>, Error> {
         let parts: Vec<_> = payers.iter().map(|payer| (Scope::Account(*payer), 0)).collect();
-        let holders = async |place| {
-            let found = self.client.first_uses(&claim_label(self.label(), place), &parts).await;
-            found.map(|found| found.uses).map_err(|error| self.unclaimed(error))
-        };
-        let both = holders(0).await?.into_iter().zip(holders(1).await?);
-        Ok(both.map(|(first, second)| [first, second].map(|claim| claim.map(|claim| claim.job))))
+        let found = self.client.first_uses(label, &parts).await.map_err(|error| self.unclaimed(error))?;
+        Ok(found.uses.into_iter().map(|first| first.map(|first| first.job)).collect())
+    }
+
+    async fn queues(&self, payers: &[AccountId]) -> Result<impl Iterator<Item = Queue> + use<>, Error> {
+        let holders = async |place| self.holders(&claim_label(self.label(), place), payers).await;
+        Ok(holders(0).await?.into_iter().zip(holders(1).await?).map(Queue::from))
+    }
+
+    async fn has_rival_paid(&self, payers: &[AccountId]) -> Result<bool, Error> {
+        let own = job_mark(&self.job.digest);
+        Ok(self.holders(self.label(), payers).await?.into_iter().flatten().any(|job| job != own))
     }
 
     fn lost(&self) -> Error {
