@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use switchyard_api::*;
-use switchyard_engine::{DropReason, Input};
+use switchyard_engine::{DropReason, Input, ReadQuestion};
 use switchyard_types::*;
 
 use crate::chain::*;
@@ -172,7 +172,7 @@ async fn a_new_key_that_is_only_proposed_gets_nobody_refused() {
         tokio::select! {
             answers = stream.answers(1) => panic!("the account's key got {answers:?}"),
             input = validator.inputs.recv() => match input.unwrap() {
-                Input::Read { token } => validator.gateway.read_settled(token, Some(Height(0))),
+                Input::Read(ReadQuestion { token, .. }) => validator.gateway.read_settled(token, fresh_at(Height(0))),
                 Input::Submit(taken) => break assert_eq!(taken.id(), batch(&[payment]).id()),
                 other => panic!("the gateway sent {other:?}"),
             }
@@ -197,7 +197,7 @@ async fn a_key_or_an_account_that_is_only_proposed_gets_no_payment_ordered() {
     for (payment, cause) in [(stranger, Cause::UnknownPayer), (rekeyed, Cause::Unauthorised)] {
         stream.send(&[payment]);
         let token = validator.next_read().await;
-        validator.gateway.read_settled(token, Some(Height(0)));
+        validator.gateway.read_settled(token, fresh_at(Height(0)));
         assert_eq!(stream.answers(1).await, [Err(cause)]);
     }
 }
@@ -211,7 +211,7 @@ async fn a_lagging_validator_takes_a_payment_from_an_account_that_another_has_se
     let token = validator.next_read().await;
     let opening = validator.chain.order(MemberOrder::OpenAccount { key: payment.key });
     validator.commit(vec![vec![batch(&[opening])]]).await;
-    validator.gateway.read_settled(token, Some(Height(1)));
+    validator.gateway.read_settled(token, fresh_at(Height(1)));
     let answers = validator.run(stream.answers(1)).await;
     stream.assert_proves(&validator.chain, &answers[0], &payment);
 }
