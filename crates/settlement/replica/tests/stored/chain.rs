@@ -65,7 +65,11 @@ impl Chain {
 
     /// As an earlier release made it. This release makes whatever follows.
     pub fn of_earlier_release(version: FormatVersion, seed: u64, commits: usize) -> Self {
-        let chain = Self { rules: Rules::Original, ..Self::in_version(version, seed, 0, PAYERS) };
+        Self::of_release(Rules::Original, version, seed, commits)
+    }
+
+    pub fn of_release(rules: Rules, version: FormatVersion, seed: u64, commits: usize) -> Self {
+        let chain = Self { rules, ..Self::in_version(version, seed, 0, PAYERS) };
         Self { rules: Rules::Version3, ..chain.continued(commits) }
     }
 
@@ -156,9 +160,11 @@ impl Chain {
 
     /// One in ten of the named payments is the rerun of an earlier one.
     pub fn with_names(seed: u64, commits: usize, names_per_batch: usize) -> Self {
-        let mut chain = Self { names_per_batch, ..Self::new(seed, 0) };
-        (0..commits).for_each(|_| chain.grow());
-        chain
+        Self::new(seed, 0).named_under(Rules::Version3, commits, names_per_batch)
+    }
+
+    pub fn named_under(self, rules: Rules, commits: usize, names_per_batch: usize) -> Self {
+        Self { rules, names_per_batch, ..self }.continued(commits)
     }
 
     /// Begins an era, as a recovery would, and goes on in another way than its seed would, with other names.

@@ -22,7 +22,7 @@ const REPLY_NAMES: u8 = 6;
 const KEEPING: Settings = Settings { segment_bytes: 256 << 10, ..SETTINGS };
 const FORGETTING: Settings = Settings { segment_bytes: 256 << 10, ..PRUNING };
 
-/// About fifteen pages.
+/// About eighteen pages.
 static CHAIN: LazyLock<Chain> = LazyLock::new(|| Chain::with_names(9, 80, 100));
 static USES: LazyLock<Vec<(Scope, String, Height)>> = LazyLock::new(|| {
     let named = |Block { header, entries }| {
@@ -119,7 +119,7 @@ fn names_outlast_pruning_and_a_restart_and_only_the_newest_are_in_memory() {
     assert!(process.history().oldest() > Height(50) && USES.len() > 10_000, "{} names", USES.len());
     assert_eq!(process.replica.reader.ledger().read().closed_name_pages(0).count(), 0);
     let runs = machine.files(".names-index");
-    assert!(runs.len() <= 3 && runs[0].starts_with("0000000000-0000000008"), "{runs:?}");
+    assert!(runs.len() <= 3 && runs[0].starts_with("0000000000-0000000016"), "{runs:?}");
     assert_whole(&process, 1);
     machine.crash(None);
     assert_whole(&machine.run_to(usize::MAX), 1);
@@ -128,8 +128,13 @@ fn names_outlast_pruning_and_a_restart_and_only_the_newest_are_in_memory() {
 /// Later releases must read this file, so a change of its checksum needs a new format version.
 #[test]
 fn names_are_written_as_they_always_were() {
-    let file = Machine::at_tip(&CHAIN, FORGETTING).0.data.open("names").unwrap().unwrap();
-    assert_eq!(crc32fast::hash(&file.read(PAGE_BYTES, 4 * PAGE_BYTES as usize).unwrap()), 3_126_099_383);
+    let checksum = |chain| {
+        let file = Machine::at_tip(chain, FORGETTING).0.data.open("names").unwrap().unwrap();
+        crc32fast::hash(&file.read(PAGE_BYTES, 4 * PAGE_BYTES as usize).unwrap())
+    };
+    let of_0_6_0 =
+        Chain::of_release(Rules::Revised, FormatVersion::V2, 9, 0).named_under(Rules::Revised, 30, 100);
+    assert_eq!([&of_0_6_0, &CHAIN].map(checksum), [3_126_099_383, 743_733_097]);
 }
 
 #[test]
