@@ -24,7 +24,7 @@ state and cuts again. A refusal is never a result.
 
 ## What failed
 
-- **A cut inside a linked group.** The property test failed in three of seven runs once the ledger executed links. `Job::cut` let a submission begin inside a
+- **A cut inside a linked group.** The property test failed in three of six runs once the ledger executed links. `Job::cut` let a submission begin inside a
   group. The ledger cannot see that, so the group's end settled alone and its head could never be sent. `cut` now refuses such a range.
   A payer that signs its own bytes can still split its own group.
 - **A look for a recovery after a timeout** made calls outlast their timeout, which a test of slow lines caught. It now runs in the background.
