@@ -40,3 +40,23 @@ never notices the refusal, would fill its disks.
 
 What remains: a pruned network needs the motion even if it began under 0.6.0, since no header shows which release made a block. An
 imported name has no results, so those of a forgotten name of version 1 are gone once its block is pruned.
+
+## Measurements
+
+Networks of release 0.6.0 were killed under load and started with a debug build, on four shared cores. Each was run once.
+
+| Network | From voting to the upgrade block | From there to the import's end |
+|---|---|---|
+| 4 validators under `hotstuff`, 2,000,000 accounts | 1.7 s | 0.1 s |
+| 49 validators under `panel`, 10,000 accounts | 0.9 s | 0.4 s |
+
+Each had one change of view on the way, and an empty list.
+
+The side files, verdicts and doubts took 1,770 lines. The import takes 788, with its command. `legacy` adds 3,561, which are frozen.
+
+## What failed
+
+- Validators first called themselves ready in the old epoch. A client that signed at that moment got `expired`. Readiness now waits for the upgrade block.
+- Two samples meant to hold an unfinished job held a finished one, since the old command outran the script. The script now runs it in short turns.
+- Version 3's larger blocks moved the log's segments in a mending test, which showed an old fault. Of two holes close together, the later
+  could be filled first by a long commit, and the earlier one's commit then had to be longer still. A peer now fills the earlier one first.

@@ -81,13 +81,6 @@ impl Handoffs {
         listed.filter(|keys| !keys.is_empty()).unwrap_or_else(|| genesis.operators())
     }
 
-    /// The last header of version 1, once a network that began in it has left it.
-    pub fn upgrade(&self) -> Option<&Header> {
-        let leads_on =
-            |last: &&Header| last.next_epoch.as_ref().is_some_and(|next| next.version > FormatVersion::V1);
-        self.iter().map(|handoff| &handoff.header).find(leads_on)
-    }
-
     /// Those of recoveries, oldest first.
     pub fn recoveries(&self) -> impl DoubleEndedIterator<Item = &Handoff> {
         self.iter().filter(|handoff| handoff.recovery().is_some())

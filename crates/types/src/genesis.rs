@@ -135,11 +135,6 @@ impl TestNetwork {
 }
 
 impl Genesis {
-    /// Version 1 kept a name for a week, so it has forgotten none if it ended by this time.
-    pub fn names_kept_until(&self) -> Timestamp {
-        self.time + limits::VERSION_1_NAME_LIFETIME
-    }
-
     pub fn id(&self) -> NetworkId {
         match &self.omitted {
             Some(omitted) => self.id_from(omitted).expect("a short genesis is checked when it is read"),

@@ -13,7 +13,7 @@ use switchyard_store::{
 };
 use switchyard_types::*;
 
-use crate::archive::{Keeper, PAGES_FILE, Repair};
+use crate::archive::{Keeper, Repair};
 use crate::bookmark::Bookmark;
 use crate::download::Download;
 use crate::import::Importer;
@@ -85,7 +85,7 @@ fn start<Accounts: Iterator<Item = Account>>(
 ) -> Result<Replica, ReplicaError> {
     let origins = Origins { disks, genesis, network: genesis.id(), protocols };
     let (scan, mut listed) = prepare(&origins, &settings)?;
-    let mut keeper = Keeper::open(disks, PAGES_FILE, origins.network, settings.name_pages_per_run)?;
+    let mut keeper = Keeper::open(disks, origins.network, settings.name_pages_per_run)?;
     let archive = keeper.archive.clone();
     let Origin { mut base, snapshot, lacks_names } = origins.choose(&listed, &archive)?;
     let Store { mut recovered, log, history, upkeep } =

@@ -9,7 +9,7 @@ use switchyard_store::{Disks, StoreError};
 use switchyard_types::*;
 
 use super::run::{Run, RunWriter, entry};
-use super::{Archive, Index, PAGE_SLOT_BYTES, digest_in};
+use super::{Archive, Index, PAGE_SLOT_BYTES, PAGES_FILE, digest_in};
 use crate::slots::{Slots, unless_damaged};
 use crate::sorted::merge;
 use crate::{AnyLedger, ReplicaError};
@@ -23,12 +23,12 @@ pub(crate) struct Keeper {
 
 impl Keeper {
     /// Takes the runs that are sound, and then every page that follows on from them.
-    pub fn open(disks: &Disks, book: &str, network: NetworkId, run_pages: u64) -> Result<Self, StoreError> {
-        let slots = Slots::open(&disks.data, book, &network, PAGE_SLOT_BYTES)?;
-        let (index, salt) = sound_runs(disks, book, &network, &slots)?;
+    pub fn open(disks: &Disks, network: NetworkId, run_pages: u64) -> Result<Self, StoreError> {
+        let slots = Slots::open(&disks.data, PAGES_FILE, &network, PAGE_SLOT_BYTES)?;
+        let (index, salt) = sound_runs(disks, &network, &slots)?;
         let (last_read, damaged, wants_restart) = Default::default();
-        let (disk, book, index) = (disks.data.clone(), book.into(), RwLock::new(index));
-        let archive = Archive { disk, network, book, slots, salt, index, last_read, damaged, wants_restart };
+        let (disk, index) = (disks.data.clone(), RwLock::new(index));
+        let archive = Archive { disk, network, slots, salt, index, last_read, damaged, wants_restart };
         let mut keeper = Self { archive: Arc::new(archive), run_pages, merges: Vec::new() };
         keeper.take_stored(u64::MAX)?;
         Ok(keeper)
@@ -85,7 +85,7 @@ impl Keeper {
         }
         let mut kept = Vec::clone(&archive.index.read().runs);
         for run in kept.extract_if(.., |run| run.pages.end > end) {
-            archive.disk.remove(&Run::name(&archive.book, &run.pages))?;
+            archive.disk.remove(&Run::name(&run.pages))?;
         }
         archive.disk.sync()?;
         (*archive.index.write(), *archive.last_read.lock(), self.merges) =
@@ -100,7 +100,7 @@ impl Keeper {
         self.append(&pages)
     }
 
-    pub(super) fn append(&mut self, pages: &[impl Borrow<NamePage>]) -> Result<(), StoreError> {
+    fn append(&mut self, pages: &[impl Borrow<NamePage>]) -> Result<(), StoreError> {
         for (number, page) in (self.archive.end().0..).zip(pages) {
             // The file holds one chain, so that a run which agrees with its last page agrees with all.
             if self.archive.read(number)?.is_some_and(|other| other != *page.borrow()) {
@@ -140,7 +140,7 @@ impl Keeper {
     }
 
     /// Every merge that is due takes a step, so that a long one holds up no short one.
-    pub(super) fn merge(&mut self) -> Result<(), StoreError> {
+    fn merge(&mut self) -> Result<(), StoreError> {
         let (archive, runs) = (self.archive.clone(), self.archive.index.read().runs.clone());
         for pair in runs.windows(2).filter(|pair| are_halves(&pair[0], &pair[1])) {
             let (pages, left, right) = (pair[0].pages.start..pair[1].pages.end, &pair[0].file, &pair[1].file);
@@ -167,12 +167,12 @@ impl Keeper {
     }
 
     fn replace(&self, halves: &[Arc<Run>], whole: Run) -> Result<(), StoreError> {
-        let Archive { index, disk, book, .. } = &*self.archive;
+        let Archive { index, disk, .. } = &*self.archive;
         let mut index = index.write();
         let place = index.runs.partition_point(|run| run.pages.start < whole.pages.start);
         Arc::make_mut(&mut index.runs).splice(place..place + 2, [Arc::new(whole)]);
         drop(index);
-        halves.iter().try_for_each(|half| disk.remove(&Run::name(book, &half.pages)))
+        halves.iter().try_for_each(|half| disk.remove(&Run::name(&half.pages)))
     }
 }
 
@@ -183,24 +183,19 @@ fn are_halves(left: &Run, right: &Run) -> bool {
 }
 
 /// The runs that cover the file's pages from the first on, with their salt. All others are removed.
-fn sound_runs(
-    disks: &Disks,
-    book: &str,
-    network: &NetworkId,
-    slots: &Slots,
-) -> Result<(Index, u64), StoreError> {
+fn sound_runs(disks: &Disks, network: &NetworkId, slots: &Slots) -> Result<(Index, u64), StoreError> {
     let (mut runs, mut salt) = (Vec::<Arc<Run>>::new(), None);
-    for pages in Run::list(&*disks.data, book)? {
+    for pages in Run::list(&*disks.data)? {
         if !pages.is_empty()
             && pages.start == runs.last().map_or(0, |run| run.pages.end)
-            && let Some(run) = unless_damaged(Run::open(&disks.data, network, book, pages.clone()))?
+            && let Some(run) = unless_damaged(Run::open(&disks.data, network, pages.clone()))?
             && digest_in(slots, pages.end - 1)? == Some(run.file.label().anchor)
             && *salt.get_or_insert(run.file.label().salt) == run.file.label().salt
         {
             runs.push(Arc::new(run));
         } else {
-            tracing::info!(book, ?pages, "removing an index of names that is of no use");
-            disks.data.remove(&Run::name(book, &pages))?;
+            tracing::info!(?pages, "removing an index of names that is of no use");
+            disks.data.remove(&Run::name(&pages))?;
         }
     }
     Ok((Index::of(runs), salt.unwrap_or(disks.fresh_token)))

@@ -29,15 +29,13 @@ use crate::any_ledger::same_page;
 use crate::slots::{SLOT_HEAD_BYTES, Slots, unless_damaged};
 
 /// Holds the pages of the ledger's book.
-pub(crate) const PAGES_FILE: &str = "names";
+const PAGES_FILE: &str = "names";
 pub(crate) const PAGE_SLOT_BYTES: usize = (NAME_PAGE_BYTES_MAX + SLOT_HEAD_BYTES).next_power_of_two();
 const INDEX: HashDomain = HashDomain::new("switchyard 2 name index");
 
 pub(crate) struct Archive {
     disk: Arc<dyn Disk>,
     network: NetworkId,
-    /// The name of the file of pages.
-    book: String,
     slots: Slots,
     /// Keeps clients from choosing names that pass the filters.
     salt: u64,
@@ -159,7 +157,7 @@ impl Archive {
             return Unreadable;
         }
         tracing::warn!(%error, "found a damaged index of names, and will make it again");
-        if let Err(error) = self.disk.remove(&Run::name(&self.book, &run.pages)) {
+        if let Err(error) = self.disk.remove(&Run::name(&run.pages)) {
             tracing::error!(%error, "cannot remove a damaged index of names");
         }
         self.restart_when_whole();
@@ -200,7 +198,7 @@ impl Archive {
         let Some(first) = self.damaged.lock().first().copied() else { return Ok(()) };
         let runs = self.index.read().runs.clone();
         let mut lost = runs.iter().filter(|run| run.pages.end > first);
-        lost.try_for_each(|run| self.disk.remove(&Run::name(&self.book, &run.pages)))
+        lost.try_for_each(|run| self.disk.remove(&Run::name(&run.pages)))
     }
 
     pub fn restart_when_whole(&self) {

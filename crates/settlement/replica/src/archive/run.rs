@@ -6,8 +6,8 @@ use std::sync::Arc;
 use switchyard_store::{Disk, StoreError};
 use switchyard_types::*;
 
-use super::Archive;
 use super::filter::Filter;
+use super::{Archive, PAGES_FILE};
 use crate::sorted::{Entries, Label, Sorted, SortedWriter};
 
 pub(super) const ENTRY_BYTES: usize = 12;
@@ -37,14 +37,14 @@ pub(super) struct Run {
 
 impl Run {
     /// `book` is the name of the file that holds the pages.
-    pub fn name(book: &str, pages: &Range<u64>) -> String {
-        format!("{:010}-{:010}.{book}-index", pages.start, pages.end)
+    pub fn name(pages: &Range<u64>) -> String {
+        format!("{:010}-{:010}.{PAGES_FILE}-index", pages.start, pages.end)
     }
 
     /// The ranges that have a file, by their start, and the longest first among those with one start.
-    pub fn list(disk: &dyn Disk, book: &str) -> Result<Vec<Range<u64>>, StoreError> {
+    pub fn list(disk: &dyn Disk) -> Result<Vec<Range<u64>>, StoreError> {
         let range = |name: &String| {
-            let (start, end) = name.strip_suffix(&format!(".{book}-index"))?.split_once('-')?;
+            let (start, end) = name.strip_suffix(&format!(".{PAGES_FILE}-index"))?.split_once('-')?;
             Some(start.parse().ok()?..end.parse().ok()?)
         };
         let mut ranges: Vec<Range<u64>> = disk.list()?.iter().filter_map(range).collect();
@@ -52,13 +52,8 @@ impl Run {
         Ok(ranges)
     }
 
-    pub fn open(
-        disk: &Arc<dyn Disk>,
-        network: &NetworkId,
-        book: &str,
-        pages: Range<u64>,
-    ) -> Result<Self, StoreError> {
-        let file = Arc::new(Sorted::open(disk, network, &Self::name(book, &pages))?);
+    pub fn open(disk: &Arc<dyn Disk>, network: &NetworkId, pages: Range<u64>) -> Result<Self, StoreError> {
+        let file = Arc::new(Sorted::open(disk, network, &Self::name(&pages))?);
         Ok(Self { pages, filter: Filter::new(file.appendix()?, file.count()), file })
     }
 }
@@ -71,12 +66,12 @@ pub(super) struct RunWriter {
 impl RunWriter {
     /// `anchor` is the digest of the last of the `pages`. There are `count` `entries`, and they ascend.
     pub fn new(
-        Archive { disk, network, book, salt, .. }: &Archive,
+        Archive { disk, network, salt, .. }: &Archive,
         (pages, anchor): (Range<u64>, Digest),
         count: u64,
         entries: Entries<ENTRY_BYTES>,
     ) -> Result<Self, StoreError> {
-        let (name, label) = (Run::name(book, &pages), Label { anchor, salt: *salt });
+        let (name, label) = (Run::name(&pages), Label { anchor, salt: *salt });
         Ok(Self {
             pages,
             file: SortedWriter::new((disk, network), name, label, entries, Filter::empty(count))?,

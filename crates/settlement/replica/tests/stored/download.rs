@@ -107,7 +107,7 @@ impl Peers {
         let began = process.now;
         while process.now < end && !process.replica.chores.must_reopen() {
             let (now, chores) = (process.now, &mut process.replica.chores);
-            if (now.0 - began.0) % 2_000_000 == 0 {
+            if (now.0 - began.0).is_multiple_of(2_000_000) {
                 chores.download(now, DownloadInput::Wanted { peers: peers.validators().collect() })?;
             }
             for (_, peer, bytes) in self.in_flight.extract_if(.., |(due, ..)| *due <= now) {
