@@ -272,7 +272,8 @@ impl Cluster {
         }
         let due: Vec<_> = self.clients.retries.extract_if(.., |(due, _)| *due <= now).collect();
         for (_, submission) in due {
-            let expired = self.true_wall_clock() - submission.content.id.time() > ID_LATE_MAX;
+            let expired = self.true_wall_clock() - submission.content.id.time() > ID_LATE_MAX
+                || submission.content.terms.generation != self.epoch().config.terms().generation;
             // Now and then a client retries although the first try got through.
             if !expired && (!self.is_final(&submission) || self.dice.percent(10)) {
                 let machine = self.dice.below(self.machines.len());
