@@ -61,7 +61,7 @@ pub use error::Error;
 pub use feed::{Feed, FeedBlock};
 pub use file::{Draft, FileError, Placement, create_folder, write_file};
 pub use follow::Follower;
-pub use genesis_file::{read_genesis, write_genesis};
+pub use genesis_file::{parse_genesis, read_genesis, write_genesis};
 pub use history::FinalBlock;
 pub use holder::Holder;
 pub use holds::{Hold, HoldAnswer, Placed};
