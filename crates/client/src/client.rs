@@ -53,6 +53,8 @@ impl Default for Options {
 pub struct Client {
     pub(crate) shared: Arc<Shared>,
     pub(crate) only: Option<ValidatorId>,
+    /// See [`Self::starting_at`].
+    pub(crate) first: Option<ValidatorId>,
     pub(crate) timeout: Duration,
     /// How long the bytes of the `only` validator can keep a call open.
     pub(crate) overtime_for_one: Duration,
@@ -135,8 +137,14 @@ impl Client {
             network,
         };
         let Options { only, timeout } = options;
-        let client =
-            Self { shared: Arc::new(shared), only, timeout, overtime_for_one: TRANSFER_MAX, is_bulk: false };
+        let client = Self {
+            shared: Arc::new(shared),
+            only,
+            first: None,
+            timeout,
+            overtime_for_one: TRANSFER_MAX,
+            is_bulk: false,
+        };
         only.map(|validator| client.checked_link(validator)).transpose()?;
         Ok(client)
     }
@@ -146,6 +154,11 @@ impl Client {
     pub fn only(&self, validator: ValidatorId) -> Self {
         assert!(validator.index() < self.shared.links.len(), "there is no validator {validator}");
         Self { only: Some(validator), ..self.clone() }
+    }
+
+    /// A clone whose requests start at `validator`, whichever member holds the account. It still fails over.
+    pub fn starting_at(&self, validator: ValidatorId) -> Result<Self, Error> {
+        self.checked_link(validator).map(|_| Self { first: Some(validator), ..self.clone() })
     }
 
     /// As [`Self::only`], for a validator that the user has not chosen to trust. No honest one can give its answer for
