@@ -31,7 +31,7 @@ impl Client {
         if due <= Instant::now() && !self.shared.is_reviewing.swap(true, Relaxed) {
             let client = self.with_timeout(patience);
             tokio::spawn(async move {
-                client.prove_standing(None, Instant::now()).await.ok();
+                client.stands(client.asking()).await.ok();
                 client.shared.is_reviewing.store(false, Relaxed);
             });
         }

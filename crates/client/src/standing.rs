@@ -90,9 +90,7 @@ impl Client {
     /// Whether all that this client has checked since `asking` stands. If not, it has learnt of a recovery meanwhile, and
     /// must ask again.
     pub(crate) async fn stands(&self, asking: Asking) -> Result<bool, Error> {
-        if !self.has_news(asking) {
-            self.prove_standing(None, asking.since).await?;
-        }
+        self.prove_standing(None, asking).await?;
         Ok(!self.has_news(asking))
     }
 
@@ -105,8 +103,8 @@ impl Client {
         loop {
             let asking = self.asking();
             // If both fail, the answer's error says more.
-            let (answer, era) = try_join(ask(), self.prove_standing(prefer, asking.since).map(Ok)).await?;
-            if era? == self.shared.chain.current_era() && !self.has_news(asking)
+            let (answer, era) = try_join(ask(), self.prove_standing(prefer, asking).map(Ok)).await?;
+            if era? == Some(self.shared.chain.current_era()) && !self.has_news(asking)
                 || self.stands(asking).await?
             {
                 return Ok(answer);
@@ -114,22 +112,26 @@ impl Client {
         }
     }
 
-    /// Ends once this client holds a proof that was asked for after `since`, and counted in the newest era that it knows.
-    pub(crate) fn prove_standing(
+    /// Ends once this client holds a proof that was asked for after `asking`, and gives the era in which that has counted, which
+    /// is the newest that it knows. It gives none if the client has learnt of a recovery, since the caller must then start again.
+    fn prove_standing(
         &self,
         prefer: Option<ValidatorId>,
-        since: Instant,
-    ) -> BoxFuture<'_, Result<Era, Error>> {
+        asking: Asking,
+    ) -> BoxFuture<'_, Result<Option<Era>, Error>> {
         Box::pin(async move {
             let (standing, deadline) = (&self.shared.standing, Instant::now() + self.timeout);
-            let mut proved = standing.newest().filter(|newest| newest.asked_at > since);
+            let mut proved = standing.newest().filter(|newest| newest.asked_at > asking.since);
             // The last try is cut short by the deadline, so an earlier one says more.
             let mut earlier = None;
             loop {
+                if self.has_news(asking) {
+                    return Ok(None);
+                }
                 if let Some(Proved { era, .. }) =
                     proved.filter(|its| its.era == self.shared.chain.current_era())
                 {
-                    return Ok(era);
+                    return Ok(Some(era));
                 }
                 let (client, prefer) = (
                     self.with_timeout(deadline - Instant::now()),
