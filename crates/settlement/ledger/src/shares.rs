@@ -30,7 +30,7 @@ const SECOND_MICROS: u64 = 1_000_000;
 #[derive(Clone, Copy, Debug)]
 pub struct Capacity {
     pub accounts: u32,
-    /// An account takes 19 bytes, so a day adds less than a gigabyte.
+    /// An account takes 22 bytes, so a day adds about a gigabyte at most.
     pub accounts_per_day: Allowance,
     /// Beyond those of the founding accounts.
     pub keys: Allowance,

@@ -24,7 +24,7 @@ use crate::user::motion_file::{ApproveArgs, Business, MotionFile};
 /// Validators may first have to catch up, so the decision is given to them again this often.
 const DELIVERY_INTERVAL: Duration = Duration::from_millis(500);
 /// What an account was measured to take of a validator's memory, retired or not, beside its key.
-const ACCOUNT_BYTES: u64 = 20;
+const ACCOUNT_BYTES: u64 = 22;
 /// Once a quorum votes, the rest are given the decision for this long. One that misses it, or is restarted before it
 /// votes, must end another epoch with a rejoin.
 const STRAGGLERS_WAIT_MAX: Duration = Duration::from_secs(10);
