@@ -60,3 +60,5 @@ The side files, verdicts and doubts took 1,770 lines. The import takes 788, with
 - Two samples meant to hold an unfinished job held a finished one, since the old command outran the script. The script now runs it in short turns.
 - Version 3's larger blocks moved the log's segments in a mending test, which showed an old fault. Of two holes close together, the later
   could be filled first by a long commit, and the earlier one's commit then had to be longer still. A peer now fills the earlier one first.
+- A validator with a hole in its log could stand still for good if its peers pruned just after it had gathered their proposals. It declined
+  their snapshot because it held that proposal, though it could execute nothing. It now takes the snapshot.

@@ -34,10 +34,10 @@ impl Core {
     }
 
     /// Passes on to the download no offer that would have this validator skip a block which may have no honest holder.
-    /// If it holds the offered proposal, the certificate is all that it needs.
+    /// If it holds the offered proposal, the certificate is all that it needs, unless it stands still and so can execute nothing.
     pub(super) fn on_stored(&mut self, from: ValidatorId, bytes: Vec<u8>) {
         match Offer::read(&bytes) {
-            Some(offer) if self.is_logged(&offer.proposal) => {
+            Some(offer) if self.is_logged(&offer.proposal) && !self.recovery.stands_still() => {
                 self.on_proposals(from, Vec::new(), Some(offer.certificate))
             }
             Some(offer) if !self.fetcher.may_skip_to(&offer, &self.peers) || self.is_given_up(&offer) => {}

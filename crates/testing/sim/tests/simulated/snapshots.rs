@@ -1,8 +1,14 @@
 //! Liars that want a validator to load their snapshot.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use switchyard_engine::wire::Message;
 
 use crate::fixture::*;
+
+/// The first byte of a page of history.
+const REPLY_HISTORY: u8 = 5;
 
 /// Every validator has a snapshot of its newest block.
 fn eager(protocol: &'static str, validators: usize) -> Setup {
@@ -165,4 +171,35 @@ fn in_a_crash_epoch_one_peer_shows_laggards_that_they_are_behind_and_gives_them_
         cluster.expect("they load a snapshot", SOON, |cluster| downloads(cluster) == [3, 4]);
         all_settle(cluster, &[2, 3, 4]);
     });
+}
+
+/// Its peers prune just after its engine has gathered the proposals beyond a hole, and before the hole is mended.
+#[test]
+fn a_validator_that_stands_still_takes_a_snapshot_although_it_holds_that_proposal() {
+    let mut cluster = quiet(Setup { retain: None, ..eager("pbft", 4) });
+    cluster.kill(3);
+    (cluster.setup.snapshot_every_transfers, cluster.setup.segment_bytes) = (u64::MAX, 1 << 20);
+    cluster.restart(3);
+    let first = encode(&cluster.settle(0, &[0, 1, 2, 3], SOON));
+    for _ in 0..4 {
+        cluster.run_for(millis(120));
+        cluster.settle(0, &[0, 1, 2, 3], SOON);
+    }
+    let has_pruned = Rc::new(Cell::new(false));
+    for peer in 0..3 {
+        let has_pruned = has_pruned.clone();
+        lie_with(&mut cluster, peer, move |_, truth| match truth {
+            Message::Stored(reply) if reply[0] == REPLY_HISTORY => Some(Vec::new()),
+            Message::Proposals { .. } if has_pruned.get() => Some(vec![Message::Pruned]),
+            _ => None,
+        });
+    }
+    cluster.flip_chosen_byte(3, |segment| {
+        segment.windows(first.len()).position(|bytes| bytes == first).unwrap()
+    });
+    cluster.restart(3);
+    cluster.run_for(seconds(2));
+    assert!(cluster.status(3).unwrap().stands_still);
+    has_pruned.set(true);
+    cluster.expect_voting(&[3], seconds(30));
 }
