@@ -3,12 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use switchyard_engine::{DropReason, Input, ReadQuestion, ReadVerdict};
+use switchyard_engine::{Input, ReadQuestion, ReadVerdict};
 use switchyard_types::limits::*;
 use switchyard_types::*;
 
 use super::{ACCOUNTS, Cluster, Event, MachineId, OPENING_BALANCE, protocol};
-use crate::trace::Brief;
 use crate::{Detail, Violation};
 
 const TURN: Duration = Duration::from_millis(10);
@@ -106,10 +105,8 @@ impl Cluster {
         }
     }
 
-    pub(super) fn dropped(&mut self, machine: MachineId, batch: BatchId, reason: DropReason, sent: bool) {
-        self.log(Detail::Events, format_args!("{machine} drops batch {}: {reason:?}", Brief(&batch.digest)));
-        let submissions = self.process(machine).own_batches.remove(&batch).unwrap_or_default();
-        self.clients.refused.extend(submissions.into_iter().filter(|_| !sent));
+    pub(super) fn note_refusal(&mut self, id: SubmissionId) {
+        self.clients.refused.insert(id);
     }
 
     /// Whether the submission has been refused at the door since this was last asked.
@@ -278,8 +275,23 @@ impl Cluster {
             if !expired && (!self.is_final(&submission) || self.dice.percent(10)) {
                 let machine = self.dice.below(self.machines.len());
                 self.submit(machine, &submission);
-                self.clients.retries.push((now + RETRY_AFTER, submission));
+                self.clients.retries.push((now + RETRY_AFTER, self.in_this_generation(submission)));
             }
+        }
+    }
+
+    /// No block after an upgrade or a recovery includes what was signed before it, so an unpaid payer signs anew. The id
+    /// stays, by which the books would notice if both signings were included.
+    fn in_this_generation(&self, mut submission: Submission) -> Submission {
+        let terms = self.epoch().config.terms();
+        match submission.content.scope() {
+            Scope::Account(payer)
+                if submission.content.terms.generation != terms.generation && !self.is_final(&submission) =>
+            {
+                submission.content.terms.generation = terms.generation;
+                Submission::sign(&self.network_id, self.account_key(payer), submission.content)
+            }
+            _ => submission,
         }
     }
 
