@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use futures_util::TryFutureExt;
 use switchyard_api::question::Call;
 use switchyard_api::{CurrenciesReply, CurrenciesRequest};
 use switchyard_types::*;
@@ -25,7 +26,18 @@ impl Client {
         if usize::from(highest.0) < founding.len() {
             return Ok(founding.iter().map(|currency| currency.code.clone()).collect());
         }
-        let codes: Vec<_> = self.currencies().await?.into_iter().map(|currency| currency.code).collect();
+        // Only block 0 has no proof, and the genesis says all about its codes.
+        let at_founding = &Vec::from_iter(founding.is_empty().then(String::new));
+        let ask_codes = |client, link, floor| {
+            let at_founding = at_founding.clone();
+            ask(client, link, floor).map_ok(|answer| match answer {
+                Backing::Proof(all) => {
+                    Backing::Proof(all.into_iter().map(|currency| currency.code).collect())
+                }
+                Backing::Word(_) => Backing::Proof(at_founding),
+            })
+        };
+        let codes = self.latest_or_agreed(ask_codes).await?;
         let undone =
             || Error::Unavailable { detail: format!("there is no currency {highest} now: ask again") };
         Some(codes).filter(|codes| usize::from(highest.0) < codes.len()).ok_or_else(undone)
