@@ -14,23 +14,32 @@ pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors"
 
 /// The largest message that a validator accepts. It holds the largest submission.
 pub const REQUEST_BYTES_MAX: usize = 256 << 10;
-/// The largest message that a validator sends. Only a [`CommitReply`] can pass 4 MiB.
+/// The largest message that a validator sends. Only a [`CommitReply`], or the proofs of over 600 accounts, can pass 4 MiB.
 pub const REPLY_BYTES_MAX: usize = 64 << 20;
 /// How many of a stream's newest finalities both of its ends remember.
 pub const STREAM_FINALITIES_KEPT: usize = 256;
 /// The header of a stream of submissions that asks for [`Answers::pulse`].
 pub const PULSES_HEADER: &str = "switchyard-pulses";
-/// For how long a validator seals no recovery after a reply that says [`HandoffsReply::promises`].
-pub const WORD_LIFE: std::time::Duration = std::time::Duration::from_secs(2);
+/// The header of a read whose client checks for itself that the chain stands, so that the validator need not.
+pub const CHECKS_FRESHNESS_HEADER: &str = "switchyard-checks-freshness";
 /// The most handoffs in one reply.
 pub const REPLY_HANDOFFS_MAX: usize = 128;
 /// The most accounts in one read.
 pub const READ_ACCOUNTS_MAX: usize = 10_000;
 /// The most accounts in one read with proofs.
 pub const READ_PROOFS_MAX: usize = 1_000;
-/// The most parts of a name in one read.
+/// The most ids in one read of holds: the largest deal, and each of its shares.
+pub const READ_HOLDS_MAX: usize = 1025;
+/// The most names in one read.
 pub const READ_NAMES_MAX: usize = 4096;
-/// A [`NamesReply`] ends with the first use that takes it to this size.
+/// A [`NamesReply`] ends with the state that takes it to this size.
 pub const REPLY_NAMES_BYTES: usize = 512 << 10;
 /// The most cuts or parts in the state of one name.
 pub const REPLY_CUTS_MAX: usize = 64;
+
+/// A read with the [`CHECKS_FRESHNESS_HEADER`].
+pub fn checked_by_client<T>(message: T) -> tonic::Request<T> {
+    let mut request = tonic::Request::new(message);
+    request.metadata_mut().insert(CHECKS_FRESHNESS_HEADER, 1.into());
+    request
+}

@@ -36,9 +36,7 @@ impl Confirmation {
     /// same name and action.
     pub fn is_for(&self, content: &Content) -> bool {
         let first = &self.entry().submission.content;
-        first.name == content.name
-            && first.action == content.action
-            && (first.id == content.id || content.name.is_some())
+        content.repeats(first) && (first.id == content.id || content.name.is_some())
     }
 
     pub fn entry(&self) -> &Entry {
@@ -70,6 +68,11 @@ impl Confirmation {
 
     pub fn block_hash(&self) -> Digest {
         self.sealed.hash
+    }
+
+    /// All of its [`Receipt`] but the handoffs. The receipts of a block share the first part.
+    pub fn into_parts(self) -> (Arc<Verified<Finality>>, Box<Inclusion>) {
+        (self.sealed.finality.clone(), self.inclusion)
     }
 
     /// How many validators signed its certificate.

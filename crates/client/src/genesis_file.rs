@@ -9,10 +9,11 @@ use switchyard_types::*;
 use crate::file::{FileError, Placement, read_text, write_file};
 
 pub fn read_genesis(path: &Path) -> Result<Genesis, FileError> {
-    parse(&read_text(path)?).map_err(|reason| FileError::new(path, reason))
+    parse_genesis(&read_text(path)?).map_err(|reason| FileError::new(path, reason))
 }
 
-fn parse(text: &str) -> Result<Genesis, String> {
+/// Reads the text of a genesis file.
+pub fn parse_genesis(text: &str) -> Result<Genesis, String> {
     #[derive(Deserialize)]
     struct Versioned {
         version: u32,
@@ -37,7 +38,7 @@ fn parse(text: &str) -> Result<Genesis, String> {
     if !genesis.is_well_formed() {
         return Err("it has been changed: `omitted` does not fit the rest".into());
     }
-    Ok(genesis)
+    genesis.is_covered_by_id().then_some(genesis).ok_or(UNCOVERED_GENESIS.into())
 }
 
 /// Each account takes one line.

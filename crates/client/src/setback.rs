@@ -4,21 +4,26 @@ use std::fmt::{self, Display};
 
 use borsh::BorshDeserialize;
 use switchyard_api::{Cause, Refusal};
-use switchyard_types::ProofError;
+use switchyard_types::{Height, ProofError};
 
 use crate::race::is_final;
 
 /// A validator's text is cut to this length.
 const DETAIL_CHARS_MAX: usize = 300;
 /// The libraries' words, which are all that reaches us, and what they mean.
-const TLS_FAILURES: [(&str, &str); 5] = [
-    ("certificate expired", "its certificate has expired"),
-    ("CertificateExpired", "this client's certificate has expired"),
+const TLS_FAILURES: [(&str, &str); 10] = [
+    ("certificate expired", "its certificate, or an authority's above it, has expired"),
+    ("certificate not valid yet", "its certificate, or an authority's above it, is not valid yet"),
+    ("certificate: Revoked", "its certificate, or an authority's above it, is revoked"),
+    ("certificate not valid for name", "its certificate is not for this address"),
+    ("certificate: UnknownIssuer", "its certificate is not in api-ca.pem"),
     (
-        "received fatal alert",
-        "it does not admit this client: its member must add client.pem to its clients.pem",
+        "CertificateExpired",
+        "this client's certificate, or an authority's above it, has expired or is not valid yet",
     ),
-    ("invalid peer certificate", "its certificate is not in api-ca.pem, or is not for this address"),
+    ("CertificateRevoked", "this client's certificate, or an authority's above it, is revoked"),
+    ("alert: UnknownCA", "it does not admit this client: its member must add client.pem to its clients.pem"),
+    ("received fatal alert", "it does not admit this client, whose certificate it cannot use"),
     ("frame with invalid size", "it may want TLS, which needs api-ca.pem, client.pem and client.key"),
 ];
 
@@ -41,6 +46,14 @@ impl Setback {
 
     pub fn refused(cause: Cause, detail: impl Display) -> Self {
         Self::Refused { cause, detail: printable(detail) }
+    }
+
+    /// For a latest state from before the block at `seen`, which this client had proved when it asked.
+    pub fn older_than_seen(answered: Height, seen: Height) -> Self {
+        Self::refused(
+            Cause::Behind,
+            format!("it answered from block {answered}, and this client has seen block {seen}"),
+        )
     }
 
     pub fn lie(reason: impl Display) -> Self {

@@ -7,6 +7,7 @@ use switchyard_engine::wire::Lane;
 use switchyard_engine::{Engine, Input, Output, Phase, Recipient};
 use switchyard_gateway::Gateway;
 use switchyard_transport::{Event, Transport};
+use switchyard_types::link::DELIVERIES_INTERVAL;
 use switchyard_types::*;
 
 use crate::NodeError;
@@ -17,7 +18,6 @@ use crate::monitor::Recorder;
 use crate::workers::Workers;
 
 const WALL_CLOCK_INTERVAL: Duration = Duration::from_secs(1);
-const DELIVERIES_INTERVAL: Duration = Duration::from_millis(100);
 const DISK_RETRY_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Why the engine ended, if not for a failure.
@@ -138,7 +138,7 @@ impl<R: Interposer> Consensus<'_, R> {
                 }
             }
             Output::Dropped { batch, reason, sent } => self.gateway.dropped(batch, reason, sent),
-            Output::ReadSettled { token, height } => self.gateway.read_settled(token, height),
+            Output::ReadSettled { token, verdict } => self.gateway.read_settled(token, verdict),
             Output::WantSnapshot { peers } => self.workers.want_snapshot(peers),
             Output::Behind => self.workers.note_behind(),
             Output::Stored { peer, bytes } => self.workers.take_snapshot_reply(peer, bytes),

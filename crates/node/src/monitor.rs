@@ -74,6 +74,8 @@ pub struct Snapshot {
     links: switchyard_transport::Counters,
     /// Why dialling failed, for each peer.
     link_failures: Vec<Option<String>>,
+    datagram_bytes: Vec<(ValidatorId, usize)>,
+    other_wire_version: Vec<ValidatorId>,
     /// The peers whose keys two processes hold.
     cloned: Vec<ValidatorId>,
     /// The terms of the buffer cap that are neither the engine's nor the gateway's.
@@ -88,6 +90,9 @@ pub struct Surroundings {
     pub disks: Vec<DiskSpace>,
     /// When the client API's certificate is valid, in seconds since 1970.
     pub certificate: Option<Range<i64>>,
+    /// For how long every listed client and authority stays valid.
+    pub listed_valid_seconds: Option<i64>,
+    pub access_warnings: Vec<String>,
     /// Why the validator's files say something else than it does.
     pub file_trouble: Option<String>,
 }

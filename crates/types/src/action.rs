@@ -1,6 +1,8 @@
 //! What a submission asks the ledger to do.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_crypto::{Context, Purpose};
@@ -21,6 +23,8 @@ pub enum Action {
     Lines(Vec<Line>),
     /// Signed by the account's key.
     Account { account: AccountId, order: AccountOrder },
+    /// Signed by the key of the member's validator. A piece proves itself, so the operator key may sign that too.
+    Import { member: ValidatorId, step: ImportStep },
 }
 
 impl Action {
@@ -30,6 +34,22 @@ impl Action {
             true => Self::Transfers(lines.into_iter().map(|line| line.transfer).collect()),
             false => Self::Lines(lines),
         }
+    }
+
+    /// What a job's digest covers. A rerun counts a hold's deadline from another moment, and is still the same job.
+    pub fn without_deadlines(&self) -> Cow<'_, Self> {
+        let mut action = Cow::Borrowed(self);
+        if let Self::Lines(lines) = self
+            && lines.iter().any(|line| matches!(line.detail.operation, Operation::Hold { .. }))
+            && let Self::Lines(lines) = action.to_mut()
+        {
+            for line in lines {
+                if let Operation::Hold { until } = &mut line.detail.operation {
+                    *until = Timestamp(0);
+                }
+            }
+        }
+        action
     }
 
     /// An order has none.
@@ -57,7 +77,7 @@ impl Action {
             Self::Transfers(transfers) => Scope::Account(transfers[0].from),
             Self::Lines(lines) => Scope::Account(lines[0].as_ref().actor()),
             Self::Account { account, .. } => Scope::Account(*account),
-            Self::Member { member, .. } => Scope::Member(*member),
+            Self::Member { member, .. } | Self::Import { member, .. } => Scope::Member(*member),
             Self::Rejoin(rejoin) => Scope::Member(rejoin.validator),
             Self::Upgrade { validator, .. } => Scope::Member(*validator),
         }
@@ -85,8 +105,10 @@ impl Action {
         use MemberOrder::*;
         match self {
             Self::Transfers(_) | Self::Rejoin(_) | Self::Upgrade { .. } => true,
-            Self::Member { order, .. } => !matches!(order, OpenAccounts { .. } | SetCurrency(_)),
-            Self::Lines(_) | Self::Account { .. } => false,
+            Self::Member { order, .. } => {
+                !matches!(order, OpenAccounts { .. } | SetCurrency(_) | ImportNames(_))
+            }
+            Self::Lines(_) | Self::Account { .. } | Self::Import { .. } => false,
         }
     }
 }
@@ -137,12 +159,31 @@ pub enum MemberOrder {
     },
     /// Any member may submit it.
     SetCurrency(Box<Approved<CurrencyMotion>>),
+    /// Any member may submit it.
+    ImportNames(Box<Approved<ImportMotion>>),
 }
 
 impl MemberOrder {
     pub fn rekey_validator(network: &NetworkId, member: ValidatorId, key: &SecretKey) -> Self {
         let possession = key.sign(&Context::new(Purpose::Possession, network), &encode(&member));
         Self::RekeyValidator { key: key.public_key(), possession }
+    }
+
+    /// The accounts that `member`'s order has opened, given its `outcome`, and the state in which each starts.
+    pub fn opened(&self, member: ValidatorId, outcome: Outcome) -> Option<(Range<AccountId>, Account)> {
+        let Outcome::Opened(first) = outcome else { return None };
+        let (member, key, currency, count) = match self {
+            Self::OpenAccount { key } => (member, *key, CurrencyId(0), 1),
+            Self::OpenAccounts { key, currency, count } => (member, *key, *currency, *count),
+            Self::SetCurrency(approved) => {
+                (approved.motion.issuer, approved.motion.key, approved.motion.currency, 1)
+            }
+            _ => return None,
+        };
+        Some((
+            first..AccountId(first.0.saturating_add(count)),
+            Account { currency, ..Account::new(member, key, 0) },
+        ))
     }
 
     /// The other of the two orders that give a validator this key.

@@ -1,6 +1,5 @@
 //! The signed part of a submission, in the bytes of version 3 and in those of earlier versions.
 
-use std::collections::BTreeSet;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -77,7 +76,8 @@ pub struct Offset {
 impl Name {
     /// The name of a job that is all of `action`.
     pub fn of_job(label: impl Into<String>, action: &Action) -> Self {
-        let job = *JOB.hash_value(action).0.first_chunk().expect("a digest has 32 bytes");
+        let job =
+            *JOB.hash_value(&*action.without_deadlines()).0.first_chunk().expect("a digest has 32 bytes");
         let offsets = action.actors().into_iter().map(|(_, total)| Offset { first: 0, total }).collect();
         Self { label: label.into(), job, cut: Cut::Offsets(offsets) }
     }
@@ -87,11 +87,6 @@ impl Name {
         let begins =
             matches!(&self.cut, Cut::Offsets(offsets) if offsets.iter().all(|offset| offset.first == 0));
         begins.then(|| Self { label: self.label.clone(), job: self.job, cut: Cut::Part(0) })
-    }
-
-    /// The number of its [`Cut::Part`], or else 0.
-    pub fn part(&self) -> u32 {
-        if let Cut::Part(part) = self.cut { part } else { 0 }
     }
 }
 
@@ -106,7 +101,16 @@ impl BorshSerialize for Name {
 
 impl BorshSerialize for Content {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { id, terms: Terms { generation, after, not_after, fence }, name, action } = self;
+        (BeforeAction(self), &self.action).serialize(writer)
+    }
+}
+
+/// All of a content's encoding that comes before its action.
+struct BeforeAction<'a>(&'a Content);
+
+impl BorshSerialize for BeforeAction<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Content { id, terms: Terms { generation, after, not_after, fence }, name, .. } = self.0;
         id.serialize(writer)?;
         write_if(&generation.map(|generation| (FormatVersion::V3, generation)), writer)?;
         flags_of([name.is_some(), after.is_some(), not_after.is_some(), fence.is_some()])
@@ -114,8 +118,7 @@ impl BorshSerialize for Content {
         write_if(name, writer)?;
         write_if(after, writer)?;
         write_if(not_after, writer)?;
-        write_if(fence, writer)?;
-        action.serialize(writer)
+        write_if(fence, writer)
     }
 }
 
@@ -201,6 +204,18 @@ impl Content {
         self.action.scope()
     }
 
+    /// Fills `bytes` with what [`contents_mark`] hashes. Its own `encoding` spares encoding the action again.
+    pub fn copy_name_and_action(&self, encoding: &[u8], bytes: &mut Vec<u8>) {
+        bytes.clear();
+        self.name.serialize(bytes).expect("writing to memory cannot fail");
+        bytes.extend_from_slice(&encoding[self.action_offset()..]);
+    }
+
+    /// Where the action starts in its encoding.
+    pub(crate) fn action_offset(&self) -> usize {
+        borsh::object_length(&BeforeAction(self)).expect("counting bytes cannot fail")
+    }
+
     /// Whether a look-up in `scope` may be answered with this submission.
     pub fn is_found_by(&self, scope: Scope, lookup: &Lookup) -> bool {
         let label = match lookup {
@@ -240,27 +255,11 @@ impl Content {
         (self.id.time() + ID_LATE_MAX).min(self.terms.not_after.unwrap_or(Timestamp(u64::MAX)))
     }
 
-    /// The parts of its name that it takes beyond its [scope](Self::scope). Each further payer gives the same part, and
-    /// part 0, where any other job would begin.
-    pub fn further_parts(&self) -> BTreeSet<(AccountId, u32)> {
-        let (Some(name), [first, rest @ ..]) = (&self.name, self.transfers()) else { return BTreeSet::new() };
-        let payers = rest.iter().map(|transfer| transfer.from).filter(|payer| *payer != first.from);
-        payers.flat_map(|payer| [(payer, 0), (payer, name.part())]).collect()
-    }
-
     pub fn weight(&self) -> usize {
         self.action.weight()
     }
 
     pub fn lines(&self) -> impl DoubleEndedIterator<Item = LineRef<'_>> + Clone {
         self.action.lines()
-    }
-
-    /// Those of [`Action::Transfers`] only. [`Self::lines`] covers every operation.
-    pub fn transfers(&self) -> &[Transfer] {
-        match &self.action {
-            Action::Transfers(transfers) => transfers,
-            _ => &[],
-        }
     }
 }

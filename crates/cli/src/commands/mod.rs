@@ -7,16 +7,23 @@ mod bench;
 mod block;
 mod checkpoint;
 mod credits;
+mod currency;
+mod deal;
 mod demo;
 mod evidence;
+mod fence;
 mod genesis;
+mod hold;
 mod init;
+mod issue;
 mod keygen;
 mod node;
+mod old_names;
 mod operator;
 mod order;
 mod receipt;
 mod recover;
+mod redeem;
 mod statement;
 mod status;
 mod submit;
@@ -42,6 +49,12 @@ pub enum Command {
     Audit(audit::Args),
     // Using a network.
     Transfer(transfer::Args),
+    Hold(hold::Args),
+    Deal(deal::Args),
+    Currency(currency::Args),
+    Issue(issue::Args),
+    Redeem(redeem::Args),
+    Fence(fence::Args),
     Receipt(receipt::Args),
     Verify(verify::Args),
     Checkpoint(checkpoint::Args),
@@ -56,6 +69,7 @@ pub enum Command {
     Credits(credits::Args),
     Switch(switch::Args),
     Recover(recover::Args),
+    OldNames(old_names::Args),
     Evidence(evidence::Args),
     // Founding a network.
     Keygen(keygen::Args),
@@ -74,6 +88,12 @@ impl Command {
             Self::Bench(args) => bench::run(*args),
             Self::Audit(args) => block_on(audit::run(args)),
             Self::Transfer(args) => block_on(transfer::run(args)),
+            Self::Hold(args) => block_on(hold::run(args)),
+            Self::Deal(args) => block_on(deal::run(args)),
+            Self::Currency(args) => block_on(currency::run(args)),
+            Self::Issue(args) => block_on(issue::run(args)),
+            Self::Redeem(args) => block_on(redeem::run(args)),
+            Self::Fence(args) => block_on(fence::run(args)),
             Self::Receipt(args) => block_on(receipt::run(args)),
             Self::Verify(args) => block_on(verify::run(args)),
             Self::Checkpoint(args) => block_on(checkpoint::run(args)),
@@ -88,6 +108,7 @@ impl Command {
             Self::Credits(args) => block_on(credits::run(args, json)),
             Self::Switch(args) => block_on(switch::run(args)),
             Self::Recover(args) => block_on(recover::run(args)),
+            Self::OldNames(args) => block_on(old_names::run(args)),
             Self::Evidence(args) => block_on(evidence::run(args)),
             Self::Keygen(args) => keygen::run(args),
             Self::Genesis(args) => genesis::run(args),

@@ -1,7 +1,10 @@
 //! Amounts, names, references and times as people write them.
 
-use switchyard_types::limits::{NAME_BYTES_MAX, REFERENCE_BYTES_MAX};
-use switchyard_types::{AccountId, PublicKey, Timestamp};
+use std::time::Duration;
+
+use serde_json::Value;
+use switchyard_types::limits::{HOLD_LIFE_MAX, NAME_BYTES_MAX, REFERENCE_BYTES_MAX};
+use switchyard_types::{AccountId, Currency, Digest, PublicKey, Timestamp};
 
 use crate::failure::Failure;
 
@@ -24,8 +27,64 @@ pub fn balance(text: &str) -> Result<u64, String> {
 }
 
 /// A sum of amounts for JSON, as text if it is too large for a whole number there.
-pub fn wide(sum: u128) -> serde_json::Value {
+pub fn wide(sum: u128) -> Value {
     u64::try_from(sum).map_or_else(|_| sum.to_string().into(), Into::into)
+}
+
+/// Puts a decimal string beside each of these amounts in `object`, as `balance_text` beside `balance`. JavaScript rounds
+/// a number above 2^53.
+pub fn with_texts(mut object: Value, amounts: &[&str]) -> Value {
+    for amount in amounts {
+        object[format!("{amount}_text")] = match &object[amount] {
+            Value::Number(number) => number.to_string().into(),
+            other => other.clone(),
+        };
+    }
+    object
+}
+
+/// What a party to a deal gains, or if negative what it pays, in the form of [`wide`].
+pub fn signed(net: i128) -> Value {
+    serde_json::Number::from_i128(net).map_or_else(|| net.to_string().into(), Into::into)
+}
+
+pub fn net(text: &str) -> Result<i128, String> {
+    match text.strip_prefix('-') {
+        Some(debit) => balance(debit).map(|debit| -i128::from(debit)),
+        None => balance(text.strip_prefix('+').unwrap_or(text)).map(i128::from),
+    }
+}
+
+/// For how long a hold or a deal lasts.
+pub fn life(text: &str) -> Result<Duration, String> {
+    let life = crate::options::seconds(text).ok().filter(|life| !life.is_zero() && *life <= HOLD_LIFE_MAX);
+    life.ok_or_else(|| {
+        format!("expected a number of seconds above 0, and up to {} (31 days)", HOLD_LIFE_MAX.as_secs())
+    })
+}
+
+/// Also a hold's id.
+pub fn digest(text: &str) -> Result<Digest, String> {
+    text.parse().map_err(|_| "expected 64 hexadecimal digits".into())
+}
+
+pub fn tag(text: &str) -> Result<[u8; 16], String> {
+    let tag = hex::FromHex::from_hex(text.replace('-', ""));
+    tag.map_err(|_| "a tag is a UUID, such as a UETR, or its 32 hexadecimal digits".into())
+}
+
+/// As a UUID, which a UETR is.
+pub fn show_tag(tag: &[u8; 16]) -> String {
+    [&tag[..4], &tag[4..6], &tag[6..8], &tag[8..10], &tag[10..]].map(hex::encode).join("-")
+}
+
+/// A currency's code and its exponent, from `EUR` or `JPY:0`.
+pub fn currency(text: &str) -> Result<(String, u8), String> {
+    let (code, exponent) = text.split_once(':').unwrap_or((text, "2"));
+    let exponent = exponent.parse().ok().filter(|exponent| Currency::is_valid(code, *exponent));
+    let advice =
+        "a currency is three capital letters, and may go on with its decimal places up to 18, as in JPY:0";
+    Ok((code.into(), exponent.ok_or(advice)?))
 }
 
 pub fn account(text: &str) -> Result<AccountId, String> {

@@ -11,7 +11,7 @@ use tokio::runtime::Runtime;
 
 use crate::damage::replace_key;
 use crate::fixture::*;
-use crate::given_up::{ALL, Doomed};
+use crate::given_up::{ALL, Doomed, copy};
 use crate::recovery::{approve, await_stall_from};
 
 fn start(doomed: &mut Doomed, validators: &[u16]) {
@@ -89,7 +89,7 @@ fn keeps_the_first_recovery(are_new_machines: bool) {
     await_answers(&doomed, &[0, 2, 3]);
     doomed
         .run("receipt --from 0 --name n500 --validator 0 --timeout 3")
-        .fails(3, "know that its chain stands");
+        .fails(3, "nobody proves that no recovery");
     start(&mut doomed, &[1]);
     let deadline = Instant::now() + PATIENCE;
     let mut halted = Vec::new();
@@ -187,6 +187,35 @@ fn new_machines_take_part_in_a_recovery_after_an_operator_key_was_replaced() {
     }
     doomed.run("recover submit decision.json").done();
     assert_eq!(doomed.run("balance 1").done()["balance"], 1003);
+}
+
+/// The motion's new key has leaked meanwhile, and the loss has put the motion's number back.
+#[test]
+fn neither_approvals_nor_an_offline_order_outlive_their_generation() {
+    let (mut doomed, runtime) = (Doomed::start(), Runtime::new().unwrap());
+    let key = doomed.run("keygen --out leaked.key").done()["public_key"].clone();
+    doomed
+        .run(&format!("operator propose change.json --member 1 --public-key {}", key.as_str().unwrap()))
+        .done();
+    approve(&doomed.net.folder, "operator approve change.json");
+    let carried = Height(number(&doomed.run("operator submit change.json --member 0").done()["height"]));
+    let mut block = runtime.block_on(doomed.client(&runtime).block(carried)).unwrap().block;
+    let sign_freeze = "account freeze 20 --name freeze --sign-to freeze.json --valid-hours 1";
+    doomed.run(sign_freeze).done();
+    doomed.recover(&ALL);
+
+    doomed.run("operator submit change.json --member 0").fails(1, "propose it again");
+    let client = doomed.client(&runtime);
+    runtime.block_on(client.epoch(EpochNumber(2))).unwrap();
+    let operator = client.network().genesis.test.unwrap().key(TestKey::Operator(ValidatorId(0)));
+    let replay = client.sign(&operator, None, block.entries.remove(0).submission.content.action);
+    assert_eq!(runtime.block_on(client.submit(&replay, None)).unwrap().outcomes(), [Outcome::NotApproved]);
+
+    doomed.run("order send freeze.json").fails(1, "another generation");
+    doomed.run("checkpoint --out checkpoint.json").done();
+    doomed.run(sign_freeze).done();
+    assert_eq!(doomed.run("order send freeze.json").done()["repeat"], false);
+    assert_eq!(doomed.run("balance 20").done()["frozen"], true);
 }
 
 #[test]
@@ -424,6 +453,36 @@ fn no_account_number_is_given_out_twice_although_nothing_is_left_of_the_first_re
         assert!(number(&opened["account"]) > highest, "a number was given out twice");
         highest = number(&opened["account"]);
     }
+}
+
+#[test]
+fn a_loss_that_goes_back_before_the_upgrade_carries_the_upgrade() {
+    let net = &mut Net::unpack("pbft");
+    ALL.iter().for_each(|its| copy(&net.folder, &format!("validator-{its}/data"), &format!("backup-{its}")));
+    net.start_all();
+    let pay = "transfer --from 0 --to 1 --amount 5";
+    net.folder.run(pay).done();
+    let paid = net.folder.run("balance 1").done()["balance"].take();
+    net.folder.run("checkpoint --out upgraded.json").done();
+    net.processes.kill_all();
+    for its in ALL {
+        fs::remove_dir_all(net.folder.path(format!("validator-{its}/data"))).unwrap();
+        copy(&net.folder, &format!("backup-{its}"), &format!("validator-{its}/data"));
+    }
+    net.processes.start_all().unwrap();
+    let folder = &net.folder;
+    await_stall_from(folder, &ALL, &json!(1));
+    folder.run("recover propose decision.json --accept-loss").done();
+    approve(folder, "recover approve decision.json");
+    folder.run("recover submit decision.json --checkpoint recovered.json").done();
+
+    let genesis = read_genesis(&folder.path("genesis.json")).unwrap();
+    let [upgraded, recovered] = ["upgraded.json", "recovered.json"]
+        .map(|file| read_checkpoint(&folder.path(file), &genesis).unwrap());
+    assert_eq!(recovered.current().version, FormatVersion::V3);
+    assert_eq!(recovered.place_of(upgraded.generation().mark()), GenerationPlace::Superseded);
+    folder.run(pay).done();
+    assert_eq!(folder.run("balance 1").done()["balance"], paid);
 }
 
 /// A known issue. Under release 0.4.0 this network switched, paid, went back to backups from before the switch, paid

@@ -1,7 +1,7 @@
-//! Payment files that a recovery undoes.
+//! Payments and payment files that a recovery undoes.
 
 use rustix::process::Signal;
-use switchyard_client::{Cause, Client, Error, Network, Options};
+use switchyard_client::{Cause, Client, Error, Job, Network, Options};
 use switchyard_types::*;
 
 use crate::fixture::*;
@@ -12,47 +12,125 @@ fn gained(doomed: &Doomed, account: u32) -> u64 {
     number(&doomed.run(&format!("balance {account}")).done()["balance"]) - 1000
 }
 
-#[test]
-fn an_undone_job_does_not_pay_again_a_refused_line_whose_payment_outlived_it() {
-    let mut doomed = Doomed::start();
-    doomed.net.folder.write("wages.csv", "from,to,amount\n10,20,500\n11,21,300\n12,22,700\n");
-    doomed.run("account freeze 20").done();
-    doomed.run("account freeze 21").done();
-    assert_eq!(doomed.run("submit wages.csv --name wages").json["refused"], 2);
-    doomed.recover(&ALL);
-    // These stand for payments by `--only-refused` that were on their way.
-    doomed.run("transfer --from 10 --to 20 --amount 500 --name wages+refused").done();
-    doomed.run("transfer --from 11 --to 21 --amount 300 --name wages+refused+refused").done();
-    for _ in 0..2 {
-        doomed.run("submit wages.csv --name wages").fails(4, "receipt --from 10 --name \"wages+refused\"");
-        assert_eq!([20, 21, 22].map(|payee| gained(&doomed, payee)), [500, 300, 700]);
-    }
+fn connect(doomed: &Doomed) -> Client {
+    Client::new(Network::load(&doomed.net.folder.path("")).unwrap(), Options::default()).unwrap()
 }
 
 #[test]
-fn the_advice_for_withheld_lines_names_every_payer_and_name_that_may_have_paid_them() {
+fn a_retried_invoice_is_paid_once_whether_a_loss_undoes_its_retry_or_its_refusal_too() {
     let mut doomed = Doomed::start();
-    doomed.net.folder.write("wages.csv", "from,to,amount\n10,20,500\n10,22,100\n11,21,300\n");
-    doomed.pay(2);
+    let invoice = |payee: u32| format!("transfer --from 10 --to {payee} --amount 100 --name invoice-{payee}");
+    let mut refuse = |payee| {
+        doomed.run(&format!("account freeze {payee}")).done();
+        let refusal = doomed.run(&invoice(payee)).json;
+        assert_eq!(refusal["status"], "frozen");
+        if payee == 20 {
+            doomed.back_up(&refusal["height"]);
+        }
+    };
+    [20, 21].into_iter().for_each(&mut refuse);
+    let thaw_and_pay = |doomed: &Doomed| {
+        [20, 21].map(|payee| {
+            doomed.run(&format!("account unfreeze {payee}")).done();
+            let first = doomed.run(&invoice(payee)).json["status"].clone();
+            doomed.run(&format!("{} --retry", invoice(payee))).done();
+            assert_eq!(gained(doomed, payee), 100);
+            first
+        })
+    };
+    assert_eq!(thaw_and_pay(&doomed), ["frozen", "frozen"]);
     doomed.recover(&ALL);
-    let paid = [(10, 20, 500, "+refused"), (10, 22, 100, "+refused+refused"), (11, 21, 300, "+refused")];
-    for (from, to, amount, end) in paid {
-        doomed.run(&format!("transfer --from {from} --to {to} --amount {amount} --name wages{end}")).done();
+    doomed.run(&format!("{} --retry", invoice(21))).fails(1, "no such refusal");
+    assert_eq!(thaw_and_pay(&doomed), ["frozen", "settled"]);
+}
+
+/// Pays the payment of these `signings` without a name, and adds any new one to them.
+async fn pay_unnamed(client: &Client, signings: &mut Vec<Submission>) -> SubmissionId {
+    let (stored, keys) = (signings.clone(), client.network().genesis.test.unwrap());
+    let keep = |signing: &Submission| {
+        signings.push(signing.clone());
+        Ok(())
+    };
+    client.pay_unnamed(&keys, client.terms(), &stored[0].content.action, &stored, keep).await.unwrap().id()
+}
+
+#[test]
+fn an_expired_signing_is_found_again_if_a_second_recovery_returns_to_its_chain() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _inside = runtime.enter();
+    let mut doomed = Doomed::start();
+    let (client, from, to) = (connect(&doomed), AccountId(10), AccountId(20));
+    let key = client.network().genesis.test.unwrap().key(TestKey::Account(from));
+    let action = Action::Transfers(vec![Transfer { from, to, amount: 5, reference: String::new() }]);
+    let mut signings = vec![client.sign(&key, None, action)];
+    let first = runtime.block_on(pay_unnamed(&client, &mut signings));
+    let height = doomed.pay(2)["height"].clone();
+    doomed.await_height(&height);
+    doomed.net.processes.kill_all();
+    let rename = |doomed: &Doomed, from: String, to: String| {
+        std::fs::remove_dir_all(doomed.net.folder.path(&to)).ok();
+        std::fs::rename(doomed.net.folder.path(&from), doomed.net.folder.path(to)).unwrap();
+        std::fs::create_dir(doomed.net.folder.path(from)).unwrap();
+    };
+    ALL.iter().for_each(|v| rename(&doomed, format!("validator-{v}/data"), format!("first-chain-{v}")));
+    doomed.recover(&ALL);
+    assert_ne!(runtime.block_on(pay_unnamed(&client, &mut signings)), first);
+
+    doomed.net.processes.kill_all();
+    ALL.iter().for_each(|v| rename(&doomed, format!("first-chain-{v}"), format!("backup-{v}")));
+    doomed.restore(&ALL);
+    await_stall_from(&doomed.net.folder, &ALL, &height);
+    doomed.run("recover propose second.json --accept-loss").done();
+    approve(&doomed.net.folder, "recover approve second.json");
+    doomed.run("recover submit second.json").done();
+    assert_eq!(runtime.block_on(pay_unnamed(&client, &mut signings)), first);
+    assert_eq!((gained(&doomed, 20), signings.len()), (5, 2));
+}
+
+/// The recovery keeps the first payment and undoes the second, whose payer's clock was fast.
+#[test]
+fn a_payment_without_a_name_is_signed_anew_after_a_recovery_only_if_that_has_undone_it() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _inside = runtime.enter();
+    let mut doomed = Doomed::start();
+    let (client, from) = (connect(&doomed), AccountId(10));
+    let key = client.network().genesis.test.unwrap().key(TestKey::Account(from));
+    let action = |to| {
+        Action::Transfers(vec![Transfer { from, to: AccountId(to), amount: 5, reference: String::new() }])
+    };
+    let kept = client.sign(&key, None, action(20));
+    doomed.back_up(&runtime.block_on(client.submit(&kept, None)).unwrap().height().0.into());
+    let id = SubmissionId::new(client.id_time() + limits::ID_EARLY_MAX, &[1; 10]);
+    let content = Content { id, terms: client.terms(), name: None, action: action(21) };
+    let undone = Submission::sign(client.network_id(), &key, content);
+    runtime.block_on(client.submit(&undone, None)).unwrap();
+    doomed.recover(&ALL);
+
+    for (first, signings) in [(kept, 1), (undone, 2)] {
+        let mut stored = vec![first.clone()];
+        for client in [connect(&doomed), client.clone()] {
+            runtime.block_on(pay_unnamed(&client, &mut stored));
+        }
+        assert_eq!(runtime.block_on(client.submit(&first, None)).is_ok(), signings == 1);
+        assert_eq!(stored.len(), signings);
     }
-    for (from, .., end) in paid {
-        let advice = format!("receipt --from {from} --name \"wages{end}\"");
-        doomed.run("submit wages.csv --name wages").fails(4, &advice);
-    }
+    let newcomer = connect(&doomed);
+    runtime.block_on(newcomer.submit(&newcomer.sign(&key, None, action(22)), None)).unwrap();
+    let of_a_lost_chain = newcomer.sign_under(Terms::of(Generation(Digest::ZERO)), &key, None, action(22));
+    assert!(
+        runtime.block_on(newcomer.submit(&of_a_lost_chain, None)).unwrap_err().is_refusal(Cause::Expired)
+    );
+    assert_eq!([20, 21, 22].map(|payee| gained(&doomed, payee)), [5; 3]);
 }
 
 /// Submits one of the two parts of `payer`'s list, which pays 1 twice to the account 10 above.
-async fn submit_half(client: &Client, payer: u32, part: u32) -> Result<(), Error> {
+async fn submit_half(client: &Client, payer: u32, part: usize) -> Result<(), Error> {
     let (from, to) = (AccountId(payer), AccountId(payer + 10));
     let lines =
         |count| Action::Transfers(vec![Transfer { from, to, amount: 1, reference: String::new() }; count]);
     let key = client.network().genesis.test.unwrap().key(TestKey::Account(from));
-    let name = Name { cut: Cut::Part(part), ..Name::of_job("wages", &lines(2)) };
-    client.submit(&client.sign(&key, Some(name), lines(1)), None).await.map(drop)
+    let (name, action) = Job::of("wages", lines(2)).cut(part..part + 1)?;
+    client.submit(&client.sign(&key, Some(name), action), None).await.map(drop)
 }
 
 #[test]
@@ -60,9 +138,8 @@ fn an_idle_client_trusts_its_receipts_for_parts_only_if_a_recovery_has_kept_them
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _inside = runtime.enter();
     let mut doomed = Doomed::start();
-    let connect =
-        || Client::new(Network::load(&doomed.net.folder.path("")).unwrap(), Options::default()).unwrap();
-    let (kept, undone) = (connect(), [(10, connect()), (11, connect().only(ValidatorId(0)))]);
+    let (kept, undone) =
+        (connect(&doomed), [(10, connect(&doomed)), (11, connect(&doomed).only(ValidatorId(0)))]);
     runtime.block_on(submit_half(&kept, 12, 0)).unwrap();
     doomed.back_up(&doomed.pay(2)["height"]);
     for (payer, client) in &undone {
@@ -75,24 +152,14 @@ fn an_idle_client_trusts_its_receipts_for_parts_only_if_a_recovery_has_kept_them
     doomed.run("submit wages.csv --name wages").done();
     doomed.await_height(&doomed.pay(3)["height"]);
     for (payer, client) in &undone {
-        let answer = runtime.block_on(submit_half(client, *payer, 1));
+        // The first is signed for the generation that the client knew.
+        let answers = [(); 2].map(|()| runtime.block_on(submit_half(client, *payer, 1)).unwrap_err());
         assert_eq!(gained(&doomed, payer + 10), 2, "a line was paid twice");
-        assert!(answer.is_err_and(|error| error.to_string().contains("cut this list otherwise")));
+        assert!(answers[1].is_refusal(Cause::Overtaken), "{answers:?}");
     }
     runtime.block_on(kept.latest_header()).unwrap();
     runtime.block_on(submit_half(&kept, 12, 1)).unwrap();
     assert_eq!(gained(&doomed, 22), 2);
-}
-
-#[test]
-fn an_offline_order_is_not_called_expired_although_a_loss_has_outdated_its_present_id() {
-    let mut doomed = Doomed::start();
-    doomed.pay(2);
-    doomed.run("account freeze 20 --sign-to freeze.json --valid-hours 1").done();
-    doomed.recover(&ALL);
-    // It settles at once if the file's next id is due already.
-    let sent = doomed.run("order send freeze.json --timeout 3");
-    assert!(matches!(sent.exit, 0 | 3 | 4), "{sent:?}");
 }
 
 #[test]
@@ -168,9 +235,9 @@ fn a_copy_of_refused_lines_from_before_a_recovery_does_not_settle_after_their_jo
     assert!(answer.is_err_and(|error| error.is_refusal(Cause::Expired)));
 }
 
-/// A job is cut off after two refused lines. The network recovers with no loss, `pay_refused` is run, and then the job.
-/// It returns that run, and what the payer has paid in all.
-fn rerun_after(pay_refused: impl FnOnce(&Folder)) -> (Ran, u64) {
+/// The job is cut off after two refused lines, and the network then recovers with no loss.
+#[test]
+fn a_job_is_finished_although_its_refused_lines_were_paid_after_a_recovery_that_kept_them() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _inside = runtime.enter();
     let Net { folder, processes } = &mut Net::start(1_000_000);
@@ -188,8 +255,8 @@ fn rerun_after(pay_refused: impl FnOnce(&Folder)) -> (Ran, u64) {
     let mut lines: Vec<_> = [20, 20].into_iter().chain([21].repeat(part - 1)).map(pay).collect();
     lines[1].reference = "May".into();
     let key = client.network().genesis.test.unwrap().key(TestKey::Account(from));
-    let name = Name::of_job("wages", &Action::Transfers(lines.clone()));
-    let first = client.sign(&key, Some(name), Action::Transfers(lines[..part].to_vec()));
+    let (name, action) = Job::new("wages", lines).cut(0..part).unwrap();
+    let first = client.sign(&key, Some(name), action);
     runtime.block_on(client.submit(&first, None)).unwrap();
     let height = folder.run("account unfreeze 20").done()["height"].clone();
     folder.run("keygen --out other.key").done();
@@ -212,83 +279,7 @@ fn rerun_after(pay_refused: impl FnOnce(&Folder)) -> (Ran, u64) {
     approve(folder, "recover approve decision.json");
     folder.run("recover submit decision.json").done();
 
-    pay_refused(folder);
-    (
-        folder.run("submit wages.csv --name wages"),
-        1_000_000 - number(&folder.run("balance 10").done()["balance"]),
-    )
-}
-
-/// `pay_refused` pays this `amount`.
-fn finish_after(amount: u64, pay_refused: impl FnOnce(&Folder)) {
-    let (rerun, paid) = rerun_after(pay_refused);
-    assert_eq!(rerun.json["settled"], 1999, "the rest was withheld");
-    assert_eq!(paid, 1999 + amount);
-}
-
-#[test]
-fn a_job_is_finished_although_its_refused_lines_were_paid_after_a_recovery_that_kept_them() {
-    finish_after(2, |folder| {
-        assert_eq!(folder.run("submit results.csv --only-refused --name wages+refused").json["settled"], 2);
-    });
-}
-
-/// As with release 0.5.0, the ids of a plain file are tied to no era.
-fn pay_as_an_earlier_release(folder: &Folder, rows: &str) {
-    folder.write("again.csv", &format!("from,to,amount,reference\n{rows}"));
-    folder.run("submit again.csv --name wages+refused").done();
-}
-
-#[test]
-fn a_job_is_finished_although_an_earlier_release_paid_its_kept_refusals() {
-    finish_after(2, |folder| pay_as_an_earlier_release(folder, "10,20,1,\n10,20,1,May\n"));
-}
-
-#[test]
-fn a_job_is_finished_although_an_earlier_release_paid_some_of_its_kept_refusals() {
-    finish_after(1, |folder| pay_as_an_earlier_release(folder, "10,20,1,\n"));
-}
-
-#[test]
-fn a_job_is_finished_although_an_earlier_release_paid_a_kept_refusal_as_mended() {
-    finish_after(6, |folder| pay_as_an_earlier_release(folder, "10,20,1,\n10,22,5,May\n"));
-}
-
-/// The chain would be the same if the last line had been refused, mended in this way, and undone.
-#[test]
-fn lines_that_a_mended_one_may_stand_for_are_unknown_and_no_conflict() {
-    let (rerun, paid) = rerun_after(|folder| pay_as_an_earlier_release(folder, "10,22,1,\n"));
-    rerun.fails(4, "receipt --from 10");
-    assert_eq!((number(&rerun.json["unknown"]), number(&rerun.json["refused"]), paid), (1, 2, 1999));
-}
-
-#[test]
-fn an_offline_order_waits_for_its_next_id_at_a_single_validator_too() {
-    let mut doomed = Doomed::start();
-    doomed.pay(2);
-    doomed.run("account freeze 20 --sign-to freeze.json --valid-hours 1").done();
-    doomed.recover(&ALL);
-    doomed.pay(3);
-    let began = std::time::Instant::now();
-    let sent = doomed.run("order send freeze.json --timeout 2 --validator 1");
-    // It settles at once if the file's next id is due already.
-    assert!(sent.exit == 0 || began.elapsed().as_secs() >= 2 && matches!(sent.exit, 3 | 4), "{sent:?}");
-}
-
-#[test]
-fn a_decision_whose_rank_would_outdate_no_id_is_not_borne_out() {
-    let mut doomed = Doomed::start();
-    doomed.await_height(&doomed.pay(2)["height"]);
-    doomed.net.processes.kill_all();
-    doomed.restore(&ALL);
-    await_stall_from(&doomed.net.folder, &ALL, &1.into());
-    doomed.run("recover propose true.json --accept-loss").done();
-    doomed.run("recover show true.json").done();
-    let mut file: serde_json::Value = serde_json::from_str(&doomed.net.folder.read("true.json")).unwrap();
-    let (rank, hour) = (number(&file["motion"]["rank"]), 3600 * 1_000_000);
-    for edited in [rank - hour, rank + hour] {
-        file["motion"]["rank"] = edited.into();
-        doomed.net.folder.write("edited.json", &file.to_string());
-        doomed.run("recover show edited.json").fails(1, "it is dated");
-    }
+    assert_eq!(folder.run("submit results.csv --only-refused --name wages+refused").json["settled"], 2);
+    assert_eq!(folder.run("submit wages.csv --name wages").json["settled"], 1999);
+    assert_eq!(1_000_000 - number(&folder.run("balance 10").done()["balance"]), 1999 + 2);
 }

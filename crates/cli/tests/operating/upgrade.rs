@@ -2,16 +2,14 @@
 //! a disk. `scripts/write-old-network.sh` made them.
 
 use std::ops::RangeInclusive;
-use std::path::Path;
 
-use switchyard_api::{NamePart, OldName, OldNamesRequest, name_part};
 use switchyard_client::{Cause, Client, Error, Network, Options};
 use switchyard_types::*;
 
 use crate::fixture::*;
 
 /// Each receipt file is named after its payment.
-fn assert_keeps_its_receipts(folder: &Folder) {
+pub fn assert_keeps_its_receipts(folder: &Folder) {
     for file in std::fs::read_dir(folder.path("receipts")).unwrap() {
         let name = file.unwrap().file_name().into_string().unwrap();
         if name.starts_with('.') {
@@ -29,18 +27,16 @@ fn assert_keeps_its_receipts(folder: &Folder) {
     }
 }
 
-/// The version of the epoch that the next block will belong to, by the newest certified header.
-fn version(folder: &Folder) -> FormatVersion {
+fn has_upgraded(folder: &Folder) -> bool {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let header = runtime.block_on(async {
         let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
         client.latest_header().await.unwrap()
     });
-    let own = if header.protocol.is_some() { FormatVersion::V2 } else { FormatVersion::V1 };
-    header.next_epoch.map_or(own, |next| next.version)
+    !header.is_before_upgrade()
 }
 
-fn goes_on_in_version_2(protocol: &str, epochs: RangeInclusive<u64>) {
+fn goes_on_in_version_3(protocol: &str, epochs: RangeInclusive<u64>) {
     let mut net = Net::unpack(protocol);
     net.start_all();
     let Net { processes, folder } = &mut net;
@@ -48,7 +44,7 @@ fn goes_on_in_version_2(protocol: &str, epochs: RangeInclusive<u64>) {
         epochs.contains(&number(&status["epoch"]))
             && status["protocol"] == protocol
             && status["voters"] == 4
-            && version(folder) == FormatVersion::V2
+            && has_upgraded(folder)
     });
     assert_keeps_its_receipts(folder);
     folder.run("transfer --from 2 --to 3 --amount 1 --receipt new").done();
@@ -68,25 +64,35 @@ fn goes_on_in_version_2(protocol: &str, epochs: RangeInclusive<u64>) {
 
 #[test]
 fn an_old_network_goes_on_under_pbft() {
-    goes_on_in_version_2("pbft", 5..=5);
+    goes_on_in_version_3("pbft", 5..=5);
 }
 
 /// This one stopped in epoch 3, before validator 3 had rejoined. One end of an epoch serves both the rejoin and the
 /// upgrade if they are ordered together.
 #[test]
 fn an_old_network_goes_on_under_hotstuff() {
-    goes_on_in_version_2("hotstuff", 4..=5);
+    goes_on_in_version_3("hotstuff", 4..=5);
 }
 
 #[test]
 fn an_old_network_goes_on_under_raft() {
-    goes_on_in_version_2("raft", 5..=5);
+    goes_on_in_version_3("raft", 5..=5);
 }
 
 /// Nine days before it stopped, that network paid the transfer `first` and the file `wages`, and part of `cut`.
 #[test]
 fn names_that_the_old_release_had_forgotten_do_not_pay_again() {
-    let mut net = Net::unpack("lapsed");
+    forgotten_names_do_not_pay_again(Net::unpack("lapsed"));
+}
+
+/// Release 0.6.0 has taken such a network to version 2.
+#[test]
+fn forgotten_names_do_not_pay_again_after_a_second_upgrade() {
+    let net = forgotten_names_do_not_pay_again(Net::unpack_of("0.6.0", "lapsed"));
+    assert_eq!(net.folder.run("audit").done()["valid"], true);
+}
+
+fn forgotten_names_do_not_pay_again(mut net: Net) -> Net {
     net.start_all();
     net.folder.write("wages.csv", "from,to,amount\n5,7,10\n6,7,20\n");
     net.folder.write("changed.csv", "from,to,amount\n4,7,10\n6,7,20\n");
@@ -121,7 +127,7 @@ fn names_that_the_old_release_had_forgotten_do_not_pay_again() {
         for answer in [alone, client.submit_in_order(&rerun, None, drop).await] {
             assert!(matches!(answer, Err(Error::UsedBeforeUpgrade { first }) if first.height() == Height(1)));
         }
-        // The file `wages` was paid payer by payer.
+        // The file `wages` was paid payer by payer, so even under a wrong key it must not be called unpaid.
         let line = |(from, amount)| Transfer {
             from: AccountId(from),
             to: AccountId(7),
@@ -132,34 +138,31 @@ fn names_that_the_old_release_had_forgotten_do_not_pay_again() {
         let whole = [client.sign(&key, Some(Name::of_job("wages", &action)), action)];
         let alone = client.submit(&whole[0], None).await.map(drop);
         for answer in [alone, client.submit_in_order(&whole, None, drop).await] {
-            assert!(matches!(answer, Err(Error::Unknown { last: Some(Cause::Conflict), .. })), "{answer:?}");
+            assert!(
+                matches!(answer, Err(Error::Unknown { last: Some(Cause::Unauthorised), .. })),
+                "{answer:?}"
+            );
         }
-        // Honest validators refuse the rerun themselves, so only this shows that a liar would not have been sent it.
-        let name = |(payer, name): (u32, &str)| {
-            let part = NamePart { scope: Some(name_part::Scope::Account(payer)), part: 0 };
-            OldName { name: name.into(), part: Some(part) }
-        };
-        let names = [(2, "unused"), (2, "first"), (4, "first")].map(name).into();
-        let reply = client.api(ValidatorId(0)).unwrap().get_old_names(OldNamesRequest { names }).await;
-        assert_eq!(reply.unwrap().into_inner().may_be_used, [false, true, false]);
     });
     assert_keeps_its_receipts(&net.folder);
 
     net.folder.write("cut.csv", &format!("from,to,amount\n{}", "8,9,1\n".repeat(100_000)));
     let cut = net.folder.run("submit cut.csv --name cut --results results.csv");
     let paid = number(&net.folder.run("balance 9").done()["balance"]) - 1_000_000_000;
-    let counts = ["settled", "refused"].map(|count| number(&cut.json[count]));
-    assert_eq!((cut.exit, counts), (1, [paid, 100_000 - paid]));
+    let counts = ["settled", "refused", "not_sent"].map(|count| number(&cut.json[count]));
+    assert_eq!((counts[0], counts.iter().sum()), (paid, 100_000));
+    cut.fails(1, &format!("Those lines of the file are {}-100001", 100_002 - counts[2]));
 
     net.processes.kill_all();
     let data = |validator| net.processes.folder(ValidatorId(validator)).join("data");
     std::fs::remove_dir_all(data(1)).unwrap();
-    let length = std::fs::metadata(data(2).join("old-names")).unwrap().len();
-    std::fs::write(data(2).join("old-names"), vec![0; length as usize]).unwrap();
+    let length = std::fs::metadata(data(2).join("old-names.list")).unwrap().len();
+    std::fs::write(data(2).join("old-names.list"), vec![0; length as usize]).unwrap();
     net.start_all();
     net.folder.await_status(|status| status["voters"] == 4);
     check(&net.folder, "--validator 1");
     check(&net.folder, "--validator 2");
+    net
 }
 
 #[test]
@@ -170,16 +173,19 @@ fn the_door_refuses_a_later_part_whose_further_payer_had_used_the_name_in_the_ol
         let client = Client::new(Network::load(&net.folder.path("")).unwrap(), Options::default()).unwrap();
         let key = client.network().genesis.test.unwrap().key(TestKey::Account(AccountId(4)));
         net.folder.run(&format!("account rekey 2 --public-key {}", key.public_key())).done();
-        // It asks nobody about old names, so the door alone judges.
-        let client = client.for_new_names();
         let line = |&from: &u32| Transfer {
             from: AccountId(from),
             to: AccountId(3),
             amount: 1,
             reference: String::new(),
         };
-        let send = async |part, payers: &[u32]| {
-            let name = Name { label: "first".into(), cut: Cut::Part(part), job: [9; 16] };
+        let send = async |first, payers: &[u32]| {
+            let offsets = [Offset { first, total: 2 }, Offset { first: 0, total: 1 }];
+            let name = Name {
+                label: "first".into(),
+                cut: Cut::Offsets(offsets[..payers.len()].into()),
+                job: [9; 16],
+            };
             client
                 .submit(
                     &client.sign(&key, Some(name), Action::Transfers(payers.iter().map(line).collect())),
@@ -202,7 +208,9 @@ fn lists_that_a_program_sent_under_the_old_release_are_reported_as_they_were_pai
     switchyard_client::key_file::write(&folder.path("firm.key"), &[7; 32]).unwrap();
     let gained = |payee| number(&folder.run(&format!("balance {payee}")).done()["balance"]) - 1_000_000_000;
     folder.write("wages.csv", &format!("from,to,amount\n{}", "1,50,1\n3,50,1\n".repeat(2_000)));
-    folder.run("submit wages.csv --name wages --key firm.key").fails(4, "cut into other parts");
+    folder
+        .run("submit wages.csv --name wages --key firm.key")
+        .fails(4, "Those lines of the file are 2002-4001");
     assert_eq!(gained(50), 2_000);
 
     folder.write("short.csv", "from,to,amount\n1,2,100\n3,777777,700\n");
@@ -216,41 +224,6 @@ fn lists_that_a_program_sent_under_the_old_release_are_reported_as_they_were_pai
         folder.run("submit mended.csv --only-refused --name short+refused --key firm.key").done();
     }
     assert_eq!(gained(4), 700);
-}
-
-/// Leaves a validator with no names of version 1, and a note that says that it lacks none. Its door then passes any.
-fn forge_old_names(data: &Path) {
-    const SLOT_BYTES: usize = 512;
-    let mut note = std::fs::read(data.join("old-names-covered")).unwrap();
-    // The first slot has a checksum and a length, then two heights and the number of pages.
-    let slot = &mut note[SLOT_BYTES..][..32];
-    slot[24..].fill(0);
-    let checksum = crc32fast::hash(&[&[0; 8], &slot[8..]].concat());
-    slot[..4].copy_from_slice(&checksum.to_le_bytes());
-    let files = std::fs::read_dir(data).unwrap().map(Result::unwrap);
-    for file in files.filter(|file| file.file_name().to_string_lossy().starts_with("old-names")) {
-        std::fs::remove_file(file.path()).unwrap();
-    }
-    std::fs::write(data.join("old-names-covered"), note).unwrap();
-}
-
-#[test]
-fn a_name_that_had_lapsed_before_the_upgrade_does_not_pay_again_through_a_liar() {
-    let mut net = Net::unpack("lapsed");
-    net.start_all();
-    // The sample runs `raft`, which promises nothing against liars.
-    net.folder.run("switch now --to pbft --in-blocks 3").done();
-    net.folder.run("transfer --from 2 --to 3 --amount 1 --name new --validator 1").done();
-    net.processes.kill_all();
-    forge_old_names(&net.processes.folder(ValidatorId(1)).join("data"));
-    net.start_all();
-    let balance = || net.folder.run("balance 3").done()["balance"].clone();
-    let before = balance();
-    // With `--validator`, the command asks nobody else.
-    let rerun = net.folder.run("transfer --from 2 --to 3 --amount 1 --name first --validator 1 --timeout 2");
-    net.folder.run("transfer --from 0 --to 4 --amount 1 --name later --validator 0").done();
-    assert_eq!(balance(), before, "the name has paid again");
-    assert_eq!(rerun.exit, 4, "the liar's door has refused it");
 }
 
 #[test]

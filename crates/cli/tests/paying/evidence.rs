@@ -5,7 +5,7 @@ use crate::fixture::Folder;
 
 #[test]
 fn evidence_convicts_only_the_signer_of_two_statements_for_one_slot() {
-    let test = TestNetwork { seed: 1, accounts: 4, opening_balance: 1 };
+    let test = TestNetwork::new(1, 4, 1);
     let genesis = test.genesis(Committee::new(4), "pbft", FaultModel::Byzantine, Timestamp(0));
     let folder = Folder::new();
     folder.write("genesis.json", &json!(genesis).to_string());

@@ -4,6 +4,9 @@ mod accounts;
 mod bad_disks;
 mod calendar;
 mod clocks;
+mod conditions;
+mod currencies;
+mod cuts;
 mod evidence;
 mod files;
 #[allow(dead_code, reason = "the operators' tests use the rest")]
@@ -12,6 +15,7 @@ mod fixture;
 mod mixed;
 mod names;
 mod output;
+mod settling;
 mod statements;
 mod switching;
 mod transfers;

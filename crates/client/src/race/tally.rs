@@ -36,7 +36,13 @@ pub(crate) fn is_final(cause: Cause) -> bool {
             | Unauthorised
             | Used
             | OutOfNames
+            | Overtaken
     )
+}
+
+/// Whether a final refusal could be different on another chain.
+pub(super) fn rests_on_chain(cause: Cause) -> bool {
+    !matches!(cause, Cause::Malformed | Cause::TooLarge | Cause::BadSignature)
 }
 
 /// Whether a copy that is held up, or held back, settles once the key or the account is there.
@@ -63,6 +69,13 @@ impl Tally {
         self.setbacks.retain(|(other, _)| *other != validator);
         self.setbacks.push((validator, setback.clone()));
         let Setback::Refused { cause, detail } = setback else { return Ok(0) };
+        // Each validator sets the role for itself. Even if all refuse, a liar may have passed the submission on.
+        if cause == Cause::ReadOnly
+            && (self.sole_source || self.saying(cause).count() == self.committee.size())
+        {
+            let detail = "read_only: every validator that was asked lets this client only read".into();
+            return Err(Error::Unknown { last: Some(cause), detail });
+        }
         if !is_final(cause) {
             return Ok(0);
         }
@@ -95,10 +108,6 @@ impl Tally {
         refusals.map(|(validator, _)| *validator)
     }
 
-    pub fn conflicting(&self) -> impl Iterator<Item = ValidatorId> {
-        self.saying(Cause::Conflict).map(|(validator, _)| *validator)
-    }
-
     pub fn laggards(&self) -> impl Iterator<Item = ValidatorId> {
         self.saying(Cause::Behind).map(|(validator, _)| *validator)
     }
@@ -121,6 +130,13 @@ impl Tally {
     /// Whether the verdict turns on those that have yet to answer, since any one may hold what the others lack.
     pub fn has_heard_pruned(&self) -> bool {
         self.saying(Cause::Pruned).next().is_some()
+    }
+
+    /// If not, one that has yet to answer may be the only validator within this client's reach.
+    pub fn has_heard_honest_one(&self) -> bool {
+        let spoken =
+            self.setbacks.iter().filter(|(_, setback)| !matches!(setback, Setback::Unreachable { .. }));
+        spoken.count() + self.answered.len() >= self.witnesses
     }
 
     /// Whether an honest validator has said that it cannot answer yet.
@@ -157,10 +173,12 @@ impl Tally {
             .or(silent.map(|validator| format!("validator {validator} has not answered")))
             .or(self.setbacks.last().map(describe))
             .unwrap_or_else(|| "the validators' answers differ".into());
-        let heard = self.answered.len() + self.refusers().count();
-        if heard > 0 {
-            let witnesses = self.witnesses;
-            detail += &format!("; {heard} answered, and it takes the word of {witnesses}");
+        match (self.answered.len() + self.refusers().count(), self.witnesses) {
+            (0, _) => {}
+            (heard, needed) if heard < needed => {
+                detail += &format!("; {heard} answered, and it takes the word of {needed}");
+            }
+            (heard, needed) => detail += &format!("; {heard} answered, but no {needed} of them agree"),
         }
         if kind == Kind::Submit {
             let last = spoken.and_then(|(_, setback)| setback.cause()).filter(|cause| !is_for_now(*cause));

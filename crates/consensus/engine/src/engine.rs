@@ -44,9 +44,10 @@ impl Engine {
             Input::Deliveries(links) => {
                 core.peers.take_deliveries(core.now, &links, core.chain.epochs.current().quorum())
             }
+            Input::Import(step) => core.on_import_step(step),
             Input::Submit(batch) => core.on_submit(batch),
-            Input::Read { token } => core.on_read(token),
-            Input::Checked { job, verdicts, doubted } => core.on_checked(job, verdicts, &doubted),
+            Input::Read(read) => core.on_read(read),
+            Input::Checked { job, verdicts } => core.on_checked(job, verdicts),
             Input::Executed(execution) => core.on_executed(execution),
             Input::Durable { ticket } => core.on_durable(ticket),
             Input::Served { peer, frames, read_bytes } => core.on_served(peer, frames, read_bytes),

@@ -44,11 +44,12 @@ pub enum Input {
     Deliveries(Vec<(ValidatorId, link::Delivery)>),
     /// This validator's clients' submissions. The batch ends in a commit or in [`Output::Dropped`].
     Submit(Verified<Batch>),
-    /// Asks how high a read of the latest state must be. Tokens must rise.
-    Read { token: u64 },
-    /// Answers [`Output::Check`], in any order, with the verdicts of [`Batch::check_all`]. The `doubted` are well
-    /// signed, but may pay under a name that the ledger has forgotten.
-    Checked { job: u64, verdicts: Vec<Option<Verified<Batch>>>, doubted: Vec<Doubt> },
+    /// For this validator to sign and submit. It may be dropped, so the driver repeats it until the ledger shows it.
+    Import(ImportStep),
+    /// Asks for a proof of freshness.
+    Read(ReadQuestion),
+    /// Answers [`Output::Check`], in any order, with the verdicts of [`Batch::check_all`].
+    Checked { job: u64, verdicts: Vec<Option<Verified<Batch>>> },
     /// Answers [`LedgerJob::Execute`].
     Executed(Arc<Execution>),
     /// The write with this ticket, and all before it, are on disk.
@@ -67,21 +68,6 @@ pub enum Input {
     Remembered(Box<EpochChain>),
     /// A peer with which there is no link holds this chain, which has been checked, and gives this decision for its newest recovery.
     Notice { from: ValidatorId, proof: Box<(EpochChain, Option<Approved<Decision>>)> },
-}
-
-/// A batch that may pay under a name which the ledger has forgotten.
-#[derive(Clone, Debug)]
-pub struct Doubt {
-    pub batch: BatchId,
-    pub ground: Ground,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Ground {
-    /// This validator lacks old names, which others may have.
-    Ignorance,
-    /// It has a record of a use, which others may lack.
-    Record,
 }
 
 #[derive(Debug)]
@@ -131,14 +117,34 @@ pub enum Output {
         reason: DropReason,
         sent: bool,
     },
-    /// Settles all reads up to `token`: the state at `height` or later is fresh, or with none, this
-    /// validator is behind.
+    /// Answers the [`Input::Read`] with this token, and all before it.
     ReadSettled {
         token: u64,
-        height: Option<Height>,
+        verdict: ReadVerdict,
     },
     /// The validator must stop serving and exit. The engine outputs nothing more.
     Halt(Halt),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ReadQuestion {
+    /// Rises with each question, from 1.
+    pub token: u64,
+    /// Nobody can have known it before. It covers the nonces of this question, and of all earlier ones that still wait.
+    pub root: Digest,
+    /// Whether a read needs the latest state. Otherwise it is enough that the chain stands.
+    pub wants_latest: bool,
+}
+
+/// The attestations have been checked, and are of the root of the question that is answered.
+#[derive(Clone, Debug)]
+pub enum ReadVerdict {
+    /// No recovery has given up this validator's chain. Reads of the latest state wait on.
+    Stands(Arc<Attestations>),
+    /// The chain stands, and the state at this height or later is the latest.
+    Fresh(Height, Arc<Attestations>),
+    /// This validator cannot give the latest state. Other reads wait on.
+    Behind,
 }
 
 /// A leader's parcel, on its way to the dealers.

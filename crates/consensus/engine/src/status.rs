@@ -68,9 +68,6 @@ pub struct Counters {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EngineStatus {
     pub phase: Phase,
-    /// Enough peers are in touch to show that no recovery has given up its chain.
-    #[serde(default)]
-    pub chain_confirmed: bool,
     pub height: Height,
     pub epoch: EpochNumber,
     pub protocol: String,
@@ -116,6 +113,9 @@ pub struct EngineStatus {
     /// Its ledger falls short of its log, so it seals nothing, not even a decision.
     #[serde(default)]
     pub stands_still: bool,
+    /// Its epoch is of version 1 or 2, so whatever is signed now will expire with the upgrade.
+    #[serde(default)]
+    pub is_before_upgrade: bool,
     pub counters: Counters,
 }
 

@@ -175,11 +175,13 @@ pub const UNAVAILABLE_AGE: Duration = ms(1000);
 /// One empty block is made in each such slot up to the end of an epoch. Their rate is thus the same on every
 /// network, and the time of a switch can be forecast.
 pub const EMPTY_BLOCK_INTERVAL: Duration = ms(50);
+/// How long after a header's deadline the leader owes the next block. Validators' estimates of block time differ by less.
+pub const DUE_BLOCK_GRACE: Duration = ms(2_000);
 
 // Chain and sync
 
-/// How often a validator asks again for an epoch of an older version to end, since its batch may have been lost.
-pub const UPGRADE_REPEAT: Duration = ms(2000);
+/// How often a validator gives an idle leader work again for the sake of a read, since its batch may have been lost.
+pub const NUDGE_REPEAT: Duration = ms(2000);
 
 /// How often the fetcher looks at what is missing. Each look costs a pass over the unready proposals.
 pub const FETCH_POLL: Duration = ms(5);

@@ -24,8 +24,6 @@ pub const FETCH_BYTES_MAX: usize = BATCH_BYTES_MAX;
 pub const STRETCH_BATCH_BYTES: usize = 4 << 20;
 /// or past this many bytes of proposals.
 pub const STRETCH_PROPOSAL_BYTES: usize = 64 << 10;
-/// The most proposals that a validator asks about at once.
-pub const UNSURE_PROPOSALS_MAX: usize = 64;
 /// The proposals that fit one frame beside a certificate.
 const FRAME_PROPOSAL_BYTES_MAX: usize = BATCH_BYTES_MAX - (8 << 10);
 
@@ -45,7 +43,7 @@ pub enum Message {
         mark: Option<SignedMark>,
     },
     /// The sender's own batch.
-    Batch(#[borsh(serialize_with = "pack_batch", deserialize_with = "unpack_batch")] Batch, Rank),
+    Batch(#[borsh(serialize_with = "pack_batch", deserialize_with = "unpack_batch")] Batch, BatchNumber),
     Heartbeat(Box<Heartbeat>),
     Request(Request),
     /// Consecutive proposals, oldest first, and perhaps the certificate of the last. The proposals of a
@@ -62,8 +60,8 @@ pub enum Message {
         nonce: u128,
     },
     Report(Box<Report>),
-    /// Asks how far the receiver has sealed, for a read of the latest state.
-    Probe {
+    /// Asks how far the receiver has sealed, on the way out of a crash epoch.
+    AskSealed {
         nonce: u128,
     },
     Sealed {
@@ -74,7 +72,7 @@ pub enum Message {
     /// Answers a request for a snapshot, history or names. Those are fetched, and read, outside the engine.
     Stored(Vec<u8>),
     /// Answers [`Request::Batches`]. It differs from `Batch` so that a late answer is not taken for new work.
-    Fetched(Batch, Rank),
+    Fetched(Batch, BatchNumber),
     /// The sender has caught a validator signing twice, which may have fooled too few to replace it.
     Evidence(Box<Equivocation>),
     /// From a relay, in place of the votes.
@@ -96,7 +94,7 @@ pub enum Message {
         nonce: u64,
     },
     /// As `Batch`, to a leader that need not carry it, since everybody is sent it.
-    Spread(#[borsh(serialize_with = "pack_batch", deserialize_with = "unpack_batch")] Batch, Rank),
+    Spread(#[borsh(serialize_with = "pack_batch", deserialize_with = "unpack_batch")] Batch, BatchNumber),
     /// The sender's own batches that have long been waiting, all of which it has sent to everybody.
     Manifest(Vec<BatchId>),
     /// Answers [`Request::Manifest`].
@@ -106,20 +104,22 @@ pub enum Message {
     },
     /// Answers [`Request::Recovery`]: handoffs up to the sender's newest recovery.
     Recovery(Vec<Handoff>),
-    /// The sender lacks the old names by which to judge these proposals.
-    Unsure(Vec<ProposalId>),
-    /// Answers `Unsure` with those in which the sender doubts nothing.
-    Cleared(Vec<ProposalId>),
+    /// Asks for an attestation. The root covers the nonces of all the sender's waiting reads.
+    Probe {
+        root: Digest,
+    },
+    /// Answers the newest `Probe`.
+    Attestation {
+        root: Digest,
+        generation: Generation,
+        attestation: Attestation,
+    },
 }
 
-/// A batch's place among those of its origin, by which a leader proposes them in the order made. The default is none.
+/// Counts an origin's batches from 1, in each of its processes. The default is none. A leader sorts by it, so that few
+/// submissions come before what they depend on. It is only a hint, and no batch waits for another.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Rank {
-    /// From 1, in each process of the origin's.
-    pub number: u64,
-    /// The batch before it, unless the origin has seen that committed.
-    pub after: Option<BatchId>,
-}
+pub struct BatchNumber(pub u64);
 
 /// What a validator asks of one peer.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -161,11 +161,6 @@ pub enum Request {
     Names {
         number: u64,
     },
-    /// The editions of the names of version 1, which ended with the block `upgrade`; or a page of one of them.
-    OldNames {
-        upgrade: Digest,
-        page: Option<(Digest, u64)>,
-    },
     /// A manifest that the receiver's [`Holdings`] name.
     Manifest {
         origin: ValidatorId,
@@ -186,8 +181,6 @@ pub enum Request {
     Anchor {
         since: Timestamp,
     },
-    /// A question about the names of further payers, which is written and read outside the engine.
-    FurtherPayers(Vec<u8>),
 }
 
 impl Request {

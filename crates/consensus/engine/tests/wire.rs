@@ -4,7 +4,7 @@ use switchyard_engine::wire::*;
 use switchyard_types::*;
 
 /// A change to a line is a new [`WIRE_VERSION`].
-const VERSION_6: &str = include_str!("wire-6.hex");
+const VERSION_7: &str = include_str!("wire-7.hex");
 
 fn samples() -> Vec<Message> {
     let (epoch, sequence, round, height, nonce) = (EpochNumber(1), Sequence(2), Round(3), Height(4), 5);
@@ -34,7 +34,7 @@ fn samples() -> Vec<Message> {
     vec![
         Message::Vote { epoch, statement: statement(Claim::None), signature, mark },
         Message::Note { epoch, note, mark: Some(mark) },
-        Message::Batch(batch.clone(), Rank { number: 40, after: Some(batch.id()) }),
+        Message::Batch(batch.clone(), BatchNumber(40)),
         heartbeat(position, mark, batch.id()),
         Message::Request(Request::Stretch { epoch, after: sequence, gap: Some(Sequence(15)) }),
         Message::Request(Request::Batches { epoch, sequence, batches: vec![batch.id()] }),
@@ -48,10 +48,16 @@ fn samples() -> Vec<Message> {
         Message::Pruned,
         Message::Hello { nonce },
         Message::Report(Box::new(report)),
-        Message::Probe { nonce },
+        Message::AskSealed { nonce },
+        Message::Probe { root: subject },
+        Message::Attestation {
+            root: subject,
+            generation: Generation(era.id),
+            attestation: Attestation { sealed: Some(height), signature },
+        },
         Message::Sealed { nonce, height, era },
         Message::Stored(vec![16]),
-        Message::Fetched(batch.clone(), Rank::default()),
+        Message::Fetched(batch.clone(), BatchNumber::default()),
         Message::Evidence(Box::new(Equivocation {
             epoch,
             first: vote,
@@ -70,16 +76,13 @@ fn samples() -> Vec<Message> {
             circles,
         })),
         Message::Pong { nonce: 22 },
-        Message::Spread(batch.clone(), Rank::default()),
+        Message::Spread(batch.clone(), BatchNumber::default()),
         Message::Manifest(vec![batch.id()]),
         Message::Request(Request::Manifest { origin: signer, digest: subject }),
         Message::FetchedManifest { origin: signer, batches: vec![batch.id()] },
         Message::Request(Request::Recovery { era }),
         Message::Recovery(Vec::new()),
         Message::Request(Request::Anchor { since: Timestamp(15) }),
-        Message::Request(Request::FurtherPayers(vec![16])),
-        Message::Unsure(vec![subject]),
-        Message::Cleared(vec![subject]),
     ]
 }
 
@@ -118,7 +121,7 @@ fn heartbeat(position: Position, mark: SignedMark, overdue: BatchId) -> Message 
 #[test]
 fn version_5_keeps_its_layout() {
     let frames: String = samples().iter().map(|message| hex::encode(message.encode()) + "\n").collect();
-    assert!((WIRE_VERSION, &frames[..]) == (6, VERSION_6), "the frames are now:\n{frames}");
+    assert!((WIRE_VERSION, &frames[..]) == (7, VERSION_7), "the frames are now:\n{frames}");
 }
 
 #[test]

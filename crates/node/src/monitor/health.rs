@@ -29,6 +29,9 @@ impl Monitor {
         let (snapshot, surroundings) = (self.snapshot(), self.surroundings.lock().clone());
         let snapshot = snapshot.as_deref();
         let mut problems = reasons(self.me, snapshot);
+        if snapshot.is_some_and(|snapshot| snapshot.engine.is_before_upgrade) {
+            problems.push("upgrading: its chain has not come to version 3 yet".into());
+        }
         if surroundings.certificate_seconds() == Some(0) {
             problems.push("certificate: that of its client API has expired, or is not valid yet".into());
         }
@@ -40,11 +43,13 @@ impl Monitor {
                     .into(),
             );
         }
-        let unconfirmed = snapshot
-            .is_none_or(|snapshot| !snapshot.engine.chain_confirmed || snapshot.taken.elapsed() > LAG_MAX);
-        let has_sealed_decision =
-            snapshot.is_some_and(|snapshot| snapshot.engine.frontier.round.is_decided());
-        Health { hung: fault(snapshot).is_some(), unconfirmed, has_sealed_decision, problems, warnings }
+        Health {
+            hung: fault(snapshot).is_some(),
+            problems,
+            warnings,
+            datagram_bytes: snapshot.map(|its| its.datagram_bytes.clone()).unwrap_or_default(),
+            other_wire_version: snapshot.map(|its| its.other_wire_version.clone()).unwrap_or_default(),
+        }
     }
 }
 
@@ -70,7 +75,7 @@ impl Surroundings {
             .file_trouble
             .iter()
             .map(|trouble| format!("a change to its files is not in force: {trouble}"));
-        disks.chain(expiry).chain(files).collect()
+        disks.chain(expiry).chain(self.access_warnings.iter().cloned()).chain(files).collect()
     }
 }
 

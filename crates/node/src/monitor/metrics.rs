@@ -72,6 +72,12 @@ impl Page<'_> {
         self.gauges("disk_size_bytes", "The size of a folder's disk", "folder", size);
         let left = surroundings.certificate_seconds().map_or(f64::INFINITY, |left| left as f64);
         self.gauge("certificate_valid_seconds", "How long the client API's certificate stays valid", left);
+        let left = surroundings.listed_valid_seconds.map_or(f64::INFINITY, |left| left as f64);
+        self.gauge(
+            "client_authority_valid_seconds",
+            "How long every listed client and authority stays valid",
+            left,
+        );
         let trouble = u8::from(surroundings.file_trouble.is_some());
         self.gauge("files_not_in_force", "1 if a change to its files has not been taken", trouble);
     }
@@ -181,6 +187,8 @@ impl Page<'_> {
         );
         self.counter("links_lost", "Links that went down", links.links_lost);
         self.gauge("links_without_udp", "Links that use TCP alone", links.without_udp.len() as f64);
+        let sizes = snapshot.datagram_bytes.iter().map(|(peer, bytes)| (peer.to_string(), *bytes as f64));
+        self.gauges("peer_datagram_bytes", "The largest datagrams that reach it", "peer", sizes);
         self.counter("datagrams_sent", "Datagrams for peers", links.datagrams_sent);
         self.counter("datagrams_received", "Datagrams from peers", links.datagrams_received);
         self.counter("segments_mended", "Lost parts of frames that parity restored", links.segments_mended);

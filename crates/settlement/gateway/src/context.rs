@@ -2,20 +2,16 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::time::Instant;
 
-use parking_lot::Mutex;
 use switchyard_api::{Cause, Refusal};
-use switchyard_engine::budget::CLIENT_BYTES_MAX;
+use switchyard_door::Door;
 use switchyard_types::NetworkId;
 use tokio::sync::Semaphore;
 
-use crate::allowance::Allowance;
 use crate::limits::SUBMIT_STREAMS_MAX;
-use crate::notice::Notice;
 use crate::read::{Freshness, Turns};
 use crate::room::Room;
-use crate::submit::{Door, Pending};
+use crate::submit::{Pending, Ticket, Waiting};
 use crate::view::View;
 use crate::{Config, Sources};
 
@@ -24,16 +20,12 @@ pub struct Context {
     pub sources: Sources,
     pub network: NetworkId,
     pub view: View,
-    /// When the chain on this disk was last found to stand, and whether a decision had been sealed then.
-    pub confirmed: Mutex<Option<(Instant, bool)>>,
-    pub notice: Notice,
-    /// Covers each submission from its arrival until its answer is sent.
-    pub allowance: Arc<Allowance>,
     pub room: Arc<Room>,
     pub submit_streams: Arc<Semaphore>,
-    pub door: Door,
+    pub door: Door<Ticket>,
     pub batch_interval_us: AtomicU64,
     pub pending: Pending,
+    pub waiting: Waiting,
     pub freshness: Freshness,
     pub turns: Turns,
 }
@@ -44,14 +36,12 @@ impl Context {
         Self {
             network: sources.genesis.id(),
             view: View::new(history.tip().height, history.handoffs()),
-            confirmed: Mutex::default(),
-            notice: Notice::new(),
-            allowance: Allowance::new(CLIENT_BYTES_MAX),
             room: Room::new(config.connections_bytes, config.sockets_max),
             submit_streams: Arc::new(Semaphore::new(SUBMIT_STREAMS_MAX)),
             door: Door::default(),
             batch_interval_us: AtomicU64::new(0),
             pending: Pending::default(),
+            waiting: Waiting::new(),
             turns: Turns::new(),
             config,
             sources,
@@ -60,7 +50,7 @@ impl Context {
     }
 
     pub fn buffered_bytes(&self) -> [(&'static str, usize); 2] {
-        [("clients", self.allowance.held_bytes()), ("connections", self.room.allowance.held_bytes())]
+        [("clients", self.door.reserved_bytes()), ("connections", self.room.allowance.held_bytes())]
     }
 
     /// A refusal that carries the height that this validator has reached.

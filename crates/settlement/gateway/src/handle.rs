@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use switchyard_engine::{DropReason, EngineStatus, Input, Room};
+use switchyard_engine::{DropReason, EngineStatus, Input, ReadVerdict, Room};
 use switchyard_replica::{Memory, Reader};
 use switchyard_types::*;
 use tokio::sync::{mpsc, watch};
@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, watch};
 use crate::context::Context;
 use crate::events::{Event, Events};
 use crate::limits::{DISK_READS_MAX, LEDGER_READS_MAX};
-use crate::submit::{Intake, Junk, Retries};
+use crate::submit::{Intake, Junk, Retries, Waiting};
 use crate::{Tls, read, server};
 
 pub struct Config {
@@ -55,14 +55,14 @@ pub struct NodeStatus {
 pub struct Health {
     /// The consensus thread has stopped running, so its status is out of date.
     pub hung: bool,
-    /// It hears too few peers to know that no recovery has given up its chain.
-    pub unconfirmed: bool,
-    /// It has sealed the members' decision to recover, perhaps before a restart, and has seen no certificate for it.
-    pub has_sealed_decision: bool,
     /// Why clients should not use this validator. It is ready if there is none.
     pub problems: Vec<String>,
     /// What else its operator should see to.
     pub warnings: Vec<String>,
+    /// The size of the largest datagrams on each link that has any.
+    pub datagram_bytes: Vec<(ValidatorId, usize)>,
+    /// The peers that speak another wire version.
+    pub other_wire_version: Vec<ValidatorId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -80,7 +80,7 @@ pub enum StartError {
     #[error("the client API may listen on {address}, which is not loopback, only with TLS: set [api_tls]")]
     TlsRequired { address: SocketAddr },
     #[error("the file that `api_tls.{setting}` names is unusable: {cause}")]
-    Tls { setting: &'static str, cause: Box<dyn std::error::Error + Send + Sync> },
+    Tls { setting: &'static str, cause: switchyard_trust::Unusable },
     #[error("the client API cannot start: {0}")]
     Io(#[from] io::Error),
 }
@@ -109,6 +109,7 @@ impl Gateway {
             .build()?;
         runtime.spawn(serve);
         runtime.spawn(answer_junk);
+        runtime.spawn(Waiting::run(context.clone()));
         runtime.spawn(read::keep_index(context.clone()));
         let server = thread::Builder::new().name("gateway".into()).spawn(move || {
             runtime.block_on(handler.run(received, asked));
@@ -127,8 +128,8 @@ impl Gateway {
         self.tell(Event::Dropped { batch, reason, sent });
     }
 
-    pub fn read_settled(&self, token: u64, height: Option<Height>) {
-        self.tell(Event::ReadSettled { token, height });
+    pub fn read_settled(&self, token: u64, verdict: ReadVerdict) {
+        self.tell(Event::ReadSettled { token, verdict });
     }
 
     /// Call it with the engine's `batch_interval()` after every flush.
@@ -140,12 +141,7 @@ impl Gateway {
 
     /// Call it with the engine's `intake()` after every flush.
     pub fn set_intake(&self, intake: Result<Room, DropReason>) {
-        let room = match intake {
-            Ok(room) => Some(room),
-            Err(DropReason::Busy | DropReason::TimedOut) => Some(Room::default()),
-            Err(DropReason::Behind) => None,
-        };
-        self.context.door.set_room(room);
+        self.context.door.set_intake(intake);
     }
 
     /// Its terms of the buffer cap.

@@ -8,7 +8,6 @@
 //! | `retries`, `searches` | find first receipts on disk |
 //! | `reads` | read the ledger and the history |
 
-mod allowance;
 mod connection;
 mod context;
 mod decision;
@@ -17,7 +16,6 @@ mod framed;
 mod handle;
 mod limits;
 mod meter;
-mod notice;
 mod outlet;
 mod read;
 mod room;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+pub use switchyard_door::ANSWER_OVERHEAD_BYTES;
 use switchyard_engine::budget::CLIENT_BYTES_MAX;
 
 pub const CONNECTIONS_MAX: usize = 512;
@@ -31,6 +32,8 @@ pub const STOCK_REQUEST_BYTES_MAX: usize = 512;
 pub const CODEC_BUFFER_BYTES: usize = 8 << 10;
 /// After a failure to accept, such as for want of file descriptors.
 pub const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+/// How often a connection compares the clock with its certificates' dates. One long timer would miss a step of the clock.
+pub const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
 pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
 /// On a slow line, a ping waits behind the replies that are on their way.
@@ -56,22 +59,18 @@ pub const MESSAGE_SUBMISSIONS_MAX: usize = 4096;
 pub const SUBMISSION_BYTES_MIN: usize = 32 + 64 + 16;
 /// A message of answers is closed once it passes this.
 pub const ANSWERS_BYTES_TARGET: usize = 64 << 10;
-/// What an answer adds to its submission, with the longest path. Set aside at the door.
-pub const ANSWER_OVERHEAD_BYTES: usize = 384;
 /// A refusal at the door, until it is in a message.
 pub const REFUSAL_BYTES: usize = 256;
 
-/// One stream's submissions that wait for a batch.
-pub const BACKLOG_BYTES_MAX: usize = CLIENT_BYTES_MAX / 4;
-/// How long a submission waits for room in the engine before it is answered `busy`. A burst takes about this long
-/// to widen the window.
-pub const ROOM_WAIT_MAX: Duration = Duration::from_millis(400);
-/// Submissions of this size, such as the parts of a file, may wait this long instead.
-pub const LARGE_SUBMISSION_BYTES: usize = 16 << 10;
-pub const TURN_WAIT_MAX: Duration = Duration::from_secs(3);
-pub const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// The engine ends every batch sooner. This frees the room of one that it never does.
 pub const PENDING_TIME_MAX: Duration = Duration::from_secs(90);
+
+/// Submissions that wait for another, or for the earlier lines of their job.
+pub const OUT_OF_ORDER_BYTES_MAX: usize = CLIENT_BYTES_MAX / 4;
+/// They wait at least this long, since what they need may be on its way through another validator.
+pub const ORDER_WAIT_MIN: Duration = Duration::from_secs(2);
+/// The least time between two looks at what they need.
+pub const ORDER_REVIEW_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Retries whose block is known, and those for which a whole window must be searched.
 pub const RETRY_BYTES_MAX: usize = CLIENT_BYTES_MAX / 4;

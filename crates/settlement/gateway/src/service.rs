@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use switchyard_api::validator_server::Validator;
 use switchyard_api::*;
+use switchyard_trust::Role;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::context::Context;
 use crate::framed::Framed;
 use crate::outlet::Replies;
+use crate::read::Checker;
 use crate::room::Caller;
 use crate::{decision, read, submit};
 
@@ -24,6 +26,16 @@ fn caller<T>(request: &Request<T>) -> Arc<Caller> {
     request.extensions().get::<Arc<Caller>>().expect("each call is metered").clone()
 }
 
+impl Service {
+    /// Every call that can change anything begins with this. `Witness` makes its calls through the same table.
+    fn require_writer<T>(&self, request: &Request<T>) -> Result<(), Refusal> {
+        match request.extensions().get() {
+            Some(Role::Writer) => Ok(()),
+            _ => Err(self.0.refusal(Cause::ReadOnly, "this validator lets this client only read")),
+        }
+    }
+}
+
 #[tonic::async_trait]
 impl Validator for Service {
     type SubmitStreamStream = Replies<Answers>;
@@ -32,10 +44,12 @@ impl Validator for Service {
     type FollowMovementsStream = Replies<Movements>;
 
     async fn submit(&self, request: Request<SubmitRequest>) -> Reply<ReceiptReply> {
+        self.require_writer(&request)?;
         reply(submit::call::one(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn submit_stream(&self, request: Request<Streaming<Submissions>>) -> Reply<Replies<Answers>> {
+        self.require_writer(&request)?;
         reply(submit::call::stream(&self.0, caller(&request), request))
     }
 
@@ -43,34 +57,43 @@ impl Validator for Service {
         Ok(Response::new(read::witness(&self.0).await?.testify(self, request).await?))
     }
 
+    async fn get_freshness(&self, request: Request<FreshnessRequest>) -> Reply<FreshnessReply> {
+        reply(read::freshness(&self.0, request.into_inner()).await)
+    }
+
     async fn get_accounts(&self, request: Request<AccountsRequest>) -> Reply<AccountsReply> {
         let _held = read::lists::hold(&self.0, &caller(&request), request.get_ref())?;
-        self.0.require_confirmed().await?;
+        if request.get_ref().height.is_some() {
+            self.0.require_standing(Checker::of(&request)).await?;
+        }
         reply(read::accounts(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn get_block(&self, request: Request<BlockRequest>) -> Reply<BlockReply> {
-        self.0.require_confirmed().await?;
+        self.0.require_standing(Checker::of(&request)).await?;
         reply(read::block(&self.0, request.into_inner()).await)
     }
 
     async fn get_receipt(&self, request: Request<ReceiptRequest>) -> Reply<ReceiptReply> {
-        self.0.require_confirmed().await?;
+        self.0.require_standing(Checker::of(&request)).await?;
         reply(read::receipt(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn get_names(&self, request: Request<NamesRequest>) -> Reply<NamesReply> {
         let _held = read::lists::hold(&self.0, &caller(&request), request.get_ref())?;
-        self.0.require_confirmed().await?;
-        let is_from_rust =
-            request.metadata().get("user-agent").is_some_and(|agent| agent.as_bytes().starts_with(b"tonic/"));
-        reply(read::names(&self.0, request.into_inner(), is_from_rust).await)
+        reply(read::names(&self.0, request.into_inner()).await)
     }
 
-    async fn get_old_names(&self, request: Request<OldNamesRequest>) -> Reply<OldNamesReply> {
-        let _held = read::lists::hold(&self.0, &caller(&request), request.get_ref())?;
-        self.0.require_confirmed().await?;
-        reply(read::old_names(&self.0, request.into_inner()).await)
+    async fn get_holds(&self, request: Request<HoldsRequest>) -> Reply<HoldsReply> {
+        reply(read::holds(&self.0, &caller(&request), request.into_inner()).await)
+    }
+
+    async fn get_open_holds(&self, request: Request<OpenHoldsRequest>) -> Reply<OpenHoldsReply> {
+        reply(read::open_holds(&self.0, request.into_inner()).await)
+    }
+
+    async fn get_currencies(&self, request: Request<CurrenciesRequest>) -> Reply<CurrenciesReply> {
+        reply(read::currencies(&self.0, request.into_inner()).await)
     }
 
     async fn get_handoffs(&self, request: Request<HandoffsRequest>) -> Reply<HandoffsReply> {
@@ -78,7 +101,10 @@ impl Validator for Service {
     }
 
     async fn get_height_at(&self, request: Request<HeightAtRequest>) -> Reply<HeightAtReply> {
-        self.0.require_confirmed().await?;
+        if request.get_ref().close {
+            self.require_writer(&request)?;
+        }
+        self.0.require_standing(Checker::of(&request)).await?;
         reply(read::height_at(&self.0, request.into_inner()).await)
     }
 
@@ -87,30 +113,31 @@ impl Validator for Service {
     }
 
     async fn recover(&self, request: Request<RecoverRequest>) -> Reply<RecoverReply> {
+        self.require_writer(&request)?;
         reply(decision::recover(&self.0, request.into_inner()).await)
     }
 
     async fn follow_blocks(&self, request: Request<Span>) -> Reply<Replies<BlockReply>> {
-        self.0.require_confirmed().await?;
-        reply(read::follow::blocks(&self.0, caller(&request), request.into_inner()))
+        self.0.require_standing(Checker::of(&request)).await?;
+        reply(read::follow::blocks(&self.0, caller(&request), Checker::of(&request), request.into_inner()))
     }
 
     async fn follow_commits(&self, request: Request<Span>) -> Reply<Replies<CommitReply>> {
-        self.0.require_confirmed().await?;
-        let (caller, span) = (caller(&request), request.into_inner());
+        self.0.require_standing(Checker::of(&request)).await?;
+        let (caller, checker, span) = (caller(&request), Checker::of(&request), request.into_inner());
         match span.in_pieces {
-            true => reply(read::follow::commits_in_pieces(&self.0, caller, span)),
-            false => Ok(Framed::response(read::follow::whole_commits(&self.0, caller, span)?)),
+            true => reply(read::follow::commits_in_pieces(&self.0, caller, checker, span)),
+            false => Ok(Framed::response(read::follow::whole_commits(&self.0, caller, checker, span)?)),
         }
     }
 
     async fn get_movements_digest(&self, request: Request<MovementsRequest>) -> Reply<MovementsDigest> {
-        self.0.require_confirmed().await?;
+        self.0.require_standing(Checker::of(&request)).await?;
         reply(read::movements_digest(&self.0, request.into_inner()).await)
     }
 
     async fn follow_movements(&self, request: Request<MovementsRequest>) -> Reply<Replies<Movements>> {
-        self.0.require_confirmed().await?;
-        reply(read::movements(&self.0, caller(&request), request.into_inner()))
+        self.0.require_standing(Checker::of(&request)).await?;
+        reply(read::movements(&self.0, caller(&request), Checker::of(&request), request.into_inner()))
     }
 }

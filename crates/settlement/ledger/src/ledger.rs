@@ -7,7 +7,7 @@ use std::time::Duration;
 use switchyard_types::*;
 
 use crate::accounts::Accounts;
-use crate::cutter::{Cutter, execution_without_blocks};
+use crate::cutter::Cutter;
 use crate::names::{Fetched, Shelf, Shelved};
 use crate::shares::Capacity;
 use crate::state::{Charter, State, Version};
@@ -42,19 +42,15 @@ pub struct Ledger {
 /// Counts the governance and the quotas as if no version shared them.
 fn bytes_of(version: &Version) -> usize {
     const SEAT_BYTES: usize = 128;
-    size_of::<Version>() + version.undo.bytes() + version.outline.names_held.len() * SEAT_BYTES
+    size_of::<Version>() + version.undo.bytes() + version.outline.governance.validators().len() * SEAT_BYTES
 }
 
 impl Ledger {
     /// The ledger at block 0. `accounts` are those of `genesis`, which must have passed
-    /// [`check_genesis`](crate::check_genesis). A switch can name only one of `protocols`.
-    pub fn new(
-        genesis: &Genesis,
-        accounts: impl Iterator<Item = Account>,
-        protocols: &[(&str, FaultModel)],
-    ) -> Self {
+    /// [`check_genesis`](crate::check_genesis).
+    pub fn new(genesis: &Genesis, accounts: impl Iterator<Item = Account>) -> Self {
         let header = genesis.header();
-        let state = State::opening(&header, Charter::new(genesis, protocols), Accounts::new(accounts));
+        let state = State::opening(&header, Charter::new(genesis), Accounts::new(accounts));
         let origin = Epoch::after(&header).expect("the genesis names the first epoch").id;
         Self::at(state, header, origin)
     }
@@ -123,16 +119,23 @@ impl Ledger {
         self.state.book.supply(names);
 
         let epoch_ended = self.state.governance.epoch.number != self.epoch;
-        let wants_block = self.newest().header.allows_empty_successor() || proposal.round.is_decided();
+        let newest = &self.newest().header;
+        let wants_block =
+            newest.allows_empty_successor() || newest.is_due_at(proposal.time) || proposal.round.is_decided();
         let execution = if epoch_ended || batches.is_empty() && !wants_block {
-            execution_without_blocks(proposal)
+            Execution::without_blocks(proposal)
         } else {
-            Cutter::new(&mut self.state, &mut self.versions, proposal, batches, known).run(batches)
+            Cutter::new(&mut self.state, &mut self.versions, proposal, known).run(batches)
         };
         self.versions_bytes +=
             self.versions.iter().rev().take(execution.headers.len()).map(bytes_of).sum::<usize>();
         self.uncommitted.push_back(Reached { proposal: proposal.id(), height: self.newest().header.height });
         execution
+    }
+
+    /// How many accounts there are after the proposal that was executed last.
+    pub fn accounts_executed(&self) -> u32 {
+        self.newest().outline.accounts()
     }
 
     fn go_back_to(&mut self, parent: ProposalId) {
@@ -158,9 +161,8 @@ impl Ledger {
             (self.epoch, self.committed.proposal) = (next.config.number, next.id);
         }
         let outline = &self.certified_version().outline;
-        let (ids, names, book) = (outline.ids, outline.names, outline.added.book);
+        let (ids, book) = (outline.ids, outline.added.book);
         self.state.ids.release(&ids);
-        self.state.names.release(&names);
         self.state.book.release(&book);
         self.drop_old_versions();
     }

@@ -4,14 +4,23 @@
 //! see committed state only. It has no threads or clock, reads a disk only through a [`Shelf`] of old names, and
 //! every result is a function of the chain.
 
+mod account_orders;
 mod accounts;
 mod admission;
+mod application;
 mod column;
+mod currencies;
 mod cutter;
 mod genesis;
 mod governance;
+mod holds;
+mod import;
+mod index;
+mod inherit;
 mod junk;
+mod keys;
 mod ledger;
+mod lines;
 mod memo;
 mod names;
 mod pages;
@@ -19,23 +28,26 @@ mod reads;
 mod register;
 mod replay;
 mod restore;
-mod revision;
 mod seats;
 mod shares;
+mod slots;
 mod snapshot;
 mod state;
+mod tables;
 
 pub use genesis::{GenesisError, check_addition, check_genesis};
 pub use governance::EPOCH_SPAN_MIN;
+pub use import::Import;
+pub use inherit::Inheritance;
 pub use ledger::Ledger;
-pub use memo::name_key;
 pub use names::{
-    Fetched, NAME_PAGE_BYTES_MAX, NameLimits, NamePage, NameRecord, Recall, Shelf, Shelved, Unreadable,
+    BookRecord, CutRecord, Fetched, NAME_PAGE_BYTES_MAX, NameLimits, NamePage, NameReader, Names, Recall,
+    Shelf, Shelved, Unreadable, Wanted, end_key, fate_by_name, name_key, rival_key,
 };
 pub use reads::{ReadError, Reading};
 pub use register::Key as NameKey;
-pub use replay::{Overwritten, account_after, account_before, balance_before};
-pub use restore::{PieceChecker, PieceError, Restorer, account_in_snapshot};
+pub use replay::{FollowedAccounts, Replay};
+pub use restore::{PieceChecker, PieceError, Restorer, account_in_snapshot, fences_in_snapshot};
 pub use seats::{REJOINS, REKEYS, Ration, VALIDATOR_REST_MIN};
-pub use shares::Capacity;
+pub use shares::{Allowance, Capacity};
 pub use snapshot::{PIECE_BYTES_MAX, Snapshot};

@@ -1,4 +1,4 @@
-//! What the ledger remembers of ids, or of version 1 names: a queue of fixed-size memos in the order of inclusion.
+//! What the ledger remembers of ids: a queue of fixed-size memos in the order of inclusion.
 //!
 //! One hash chain runs through the queue, so a block pays only for the memos that it adds. Forgetting moves
 //! the queue's start. The index is each validator's own, and no part of the state.
@@ -17,6 +17,8 @@ use switchyard_crypto::HashDomain;
 use switchyard_types::limits::BLOCK_TRANSFERS_MAX;
 use switchyard_types::*;
 
+use crate::index::{SHARDS, shard_of};
+
 const CHAIN: HashDomain = HashDomain::new("switchyard 1 memo chain");
 
 /// A memo starts with its key.
@@ -24,10 +26,10 @@ pub const KEY_BYTES: usize = 14;
 pub type Key = [u8; KEY_BYTES];
 
 const SEGMENT_MEMOS: u64 = 2048;
+/// So many places in the index stay in the nearest cache until they are used.
+const WARMED_MEMOS: u64 = 128;
 /// More than a block can add, yet few enough that the first block after a quiet minute does not stall.
 const FORGOTTEN_PER_BLOCK_MAX: u64 = 2 * BLOCK_TRANSFERS_MAX as u64;
-/// Each grows and shrinks alone, so one rehash covers about a thousandth of the index.
-const SHARDS: usize = 1024;
 
 /// The live memos, counted from the genesis, and the hash of all memos so far.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -132,15 +134,6 @@ impl<const MEMO: usize> Queue<MEMO> {
     }
 }
 
-/// Takes bits that the shard's own table does not use. The first shard gets twice the share of the last:
-/// equal shards would all outgrow their tables at about the same moment.
-fn shard_of(hash: u64) -> usize {
-    const ONE: u64 = 1 << 24;
-    let even = (hash >> 32) % ONE;
-    let skewed = (2 * even + even * even / ONE) / 3;
-    (skewed * SHARDS as u64 / ONE) as usize
-}
-
 pub struct Register<const MEMO: usize> {
     queue: Queue<MEMO>,
     /// As of the newest block, committed or not. Its chain lacks the open run.
@@ -178,7 +171,8 @@ impl<const MEMO: usize> Register<MEMO> {
     /// Pulls the keys' places in the index into the cache, with loads that overlap.
     pub fn warm<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
         let hashes: Vec<_> = keys.map(|key| self.queue.hash(key)).collect();
-        black_box(hashes.iter().filter_map(|hash| self.index[shard_of(*hash)].find(*hash, |_| true)).count());
+        let found = hashes.iter().filter_map(|hash| self.index[shard_of(*hash)].find(*hash, |_| true));
+        black_box(Vec::from_iter(found).into_iter().fold(0, |sum, low| sum ^ low));
     }
 
     pub fn stamp(&self, position: u64) -> Stamp {
@@ -253,7 +247,13 @@ impl<const MEMO: usize> Register<MEMO> {
 
     /// Frees what was forgotten by the time of `committed`.
     pub fn release(&mut self, committed: &Extent) {
-        (self.indexed_from..committed.first).for_each(|position| self.drop_from_index(position));
+        for first in (self.indexed_from..committed.first).step_by(WARMED_MEMOS as usize) {
+            let positions = first..committed.first.min(first + WARMED_MEMOS);
+            self.warm(
+                positions.clone().map(|position| self.memo(position).first_chunk().expect("it has a key")),
+            );
+            positions.for_each(|position| self.drop_from_index(position));
+        }
         self.indexed_from = committed.first;
         while self.queue.start + SEGMENT_MEMOS <= committed.first {
             self.queue.segments.pop_front();

@@ -4,16 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::RwLock;
-use switchyard_ledger::Ledger;
 use switchyard_store::{History, StoreError, Upkeep};
-use switchyard_types::{Time, ValidatorSet};
+use switchyard_types::{ImportStep, Time, ValidatorSet};
 
-use crate::Settings;
-use crate::archive::{Keeper, OldNames, Repair};
+use crate::archive::{Keeper, Repair};
 use crate::download::{Download, DownloadInput, Reply, Requests};
+use crate::import::Importer;
 use crate::mend::{Anchorer, Mender, Scrub};
 use crate::snapshot::{Catalog, Taker};
 use crate::tenure::Tenure;
+use crate::{AnyLedger, Settings};
 
 pub(crate) const STEP_INTERVAL: Duration = Duration::from_millis(50);
 /// How far the mark file may lag behind the log.
@@ -24,9 +24,9 @@ pub struct Chores {
     pub(crate) history: History,
     pub(crate) catalog: Arc<Catalog>,
     pub(crate) upkeep: Upkeep,
-    pub(crate) ledger: Arc<RwLock<Ledger>>,
+    pub(crate) ledger: Arc<RwLock<AnyLedger>>,
     pub(crate) keeper: Keeper,
-    pub(crate) old_names: OldNames,
+    pub(crate) importer: Importer,
     pub(crate) repair: Repair,
     pub(crate) taker: Taker,
     pub(crate) download: Download,
@@ -58,12 +58,12 @@ impl Chores {
     fn keep_up(&mut self, now: Time) -> Result<(), StoreError> {
         self.upkeep.prepare_segment()?;
         self.keeper.step(&self.ledger)?;
-        self.old_names.step(now, &self.ledger, &mut self.download.requests)?;
+        self.importer.step(now, &self.ledger)?;
         if let Some(snapshot) = self.taker.step(STEP_INTERVAL, &self.history, &self.keeper.archive)? {
             tracing::debug!(height = %snapshot.height, "wrote a snapshot");
-            if let Some(base) =
-                self.catalog.add(snapshot, self.history.oldest(), &self.settings, &self.tenure)?
-            {
+            let retain = self.settings.retain.filter(|_| !self.importer.needs_blocks());
+            let settings = Settings { retain, ..self.settings };
+            if let Some(base) = self.catalog.add(snapshot, self.history.oldest(), &settings, &self.tenure)? {
                 self.upkeep.prune(base)?;
             }
         }
@@ -96,23 +96,6 @@ impl Chores {
             self.repair.take(now, &page, &mut self.download.requests)?;
         }
         if let DownloadInput::Reply { peer, bytes } = &input
-            && self.old_names.awaited() == Some(*peer)
-            && let Ok(Reply::OldNames(reply)) = borsh::from_slice(bytes)
-        {
-            return self.old_names.fetch(now, Some(reply), &mut self.download.requests);
-        }
-        if let DownloadInput::Reply { peer, bytes } = &input
-            && let Ok(Reply::FurtherPayers(answer)) = borsh::from_slice(bytes)
-        {
-            let requests = &mut self.download.requests;
-            return self.old_names.further_payers.ask_peers(
-                now,
-                Some((*peer, answer)),
-                &self.ledger,
-                requests,
-            );
-        }
-        if let DownloadInput::Reply { peer, bytes } = &input
             && self.anchorer.awaited().contains(*peer)
         {
             match borsh::from_slice(bytes) {
@@ -131,11 +114,10 @@ impl Chores {
 
     /// The peers that have been asked for names or for history, whose replies are wanted even if no snapshot is.
     pub fn awaited(&self) -> ValidatorSet {
-        [self.repair.awaited(), self.old_names.awaited(), self.mender.awaited()]
+        [self.repair.awaited(), self.mender.awaited()]
             .into_iter()
             .flatten()
             .chain(self.anchorer.awaited().iter())
-            .chain(self.old_names.further_payers.awaited().iter())
             .collect()
     }
 
@@ -149,6 +131,11 @@ impl Chores {
         std::mem::take(&mut self.download.requests)
     }
 
+    /// What to give the engine as `Input::Import`, after [`Self::run`].
+    pub fn take_import_step(&mut self) -> Option<ImportStep> {
+        self.importer.outbox.take()
+    }
+
     /// Whether a download has gained a piece since the last call. If so, give the engine `Input::Downloading`.
     pub fn take_progress(&mut self) -> bool {
         std::mem::take(&mut self.download.has_gained)
@@ -160,7 +147,6 @@ impl Chores {
         self.download.is_installed()
             || self.mender.has_cleared_the_way()
             || self.keeper.archive.must_restart()
-            || self.old_names.must_reopen
     }
 
     /// The pieces of a download, and of history, that wait to be checked.

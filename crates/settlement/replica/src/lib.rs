@@ -4,14 +4,17 @@
 //! when it runs. An error from any of them must stop the validator.
 
 mod activity;
+mod any_ledger;
 mod archive;
 mod bookmark;
 mod chores;
 mod download;
 mod executor;
 mod founding;
+mod import;
 mod memory;
 mod mend;
+mod names;
 mod open;
 mod origin;
 mod past;
@@ -22,19 +25,21 @@ mod slots;
 mod snapshot;
 mod sorted;
 mod tenure;
-mod verdicts;
 mod writer;
 
 pub use activity::Activity;
-pub use archive::{NameError, OldUses};
+pub use any_ledger::AnyLedger;
 pub use chores::Chores;
 pub use download::DownloadInput;
 pub use executor::Executor;
 pub use founding::FoundingFile;
+pub use import::OldNameList;
 pub use memory::Memory;
+pub use names::CertifiedNames;
 pub use open::{Replica, ReplicaError, make_room, open};
 pub use reader::Reader;
 pub use serve::Served;
 pub use settings::Settings;
+pub use switchyard_application::{Application, Unreadable};
 pub use switchyard_store::{Disks, History, MemoryDisk, ReadError, Search, StoreError, set_up};
 pub use writer::Writer;

@@ -6,21 +6,22 @@
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use switchyard_ledger::{Ledger, Unreadable};
+use switchyard_ledger::Unreadable;
 use switchyard_store::{
     Base, Disks, History, Point, ReadError, Scan, Store, StoreError, follows, has_room, prune_before_start,
     tip_after,
 };
 use switchyard_types::*;
 
-use crate::archive::{Keeper, OldNames, PAGES_FILE, Repair};
+use crate::archive::{Keeper, Repair};
 use crate::bookmark::Bookmark;
 use crate::download::Download;
+use crate::import::Importer;
 use crate::mend::{Anchorer, Mender, Scrub};
 use crate::origin::{Origin, Origins};
 use crate::snapshot::{Catalog, Listed, SnapshotFile, Trigger, take_expired};
 use crate::tenure::Tenure;
-use crate::{Activity, Chores, Executor, FoundingFile, Reader, Settings, Writer};
+use crate::{Activity, AnyLedger, Chores, Executor, FoundingFile, Reader, Settings, Writer};
 
 /// A replay that meets damaged names drops them and is tried again, and each try may meet more.
 const REPLAYS_MAX: usize = 16;
@@ -84,14 +85,16 @@ fn start<Accounts: Iterator<Item = Account>>(
 ) -> Result<Replica, ReplicaError> {
     let origins = Origins { disks, genesis, network: genesis.id(), protocols };
     let (scan, mut listed) = prepare(&origins, &settings)?;
-    let mut keeper = Keeper::open(disks, PAGES_FILE, origins.network, settings.name_pages_per_run)?;
+    let mut keeper = Keeper::open(disks, origins.network, settings.name_pages_per_run)?;
     let archive = keeper.archive.clone();
     let Origin { mut base, snapshot, lacks_names } = origins.choose(&listed, &archive)?;
     let Store { mut recovered, log, history, upkeep } =
         scan.open(settings.me, base.clone(), settings.segment_bytes)?;
     let (start, handoffs, ledger) = match snapshot {
         Some((manifest, ledger)) => (Listed::of(&manifest), manifest.handoffs, ledger),
-        None => (Listed::genesis(genesis), Handoffs::default(), Ledger::new(genesis, accounts(), protocols)),
+        None => {
+            (Listed::genesis(genesis), Handoffs::default(), AnyLedger::new(genesis, accounts(), protocols))
+        }
     };
     listed.retain(|snapshot| snapshot.height <= start.height);
 
@@ -111,7 +114,6 @@ fn start<Accounts: Iterator<Item = Account>>(
         keeper.drop_doubted()?;
     }
 
-    let old_names = OldNames::open(disks, genesis, history.clone(), &ledger, &settings)?;
     let listed = Arc::new(Mutex::new(listed));
     let catalog = Arc::new(Catalog { disk: disks.data.clone(), network: origins.network, listed });
     let taker = executor.trigger.taker(catalog.clone());
@@ -121,7 +123,6 @@ fn start<Accounts: Iterator<Item = Account>>(
         founding: founding.map(Arc::new),
         ledger: ledger.clone(),
         archive: archive.clone(),
-        old_names: old_names.library.clone(),
         activity: Activity::open(
             disks.data.clone(),
             origins.network,
@@ -147,6 +148,7 @@ fn start<Accounts: Iterator<Item = Account>>(
     let scrub =
         Scrub::new(history.clone(), Bookmark::open(&disks.data, "scrubbed-history", &origins.network)?);
     let anchorer = Anchorer::new(settings.me, reader.genesis.clone(), catalog.clone());
+    let importer = Importer::new(disks.data.clone(), reader.genesis.clone(), history.clone(), settings.me);
     let chores = Chores {
         settings,
         history,
@@ -154,7 +156,7 @@ fn start<Accounts: Iterator<Item = Account>>(
         upkeep,
         ledger,
         keeper,
-        old_names,
+        importer,
         repair,
         taker,
         download,
@@ -197,13 +199,14 @@ fn replay(
 }
 
 fn prune(
-    &Origins { disks, ref network, .. }: &Origins,
+    &Origins { disks, genesis, ref network, .. }: &Origins,
     listed: &mut Vec<Listed>,
     settings: &Settings,
 ) -> Result<(), StoreError> {
-    // Old names may have yet to be copied from an earlier release's blocks. The next snapshot prunes them, unless it cannot wait.
-    let is_upgrading = settings.retain.is_some() && listed.last().is_some_and(|newest| !newest.is_revised);
-    if is_upgrading && has_room(disks, settings.segment_bytes) {
+    if settings.retain.is_some() && Importer::may_need_blocks(&*disks.data, genesis)? {
+        tracing::info!(
+            "nothing is pruned until the names from before the upgrade are saved, even if the disk is full"
+        );
         return Ok(());
     }
     let tenure = Tenure::open(&disks.data, network)?;

@@ -4,8 +4,11 @@ use std::collections::BTreeMap;
 
 use borsh::BorshDeserialize;
 use switchyard_harness::testnet::account_keys;
-use switchyard_ledger::Ledger;
+use switchyard_replica::{AnyLedger, Application};
 use switchyard_types::*;
+
+use super::money::Money;
+use crate::user::operations::Operations;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Flaw {
@@ -53,7 +56,7 @@ pub struct Totals {
 }
 
 pub struct Auditor {
-    ledger: Ledger,
+    ledger: AnyLedger,
     pub epochs: EpochChain,
     /// The proposal that made the newest block.
     anchor: Anchor,
@@ -63,6 +66,7 @@ pub struct Auditor {
     /// Of every block so far, by height.
     pub hashes: Vec<Digest>,
     pub totals: Totals,
+    pub operations: Operations,
     /// The hashes of blocks that are known to stand. A chain that was given up, or that retired keys have made, passes
     /// every other check.
     pins: BTreeMap<Height, Digest>,
@@ -71,21 +75,30 @@ pub struct Auditor {
 impl Auditor {
     /// `genesis` must have passed its check.
     pub fn new<'a>(genesis: &Genesis, standing: impl Iterator<Item = &'a Header>) -> Self {
-        let (protocols, committee) = (crate::protocols::all(), genesis.committee());
-        let derived = genesis.test.into_iter().flat_map(|test| {
-            (0..)
-                .zip(account_keys(test))
-                .map(move |(id, key)| test.account(committee, AccountId(id), PublicKey(key)))
-        });
-        let ledger = Ledger::new(genesis, genesis.accounts.iter().copied().chain(derived), &protocols);
+        let protocols = crate::protocols::all();
+        let derived = genesis.test_accounts(genesis.test.into_iter().flat_map(account_keys).map(PublicKey));
+        let ledger = AnyLedger::new(genesis, genesis.accounts.iter().copied().chain(derived), &protocols);
         let epochs = EpochChain::new(genesis);
         let (anchor, hashes) = (epochs.current().origin(), vec![genesis.header().hash()]);
         let pins = standing.map(|header| (header.height, header.hash())).collect();
-        Self { ledger, epochs, anchor, loose: Vec::new(), hashes, totals: Totals::default(), pins }
+        Self {
+            ledger,
+            epochs,
+            anchor,
+            loose: Vec::new(),
+            hashes,
+            totals: Totals::default(),
+            operations: Operations::default(),
+            pins,
+        }
     }
 
     pub fn newest(&self) -> &Header {
         self.ledger.certified()
+    }
+
+    pub fn money(&self) -> Vec<Money> {
+        Money::count(&self.ledger)
     }
 
     /// After a flaw it goes on from the same place, with another validator's commits. Those may end elsewhere, so the
@@ -110,11 +123,14 @@ impl Auditor {
         }
         let sealed = commit.headers().next_back().unwrap_or(self.ledger.certified()).clone();
         self.epochs.current().check_certificate(&sealed, &commit.certificate)?;
-        let executed = self.execute(&commit, &sealed).and_then(|()| {
+        let mut operations = self.operations.clone();
+        let executed = self.execute(&commit, &sealed, &mut operations).and_then(|()| {
             commit.handoff().map_or(Ok(()), |handoff| self.epochs.extend(&handoff).map_err(Flaw::from))
         });
         if let Err(flaw) = executed {
-            self.loose[kept..].iter().for_each(|step| _ = self.ledger.execute(&step.proposal, &step.batches));
+            self.loose[kept..]
+                .iter()
+                .for_each(|step| _ = self.ledger.fetch_and_execute(&step.proposal, &step.batches));
             return Err(flaw);
         }
         self.loose.truncate(kept);
@@ -131,6 +147,7 @@ impl Auditor {
         if commit.handoff().is_some() {
             (self.anchor, self.loose) = (self.epochs.current().origin(), Vec::new());
         }
+        self.operations = operations;
         self.totals.certificates += 1;
         for header in commit.headers() {
             self.hashes.push(header.hash());
@@ -142,12 +159,16 @@ impl Auditor {
     }
 
     /// The commit's proposals and the `sealed` header are certified.
-    fn execute(&mut self, commit: &Commit, sealed: &Header) -> Result<(), Flaw> {
+    fn execute(&mut self, commit: &Commit, sealed: &Header, operations: &mut Operations) -> Result<(), Flaw> {
         let (mut newest, mut differing) = (self.newest().clone(), None);
         for step @ Step { proposal, batches, execution } in &commit.steps {
             // What was left out of the blocks is not certified, and in mended history is a peer's word.
-            let own = Step { execution: self.ledger.execute(proposal, batches).into(), ..step.clone() };
-            if own.execution.proposal != execution.proposal || step.blocks_if_whole() != Some(own.blocks()) {
+            let again =
+                self.ledger.fetch_and_execute(proposal, batches).expect("its names are all in memory");
+            let own = Step { execution: again.into(), ..step.clone() };
+            let blocks = own.blocks();
+            blocks.iter().for_each(|block| operations.count(&block.entries));
+            if own.execution.proposal != execution.proposal || step.blocks_if_whole() != Some(blocks) {
                 differing.get_or_insert(proposal.sequence);
             }
             newest = own.execution.headers.last().cloned().unwrap_or(newest);

@@ -18,6 +18,7 @@ const KEYS_SHOWN_MAX: usize = 5;
 pub struct Holding {
     accounts: usize,
     money: u64,
+    money_text: String,
     frozen: usize,
     /// How many different keys the accounts have.
     keys: usize,
@@ -31,6 +32,7 @@ pub struct Holding {
 struct KeyHolding {
     key: PublicKey,
     money: u64,
+    money_text: String,
 }
 
 impl Holding {
@@ -44,11 +46,16 @@ impl Holding {
     fn of(accounts: &[&Account]) -> Self {
         let mut by_key = HashMap::<_, u64>::new();
         accounts.iter().for_each(|account| *by_key.entry(account.key).or_default() += account.balance);
-        let mut keys: Vec<_> = by_key.into_iter().map(|(key, money)| KeyHolding { key, money }).collect();
+        let mut keys: Vec<_> = by_key
+            .into_iter()
+            .map(|(key, money)| KeyHolding { key, money, money_text: money.to_string() })
+            .collect();
         keys.sort_unstable_by_key(|held| (std::cmp::Reverse(held.money), held.key.0));
+        let money = keys.iter().map(|held| held.money).sum();
         Self {
             accounts: accounts.len(),
-            money: keys.iter().map(|held| held.money).sum(),
+            money,
+            money_text: money.to_string(),
             frozen: accounts.iter().filter(|account| account.frozen).count(),
             keys: keys.len(),
             largest_keys: keys.into_iter().take(KEYS_SHOWN_MAX).collect(),
@@ -63,7 +70,7 @@ impl Holding {
         let largest = self
             .largest_keys
             .iter()
-            .map(|KeyHolding { key, money }| format!("  key        {key} holds {money}\n"));
+            .map(|KeyHolding { key, money, .. }| format!("  key        {key} holds {money}\n"));
         let lines =
             largest.collect::<String>() + &format!("  accounts   {digest}, under {keys} keys in all\n");
         (format!(": {accounts} accounts holding {money}{frozen}"), lines)
@@ -77,14 +84,17 @@ pub fn compare(
     path: Option<&Path>,
     checks: &Checks,
 ) -> Result<(), Failure> {
-    let file = path.map(|path| money_file::read(path, &mut AccountsFile, checks)).transpose()?;
+    let mut layout = AccountsFile { member, currencies: &genesis.currencies };
+    let file = path.map(|path| money_file::read(path, &mut layout, checks)).transpose()?;
     let (records, lines) = file.map(|file| (file.records, file.lines)).unwrap_or_default();
     let held: Vec<_> =
         genesis.accounts.iter().enumerate().filter(|(_, account)| account.member == member).collect();
     let differs = |cause| Failure::refused("other_accounts", format!("nothing was signed, since {cause}"));
     for (((number, account), own), line) in held.iter().zip(&records).zip(lines) {
-        if **account != (Account { member, key: own.key, balance: own.balance, frozen: false }) {
-            let Account { key, balance, frozen, .. } = account;
+        if *account != own {
+            let Account { key, balance, frozen, currency, .. } = account;
+            let code = genesis.currencies.get(usize::from(currency.0)).map(|currency| &currency.code);
+            let balance = code.map_or(balance.to_string(), |code| format!("{balance} in {code}"));
             let frozen = if *frozen { ", frozen" } else { "" };
             return Err(differs(format!(
                 "account {number} is not what line {line} of your file asks for: it has {balance} under the key {key}{frozen}"

@@ -15,7 +15,7 @@ use crate::failure::{Exit, Failure};
 use crate::protocols;
 use crate::report::Report;
 use crate::user::money_file::Checks;
-use crate::user::values::show_time;
+use crate::user::values::{show_time, with_texts};
 
 /// No block is older than the genesis, so one that is dated later than this would make payments expire.
 const AHEAD_MAX: Duration = Duration::from_secs(limits::ID_LATE_MAX.as_secs() / 2);
@@ -158,7 +158,7 @@ fn check(draft: &Draft) -> Result<Report, Failure> {
         let json = json!({
             "valid": true, "short": true, "fingerprint": genesis.id(), "name": genesis.name,
             "protocol": genesis.protocol, "members": genesis.members, "accounts": genesis.account_count(),
-            "time": show_time(genesis.time),
+            "time": show_time(genesis.time), "currencies": genesis.currencies,
         });
         let verdict = "this is the short form: its fingerprint is worked out from all that is shown";
         return Ok(Report::new(describe(&genesis) + verdict, json));
@@ -172,9 +172,9 @@ fn check(draft: &Draft) -> Result<Report, Failure> {
         "valid": unsigned.is_empty(), "fingerprint": genesis.id(), "name": genesis.name,
         "protocol": genesis.protocol, "members": genesis.members, "accounts": genesis.accounts.len(),
         "money": money(genesis.accounts.iter()), "unsigned": unsigned, "time": show_time(genesis.time),
-        "holdings": Holding::all(&genesis),
+        "holdings": Holding::all(&genesis), "currencies": genesis.currencies,
     });
-    Ok(Report::new(describe(&genesis) + &verdict, json).exit(exit))
+    Ok(Report::new(describe(&genesis) + &verdict, with_texts(json, &["money"])).exit(exit))
 }
 
 fn unsigned_line(unsigned: &[ValidatorId]) -> String {
@@ -199,6 +199,20 @@ fn describe(genesis: &Genesis) -> String {
         let (held, keys) = if is_long { holding.describe() } else { Default::default() };
         text += &format!("member {id:<6}{name:?}{held}\n");
         text += &format!("  validator  {validator_key}\n  operator   {operator_key}\n{keys}");
+    }
+    for (number, FoundingCurrency { code, exponent, issuer }) in (0..).zip(&genesis.currencies) {
+        text += &format!("currency     {code}, with {exponent} decimal places");
+        if is_long {
+            text += &format!(
+                " and a supply of {}",
+                money(accounts.iter().filter(|its| its.currency.0 == number))
+            );
+        }
+        text += &match (issuer, issuer.and_then(|issuer| genesis.account(issuer))) {
+            (Some(id), Some(account)) => format!(", issued by account {id} of member {}\n", account.member),
+            (Some(id), None) => format!(", issued by account {id}\n"),
+            (None, _) => ", with no issuer\n".into(),
+        };
     }
     text += &match is_long {
         true => format!("money        {} in {} accounts\n", money(accounts.iter()), accounts.len()),

@@ -67,13 +67,11 @@ impl Core {
             Message::Proposals { proposals, certificate, .. } => {
                 self.on_proposals(from, proposals, certificate)
             }
-            Message::Batch(batch, rank) => self.on_origins_batch(from, batch, rank),
-            Message::Spread(batch, rank) => self.on_spread(from, batch, rank),
-            Message::Fetched(batch, rank) => self.on_fetched(from, batch, rank),
+            Message::Batch(batch, number) => self.on_origins_batch(from, batch, number),
+            Message::Spread(batch, number) => self.on_spread(from, batch, number),
+            Message::Fetched(batch, number) => self.on_fetched(from, batch, number),
             Message::Manifest(batches) => self.mempool.take_manifest(from, batches, Some(self.now)),
             Message::FetchedManifest { origin, batches } => self.mempool.take_manifest(origin, batches, None),
-            Message::Unsure(proposals) => self.on_unsure(from, proposals),
-            Message::Cleared(proposals) => self.on_cleared(from, &proposals),
             Message::Evidence(evidence) => self.on_evidence(from, &evidence),
             Message::Heartbeat(mut heartbeat) => {
                 self.compare_chains(from, &mut heartbeat);
@@ -89,12 +87,15 @@ impl Core {
             Message::Hello { nonce } => self.on_hello(from, nonce),
             Message::Recovery(handoffs) => self.on_recovery(from, &handoffs),
             Message::Report(report) => self.on_report(from, *report),
-            Message::Probe { nonce } if self.is_ready_to_second(from) => self.offer_to_second(from, nonce),
-            Message::Probe { nonce } => self.on_probe(from, nonce),
+            Message::AskSealed { nonce } => self.on_ask_sealed(from, nonce),
             Message::Sealed { nonce, height, era } if nonce == self.config.nonce => {
                 self.on_exit_answer(from, height, era)
             }
-            Message::Sealed { nonce, height, era } => self.on_sealed(from, nonce, height, era),
+            Message::Sealed { .. } => {}
+            Message::Probe { root } => self.probers.take(from, root),
+            Message::Attestation { root, generation, attestation } => {
+                self.on_attestation(from, root, generation, attestation)
+            }
             Message::Stored(bytes) => self.on_stored(from, bytes),
         }
     }

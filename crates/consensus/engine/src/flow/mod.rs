@@ -4,14 +4,15 @@ mod batches;
 #[cfg(test)]
 mod batches_tests;
 mod chain;
-mod doubts;
 mod exit;
 mod heartbeats;
 mod host;
 mod messages;
 mod own;
+mod own_actions;
 mod proposing;
 mod readmission;
+mod reads;
 mod relaying;
 mod restart;
 mod serving;
@@ -19,7 +20,6 @@ mod standing;
 #[cfg(test)]
 mod standing_tests;
 mod status;
-mod upgrade;
 mod upkeep;
 mod votes;
 mod watch;
@@ -40,6 +40,7 @@ use crate::routing::Router;
 use crate::stagger::Stagger;
 use crate::sync::fetcher::Fetcher;
 use crate::sync::lineage::Lineages;
+use crate::sync::probers::Probers;
 use crate::sync::reads::Reads;
 use crate::sync::recovery::Recovery;
 use crate::sync::server::Server;
@@ -68,10 +69,6 @@ pub struct EpochState {
     /// The module's last checkpoint, until the module starts.
     saved_module: Option<WireNote>,
     exit: exit::Exit,
-    /// Who has cleared each proposal that this validator cannot judge.
-    clearances: BTreeMap<ProposalId, ValidatorSet>,
-    /// The peers whose question about proposals has been answered in this tick.
-    cleared_for: ValidatorSet,
     pub events: VecDeque<Event>,
 }
 
@@ -88,8 +85,6 @@ impl EpochState {
             opened_by: None,
             saved_module: None,
             exit: exit::Exit::new(committee),
-            clearances: BTreeMap::new(),
-            cleared_for: ValidatorSet::default(),
             events: VecDeque::new(),
         }
     }
@@ -100,7 +95,7 @@ impl EpochState {
 struct Timers {
     tick: Time,
     heartbeat: Time,
-    upgrade: Time,
+    nudge: Time,
     sweep: Time,
     proposal: Time,
     vote_repeat: Time,
@@ -125,6 +120,7 @@ pub struct Core {
     fetcher: Fetcher,
     server: Server,
     reads: Reads,
+    probers: Probers,
     recovery: Recovery,
     lineages: Lineages,
     own_batches: own::OwnBatches,

@@ -69,7 +69,8 @@ impl Core {
             mempool: Mempool::new(me, committee, config.budget.pool_bytes_per_peer, config.verifiers),
             fetcher: Fetcher::default(),
             server: Server::new(committee),
-            reads: Reads::new(config.nonce, pace.probe),
+            reads: Reads::new(pace.probe),
+            probers: Probers::new(committee, pace.probe),
             recovery: Recovery::new(
                 now,
                 committee,
@@ -100,9 +101,7 @@ impl Core {
                 Amnesia::Bounded(reason, alibi) => core.resume_with(reason, alibi),
             }
         }
-        let logged: Vec<_> = uncertified.iter().flat_map(|(_, batches)| batches.clone()).collect();
         core.chain.restore(now, uncertified, &mut core.mempool.pool, &mut core.outbox);
-        core.doubt_logged_names(&logged);
         core.chain.restore_sealed(saved.sealed);
         core.peers.clock.note_block(now, core.chain.tip.time);
         core

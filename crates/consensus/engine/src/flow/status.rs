@@ -28,7 +28,6 @@ impl Core {
             (self.chain.tip.height, env!("CARGO_PKG_VERSION").into(), self.protocol_names());
         EngineStatus {
             phase: self.phase(),
-            chain_confirmed: self.is_chain_confirmed(now) && !self.recovery.stands_still(),
             height: self.chain.tip.height,
             epoch: epoch.config.number,
             protocol: epoch.config.protocol.clone(),
@@ -54,6 +53,7 @@ impl Core {
             age_us: 0,
             attests: self.attests(),
             stands_still: self.recovery.stands_still(),
+            is_before_upgrade: self.chain.tip.is_before_upgrade(),
             key: Some(self.guard.public_key),
             counters: Counters { parcels_missed: self.router.parcels_missed, ..self.counters.clone() },
         }

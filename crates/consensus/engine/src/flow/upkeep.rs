@@ -20,7 +20,6 @@ impl Core {
             let (certified, quorum) = (self.chain.tree.anchor.sequence, self.chain.epochs.current().quorum());
             self.epoch.attendance.review(now, certified, quorum, self.peers.round_trip());
             self.watch_senders();
-            self.ask_for_clearance();
             self.watch_leader();
             self.review_held_seals();
             self.fetcher.wake(now, ms(0));
@@ -39,8 +38,7 @@ impl Core {
             self.chain.stirred = true;
             self.resend_own_batches();
             self.mempool.sweep(now);
-            self.review_doubts();
-            self.ask_to_upgrade();
+            self.nudge_leader();
             self.greet();
             self.ask_to_rejoin();
             self.ask_for_alibi();
@@ -66,6 +64,7 @@ impl Core {
         self.start_checks();
         self.serve();
         self.settle_reads();
+        self.answer_probes();
         self.fetch_missing();
         self.send_due_heartbeats();
     }
@@ -81,6 +80,7 @@ impl Core {
             self.mempool.checker.due(self.check_spacing()),
             self.server.due(),
             self.reads.due(),
+            self.probers.due(),
             self.fetcher.due,
         ];
         others.into_iter().flatten().fold(tick.min(heartbeat).min(sweep), Time::min)

@@ -19,7 +19,6 @@ const ANSWER_BYTES_MIN: usize = 8 << 10;
 fn bytes_of(request: &Request) -> usize {
     let listed = match request {
         Request::Batches { batches, .. } => size_of_val(&batches[..]),
-        Request::FurtherPayers(question) => question.len(),
         _ => 0,
     };
     size_of::<Request>() + listed
@@ -42,7 +41,7 @@ pub fn answer_from_memory(request: &Request, chain: &Chain, mempool: &Mempool) -
                 batches
                     .iter()
                     .filter_map(|&id| mempool.pool.get(id).filter(|held| held.checked))
-                    .map(|held| Message::Fetched(held.batch.clone(), held.rank))
+                    .map(|held| Message::Fetched(held.batch.clone(), held.number))
                     .collect(),
             )
         }

@@ -1,12 +1,16 @@
 //! The gateway over real sockets, on a real ledger and log. Each test plays the engine.
 
+mod access;
 mod chain;
 mod crowds;
 mod epochs;
+mod freshness;
 mod guards;
-mod notice;
+mod names;
+mod order;
 mod pruning;
 mod reads;
 mod submit;
+mod terms;
 mod validator;
 mod vectors;

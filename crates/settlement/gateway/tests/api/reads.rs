@@ -6,16 +6,16 @@ use bytes::Bytes;
 use switchyard_api::movements_request::Holder;
 use switchyard_api::validator_client::ValidatorClient;
 use switchyard_api::*;
+use switchyard_engine::ReadVerdict;
 use switchyard_types::*;
 use tokio_stream::StreamExt;
 use tonic::Status;
-use tonic::transport::Channel;
 
 use crate::chain::*;
 use crate::validator::*;
 
 pub fn accounts(accounts: &[u32], height: Option<u64>) -> AccountsRequest {
-    AccountsRequest { accounts: accounts.into(), height, without_proofs: false }
+    AccountsRequest { accounts: accounts.into(), height, ..AccountsRequest::default() }
 }
 
 async fn settle(validator: &mut Validator, from: u32, to: u32, amount: u64) -> Receipt {
@@ -31,7 +31,7 @@ async fn a_latest_read_waits_for_the_height_that_the_engine_names_and_is_proved(
     let token = validator.next_read().await;
     let payment = batch(&[validator.chain.pay(1, 2, 5)]);
     validator.commit(vec![vec![payment]]).await;
-    validator.gateway.read_settled(token, Some(Height(1)));
+    validator.gateway.read_settled(token, fresh_at(Height(1)));
 
     let reply = read.await.unwrap().unwrap().into_inner();
 
@@ -52,8 +52,8 @@ async fn a_read_does_not_share_a_question_that_was_asked_before_it_arrived() {
     let first_token = validator.next_read().await;
     let second = read(validator.api());
     let second_token = validator.next_read().await;
-    validator.gateway.read_settled(first_token, Some(Height(0)));
-    validator.gateway.read_settled(second_token, None);
+    validator.gateway.read_settled(first_token, fresh_at(Height(0)));
+    validator.gateway.read_settled(second_token, ReadVerdict::Behind);
     assert_eq!(first.await.unwrap().unwrap().get_ref().accounts[0].balance, 1_000_000);
     assert_eq!(cause(second.await.unwrap()), Cause::Behind);
 }
@@ -121,55 +121,12 @@ async fn a_receipt_is_found_by_id_and_by_name_also_nine_days_later() {
 }
 
 #[tokio::test]
-async fn a_read_of_names_is_bounded_in_its_question_and_in_its_answer() {
-    let mut validator = Validator::new();
-    let alternating = (0..2_000).map(|line| transfer(1, 2, line % 2)).collect();
-    let payment = validator.chain.pay_all(name("rent"), alternating);
-    validator.submit(&payment).await.unwrap();
-    let part = |part| NamePart { scope: Some(name_part::Scope::Account(1)), part };
-    let ask = |parts| NamesRequest { name: "rent".into(), parts, job: vec![0; 16].into(), queries: vec![] };
-
-    let request = ask((0..READ_NAMES_MAX as u32).map(|place| part(place % 2)).collect());
-    let uses = validator.run(validator.api().get_names(request)).await.unwrap().into_inner().first_uses;
-    let first: FirstUse = borsh::from_slice(&uses[0]).unwrap();
-    assert!(first.result.unwrap().outcomes().count() == 2_000 && uses[1].is_empty());
-    assert!((REPLY_NAMES_BYTES..REPLY_NAMES_BYTES + uses[0].len()).contains(&uses.concat().len()));
-    let too_many = ask(vec![part(0); READ_NAMES_MAX + 1]);
-    assert_eq!(cause(validator.api().get_names(too_many).await), Cause::TooLarge);
-}
-
-#[tokio::test]
-async fn release_0_4_can_look_up_a_first_result_but_no_name_that_one_of_its_payers_has_not_used() {
-    let mut validator = Validator::new();
-    let payment = validator.chain.pay_all(name("rent"), vec![transfer(1, 2, 5)]);
-    validator.submit(&payment).await.unwrap();
-    let ask = |name: &str, payers: &[u32]| {
-        let part = |payer: &u32| NamePart { scope: Some(name_part::Scope::Account(*payer)), part: 0 };
-        NamesRequest { name: name.into(), parts: payers.iter().map(part).collect(), ..Default::default() }
-    };
-    for request in [ask("retry", &[1]), ask("rent", &[2]), ask("rent", &[1, 2])] {
-        assert_eq!(cause(validator.run(validator.api().get_names(request)).await), Cause::Malformed);
-    }
-    let other = Channel::from_shared(format!("http://{}", validator.address))
-        .unwrap()
-        .user_agent("grpc-python")
-        .unwrap();
-    let unused =
-        validator.run(ValidatorClient::new(other.connect_lazy()).get_names(ask("retry", &[1]))).await;
-    assert!(unused.unwrap().into_inner().first_uses[0].is_empty());
-    let uses =
-        validator.run(validator.api().get_names(ask("rent", &[1]))).await.unwrap().into_inner().first_uses;
-    let first: FirstUse = borsh::from_slice(&uses[0]).unwrap();
-    assert_eq!(first.result.unwrap().id, payment.content.id);
-}
-
-#[tokio::test]
 async fn a_validator_that_is_behind_does_not_say_that_there_is_no_receipt() {
     let mut validator = Validator::new();
     let (request, mut api) = (by_id(&validator.chain.pay(1, 2, 5)), validator.api());
     let read = tokio::spawn(async move { api.get_receipt(request).await });
     let token = validator.next_read().await;
-    validator.gateway.read_settled(token, None);
+    validator.gateway.read_settled(token, ReadVerdict::Behind);
     assert_eq!(cause(read.await.unwrap()), Cause::Behind);
 }
 
@@ -182,7 +139,7 @@ async fn a_missing_receipt_is_refused_at_a_height_that_the_search_was_sure_to_co
     // Such a block may as well come between the search and the answer, and hold the payment.
     let other = batch(&[validator.chain.pay(3, 4, 5)]);
     validator.commit(vec![vec![other]]).await;
-    validator.gateway.read_settled(token, Some(Height(0)));
+    validator.gateway.read_settled(token, fresh_at(Height(0)));
     let refusal = Refusal::from_status(&read.await.unwrap().unwrap_err()).unwrap();
     assert_eq!((refusal.cause(), refusal.height), (Cause::NotFound, 0));
 }
@@ -267,7 +224,12 @@ async fn movements_are_the_holders_own_and_reach_the_end_of_the_span() {
         (Holder::Member(1), [(1, true, false), (2, false, true)]),
         (Holder::Account(2), [(1, false, true), (3, true, false)]),
     ] {
-        let request = MovementsRequest { span: Some(span(1, 3)), holder: Some(holder), with_proofs: true };
+        let request = MovementsRequest {
+            span: Some(span(1, 3)),
+            holder: Some(holder),
+            with_proofs: true,
+            without_movements: false,
+        };
         let blocks = all(validator.api().follow_movements(request).await).await;
         let sides =
             |block: &Movements| block.movements.first().map(|one| (block.height, one.debit, one.credit));
@@ -373,7 +335,7 @@ async fn the_submission_that_closes_a_period_shows_the_askers_clock_and_not_the_
     let (mut api, request) = (validator.api(), HeightAtRequest { time_us: end.0, close: true });
     tokio::spawn(async move { api.get_height_at(request).await });
     let token = validator.next_read().await;
-    validator.gateway.read_settled(token, Some(Height(0)));
+    validator.gateway.read_settled(token, fresh_at(Height(0)));
     let batch = validator.next_batch().await;
     assert_eq!(batch.submissions().next().unwrap().0.content.id.time(), end);
 }

@@ -1,15 +1,20 @@
 //! The ledger through its public interface: short scenarios, and random runs against a model.
 
 mod chain;
+mod currencies;
+mod cuts;
+mod deals;
 mod epochs;
 mod founding;
+mod holds;
+mod keys;
 mod members;
 mod model;
+mod name_limits;
 mod names;
 mod payments;
 mod random_runs;
 mod receipts;
-mod revision;
 mod shares;
 mod snapshots;
 mod workload;

@@ -7,7 +7,6 @@
 
 mod filter;
 mod keeper;
-mod old;
 mod repair;
 mod run;
 
@@ -17,28 +16,26 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 pub(crate) use keeper::Keeper;
-pub(crate) use old::{InquiryAnswer, Library, OldNames, OldNamesReply};
-pub use old::{NameError, OldUses};
 use parking_lot::{Mutex, RwLock};
 pub(crate) use repair::Repair;
 use run::{Entry, Run, entry, page_of};
 use switchyard_crypto::HashDomain;
-use switchyard_ledger::{NAME_PAGE_BYTES_MAX, NameKey, NamePage, NameRecord, Shelf, Unreadable};
+use switchyard_ledger::{BookRecord, NAME_PAGE_BYTES_MAX, NameKey, NamePage, Shelf, Unreadable};
+use switchyard_legacy as legacy;
 use switchyard_store::{Disk, Meter, StoreError};
 use switchyard_types::*;
 
+use crate::any_ledger::same_page;
 use crate::slots::{SLOT_HEAD_BYTES, Slots, unless_damaged};
 
 /// Holds the pages of the ledger's book.
-pub(crate) const PAGES_FILE: &str = "names";
-const PAGE_SLOT_BYTES: usize = (NAME_PAGE_BYTES_MAX + SLOT_HEAD_BYTES).next_power_of_two();
+const PAGES_FILE: &str = "names";
+pub(crate) const PAGE_SLOT_BYTES: usize = (NAME_PAGE_BYTES_MAX + SLOT_HEAD_BYTES).next_power_of_two();
 const INDEX: HashDomain = HashDomain::new("switchyard 2 name index");
 
 pub(crate) struct Archive {
     disk: Arc<dyn Disk>,
     network: NetworkId,
-    /// The name of the file of pages.
-    book: String,
     slots: Slots,
     /// Keeps clients from choosing names that pass the filters.
     salt: u64,
@@ -160,7 +157,7 @@ impl Archive {
             return Unreadable;
         }
         tracing::warn!(%error, "found a damaged index of names, and will make it again");
-        if let Err(error) = self.disk.remove(&Run::name(&self.book, &run.pages)) {
+        if let Err(error) = self.disk.remove(&Run::name(&run.pages)) {
             tracing::error!(%error, "cannot remove a damaged index of names");
         }
         self.restart_when_whole();
@@ -201,7 +198,7 @@ impl Archive {
         let Some(first) = self.damaged.lock().first().copied() else { return Ok(()) };
         let runs = self.index.read().runs.clone();
         let mut lost = runs.iter().filter(|run| run.pages.end > first);
-        lost.try_for_each(|run| self.disk.remove(&Run::name(&self.book, &run.pages)))
+        lost.try_for_each(|run| self.disk.remove(&Run::name(&run.pages)))
     }
 
     pub fn restart_when_whole(&self) {
@@ -219,10 +216,25 @@ impl Shelf for Archive {
         index.pages - index.doubted
     }
 
-    fn find(&self, keys: &[NameKey], pages: u64) -> Result<Vec<(NameKey, NameRecord)>, Unreadable> {
+    fn find(&self, keys: &[NameKey], pages: u64) -> Result<Vec<(NameKey, BookRecord)>, Unreadable> {
         let mut found = Vec::new();
         for (number, place) in self.candidates(keys, pages)? {
             found.extend(self.cached_page(number)?.find(&keys[place]).map(|record| (keys[place], record)));
+        }
+        Ok(found)
+    }
+}
+
+impl legacy::Shelf for Archive {
+    fn pages(&self) -> u64 {
+        Shelf::pages(self)
+    }
+
+    fn find(&self, keys: &[NameKey], pages: u64) -> Result<Vec<(NameKey, legacy::NameRecord)>, Unreadable> {
+        let mut found = Vec::new();
+        for (number, place) in self.candidates(keys, pages)? {
+            let page: legacy::NamePage = same_page(&self.cached_page(number)?);
+            found.extend(page.find(&keys[place]).map(|record| (keys[place], record)));
         }
         Ok(found)
     }

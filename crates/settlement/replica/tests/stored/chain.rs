@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use switchyard_ledger::Ledger;
-use switchyard_replica::Reader;
+use switchyard_ledger::Replay;
+use switchyard_replica::{AnyLedger, Application, Reader};
 use switchyard_store::{Base, tip_after};
 use switchyard_types::*;
 
@@ -38,7 +38,7 @@ pub struct Chain {
     /// A peer that holds all of it, made when one is first needed.
     pub holder: OnceLock<Reader>,
     test: TestNetwork,
-    ledger: Ledger,
+    ledger: AnyLedger,
     random: ChaCha8Rng,
     time: Timestamp,
     round: Round,
@@ -48,7 +48,8 @@ pub struct Chain {
     /// That of each named payment.
     amount: u64,
     has_rejoins: bool,
-    is_revised: bool,
+    has_further_payers: bool,
+    rules: Rules,
     /// For the next batch.
     waiting: Vec<Submission>,
 }
@@ -62,66 +63,43 @@ impl Chain {
         Self::in_version(FormatVersion::NEWEST, seed, commits, count)
     }
 
-    pub fn in_version_1(seed: u64, commits: usize) -> Self {
-        Self::in_version(FormatVersion::V1, seed, commits, PAYERS)
-    }
-
     /// As an earlier release made it. This release makes whatever follows.
     pub fn of_earlier_release(version: FormatVersion, seed: u64, commits: usize) -> Self {
-        let chain = Self { is_revised: false, ..Self::in_version(version, seed, 0, PAYERS) };
-        Self { is_revised: true, ..chain.continued(commits) }
+        Self::of_release(Rules::Original, version, seed, commits)
     }
 
-    /// Under an earlier release, account 0 pays first and account [`PAYERS`] further, under each of the `labels` in turn. So
-    /// many `commits` of that release follow each.
-    pub fn with_further_payers(version: FormatVersion, labels: &[&str], commits: usize) -> Self {
-        let mut chain =
-            Self { is_revised: false, has_rejoins: false, ..Self::in_version(version, 3, 0, 2 * PAYERS) };
-        for label in labels {
-            chain.pay(label, &[&[0, PAYERS]]);
+    pub fn of_release(rules: Rules, version: FormatVersion, seed: u64, commits: usize) -> Self {
+        let chain = Self { rules, ..Self::in_version(version, seed, 0, PAYERS) };
+        Self { rules: Rules::Version3, ..chain.continued(commits) }
+    }
+
+    /// As [`Self::of_earlier_release`], with named payments that have a further payer. They use the same names in two
+    /// spells of so many `commits`, for other amounts, and over a week passes after each.
+    pub fn with_forgotten_names(version: FormatVersion, commits: usize, names_per_batch: usize) -> Self {
+        let mut chain = Self::in_version(version, 3, 0, 2 * PAYERS);
+        (chain.rules, chain.names_per_batch, chain.has_further_payers) =
+            (Rules::Original, names_per_batch, true);
+        for _ in 0..2 {
             chain = chain.continued(commits);
+            (chain.time, chain.names_used) = (chain.time + Duration::from_secs(8 * 24 * 3600), 0);
+            chain.amount += 1;
         }
-        chain.is_revised = true;
-        if version == FormatVersion::V1 {
-            let (validator, version) = (ValidatorId(0), FormatVersion::V2);
-            chain.begin_era(TestKey::Validator(validator), Action::Upgrade { validator, version });
-        }
-        chain
+        chain.names_used = 1_000_000;
+        Self { rules: Rules::Version3, names_per_batch: 0, ..chain.continued(commits / 3) }
     }
 
-    /// Under an earlier release, account [`PAYERS`] is a further payer of `wages`. Then it pays under `fees` by itself, and
-    /// as a further payer too.
-    pub fn with_a_reused_name(in_one_block: bool) -> Self {
-        let mut chain =
-            Self { is_revised: false, ..Self::with_further_payers(FormatVersion::V2, &["wages"], 3) };
-        let lists: [&[u32]; 2] = [&[PAYERS], &[0, PAYERS]];
-        lists.chunks(if in_one_block { 2 } else { 1 }).for_each(|lists| chain.pay("fees", lists));
-        Self { is_revised: true, ..chain.continued(3) }
-    }
-
-    /// One batch gets a submission for each of the `lists` of payers.
-    fn pay(&mut self, label: &str, lists: &[&[u32]]) {
-        let line = |from: &u32| Transfer {
-            from: AccountId(*from),
-            to: AccountId(1),
-            amount: 1,
-            reference: String::new(),
-        };
-        let key = self.test.key(TestKey::Account(AccountId(0)));
-        let sign = |payers: &&[u32]| {
-            let action = Action::Transfers(payers.iter().map(line).collect());
-            let (id, name) = (SubmissionId::new(self.time, &[1; 10]), Some(Name::of_job(label, &action)));
-            Submission::sign(
-                self.epochs.network(),
-                &key,
-                Content { id, terms: Terms::VERSION_2, name, action },
-            )
-        };
-        let submissions: Vec<_> = lists.iter().map(sign).collect();
-        while self.ledger.recall(submissions[0].content.scope(), label, 0).record().unwrap().is_none() {
-            self.waiting = submissions.clone();
+    /// Goes on until a block has included `action`.
+    pub fn include(&mut self, key: TestKey, action: Action) -> Outcome {
+        let (id, terms) = (SubmissionId::new(self.time, &[0; 10]), self.epochs.current().config.terms());
+        let content = Content { id, terms, name: None, action };
+        let submission = Submission::sign(self.epochs.network(), &self.test.key(key), content);
+        let grow = |_| {
+            self.waiting = vec![submission.clone()];
             self.grow();
-        }
+            let blocks = self.commits.last().unwrap().steps.iter().flat_map(Step::blocks);
+            blocks.flat_map(|block| block.entries).find(|entry| entry.submission == submission)
+        };
+        (0..100).find_map(grow).expect("no block includes it").outcomes[0]
     }
 
     fn in_version(version: FormatVersion, seed: u64, commits: usize, count: u32) -> Self {
@@ -135,12 +113,12 @@ impl Chain {
     }
 
     fn founded(committee: Committee, version: FormatVersion, seed: u64, count: u32) -> Self {
-        let test = TestNetwork { seed, accounts: count, opening_balance: 1000 };
+        let test = TestNetwork::new(seed, count, 1000);
         let genesis = test.genesis(committee, "pbft", FaultModel::Byzantine, Timestamp(1 << 50));
         let genesis = Genesis { version: version as u32, ..genesis };
         let payers: Vec<_> = (0..PAYERS).filter_map(|id| genesis.account(AccountId(id))).collect();
         let accounts: Vec<_> = payers.into_iter().cycle().take(count as usize).collect();
-        let ledger = Ledger::new(&genesis, accounts.iter().copied(), PROTOCOLS);
+        let ledger = AnyLedger::new(&genesis, accounts.iter().copied(), PROTOCOLS);
         let (Base { epochs, tip }, random) = (Base::genesis(&genesis), ChaCha8Rng::seed_from_u64(seed));
         let (turns, states, time) = (Vec::new(), Vec::new(), genesis.time);
         let mut chain = Self {
@@ -161,10 +139,13 @@ impl Chain {
             names_used: 0,
             amount: 1,
             has_rejoins: true,
-            is_revised: true,
+            has_further_payers: false,
+            rules: Rules::Version3,
             waiting: Vec::new(),
         };
-        chain.note_states();
+        chain
+            .states
+            .push(chain.watched().iter().map(|id| chain.accounts.get(id.0 as usize).copied()).collect());
         chain
     }
 
@@ -179,9 +160,11 @@ impl Chain {
 
     /// One in ten of the named payments is the rerun of an earlier one.
     pub fn with_names(seed: u64, commits: usize, names_per_batch: usize) -> Self {
-        let mut chain = Self { names_per_batch, ..Self::new(seed, 0) };
-        (0..commits).for_each(|_| chain.grow());
-        chain
+        Self::new(seed, 0).named_under(Rules::Version3, commits, names_per_batch)
+    }
+
+    pub fn named_under(self, rules: Rules, commits: usize, names_per_batch: usize) -> Self {
+        Self { rules, names_per_batch, ..self }.continued(commits)
     }
 
     /// Begins an era, as a recovery would, and goes on in another way than its seed would, with other names.
@@ -213,7 +196,7 @@ impl Chain {
     fn begin_era(&mut self, key: TestKey, action: Action) {
         let content = Content {
             id: SubmissionId::new(self.time, &[0; 10]),
-            terms: Terms::VERSION_2,
+            terms: self.epochs.current().config.terms(),
             name: None,
             action,
         };
@@ -227,37 +210,6 @@ impl Chain {
             }
         }
         panic!("the era does not end");
-    }
-
-    /// Version 1 uses names `0` and up in each of two weeks, for other amounts. A week later it upgrades.
-    pub fn with_lapsed_names(seed: u64, commits_a_week: usize, names_per_batch: usize) -> Self {
-        Self::with_names_of_version_1(
-            seed,
-            commits_a_week,
-            names_per_batch,
-            Duration::from_secs(8 * 24 * 3600),
-        )
-    }
-
-    /// The same with another `pause` after each of the two spells.
-    pub fn with_names_of_version_1(
-        seed: u64,
-        commits: usize,
-        names_per_batch: usize,
-        pause: Duration,
-    ) -> Self {
-        let mut chain = Self { names_per_batch, ..Self::in_version_1(seed, 0) };
-        for _ in 0..2 {
-            (0..commits).for_each(|_| chain.grow());
-            (chain.time, chain.names_used) = (chain.time + pause, 0);
-            chain.amount += 1;
-        }
-        chain.names_per_batch = 0;
-        (0..10).for_each(|_| chain.grow());
-        let (validator, version) = (ValidatorId(0), FormatVersion::V2);
-        chain.begin_era(TestKey::Validator(validator), Action::Upgrade { validator, version });
-        (0..60).for_each(|_| chain.grow());
-        chain
     }
 
     pub fn watched(&self) -> Vec<AccountId> {
@@ -326,35 +278,46 @@ impl Chain {
         let certificate = Quorum { statement, signatures: signatures.collect() };
         let commit = Arc::new(Commit { epoch: self.epochs.current().config.number, steps, certificate });
         self.ledger.commit(&commit);
-        self.note_states();
+        self.note_states(commit.steps.iter().flat_map(Step::blocks));
         commit.handoff().iter().for_each(|handoff| self.epochs.extend(handoff).unwrap());
         self.tip = tip_after(self.tip.clone(), &commit);
         self.turns.push(Turn::Commit(commit.clone()));
         self.commits.push(commit);
     }
 
-    fn note_states(&mut self) {
-        for height in self.states.len() as u64..=self.ledger.certified().height.0 {
-            let read = |id| self.ledger.account_at(id, Height(height)).unwrap();
-            self.states.push(self.watched().into_iter().map(read).collect());
+    /// The old ledger serves no reads, so the states of its `blocks` are worked out from their entries.
+    fn note_states(&mut self, blocks: impl Iterator<Item = Block>) {
+        for block in blocks {
+            let read = |(id, before): (AccountId, &Option<Account>)| match block.header.is_before_upgrade() {
+                true => {
+                    let mut followed = [(id, *before)].into();
+                    Replay::default().follow(&mut followed, &block);
+                    followed[&id]
+                }
+                false => self.ledger.account_at(id, block.header.height).unwrap(),
+            };
+            self.states.push(self.watched().into_iter().zip(self.states.last().unwrap()).map(read).collect());
         }
     }
 
     fn vote(&mut self, parent: &Anchor, batches: Vec<Batch>) -> Step {
         self.time = self.time + Duration::from_millis(self.random.random_range(1..1000));
         let source = ValidatorId(0);
-        let make = if self.is_revised { Proposal::new } else { Proposal::unrevised };
-        let proposal = make(ProposalContent {
-            parent: parent.id,
-            sequence: parent.sequence.next(),
-            round: self.round,
-            proposer: source,
-            time: self.time,
-            memo: vec![7],
-            batches: batches.iter().map(|batch| BatchRef { id: batch.id(), source }).collect(),
-        });
+        let proposal = Proposal::under(
+            self.rules,
+            ProposalContent {
+                parent: parent.id,
+                sequence: parent.sequence.next(),
+                round: self.round,
+                proposer: source,
+                time: self.time,
+                memo: vec![7],
+                batches: batches.iter().map(|batch| BatchRef { id: batch.id(), source }).collect(),
+            },
+        );
         // Only what is stored is kept, so that steps read back compare equal.
-        let execution = borsh::from_slice(&encode(&self.ledger.execute(&proposal, &batches))).unwrap();
+        let execution =
+            borsh::from_slice(&encode(&self.ledger.fetch_and_execute(&proposal, &batches).unwrap())).unwrap();
         let (epoch, serial) = (self.epochs.current().config.number, self.turns.len() as u64);
         let checkpoint = Checkpoint {
             mark: Mark { epoch, serial },
@@ -373,17 +336,25 @@ impl Chain {
         Batch::of(&submissions).unwrap()
     }
 
+    fn name(&self, label: String, action: &Action) -> Name {
+        match self.epochs.current().config.generation {
+            Some(_) => Name::of_job(label, action),
+            None => Name { label, cut: Cut::Part(0), job: [self.amount as u8 - 1; 16] },
+        }
+    }
+
     fn named_payment(&mut self) -> Submission {
         self.names_used += 1;
         let is_rerun = self.random.random_ratio(1, 10);
         let number = if is_rerun { self.random.random_range(..=self.names_used) } else { self.names_used };
         let [from, to] = [number, number / PAYERS].map(|account| AccountId(account % PAYERS));
-        let action =
-            Action::Transfers(vec![Transfer { from, to, amount: self.amount, reference: String::new() }]);
-        let name = Some(Name { label: number.to_string(), cut: Cut::Part(0), job: [0; 16] });
+        let payers = [from].into_iter().chain(self.has_further_payers.then_some(AccountId(from.0 + PAYERS)));
+        let line = |from| Transfer { from, to, amount: self.amount, reference: String::new() };
+        let action = Action::Transfers(payers.map(line).collect());
+        let name = Some(self.name(number.to_string(), &action));
         let content = Content {
             id: SubmissionId::new(self.time, &self.random.random()),
-            terms: Terms::VERSION_2,
+            terms: self.epochs.current().config.terms(),
             name,
             action,
         };
@@ -408,11 +379,11 @@ impl Chain {
         let age = self.random.random_range(0..60_000_000) >> self.random.random_range(0..12);
         let id = SubmissionId::new(Timestamp(self.time.0 + 3_000_000 - age), &self.random.random());
         let is_named = matches!(action, Action::Transfers(_)) && self.random.random_ratio(1, 10);
-        let name = is_named.then(|| Name { label: id.to_string(), cut: Cut::Part(0), job: [0; 16] });
+        let name = is_named.then(|| self.name(id.to_string(), &action));
         Submission::sign(
             self.epochs.network(),
             &self.test.key(key),
-            Content { id, terms: Terms::VERSION_2, name, action },
+            Content { id, terms: self.epochs.current().config.terms(), name, action },
         )
     }
 }

@@ -25,7 +25,11 @@ impl Books {
     }
 
     pub fn height_of(&self, submission: &Submission) -> Option<Height> {
-        self.included.get(&(submission.content.scope(), submission.content.id)).copied()
+        self.height_of_id(submission.content.scope(), submission.content.id)
+    }
+
+    pub fn height_of_id(&self, scope: Scope, id: SubmissionId) -> Option<Height> {
+        self.included.get(&(scope, id)).copied()
     }
 
     pub fn check_balance(&self, height: Height, account: AccountId, found: u64) -> Result<(), Violation> {
@@ -45,10 +49,18 @@ impl Books {
             if let Some(first) = self.included.insert((submission.content.scope(), id), second) {
                 return Err(Violation::AppliedTwice { id, first, second });
             }
+            if submission
+                .content
+                .terms
+                .after
+                .is_some_and(|after| self.height_of_id(after.scope, after.id).is_none())
+            {
+                return Err(Violation::OutOfOrder { id });
+            }
             if !self.is_authorised(submission) {
                 return Err(Violation::Forged { id });
             }
-            for (transfer, &outcome) in submission.content.transfers().iter().zip(outcomes) {
+            for (LineRef { transfer, .. }, &outcome) in submission.content.lines().zip(outcomes) {
                 if settle(&mut balances, transfer) != (outcome == Outcome::Settled) {
                     return Err(Violation::WrongOutcome { id, outcome });
                 }
@@ -59,8 +71,8 @@ impl Books {
     }
 
     fn is_authorised(&self, submission: &Submission) -> bool {
-        let owned = |transfer: &Transfer| self.owners.get(transfer.from.0 as usize) == Some(&submission.key);
-        submission.content.transfers().iter().all(owned) && submission.is_signed_for(&self.network)
+        let owned = |line: LineRef| self.owners.get(line.actor().0 as usize) == Some(&submission.key);
+        submission.content.lines().all(owned) && submission.is_signed_for(&self.network)
     }
 }
 

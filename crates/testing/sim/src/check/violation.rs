@@ -28,12 +28,16 @@ pub enum Violation {
     AppliedTwice { id: SubmissionId, first: Height, second: Height },
     #[error("submission {id} moves money without its owner's signature")]
     Forged { id: SubmissionId },
+    #[error("submission {id} was included before the one that it comes after")]
+    OutOfOrder { id: SubmissionId },
     #[error("submission {id} has the outcome {outcome:?}, which the balances do not bear out")]
     WrongOutcome { id: SubmissionId, outcome: Outcome },
     #[error("account {account} holds {found} at height {height}, not {expected}")]
     WrongBalance { account: AccountId, height: Height, found: u64, expected: u64 },
     #[error("it answered a latest read from height {answered}, after block {acknowledged} was acknowledged")]
     StaleRead { answered: Height, acknowledged: Height },
+    #[error("a client would refuse its proof that block {height} is the latest: {error}")]
+    BadFreshness { height: Height, error: ProofError },
     #[error("it buffers {bytes} bytes for {owner:?}, over that owner's cap of {cap_bytes}")]
     OverCap { owner: String, bytes: usize, cap_bytes: usize },
     #[error("it sent a frame of {bytes} bytes, which its lane does not carry")]

@@ -3,12 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use switchyard_engine::{DropReason, Input};
+use switchyard_engine::{Input, ReadQuestion, ReadVerdict};
 use switchyard_types::limits::*;
 use switchyard_types::*;
 
 use super::{ACCOUNTS, Cluster, Event, MachineId, OPENING_BALANCE, protocol};
-use crate::trace::Brief;
 use crate::{Detail, Violation};
 
 const TURN: Duration = Duration::from_millis(10);
@@ -19,6 +18,12 @@ const LARGE_PERCENT: u32 = 1;
 /// A read of the latest state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Read(u64);
+
+impl Read {
+    fn nonce(self) -> Nonce {
+        Nonce(u128::from(self.0).to_le_bytes())
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Answer {
@@ -37,6 +42,8 @@ pub(super) struct Clients {
     refused: BTreeSet<SubmissionId>,
     reads: u64,
     answers: BTreeMap<Read, Answer>,
+    /// The last read for which a chain was proved only to stand.
+    stood: Option<Read>,
 }
 
 impl Clients {
@@ -52,6 +59,7 @@ impl Clients {
             refused: BTreeSet::new(),
             reads: 0,
             answers: BTreeMap::new(),
+            stood: None,
         }
     }
 }
@@ -97,10 +105,8 @@ impl Cluster {
         }
     }
 
-    pub(super) fn dropped(&mut self, machine: MachineId, batch: BatchId, reason: DropReason, sent: bool) {
-        self.log(Detail::Events, format_args!("{machine} drops batch {}: {reason:?}", Brief(&batch.digest)));
-        let submissions = self.process(machine).own_batches.remove(&batch).unwrap_or_default();
-        self.clients.refused.extend(submissions.into_iter().filter(|_| !sent));
+    pub(super) fn note_refusal(&mut self, id: SubmissionId) {
+        self.clients.refused.insert(id);
     }
 
     /// Whether the submission has been refused at the door since this was last asked.
@@ -111,6 +117,18 @@ impl Cluster {
     /// Signs transfers of which some overdraw, name no account or move nothing.
     pub fn payment(&mut self, transfers: usize) -> Submission {
         self.payment_with_reference(transfers, "")
+    }
+
+    /// Signs a `payment` anew, to come after another.
+    pub fn after(&self, before: &Submission, payment: Submission) -> Submission {
+        let Scope::Account(payer) = payment.content.scope() else { panic!("it is no payment") };
+        let mut content = payment.content;
+        content.terms.after = Some(After { scope: before.content.scope(), id: before.content.id });
+        Submission::sign(&self.network_id, self.account_key(payer), content)
+    }
+
+    pub fn account_key(&self, account: AccountId) -> &SecretKey {
+        &self.clients.account_keys[account.0 as usize]
     }
 
     /// Nearly fills a batch.
@@ -180,15 +198,56 @@ impl Cluster {
         if let Some(process) = &mut self.machines[machine].process {
             process.reads.insert(token, acknowledged);
         }
-        self.give(machine, Input::Read { token });
+        self.give(
+            machine,
+            Input::Read(ReadQuestion { token, root: Read(token).nonce().leaf(), wants_latest: true }),
+        );
         Read(token)
+    }
+
+    /// Whether `machine` can prove within a second that no recovery has given up its chain. Nothing else may be reading.
+    pub fn proves_standing(&mut self, machine: MachineId) -> bool {
+        self.clients.reads += 1;
+        let read = Read(self.clients.reads);
+        self.give(
+            machine,
+            Input::Read(ReadQuestion { token: read.0, root: read.nonce().leaf(), wants_latest: false }),
+        );
+        self.run_for(Duration::from_secs(1));
+        self.clients.stood == Some(read)
+    }
+
+    fn check_as_client(
+        &mut self,
+        machine: MachineId,
+        read: Read,
+        height: Height,
+        attestations: &Attestations,
+    ) {
+        let (chain, proof) =
+            (&self.witness.chain, FreshnessProof { path: Vec::new(), attestations: attestations.clone() });
+        if let Some(header) = chain.headers().get(height.0 as usize).filter(|_| self.is_honest(machine)) {
+            let checked = proof.check_latest(&read.nonce(), header, chain.epochs());
+            self.enforce(machine, checked.map_err(|error| Violation::BadFreshness { height, error }));
+        }
     }
 
     pub fn answer(&self, read: Read) -> Option<Answer> {
         self.clients.answers.get(&read).copied()
     }
 
-    pub(super) fn settle_reads(&mut self, machine: MachineId, token: u64, height: Option<Height>) {
+    pub(super) fn settle_reads(&mut self, machine: MachineId, token: u64, verdict: ReadVerdict) {
+        let height = match verdict {
+            ReadVerdict::Stands(_) => {
+                self.clients.stood = Some(Read(token));
+                return;
+            }
+            ReadVerdict::Fresh(height, attestations) => {
+                self.check_as_client(machine, Read(token), height, &attestations);
+                Some(height)
+            }
+            ReadVerdict::Behind => None,
+        };
         let answer = height.map_or(Answer::Behind, Answer::At);
         self.log(Detail::Messages, format_args!("{machine} answers reads up to {token}: {answer:?}"));
         let settled: Vec<_> = self.process(machine).reads.extract_if(..=token, |_, _| true).collect();
@@ -210,13 +269,29 @@ impl Cluster {
         }
         let due: Vec<_> = self.clients.retries.extract_if(.., |(due, _)| *due <= now).collect();
         for (_, submission) in due {
-            let expired = self.true_wall_clock() - submission.content.id.time() > ID_LATE_MAX;
+            let expired = self.true_wall_clock() - submission.content.id.time() > ID_LATE_MAX
+                || submission.content.terms.generation != self.epoch().config.terms().generation;
             // Now and then a client retries although the first try got through.
             if !expired && (!self.is_final(&submission) || self.dice.percent(10)) {
                 let machine = self.dice.below(self.machines.len());
                 self.submit(machine, &submission);
-                self.clients.retries.push((now + RETRY_AFTER, submission));
+                self.clients.retries.push((now + RETRY_AFTER, self.in_this_generation(submission)));
             }
+        }
+    }
+
+    /// No block after an upgrade or a recovery includes what was signed before it, so an unpaid payer signs anew. The id
+    /// stays, by which the books would notice if both signings were included.
+    fn in_this_generation(&self, mut submission: Submission) -> Submission {
+        let terms = self.epoch().config.terms();
+        match submission.content.scope() {
+            Scope::Account(payer)
+                if submission.content.terms.generation != terms.generation && !self.is_final(&submission) =>
+            {
+                submission.content.terms.generation = terms.generation;
+                Submission::sign(&self.network_id, self.account_key(payer), submission.content)
+            }
+            _ => submission,
         }
     }
 

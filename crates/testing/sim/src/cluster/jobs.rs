@@ -5,12 +5,13 @@ use std::panic::{self, AssertUnwindSafe};
 use std::time::Duration;
 
 use switchyard_engine::wire::Lane;
-use switchyard_engine::{Doubt, EngineStatus, Input, Output, Phase, Recipient};
+use switchyard_engine::{EngineStatus, Input, LedgerJob, Output, Phase, Recipient};
 use switchyard_replica::{DownloadInput, Served};
 use switchyard_types::*;
 
 use super::{Cluster, Job, MachineId};
 use crate::check::check_buffers;
+use crate::hardware::Thread;
 use crate::trace::Brief;
 use crate::{Detail, Violation};
 
@@ -34,24 +35,23 @@ impl Cluster {
             }
             Job::Links => self.update_links(machine),
             Job::Door => self.cut_batches(machine),
+            Job::Submit(batch) => {
+                self.hand_over(machine, batch);
+                self.cut_batches(machine);
+            }
+            Job::EndTurn(outputs) => self.end_turn(machine, outputs),
+            Job::Processor => self.run_processor(machine),
+            Job::Uplink => self.run_uplink(machine),
+            Job::Deliveries => self.sample_links(machine),
             Job::Ledger => self.run_ledger(machine),
             Job::Log => self.run_log(machine),
             Job::Chores => self.run_chores(machine),
             Job::Download(input) => self.run_download(machine, input),
             Job::Check { job, batches } => {
                 self.machines[machine].batches_checked += batches.len();
-                let network = self.network_id;
-                let mut answer = self.process(machine).reader.check(&network, job, &batches);
-                if let (Input::Checked { doubted, .. }, Some(ground)) =
-                    (&mut answer, self.machines[machine].doubts_names)
-                {
-                    let has_name =
-                        |batch: &&Batch| batch.submissions().any(|(its, _)| its.content.name.is_some());
-                    doubted.extend(
-                        batches.iter().filter(has_name).map(|batch| Doubt { batch: batch.id(), ground }),
-                    );
-                }
-                self.give(machine, answer);
+                let verdicts =
+                    batches.into_iter().map(|batch| self.checks.verdict(&self.network_id, batch)).collect();
+                self.give(machine, Input::Checked { job, verdicts });
             }
             Job::Serve { peer, request } => {
                 let Served { frames, read_bytes } = self.process(machine).reader.serve(&request);
@@ -75,8 +75,9 @@ impl Cluster {
 
     fn run_engine(&mut self, machine: MachineId) {
         let (now, honest) = (self.now(), self.is_honest(machine));
+        let is_busy = self.is_busy(machine, Thread::Consensus);
         let process = self.process(machine);
-        if process.wake.take_if(|wake| *wake == now).is_none() || process.paused_since.is_some() {
+        if process.wake.take_if(|wake| *wake == now).is_none() || is_busy || process.paused_since.is_some() {
             return;
         }
         let (clock, mut outputs) = (process.clock(now), Vec::new());
@@ -98,7 +99,19 @@ impl Cluster {
             process.memory.note_epochs(epochs.clone());
             process.memory.save().expect("that disk is never told to fail");
         }
-        let deadline = process.true_time(process.engine.deadline());
+        match self.is_limited() {
+            true => self.pay_for_turn(machine, Job::EndTurn(outputs)),
+            false => self.end_turn(machine, outputs),
+        }
+    }
+
+    fn end_turn(&mut self, machine: MachineId, outputs: Vec<Output>) {
+        let (now, process) = (self.now(), self.process(machine));
+        if process.limited.is_some() {
+            process.gateway.door.set_intake(process.engine.intake());
+        }
+        let deadline =
+            if process.inbox.is_empty() { process.true_time(process.engine.deadline()) } else { now };
         self.wake_by(machine, deadline.max(now + WAKE_GAP_MIN));
         for output in outputs {
             if self.machines[machine].is_running() {
@@ -112,14 +125,23 @@ impl Cluster {
         match output {
             Output::Deal(deal) => self.deal(machine, &deal),
             Output::Send { to, lane, frame } => self.send(machine, to, lane, frame),
+            Output::Check { job, batches } if self.is_limited() => {
+                self.work_on(machine, Thread::Verifier, &batches.clone(), Job::Check { job, batches })
+            }
             Output::Check { job, batches } => self.start_job(machine, Job::Check { job, batches }),
             Output::Serve { peer, request } => self.start_job(machine, Job::Serve { peer, request }),
             Output::Ledger(job) => {
+                match &job {
+                    _ if !self.is_limited() => self.start_job(machine, Job::Ledger),
+                    LedgerJob::Execute { batches, .. } => {
+                        self.work_on(machine, Thread::Ledger, batches, Job::Ledger)
+                    }
+                    LedgerJob::Commit(_) => self.work_on(machine, Thread::Ledger, &[], Job::Ledger),
+                }
                 self.process(machine).ledger_jobs.push_back(job);
                 let backlog = self.process(machine).ledger_jobs.len();
                 let most = &mut self.machines[machine].ledger_backlog_max;
                 *most = backlog.max(*most);
-                self.start_job(machine, Job::Ledger);
             }
             Output::Write { records, ticket } => {
                 for record in &records {
@@ -138,7 +160,7 @@ impl Cluster {
             }
             Output::Committed(commit) => self.committed(machine, &commit),
             Output::Dropped { batch, reason, sent } => self.dropped(machine, batch, reason, sent),
-            Output::ReadSettled { token, height } => self.settle_reads(machine, token, height),
+            Output::ReadSettled { token, verdict } => self.settle_reads(machine, token, verdict),
             Output::WantSnapshot { peers } => {
                 self.start_job(machine, Job::Download(DownloadInput::Wanted { peers }))
             }
@@ -161,11 +183,7 @@ impl Cluster {
         let source = &self.machines[machine];
         let verdict = self.witness.saw_commit(source.validator, &source.saved, commit);
         self.enforce(machine, verdict);
-        for Step { batches, execution, .. } in &commit.steps {
-            for batch in &batches[..execution.batches_used as usize] {
-                self.process(machine).own_batches.remove(&batch.id());
-            }
-        }
+        self.end_own_batches(machine, commit);
         let Some(last) = commit.headers().next_back() else { return };
         self.process(machine).height = last.height;
         if let Some(next) = &last.next_epoch {
@@ -236,6 +254,9 @@ impl Cluster {
     fn follow_up_download(&mut self, machine: MachineId) {
         for (peer, frame) in self.process(machine).chores.take_frames() {
             self.send(machine, Recipient::One(peer), Lane::Votes, frame);
+        }
+        if let Some(step) = self.process(machine).chores.take_import_step() {
+            self.give(machine, Input::Import(step));
         }
         if self.process(machine).chores.take_progress() {
             self.give(machine, Input::Downloading);

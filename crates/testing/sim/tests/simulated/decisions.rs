@@ -132,6 +132,26 @@ fn a_third_decision_gathers_validators_that_two_have_split() {
     });
 }
 
+/// Of seven, a Byzantine quorum is five and an exit quorum is six.
+#[test]
+fn a_decision_that_gives_up_a_crash_epoch_waits_for_an_exit_quorum() {
+    run(Setup::new("pbft", 7), |cluster| {
+        let everyone = cluster.everyone();
+        lose_disks(cluster, &[0, 1, 2]);
+        let undone = Undone { crash_epoch: true, ..Undone::default() };
+        let decision = approve(
+            cluster,
+            Decision { accepts_loss: true, undone, ..decide(cluster, &everyone).into_inner() },
+        );
+        deliver(cluster, &decision, &everyone[..5]);
+        cluster.run_for(seconds(3));
+        assert!(everyone.iter().all(|&machine| cluster.status(machine).unwrap().epoch == EpochNumber(1)));
+        deliver(cluster, &decision, &[5]);
+        cluster.expect_voting(&everyone, SOON);
+        all_settle(cluster, &everyone);
+    });
+}
+
 /// The members could not ask the one validator that holds the newest block.
 #[test]
 fn a_validator_with_a_higher_certificate_refuses_and_a_second_decision_keeps_its_block() {
@@ -289,10 +309,10 @@ fn a_validator_that_says_it_votes_needs_no_rejoin_after_a_restart() {
     });
 }
 
-/// Seven validators, of which a majority is four. The other three must not take themselves for too many to be left out.
+/// Seven validators, of which a majority is four. But two can have missed a recovery, and two more can lie.
 #[test]
-fn a_chain_that_once_ran_raft_is_borne_out_only_by_more_than_a_majority_leaves_out() {
-    for (first, is_confirmed) in [("raft", false), ("hotstuff", true)] {
+fn a_chain_is_proved_to_stand_only_by_a_quorum_of_its_present_epoch() {
+    for first in ["raft", "hotstuff"] {
         run(Setup::new(first, 7), |cluster| {
             cluster.run_for(seconds(1));
             let order = cluster.switch_order("pbft", 2);
@@ -301,12 +321,11 @@ fn a_chain_that_once_ran_raft_is_borne_out_only_by_more_than_a_majority_leaves_o
                 |cluster: &Cluster, machine| cluster.status(machine).unwrap().protocol == "pbft";
             cluster
                 .expect("all switch", SOON, |cluster| (0..7).all(|machine| has_switched(cluster, machine)));
-            (4..7).for_each(|machine| cluster.kill(machine));
-            cluster.run_for(seconds(3));
-            assert!(cluster.status(0).unwrap().chain_confirmed);
-            cluster.kill(3);
-            cluster.run_for(seconds(3));
-            assert_eq!(cluster.status(0).unwrap().chain_confirmed, is_confirmed);
+            cluster.set_load(None);
+            for (machine, is_proved) in [(6, true), (5, true), (4, false), (3, false)] {
+                cluster.kill(machine);
+                assert_eq!(cluster.proves_standing(0), is_proved);
+            }
             (3..7).for_each(|machine| cluster.restart(machine));
             cluster.expect_voting(&cluster.everyone(), SOON);
         });

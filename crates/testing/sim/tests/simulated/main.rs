@@ -2,6 +2,7 @@
 //! Beside what a scenario asserts, the cluster checks every promise at every step.
 
 mod admission;
+mod allocator;
 mod ambition;
 mod carried_junk;
 mod catch_up;
@@ -19,8 +20,8 @@ mod far_holders;
 mod fixture;
 mod floods;
 mod forgeries;
-mod forgotten_names;
 mod forks;
+mod freshness;
 mod fuzz;
 mod growth;
 mod hard_times;

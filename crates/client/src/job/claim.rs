@@ -1,0 +1,319 @@
+//! Lets exactly one of two lists pay that are started at once under one name.
+//!
+//! The ledger keeps names by payer, so it would let each payer go to whichever list reached it first. A job therefore
+//! first claims all its payers, each with a transfer of nothing to itself, which the ledger refuses but remembers.
+//! Where a rival was first, it claims the second place. The name puts all payers in an order, and of two lists the one
+//! pays that was first at the first payer which they share.
+//!
+//! Claims never change, so whatever they prove holds for every later run. A job says `conflict` only on such a proof.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use switchyard_api::Cause;
+use switchyard_crypto::HashDomain;
+use switchyard_types::*;
+
+use super::{Job, Run, Verdict};
+use crate::{Error, Keys};
+
+const CLAIM: HashDomain = HashDomain::new("switchyard 1 claim");
+const PLACES: [&str; 2] = ["claim", "second claim"];
+/// A job claims its payers in groups of these sizes, the last of which repeats, and goes on only while it is ahead. Most rivals
+/// meet in a small group. Thousands of conflicting claims would use up the validators' ration for junk, and stall both jobs.
+const GROUP_SIZES: [usize; 3] = [1, 1024, 16_384];
+/// A rival gets this long to finish its claims, and more for each payer that this job has.
+const RIVAL_WAIT_MIN: Duration = Duration::from_secs(5);
+const RIVAL_WAIT_PER_PAYER: Duration = Duration::from_micros(300);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Jobs that start within this of each other meet at an id. Twice this is half of an id's life.
+const ID_PERIOD: Duration = Duration::from_secs(limits::ID_LATE_MAX.as_secs() / 4);
+/// No list has this digest, so a name that is used with it can pay none.
+const WITHDRAWN: [u8; 16] = [0xff; 16];
+
+/// The marks of the jobs that are first and second at one payer.
+type Queue = [Option<[u8; 8]>; 2];
+
+#[derive(Debug, PartialEq, Eq)]
+enum Standing {
+    Ahead,
+    /// For good.
+    Behind,
+    /// A rival that is first at some payer may yet come second at an earlier one.
+    Undecided,
+}
+
+/// The payers at which a job did not get the name that it wanted.
+#[derive(Default)]
+struct Missed {
+    taken: Vec<AccountId>,
+    out_of_names: Vec<AccountId>,
+}
+
+fn claim_of(payer: AccountId) -> Transfer {
+    Transfer { from: payer, to: payer, amount: 0, reference: String::new() }
+}
+
+/// The name under which a job with this `label` claims a `place`.
+pub fn claim_label(label: &str, place: usize) -> String {
+    format!("{} {:.32}", PLACES[place], hex::encode(CLAIM.hash_value(&label).0))
+}
+
+/// Such a transfer is no attempt to pay.
+pub fn is_claim(Transfer { from, to, amount, reference }: &Transfer) -> bool {
+    from == to && *amount == 0 && (reference.is_empty() || reference.starts_with(PLACES[0]))
+}
+
+/// The job with the mark `own` is ahead if it is ahead of each rival where they first meet. Once it has claimed everywhere,
+/// it sees every payer at which a rival is ahead, so two jobs cannot both find that.
+fn standing(own: [u8; 8], queues: impl Iterator<Item = Queue>) -> Standing {
+    let (mut beaten, mut may_beat_more, mut standing) = (HashSet::new(), false, Standing::Ahead);
+    for queue in queues {
+        match queue {
+            [Some(first), Some(second)] if first == own => _ = beaten.insert(second),
+            [Some(first), second] if first != own => {
+                let is_beaten = beaten.contains(&first);
+                if second.is_some_and(|second| second != own) || !is_beaten && !may_beat_more {
+                    return Standing::Behind;
+                }
+                if !is_beaten || second.is_none() {
+                    standing = Standing::Undecided;
+                }
+            }
+            _ => may_beat_more = true,
+        }
+    }
+    standing
+}
+
+impl Run {
+    /// Reserves the name of a list that no run has begun. It succeeds only if no rival that shares a payer can pay.
+    pub async fn claim(&mut self, keys: &Arc<dyn Keys>) -> Result<(), Error> {
+        if self.is_new() && !self.has_claimed && self.job.action().lines().next().is_some() {
+            self.check(&**keys)?;
+            self.claim_payers(keys).await?;
+            self.has_claimed = true;
+        }
+        Ok(())
+    }
+
+    fn label(&self) -> &str {
+        self.job.label()
+    }
+
+    async fn claim_payers(&self, keys: &Arc<dyn Keys>) -> Result<(), Error> {
+        let account = |actor| if let Scope::Account(account) = actor { Some(account) } else { None };
+        let (mut payers, began): (Vec<_>, _) =
+            (self.job.actors().filter_map(account).collect(), Instant::now());
+        payers.sort_by_cached_key(|payer| CLAIM.hash_value(&(self.label(), payer)).0);
+        let place = |place| (claim_label(self.label(), place), self.job.digest);
+        let (mut claimed, mut out_of_names) = (0, Vec::new());
+        let mut sizes = GROUP_SIZES.into_iter();
+        while claimed < payers.len() {
+            let group = &payers[claimed..payers.len().min(claimed + sizes.next().unwrap_or(GROUP_SIZES[2]))];
+            let missed = self.use_name(place(0), group, keys).await?;
+            if missed.taken == payers[..1] {
+                return Err(self.lost());
+            }
+            claimed += group.len();
+            if !missed.taken.is_empty() {
+                self.use_name(place(1), &missed.taken, keys).await?;
+                let wait = RIVAL_WAIT_MIN + RIVAL_WAIT_PER_PAYER * payers.len() as u32 + 2 * began.elapsed();
+                self.await_rivals(&payers[..claimed], Instant::now() + wait).await?;
+            }
+            out_of_names.extend(missed.out_of_names);
+        }
+        match payers.iter().find(|payer| !out_of_names.contains(payer)) {
+            Some(claimed) if !self.claim_ids(&out_of_names, &**keys).await? => {
+                Err(self.withdraw(*claimed, keys).await)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn await_rivals(&self, payers: &[AccountId], deadline: Instant) -> Result<(), Error> {
+        loop {
+            match standing(job_mark(&self.job.digest), self.queues(payers).await?) {
+                Standing::Ahead => return Ok(()),
+                Standing::Behind => return Err(self.lost()),
+                Standing::Undecided if self.has_rival_paid(payers).await? => return Err(self.lost()),
+                Standing::Undecided => {}
+            }
+            if Instant::now() >= deadline {
+                return Err(self.undecided());
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// A payer that is out of names must hold up no other, and yet may be all that two rivals share. So they meet there at
+    /// an id, which follows from the name and the time. The loser stops at the first that is taken. True for the winner.
+    async fn claim_ids(&self, payers: &[AccountId], keys: &dyn Keys) -> Result<bool, Error> {
+        let reference = format!("{} {}", PLACES[0], hex::encode(job_mark(&self.job.digest)));
+        let claim =
+            |payer| Action::Transfers(vec![Transfer { reference: reference.clone(), ..claim_of(payer) }]);
+        let label = *CLAIM.hash_value(&self.label()).0.first_chunk().expect("a digest has 32 bytes");
+        for &payer in payers {
+            let present = (self.client.id_time() - Timestamp(0)).div_duration_f64(ID_PERIOD) as u32;
+            for period in [present - 1, present] {
+                let id = SubmissionId::new(Timestamp(0) + ID_PERIOD * period, &label);
+                let content =
+                    Content { id, terms: Terms::of(self.generation), name: None, action: claim(payer) };
+                let submission = keys.sign_content(self.client.network_id(), content)?;
+                match self.client.submit(&submission, None).await {
+                    Ok(_) => {}
+                    Err(error) if error.is_refusal(Cause::Conflict) => return Ok(false),
+                    Err(error) => return Err(self.unclaimed(error)),
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// An id is soon forgotten, so a job that has lost at one makes that final: it spends its name at one `payer`.
+    async fn withdraw(&self, payer: AccountId, keys: &Arc<dyn Keys>) -> Error {
+        if let Err(error) = self.use_name((self.label().into(), WITHDRAWN), &[payer], keys).await {
+            return error;
+        }
+        match self.client.begin(&self.job).await {
+            Err(error) if error.is_refusal(Cause::Conflict) => self.lost(),
+            _ => self.undecided(),
+        }
+    }
+
+    /// Has each of `payers` send nothing under this name and digest.
+    async fn use_name(
+        &self,
+        (label, digest): (String, [u8; 16]),
+        payers: &[AccountId],
+        keys: &Arc<dyn Keys>,
+    ) -> Result<Missed, Error> {
+        let claims = Job { digest, ..Job::new(label, payers.iter().copied().map(claim_of)) };
+        let mut run = Self::unread(&self.client, &claims, self.generation);
+        if let Some(error) = run.send(keys, |_| ()).await.filter(|error| !error.is_refusal(Cause::OutOfNames))
+        {
+            return Err(self.unclaimed(error));
+        }
+        let results = run.results(None);
+        let mut missed = Missed::default();
+        for (payer, verdict) in payers.iter().zip(results.verdicts) {
+            match verdict {
+                Verdict::Conflict => missed.taken.push(*payer),
+                Verdict::NotSent => missed.out_of_names.push(*payer),
+                _ => {}
+            }
+        }
+        Ok(missed)
+    }
+
+    /// For each of `payers`, the mark of the job that has the name `label` there.
+    async fn holders(&self, label: &str, payers: &[AccountId]) -> Result<Vec<Option<[u8; 8]>>, Error> {
+        let parts: Vec<_> = payers.iter().map(|payer| (Scope::Account(*payer), 0)).collect();
+        let found = self.client.first_uses(label, &parts).await.map_err(|error| self.unclaimed(error))?;
+        Ok(found.uses.into_iter().map(|first| first.map(|first| first.job)).collect())
+    }
+
+    async fn queues(&self, payers: &[AccountId]) -> Result<impl Iterator<Item = Queue> + use<>, Error> {
+        let holders = async |place| self.holders(&claim_label(self.label(), place), payers).await;
+        Ok(holders(0).await?.into_iter().zip(holders(1).await?).map(Queue::from))
+    }
+
+    async fn has_rival_paid(&self, payers: &[AccountId]) -> Result<bool, Error> {
+        let own = job_mark(&self.job.digest);
+        Ok(self.holders(self.label(), payers).await?.into_iter().flatten().any(|job| job != own))
+    }
+
+    fn lost(&self) -> Error {
+        let detail = format!(
+            "a list with other contents has been started under the name {:?}, so nothing in this one was paid. See \
+             what that job reports before you give this one a new name",
+            self.label()
+        );
+        Error::Refused { cause: Cause::Conflict, detail }
+    }
+
+    fn undecided(&self) -> Error {
+        let detail = format!(
+            "a list with other contents has been started under the name {:?}, and it is not yet decided which of the two \
+             pays. This run has sent no payment. Let that job finish, and run this one again under the same name. Only if \
+             that job has ended, and will never be run again, does this list need another",
+            self.label()
+        );
+        Error::Undecided { detail }
+    }
+
+    fn unclaimed(&self, error: Error) -> Error {
+        use Cause::{Unauthorised, UnknownPayer};
+        match error {
+            Error::Refused { cause: cause @ (Unauthorised | UnknownPayer), detail }
+            | Error::Unknown { last: Some(cause @ (Unauthorised | UnknownPayer)), detail } => {
+                Error::Refused { cause, detail: format!("this run has sent no payment: {detail}") }
+            }
+            Error::Signing { .. } => error,
+            error => Error::Unavailable {
+                detail: format!(
+                    "this run has sent no payment: {error}. Run it again under the name {:?}",
+                    self.label()
+                ),
+            },
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const JOBS: [[u8; 8]; 2] = [[1; 8], [2; 8]];
+
+    /// Four payers are shared. Each job has claimed everywhere, but may not yet see the other's second claims.
+    #[test]
+    fn one_of_two_rivals_is_ahead_and_neither_ever_takes_itself_for_the_other() {
+        for (firsts, seen) in (0..16).flat_map(|firsts| (0..16).map(move |seen| (firsts, seen))) {
+            let finding = |job: usize| {
+                let queue = |payer: usize| {
+                    let first: usize = firsts >> payer & 1;
+                    [
+                        Some(JOBS[first]),
+                        Some(JOBS[1 - first]).filter(|_| first != job || seen >> payer & 1 == 1),
+                    ]
+                };
+                standing(JOBS[job], (0..4).map(queue))
+            };
+            let winner = firsts & 1;
+            assert_eq!(finding(1 - winner), Standing::Behind);
+            assert!(
+                finding(winner) == Standing::Ahead || finding(winner) == Standing::Undecided && seen & 1 == 0
+            );
+        }
+    }
+
+    #[test]
+    fn a_job_that_has_no_place_at_some_payer_is_not_ahead() {
+        let [own, rival] = JOBS.map(Some);
+        for (last, found) in [([rival, None], Standing::Undecided), ([rival, Some([3; 8])], Standing::Behind)]
+        {
+            assert_eq!(standing(JOBS[0], [[own, rival], last].into_iter()), found);
+        }
+    }
+
+    #[test]
+    fn a_job_is_behind_only_if_no_further_claim_can_change_that() {
+        let [a, b, c] = [1, 2, 3].map(|job| Some([job; 8]));
+        let queues =
+            [[None; 2], [a, None], [b, None], [c, None], [a, b], [a, c], [b, a], [b, c], [c, a], [c, b]];
+        let chains: Vec<_> =
+            (0..1000).map(|n| [n % 10, n / 10 % 10, n / 100].map(|place| queues[place])).collect();
+        let finding = |chain: &[Queue; 3]| standing(JOBS[0], chain.iter().copied());
+        for now in chains.iter().filter(|chain| finding(chain) == Standing::Behind) {
+            let holds = |later: &&[Queue; 3]| {
+                now.as_flattened()
+                    .iter()
+                    .zip(later.as_flattened())
+                    .all(|(now, later)| now.is_none() || now == later)
+            };
+            assert!(chains.iter().filter(holds).all(|later| finding(later) == Standing::Behind), "{now:?}");
+        }
+    }
+}
