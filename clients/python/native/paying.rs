@@ -11,7 +11,7 @@ use switchyard_types::*;
 use crate::Object;
 use crate::arguments::*;
 use crate::call::{Answer, Call, answer, plain};
-use crate::errors::{already_final, exception};
+use crate::errors::{already_final, exception, failure};
 use crate::lines::action;
 use crate::network::PyKey;
 use crate::session::Session;
@@ -76,6 +76,9 @@ pub fn payment(session: &Session, job: &Job, payment: Payment) -> Answer {
 /// A `Payment` if every line is final. Anything else raises, so that no program overlooks it.
 pub fn list_payment(session: &Session, job: &Job, list: Results) -> Answer {
     let Results { verdicts, stopped_by, had_lapsed } = list;
+    if let Some(for_good @ Error::UnfinishedAtUpgrade { .. }) = stopped_by {
+        return failure(for_good);
+    }
     match verdicts.iter().map(|verdict| verdict.result()).collect::<Option<Vec<_>>>() {
         Some(results) if had_lapsed => answer(move |py| {
             let outcomes = values::outcomes(py, &Vec::from_iter(results.iter().map(|line| line.outcome)))?;

@@ -31,6 +31,7 @@ from switchyard import (
 
 VALIDATORS = 4
 OPENING_BALANCE = 1_000
+SAMPLES = Path(__file__).parents[3] / "crates/cli/tests/samples"
 
 
 def command(*arguments: object) -> list[str]:
@@ -86,11 +87,18 @@ def in_seconds(seconds: float) -> int:
 class Cluster:
     """A test network whose validators the test starts and stops."""
 
-    def __init__(self, folder: Path, cleanup: ExitStack) -> None:
+    def __init__(self, folder: Path, cleanup: ExitStack, sample: str | None) -> None:
+        """With a `sample`, it goes on from what an earlier release has stored."""
         self.folder, self._cleanup = folder, cleanup
         port = free_ports(3 * VALIDATORS)
         (folder / "hosts").write_text("".join(f"127.0.0.1:{port + 3 * v}\n" for v in range(VALIDATORS)))
-        self.run("testnet --dir . --hosts hosts --accounts 10")
+        self.run(
+            "testnet --dir . --hosts hosts " + ("--accounts 100 --seed 0" if sample else "--accounts 10")
+        )
+        if sample:
+            for validator in range(VALIDATORS):
+                shutil.rmtree(self.data(validator))
+            subprocess.run(["tar", "xf", SAMPLES / f"{sample}.tar.xz"], cwd=folder, check=True)
         self.network = Network.load(folder)
         self.nodes: dict[int, subprocess.Popen[bytes]] = {}
         self.start(range(VALIDATORS))
@@ -155,6 +163,6 @@ class Cluster:
 
 
 @contextmanager
-def running_cluster(folder: Path) -> Iterator[Cluster]:
+def running_cluster(folder: Path, sample: str | None = None) -> Iterator[Cluster]:
     with ExitStack() as cleanup:
-        yield Cluster(folder, cleanup)
+        yield Cluster(folder, cleanup, sample)

@@ -2,8 +2,8 @@
 
 use crate::fixture::*;
 
-/// The Python client's limit on a reply, which is gRPC's default.
-const PYTHON_REPLY_BYTES_MAX: usize = 4 << 20;
+/// A client's limit on a reply, which is gRPC's default.
+const REPLY_BYTES_MAX: usize = 4 << 20;
 
 #[test]
 fn one_member_cannot_make_receipts_too_large_within_a_week() {
@@ -17,7 +17,7 @@ fn one_member_cannot_make_receipts_too_large_within_a_week() {
     assert!(epoch > EpochNumber(5), "the rejoins ended too few epochs");
     let in_a_receipt = cluster.witness.chain.epochs().handoffs().between(EpochNumber(1), epoch);
     let bytes: usize = in_a_receipt.iter().map(|handoff| encode(handoff).len()).sum();
-    assert!(bytes * 7 * 86_400 / 31 < PYTHON_REPLY_BYTES_MAX, "receipts have grown by {bytes} bytes in 31 s");
+    assert!(bytes * 7 * 86_400 / 31 < REPLY_BYTES_MAX, "receipts have grown by {bytes} bytes in 31 s");
 }
 
 /// Junk that is ordered is stored whole, and counts for no transfer.
