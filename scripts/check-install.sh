@@ -37,3 +37,5 @@ for source in archive/clients/python/*.{whl,tar.gz} "$checkout/clients/python" \
   python/bin/pip uninstall --quiet --yes switchyard-client
   echo "the Python client installs from $source (at $SECONDS s)"
 done
+# The last of these has built the last commit, which Cargo would take for a build of any uncommitted changes.
+git -C "$checkout" diff --quiet HEAD || rm -rf "$CARGO_TARGET_DIR/wheel"
