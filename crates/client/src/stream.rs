@@ -41,7 +41,8 @@ pub(crate) async fn run(
         if answered > link.sent() || reply.finalities.len() > reply.answers.len() {
             return Err(Setback::lie("it answers what was not sent"));
         }
-        if reply.answers.is_empty() {
+        // Only a watched link is left for its conduct. The others carry long messages, or lead to a chosen validator.
+        if reply.answers.is_empty() && link.lookout.is_some() {
             idle_until = idle_until.max(Instant::now()) + IDLE_MESSAGE_GAP_MIN;
             if idle_until > Instant::now() + IDLE_BURST_MAX {
                 return Err(Setback::lie("it floods its stream"));
