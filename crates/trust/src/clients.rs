@@ -46,7 +46,13 @@ impl Clients {
         // Any other failure leaves open whether it is a reader, so it must not go on to become a writer.
         match self.readers.check(&claim) {
             Err(error) if error == CertificateError::UnknownIssuer || self.readers.is_empty() => {
-                Ok(Admission { role: Role::Writer, validity: self.writers.check(&claim)? })
+                let validity = self.writers.check(&claim)?;
+                // It may have left out the part of its chain that leads from the writers' authority to the readers'.
+                let intermediates =
+                    &Vec::from_iter(intermediates.iter().chain(self.writers.authorities()).cloned());
+                let is_reader =
+                    !self.readers.is_empty() && self.readers.check(&Claim { intermediates, ..claim }).is_ok();
+                Ok(Admission { role: if is_reader { Role::Reader } else { Role::Writer }, validity })
             }
             validity => Ok(Admission { role: Role::Reader, validity: validity? }),
         }

@@ -1,7 +1,7 @@
 //! A file that says whom to trust.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,8 +24,8 @@ use crate::{Unusable, handshake, pem};
 /// 4. Every certificate from the peer's up to the listed one must be valid now, and in no revocation list.
 #[derive(Debug, Default)]
 pub struct TrustList {
-    /// The signed part of each certificate that rule 1 covers.
-    trusted: HashSet<Vec<u8>>,
+    /// Each certificate that rule 1 covers, by its signed part, since a peer can change the rest.
+    trusted: HashMap<Vec<u8>, CertificateDer<'static>>,
     anchors: Vec<TrustAnchor<'static>>,
     /// The certificate of each anchor, since an anchor has no dates and no serial number.
     roots: Vec<CertificateDer<'static>>,
@@ -67,7 +67,7 @@ impl TrustList {
                 list.intermediates.extend(is_authority(one).then_some(der));
                 continue;
             }
-            list.trusted.insert(one.tbs_certificate.as_ref().into());
+            list.trusted.insert(one.tbs_certificate.as_ref().into(), der.clone());
             if is_authority(one) {
                 let unusable =
                     |error| Unusable(format!("the authority `{}` cannot be used: {error}", one.subject()));
@@ -94,6 +94,10 @@ impl TrustList {
         warnings
     }
 
+    pub(crate) fn authorities(&self) -> impl Iterator<Item = &CertificateDer<'_>> {
+        self.roots.iter().chain(&self.intermediates)
+    }
+
     /// Returns the time for which the verdict holds.
     pub(crate) fn check(&self, claim: &Claim) -> Result<Range<i64>, CertificateError> {
         self.find_path(claim).map_err(|error| match error {
@@ -113,10 +117,11 @@ impl TrustList {
 
     fn find_path(&self, claim: &Claim) -> Result<Range<i64>, Error> {
         let own = decode(claim.own)?;
-        let own_validity = claim.require_in_force(&own)?;
-        if self.trusted.contains(own.tbs_certificate.as_ref()) {
-            return Ok(own_validity);
+        if let Some(listed) = self.trusted.get(own.tbs_certificate.as_ref()) {
+            // The signature tells whose revocation lists apply, and the peer may have spoiled that of its own copy.
+            return claim.require_in_force(&decode(listed)?);
         }
+        let own_validity = claim.require_in_force(&own)?;
         let intermediates = [claim.intermediates, &self.intermediates].concat();
         let validity = Cell::new(0..0);
         let judge =

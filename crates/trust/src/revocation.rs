@@ -6,7 +6,9 @@
 use std::collections::HashSet;
 
 use x509_parser::oid_registry::OID_X509_EXT_ISSUER;
-use x509_parser::prelude::{CertificateRevocationList, FromDer, SubjectPublicKeyInfo, X509Certificate};
+use x509_parser::prelude::{
+    CertificateRevocationList, FromDer, SubjectPublicKeyInfo, X509Certificate, X509Error,
+};
 
 use crate::Unusable;
 
@@ -45,13 +47,15 @@ impl Revocations {
     }
 
     pub fn contains(&self, certificate: &X509Certificate) -> bool {
-        let has_signed = |key: &[u8]| {
-            SubjectPublicKeyInfo::from_der(key)
-                .is_ok_and(|(_, key)| certificate.verify_signature(Some(&key)).is_ok())
+        // A signature that cannot be checked may be this authority's, so only a false one spares the certificate.
+        let is_anothers = |key: &[u8]| {
+            SubjectPublicKeyInfo::from_der(key).is_ok_and(|(_, key)| {
+                certificate.verify_signature(Some(&key)) == Err(X509Error::SignatureVerificationError)
+            })
         };
         certificate.issuer().as_raw() == self.issuer
             && self.serials.contains(&certificate.serial.to_bytes_be())
-            && self.issuer_key.as_deref().is_none_or(has_signed)
+            && !self.issuer_key.as_deref().is_some_and(is_anothers)
     }
 
     /// `all` are the lists of its file, of which a newer one may have taken its place.

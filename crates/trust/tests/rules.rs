@@ -3,7 +3,8 @@
 use rcgen::*;
 use rustls::CertificateError::{self, *};
 use rustls::client::danger::ServerCertVerifier;
-use rustls::pki_types::UnixTime;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, UnixTime};
 use switchyard_trust::{Chain, Clients, Role, TrustList};
 
 fn year(year: i32) -> i64 {
@@ -198,6 +199,45 @@ fn a_client_that_the_readers_list_covers_never_writes() {
     assert_eq!(role(&root.pem(), &chain[1].pem(), &[&client.by(&root)]), Ok(Role::Writer));
     assert!(role(&root.pem(), &desk.until(NOW).by(&root).pem(), &chain).is_err());
     assert_eq!(role(&desk.revokes(&[1]), &chain[1].pem(), &chain), Err(Revoked));
+}
+
+#[test]
+fn a_reader_does_not_become_a_writer_by_showing_less_of_its_chain() {
+    let (root, desk, client) = (Holder::authority("root"), Holder::authority("desk"), Holder::new("client"));
+    let chain = [&client.by(&desk), &desk.by(&root)];
+    for shown in [&chain[..], &chain[..1]] {
+        assert_eq!(role(&chain[1].pem(), &root.pem(), shown), Ok(Role::Reader));
+    }
+    let renewed = root.until(NOW).pem() + &root.pem();
+    assert_eq!(role(&renewed, &desk.pem(), &[&client.by(&root)]), Ok(Role::Writer));
+}
+
+/// A listed certificate needs no signature, so nothing else would notice the change.
+#[test]
+fn a_listed_client_stays_revoked_although_it_spoils_its_certificates_signature() {
+    let root = Holder::authority("root");
+    let client = Holder::new("client").by(&root);
+    let mut spoiled = client.der().to_vec();
+    *spoiled.last_mut().unwrap() ^= 1;
+    for (revoked, verdict) in [(2, Ok(Role::Reader)), (1, Err(Revoked))] {
+        let clients = Clients {
+            writers: list(&(root.pem() + &root.revokes(&[revoked]))),
+            readers: list(&client.pem()),
+        };
+        assert_eq!(
+            clients.admit(&spoiled[..].into(), &[], year(NOW)).map(|admission| admission.role),
+            verdict
+        );
+    }
+}
+
+/// The authority signed the client with `openssl x509 -sha512` under a P-256 key, and its revocation list with SHA-256.
+#[test]
+fn a_revocation_holds_although_the_certificates_algorithm_is_unknown() {
+    let file = include_str!("revoked-sha512.pem");
+    let (clients, own) =
+        (Clients { writers: list(file), readers: list("") }, CertificateDer::from_pem_slice(file.as_bytes()));
+    assert_eq!(clients.admit(&own.unwrap(), &[], year(NOW)), Err(Revoked));
 }
 
 #[test]
