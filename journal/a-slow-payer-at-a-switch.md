@@ -8,4 +8,4 @@
 
 **To try.** Let a tie end only at a recovery, or have the client sign anew after a witnessed `expired`.
 
-**Test.** [Generations](recoveries-without-dates.md) have replaced tied ids, and `the_payment_of_a_payer_whose_clock_is_slow_outlasts_a_switch_to_or_from_raft` passes.
+**Test.** [Generations](recoveries-without-dates.md) have replaced tied ids, and `the_payment_of_a_payer_whose_clock_is_slow_outlasts_a_new_key_and_a_switch_to_or_from_raft` passes.

@@ -243,16 +243,27 @@ fn a_loss_ends_the_ids_of_a_payer_with_a_right_clock_although_no_kept_block_is_a
 }
 
 #[test]
-fn the_payment_of_a_payer_whose_clock_is_slow_outlasts_a_switch_to_or_from_raft() {
+fn the_payment_of_a_payer_whose_clock_is_slow_outlasts_a_new_key_and_a_switch_to_or_from_raft() {
     let mut aged = Aged::start();
     aged.put_block_time_ahead();
     let client = aged.client();
-    for protocol in ["raft", "pbft"] {
+    let outlasts = |change: &str| {
         let in_flight = aged.sign(&client, 5);
-        aged.run_at(600, &format!("switch now --to {protocol} --in-blocks 3")).done();
-        assert_eq!(
-            aged.runtime.block_on(client.submit(&in_flight, None)).unwrap().outcomes(),
-            [Outcome::Settled]
-        );
-    }
+        let era = || {
+            aged.runtime.block_on(client.latest_header()).unwrap();
+            client.epochs().current().era()
+        };
+        let before = era();
+        aged.run_at(600, change).done();
+        aged.net.folder.await_status(|_| era() != before);
+        let receipt = aged.runtime.block_on(client.submit(&in_flight, None)).unwrap();
+        assert_eq!(receipt.outcomes(), [Outcome::Settled]);
+    };
+    outlasts("switch now --to raft --in-blocks 3");
+    outlasts("switch now --to pbft --in-blocks 3");
+    let key = aged.run("keygen --out new.key").done()["public_key"].take();
+    aged.run(&format!("operator propose change.json --member 1 --public-key {}", key.as_str().unwrap()))
+        .done();
+    approve(&aged.net.folder, "operator approve change.json");
+    outlasts("operator submit change.json --member 0");
 }

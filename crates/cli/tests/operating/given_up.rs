@@ -455,6 +455,23 @@ fn a_liar_cannot_show_a_new_client_what_a_recovery_has_undone() {
     }
 }
 
+/// A known issue. The old machines hold a quorum's keys, so one of them gathers a true proof of freshness for its chain, and the
+/// client asks nobody else.
+#[test]
+#[should_panic(expected = "the undone payment was shown")]
+fn one_address_of_an_old_quorum_that_runs_on_does_not_show_a_new_client_what_a_recovery_has_undone() {
+    let mut doomed = Doomed::start();
+    let undone = doomed.pay(500);
+    doomed.await_height(&doomed.pay_each(1..4)["height"]);
+    let _old = recover_beside_old_machines(&mut doomed, &[0]);
+    for _ in 0..8 {
+        let found = doomed.run("receipt --from 0 --name n500");
+        assert_ne!(found.json["id"], undone["id"], "the undone payment was shown");
+        found.fails(1, "not_found");
+        assert_eq!(doomed.run("balance 0").done()["balance"], 999, "the undone payment was shown");
+    }
+}
+
 #[test]
 fn a_validator_resumes_a_stream_only_from_a_block_that_stands() {
     let (mut doomed, runtime) = (Doomed::start(), Runtime::new().unwrap());

@@ -68,6 +68,8 @@ pub enum Conduct {
     Withholds,
     /// Has a submission ordered, and keeps the receipt for six seconds.
     HoldsBack,
+    /// Gives the opening state for the latest, with true attestations.
+    ShowsOpening,
     /// Has heard of no recovery, and its chain has other balances.
     MissedRecovery,
 }
@@ -336,7 +338,11 @@ impl Validator for Service {
     async fn get_accounts(&self, request: Request<AccountsRequest>) -> Reply<AccountsReply> {
         let (conduct, request) = (self.0.admit_read().await?, request.into_inner());
         let (freshness, chain) = (self.0.gather(&request.nonce), self.0.chain.lock());
-        let latest = if conduct == Conduct::Replays { 1 } else { chain.blocks.len() as u64 };
+        let latest = match conduct {
+            Conduct::ShowsOpening => 0,
+            Conduct::Replays => 1,
+            _ => chain.blocks.len() as u64,
+        };
         let height = request.height.unwrap_or(latest);
         let state = |account: &u32| {
             let reading = chain.ledger.read(AccountId(*account), Some(Height(height))).unwrap();
@@ -358,8 +364,11 @@ impl Validator for Service {
                 ..AccountState::default()
             }
         };
-        let finality =
-            if request.height.is_none() { bytes(&chain.blocks[height as usize - 1].0) } else { Bytes::new() };
+        let finality = if request.height.is_none() && height > 0 {
+            bytes(&chain.blocks[height as usize - 1].0)
+        } else {
+            Bytes::new()
+        };
         Ok(Response::new(AccountsReply {
             height,
             accounts: request.accounts.iter().map(state).collect(),

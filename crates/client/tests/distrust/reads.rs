@@ -111,8 +111,8 @@ async fn what_too_few_validators_still_hold_is_reported_with_their_numbers() {
 
 #[tokio::test]
 async fn liars_cannot_give_a_new_client_a_stale_balance() {
-    for accounts in [&[PAYER][..], &[PAYER; 20]] {
-        let client = three_blocks(&[Replays; LIARS_MAX]).client;
+    for (conduct, accounts) in [(Replays, &[PAYER][..]), (Replays, &[PAYER; 20]), (ShowsOpening, &[PAYER])] {
+        let client = three_blocks(&[conduct; LIARS_MAX]).client;
         let read = client.accounts(accounts, None, Proofs::Checked).await.unwrap();
         assert_eq!((read.height, read.accounts[0].balance), (Height(3), TEST.opening_balance - 30));
     }

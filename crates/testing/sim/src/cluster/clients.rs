@@ -269,13 +269,14 @@ impl Cluster {
         }
         let due: Vec<_> = self.clients.retries.extract_if(.., |(due, _)| *due <= now).collect();
         for (_, submission) in due {
+            let submission = self.in_this_generation(submission);
             let expired = self.true_wall_clock() - submission.content.id.time() > ID_LATE_MAX
                 || submission.content.terms.generation != self.epoch().config.terms().generation;
             // Now and then a client retries although the first try got through.
             if !expired && (!self.is_final(&submission) || self.dice.percent(10)) {
                 let machine = self.dice.below(self.machines.len());
                 self.submit(machine, &submission);
-                self.clients.retries.push((now + RETRY_AFTER, self.in_this_generation(submission)));
+                self.clients.retries.push((now + RETRY_AFTER, submission));
             }
         }
     }
