@@ -39,8 +39,8 @@ impl Party {
 
 impl Deal {
     /// What [`Self::is_well_formed`] demands, in words.
-    pub const FORM: &str =
-        "a deal lists 2 to 1,024 different accounts in ascending order, with amounts that add up to zero";
+    pub const FORM: &str = "a deal lists 2 to 1,024 different accounts in ascending order, with amounts that add up to \
+                            zero, and no account's number reaches 536,870,912";
 
     pub fn id(&self) -> DealId {
         DEAL.hash_value(self)
@@ -51,9 +51,13 @@ impl Deal {
     }
 
     /// The ledger also demands that the amounts add up to zero in each currency.
+    ///
+    /// A deal can be cancelled even if a party does not exist. So only the limit on their numbers keeps each party's
+    /// [`share_id`] apart from the deal's own id.
     pub fn is_well_formed(&self) -> bool {
         (2..=DEAL_PARTIES_MAX).contains(&self.parties.len())
             && self.parties.is_sorted_by(|a, b| a.account < b.account)
+            && self.parties.iter().all(|party| party.account.0 < ACCOUNTS_MAX)
             && self.parties.iter().all(|party| party.net.unsigned_abs() <= u64::MAX.into())
             && self.parties.iter().map(|party| party.net).sum::<i128>() == 0
     }

@@ -123,7 +123,8 @@ pub enum DealState {
     Expired,
 }
 
-/// The id of `account`'s share in `deal`. From a share's id, it gives the deal's.
+/// The id of `account`'s share in `deal`. From a share's id, it gives the deal's. The two differ for every account below
+/// [`ACCOUNTS_MAX`].
 pub fn share_id(mut deal: DealId, account: AccountId) -> Digest {
     deal.0.iter_mut().zip((!account.0).to_le_bytes()).for_each(|(byte, mask)| *byte ^= mask);
     deal

@@ -50,10 +50,11 @@ impl State {
     /// The end of a named hold or deal is kept for good, so each uses one of its payer's names for the day.
     pub fn charge_named_holds(&mut self, lines: &[Line], outcomes: &[Outcome], now: Timestamp) {
         for (Line { transfer, detail }, outcome) in lines.iter().zip(outcomes) {
-            if matches!(
-                (&detail.operation, outcome),
-                (_, Outcome::Held) | (Operation::Cancel(_), Outcome::Released)
-            ) {
+            let may_name_a_record = matches!(
+                detail.operation,
+                Operation::Hold { .. } | Operation::Join(_) | Operation::Cancel(_)
+            );
+            if may_name_a_record && outcome.is_success() {
                 let member = self.accounts.holder(transfer.from).expect("its line has succeeded").member;
                 self.quota.charge((transfer.from, member), day_of(now), false, &self.charter.capacity.names);
             }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use switchyard_ledger::{Capacity, NameLimits};
 use switchyard_types::Outcome::*;
 use switchyard_types::*;
 
@@ -83,4 +84,26 @@ fn a_party_that_is_frozen_after_it_joined_stops_the_deal() {
     chain.freeze(0, true);
     assert_eq!([join(&deal, 1), cancel(&deal, 0)].map(|line| chain.run(line)), [Frozen, Released]);
     assert_eq!(chain.position(0), (0, 0));
+}
+
+#[test]
+fn a_cancel_never_takes_the_deal_for_the_share_of_a_party_that_does_not_exist() {
+    let mut chain = Chain::new(4);
+    let [lawful, malformed] =
+        [ACCOUNTS_MAX - 1, u32::MAX].map(|stranger| deal(&chain, 0, [(0, -30), (stranger, 30)]));
+    assert_eq!(chain.run(cancel(&lawful, 0)), Released);
+    assert_eq!(share_id(malformed.id(), AccountId(u32::MAX)), malformed.id());
+    assert!(chain.lines(&[cancel(&malformed, 0)]).content.check_limits().is_err());
+}
+
+#[test]
+fn each_deal_whose_end_a_name_keeps_for_good_uses_a_daily_name() {
+    let mut chain = Chain::new(4);
+    let names = NameLimits { own: 4, account_max: 4, ..NameLimits::default() };
+    chain.ledger = chain.ledger.with_capacity(Capacity { names, ..Capacity::default() });
+    let deals = [0, 1, 2].map(|nonce| deal(&chain, nonce, [(0, -1), (1, 1)]));
+    let [first, last] = [0, 1].map(|party| chain.lines(&deals.each_ref().map(|deal| join(deal, party))));
+    let further = named(chain.pay(1, 2, 1), "further", 0, 0);
+    let execution = chain.settle(&[first, named(last, "three deals", 0, 0), further]);
+    assert_eq!((&execution.outcomes[3..], execution.fates[2]), (&[Settled; 3][..], Fate::OutOfNames));
 }

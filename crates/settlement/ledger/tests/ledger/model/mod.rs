@@ -410,7 +410,7 @@ impl Model {
             let idle = own.clone().all(|(_, its)| [Outcome::ZeroAmount, Outcome::Frozen].contains(its));
             self.spent.push((now / DAY, actor, member, idle));
             let kept = own.filter(|(line, its)| {
-                **its == Outcome::Held || line.detail.operation.name() == "cancel" && its.is_success()
+                ["hold", "join", "cancel"].contains(&line.detail.operation.name()) && its.is_success()
             });
             self.spent.extend(kept.map(|_| (now / DAY, actor, member, false)));
         }
