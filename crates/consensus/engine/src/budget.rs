@@ -4,9 +4,11 @@
 use std::time::Duration;
 
 use switchyard_protocol::CHAIN_DEPTH_MAX;
-use switchyard_types::limits::{BATCH_BYTES_MAX, MEMO_BYTES_MAX, PROPOSAL_BATCHES_MAX};
+use switchyard_types::limits::{
+    BATCH_BYTES_MAX, MEMO_BYTES_MAX, PROPOSAL_BATCHES_MAX, PROPOSAL_EXPIRIES_MAX,
+};
 use switchyard_types::link::{Lane, handshake_bytes_max, held_bytes_max};
-use switchyard_types::{BatchRef, Committee, Signature, ValidatorId};
+use switchyard_types::{BatchRef, Committee, Release, Signature, ValidatorId};
 
 pub const CAP_BYTES_DEFAULT: usize = 256 << 20;
 
@@ -39,6 +41,12 @@ pub const PINNED_BYTES_MAX: usize = 12 << 20;
 ///
 /// Records that wait for the disk hold the same batches, perhaps for longer, and so share this room.
 pub const PINNED_OR_UNWRITTEN_BYTES_MAX: usize = 4 * PINNED_BYTES_MAX;
+/// Nothing further beyond the anchor than this is kept, vote or proposal.
+pub const SEQUENCE_WINDOW: u64 = 4096;
+/// No commit is longer. It holds the batches that a validator has room for, their executions, and a whole window of steps
+/// with all the releases that each may have.
+pub const COMMIT_BYTES_MAX: usize = PINNED_OR_UNWRITTEN_BYTES_MAX * 5 / 3
+    + SEQUENCE_WINDOW as usize * PROPOSAL_EXPIRIES_MAX * size_of::<Release>();
 /// The uncertified proposals themselves.
 pub const PROPOSALS_BYTES_MAX: usize = 8 << 20;
 /// The leader's newest parcels, whole or half built.
@@ -164,8 +172,8 @@ impl Budget {
 
 #[cfg(test)]
 mod tests {
-    use switchyard_types::FaultModel;
     use switchyard_types::limits::VALIDATORS_MAX;
+    use switchyard_types::{AccountId, Digest, FaultModel, Transfer, encode};
 
     use super::*;
 
@@ -178,6 +186,16 @@ mod tests {
                 (PINNED_BYTES_MAX, PINNED_BYTES_MAX * honest / honest_signers, PINNED_BYTES_MAX);
             assert!(word + wide + narrow <= PINNED_OR_UNWRITTEN_BYTES_MAX, "{committee:?}");
         }
+    }
+
+    #[test]
+    fn a_window_of_releases_is_counted_and_has_no_more_lines_than_the_batches_may() {
+        let (from, to) = (AccountId(0), AccountId(1));
+        let release = Release { payer: from, payee: to, amount: 1, hold: Digest::ZERO };
+        let transfer = Transfer { from, to, amount: 1, reference: String::new() };
+        let releases = SEQUENCE_WINDOW as usize * PROPOSAL_EXPIRIES_MAX;
+        assert!(releases <= PINNED_OR_UNWRITTEN_BYTES_MAX / encode(&transfer).len());
+        assert!(encode(&release).len() <= size_of::<Release>());
     }
 
     #[test]

@@ -7,14 +7,12 @@ use std::sync::Arc;
 use switchyard_types::*;
 
 use super::trail::Trail;
-use crate::budget::{PINNED_BYTES_MAX, PINNED_OR_UNWRITTEN_BYTES_MAX, PROPOSALS_BYTES_MAX};
+use crate::budget::{PINNED_BYTES_MAX, PINNED_OR_UNWRITTEN_BYTES_MAX, PROPOSALS_BYTES_MAX, SEQUENCE_WINDOW};
 use crate::mempool::pool::Pool;
 use crate::tuning::UNREADY_LIFETIME;
 use crate::wire::proposal_bytes;
 use crate::{Map, Set};
 
-/// Nothing further beyond the anchor than this is kept, vote or proposal.
-const SEQUENCE_WINDOW: u64 = 4096;
 /// A laggard gathers no more final proposals than this at a time.
 const GATHERED_SEQUENCES_MAX: u64 = 2048;
 const WANTS_MAX: usize = 1024;

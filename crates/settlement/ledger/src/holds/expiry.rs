@@ -13,12 +13,12 @@ use crate::state::State;
 /// More than a block can end, yet few enough that the first block after a quiet minute does not stall.
 const FORGOTTEN_PER_BLOCK_MAX: usize = 2 * BLOCK_TRANSFERS_MAX;
 /// A proposal may end one record for each such span since the block before it. So a backlog takes only a small part of
-/// the ledger's time, and a leader gains little by piling up empty proposals.
+/// the ledger's time.
 const SPAN_PER_EXPIRY: Duration = Duration::from_micros(20);
 /// But it may always end this many,
 const EXPIRIES_MIN: u128 = 64;
 /// and never more than this. An idle network makes twenty proposals a second.
-const EXPIRIES_MAX: u128 = BLOCK_TRANSFERS_MAX as u128;
+const EXPIRIES_MAX: u128 = PROPOSAL_EXPIRIES_MAX as u128;
 
 /// An open record that is past its deadline.
 pub struct Overdue {

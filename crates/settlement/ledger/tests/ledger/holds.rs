@@ -178,7 +178,7 @@ fn a_member_that_holds_all_it_can_leaves_room_for_the_others() {
 fn a_backlog_of_releases_fills_blocks_survives_a_switch_and_delays_no_other_member() {
     let mut chain = Chain::new(4);
     for _ in 0..3 {
-        let flood = chain.lines(&vec![hold(0, 3, 1, chain.in_seconds(5)); 1_500]);
+        let flood = chain.lines(&vec![hold(0, 3, 1, chain.in_seconds(5)); 600]);
         chain.settle(&[flood]);
     }
     place(&mut chain, None);
@@ -196,11 +196,11 @@ fn a_backlog_of_releases_fills_blocks_survives_a_switch_and_delays_no_other_memb
             [0, 1].map(|payer| chain.account(payer).held),
         )
     };
-    assert_eq!(blocks_after(500, 0), (vec![2_000, 500], [2_501, 0]));
-    assert_eq!(blocks_after(500, 50), (vec![2_000], [1_001, 0]), "the epoch ends among the releases");
-    assert_eq!(blocks_after(1, 0), (vec![65], [937, 0]));
-    assert_eq!(blocks_after(1, 10), (vec![501], [437, 0]));
-    assert_eq!(blocks_after(1, 10), (vec![438], [0, 0]));
+    assert_eq!(blocks_after(1_700, 0), (vec![2_000, 212], [1_289, 0]));
+    assert_eq!(blocks_after(1_700, 50), (vec![2_000], [989, 0]), "the epoch ends among the releases");
+    assert_eq!(blocks_after(1, 0), (vec![65], [925, 0]));
+    assert_eq!(blocks_after(1, 10), (vec![501], [425, 0]));
+    assert_eq!(blocks_after(1, 10), (vec![426], [0, 0]));
     assert_eq!(chain.position(0), (0, 0));
 }
 

@@ -3,16 +3,13 @@
 //!
 //! Nothing covers the reason for which a submission was left out of the blocks, and no reader relies on it.
 
-use switchyard_engine::budget::PINNED_OR_UNWRITTEN_BYTES_MAX;
+use switchyard_engine::budget::COMMIT_BYTES_MAX;
 use switchyard_store::{Point, Reach, StoreError};
 use switchyard_types::*;
 
 use super::lengths::Doublings;
 use super::page::PAGE_BYTES_MAX;
 
-/// Holds the batches that a validator has room for, their executions, and a whole window of steps. This much
-/// can go to disk before a certificate shows it to be false.
-const COMMIT_BYTES_MAX: usize = PINNED_OR_UNWRITTEN_BYTES_MAX * 5 / 3;
 /// What even an empty step counts for.
 const STEP_BYTES_MIN: usize = 4 << 10;
 /// Any peer may send so many steps or bytes without a certificate. The bytes hold one full step beside small ones.
@@ -62,6 +59,7 @@ impl Proof {
         let Step { proposal, batches, execution } = step;
         let (id, sequence) = (proposal.id(), self.point.sequence.next());
         self.bytes += borsh::object_length(step).map_err(|_| Flaw::TooLong)? + STEP_BYTES_MIN;
+        // This much can go to disk before a certificate shows it to be false.
         if self.bytes > COMMIT_BYTES_MAX {
             return Err(Flaw::TooLong);
         }
