@@ -158,7 +158,7 @@ impl Client {
             Follower { until: Some(until), prefer: Some(prefer), ..self.follow_after(from, Last::Nothing) };
         let mut blocks = Vec::new();
         while follower.next_height <= until {
-            blocks.extend(follower.next_blocks().await?.into_iter().map(|(block, _)| block));
+            blocks.extend(follower.next().await?.into_iter().map(|(block, _)| block));
         }
         Ok(blocks)
     }
@@ -174,35 +174,25 @@ impl Follower {
         self.trail.last_block().cloned()
     }
 
-    /// Waits as long as the network is idle. Fails if the block is pruned, or if no validator has served
-    /// it for the client's timeout; calling again carries on. Cancelling a call loses nothing. It also fails if a
-    /// recovery has given up a block that was read.
-    ///
-    /// Each call waits a round trip for a proof that its block stands. To keep up with a busy chain, use [`Self::next_blocks`].
-    pub async fn next(&mut self) -> Result<FinalBlock, Error> {
-        Ok(self.advance(false).await?.remove(0).0)
-    }
-
-    /// As [`Self::next`], but gives all the blocks that arrive while it waits for the proof, and so at least one. Each comes
-    /// with the bookmark from which to resume after it.
-    pub async fn next_blocks(&mut self) -> Result<Vec<(FinalBlock, Bookmark)>, Error> {
-        self.advance(true).await
-    }
-
     /// Fails if the block of `header`, which this follower has given, no longer stands. It takes a new proof, for a caller
     /// that has waited for something else since, and is about to act on that block.
     pub async fn confirm(&self, header: &Header) -> Result<(), Error> {
         self.client.standing(None, || self.trail.require_kept(&self.client, header.height)).await
     }
 
-    /// Changes the follower's place only once nothing is left to wait for.
-    async fn advance(&mut self, reads_ahead: bool) -> Result<Vec<(FinalBlock, Bookmark)>, Error> {
+    /// The next block, and all that arrive during the round trip for a proof that they stand. Each comes with the bookmark
+    /// from which to resume after it.
+    ///
+    /// It waits as long as the network is idle. It fails if the block is pruned, or if no validator has served it for the
+    /// client's timeout; calling again carries on. It also fails if a recovery has given up a block that was read.
+    /// Cancelling a call loses nothing, since the follower moves on only once nothing is left to wait for.
+    pub async fn next(&mut self) -> Result<Vec<(FinalBlock, Bookmark)>, Error> {
         loop {
             let asking = self.client.asking();
             let (mut source, first) = self.fetch().await?;
             // The call may have waited for hours, so its proof is asked for only now.
             let (asking, mut blocks) = (asking.again(), vec![first]);
-            if let Some(source) = source.as_mut().filter(|_| reads_ahead) {
+            if let Some(source) = &mut source {
                 source.read_ahead(self.client.stands(asking)).await?;
             }
             while let Some(serving) = source.as_mut().filter(|source| !source.arrived.is_empty()) {

@@ -142,7 +142,8 @@ impl Client {
     /// Waits for the block before `switch.height`, and returns the epoch that it starts. None if the
     /// switch was cancelled.
     pub async fn await_switch(&self, switch: &Switch) -> Result<Option<Epoch>, Error> {
-        let last = self.follow_after(Height(switch.height.0.saturating_sub(1)), Last::Nothing).next().await?;
+        let run = self.follow_after(Height(switch.height.0.saturating_sub(1)), Last::Nothing).next().await?;
+        let (last, _) = &run[0];
         Ok(Epoch::after(&last.block.header).filter(|epoch| epoch.config.protocol == switch.protocol))
     }
 }

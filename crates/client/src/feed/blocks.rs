@@ -25,7 +25,7 @@ impl ByBlocks {
 
     pub async fn next(&mut self, client: &Client, place: &Place) -> Result<Vec<FeedBlock>, Error> {
         loop {
-            let mut run = self.follower.next_blocks().await?;
+            let mut run = self.follower.next().await?;
             run.retain(|(one, _)| one.block.header.height <= place.until);
             let (asking, strangers) = (client.asking(), self.strangers(client, &run));
             if !strangers.is_empty() {

@@ -68,9 +68,11 @@ async fn behind_pruned_and_not_found_differ() {
 async fn a_follower_gets_every_block_whole_and_in_order() {
     let net = three_blocks(&[Alters, Replays, Frozen, Down, Alters, Replays]);
     let mut follower = net.client.follow(Height(0));
-    for height in 1..=3 {
-        assert_eq!(follower.next().await.unwrap().block, net.chain.lock().blocks[height - 1].1.clone());
+    let mut read = Vec::new();
+    while read.len() < 3 {
+        read.extend(follower.next().await.unwrap().into_iter().map(|(one, _)| one.block));
     }
+    assert_eq!(read, Vec::from_iter(net.chain.lock().blocks.iter().map(|(_, block)| block.clone())));
     assert_eq!(follower.next_height(), Height(4));
 }
 

@@ -36,15 +36,16 @@ async fn no_read_shows_a_block_that_only_liars_say_stands() {
     assert!(ends.iter().all(|end| matches!(end, Err(Error::Unavailable { .. }))), "{ends:?}");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_running_follower_asks_again_about_blocks_made_since_it_began() {
-    let net = Fakes::start(&[]);
+    tick_while_idle();
+    let net = Fakes::start(&[Drips; VALIDATORS]);
     let mut follower = net.client.with_timeout(Duration::from_secs(3)).follow(Height(1));
     for _ in 0..2 {
         let payment = net.payment(1, None);
         net.chain.lock().order(payment).unwrap();
     }
-    follower.next().await.unwrap();
+    assert_eq!(follower.next().await.unwrap().len(), 1, "the other block is still on the open stream");
     cast_doubt(&net);
     assert!(matches!(follower.next().await, Err(Error::Unavailable { .. })));
 }
@@ -52,9 +53,9 @@ async fn a_running_follower_asks_again_about_blocks_made_since_it_began() {
 #[tokio::test(start_paused = true)]
 async fn a_running_follower_hands_out_no_block_that_was_just_undone() {
     tick_while_idle();
-    let net = three_blocks(&[]);
+    let net = three_blocks(&[Drips; VALIDATORS]);
     let mut follower = net.hasty().follow(Height(1));
-    follower.next().await.unwrap();
+    assert_eq!(follower.next().await.unwrap().len(), 1, "the other blocks are still on the open stream");
     net.chain.lock().give_up_all();
     assert!(follower.next().await.is_err(), "it hands out a block that was undone");
     assert!(net.client.epochs().newest_recovery().is_some(), "it failed without hearing of the recovery");
@@ -75,11 +76,11 @@ async fn one_slow_proof_serves_a_whole_run_of_blocks() {
     tick_while_idle();
     let net = three_blocks(&[ProvesLate; VALIDATORS]);
     let mut follower = net.client.follow(Height(1));
-    let run = follower.next_blocks().await.unwrap();
+    let run = follower.next().await.unwrap();
     assert_eq!(run.iter().map(|(read, _)| read.block.header.height.0).collect::<Vec<_>>(), [1, 2, 3]);
     assert_eq!(follower.next_height(), Height(4));
     let mut resumed = net.client.resume(Height(2), run[0].1.clone());
-    assert_eq!(resumed.next().await.unwrap().hash, run[1].0.hash);
+    assert_eq!(resumed.next().await.unwrap()[0].0.hash, run[1].0.hash);
 }
 
 #[tokio::test]
@@ -172,7 +173,7 @@ async fn a_streams_certificates_prove_nothing_once_a_recovery_has_given_their_bl
 async fn a_follower_that_has_waited_learns_that_its_last_block_was_given_up() {
     let net = three_blocks(&[]);
     let mut follower = net.client.follow(Height(1));
-    let header = follower.next().await.unwrap().block.header;
+    let header = follower.next().await.unwrap().remove(0).0.block.header;
     follower.confirm(&header).await.unwrap();
     net.chain.lock().give_up_all();
     assert!(matches!(follower.confirm(&header).await, Err(Error::GivenUp { kept_height: Height(0), .. })));
@@ -213,7 +214,7 @@ async fn no_call_rests_on_what_the_witnesses_said_before_it_began() {
     let (_, Block { entries, .. }) = net.chain.lock().blocks[0].clone();
     let (paid, client) = (&entries[0].submission, net.hasty());
     let mut follower = net.client.follow(Height(1));
-    let header = follower.next().await.unwrap().block.header;
+    let header = follower.next().await.unwrap().remove(0).0.block.header;
     cast_doubt(&net);
     let lookup = Lookup::Id(paid.content.id);
     let ends = join_all([

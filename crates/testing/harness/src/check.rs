@@ -118,7 +118,7 @@ impl Checker {
         let mut blocks = self.client.resume(self.replay.newest.height.next(), self.replay.newest.hash());
         loop {
             match blocks.next().await {
-                Ok(block) => self.apply(&block),
+                Ok(run) => run.iter().for_each(|(block, _)| self.apply(block)),
                 // `finish` takes up whatever is missed here, and reports a failure that lasts.
                 Err(_) => sleep(RETRY_PAUSE).await,
             }
