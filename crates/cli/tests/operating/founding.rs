@@ -132,6 +132,7 @@ fn a_founder_does_not_sign_accounts_that_the_drafter_has_changed() {
     let (honest, sign) = (folder.read("draft/genesis.json"), "genesis sign --net draft --key birch.operator");
     let shown = || folder.run("genesis check --net draft").json["holdings"][1].take();
     let honest_holding = shown();
+    assert_eq!((&honest_holding["money"], &honest_holding["money_text"]), (&json!(10), &json!("10")));
     for (field, value) in
         [("key", json!(drafters)), ("balance", json!(2)), ("frozen", json!(true)), ("member", json!(0))]
     {
@@ -195,7 +196,12 @@ fn founders_give_each_account_a_currency_and_each_currency_one_issuer() {
     folder.run("genesis sign --net draft --key alder.operator --accounts both.csv").done();
     let listed =
         json!([{"code": "EUR", "exponent": 2, "issuer": null}, {"code": "JPY", "exponent": 0, "issuer": 1}]);
-    assert_eq!(folder.run("genesis check --net draft").done()["currencies"], listed);
+    let checked = folder.run("genesis check --net draft").done();
+    assert_eq!(checked["currencies"], listed);
+    for holder in [&checked, &checked["holdings"][0], &checked["holdings"][0]["largest_keys"][0]] {
+        assert_eq!(holder["money"], json!({"EUR": 5, "JPY": 7}));
+        assert_eq!(holder["money_text"], json!({"EUR": "5", "JPY": "7"}));
+    }
 
     let plain = signed_by_its_one_member();
     plain.write("both.csv", &folder.read("both.csv"));

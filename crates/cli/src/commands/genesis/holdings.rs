@@ -1,9 +1,11 @@
 //! What a genesis gives each member, in a form that its founder can compare with what it asked for.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
+use std::fmt;
 use std::path::Path;
 
-use serde::Serialize;
+use serde::{Serialize, Serializer};
+use serde_json::Value;
 use switchyard_crypto::HashDomain;
 use switchyard_types::*;
 
@@ -14,51 +16,90 @@ use crate::user::money_file::{self, Checks};
 const HOLDING: HashDomain = HashDomain::new("switchyard 1 holding");
 const KEYS_SHOWN_MAX: usize = 5;
 
+/// What some accounts hold, by the code of each currency. The only currency of a genesis that lists none has no code.
+pub struct Money<'a>(BTreeMap<&'a str, u64>);
+
+impl<'a> Money<'a> {
+    /// A checked genesis holds no more than fits.
+    pub fn of(genesis: &'a Genesis, accounts: impl IntoIterator<Item = &'a Account>) -> Self {
+        let mut sums = BTreeMap::from_iter(genesis.currencies.is_empty().then_some(("", 0)));
+        for account in accounts {
+            let currency = genesis.currencies.get(usize::from(account.currency.0));
+            *sums.entry(currency.map_or("", |currency| &currency.code)).or_default() += account.balance;
+        }
+        Self(sums)
+    }
+
+    /// The fields `money` and `money_text`. Each is one amount, or an object by code if the currencies have codes.
+    pub fn fields(&self) -> [(&'static str, Value); 2] {
+        let field = |show: fn(u64) -> Value| match self.0.get("") {
+            Some(sum) => show(*sum),
+            None => self.0.iter().map(|(code, sum)| (*code, show(*sum))).collect(),
+        };
+        [("money", field(Value::from)), ("money_text", field(|sum| sum.to_string().into()))]
+    }
+}
+
+impl Serialize for Money<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_map(self.fields())
+    }
+}
+
+impl fmt::Display for Money<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let show = |(code, sum): (&&str, &u64)| match code.is_empty() {
+            true => sum.to_string(),
+            false => format!("{sum} in {code}"),
+        };
+        let sums = Vec::from_iter(self.0.iter().map(show)).join(" and ");
+        formatter.write_str(if sums.is_empty() { "0" } else { &sums })
+    }
+}
+
 #[derive(Serialize)]
-pub struct Holding {
+pub struct Holding<'a> {
     accounts: usize,
-    money: u64,
-    money_text: String,
+    #[serde(flatten)]
+    money: Money<'a>,
     frozen: usize,
     /// How many different keys the accounts have.
     keys: usize,
-    /// Those that hold the most.
-    largest_keys: Vec<KeyHolding>,
+    /// Those that hold the most minor units.
+    largest_keys: Vec<KeyHolding<'a>>,
     /// Any change to one of the accounts changes it.
     digest: Digest,
 }
 
 #[derive(Serialize)]
-struct KeyHolding {
+struct KeyHolding<'a> {
     key: PublicKey,
-    money: u64,
-    money_text: String,
+    #[serde(flatten)]
+    money: Money<'a>,
 }
 
-impl Holding {
+impl<'a> Holding<'a> {
     /// By member, for a genesis that has been checked.
-    pub fn all(genesis: &Genesis) -> Vec<Self> {
+    pub fn all(genesis: &'a Genesis) -> Vec<Self> {
         let mut held = vec![Vec::new(); genesis.members.len()];
         genesis.accounts.iter().for_each(|account| held[account.member.index()].push(account));
-        held.iter().map(|accounts| Self::of(accounts)).collect()
+        held.iter().map(|accounts| Self::of(genesis, accounts)).collect()
     }
 
-    fn of(accounts: &[&Account]) -> Self {
+    fn of(genesis: &'a Genesis, accounts: &[&'a Account]) -> Self {
         let mut by_key = HashMap::<_, u64>::new();
         accounts.iter().for_each(|account| *by_key.entry(account.key).or_default() += account.balance);
-        let mut keys: Vec<_> = by_key
-            .into_iter()
-            .map(|(key, money)| KeyHolding { key, money, money_text: money.to_string() })
-            .collect();
-        keys.sort_unstable_by_key(|held| (std::cmp::Reverse(held.money), held.key.0));
-        let money = keys.iter().map(|held| held.money).sum();
+        let mut keys = Vec::from_iter(by_key);
+        keys.sort_unstable_by_key(|(key, units)| (std::cmp::Reverse(*units), key.0));
+        let all = || accounts.iter().copied();
+        let under =
+            |(key, _)| KeyHolding { key, money: Money::of(genesis, all().filter(|its| its.key == key)) };
         Self {
             accounts: accounts.len(),
-            money,
-            money_text: money.to_string(),
+            money: Money::of(genesis, all()),
             frozen: accounts.iter().filter(|account| account.frozen).count(),
             keys: keys.len(),
-            largest_keys: keys.into_iter().take(KEYS_SHOWN_MAX).collect(),
+            largest_keys: keys.into_iter().take(KEYS_SHOWN_MAX).map(under).collect(),
             digest: HOLDING.hash_value(&accounts),
         }
     }

@@ -10,12 +10,12 @@ use serde_json::json;
 use switchyard_client::{Network, key_file};
 use switchyard_types::*;
 
-use self::holdings::Holding;
+use self::holdings::{Holding, Money};
 use crate::failure::{Exit, Failure};
 use crate::protocols;
 use crate::report::Report;
 use crate::user::money_file::Checks;
-use crate::user::values::{show_time, with_texts};
+use crate::user::values::show_time;
 
 /// No block is older than the genesis, so one that is dated later than this would make payments expire.
 const AHEAD_MAX: Duration = Duration::from_secs(limits::ID_LATE_MAX.as_secs() / 2);
@@ -168,23 +168,19 @@ fn check(draft: &Draft) -> Result<Report, Failure> {
         [] => ("every member has signed it".into(), Exit::Done),
         unsigned => (unsigned_line(unsigned), Exit::Refused),
     };
+    let [(_, money), (_, money_text)] = Money::of(&genesis, genesis.accounts.iter()).fields();
     let json = json!({
         "valid": unsigned.is_empty(), "fingerprint": genesis.id(), "name": genesis.name,
         "protocol": genesis.protocol, "members": genesis.members, "accounts": genesis.accounts.len(),
-        "money": money(genesis.accounts.iter()), "unsigned": unsigned, "time": show_time(genesis.time),
+        "money": money, "money_text": money_text, "unsigned": unsigned, "time": show_time(genesis.time),
         "holdings": Holding::all(&genesis), "currencies": genesis.currencies,
     });
-    Ok(Report::new(describe(&genesis) + &verdict, with_texts(json, &["money"])).exit(exit))
+    Ok(Report::new(describe(&genesis) + &verdict, json).exit(exit))
 }
 
 fn unsigned_line(unsigned: &[ValidatorId]) -> String {
     let members: Vec<_> = unsigned.iter().map(ValidatorId::to_string).collect();
     format!("these members have not signed this genesis: {}", members.join(", "))
-}
-
-/// A checked genesis holds no more than fits.
-fn money<'a>(accounts: impl Iterator<Item = &'a Account>) -> u64 {
-    accounts.map(|account| account.balance).sum()
 }
 
 /// All that a founder should read before signing. Names are quoted, since another member wrote them.
@@ -200,14 +196,8 @@ fn describe(genesis: &Genesis) -> String {
         text += &format!("member {id:<6}{name:?}{held}\n");
         text += &format!("  validator  {validator_key}\n  operator   {operator_key}\n{keys}");
     }
-    for (number, FoundingCurrency { code, exponent, issuer }) in (0..).zip(&genesis.currencies) {
+    for FoundingCurrency { code, exponent, issuer } in &genesis.currencies {
         text += &format!("currency     {code}, with {exponent} decimal places");
-        if is_long {
-            text += &format!(
-                " and a supply of {}",
-                money(accounts.iter().filter(|its| its.currency.0 == number))
-            );
-        }
         text += &match (issuer, issuer.and_then(|issuer| genesis.account(issuer))) {
             (Some(id), Some(account)) => format!(", issued by account {id} of member {}\n", account.member),
             (Some(id), None) => format!(", issued by account {id}\n"),
@@ -215,7 +205,9 @@ fn describe(genesis: &Genesis) -> String {
         };
     }
     text += &match is_long {
-        true => format!("money        {} in {} accounts\n", money(accounts.iter()), accounts.len()),
+        true => {
+            format!("money        {} in {} accounts\n", Money::of(genesis, accounts.iter()), accounts.len())
+        }
         false => format!("accounts     {}\n", genesis.account_count()),
     };
     text + &format!("fingerprint  {}\n", genesis.id())
