@@ -150,6 +150,7 @@ pub struct Monitor {
     surroundings: Mutex<Surroundings>,
     /// Skipped blocks that it has yet to fetch.
     blocks_owed: Mutex<u64>,
+    is_import_pending: Mutex<bool>,
 }
 
 impl Monitor {
@@ -168,6 +169,7 @@ impl Monitor {
             samples: Mutex::default(),
             surroundings: Mutex::default(),
             blocks_owed: Mutex::default(),
+            is_import_pending: Mutex::default(),
         }
     }
 
@@ -182,6 +184,10 @@ impl Monitor {
 
     pub fn set_blocks_owed(&self, blocks: u64) {
         *self.blocks_owed.lock() = blocks;
+    }
+
+    pub fn set_import_pending(&self, is_pending: bool) {
+        *self.is_import_pending.lock() = is_pending;
     }
 
     pub fn set_surroundings(&self, surroundings: Surroundings) {

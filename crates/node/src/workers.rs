@@ -288,6 +288,7 @@ impl Worker {
             if clock.now() >= next {
                 next = chores.run(clock.now())?;
                 self.monitor.set_blocks_owed(chores.blocks_owed());
+                self.monitor.set_import_pending(chores.is_import_pending());
             }
             room.lock().download_bytes = chores.buffered_bytes();
             room.lock().awaited = chores.awaited();

@@ -87,6 +87,9 @@ fn a_pruned_network_refuses_new_names_until_its_members_import_the_names_that_on
     assert_eq!(young.json["status"], "insufficient_funds", "{young:?}");
     folder.run(&format!("{FURTHER_PAYERS_NAME} --timeout 5")).fails(4, "have not imported the old names");
 
+    let is_pending = |status: &serde_json::Value| status["warnings"].to_string().contains("not imported yet");
+    folder.await_status(is_pending);
+
     let own = |member: u16| format!("validator-{member}/data/old-names.list");
     folder.await_status(|_| (0..4).all(|member| folder.path(own(member)).exists()));
     let approve = |motion: &str, member, flag: &str| {
@@ -117,6 +120,7 @@ fn a_pruned_network_refuses_new_names_until_its_members_import_the_names_that_on
         json!({"status": "imported", "names": 2})
     );
     assert_eq!(folder.run("old-names submit all.json --list all.list").done()["status"], "ended");
+    folder.await_status(|status| !is_pending(status));
 
     assert_names_bind(folder);
     folder.run("transfer --from 0 --to 1 --amount 1 --name new").done();

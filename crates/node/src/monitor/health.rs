@@ -23,6 +23,8 @@ const TIME_GAP_MAX: Duration = Duration::from_secs(5);
 const FREE_PERCENT_MIN: u64 = 10;
 const DAY_SECONDS: i64 = 24 * 60 * 60;
 const CERTIFICATE_NOTICE_DAYS: i64 = 30;
+const IMPORT_PENDING: &str = "the names from before the upgrade are not imported yet, so older accounts can use no new \
+                              name: if this lasts, members must approve a list with `switchyard old-names`";
 
 impl Monitor {
     pub fn health(&self) -> Health {
@@ -35,7 +37,9 @@ impl Monitor {
         if surroundings.certificate_seconds() == Some(0) {
             problems.push("certificate: that of its client API has expired, or is not valid yet".into());
         }
-        let mut warnings = surroundings.warnings();
+        // This one comes first, since `status` shows only a few.
+        let mut warnings = Vec::from_iter(self.is_import_pending.lock().then(|| IMPORT_PENDING.into()));
+        warnings.extend(surroundings.warnings());
         warnings.extend(snapshot.iter().flat_map(|snapshot| snapshot.warnings()));
         if *self.blocks_owed.lock() > 0 {
             warnings.push(

@@ -121,6 +121,11 @@ impl Chores {
             .collect()
     }
 
+    /// Whether the ledger still lacks the names from before the upgrade, and so refuses new ones.
+    pub fn is_import_pending(&self) -> bool {
+        self.ledger.read().live().is_ok_and(|ledger| ledger.import().is_some())
+    }
+
     /// How many skipped blocks it has yet to fetch, or to find a snapshot before, as far as any peer may hold those.
     pub fn blocks_owed(&self) -> u64 {
         self.mender.blocks_owed() + self.anchorer.blocks_owed(&self.mender)
