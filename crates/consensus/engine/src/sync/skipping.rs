@@ -73,15 +73,20 @@ impl Skipping {
         let pruned = ahead.iter().filter(|&peer| self.pruned.contains(peer)).count();
         let (are_many, all_pruned) = (ahead.len() > peers.liars_max, pruned > 0 && pruned == ahead.len());
         let rest = committee.validators().filter(|&its| peers.is_voter(now, its) && !ahead.contains(its));
+        let is_stuck = all_pruned && rest.count() < chain.epochs.current().quorum();
         let has_reason = match are_many {
             true => is_far || all_pruned || pruned > committee.liars_max(),
-            false => all_pruned && rest.count() < chain.epochs.current().quorum(),
+            false => is_stuck,
         };
         let must_wait = !are_many || !(all_pruned || chain.sealed().is_empty());
-        self.waiting_since = (has_reason && must_wait).then(|| self.waiting_since.unwrap_or(now));
+        // A validator in a crash epoch needs rule 4 too, if the snapshot is of a later, Byzantine one.
+        let needs_few = is_stuck && ahead.len() <= committee.liars_max();
+        self.waiting_since =
+            (has_reason && (must_wait || needs_few)).then(|| self.waiting_since.unwrap_or(now));
         let wait = SNAPSHOT_REMINDER + patience(peers) * committee.size() as u32;
-        let is_wanted = has_reason && self.waiting_since.is_none_or(|since| now - since > wait);
-        self.trusts_few = is_wanted && !are_many;
+        let has_waited = self.waiting_since.is_some_and(|since| now - since > wait);
+        let is_wanted = has_reason && (has_waited || !must_wait);
+        self.trusts_few = needs_few && has_waited;
         if is_wanted && now >= self.next_reminder {
             self.next_reminder = now + SNAPSHOT_REMINDER;
             context.outbox.push(Output::WantSnapshot { peers: ahead.iter().collect() });
