@@ -38,6 +38,7 @@ impl ValidatorSet {
     }
 
     /// Whether `validator` is new to the set.
+    #[inline]
     pub fn insert(&mut self, validator: ValidatorId) -> bool {
         let new = !self.contains(validator);
         self.0[validator.index() / 64] |= 1 << (validator.0 % 64);
@@ -48,12 +49,13 @@ impl ValidatorSet {
         self.0[validator.index() / 64] &= !(1 << (validator.0 % 64));
     }
 
+    #[inline]
     pub fn contains(&self, validator: ValidatorId) -> bool {
         self.0.get(validator.index() / 64).is_some_and(|word| word >> (validator.0 % 64) & 1 == 1)
     }
 
     pub fn len(&self) -> usize {
-        self.0.iter().map(|word| word.count_ones() as usize).sum()
+        self.0.iter().filter(|word| **word != 0).map(|word| word.count_ones() as usize).sum()
     }
 
     pub fn is_empty(&self) -> bool {

@@ -1,6 +1,6 @@
 //! The wires between machines. They are worse than TCP: any frame may be lost, repeated or overtaken.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use switchyard_engine::wire::{Lane, Message};
@@ -110,8 +110,10 @@ pub struct Rule {
     pub effect: Effect,
     pub both_ways: bool,
     /// With none, it applies to every frame.
-    pub topics: Option<&'static [Topic]>,
+    pub topics: Topics,
 }
+
+type Topics = Option<&'static [Topic]>;
 
 impl Rule {
     pub fn one_way(from: &[MachineId], to: &[MachineId], effect: Effect) -> Self {
@@ -126,9 +128,12 @@ impl Rule {
         Self { topics: Some(topics), ..self }
     }
 
-    fn covers(&self, from: MachineId, to: MachineId) -> bool {
-        let runs = |from, to| self.from.contains(&from) && self.to.contains(&to);
-        runs(from, to) || self.both_ways && runs(to, from)
+    fn enter_in(&self, effects: &mut [Vec<(Effect, Topics)>], machines: usize) {
+        let ways = || self.from.iter().flat_map(|&from| self.to.iter().map(move |&to| (from, to)));
+        let ways_back = ways().filter(|_| self.both_ways).map(|(from, to)| (to, from));
+        for (from, to) in BTreeSet::from_iter(ways().chain(ways_back)) {
+            effects[from * machines + to].push((self.effect, self.topics));
+        }
     }
 }
 
@@ -150,6 +155,8 @@ pub struct Network {
     map: Option<Map>,
     rules: BTreeMap<RuleId, Rule>,
     rules_added: u64,
+    /// By sender and receiver: what the rules that cover them do.
+    effects: Vec<Vec<(Effect, Topics)>>,
     /// By sender, receiver and lane: when the newest frame that keeps its turn arrives.
     last_arrivals: Vec<Time>,
 }
@@ -167,30 +174,41 @@ impl Network {
             map,
             rules: BTreeMap::new(),
             rules_added: 0,
+            effects: vec![Vec::new(); machines * machines],
             last_arrivals: vec![Time(0); machines * machines * Lane::ALL.len()],
         }
     }
 
     pub fn add(&mut self, rule: Rule) -> RuleId {
         self.rules_added += 1;
+        rule.enter_in(&mut self.effects, self.distances.len());
         self.rules.insert(RuleId(self.rules_added), rule);
         RuleId(self.rules_added)
     }
 
     pub fn remove(&mut self, rule: RuleId) -> Option<Rule> {
-        self.rules.remove(&rule)
+        let removed = self.rules.remove(&rule);
+        self.effects.iter_mut().for_each(Vec::clear);
+        self.rules.values().for_each(|rule| rule.enter_in(&mut self.effects, self.distances.len()));
+        removed
     }
 
     pub fn heal(&mut self) {
         self.rules.clear();
+        self.effects.iter_mut().for_each(Vec::clear);
         self.deaf.clear();
         self.muted_percent = 0;
         self.weather = Weather::default();
     }
 
     pub fn connects(&self, one: MachineId, other: MachineId) -> bool {
-        let cuts = |rule: &Rule| rule.covers(one, other) || rule.covers(other, one);
-        !self.rules.values().any(|rule| rule.effect == Effect::Disconnect && cuts(rule))
+        self.effects(one, other)
+            .chain(self.effects(other, one))
+            .all(|(effect, _)| *effect != Effect::Disconnect)
+    }
+
+    fn effects(&self, from: MachineId, to: MachineId) -> impl Iterator<Item = &(Effect, Topics)> {
+        self.effects[from * self.distances.len() + to].iter()
     }
 
     fn delay(&self, from: MachineId, to: MachineId) -> Duration {
@@ -258,10 +276,9 @@ impl Network {
 
     /// None if a rule loses the frame.
     fn added_delay(&self, from: MachineId, to: MachineId, topic: Topic) -> Option<Duration> {
-        let applies =
-            |rule: &&Rule| rule.covers(from, to) && rule.topics.is_none_or(|only| only.contains(&topic));
-        let mut rules = self.rules.values().filter(applies);
-        rules.try_fold(Duration::ZERO, |sum, rule| match rule.effect {
+        let mut effects =
+            self.effects(from, to).filter(|(_, topics)| topics.is_none_or(|only| only.contains(&topic)));
+        effects.try_fold(Duration::ZERO, |sum, &(effect, _)| match effect {
             Effect::Disconnect | Effect::Lose => None,
             Effect::Delay(delay) => Some(sum + delay),
         })

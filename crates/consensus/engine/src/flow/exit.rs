@@ -163,12 +163,11 @@ impl Core {
     /// no link is needed that its certificate does not need.
     pub(super) fn holds_back(&self, seal: &Statement) -> bool {
         let Claim::Block { height, needs, .. } = seal.claim else { return false };
-        let validators = || self.peers.committee().validators();
         self.chain.is_exit(seal.claim)
             && !seal.slot.round.is_decided()
             && self.chain.sealed_height() < height
-            && validators().all(|its| self.epoch.tally.vote_of(its, seal.slot).is_none())
-            && validators().filter(|its| self.is_ready_for_exit(*its)).count()
+            && !self.epoch.tally.has_votes(seal.slot)
+            && self.peers.committee().validators().filter(|its| self.is_ready_for_exit(*its)).count()
                 < self.chain.epochs.current().sealers_needed(needs)
     }
 

@@ -79,7 +79,8 @@ pub struct Reports {
     committee: Committee,
     /// Each validator's newest list, and its height at the time.
     lists: Vec<(Vec<Overdue>, Height)>,
-    counts: BTreeMap<Key, Count>,
+    /// Each count is beside the height after which its batch was committed, if it was.
+    counts: Map<Key, (Option<Height>, Count)>,
     /// Whom this validator has lately asked for each batch, as leader.
     asked: Map<BatchId, ValidatorSet>,
     pub manifests: Manifests,
@@ -90,7 +91,7 @@ impl Reports {
         Self {
             committee,
             lists: vec![Default::default(); committee.size()],
-            counts: BTreeMap::new(),
+            counts: Map::default(),
             asked: Map::default(),
             manifests: Manifests::new(committee),
         }
@@ -148,8 +149,7 @@ impl Reports {
     /// Counts the reports of the `live`, but for batches that were `committed_after` the reporter's height or a later one.
     pub fn count(&mut self, live: ValidatorSet, committed_after: impl Fn(BatchId) -> Option<Height>) {
         self.manifests.count(live, &committed_after);
-        // Most lists name the same batches, so each is looked up once.
-        let mut counts = Map::<Key, (Option<Height>, Count)>::default();
+        let mut counts = Map::with_capacity_and_hasher(self.counts.len(), Default::default());
         for reporter in live.iter() {
             let (list, height) = &self.lists[reporter.index()];
             for Overdue { batch, available } in list {
@@ -163,16 +163,15 @@ impl Reports {
                 }
             }
         }
-        let reported = counts.into_iter().filter(|(_, (_, count))| !count.holders.is_empty());
-        self.counts = reported.map(|(key, (_, count))| (key, count)).collect();
+        self.counts = counts;
     }
 
-    fn count_of(&self, batch: BatchRef) -> Count {
-        self.counts.get(&(batch.id, batch.source)).copied().unwrap_or_default()
+    fn count_of(&self, batch: BatchRef) -> Option<&Count> {
+        self.counts.get(&(batch.id, batch.source)).map(|(_, count)| count)
     }
 
     pub fn is_reported_by_origin(&self, batch: BatchRef) -> bool {
-        self.count_of(batch).holders.contains(batch.source)
+        self.count_of(batch).is_some_and(|count| count.holders.contains(batch.source))
     }
 
     /// Its place among the origin's own reports, or else last.
@@ -185,18 +184,18 @@ impl Reports {
     pub fn waiting_origins(&self) -> ValidatorSet {
         self.counts
             .iter()
-            .filter(|((_, origin), count)| count.holders.contains(*origin))
+            .filter(|((_, origin), (_, count))| count.holders.contains(*origin))
             .map(|(key, _)| key.1)
             .collect()
     }
 
     pub fn is_available(&self, batch: BatchRef, outlook: &Outlook) -> bool {
-        self.count_of(batch).is_available(outlook)
+        self.count_of(batch).is_some_and(|count| count.is_available(outlook))
             || self.manifests.counts_of(batch).any(|(count, ..)| count.is_available(outlook))
     }
 
     pub fn is_owed(&self, batch: BatchRef, outlook: &Outlook) -> bool {
-        self.count_of(batch).is_owed(outlook)
+        self.count_of(batch).is_some_and(|count| count.is_owed(outlook))
     }
 
     /// The manifest by whose holdings the batch is owed.
@@ -217,14 +216,17 @@ impl Reports {
         let is_lacking = |(batch, count): &(BatchRef, Count)| {
             count.is_vouched(outlook) && is_wanted(*batch, count.is_available(outlook))
         };
-        let reported = self.counts.iter().map(|(&(id, source), count)| (BatchRef { id, source }, *count));
+        let reported =
+            self.counts.iter().map(|(&(id, source), (_, count))| (BatchRef { id, source }, *count));
+        let mut lacking: Vec<_> = reported.filter(is_lacking).collect();
+        lacking.sort_unstable_by_key(|(batch, _)| (batch.id, batch.source));
         let mut ask = |batch: BatchRef, count: Count, asked: &mut ValidatorSet| {
             for holder in count.whom_to_ask(batch.id.digest, *asked, outlook) {
                 asked.insert(holder);
                 asks.entry(holder).or_default().push(batch.id);
             }
         };
-        for (batch, count) in reported.filter(is_lacking) {
+        for (batch, count) in lacking {
             ask(batch, count, self.asked.entry(batch.id).or_default());
         }
         for (batch, count) in self.manifests.unasked().filter(is_lacking) {
@@ -234,7 +236,7 @@ impl Reports {
     }
 
     fn is_vouched(&self, batch: BatchRef, outlook: &Outlook) -> bool {
-        self.count_of(batch).is_vouched(outlook)
+        self.count_of(batch).is_some_and(|count| count.is_vouched(outlook))
             || self.manifests.counts_of(batch).any(|(count, ..)| count.is_vouched(outlook))
     }
 

@@ -357,12 +357,16 @@ impl Peers {
 
     pub fn is_live(&self, now: Time, validator: ValidatorId) -> bool {
         let peer = &self[validator];
-        let round_trip = self.round_trip.max(self.distance(validator).min(DISTANCE_ALLOWED));
-        // However rare heartbeats are, one may be lost.
-        let interval = heartbeat_interval(self.committee);
-        let patience = interval + SILENCE_SLACK.max(interval * 3 / 2) + round_trip + self.line.delay();
-        validator == self.me
-            || (peer.linked_since.is_some() && peer.heard.is_some_and(|at| now - at < patience))
+        let patience = || {
+            let round_trip = self.round_trip.max(self.distance(validator).min(DISTANCE_ALLOWED));
+            // However rare heartbeats are, one may be lost.
+            let interval = heartbeat_interval(self.committee);
+            interval + SILENCE_SLACK.max(interval * 3 / 2) + round_trip + self.line.delay()
+        };
+        // This is asked very often, and nearly every peer has been heard within the least patience.
+        let is_recent =
+            |at| now - at < const { HEARTBEAT_STEP.saturating_add(SILENCE_SLACK) } || now - at < patience();
+        validator == self.me || (peer.linked_since.is_some() && peer.heard.is_some_and(is_recent))
     }
 
     pub fn is_voter(&self, now: Time, validator: ValidatorId) -> bool {

@@ -99,6 +99,10 @@ impl Tally {
         self.slots.get(&(slot.sequence, slot))?.of(signer)
     }
 
+    pub fn has_votes(&self, slot: Slot) -> bool {
+        self.slots.get(&(slot.sequence, slot)).is_some_and(|votes| !votes.voters.is_empty())
+    }
+
     pub fn remove(&mut self, signer: ValidatorId, slot: Slot) {
         let Some(votes) = self.slots.get_mut(&(slot.sequence, slot)) else { return };
         votes.remove(signer);

@@ -44,6 +44,8 @@ struct Contents {
     durable: Vec<u8>,
     /// Nothing before this offset waits for a sync.
     synced: usize,
+    /// Nor does anything from this offset on, such as the rest of a segment that was filled with zeros.
+    written_end: usize,
     /// A sync has failed on these sectors. As under Linux, they count as clean until they are written again.
     forsaken: BTreeSet<usize>,
     /// Reads of these sectors fail until they are written again.
@@ -204,7 +206,10 @@ impl NameChange {
 impl Contents {
     fn sync(&mut self) {
         self.durable.resize(self.bytes.len(), 0);
-        let unsynced = sectors(self.synced, self.bytes.len() - self.synced);
+        let unsynced = sectors(
+            self.synced,
+            std::mem::take(&mut self.written_end).min(self.bytes.len()).saturating_sub(self.synced),
+        );
         for sector in unsynced.filter(|sector| !self.forsaken.contains(sector)) {
             let range = sector * SECTOR_BYTES..self.bytes.len().min((sector + 1) * SECTOR_BYTES);
             self.durable[range.clone()].copy_from_slice(&self.bytes[range]);
@@ -328,6 +333,7 @@ impl File for MemoryFile {
             let end = (offset + bytes.len()).min(contents.bytes.len().saturating_add(room));
             let start = offset.min(end);
             contents.synced = contents.synced.min(start);
+            contents.written_end = contents.written_end.max(end);
             contents.bytes.resize(contents.bytes.len().max(end), 0);
             contents.bytes[start..end].copy_from_slice(&bytes[..end - start]);
             contents.bad_sectors.retain(|sector| !sectors(start, end - start).contains(sector));

@@ -31,15 +31,20 @@ impl Cluster {
         if let Some(schemer) = self.lying_schemer(machine) {
             return schemer.send(to, &frame);
         }
-        for peer in self.genesis.committee().validators() {
-            let addressed = to == Recipient::One(peer) || to == Recipient::Others && peer != validator;
-            if !addressed || self.process(machine).links[peer.index()] == 0 {
+        let (label, validators) = (Label { lane, ..Label::of(&message) }, self.setup.validators as u16);
+        let peers = match to {
+            Recipient::One(ValidatorId(peer)) => peer..peer + 1,
+            Recipient::Others => 0..validators,
+        };
+        for peer in peers.map(ValidatorId) {
+            // A machine has no link to itself.
+            if self.process(machine).links[peer.index()] == 0 {
                 continue;
             }
             if lies {
                 self.lie(machine, peer, message.clone());
             } else {
-                self.transmit(machine, peer, Label { lane, ..Label::of(&message) }, &frame);
+                self.transmit(machine, peer, label, &frame);
             }
         }
     }
