@@ -34,7 +34,7 @@ struct Args {
     #[arg(long, default_value_t = 49)]
     validators: usize,
     /// Of each machine.
-    #[arg(long, default_value_t = 0.2)]
+    #[arg(long, default_value_t = 0.22)]
     cores: f64,
     /// Of each machine's line, each way.
     #[arg(long, default_value_t = 1000.0)]

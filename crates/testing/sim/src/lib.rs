@@ -12,7 +12,7 @@ mod network;
 pub mod suite;
 mod trace;
 
-pub use check::{Books, Chain, PEER_MESSAGES_BYTES_MAX, Violation, Witness};
+pub use check::{Books, Chain, Funds, PEER_MESSAGES_BYTES_MAX, Violation, Witness};
 pub use cluster::*;
 pub use hardware::{Costs, Hardware};
 pub use map::Map;

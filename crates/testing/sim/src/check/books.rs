@@ -4,13 +4,17 @@ use std::collections::BTreeMap;
 
 use switchyard_types::*;
 
-use super::Violation;
+use super::money::Money;
+use super::{Funds, Violation};
 
 pub struct Books {
     network: NetworkId,
     owners: Vec<PublicKey>,
+    money: Money,
+    supply: u64,
     /// By height, then by account.
-    balances: Vec<Vec<u64>>,
+    funds: Vec<Vec<Funds>>,
+    outcomes_seen: Vec<Outcome>,
     included: BTreeMap<(Scope, SubmissionId), Height>,
 }
 
@@ -19,7 +23,10 @@ impl Books {
         Self {
             network: genesis.id(),
             owners: accounts.iter().map(|account| account.key).collect(),
-            balances: vec![accounts.iter().map(|account| account.balance).collect()],
+            money: Money::new(accounts),
+            supply: accounts.iter().map(|account| account.balance).sum(),
+            funds: vec![accounts.iter().map(Funds::of).collect()],
+            outcomes_seen: Vec::new(),
             included: BTreeMap::new(),
         }
     }
@@ -32,41 +39,71 @@ impl Books {
         self.included.get(&(scope, id)).copied()
     }
 
-    pub fn check_balance(&self, height: Height, account: AccountId, found: u64) -> Result<(), Violation> {
-        let expected = self.balances[height.0 as usize][account.0 as usize];
-        if found == expected {
-            Ok(())
-        } else {
-            Err(Violation::WrongBalance { account, height, found, expected })
+    pub fn open_holds(&self) -> impl Iterator<Item = (HoldId, &Transfer)> {
+        self.money.holds.iter().map(|(id, (transfer, _))| (*id, transfer))
+    }
+
+    /// What holds and deals have reserved in all accounts together.
+    pub fn held(&self) -> u64 {
+        self.money.accounts.iter().map(|funds| funds.held).sum()
+    }
+
+    pub fn has_seen(&self, outcome: Outcome) -> bool {
+        self.outcomes_seen.contains(&outcome)
+    }
+
+    /// Checks all the accounts of a ledger at this height.
+    pub fn check_accounts(&self, height: Height, accounts: &[Funds]) -> Result<(), Violation> {
+        let found = accounts.iter().map(|funds| funds.balance + funds.held).sum();
+        if found != self.supply {
+            return Err(Violation::WrongSupply { height, found, expected: self.supply });
+        }
+        let mut pairs = (0..).map(AccountId).zip(accounts.iter().zip(&self.funds[height.0 as usize]));
+        match pairs.find(|(_, (found, expected))| found != expected) {
+            Some((account, (&found, &expected))) => {
+                Err(Violation::WrongBalance { account, height, found, expected })
+            }
+            None => Ok(()),
         }
     }
 
     /// Takes each block once, in order.
     pub(super) fn apply(&mut self, block: &Block) -> Result<(), Violation> {
-        let mut balances = self.balances.last().expect("the genesis is always there").clone();
         for Entry { submission, outcomes, .. } in &block.entries {
-            let (id, second) = (submission.content.id, block.header.height);
-            if let Some(first) = self.included.insert((submission.content.scope(), id), second) {
-                return Err(Violation::AppliedTwice { id, first, second });
+            if !submission.is_release() {
+                self.admit(submission, block.header.height)?;
             }
-            if submission
-                .content
-                .terms
-                .after
-                .is_some_and(|after| self.height_of_id(after.scope, after.id).is_none())
+            for (expected, &outcome) in
+                self.money.run(&submission.content, block.header.time).into_iter().zip(outcomes)
             {
-                return Err(Violation::OutOfOrder { id });
-            }
-            if !self.is_authorised(submission) {
-                return Err(Violation::Forged { id });
-            }
-            for (LineRef { transfer, .. }, &outcome) in submission.content.lines().zip(outcomes) {
-                if settle(&mut balances, transfer) != (outcome == Outcome::Settled) {
-                    return Err(Violation::WrongOutcome { id, outcome });
+                if expected != Some(outcome).filter(|outcome| outcome.is_success()) {
+                    return Err(Violation::WrongOutcome { id: submission.content.id, outcome });
+                }
+                if !self.has_seen(outcome) {
+                    self.outcomes_seen.push(outcome);
                 }
             }
         }
-        self.balances.push(balances);
+        self.funds.push(self.money.accounts.clone());
+        Ok(())
+    }
+
+    fn admit(&mut self, submission: &Submission, height: Height) -> Result<(), Violation> {
+        let (id, second) = (submission.content.id, height);
+        if let Some(first) = self.included.insert((submission.content.scope(), id), second) {
+            return Err(Violation::AppliedTwice { id, first, second });
+        }
+        if submission
+            .content
+            .terms
+            .after
+            .is_some_and(|after| self.height_of_id(after.scope, after.id).is_none())
+        {
+            return Err(Violation::OutOfOrder { id });
+        }
+        if !self.is_authorised(submission) {
+            return Err(Violation::Forged { id });
+        }
         Ok(())
     }
 
@@ -74,15 +111,4 @@ impl Books {
         let owned = |line: LineRef| self.owners.get(line.actor().0 as usize) == Some(&submission.key);
         submission.content.lines().all(owned) && submission.is_signed_for(&self.network)
     }
-}
-
-/// Moves the money if it can be moved.
-fn settle(balances: &mut [u64], transfer: &Transfer) -> bool {
-    let (from, to) = (transfer.from.0 as usize, transfer.to.0 as usize);
-    let possible = to < balances.len() && (1..=balances[from]).contains(&transfer.amount);
-    if possible {
-        balances[from] -= transfer.amount;
-        balances[to] += transfer.amount;
-    }
-    possible
 }

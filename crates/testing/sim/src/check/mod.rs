@@ -3,6 +3,7 @@
 mod books;
 mod chain;
 mod memory;
+mod money;
 mod saved;
 mod violation;
 
@@ -12,6 +13,7 @@ pub use books::Books;
 pub use chain::Chain;
 pub use memory::PEER_MESSAGES_BYTES_MAX;
 pub(crate) use memory::check_buffers;
+pub use money::Funds;
 pub(crate) use saved::Saved;
 use switchyard_engine::wire::Message;
 use switchyard_types::*;

@@ -32,8 +32,10 @@ pub enum Violation {
     OutOfOrder { id: SubmissionId },
     #[error("submission {id} has the outcome {outcome:?}, which the balances do not bear out")]
     WrongOutcome { id: SubmissionId, outcome: Outcome },
-    #[error("account {account} holds {found} at height {height}, not {expected}")]
-    WrongBalance { account: AccountId, height: Height, found: u64, expected: u64 },
+    #[error("account {account} holds {found:?} at height {height}, not {expected:?}")]
+    WrongBalance { account: AccountId, height: Height, found: super::Funds, expected: super::Funds },
+    #[error("at height {height} the accounts add up to {found}, but the supply is {expected}")]
+    WrongSupply { height: Height, found: u64, expected: u64 },
     #[error("it answered a latest read from height {answered}, after block {acknowledged} was acknowledged")]
     StaleRead { answered: Height, acknowledged: Height },
     #[error("a client would refuse its proof that block {height} is the latest: {error}")]

@@ -269,8 +269,7 @@ impl Cluster {
         }
         let due: Vec<_> = self.clients.retries.extract_if(.., |(due, _)| *due <= now).collect();
         for (_, submission) in due {
-            let expired = self.true_wall_clock() - submission.content.id.time() > ID_LATE_MAX
-                || submission.content.terms.generation != self.epoch().config.terms().generation;
+            let expired = self.true_wall_clock() - submission.content.id.time() > ID_LATE_MAX;
             // Now and then a client retries although the first try got through.
             if !expired && (!self.is_final(&submission) || self.dice.percent(10)) {
                 let machine = self.dice.below(self.machines.len());
@@ -306,7 +305,7 @@ impl Cluster {
         self.read(reader);
     }
 
-    fn sign(&mut self, key: &SecretKey, action: Action) -> Submission {
+    pub fn sign(&mut self, key: &SecretKey, action: Action) -> Submission {
         let id = SubmissionId::new(self.true_wall_clock(), &self.dice.bytes());
         let content = Content { id, terms: self.epoch().config.terms(), name: None, action };
         self.clients.bytes_signed += encode(&content).len();

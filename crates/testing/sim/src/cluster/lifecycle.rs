@@ -8,7 +8,7 @@ use switchyard_types::*;
 
 use super::gateway::Gateway;
 use super::{ACCOUNTS, Cluster, Job, Machine, MachineId, Process};
-use crate::{Detail, Violation};
+use crate::{Detail, Funds, Violation};
 
 impl Cluster {
     pub(super) fn set_up(&mut self, machine: MachineId) {
@@ -88,10 +88,9 @@ impl Cluster {
             let height = replica.recovered.tip.header.height;
             let ids: Vec<_> = (0..ACCOUNTS).map(AccountId).collect();
             let accounts = replica.reader.accounts_at(&ids, height).expect("the newest state can be read");
-            for (id, account) in ids.into_iter().zip(accounts) {
-                let balance = account.expect("no account is ever closed").balance;
-                self.enforce(machine, self.witness.books.check_balance(height, id, balance));
-            }
+            let funds =
+                accounts.into_iter().map(|account| Funds::of(&account.expect("no account is ever closed")));
+            self.enforce(machine, self.witness.books.check_accounts(height, &Vec::from_iter(funds)));
         }
     }
 

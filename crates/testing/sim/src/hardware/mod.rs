@@ -48,7 +48,7 @@ impl Default for Costs {
         Self {
             turn: Duration::from_micros(30),
             packet: Duration::from_micros(6),
-            byte: Duration::from_nanos(3),
+            byte: Duration::from_nanos(10),
             vote_signature: Duration::from_micros(20),
             signature: Duration::from_micros(9),
             submission: Duration::from_nanos(2_600),

@@ -40,7 +40,7 @@ pub fn deliver(cluster: &mut Cluster, decision: &Verified<Decision>, machines: &
 }
 
 /// Wipes the machines, and waits until they have caught up with a network that settles nothing.
-fn lose_disks(cluster: &mut Cluster, machines: &[MachineId]) {
+pub fn lose_disks(cluster: &mut Cluster, machines: &[MachineId]) {
     machines.iter().for_each(|&machine| cluster.wipe_data(machine));
     machines.iter().for_each(|&machine| cluster.restart(machine));
     cluster.run_for(seconds(10));

@@ -4,6 +4,7 @@
 mod admission;
 mod allocator;
 mod ambition;
+mod banking;
 mod carried_junk;
 mod catch_up;
 mod censorship;
@@ -32,6 +33,7 @@ mod manifests;
 mod memory;
 mod order;
 mod outrunning;
+mod overload;
 mod oversize_reports;
 mod panels;
 mod passed_quorums;

@@ -1,0 +1,144 @@
+//! More load than the machines can carry.
+
+use std::sync::LazyLock;
+
+use switchyard_types::link::Lane;
+
+use crate::fixture::*;
+
+const CAPACITY: u64 = 3_000;
+
+fn start(hardware: Hardware, validators: usize) -> Cluster {
+    quiet(Setup { seed: seed(), map: Some(Map::new(wan5())), ..Setup::on(hardware, "panel", validators) })
+}
+
+/// One network, which is large enough for its leader to carry the batches, before, during and after a rush.
+struct Rush {
+    crowd: CrowdId,
+    before: Figures,
+    during: Figures,
+    after: Figures,
+}
+
+static RUSH: LazyLock<Rush> = LazyLock::new(|| {
+    let mut cluster = start(Hardware::new(0.1, 1_000.0), 16);
+    let crowd = cluster.add_crowd(Crowd::at(&cluster.everyone()), 200);
+    cluster.run_for(seconds(8));
+    let mut offer = |rate, unmeasured, measured| {
+        cluster.set_rate(crowd, rate);
+        cluster.run_for(seconds(unmeasured));
+        let figures = cluster.measure(seconds(measured));
+        let (committed, bytes) = (figures.committed_per_second(), figures.bytes_per_transfer(&Lane::ALL));
+        println!(
+            "{committed} of {rate} a second, {bytes} bytes each, median {:?}",
+            figures.of(crowd).wait(50)
+        );
+        figures
+    };
+    Rush {
+        crowd,
+        before: offer(CAPACITY, 4, 3),
+        during: offer(7 * CAPACITY, 0, 10),
+        after: offer(CAPACITY * 4 / 5, 10, 3),
+    }
+});
+
+#[test]
+fn control_the_network_carries_its_capacity_before_the_rush() {
+    assert!(RUSH.before.committed_per_second() > CAPACITY * 95 / 100);
+    assert_eq!((RUSH.before.of(RUSH.crowd).refused, RUSH.before.view_changes), (0, 0));
+    assert!(RUSH.before.of(RUSH.crowd).wait(50).unwrap() < seconds(1));
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "overload lowers the rate")]
+fn a_network_under_overload_still_commits_its_capacity() {
+    assert!(RUSH.during.committed_per_second() > CAPACITY * 95 / 100, "overload lowers the rate");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "overload multiplies the bytes")]
+fn a_transfer_takes_no_more_bytes_under_overload() {
+    let [before, during] = [&RUSH.before, &RUSH.during].map(|figures| figures.bytes_per_transfer(&Lane::ALL));
+    assert!(during < before * 5 / 4, "overload multiplies the bytes");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "waits outlast the overload")]
+fn waits_are_short_again_ten_seconds_after_an_overload() {
+    let median = RUSH.after.of(RUSH.crowd).wait(50);
+    assert!(median.is_some_and(|wait| wait < seconds(1)), "waits outlast the overload");
+}
+
+/// The percentage of a light client's payments that a validator refuses, while others send it so many a second.
+fn refused_beside(flood: u64) -> u64 {
+    let mut cluster = start(Hardware::new(0.1, 1_000.0), 4);
+    let light = cluster.add_crowd(Crowd::at(&[0]), 50);
+    cluster.add_crowd(Crowd { streams_per_machine: 8, ..Crowd::at(&[0]) }, flood);
+    cluster.run_for(seconds(1));
+    let figures = cluster.measure(seconds(2));
+    let Tally { offered, refused, .. } = figures.of(light);
+    println!("{refused} of {offered} were refused");
+    100 * refused / offered
+}
+
+#[test]
+fn a_light_client_passes_a_flood_that_fits_the_door() {
+    assert_eq!(refused_beside(50_000), 0);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the flood shuts the light client out")]
+fn a_light_client_passes_a_flood_that_fills_the_door() {
+    assert!(refused_beside(400_000) < 5, "the flood shuts the light client out");
+}
+
+/// A network that has been offered more than its lines carry for 12 s, and the figures of the last 4.
+fn fill_lines(offered: u64) -> (Cluster, CrowdId, Figures) {
+    let mut cluster = start(Hardware::new(4.0, 2.0), 7);
+    let crowd = cluster.add_crowd(Crowd::at(&cluster.everyone()), offered);
+    cluster.run_for(seconds(8));
+    let full = cluster.measure(seconds(4));
+    (cluster, crowd, full)
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "some payments still wait for seconds")]
+fn waits_are_short_soon_after_load_has_filled_the_lines() {
+    let (_, crowd, full) = fill_lines(4_000);
+    assert!(full.of(crowd).wait(99).unwrap() < seconds(3), "some payments still wait for seconds");
+}
+
+#[test]
+fn a_full_line_closes_the_door_until_it_widens() {
+    let offered = 4_000;
+    let (mut cluster, crowd, full) = fill_lines(offered);
+    let mbit = (8 * full.committed_per_second() * full.bytes_per_transfer(&Lane::ALL)) as f64 / 1e6;
+    assert!((1.0..2.0).contains(&mbit), "a line of 2 Mbit/s carried {mbit}");
+    assert!(full.of(crowd).refused > 0);
+
+    let everyone = cluster.everyone();
+    everyone.iter().for_each(|&machine| cluster.set_hardware(machine, Hardware::new(4.0, 100.0)));
+    cluster.run_for(seconds(5));
+    assert!(cluster.measure(seconds(2)).committed_per_second() > offered * 9 / 10);
+    cluster.audit();
+}
+
+#[test]
+fn limited_machines_restart_and_catch_up_under_load() {
+    let mut cluster = start(Hardware::new(0.2, 20.0), 4);
+    let (everyone, leader) = (cluster.everyone(), cluster.leader().unwrap());
+    cluster.add_crowd(Crowd { transfers_per_payment: 10, ..Crowd::at(&everyone) }, 2_000);
+    cluster.run_for(seconds(1));
+    cluster.cut_power(leader);
+    assert!(cluster.measure(seconds(3)).view_changes > 0);
+    cluster.restart(leader);
+    cluster.expect_voting(&everyone, SOON);
+    all_settle(&mut cluster, &everyone);
+    cluster.audit();
+}
