@@ -16,7 +16,7 @@ export CARGO_TARGET_DIR=$root/target/planted-bugs CARGO_INCREMENTAL=1 CARGO_PROF
 copy=$CARGO_TARGET_DIR/source
 rm -rf "$copy"
 mkdir -p "$copy"
-cp -r "$root"/{Cargo.lock,*.toml,crates} "$copy"
+(cd "$root" && cp -r --parents Cargo.lock ./*.toml crates clients/python/{Cargo.toml,native} "$copy")
 cd "$copy"
 
 apply() { patch --quiet --strip 1 --fuzz 0 --no-backup-if-mismatch --force "$@"; }
