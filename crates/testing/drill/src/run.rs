@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use rand::SeedableRng;
@@ -21,8 +21,9 @@ use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinHandle;
 
+use crate::clients::banking::{self, Teller};
 use crate::clients::{load, probes};
-use crate::faults::{Fault, Launch, Stage, Tuning};
+use crate::faults::{Fault, Launch, Stage, Tuning, Wiring};
 use crate::observers::{chain, machines};
 use crate::record::{End, Event, Incident, IncidentKind, Question, Recorder, Setup, Span};
 use crate::scene::Scene;
@@ -42,6 +43,9 @@ pub struct Load {
     /// Transfers a second
     #[arg(long, default_value_t = 2_000.0)]
     pub rate: f64,
+    /// Add this many customers a second who use holds, deals, linked lines, issuing, deadlines and fences
+    #[arg(long, value_name = "RATE", value_parser = clap::value_parser!(u32).range(1..=1_000))]
+    pub banking: Option<u32>,
     /// The least time for which the load runs. Faults take as long as they need
     #[arg(long, default_value_t = 0)]
     pub seconds: u64,
@@ -87,7 +91,9 @@ pub fn drill(
     (faults, tuning): (&[Fault], Tuning),
     record: &Path,
 ) -> Result<()> {
-    let (network, runtime) = (write_network(folder, layout)?, runtime(CLIENT_THREADS_MAX)?);
+    let (network, runtime) = (write_network(folder, layout, load)?, runtime(CLIENT_THREADS_MAX)?);
+    let cuts = faults.iter().any(|fault| matches!(fault, Fault::CutMost | Fault::CutTooMany));
+    let wiring = cuts.then(|| runtime.block_on(Wiring::install(folder, &network))).transpose()?;
     let setup = Setup {
         genesis_json: serde_json::to_string(&network.genesis)?,
         liars: launch.liars.iter().map(|(liar, _)| *liar).collect(),
@@ -97,7 +103,7 @@ pub fn drill(
     let scene = open_scene(&runtime, network, &setup, load, record)?;
     let processes = Processes::new(&launch.switchyard, folder, scene.committee());
     let (handle, rng) = (runtime.handle().clone(), ChaCha8Rng::seed_from_u64(load.seed));
-    let mut stage = Stage { scene: scene.clone(), runtime: handle, rng, processes, launch };
+    let mut stage = Stage { scene: scene.clone(), runtime: handle, rng, processes, launch, wiring };
     stage.start(&scene.committee().validators().collect::<Vec<_>>())?;
     stage.await_votes(&scene.honest).context("the network did not start")?;
 
@@ -114,6 +120,11 @@ pub fn drill(
 /// Records against a running test network, whose faults are somebody else's work.
 pub fn attend(net: &Path, liars: Vec<ValidatorId>, load: &Load, record: &Path) -> Result<()> {
     let (network, runtime) = (Network::load(net)?, runtime(CLIENT_THREADS_MAX)?);
+    let has_issuers = !network.genesis.currencies.is_empty();
+    ensure!(
+        load.banking.is_none() || has_issuers,
+        "--banking needs a network made with `testnet --currencies`"
+    );
     let genesis_json = serde_json::to_string(&network.genesis)?;
     let setup = Setup { genesis_json, liars, faults_known: false, pruning: true };
     let scene = open_scene(&runtime, network, &setup, load, record)?;
@@ -130,7 +141,7 @@ pub fn attend(net: &Path, liars: Vec<ValidatorId>, load: &Load, record: &Path) -
     close(&scene, ended)
 }
 
-fn write_network(folder: &Path, layout: &Layout) -> Result<Network> {
+fn write_network(folder: &Path, layout: &Layout, load: &Load) -> Result<Network> {
     let (validators, model) = (layout.validators.into(), model_of(&layout.protocol)?);
     let mut spec =
         Spec::local(validators, layout.accounts, &layout.protocol, model).context("no ports are free")?;
@@ -138,6 +149,11 @@ fn write_network(folder: &Path, layout: &Layout) -> Result<Network> {
         spec.hosts = Host::first_free(validators, [port].into_iter()).context("a port is in use")?;
     }
     (spec.wan, spec.prune_after_seconds) = (layout.wan.clone(), layout.prune_after_seconds);
+    if load.banking.is_some() {
+        let keys = banking::key_count(layout.validators.into(), layout.accounts);
+        spec.test.account_keys = Some(keys.context("--banking needs more --accounts")?);
+        spec.currencies = banking::CURRENCIES.map(|code| (code.into(), 2)).into();
+    }
     Ok(spec.write(folder)?)
 }
 
@@ -197,22 +213,31 @@ fn close(scene: &Scene, ended: Result<()>) -> Result<()> {
 struct Clients {
     load: JoinHandle<Span>,
     probes: JoinHandle<()>,
+    banking: Option<JoinHandle<()>>,
 }
 
 impl Clients {
     fn start(runtime: &Runtime, scene: &Arc<Scene>, load: &Load) -> Self {
         runtime.block_on(scene.client.connect());
         let probes = runtime.spawn(probes::send(scene.clone(), load.seed));
-        Self { load: runtime.spawn(load::send(scene.clone())), probes }
+        let banking = load.banking.map(|rate| runtime.spawn(banking::send(scene.clone(), load.seed, rate)));
+        Self { load: runtime.spawn(load::send(scene.clone())), probes, banking }
     }
 
     /// Ends the load, and then asks every honest validator for its history and its balances.
     async fn finish(self, scene: &Arc<Scene>, load: &Load) -> Result<()> {
         scene.load_over.store(true, Ordering::Relaxed);
         let (span, ()) = (self.load.await?, self.probes.await?);
+        if let Some(banking) = self.banking {
+            banking.await?;
+        }
         let since = scene.recorder.now();
         poll(SETTLE_PATIENCE, || scene.honest.iter().all(|validator| scene.votes(*validator, since))).await;
         let height = scene.client.latest_header().await.context("the last height cannot be read")?.height;
+        if load.banking.is_some() {
+            let teller = Teller(scene.clone());
+            join_all(scene.honest.iter().map(|validator| teller.take_inventory(*validator, height))).await;
+        }
         await_chain(scene, height).await?;
 
         let from = Height(load.compare_last.map_or(0, |blocks| height.0.saturating_sub(blocks.get())) + 1);

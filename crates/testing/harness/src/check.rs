@@ -14,8 +14,9 @@ use switchyard_types::*;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::model::{Holding, Model, supplies, totals};
 use crate::nearby::Nearby;
-use crate::replay::{Holding, Replay};
+use crate::replay::Replay;
 
 const EXAMPLES_MAX: usize = 10;
 /// How many balances every validator is asked for. The rest are shared out among a few.
@@ -92,25 +93,37 @@ impl Checker {
     }
 
     async fn read_opening(client: Client, test: TestNetwork) -> Result<Self, Error> {
-        let near = Nearby::find(&client).await?;
-        let height = near.height;
-        let (header, accounts) = if height == Height(0) {
-            let opening = Holding { balance: test.opening_balance, frozen: false };
-            (client.network().genesis.header(), vec![opening; test.accounts as usize])
+        let (genesis, mut findings) = (&client.network().genesis, Findings::default());
+        let (earlier, near) = (client.currencies().await?, Nearby::find(&client).await?);
+        let replay = if near.height == Height(0) {
+            Replay::new(genesis.header(), Model::founded(genesis, test))
         } else {
-            (client.block(height).await?.block.header, holdings(near.all_accounts(test.accounts).await?))
+            // Open holds can be read only while the height is recent, so they come before the accounts.
+            let (mut currencies, open) = tokio::try_join!(client.currencies(), near.open_holds())?;
+            let header = client.block(near.height).await?.block.header;
+            let accounts = holdings(near.all_accounts(test.accounts).await?);
+            let money = totals(accounts.iter().copied());
+            // The supplies are the latest ones. They are those of the height too, unless an issuer is at work.
+            let adds_up = match currencies.iter().any(|currency| currency.issuer.is_some()) {
+                true => earlier != currencies || money == supplies(&currencies),
+                false => {
+                    money.values().sum::<u128>()
+                        == u128::from(test.accounts) * u128::from(test.opening_balance)
+                }
+            };
+            if !adds_up {
+                findings.wrong(format!(
+                    "the balances at height {} add up to {money:?}, unlike the supply",
+                    near.height
+                ));
+            }
+            currencies
+                .iter_mut()
+                .zip(money.values())
+                .for_each(|(currency, sum)| currency.supply = *sum as u64);
+            Replay::new(header, Model::resumed(accounts, currencies, &open))
         };
-        let mut findings = Findings::default();
-        let money: u128 = accounts.iter().map(|account| u128::from(account.balance)).sum();
-        if money != u128::from(test.accounts) * u128::from(test.opening_balance) {
-            findings.wrong(format!("the balances at height {height} add up to {money}, unlike the genesis"));
-        }
-        Ok(Self {
-            client: client.with_timeout(READ_PATIENCE),
-            replay: Replay::new(header, accounts),
-            hashes: BTreeMap::new(),
-            findings,
-        })
+        Ok(Self { client: client.with_timeout(READ_PATIENCE), replay, hashes: BTreeMap::new(), findings })
     }
 
     /// Replays blocks as they come, for networks that prune them. It never ends, and may be cancelled.
@@ -183,7 +196,7 @@ impl Checker {
 
     fn compare_balances(&mut self, accounts: &[AccountId], found: &[Holding]) {
         for (account, found) in accounts.iter().zip(found) {
-            let replayed = self.replay.accounts[account.0 as usize];
+            let replayed = self.replay.model.accounts[account.0 as usize];
             if *found != replayed {
                 self.findings
                     .wrong(format!("account {account} reads {found:?}, and replays to {replayed:?}"));
@@ -222,5 +235,5 @@ impl Checker {
 }
 
 fn holdings(accounts: Vec<Account>) -> Vec<Holding> {
-    accounts.into_iter().map(|Account { balance, frozen, .. }| Holding { balance, frozen }).collect()
+    accounts.into_iter().map(Holding::from).collect()
 }

@@ -7,11 +7,13 @@
 pub mod bench;
 pub mod check;
 pub mod extras;
+pub mod hashes;
 pub mod load;
+pub mod model;
 mod nearby;
 pub mod ports;
 pub mod processes;
-mod replay;
+pub mod replay;
 pub mod schedule;
 pub mod signer;
 pub mod spans;

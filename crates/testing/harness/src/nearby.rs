@@ -82,15 +82,22 @@ impl Nearby {
         Ok(all)
     }
 
+    pub async fn open_holds(&self) -> Result<Vec<HoldRecord>, Error> {
+        self.client.open_holds(self.validators[0], self.height).await
+    }
+
     /// The `founded` accounts of the genesis, and those opened since.
     pub async fn all_accounts(&self, founded: u32) -> Result<Vec<Account>, Error> {
-        let mut all = self.accounts(&(0..founded).map(AccountId).collect::<Vec<_>>()).await?;
-        loop {
-            match self.accounts(&[AccountId(all.len() as u32)]).await {
-                Ok(opened) => all.extend(opened),
-                Err(error) if error.is_refusal(Cause::NotFound) => return Ok(all),
+        // One order opens tens of thousands, so the stride doubles until it passes the last account, and then halves.
+        let (mut count, mut stride, mut has_passed) = (founded, 1, false);
+        while stride > 0 {
+            match self.accounts(&[AccountId(count + stride - 1)]).await {
+                Ok(_) => count += stride,
+                Err(error) if error.is_refusal(Cause::NotFound) => has_passed = true,
                 Err(error) => return Err(error),
             }
+            stride = if has_passed { stride / 2 } else { stride * 2 };
         }
+        self.accounts(&(0..count).map(AccountId).collect::<Vec<_>>()).await
     }
 }

@@ -1,4 +1,4 @@
-//! A second, plain account of what a chain of blocks must do. It shares no code with the ledger.
+//! Runs a chain of blocks through the [`Model`], and checks that each submission may be where it is.
 
 use std::collections::BTreeMap;
 
@@ -6,11 +6,7 @@ use foldhash::HashSet;
 use switchyard_types::limits::{BLOCK_TRANSFERS_MAX, ID_EARLY_MAX, ID_LATE_MAX};
 use switchyard_types::*;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Holding {
-    pub balance: u64,
-    pub frozen: bool,
-}
+use crate::model::Model;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Fault {
@@ -20,25 +16,33 @@ pub enum Fault {
     Oversized { height: Height, transfers: usize },
     #[error("block {height} orders {id} a second time")]
     Repeated { height: Height, id: SubmissionId },
-    #[error("block {height} orders {id} outside the window of its id")]
+    #[error("block {height} orders {id} outside the window of its id, or against its terms")]
     Untimely { height: Height, id: SubmissionId },
     #[error("block {height} gives {id} the outcomes {found:?} at index {index}, and a replay does not")]
     Outcome { height: Height, id: SubmissionId, index: u32, found: Vec<Outcome> },
 }
 
 pub struct Replay {
-    pub accounts: Vec<Holding>,
-    /// Whether any replayed transfer names the account.
+    pub model: Model,
+    /// Whether any replayed line names the account.
     pub touched: Vec<bool>,
     pub newest: Header,
     /// Ids that could still be ordered again, by the second in the id.
     ids: BTreeMap<u64, HashSet<(Scope, SubmissionId)>>,
 }
 
+/// Whether a block with this header may include `content`, by its id, its deadline and its generation.
+pub fn is_timely(content: &Content, &Header { time, generation, .. }: &Header) -> bool {
+    content.id.time() <= time + ID_EARLY_MAX
+        && time <= content.id.time() + ID_LATE_MAX
+        && content.terms.not_after.is_none_or(|deadline| time <= deadline)
+        && content.terms.generation == generation.map(|generation| generation.mark())
+}
+
 impl Replay {
-    /// `accounts` are as they stand after the block `newest`.
-    pub fn new(newest: Header, accounts: Vec<Holding>) -> Self {
-        Self { touched: vec![false; accounts.len()], accounts, newest, ids: BTreeMap::new() }
+    /// The `model` is as the ledger stands after the block `newest`.
+    pub fn new(newest: Header, model: Model) -> Self {
+        Self { touched: vec![false; model.accounts.len()], model, newest, ids: BTreeMap::new() }
     }
 
     /// Applies the next block, and returns all that is wrong with it.
@@ -47,66 +51,38 @@ impl Replay {
         if block.header.parent != self.newest.hash() || height != self.newest.height.next() {
             faults.push(Fault::BrokenChain { height });
         }
-        let mut transfers = 0;
-        for Entry { submission: Submission { content, .. }, index, outcomes } in &block.entries {
+        let (mut transfers, mut right) = (0, Vec::new());
+        for entry @ Entry { submission: Submission { content, .. }, index, outcomes } in &block.entries {
             let id = content.id;
-            if time + ID_EARLY_MAX < id.time() || time > id.time() + ID_LATE_MAX {
+            if !is_timely(content, &block.header) {
                 faults.push(Fault::Untimely { height, id });
             }
             if !self.ids.entry(id.time().0 / 1_000_000).or_default().insert((content.scope(), id)) {
                 faults.push(Fault::Repeated { height, id });
             }
-            if !self.act(&content.action, outcomes) || *index as usize != transfers {
+            self.model.run(&block.header, entry, &mut right);
+            if *outcomes != right || *index as usize != transfers {
                 faults.push(Fault::Outcome { height, id, index: *index, found: outcomes.clone() });
             }
+            self.touch(content);
             transfers += content.weight();
         }
         if transfers > BLOCK_TRANSFERS_MAX {
             faults.push(Fault::Oversized { height, transfers });
         }
         self.ids.retain(|second, _| Timestamp((second + 1) * 1_000_000) + ID_LATE_MAX >= time);
+        self.model.end_block(&block.header);
         self.newest = block.header.clone();
         faults
     }
 
-    /// Whether `outcomes` are right. Those of members' orders are taken as given.
-    fn act(&mut self, action: &Action, outcomes: &[Outcome]) -> bool {
-        match (action, outcomes) {
-            (Action::Transfers(transfers), _) => {
-                let agreeing =
-                    transfers.iter().zip(outcomes).filter(|(t, found)| self.transfer(t) == **found);
-                agreeing.count() == transfers.len() && outcomes.len() == transfers.len()
+    fn touch(&mut self, content: &Content) {
+        self.touched.resize(self.model.accounts.len(), false);
+        content.lines().flat_map(LineRef::accounts).for_each(|account| {
+            if let Some(touched) = self.touched.get_mut(account.0 as usize) {
+                *touched = true;
             }
-            (_, [Outcome::Opened(account)]) => {
-                self.accounts.push(Holding { balance: 0, frozen: false });
-                self.touched.push(true);
-                account.0 as usize + 1 == self.accounts.len()
-            }
-            (
-                Action::Member { order: MemberOrder::FreezeAccount { account, frozen }, .. },
-                [Outcome::Settled],
-            ) => self.accounts.get_mut(account.0 as usize).map(|account| account.frozen = *frozen).is_some(),
-            _ => outcomes.len() == 1,
-        }
-    }
-
-    fn transfer(&mut self, transfer: &Transfer) -> Outcome {
-        let (from, to) = (transfer.from.0 as usize, transfer.to.0 as usize);
-        let (Some(&payer), Some(&payee)) = (self.accounts.get(from), self.accounts.get(to)) else {
-            return Outcome::UnknownAccount;
-        };
-        (self.touched[from], self.touched[to]) = (true, true);
-        if transfer.amount == 0 {
-            Outcome::ZeroAmount
-        } else if payer.frozen || payee.frozen {
-            Outcome::Frozen
-        } else if payer.balance < transfer.amount {
-            Outcome::InsufficientFunds
-        } else {
-            self.accounts[from].balance -= transfer.amount;
-            self.accounts[to].balance += transfer.amount;
-            Outcome::Settled
-        }
+        });
     }
 }
 
@@ -115,10 +91,11 @@ mod tests {
     use super::*;
 
     const TEST: TestNetwork = TestNetwork::new(1, 2, 10);
+    const GENERATION: Generation = Generation(Digest::ZERO);
 
     fn replay() -> Replay {
         let genesis = TEST.genesis(Committee::new(1), "pbft", FaultModel::Byzantine, Timestamp(0));
-        Replay::new(genesis.header(), vec![Holding { balance: 10, frozen: false }; 2])
+        Replay::new(genesis.header(), Model::founded(&genesis, TEST))
     }
 
     /// The next block, in which account 0 pays account 1.
@@ -127,13 +104,18 @@ mod tests {
         let id = SubmissionId::new(Timestamp(0), &[serial; 10]);
         let content = Content {
             id,
-            terms: Terms::of(Generation(Digest::ZERO)),
+            terms: Terms::of(GENERATION),
             name: None,
             action: Action::Transfers(vec![transfer]),
         };
         let submission = Submission::sign(&Digest::ZERO, &TEST.key(TestKey::Account(AccountId(0))), content);
         let parent = &replay.newest;
-        let header = Header { height: parent.height.next(), parent: parent.hash(), ..parent.clone() };
+        let header = Header {
+            height: parent.height.next(),
+            parent: parent.hash(),
+            generation: Some(GENERATION),
+            ..parent.clone()
+        };
         Block { header, entries: vec![Entry { submission, index: 0, outcomes: vec![outcome] }] }
     }
 
@@ -165,6 +147,17 @@ mod tests {
         let mut late = payment(&replay, 2, 1, Outcome::Settled);
         late.header.time = Timestamp(1) + ID_LATE_MAX;
         assert!(matches!(replay.apply(&late)[..], [Fault::Untimely { .. }]));
+    }
+
+    #[test]
+    fn a_payment_past_its_deadline_or_of_another_generation_is_caught() {
+        let late = Terms { not_after: Some(Timestamp(0)), ..Terms::of(GENERATION) };
+        for terms in [late, Terms::of(Generation(Digest([1; 32])))] {
+            let mut replay = replay();
+            let mut block = payment(&replay, 1, 1, Outcome::Settled);
+            (block.header.time, block.entries[0].submission.content.terms) = (Timestamp(1), terms);
+            assert!(matches!(replay.apply(&block)[..], [Fault::Untimely { .. }]));
+        }
     }
 
     #[test]

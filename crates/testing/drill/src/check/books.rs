@@ -1,9 +1,11 @@
-//! A replay of the chain by the rules of docs/ledger.md. A drill's network opens, freezes and re-keys no
-//! account.
+//! A replay of the chain by the rules of docs/ledger.md. The model says what each line does, and this file says whether its
+//! submission may be in the block at all. A drill's network opens and re-keys no account.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
 
 use foldhash::{HashMap, HashSet};
+use switchyard_harness::model::{Holding, Model};
+use switchyard_harness::replay::is_timely;
 use switchyard_types::*;
 
 use super::chain::Chain;
@@ -11,8 +13,12 @@ use super::crypto::{SUBMISSION, Signatures, account_key};
 use super::{Findings, Promise, map_in_parallel};
 use crate::record::{Record, Sighting};
 
-const EARLY_MAX: Duration = Duration::from_secs(5);
-const LATE_MAX: Duration = Duration::from_secs(60);
+/// A proposal may release as few as 64 holds, and may make several blocks before it does. A drill has too few holds to need more
+/// blocks than this.
+const RELEASE_BLOCKS_MAX: u64 = 16;
+
+/// How many lines had each operation and outcome.
+pub type Operations = BTreeMap<&'static str, BTreeMap<&'static str, u64>>;
 
 /// An id in its scope.
 pub type Key = (Scope, SubmissionId);
@@ -21,18 +27,75 @@ pub fn key_of(submission: &Submission) -> Key {
     (submission.content.scope(), submission.content.id)
 }
 
+/// A value at the end of block 0, and of each block that changed it.
+struct Changes<T>(Vec<(Height, T)>);
+
+impl<T: Clone + PartialEq> Changes<T> {
+    fn new(first: T) -> Self {
+        Self(vec![(Height(0), first)])
+    }
+
+    fn set(&mut self, height: Height, value: &T) {
+        if self.at(height) != value {
+            self.0.pop_if(|(changed, _)| *changed == height);
+            self.0.push((height, value.clone()));
+        }
+    }
+
+    /// The value at `height`, and all the later ones.
+    fn since(&self, height: Height) -> &[(Height, T)] {
+        &self.0[self.0.partition_point(|(changed, _)| *changed <= height) - 1..]
+    }
+
+    fn at(&self, height: Height) -> &T {
+        &self.since(height)[0].1
+    }
+}
+
 pub struct Books<'a> {
     test: TestNetwork,
+    /// As it stands after the last block.
+    pub model: Model,
+    /// All but the ledger's own releases.
     pub entries: HashMap<Key, (Height, &'a Entry)>,
-    /// Each account's balance at the end of each block that changed it.
-    balances: HashMap<AccountId, Vec<(Height, u64)>>,
+    pub operations: Operations,
+    /// Only those that some entry has named.
+    accounts: HashMap<AccountId, Changes<Holding>>,
+    currencies: Changes<Vec<Currency>>,
+    /// By the lowest account that has the key.
+    fences: HashMap<u32, Changes<u64>>,
+    /// For each actor and label, the job and the offset that its next submission must have.
+    names: HashMap<(Scope, &'a str), ([u8; 16], Offset)>,
 }
 
 impl<'a> Books<'a> {
-    pub fn check(record: &Record, chain: &Chain<'a>, test: TestNetwork, findings: &mut Findings) -> Self {
-        let mut books = Self { test, entries: HashMap::default(), balances: HashMap::default() };
+    pub fn check(
+        record: &Record,
+        chain: &Chain<'a>,
+        model: Model,
+        test: TestNetwork,
+        findings: &mut Findings,
+    ) -> Self {
+        let (entries, operations, accounts, fences, names) = Default::default();
+        let currencies = Changes::new(model.currencies.clone());
+        let mut books = Self { test, model, entries, operations, accounts, currencies, fences, names };
         for Sighting { block: Block { header, entries }, .. } in chain.blocks {
-            entries.iter().for_each(|entry| books.replay(header, entry, findings));
+            for entry in entries {
+                books.admit(header, entry, findings);
+                books.run(header, entry, findings);
+            }
+            books.model.end_block(header);
+            books.currencies.set(header.height, &books.model.currencies);
+            if header.height.0.is_multiple_of(RELEASE_BLOCKS_MAX)
+                && let Some(earlier) = chain.block(Height(header.height.0.saturating_sub(RELEASE_BLOCKS_MAX)))
+            {
+                findings.require(Promise::Ledger, books.has_released_all_due_at(&earlier.header), || {
+                    format!(
+                        "money that was due at block {} is still held at {}",
+                        earlier.header.height, header.height
+                    )
+                });
+            }
         }
         books.check_owners(chain, findings);
         if record.setup.faults_known && record.end.is_some() {
@@ -41,59 +104,129 @@ impl<'a> Books<'a> {
         books
     }
 
-    pub fn balance(&self, account: AccountId, height: Height) -> u64 {
-        let changes = self.balances.get(&account).map_or(&[][..], Vec::as_slice);
-        let earlier = &changes[..changes.partition_point(|(changed, _)| *changed <= height)];
-        earlier.last().map_or(self.test.opening_balance, |(_, balance)| *balance)
+    pub fn holding(&self, account: AccountId, height: Height) -> Option<Holding> {
+        let changed = self.accounts.get(&account).map(|changes| changes.at(height));
+        changed.or(self.model.accounts.get(account.0 as usize)).copied()
     }
 
-    fn replay(&mut self, header: &Header, entry: &'a Entry, findings: &mut Findings) {
-        let (height, id) = (header.height, entry.submission.content.id);
+    pub fn is_account(&self, id: AccountId, height: Height, read: &Account) -> bool {
+        self.holding(id, height) == Some(Holding::from(*read)) && self.fence(id, height) == read.fence
+    }
+
+    pub fn currencies_since(&self, height: Height) -> impl Iterator<Item = &Vec<Currency>> {
+        self.currencies.since(height).iter().map(|(_, currencies)| currencies)
+    }
+
+    fn fence(&self, account: AccountId, height: Height) -> u64 {
+        self.fences.get(&(account.0 % self.test.key_count())).map_or(0, |fences| *fences.at(height))
+    }
+
+    fn admit(&mut self, header: &Header, entry: &'a Entry, findings: &mut Findings) {
+        let (height, content @ Content { id, terms, .. }) = (header.height, &entry.submission.content);
+        let mut require = |holds, flaw: &str| {
+            findings.require(Promise::Ledger, holds, || format!("{id} is in block {height}, {flaw}"))
+        };
+        require(is_timely(content, header), "outside its window, its deadline or its generation");
+        if entry.submission.is_release() {
+            return require(content.weight() == 1, "a release among other lines");
+        }
+        if let Some(After { scope, id }) = terms.after {
+            require(self.entries.contains_key(&(scope, id)), "before the one that it must follow");
+        }
+        if let (Some(fence), Scope::Account(account)) = (terms.fence, content.scope()) {
+            require(fence >= self.fence(account, height), "behind its key's fence");
+        }
+        if let Some(name) = &content.name {
+            require(self.use_name(name, &content.action), "out of its turn in its name's job");
+        }
         let first = self.entries.entry(key_of(&entry.submission)).or_insert((height, entry));
         let describe = || format!("{id} is in blocks {} and {height}", first.0);
         findings.require(Promise::Ledger, std::ptr::eq(first.1, entry), describe);
-        let timely = header.time <= id.time() + LATE_MAX && id.time() <= header.time + EARLY_MAX;
-        findings
-            .require(Promise::Ledger, timely, || format!("{id} is in block {height}, outside its window"));
-        for (LineRef { transfer, .. }, outcome) in entry.submission.content.lines().zip(&entry.outcomes) {
-            let right = self.pay(transfer, height);
+    }
+
+    /// Counts the lines of `action`, and says whether they are the next of each actor.
+    fn use_name(&mut self, name: &'a Name, action: &Action) -> bool {
+        let (Cut::Offsets(offsets), actors) = (&name.cut, action.actors()) else { return true };
+        let mut is_next = offsets.len() == actors.len();
+        for ((actor, lines), &offset) in actors.into_iter().zip(offsets) {
+            let next =
+                self.names.entry((actor, &name.label)).or_insert((name.job, Offset { first: 0, ..offset }));
+            is_next &= *next == (name.job, offset) && offset.first + lines <= offset.total;
+            next.1.first += lines;
+        }
+        is_next
+    }
+
+    fn run(&mut self, header: &Header, entry: &Entry, findings: &mut Findings) {
+        let (height, content, mut right) = (header.height, &entry.submission.content, Vec::new());
+        let exists = |account: &AccountId| (account.0 as usize) < self.model.accounts.len();
+        let frozen = match content.action {
+            Action::Member { order: MemberOrder::FreezeAccount { account, .. }, .. } => Some(account),
+            _ => None,
+        };
+        let named: Vec<_> =
+            content.lines().flat_map(LineRef::accounts).chain(frozen).filter(exists).collect();
+        for account in &named {
+            self.accounts
+                .entry(*account)
+                .or_insert_with(|| Changes::new(self.model.accounts[account.0 as usize]));
+        }
+        match content.action {
+            Action::Account { account, order: AccountOrder::RaiseFence { number } } => {
+                right.push(self.raise_fence(account, number, height))
+            }
+            _ => self.model.run(header, entry, &mut right),
+        }
+        for account in named {
+            let holding = &self.model.accounts[account.0 as usize];
+            self.accounts.entry(account).and_modify(|changes| changes.set(height, holding));
+        }
+        for (outcome, right) in entry.outcomes.iter().zip(right) {
             findings.require(Promise::Ledger, *outcome == right, || {
-                format!("{id} is {outcome:?} and not {right:?}")
+                format!("{} in block {height} is {outcome:?} and not {right:?}", content.id)
             });
+        }
+        for (line, outcome) in content.lines().zip(&entry.outcomes) {
+            *self
+                .operations
+                .entry(line.detail.operation.name())
+                .or_default()
+                .entry(outcome.name())
+                .or_default() += 1;
         }
     }
 
-    fn pay(&mut self, &Transfer { from, to, amount, .. }: &Transfer, height: Height) -> Outcome {
-        if to.0 >= self.test.accounts {
-            return Outcome::UnknownAccount;
+    fn raise_fence(&mut self, account: AccountId, number: u64, height: Height) -> Outcome {
+        if number <= self.fence(account, height) {
+            return Outcome::Lapsed;
         }
-        if amount == 0 {
-            return Outcome::ZeroAmount;
-        }
-        let Some(rest) = self.balance(from, height).checked_sub(amount) else {
-            return Outcome::InsufficientFunds;
-        };
-        self.set(from, height, rest);
-        self.set(to, height, self.balance(to, height) + amount);
+        self.fences.entry(account.0 % self.test.key_count()).or_insert(Changes::new(0)).set(height, &number);
         Outcome::Settled
     }
 
-    fn set(&mut self, account: AccountId, height: Height, balance: u64) {
-        let changes = self.balances.entry(account).or_default();
-        changes.pop_if(|(changed, _)| *changed == height);
-        changes.push((height, balance));
+    fn has_released_all_due_at(&self, &Header { time, height, .. }: &Header) -> bool {
+        self.model.holds.values().all(|hold| hold.ended.is_some() || hold.until >= time)
+            && self.model.deals.values().all(|deal| {
+                deal.debits.is_empty()
+                    || deal.until >= time && deal.end.is_none_or(|(_, ended)| ended > height)
+            })
     }
 
     fn check_owners(&self, chain: &Chain, findings: &mut Findings) {
-        let lines = self.entries.values().flat_map(|(_, entry)| entry.submission.content.lines());
-        let payers = Vec::from_iter(lines.map(LineRef::actor).collect::<HashSet<_>>());
-        let keys: HashMap<_, _> =
-            map_in_parallel(&payers, |payer| (*payer, account_key(self.test, *payer))).into_iter().collect();
+        let owners = |submission: &Submission| {
+            let account = |(actor, _)| if let Scope::Account(account) = actor { Some(account) } else { None };
+            submission.content.action.actors().into_iter().filter_map(account)
+        };
+        let payers: HashSet<_> =
+            self.entries.values().flat_map(|(_, entry)| owners(&entry.submission)).collect();
+        let derive = |payer: &AccountId| (*payer, account_key(self.test, *payer));
+        let keys: HashMap<_, _> = map_in_parallel(&Vec::from_iter(payers), derive).into_iter().collect();
         let is_authorised = |sighting: &Sighting| {
             let mut signatures = Signatures::new(SUBMISSION, &chain.network);
-            let owned = sighting.block.entries.iter().all(|Entry { submission, .. }| {
+            let mut signed = sighting.block.entries.iter().filter(|entry| !entry.submission.is_release());
+            let owned = signed.all(|Entry { submission, .. }| {
                 signatures.add(&submission.key, &submission.content, &submission.signature);
-                submission.content.lines().all(|line| keys.get(&line.actor()) == Some(&submission.key))
+                owners(submission).all(|owner| keys.get(&owner) == Some(&submission.key))
             });
             owned && signatures.are_good()
         };

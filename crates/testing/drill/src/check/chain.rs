@@ -1,8 +1,9 @@
 //! The chain itself: its links, its epochs, its certificates, and each validator's copy.
 
+use switchyard_harness::hashes::hash;
 use switchyard_types::*;
 
-use super::crypto::{APPROVAL, STATEMENT, Signatures, entries_root, hash, quorum, sealers};
+use super::crypto::{APPROVAL, STATEMENT, Signatures, entries_root, quorum, sealers};
 use super::{Case, Findings, Promise, map_in_parallel};
 use crate::record::{IncidentKind, Record, Sighting};
 use crate::scene::plain_hash;
@@ -17,6 +18,8 @@ pub struct Chain<'a> {
     hashes: Vec<Digest>,
     /// With their ids. Epoch `e` is at `e - 1`.
     pub epochs: Vec<(Digest, EpochConfig)>,
+    /// The blocks by which the members have accepted a loss.
+    pub losses: Vec<Header>,
 }
 
 impl<'a> Chain<'a> {
@@ -26,6 +29,7 @@ impl<'a> Chain<'a> {
             blocks: &record.blocks,
             hashes: Vec::new(),
             epochs: Vec::new(),
+            losses: Vec::new(),
         };
         chain.append(&genesis.header());
         let whole = map_in_parallel(&record.blocks, |sighting| is_whole(&sighting.block));
@@ -39,6 +43,9 @@ impl<'a> Chain<'a> {
             });
             findings
                 .require(Promise::OneChain, whole, || format!("block {height} does not match its header"));
+            findings.require(Promise::OneChain, chain.has_right_generations(header), || {
+                format!("block {height} has or begins the wrong generation")
+            });
             chain.append(header);
         }
         chain.check_certificates(record, findings);
@@ -46,9 +53,29 @@ impl<'a> Chain<'a> {
         chain
     }
 
+    /// A recovery begins a generation that the chain has never had, and within version 3 nothing else changes it.
+    fn has_right_generations(&self, header: &Header) -> bool {
+        let mut earlier = self.epochs.iter().map(|(_, config)| config.generation);
+        earlier.clone().next_back() == Some(header.generation)
+            && header.next_epoch.as_ref().is_none_or(|next| match next.recovery() {
+                Some(_) => earlier.all(|generation| generation != next.generation),
+                None => header.generation.is_none() || next.generation == header.generation,
+            })
+    }
+
+    /// Whether a loss has given up the block with this `header`, if it was ever final.
+    pub fn has_given_up(&self, header: &Header) -> bool {
+        self.losses.iter().any(|loss| {
+            header.generation == loss.generation && header.height >= loss.height && header != loss
+        })
+    }
+
     fn append(&mut self, header: &Header) {
         let digest = hash("header", header);
         self.hashes.push(digest);
+        self.losses.extend(
+            header.next_epoch.as_ref().and_then(|next| next.recovery()?.loss).map(|_| header.clone()),
+        );
         let scope = |next: &EpochConfig| {
             next.era.map_or_else(|| hash("epoch", &digest), |era| hash("epoch scope", &(era.id, next.number)))
         };
@@ -74,13 +101,12 @@ impl<'a> Chain<'a> {
     fn check_certificates(&self, record: &Record, findings: &mut Findings) {
         let mut certified = vec![false; self.hashes.len()];
         let verdicts = map_in_parallel(&record.finalities, |finality| self.check_finality(finality));
+        let stands = |header: &Header| header.height <= self.height() && !self.has_given_up(header);
         for (finality, verdict) in record.finalities.iter().zip(verdicts) {
             let sealed = finality.headers.last().map(|header| header.height).unwrap_or_default();
             let describe = || format!("a certificate of block {sealed}: {}", verdict.clone().unwrap_err());
             findings.require(Promise::Certified, verdict.is_ok(), describe);
-            for header in
-                finality.headers.iter().filter(|header| verdict.is_ok() && header.height <= self.height())
-            {
+            for header in finality.headers.iter().filter(|header| verdict.is_ok() && stands(header)) {
                 let (height, same) =
                     (header.height, self.hash_at(header.height) == Some(hash("header", header)));
                 findings.require(Promise::OneChain, same, || {
@@ -133,8 +159,9 @@ impl<'a> Chain<'a> {
             let height = header.height;
             for ApprovedMotion { motion, approvals } in entries.iter().filter_map(carried_motion) {
                 let needed = quorum(operators.len(), FaultModel::Byzantine);
-                let approved = Signatures::new(APPROVAL, &self.network)
-                    .check_quorum(motion, approvals, &operators, needed);
+                let scope = header.generation.map_or(self.network, |generation| generation.0);
+                let approved =
+                    Signatures::new(APPROVAL, &scope).check_quorum(motion, approvals, &operators, needed);
                 findings.require(Promise::Switches, approved.is_ok(), || {
                     format!("the motion in block {height} lacks approval")
                 });
@@ -156,6 +183,10 @@ impl<'a> Chain<'a> {
             findings.require(Promise::Switches, made, || format!("{switch:?} was acknowledged and not made"));
         }
     }
+}
+
+pub fn is_recovery(header: &Header) -> bool {
+    header.next_epoch.as_ref().is_some_and(|next| next.recovery().is_some())
 }
 
 fn carried_motion(entry: &Entry) -> Option<&ApprovedMotion> {

@@ -2,20 +2,38 @@
 
 use borsh::BorshSerialize;
 use ed25519_zebra::{SigningKey, VerificationKeyBytes, batch};
+use switchyard_harness::hashes::{hash, hash_bytes, hash_padded, hasher};
 use switchyard_types::*;
 
 pub const SUBMISSION: u8 = 1;
 pub const STATEMENT: u8 = 2;
 pub const APPROVAL: u8 = 3;
 
-pub fn hash(label: &str, value: &impl BorshSerialize) -> Digest {
-    let (mut key, text) = ([0; 32], format!("switchyard 1 {label}"));
-    key[..text.len()].copy_from_slice(text.as_bytes());
-    Digest(blake3::keyed_hash(&key, &encode(value)).into())
+/// An entry of version 3 with several lines has a tree of its own.
+fn leaf(entry @ Entry { submission, index, outcomes }: &Entry) -> Digest {
+    let (content, count) = (&submission.content, submission.content.lines().count());
+    if count < 2 || content.terms.generation.is_none() {
+        return hash("entry", entry);
+    }
+    let mut salts = hasher("line salts").update(&submission.signature.0).finalize_xof();
+    let line_leaf = |(line, outcome)| {
+        let mut salt = [0; 16];
+        salts.fill(&mut salt);
+        hash_padded("line", &(salt, line, outcome))
+    };
+    let lines_root = root(content.lines().zip(outcomes).map(line_leaf).collect());
+    // The action comes last, and has its variant and its count before its first line.
+    let mut start = encode(submission);
+    start.truncate(start.len() - encode(&content.action).len() + 5);
+    start.resize(start.len().next_multiple_of(64), 0);
+    hash_padded("list entry", &(content.id, hash_bytes("list", &start), index, count as u32, lines_root))
 }
 
 pub fn entries_root(entries: &[Entry]) -> Digest {
-    let mut level: Vec<_> = entries.iter().map(|entry| hash("entry", entry)).collect();
+    root(entries.iter().map(leaf).collect())
+}
+
+fn root(mut level: Vec<Digest>) -> Digest {
     while level.len() > 1 {
         let join =
             |pair: &[Digest]| pair.get(1).map_or(pair[0], |right| hash("entry node", &(pair[0], right)));
@@ -32,6 +50,7 @@ pub fn quorum(validators: usize, model: FaultModel) -> usize {
 }
 
 pub fn account_key(test: TestNetwork, account: AccountId) -> PublicKey {
+    let account = test.account_keys.map_or(account.0, |keys| account.0 % keys);
     let key = SigningKey::from(hash("test key", &(test.seed, 2u8, account)).0);
     PublicKey(VerificationKeyBytes::from(&key).into())
 }

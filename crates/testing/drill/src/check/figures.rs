@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::Serialize;
 use switchyard_types::*;
 
+use super::books::Operations;
 use super::timeline::FOR_EVER;
 use super::{Case, machines, progress, recovery};
 use crate::record::{Answer, Metrics, Route, Span, Write};
@@ -48,6 +49,8 @@ pub struct Figures {
     /// Those whom an honest validator charged with an offence.
     pub accused: BTreeSet<ValidatorId>,
     pub overload: Option<Overload>,
+    /// Only for a drill with banking customers.
+    pub operations: Option<Operations>,
 }
 
 #[derive(Debug, Serialize)]
@@ -104,6 +107,7 @@ impl Figures {
             resident_growth: levels.map(|(earlier, later)| later as f64 / earlier as f64).reduce(f64::max),
             accused: metrics().flat_map(|metrics| metrics.accused.iter().copied()).collect(),
             overload: overload(case),
+            operations: (!case.record.calls.is_empty()).then(|| case.books.operations.clone()),
         }
     }
 }
@@ -268,6 +272,10 @@ impl fmt::Display for Figures {
             (self.buffered_bytes_max as f64 / 1e6, self.resident_bytes_max as f64 / 1e6);
         write!(f, "memory       at most {buffered:.1} MB buffered and {resident:.0} MB resident")?;
         self.resident_growth.iter().try_for_each(|growth| write!(f, "; growth x{growth:.2}"))?;
+        for (operation, outcomes) in self.operations.iter().flatten() {
+            let counts = Vec::from_iter(outcomes.iter().map(|(outcome, count)| format!("{count} {outcome}")));
+            write!(f, "\n{operation:<12} {}", counts.join(", "))?;
+        }
         self.overload.iter().try_for_each(|Overload { offered_per_s, committed_per_s, ratio, busy, unanswered }| {
             write!(f, "\noverload     {offered_per_s}/s offered, {committed_per_s}/s committed (x{ratio:.1}); {busy} busy, {unanswered} unanswered")
         })

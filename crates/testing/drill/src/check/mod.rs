@@ -1,10 +1,13 @@
 //! Checks a record against each promise. It takes the encodings from the `types` crate, and none of its
-//! checks: hashes, signatures, quorums and the ledger's rules are written again here from the manual.
+//! checks: hashes, signatures, quorums and the ledger's rules are written again from the manual, here and in
+//! the harness's model.
 
 mod books;
+mod calls;
 mod chain;
 mod crypto;
 mod figures;
+mod losses;
 mod machines;
 mod order;
 mod progress;
@@ -20,10 +23,12 @@ use std::time::Duration;
 use anyhow::Context;
 pub use figures::Figures;
 use serde::Serialize;
+use switchyard_harness::model::Model;
 use switchyard_types::*;
 
 use self::books::Books;
 use self::chain::Chain;
+use self::losses::Losses;
 use self::timeline::Timeline;
 use crate::record::{End, IncidentKind, Record};
 
@@ -42,7 +47,7 @@ pub enum Promise {
     Switches,
     /// What was acknowledged is in the chain, where and as the receipt says.
     Durable,
-    /// Only owners move money, once for each id, by the ledger's rules.
+    /// Only owners move money, once for each id and name, by the ledger's rules.
     Ledger,
     /// What was refused did not settle.
     Refusals,
@@ -170,6 +175,7 @@ struct Case<'a> {
     end: End,
     chain: Chain<'a>,
     books: Books<'a>,
+    losses: Losses,
     timeline: Timeline,
 }
 
@@ -178,16 +184,18 @@ pub fn check(record: &Record, limits: Limits) -> anyhow::Result<Report> {
     let test = genesis.test.context("the record is not of a test network")?;
     let mut findings = Findings::default();
     let chain = Chain::check(record, &genesis, &mut findings);
-    let books = Books::check(record, &chain, test, &mut findings);
+    let books = Books::check(record, &chain, Model::founded(&genesis, test), test, &mut findings);
+    let losses = Losses::new(record, &chain, &books);
     let honest: Vec<_> =
         genesis.committee().validators().filter(|id| !record.setup.liars.contains(id)).collect();
     let timeline = Timeline::new(record, &chain, &honest);
     let end = check_end(record, &chain, &mut findings);
-    let case = Case { record, limits, honest, end, chain, books, timeline };
+    let case = Case { record, limits, honest, end, chain, books, losses, timeline };
     let figures = Figures::of(&case);
     chain::check_histories(&case, &mut findings);
     writes::check(&case, &mut findings);
     reads::check(&case, &mut findings);
+    calls::check(&case, &mut findings);
     order::check(&case, &mut findings);
     progress::check(&case, &figures, &mut findings);
     recovery::check(&case, &mut findings);

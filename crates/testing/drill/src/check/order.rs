@@ -9,7 +9,7 @@ use super::{Case, Findings, Promise, at, reads};
 use crate::record::{Answer, Question, Record};
 
 pub fn check(case: &Case, findings: &mut Findings) {
-    let known = Known::of(case.record);
+    let known = Known::of(case);
     for (key, sent) in first_sent(case.record) {
         let Some((height, _)) = case.books.entries.get(&key) else { continue };
         let known = known.before(sent);
@@ -44,26 +44,26 @@ pub fn first_sent(record: &Record) -> HashMap<Key, Time> {
     first
 }
 
-/// The highest block that any answer had shown to be final, by time.
-struct Known(Vec<(Time, Height)>);
+/// The highest block of the chain that any answer had shown to be final, by time.
+pub struct Known(Vec<(Time, Height)>);
 
 impl Known {
-    fn of(record: &Record) -> Self {
-        let shown = |(ended, answer): (Time, &Answer)| match answer {
-            Answer::Receipt(placement) => Some((ended, placement.height)),
-            Answer::Balances { height, .. } => Some((ended, *height)),
-            _ => None,
+    pub fn of(Case { record, losses, .. }: &Case) -> Self {
+        let writes = record.writes.iter().map(|write| (write.span.ended, write.answer.height()));
+        let reads = record.reads.iter().map(|read| (read.span.ended, read.answer.height()));
+        let blocks = record.blocks.iter().map(|sighting| (sighting.at, Some(sighting.block.header.height)));
+        let calls = record.calls.iter().filter(|call| !losses.may_have_undone(call.span));
+        let calls = calls.map(|call| (call.span.ended, call.told.height()));
+        let stands = |(time, height): (Time, Option<Height>)| {
+            Some((time, height.filter(|height| !losses.gave_up(*height, time))?))
         };
-        let writes = record.writes.iter().map(|write| (write.span.ended, &write.answer));
-        let reads = record.reads.iter().map(|read| (read.span.ended, &read.answer));
-        let blocks = record.blocks.iter().map(|sighting| (sighting.at, sighting.block.header.height));
-        let mut steps: Vec<_> = writes.chain(reads).filter_map(shown).chain(blocks).collect();
+        let mut steps: Vec<_> = writes.chain(reads).chain(blocks).chain(calls).filter_map(stands).collect();
         steps.sort_unstable();
         steps.dedup_by(|later, earlier| later.1 <= earlier.1);
         Self(steps)
     }
 
-    fn before(&self, time: Time) -> Height {
+    pub fn before(&self, time: Time) -> Height {
         self.0[..self.0.partition_point(|(at, _)| *at < time)].last().map_or(Height(0), |(_, height)| *height)
     }
 }

@@ -5,9 +5,10 @@ use std::time::Duration;
 use switchyard_types::*;
 
 use super::books::key_of;
+use super::chain::is_recovery;
 use super::order::first_sent;
 use super::{Case, Figures, Findings, Promise, at, reads};
-use crate::record::{Answer, Question, Route, Span, Write};
+use crate::record::{Answer, Incident, IncidentKind, Question, Route, Span, Write};
 
 /// How long validators have to notice that their quorum is gone.
 const NOTICE_MAX: Duration = Duration::from_secs(3);
@@ -26,13 +27,14 @@ pub fn check(case: &Case, figures: &Figures, findings: &mut Findings) {
     }
     let attempts =
         case.record.writes.iter().filter(|write| matches!(write.route, Route::Client | Route::Abandoned));
-    for Write { submission, route, span, answer } in
+    for write @ Write { submission, route, span, answer } in
         attempts.filter(|write| !case.timeline.is_overloaded(write.span))
     {
         // Only an outage excuses a failed attempt, and the last one only once its id has lapsed.
         let may_fail = *route == Route::Abandoned || span.length() + ID_AGE_SLACK >= limits::ID_LATE_MAX;
-        let answered =
-            matches!(answer, Answer::Receipt(_)) || may_fail && !case.timeline.excused(*span).is_zero();
+        let answered = matches!(answer, Answer::Receipt(_))
+            || has_met_a_recovery(case, write)
+            || may_fail && !case.timeline.excused(*span).is_zero();
         let in_time = case.timeline.counted(*span).as_millis() <= case.limits.wait_max_ms.into();
         let describe = || {
             format!(
@@ -81,6 +83,19 @@ pub fn check(case: &Case, figures: &Figures, findings: &mut Findings) {
         findings.require(Promise::Complete, figures.narrow_quorums > 0, || "no panel was narrow".into());
     }
     case.timeline.stalls.iter().for_each(|stall| check_stall(case, *stall, findings));
+}
+
+/// Whether it was called `expired`, and was signed for a generation that a recovery has ended.
+fn has_met_a_recovery(case: &Case, write: &Write) -> bool {
+    let is_decision = |incident: &&Incident| matches!(incident.kind, IncidentKind::Recovered { .. });
+    let ends =
+        case.chain.blocks.iter().map(|sighting| &sighting.block.header).filter(|header| is_recovery(header));
+    matches!(&write.answer, Answer::Refused(cause) if cause == "expired")
+        && case.record.incidents.iter().filter(is_decision).zip(ends).any(|(incident, end)| {
+            incident.span.began < write.span.ended
+                && end.generation.map(|generation| generation.mark())
+                    == write.submission.content.terms.generation
+        })
 }
 
 /// The transfers of the open-loop load.

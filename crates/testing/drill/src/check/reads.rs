@@ -7,7 +7,7 @@ use crate::record::{Answer, Question, Read, Route};
 
 pub fn check(case: &Case, findings: &mut Findings) {
     for read in &case.record.reads {
-        if read.answer != Answer::None {
+        if read.answer != Answer::None && !case.losses.undid(&read.answer, read.span) {
             findings.require(Promise::SameState, is_right(case, read), || describe(read));
         }
     }
@@ -36,10 +36,11 @@ pub fn describe(Read { question, route, span, answer }: &Read) -> String {
 fn is_right(case: &Case, read: &Read) -> bool {
     match (&read.question, &read.answer) {
         (Question::Balances { accounts, height: asked }, Answer::Balances { height, balances }) => {
-            let replayed = accounts.iter().map(|account| case.books.balance(*account, *height));
+            let replayed =
+                accounts.iter().map(|account| Some(case.books.holding(*account, *height)?.balance));
             asked.is_none_or(|asked| asked == *height)
                 && *height <= case.chain.height()
-                && replayed.eq(balances.iter().copied())
+                && replayed.eq(balances.iter().copied().map(Some))
         }
         (Question::Receipt { payer, id }, Answer::Receipt(placement)) => {
             case.is_placed((Scope::Account(*payer), *id), placement)

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use switchyard_types::*;
 
+use super::chain::is_recovery;
 use super::order::first_sent;
 use super::timeline::{Absence, FOR_EVER};
 use super::{Case, Findings, Promise, at};
@@ -65,7 +66,8 @@ pub fn is_harmed(case: &Case, absence: &Absence) -> bool {
 }
 
 /// A validator that has lost a seal of its own must sign nothing more in that seal's epoch, except the block
-/// by which the chain leaves the crash model. That one may need more seals than there are disks.
+/// by which the chain leaves the crash model. That one may need more seals than there are disks. So may the block
+/// of a recovery.
 fn check_amnesia(case: &Case, validator: ValidatorId, harm: &Incident, findings: &mut Findings) {
     let backups = case.record.incidents.iter().filter(|incident| {
         incident.kind == IncidentKind::BackedUp
@@ -96,7 +98,11 @@ fn check_amnesia(case: &Case, validator: ValidatorId, harm: &Incident, findings:
         .map(|header| header.epoch)
         .max();
     let again = sealed.iter().find(|header| {
-        header.height >= new_from && Some(header.epoch) <= forgotten && !leaves_crash_model(case, header)
+        header.height >= new_from
+            && Some(header.epoch) <= forgotten
+            && !leaves_crash_model(case, header)
+            && !is_recovery(header)
+            && !case.chain.has_given_up(header)
     });
     let describe = || {
         format!(

@@ -16,7 +16,7 @@ const STOP_LAG: Duration = Duration::from_millis(100);
 const OVERLOAD_WAKE: Duration = Duration::from_secs(5);
 pub const FOR_EVER: Time = Time(u64::MAX);
 
-/// A time in which a validator was killed or frozen, or its disk was full.
+/// A time in which a validator was killed, frozen or cut off, or its disk was full.
 #[derive(Clone, Copy, Debug)]
 pub struct Absence {
     pub validator: ValidatorId,
@@ -137,11 +137,14 @@ fn injected_absences(record: &Record, validator: ValidatorId) -> Vec<Absence> {
         let fresh = Absence { validator, span, silent: FOR_EVER, back: FOR_EVER };
         match incident.kind {
             IncidentKind::DiskFilled => away = away.or(Some(fresh)),
-            IncidentKind::Killed | IncidentKind::Paused | IncidentKind::Exited { .. } => {
+            IncidentKind::Killed
+            | IncidentKind::Paused
+            | IncidentKind::CutOff
+            | IncidentKind::Exited { .. } => {
                 let absence = away.get_or_insert(fresh);
                 absence.silent = absence.silent.min(incident.span.ended + STOP_LAG);
             }
-            IncidentKind::Started | IncidentKind::Resumed => {
+            IncidentKind::Started | IncidentKind::Resumed | IncidentKind::Reconnected => {
                 let Some(mut absence) = away.take() else { continue };
                 let mut samples = record.samples.iter().filter(|sample| {
                     sample.validator == validator && sample.span.ended > incident.span.ended

@@ -21,6 +21,7 @@ pub fn check(case: &Case, findings: &mut Findings) {
             format!("{id} got {answer:?} by {route:?} {}; its id is in {chain}", at(span.ended))
         };
         match answer {
+            Answer::Receipt(_) if case.losses.undid(answer, *span) => {}
             Answer::Receipt(placement) => {
                 findings.require(Promise::Durable, settled && case.is_placed(key, placement), describe);
             }
@@ -28,7 +29,7 @@ pub fn check(case: &Case, findings: &mut Findings) {
                 let true_word = match cause.as_str() {
                     _ if had_no_effect(answer) => !settled || may_settle.contains(&key),
                     "outcome_unknown" | "early" | "full" => true,
-                    "conflict" => found.is_some() && !settled,
+                    "conflict" => !settled && (found.is_some() || case.losses.may_have_undone(*span)),
                     _ => !settled,
                 };
                 findings.require(Promise::Refusals, true_word, describe);

@@ -7,10 +7,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use switchyard_client::now;
 use switchyard_types::*;
-use tokio::task::JoinSet;
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::time::sleep;
 
-use super::pass_on_panic;
 use crate::record::{Answer, Question};
 use crate::scene::Scene;
 
@@ -25,15 +23,9 @@ const RECENT_BLOCKS: u64 = 30;
 
 /// Probes until the load is over, and waits for every answer.
 pub async fn send(scene: Arc<Scene>, seed: u64) {
-    let (mut rng, mut outstanding) = (ChaCha8Rng::seed_from_u64(seed), JoinSet::new());
-    let mut ticks = interval(PROBE_INTERVAL);
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    while scene.is_loading() {
-        ticks.tick().await;
-        outstanding.spawn(Probe { scene: scene.clone(), rng: ChaCha8Rng::from_rng(&mut rng) }.run());
-        while outstanding.try_join_next().map(pass_on_panic).is_some() {}
-    }
-    while outstanding.join_next().await.map(pass_on_panic).is_some() {}
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let begin = || Probe { scene: scene.clone(), rng: ChaCha8Rng::from_rng(&mut rng) }.run();
+    super::repeat(&scene, PROBE_INTERVAL, begin).await;
 }
 
 struct Probe {

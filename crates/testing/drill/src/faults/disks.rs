@@ -14,7 +14,7 @@ use super::Stage;
 use crate::record::IncidentKind;
 
 /// How much older than its disk a restored backup is.
-const BACKUP_AGE: Duration = Duration::from_secs(2);
+pub const BACKUP_AGE: Duration = Duration::from_secs(2);
 /// What a full disk leaves for the validator's last words.
 const LOG_ROOM_BYTES: u64 = 16 << 10;
 const STOP_PATIENCE: Duration = Duration::from_secs(20);

@@ -1,10 +1,12 @@
 //! The faults that a drill can inject. Each leaves every validator running, and waits until they all vote.
 
+mod decisions;
 mod disks;
 mod launch;
 mod mix;
 mod stage;
 mod switches;
+mod wiring;
 
 use std::time::Duration;
 
@@ -12,6 +14,7 @@ use anyhow::{Result, ensure};
 pub use launch::{Launch, Liars};
 pub(crate) use stage::Stage;
 use switchyard_types::*;
+pub(crate) use wiring::Wiring;
 
 use crate::clients::flood::Flood;
 use crate::record::IncidentKind;
@@ -48,6 +51,10 @@ pub enum Fault {
     SilentEveryThird,
     /// Freeze the leader and those after it, the most that may fail, for 12 s
     SilentInARow,
+    /// Partition the most that may fail, the leader among them, from the rest
+    CutMost,
+    /// Cut one too many off from every other validator, and reconnect one
+    CutTooMany,
     /// Restart the leader with an empty disk
     Wipe,
     /// Kill all, and empty the disks of as many as may lie
@@ -60,6 +67,10 @@ pub enum Fault {
     Flip,
     /// Make the leader's writes fail until it stops, then start it again
     FullDisk,
+    /// Empty the disks of one too many, and have the members decide to recover
+    Recover,
+    /// Restart all from old backups, and have the members accept the loss
+    RecoverFromBackups,
     /// Go through every change from one protocol to another
     Switches,
     /// The same, with as many down as a Byzantine protocol can lose
@@ -103,12 +114,16 @@ impl Stage {
             Fault::PauseAll => self.pause_for(&all, OUTAGE)?,
             Fault::SilentEveryThird => self.pause_for(&self.every_third(), SILENCE)?,
             Fault::SilentInARow => self.pause_for(&self.in_a_row(leader[0], most), SILENCE)?,
+            Fault::CutMost => self.cut_most(&most_victims)?,
+            Fault::CutTooMany => self.cut_too_many(&too_many)?,
             Fault::Wipe => self.restart_after(&leader, Self::wipe)?,
             Fault::KillAllAndWipe => self.kill_all_and_wipe()?,
             Fault::Restore => self.roll_back(leader[0], Self::restore)?,
             Fault::RestoreWithMark => self.roll_back(leader[0], Self::restore_with_mark)?,
             Fault::Flip => self.restart_after(&leader, Self::flip)?,
             Fault::FullDisk => self.fill_disk(leader[0])?,
+            Fault::Recover => self.recover(&too_many)?,
+            Fault::RecoverFromBackups => self.recover_from_backups()?,
             Fault::Switches => self.tour(|_, _| Ok(()))?,
             Fault::SwitchesWithMostDown => self.tour_with_most_down()?,
             Fault::SwitchesWithKills => self.tour(Self::kill_around)?,
@@ -144,12 +159,29 @@ impl Stage {
     }
 
     fn pause_too_many(&mut self, victims: &[ValidatorId]) -> Result<()> {
-        let (rest, last) = victims.split_at(victims.len() - 1);
         self.pause(victims);
+        self.end_stall(victims, Self::resume)
+    }
+
+    fn cut_most(&mut self, victims: &[ValidatorId]) -> Result<()> {
+        self.cut_off([victims].into_iter());
+        self.wait(OUTAGE)?;
+        self.reconnect(victims);
+        Ok(())
+    }
+
+    fn cut_too_many(&mut self, victims: &[ValidatorId]) -> Result<()> {
+        self.cut_off(victims.chunks(1));
+        self.end_stall(victims, Self::reconnect)
+    }
+
+    /// One victim gets the `cure` first, and the chain must grow before the rest do.
+    fn end_stall(&mut self, victims: &[ValidatorId], cure: fn(&mut Self, &[ValidatorId])) -> Result<()> {
+        let (rest, last) = victims.split_at(victims.len() - 1);
         self.wait(STALL)?;
-        self.resume(last);
+        cure(self, last);
         self.await_block()?;
-        self.resume(rest);
+        cure(self, rest);
         Ok(())
     }
 

@@ -13,7 +13,7 @@ use switchyard_harness::processes::Processes;
 use switchyard_types::*;
 use tokio::runtime::Handle;
 
-use super::Launch;
+use super::{Launch, Wiring};
 use crate::record::{Event, Incident, IncidentKind, Metrics};
 use crate::scene::Scene;
 
@@ -29,6 +29,8 @@ pub struct Stage {
     pub rng: ChaCha8Rng,
     pub processes: Processes,
     pub launch: Launch,
+    /// Only a drill with partitions has it.
+    pub wiring: Option<Wiring>,
 }
 
 impl Stage {
@@ -71,6 +73,23 @@ impl Stage {
 
     pub fn resume(&mut self, validators: &[ValidatorId]) {
         self.each(validators, IncidentKind::Resumed, |processes, validator| processes.resume(validator));
+    }
+
+    /// Each of the `groups` then reaches only itself.
+    pub fn cut_off<'a>(&mut self, groups: impl Iterator<Item = &'a [ValidatorId]>) {
+        let (began, groups) = (self.scene.recorder.now(), Vec::from_iter(groups));
+        groups.iter().zip(1..).for_each(|(group, side)| self.wiring().set_side(group, side));
+        self.note(began, &groups.concat(), IncidentKind::CutOff);
+    }
+
+    pub fn reconnect(&mut self, validators: &[ValidatorId]) {
+        let began = self.scene.recorder.now();
+        self.wiring().set_side(validators, 0);
+        self.note(began, validators, IncidentKind::Reconnected);
+    }
+
+    fn wiring(&self) -> &Wiring {
+        self.wiring.as_ref().expect("it is installed for every fault that cuts")
     }
 
     pub fn start(&mut self, validators: &[ValidatorId]) -> Result<()> {
@@ -119,6 +138,17 @@ impl Stage {
             }
         }
         Ok(())
+    }
+
+    /// Waits until every honest validator has started, whether or not it can vote.
+    pub fn await_answers(&mut self) -> Result<()> {
+        let since = self.scene.recorder.now();
+        self.wait_until("every validator to answer", PATIENCE, |Self { scene, .. }| {
+            let sampled = |validator: &ValidatorId| {
+                scene.machines[validator.index()].lock().metrics.as_ref().map(|(at, _)| *at)
+            };
+            scene.honest.iter().all(|validator| sampled(validator) > Some(since))
+        })
     }
 
     pub fn await_height(&mut self, height: Height) -> Result<()> {

@@ -31,11 +31,10 @@ pub async fn follow(scene: Arc<Scene>) {
 }
 
 async fn follow_at(scene: &Scene, validator: ValidatorId) -> anyhow::Result<()> {
-    let tip = scene.tip.lock().clone();
+    let mut tip = scene.tip.lock().clone();
     // After a recovery, validators serve only a follower that names its last block.
     let span = Span {
         from_height: tip.height.next().0,
-
         last_block: tip.hash().0.to_vec().into(),
         ..Span::default()
     };
@@ -43,7 +42,9 @@ async fn follow_at(scene: &Scene, validator: ValidatorId) -> anyhow::Result<()> 
     while let Some(reply) = timeout(FOLLOW_PATIENCE, replies.message()).await?? {
         let (at, block): (_, Block) = (scene.recorder.now(), borsh::from_slice(&reply.block)?);
         scene.take_finality(&reply.finality)?;
-        *scene.tip.lock() = block.header.clone();
+        let mut shared = scene.tip.lock();
+        anyhow::ensure!(*shared == tip, "a recovery has set the follower back");
+        (*shared, tip) = (block.header.clone(), block.header.clone());
         scene.recorder.note(Event::Block(Sighting { at, block }));
     }
     Ok(())

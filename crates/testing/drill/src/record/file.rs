@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use switchyard_types::Time;
 
-use super::{Event, Record, Setup, Span};
+use super::{Event, IncidentKind, Record, Setup, Span};
 
 const TAG: [u8; 16] = *b"switchyard drill";
 const VERSION: u32 = 3;
@@ -83,7 +83,13 @@ impl Record {
                 Event::Block(sighting) => record.blocks.push(sighting),
                 Event::History(history) => record.histories.push(history),
                 Event::Sample(sample) => record.samples.push(sample),
-                Event::Incident(incident) => record.incidents.push(incident),
+                Event::Call(call) => record.calls.push(call),
+                Event::Incident(incident) => {
+                    if let IncidentKind::Recovered { undoes_after: Some(kept) } = incident.kind {
+                        record.blocks.truncate(kept.0 as usize);
+                    }
+                    record.incidents.push(incident)
+                }
                 Event::End(end) => record.end = Some(end),
             }
         }
@@ -95,6 +101,7 @@ impl Record {
             setup,
             writes: Vec::new(),
             reads: Vec::new(),
+            calls: Vec::new(),
             finalities: Vec::new(),
             blocks: Vec::new(),
             histories: Vec::new(),

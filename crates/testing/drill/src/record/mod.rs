@@ -1,11 +1,13 @@
 //! What happened in a drill, with no verdicts. Times are on the drill's monotonic clock.
 
+mod call;
 mod file;
 mod seconds;
 
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use call::*;
 pub use file::Recorder;
 pub use seconds::Seconds;
 use switchyard_types::*;
@@ -15,9 +17,11 @@ pub struct Record {
     pub setup: Setup,
     pub writes: Vec<Write>,
     pub reads: Vec<Read>,
+    /// Only a drill with banking customers has any.
+    pub calls: Vec<Call>,
     /// Every distinct one that came with a receipt or a block.
     pub finalities: Vec<Finality>,
-    /// The chain from height 1, followed as it grew.
+    /// The chain from height 1, followed as it grew. Blocks that a recovery gave up are left out.
     pub blocks: Vec<Sighting>,
     pub histories: Vec<History>,
     pub samples: Vec<Sample>,
@@ -36,6 +40,7 @@ pub enum Event {
     Sample(Sample),
     Incident(Incident),
     End(End),
+    Call(Call),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -69,6 +74,8 @@ pub enum Route {
     Flood(ValidatorId),
     /// An attempt through the Rust client that failed, and was made again.
     Abandoned,
+    /// Signed for a [`Call`], which has the answer.
+    Signed,
 }
 
 /// Where a receipt says that a submission is.
@@ -93,6 +100,16 @@ pub enum Answer {
     Garbled(String),
     /// The call timed out or failed in transport.
     None,
+}
+
+impl Answer {
+    /// The block that it shows to be final.
+    pub fn height(&self) -> Option<Height> {
+        match self {
+            Self::Receipt(Placement { height, .. }) | Self::Balances { height, .. } => Some(*height),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -209,6 +226,13 @@ pub enum IncidentKind {
     Overload,
     /// The drill could not go on as planned.
     Abandoned(String),
+    /// They cannot reach the other validators, but clients still reach them.
+    CutOff,
+    Reconnected,
+    /// The members have decided to recover, and have perhaps accepted the loss of the blocks after some height.
+    Recovered {
+        undoes_after: Option<Height>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

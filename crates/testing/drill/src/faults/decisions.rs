@@ -1,0 +1,79 @@
+//! More disks are lost than the network can spare, and the members follow the runbook to recover.
+
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use switchyard_types::*;
+
+use super::Stage;
+use super::disks::BACKUP_AGE;
+use crate::record::IncidentKind;
+
+/// The runbook says to wait until the validators show one height.
+const CATCHING_UP: Duration = Duration::from_secs(3);
+
+impl Stage {
+    /// Under a crash-only protocol, the lost disks may be all that held a block, so the members must accept a loss.
+    pub fn recover(&mut self, victims: &[ValidatorId]) -> Result<()> {
+        let may_lose = self.model() == FaultModel::Crash;
+        self.restart_after(victims, Self::wipe)?;
+        self.decide(may_lose).map(drop)
+    }
+
+    pub fn recover_from_backups(&mut self) -> Result<()> {
+        let (all, saved) = (self.scene.honest.clone(), self.height());
+        all.iter().try_for_each(|validator| self.back_up(*validator))?;
+        self.await_votes(&all)?;
+        self.wait(BACKUP_AGE)?;
+        self.restart_after(&all, Self::restore)?;
+        let kept = self.decide(true)?;
+        ensure!(kept >= saved, "the backups held block {saved}, and the recovery went back to {kept}");
+        Ok(())
+    }
+
+    /// Returns the last block that the recovery has kept.
+    fn decide(&mut self, may_lose: bool) -> Result<Height> {
+        ensure!(
+            self.launch.liars.is_empty(),
+            "a drill with liars cannot recover, since they may hide blocks"
+        );
+        self.await_answers()?;
+        self.wait(CATCHING_UP)?;
+        let began = self.scene.recorder.now();
+        let file = format!("decision-{}.json", began.0);
+        self.command(&format!("propose {file} {}", if may_lose { "--accept-loss" } else { "" }))?;
+        for member in 0..self.scene.committee().quorum(FaultModel::Byzantine) {
+            self.command(&format!("approve {file} --member {member} --accept-risk"))?;
+        }
+        self.command(&format!("submit {file}"))?;
+
+        let client = &self.scene.client;
+        self.runtime.block_on(client.latest_header())?;
+        let recovery = client
+            .epochs()
+            .handoffs()
+            .recoveries()
+            .next_back()
+            .context("there is no recovery")?
+            .header
+            .height;
+        let base = self.runtime.block_on(client.block(Height(recovery.0 - 1)))?.block.header;
+        // The follower must note no block between the record's going back and its own.
+        let (mut tip, kept) = (self.scene.tip.lock(), base.height);
+        self.note(began, &[], IncidentKind::Recovered { undoes_after: may_lose.then_some(kept) });
+        if may_lose && tip.height > kept {
+            *tip = base;
+        }
+        Ok(kept)
+    }
+
+    fn command(&self, arguments: &str) -> Result<()> {
+        let mut command = Command::new(std::path::absolute(&self.launch.switchyard)?);
+        command.current_dir(self.processes.folder(ValidatorId(0)).join(".."));
+        let output =
+            command.arg("recover").args(arguments.split_whitespace()).args(["--net", "."]).output()?;
+        ensure!(output.status.success(), "recover {arguments}: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(())
+    }
+}
