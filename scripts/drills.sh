@@ -22,6 +22,8 @@ mixed=equivocate,forge,censor,slow,flood-future,flood-hashes,flood-bytes,withhol
 mixed+=,withhold-from-leader,hoard,deaf,boast,mislead,cheat-clients,usurp,mute
 full="--validators 49 --accounts 2000000 --rate 20000 --wan wan5.toml --compare-last 200"
 sites="--validators 19 --wan wan5.toml --needs-relays --needs-panel --lead-in-seconds 5"
+# These run for long enough that the ledger forgets the first holds and deals.
+banking="--banking 50 --seconds 85"
 export OUT=${OUT:-target/drills}
 lossy="--validators 16 --wan $OUT/lossy.toml --lead-in-seconds 5"
 
@@ -33,11 +35,16 @@ list() {
         echo "small/$protocol-disks $small --faults wipe,restore,restore-with-mark,flip,full-disk,kill-all-and-wipe"
         echo "small/$protocol-silence --protocol $protocol --validators 10 --faults silent-every-third,silent-in-a-row"
         echo "small/$protocol-mix $small --faults mix --mix-seconds 40"
+        echo "small/$protocol-partitions $small --faults cut-most,cut-too-many"
+        echo "small/$protocol-banking $small $banking --faults kill-most,pause-too-many,cut-most,cut-too-many,kill-all,mix"
+        echo "small/$protocol-banking-recoveries $small $banking --faults recover,recover-from-backups,wipe,recover-from-backups"
         echo "small/$protocol-loss --protocol $protocol $lossy --faults kill-leader,pause-most,kill-all,wipe"
         echo "small/$protocol-overload --protocol $protocol --validators 10 --cpus 0 --faults overload"
         echo "small/$protocol-busy --protocol $protocol --cpus 0 --faults overload"
     done
     echo "small/switches --validators 7 --wan wan5.toml --faults switches,switches-with-most-down,switches-with-kills"
+    echo "small/banking-switches --validators 7 --wan wan5.toml $banking --faults switches-with-kills,recover-from-backups,switches"
+    echo "small/banking-liars --validators 7 $banking --liars equivocate+cheat-clients,scheme --faults switches"
     for lie in "${neighbourly_lies[@]}"; do
         echo "small/liars-$lie $sites --liars $lie --liar-count 5 --faults kill-leader"
     done

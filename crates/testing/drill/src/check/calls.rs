@@ -43,7 +43,7 @@ pub fn check(case: &Case, findings: &mut Findings) {
                     describe,
                 );
                 let is_excused =
-                    !case.timeline.excused(call.span).is_zero() || case.timeline.is_overloaded(call.span);
+                    case.timeline.meets_outage(call.span) || case.timeline.is_overloaded(call.span);
                 findings.require(Promise::Progress, *kind == Failure::Refused || is_excused, describe);
             }
             Told::Inventory(inventory) => check_inventory(case, inventory, findings),

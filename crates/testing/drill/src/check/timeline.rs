@@ -83,6 +83,11 @@ impl Timeline {
             * ((end - start) as u32 - (self.well_ticks[end] - self.well_ticks[start]))
     }
 
+    /// Whether any of `span` lacked such a quorum. It may be shorter than a tick, as when every connection is refused.
+    pub fn meets_outage(&self, span: Span) -> bool {
+        !self.excused(Span { ended: Time(span.ended.0 + TICK_US), ..span }).is_zero()
+    }
+
     /// The length of `span`, less what is excused.
     pub fn counted(&self, span: Span) -> Duration {
         span.length().saturating_sub(self.excused(span))

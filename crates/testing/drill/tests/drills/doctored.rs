@@ -7,16 +7,13 @@ use switchyard_drill::check::Promise;
 use switchyard_drill::record::{Record, *};
 use switchyard_types::*;
 
-use crate::fixture::{drill, report};
+use crate::fixture::{assert_breaks, drill, report};
 
 static TRUE_RECORD: LazyLock<Record> = LazyLock::new(|| drill("--faults pause-too-many,wipe,switches"));
 
 #[track_caller]
 fn breaks(promise: Promise, words: &str, doctor: impl FnOnce(&mut Record)) {
-    let mut record = TRUE_RECORD.clone();
-    doctor(&mut record);
-    let report = report(&record);
-    assert!(report.broken().contains(&promise) && report.to_string().contains(words), "{report}");
+    assert_breaks(&TRUE_RECORD, promise, words, doctor);
 }
 
 /// The last transfer of the load to be acknowledged.

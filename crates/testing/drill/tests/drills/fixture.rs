@@ -1,7 +1,7 @@
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 
-use switchyard_drill::check::{Limits, Report, check};
+use switchyard_drill::check::{Limits, Promise, Report, check};
 use switchyard_drill::record::Record;
 use switchyard_harness::ports::Host;
 
@@ -39,4 +39,13 @@ pub fn drill(options: &str) -> Record {
 
 pub fn report(record: &Record) -> Report {
     check(record, Limits::default()).unwrap()
+}
+
+/// Once `doctor` has changed a copy of `record`, the checker must call `promise` broken, with these `words`.
+#[track_caller]
+pub fn assert_breaks(record: &Record, promise: Promise, words: &str, doctor: impl FnOnce(&mut Record)) {
+    let mut record = record.clone();
+    doctor(&mut record);
+    let report = report(&record);
+    assert!(report.broken().contains(&promise) && report.to_string().contains(words), "{report}");
 }

@@ -1,5 +1,6 @@
 //! Quick drills on real processes. `scripts/drills.sh` runs the whole set.
 
+mod banking;
 mod doctored;
 mod faults;
 mod fixture;
