@@ -78,11 +78,19 @@ impl Replay {
 
     fn touch(&mut self, content: &Content) {
         self.touched.resize(self.model.accounts.len(), false);
-        content.lines().flat_map(LineRef::accounts).for_each(|account| {
+        let mut touch = |account: AccountId| {
             if let Some(touched) = self.touched.get_mut(account.0 as usize) {
                 *touched = true;
             }
-        });
+        };
+        match &content.action {
+            // A benchmark has millions of these, and the general way takes longer.
+            Action::Transfers(transfers) => transfers.iter().for_each(|transfer| {
+                touch(transfer.from);
+                touch(transfer.to);
+            }),
+            _ => content.lines().flat_map(LineRef::accounts).for_each(touch),
+        }
     }
 }
 
@@ -124,7 +132,7 @@ mod tests {
         let mut replay = replay();
         assert_eq!(replay.apply(&payment(&replay, 1, 7, Outcome::Settled)), []);
         assert_eq!(replay.apply(&payment(&replay, 2, 7, Outcome::InsufficientFunds)), []);
-        assert_eq!([replay.accounts[0].balance, replay.accounts[1].balance], [3, 17]);
+        assert_eq!([replay.model.accounts[0].balance, replay.model.accounts[1].balance], [3, 17]);
     }
 
     #[test]
