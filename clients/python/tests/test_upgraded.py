@@ -40,7 +40,7 @@ def test_a_name_whose_block_is_pruned_gives_its_first_result(tmp_path: Path) -> 
 
         with pytest.raises(UnfinishedAtUpgrade) as half:
             client.pay_list(key(8), [Transfer(8, 9, 1)] * 100_000, "cut")
-        assert half.value.open_lines == tuple(range(before[1].balance - 10**9, 100_000))
+        assert half.value.open_lines == tuple(range(12_000, 100_000))
         assert client.accounts([3, 9]) == before
 
 
