@@ -57,7 +57,7 @@ async fn the_check_of_bench_can_begin_and_end_amid_holds_deals_and_issuing() {
     let recording = command.args(LOAD).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let mut follower = client.follow(Height(1));
     let releases = |entries: &[Entry]| entries.iter().any(|entry| entry.submission.is_release());
-    while !follower.next_blocks().await.unwrap().iter().any(|(read, _)| releases(&read.block.entries)) {}
+    while !follower.next().await.unwrap().iter().any(|(read, _)| releases(&read.block.entries)) {}
     let amid = Checker::open(&client, spec.test).await.unwrap();
     assert_kept(&tokio::task::spawn_blocking(|| recording.wait_with_output()).await.unwrap().unwrap());
 
