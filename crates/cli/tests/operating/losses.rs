@@ -271,6 +271,7 @@ fn a_given_up_chain_comes_back_only_by_an_accepted_loss_and_is_not_served_until_
 fn a_decision_is_drafted_on_the_chain_with_the_later_recovery_although_another_is_longer() {
     let (mut doomed, height) = after_a_second_disaster();
     cut_off_validator_0(&doomed);
+    move_validator_0(&doomed);
     start(&mut doomed, &ALL);
     let is_level = |status: &Value| {
         let rows = status["validators"].as_array().unwrap();
@@ -282,6 +283,14 @@ fn a_decision_is_drafted_on_the_chain_with_the_later_recovery_although_another_i
     doomed.net.folder.await_status(is_level);
     assert_eq!(decide(&doomed, "second.json", "")["given_up"], json!([0]));
     assert_eq!(doomed.run("balance 1").done()["balance"], 1701);
+}
+
+/// A peer that can reach it would tell it of the recovery even without a link, and it would halt.
+fn move_validator_0(doomed: &Doomed) {
+    let (folder, path) = (&doomed.net.folder, "validator-0/config.toml");
+    let old = switchyard_node::Config::load(&folder.path(path)).unwrap().listen.peer;
+    let new = switchyard_harness::ports::Host::free_on_loopback(1).unwrap()[0].listen().peer;
+    folder.write(path, &folder.read(path).replace(&old.to_string(), &new.to_string()));
 }
 
 /// It gets a key that no peer knows.
