@@ -45,6 +45,7 @@ list() {
     echo "small/switches --validators 7 --wan wan5.toml --faults switches,switches-with-most-down,switches-with-kills"
     echo "small/banking-switches --validators 7 --wan wan5.toml $banking --faults switches-with-kills,recover-from-backups,switches"
     echo "small/banking-liars --validators 7 $banking --liars equivocate+cheat-clients,scheme --faults switches"
+    echo "small/banking-snapshots $banking --rate 7000 --lead-in-seconds 80 --faults kill-all,wipe,recover-from-backups"
     for lie in "${neighbourly_lies[@]}"; do
         echo "small/liars-$lie $sites --liars $lie --liar-count 5 --faults kill-leader"
     done
