@@ -121,6 +121,14 @@ impl Health {
         its.store(((before * 7 + sample) / 8).max(1), Relaxed);
     }
 
+    /// A refusal that so many `witnesses` have signed is a useful answer too, and each of them may have taken a retry. After
+    /// a recovery, nothing else comes until all that was signed before it has been refused.
+    pub fn record_refusal(&self, witnesses: usize) {
+        let mut retries = self.retries.lock();
+        retries.tokens += RETRIES.per_answer * witnesses as f64;
+        retries.unanswered = 0.0;
+    }
+
     fn record_sign_of_life(&self, validator: ValidatorId) {
         self.standings[validator.index()].heard_ns.store(self.clock_ns(Instant::now()), Relaxed);
     }
@@ -286,6 +294,15 @@ mod tests {
         let now = began + Duration::from_secs(30);
         while health.take_retry(now, began) {}
         assert!(health.take_retry(now + Duration::from_secs(1), now));
+    }
+
+    #[test]
+    fn a_refusal_that_stands_brings_retries_as_a_receipt_does() {
+        let (health, now) = (Health::new(Committee::new(4), Duration::ZERO), Instant::now());
+        let granted = || (0..).take_while(|_| health.take_retry(now, now)).count();
+        assert_eq!([granted(), granted()], [RETRIES.burst as usize, 0]);
+        health.record_refusal(2);
+        assert_eq!(granted(), 4);
     }
 
     #[test]

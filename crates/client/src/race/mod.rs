@@ -145,6 +145,7 @@ impl Client {
                     }
                     Err(setback) => {
                         if let Err(refusal) = race.absorb(attempt.validator, setback) {
+                            race.health.record_refusal(self.witnesses());
                             return race.last_call(refusal, deadline, judge).await;
                         }
                     }
