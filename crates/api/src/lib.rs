@@ -28,6 +28,8 @@ pub const REPLY_HANDOFFS_MAX: usize = 128;
 pub const READ_ACCOUNTS_MAX: usize = 10_000;
 /// The most accounts in one read with proofs.
 pub const READ_PROOFS_MAX: usize = 1_000;
+/// The most account numbers among which one read finds those of a member.
+pub const READ_MEMBERSHIP_MAX: u32 = 1 << 18;
 /// The most ids in one read of holds: the largest deal, and each of its shares.
 pub const READ_HOLDS_MAX: usize = 1025;
 /// The most names in one read.

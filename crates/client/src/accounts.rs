@@ -13,7 +13,7 @@ use crate::setback::{Setback, decode};
 use crate::witness::Words;
 use crate::{Client, Error};
 
-const REQUESTS_AT_ONCE: usize = 4;
+pub(crate) const REQUESTS_AT_ONCE: usize = 4;
 /// With their proofs, this many make a long message.
 const BULK_ACCOUNTS_MIN: usize = 8;
 

@@ -1,8 +1,17 @@
 //! Whose money a statement or a feed is about.
 
+use std::ops::Range;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use switchyard_api::question::Call;
+use switchyard_api::{MemberAccountsReply, MemberAccountsRequest, READ_MEMBERSHIP_MAX};
 use switchyard_types::*;
 
-use crate::{Cause, Client, Error, Proofs};
+use crate::accounts::REQUESTS_AT_ONCE;
+use crate::race::{Kind, Plan};
+use crate::setback::Setback;
+use crate::witness::Words;
+use crate::{Cause, Client, Error};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Holder {
@@ -32,13 +41,37 @@ impl Client {
         let genesis = &self.network().genesis;
         let known = if genesis.member_of(AccountId(0)).is_some() { genesis.account_count() } else { 0 };
         let founding = (0..known).map(AccountId).filter(|id| genesis.member_of(*id) == Some(member));
-        let opened: Vec<_> = (known..self.account_count(height).await?).map(AccountId).collect();
-        if opened.is_empty() {
-            return Ok(founding.collect());
-        }
-        let states = self.accounts(&opened, Some(height), Proofs::Witnessed).await?.accounts;
-        let held = opened.into_iter().zip(states).filter(|(_, state)| state.member == member);
-        Ok(founding.chain(held.map(|(id, _)| id)).collect())
+        let count = self.account_count(height).await?;
+        let page = |first: u32| self.accounts_among(member, first..count.min(first + READ_MEMBERSHIP_MAX));
+        let opened = || {
+            let pages = Vec::from_iter((known..count).step_by(READ_MEMBERSHIP_MAX as usize).map(page));
+            stream::iter(pages).buffered(REQUESTS_AT_ONCE).try_concat()
+        };
+        let opened = if known < count { self.standing(None, opened).await? } else { Vec::new() };
+        Ok(founding.chain(opened).collect())
+    }
+
+    /// Those of the `numbers` that more validators than can lie say are `member`'s.
+    async fn accounts_among(
+        &self,
+        member: ValidatorId,
+        numbers: Range<u32>,
+    ) -> Result<Vec<AccountId>, Error> {
+        let (client, Range { start: first, end }) = (self.for_bulk(), numbers);
+        let ask = |validator| {
+            let link = client.link(validator).clone();
+            async move {
+                let call =
+                    Call::GetMemberAccounts(MemberAccountsRequest { member: member.0.into(), first, end });
+                let MemberAccountsReply { bounds } = link.witness(call).await?;
+                let is_within = [first].iter().chain(&bounds).chain([&end]).is_sorted();
+                is_within.then_some(bounds).ok_or_else(|| Setback::lie("it answers another question"))
+            }
+        };
+        let mut words = Words::new(self.witnesses());
+        let plan = Plan { kind: Kind::Read, prefer: None, width: self.witnesses(), queues: false };
+        let bounds: Vec<u32> = client.race(plan, ask, |bounds| words.hear(bounds)).await?;
+        Ok(bounds.as_chunks().0.iter().flat_map(|&[first, end]| first..end).map(AccountId).collect())
     }
 
     /// How many accounts there are after the block at `height`. They are numbered densely, so a search finds the first that does not exist. Few are opened after the

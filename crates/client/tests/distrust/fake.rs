@@ -438,6 +438,10 @@ impl Validator for Service {
         not_served()
     }
 
+    async fn get_member_accounts(&self, _: Request<MemberAccountsRequest>) -> Reply<MemberAccountsReply> {
+        not_served()
+    }
+
     async fn get_currencies(&self, _: Request<CurrenciesRequest>) -> Reply<CurrenciesReply> {
         not_served()
     }

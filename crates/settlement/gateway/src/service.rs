@@ -92,6 +92,14 @@ impl Validator for Service {
         reply(read::open_holds(&self.0, request.into_inner()).await)
     }
 
+    async fn get_member_accounts(
+        &self,
+        request: Request<MemberAccountsRequest>,
+    ) -> Reply<MemberAccountsReply> {
+        self.0.require_standing(Checker::of(&request)).await?;
+        reply(read::member_accounts(&self.0, request.into_inner()).await)
+    }
+
     async fn get_currencies(&self, request: Request<CurrenciesRequest>) -> Reply<CurrenciesReply> {
         reply(read::currencies(&self.0, request.into_inner()).await)
     }

@@ -40,6 +40,24 @@ impl Ledger {
         self.account_at(id, self.certified().height).expect("the certified height is readable")
     }
 
+    /// The runs of `member`'s accounts `among` these numbers, all of which must exist at the certified height.
+    pub fn accounts_of(&self, member: ValidatorId, among: Range<u32>) -> Result<Vec<Range<u32>>, ReadError> {
+        if among.end > self.accounts() {
+            return Err(ReadError::Behind { certified: self.certified().height });
+        }
+        // No block changes an account's member, so the newest state serves.
+        let is_own =
+            |number: &u32| HolderCell::read(self.state.accounts.holders.get(*number)).member == member;
+        let mut runs = Vec::<Range<u32>>::new();
+        for number in among.filter(is_own) {
+            match runs.last_mut() {
+                Some(run) if run.end == number => run.end += 1,
+                _ => runs.push(number..number + 1),
+            }
+        }
+        Ok(runs)
+    }
+
     /// An account at a recent height, without a proof.
     pub fn account_at(&self, id: AccountId, height: Height) -> Result<Option<Account>, ReadError> {
         self.check_readable(height)?;

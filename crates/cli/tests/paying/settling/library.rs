@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use switchyard_api::{Cause, HoldsRequest, MovementsRequest, Refusal, Span, movements_request};
+use switchyard_api::{
+    Cause, HoldsRequest, MemberAccountsRequest, MovementsRequest, READ_MEMBERSHIP_MAX, Refusal, Span,
+    movements_request,
+};
 use switchyard_client::{Client, HoldAnswer, Holder, Network, Options};
 use switchyard_types::*;
 
@@ -98,5 +101,38 @@ fn a_payee_answers_the_holds_in_its_feed_and_the_api_shows_what_has_moved() {
                 api.get_holds(HoldsRequest { ids: vec![1; bytes].into(), ..Default::default() }).await;
             assert_eq!(Refusal::from_status(&refused.unwrap_err()).unwrap().cause(), Cause::Malformed);
         }
+    });
+}
+
+#[test]
+fn a_member_finds_its_accounts_without_reading_those_that_another_has_opened() {
+    let banks = Banks::start();
+    let key = SecretKey::from_seed(&[7; 32]).public_key();
+    let orders = [(1, 65_536), (2, 1), (1, 65_536), (1, 65_536), (1, 65_534), (2, 3), (1, 5)];
+    for (name, (member, count)) in orders.into_iter().enumerate() {
+        let order = format!("--member {member} --count {count} --currency USD --name {name}");
+        banks.run(&format!("account open {order} --public-key {key}")).done();
+    }
+    let page_end = 200 + READ_MEMBERSHIP_MAX;
+    banks.run(&format!("transfer --from 5 --to {page_end} --amount 9")).done();
+    assert_eq!(banks.statement("--member 2")["rows"][0]["account"], page_end);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client =
+            Client::new(Network::load(&banks.0.folder.path("")).unwrap(), Options::default()).unwrap();
+        let height = client.latest_header().await.unwrap().height;
+        let own = client.accounts_of(Holder::Member(ValidatorId(2)), height).await.unwrap();
+        assert_eq!(own[50..], [65_736, page_end - 1, page_end, page_end + 1].map(AccountId));
+
+        let ask = async |member, first, end| {
+            let request = MemberAccountsRequest { member, first, end };
+            let reply = client.api(ValidatorId(0)).unwrap().get_member_accounts(request).await;
+            reply
+                .map(|reply| reply.into_inner().bounds)
+                .map_err(|status| Refusal::from_status(&status).unwrap().cause())
+        };
+        assert_eq!(ask(1, 0, 8).await, Ok(vec![1, 2, 5, 6]));
+        assert_eq!(ask(4, 0, 8).await, Err(Cause::NotFound));
+        assert_eq!([ask(1, 8, 0).await, ask(1, 0, page_end).await], [const { Err(Cause::Malformed) }; 2]);
+        assert_eq!(ask(1, u32::MAX - 1, u32::MAX).await, Err(Cause::Behind));
     });
 }

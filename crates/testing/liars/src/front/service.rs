@@ -104,6 +104,13 @@ impl Validator for Front {
         self.validator.clone().get_open_holds(request.into_inner()).await
     }
 
+    async fn get_member_accounts(
+        &self,
+        request: Request<MemberAccountsRequest>,
+    ) -> Reply<MemberAccountsReply> {
+        self.validator.clone().get_member_accounts(request.into_inner()).await
+    }
+
     async fn get_currencies(&self, request: Request<CurrenciesRequest>) -> Reply<CurrenciesReply> {
         self.validator.clone().get_currencies(request.into_inner()).await
     }
