@@ -136,6 +136,11 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
         }
     }
 
+    /// Adds the pages of zeros that so many `cells` need. Each costs little until it is written.
+    pub fn extend_to(&mut self, cells: u32) {
+        self.pages.extend_to(Self::pages_for(cells), vec![0; Self::PAGE_BYTES].into());
+    }
+
     pub fn writes(&self) -> usize {
         self.written.len()
     }
@@ -168,10 +173,24 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
         let cells = first_of_each(&self.written);
         self.written.clear();
 
-        let new_leaves = self.pages_hashed * PAGE_LEAVES..self.pages.len() * PAGE_LEAVES;
-        let old_leaves = Self::leaves_of(&cells).take_while(|leaf| *leaf < new_leaves.start);
-        let leaves = old_leaves.chain(new_leaves.clone()).collect();
+        let new_pages = self.pages_hashed..self.pages.len();
+        let mut leaves =
+            Vec::from_iter(Self::leaves_of(&cells).take_while(|leaf| leaf / PAGE_LEAVES < new_pages.start));
         self.fit_levels();
+        let mut repeated = None;
+        for page in new_pages {
+            if self.pages.repeats(page) {
+                let tree = repeated.get_or_insert_with(|| Self::hash_page(self.pages.get(page)));
+                for (level, nodes) in self.levels.iter_mut().zip(tree) {
+                    level[page * nodes.len()..][..nodes.len()].copy_from_slice(nodes);
+                }
+                // One leaf is enough to have the page's root hashed, and all above it.
+                leaves.push(page * PAGE_LEAVES);
+            } else {
+                repeated = None;
+                leaves.extend(page * PAGE_LEAVES..(page + 1) * PAGE_LEAVES);
+            }
+        }
         Undo { nodes: self.rehash(leaves), cells }
     }
 
@@ -318,5 +337,29 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
         };
         path.extend(self.page_path_before(position, undos));
         LeafProof::new(page.as_chunks::<LEAF>().0[leaf_in_page].to_vec(), path)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pages_that_were_never_written_share_their_memory_and_have_the_tree_of_any_others() {
+        type Words = Column<8, 256>;
+        let cells = 9 * Words::PAGE_CELLS as u32;
+        let mut sparse = Words::new(Pages::new(Vec::new()));
+        let mut dense = Words::new(Pages::new(vec![vec![0; Words::PAGE_BYTES].into(); 9]));
+        sparse.extend_to(cells);
+        let undos = [cells / 2, cells - 700].map(|number| {
+            [&mut sparse, &mut dense].into_iter().for_each(|column| column.set(number, [1; 8]));
+            let (undo, _) = (sparse.close_block(), dense.close_block());
+            assert_eq!(sparse.root(), dense.root());
+            undo
+        });
+        assert_eq!(Vec::from_iter((0..9).filter(|page| sparse.pages.repeats(*page))), [1, 2, 3, 6, 7]);
+        sparse.undo(&undos[1], cells);
+        sparse.undo(&undos[0], 0);
+        assert_eq!(sparse.root(), Digest::ZERO);
     }
 }

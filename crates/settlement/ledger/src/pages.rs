@@ -41,6 +41,16 @@ impl Pages {
         self.current.push(Arc::new(page));
     }
 
+    /// Adds pages up to `len` that share one `page`, and so take no memory until they are written.
+    pub fn extend_to(&mut self, len: usize, page: Page) {
+        self.current.resize(len.max(self.len()), Arc::new(page));
+    }
+
+    /// Whether the page at `position` shares its memory with the one before.
+    pub fn repeats(&self, position: usize) -> bool {
+        position > 0 && Arc::ptr_eq(&self.current[position - 1], &self.current[position])
+    }
+
     pub fn truncate(&mut self, pages: usize) {
         self.current.truncate(pages);
     }

@@ -123,9 +123,9 @@ impl Quota {
         if used >= limits.own.into() {
             self.draw(member, day, limits);
         }
-        while self.cells <= account.0 {
-            self.counts.set(self.cells, [0; 8]);
-            self.cells += Words::PAGE_CELLS as u32;
+        if self.cells <= account.0 {
+            self.cells = (account.0 + 1).next_multiple_of(Words::PAGE_CELLS as u32);
+            self.counts.extend_to(self.cells);
         }
         let (count, mut cell) = (Count { day, idle: idle + u16::from(is_idle), used: used + 1 }, [0; 8]);
         borsh::to_writer(&mut cell[..], &count).expect("a count fills its cell");
