@@ -175,6 +175,21 @@ fn a_member_that_holds_all_it_can_leaves_room_for_the_others() {
 }
 
 #[test]
+#[should_panic(expected = "one account has taken all its member's room")]
+fn an_account_that_holds_all_it_can_leaves_room_for_its_members_other_accounts() {
+    let mut chain = Chain::new(8);
+    let long_holds = Allowance { own: 40, pool: 100 };
+    chain.ledger = chain.ledger.with_capacity(Capacity { long_holds, ..Capacity::default() });
+    let flood = chain.lines(&vec![hold(0, 3, 1, chain.in_seconds(3600)); 200]);
+    chain.settle(&[flood]);
+    assert_eq!(
+        chain.run(hold(4, 3, 1, chain.in_seconds(3600))),
+        Held,
+        "one account has taken all its member's room"
+    );
+}
+
+#[test]
 fn a_backlog_of_releases_fills_blocks_survives_a_switch_and_delays_no_other_member() {
     let mut chain = Chain::new(4);
     for _ in 0..3 {
