@@ -9,8 +9,8 @@ ledger and the client, and staged what it suspected. All times are from developm
 - A network of release 0.6.0 was upgraded with a switch pending. It got two currencies by motions, 65,536 accounts by one order, a supply of 2⁶⁴ − 1,
   and a deal over that whole amount. Statements, a member's feed and an account's balances at its first 15 heights agreed, on both sides of the upgrade and of a restart.
 - After 65 s, reruns still found the ends of named holds and deals. An unnamed hold was `unknown`.
-- A network of release 0.6.0 that had pruned was upgraded, and its old names were imported by a motion. A validator then lost its data, downloaded
-  a snapshot, and served the hold and the deal that were open in it.
+- A network of release 0.6.0 that had pruned was upgraded, and its old names were imported by a motion. A hold and a deal then settled.
+- On another upgraded network, which pruned after the upgrade, a validator lost its data. It downloaded a snapshot, and served the hold and the deal that were open in it.
 - Deadlines, counts, ids and reason codes that were out of range got clear errors.
 
 No run created or lost money, and no hold or deal ended twice.
@@ -56,8 +56,9 @@ of 48 bytes. That is 375 MiB, where mending took 80 MiB and `audit` 64 MiB.
 | **At most 512 a step, and count them** | A backlog shrinks by 10,000 a second on an idle network, and not by 40,000. At 80 proposals a second it is 41,000. |
 
 A window now has at most 2.1 million releases, which is fewer than the 2.5 million transfers that its batches can hold. What the ledger keeps to undo either
-is outside the cap on buffered messages, as before. Mending and `audit` share one limit of 176 MiB, which is also what a liar can have a mender write before it is found out.
-No commit of that length was staged.
+is outside the cap on buffered messages, as before. Mending and `audit` take 80 MiB, and up to 96 MiB of releases beside that. The first attempt had one limit
+for both, and an existing test caught that a liar could then have a mender write more empty blocks. A liar that invents releases too can still have it write 176 MiB before it is
+found out. Only the counting is tested: no commit of that length was staged.
 
 ## Three gaps that their authors had listed
 

@@ -43,10 +43,12 @@ pub const PINNED_BYTES_MAX: usize = 12 << 20;
 pub const PINNED_OR_UNWRITTEN_BYTES_MAX: usize = 4 * PINNED_BYTES_MAX;
 /// Nothing further beyond the anchor than this is kept, vote or proposal.
 pub const SEQUENCE_WINDOW: u64 = 4096;
-/// No commit is longer. It holds the batches that a validator has room for, their executions, and a whole window of steps
-/// with all the releases that each may have.
-pub const COMMIT_BYTES_MAX: usize = PINNED_OR_UNWRITTEN_BYTES_MAX * 5 / 3
-    + SEQUENCE_WINDOW as usize * PROPOSAL_EXPIRIES_MAX * size_of::<Release>();
+/// No commit is longer, but for its releases. It holds the batches that a validator has room for, their executions, and a
+/// whole window of steps.
+pub const COMMIT_BYTES_MAX: usize = PINNED_OR_UNWRITTEN_BYTES_MAX * 5 / 3;
+/// The releases of a whole window of steps.
+pub const COMMIT_RELEASES_BYTES_MAX: usize =
+    SEQUENCE_WINDOW as usize * PROPOSAL_EXPIRIES_MAX * size_of::<Release>();
 /// The uncertified proposals themselves.
 pub const PROPOSALS_BYTES_MAX: usize = 8 << 20;
 /// The leader's newest parcels, whole or half built.
@@ -195,7 +197,7 @@ mod tests {
         let transfer = Transfer { from, to, amount: 1, reference: String::new() };
         let releases = SEQUENCE_WINDOW as usize * PROPOSAL_EXPIRIES_MAX;
         assert!(releases <= PINNED_OR_UNWRITTEN_BYTES_MAX / encode(&transfer).len());
-        assert!(encode(&release).len() <= size_of::<Release>());
+        assert_eq!(encode(&release).len(), size_of::<Release>());
     }
 
     #[test]

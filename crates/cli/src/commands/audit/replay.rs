@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use switchyard_api::{Cause, CommitReply, Refusal, Span};
 use switchyard_client::Client;
-use switchyard_engine::budget::COMMIT_BYTES_MAX;
+use switchyard_engine::budget::{COMMIT_BYTES_MAX, COMMIT_RELEASES_BYTES_MAX};
 use switchyard_types::*;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -68,7 +68,7 @@ pub async fn replay(
 /// Its steps, and the rest of it.
 async fn next_commit(commits: &mut Streaming<CommitReply>) -> tonic::Result<(Vec<u8>, Bytes)> {
     let mut steps = Vec::new();
-    while steps.len() <= COMMIT_BYTES_MAX {
+    while steps.len() <= COMMIT_BYTES_MAX + COMMIT_RELEASES_BYTES_MAX {
         let reply = commits.message().await?.ok_or_else(|| Status::unknown("its stream ended early"))?;
         steps.extend_from_slice(&reply.steps);
         if !reply.commit.is_empty() {

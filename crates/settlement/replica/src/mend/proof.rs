@@ -3,7 +3,7 @@
 //!
 //! Nothing covers the reason for which a submission was left out of the blocks, and no reader relies on it.
 
-use switchyard_engine::budget::COMMIT_BYTES_MAX;
+use switchyard_engine::budget::{COMMIT_BYTES_MAX, COMMIT_RELEASES_BYTES_MAX};
 use switchyard_store::{Point, Reach, StoreError};
 use switchyard_types::*;
 
@@ -44,11 +44,13 @@ pub(super) struct Proof {
     header: Option<Digest>,
     steps: u64,
     bytes: usize,
+    /// So many of those bytes are releases.
+    release_bytes: usize,
 }
 
 impl Proof {
     pub fn after(Reach { point, height, .. }: Reach) -> Self {
-        Self { point, height, proposal: None, header: None, steps: 0, bytes: 0 }
+        Self { point, height, proposal: None, header: None, steps: 0, bytes: 0, release_bytes: 0 }
     }
 
     pub fn point(&self) -> Point {
@@ -58,11 +60,7 @@ impl Proof {
     pub fn take_step(&mut self, network: &NetworkId, step: &Step) -> Result<(), Flaw> {
         let Step { proposal, batches, execution } = step;
         let (id, sequence) = (proposal.id(), self.point.sequence.next());
-        self.bytes += borsh::object_length(step).map_err(|_| Flaw::TooLong)? + STEP_BYTES_MIN;
-        // This much can go to disk before a certificate shows it to be false.
-        if self.bytes > COMMIT_BYTES_MAX {
-            return Err(Flaw::TooLong);
-        }
+        self.count(borsh::object_length(step).map_err(|_| Flaw::TooLong)?, execution.releases.len())?;
         if proposal.sequence != sequence || self.proposal.is_some_and(|parent| parent != proposal.parent) {
             return Err(ProofError::BrokenChain.into());
         }
@@ -87,6 +85,16 @@ impl Proof {
         Ok(())
     }
 
+    /// Counts a step of so many `bytes`. Its `releases` have a limit of their own, so that nothing else can use their room.
+    /// All that passes can go to disk before a certificate shows it to be false.
+    fn count(&mut self, bytes: usize, releases: usize) -> Result<(), Flaw> {
+        self.bytes += bytes + STEP_BYTES_MIN;
+        self.release_bytes += releases * size_of::<Release>();
+        let fits = self.bytes - self.release_bytes <= COMMIT_BYTES_MAX
+            && self.release_bytes <= COMMIT_RELEASES_BYTES_MAX;
+        fits.then_some(()).ok_or(Flaw::TooLong)
+    }
+
     /// For a commit that goes on beyond the steps so far.
     pub fn check_length(&self, allowed: Doublings) -> Result<(), Flaw> {
         let overruns = |&doublings: &u32| {
@@ -108,5 +116,24 @@ impl Proof {
             return Err(ProofError::WrongBlock { height: self.height }.into());
         }
         Ok(epochs.check_commit(self.point.epoch, newest, certificate)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use switchyard_engine::budget::{PINNED_OR_UNWRITTEN_BYTES_MAX, SEQUENCE_WINDOW};
+    use switchyard_types::limits::PROPOSAL_EXPIRIES_MAX;
+
+    use super::*;
+
+    #[test]
+    fn a_full_window_fits_with_all_its_releases_and_no_more() {
+        let point = Point { epoch: EpochNumber(1), sequence: Sequence(0) };
+        let (height, proposal, header, steps, bytes, release_bytes) = Default::default();
+        let mut proof = Proof { point, height, proposal, header, steps, bytes, release_bytes };
+        let step_bytes = PINNED_OR_UNWRITTEN_BYTES_MAX / SEQUENCE_WINDOW as usize
+            + PROPOSAL_EXPIRIES_MAX * size_of::<Release>();
+        (0..SEQUENCE_WINDOW).for_each(|_| proof.count(step_bytes, PROPOSAL_EXPIRIES_MAX).unwrap());
+        assert!(matches!(proof.count(size_of::<Release>(), 1), Err(Flaw::TooLong)));
     }
 }
