@@ -68,9 +68,11 @@ async fn behind_pruned_and_not_found_differ() {
 async fn a_follower_gets_every_block_whole_and_in_order() {
     let net = three_blocks(&[Alters, Replays, Frozen, Down, Alters, Replays]);
     let mut follower = net.client.follow(Height(0));
-    for height in 1..=3 {
-        assert_eq!(follower.next().await.unwrap().block, net.chain.lock().blocks[height - 1].1.clone());
+    let mut read = Vec::new();
+    while read.len() < 3 {
+        read.extend(follower.next().await.unwrap().into_iter().map(|(one, _)| one.block));
     }
+    assert_eq!(read, Vec::from_iter(net.chain.lock().blocks.iter().map(|(_, block)| block.clone())));
     assert_eq!(follower.next_height(), Height(4));
 }
 
@@ -111,8 +113,8 @@ async fn what_too_few_validators_still_hold_is_reported_with_their_numbers() {
 
 #[tokio::test]
 async fn liars_cannot_give_a_new_client_a_stale_balance() {
-    for accounts in [&[PAYER][..], &[PAYER; 20]] {
-        let client = three_blocks(&[Replays; LIARS_MAX]).client;
+    for (conduct, accounts) in [(Replays, &[PAYER][..]), (Replays, &[PAYER; 20]), (ShowsOpening, &[PAYER])] {
+        let client = three_blocks(&[conduct; LIARS_MAX]).client;
         let read = client.accounts(accounts, None, Proofs::Checked).await.unwrap();
         assert_eq!((read.height, read.accounts[0].balance), (Height(3), TEST.opening_balance - 30));
     }
