@@ -5,6 +5,7 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_crypto::{HashDomain, hash_all};
 
+use crate::list::has_own_tree;
 use crate::*;
 
 const ENTRY: HashDomain = HashDomain::new("switchyard 1 entry");
@@ -22,6 +23,10 @@ pub struct Entry {
 
 impl Entry {
     pub fn hash(&self) -> Digest {
+        // A client does this for every receipt, and one input alone is far cheaper without the lanes.
+        if !has_own_tree(&self.submission.content, &self.outcomes) {
+            return ENTRY.hash_value(self);
+        }
         let mut leaves = Leaves::default();
         leaves.push(&self.submission, &encode(&self.submission), self.index, &self.outcomes);
         leaves.into_tree().root()

@@ -90,6 +90,10 @@ pub(crate) fn line_hash(salt: &LineSalt, line: LineRef, outcome: Outcome) -> Dig
     Padded::hash_one(&LINE, &(salt, line, outcome))
 }
 
+pub(crate) fn has_own_tree(content: &Content, outcomes: &[Outcome]) -> bool {
+    content.terms.generation.is_some() && outcomes.len() >= 2 && outcomes.len() == content.weight()
+}
+
 /// Lists that are hashed together, since a short one alone would leave most lanes empty.
 #[derive(Default)]
 pub(crate) struct Lists {
@@ -109,7 +113,7 @@ impl Lists {
         outcomes: &[Outcome],
     ) -> bool {
         let (content, lines) = (&submission.content, outcomes.len() as u32);
-        if content.terms.generation.is_none() || lines < 2 || outcomes.len() != content.weight() {
+        if !has_own_tree(content, outcomes) {
             return false;
         }
         let first_line =
