@@ -1,6 +1,6 @@
 //! A row of a statement or of a feed, as people and scripts read it.
 
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use switchyard_client::Row;
 use switchyard_types::*;
 
@@ -8,6 +8,15 @@ use crate::user::values::{show_tag, show_time};
 
 /// The columns of [`Cells::details`], which end each row.
 pub const DETAIL_COLUMNS: [&str; 6] = ["account", "operation", "hold", "tag", "digest", "return"];
+
+/// A number as a JSON string. Only JSON has such fields, so a row of CSV does not pay for the text.
+pub struct Digits(pub u64);
+
+impl Serialize for Digits {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&self.0)
+    }
+}
 
 #[derive(Serialize)]
 pub struct Cells<'a> {
@@ -19,7 +28,7 @@ pub struct Cells<'a> {
     pub from: AccountId,
     pub to: AccountId,
     pub amount: u64,
-    amount_text: String,
+    amount_text: Digits,
     pub status: &'static str,
     pub reference: &'a str,
     account: AccountId,
@@ -43,7 +52,7 @@ impl<'a> Cells<'a> {
             from,
             to,
             amount: effect.amount,
-            amount_text: effect.amount.to_string(),
+            amount_text: Digits(effect.amount),
             status: row.outcome.name(),
             reference: &line.transfer.reference,
             account: effect.posting.account,

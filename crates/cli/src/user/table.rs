@@ -21,7 +21,10 @@ pub fn undefused(cell: &str) -> String {
 
 impl Untrusted<'_> {
     fn defused(&self) -> Cow<'_, str> {
-        if !self.0.contains(char::is_control) && !self.0.split(';').any(is_live) {
+        let is_one_plain_piece = self.0.bytes().all(|byte| matches!(byte, b' '..=b'~') && byte != b';');
+        if is_one_plain_piece && !is_live(self.0)
+            || !self.0.contains(char::is_control) && !self.0.split(';').any(is_live)
+        {
             return self.0.into();
         }
         let defuse = |cell: &str| if is_live(cell) { format!("'{cell}") } else { cell.into() };

@@ -4,7 +4,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use switchyard_client::{Balance, HolderStatement, Position, StatementRow, Turnover};
 
-use crate::user::rows::{Cells, DETAIL_COLUMNS};
+use crate::user::rows::{Cells, DETAIL_COLUMNS, Digits};
 use crate::user::table::{Table, Untrusted};
 use crate::user::values::{show_time, wide, with_texts};
 
@@ -31,16 +31,16 @@ pub struct Shown<'a> {
     #[serde(flatten)]
     cells: Cells<'a>,
     balance: u64,
-    balance_text: String,
+    balance_text: Digits,
     held: u64,
-    held_text: String,
+    held_text: Digits,
     currency: Option<&'a str>,
 }
 
 impl<'a> Shown<'a> {
     pub fn of(statement: &'a HolderStatement, row: &'a StatementRow) -> Self {
         let (Balance { balance, held }, currency) = (row.after, code(&statement.turnover[&row.currency]));
-        let (balance_text, held_text) = (balance.to_string(), held.to_string());
+        let (balance_text, held_text) = (Digits(balance), Digits(held));
         Self { cells: Cells::of(&row.row), balance, balance_text, held, held_text, currency }
     }
 }
