@@ -123,6 +123,12 @@ pub struct Block {
 
 impl Block {
     pub fn tree(&self) -> MerkleTree {
-        MerkleTree::new(self.entries.iter().map(Entry::hash).collect())
+        let (mut leaves, mut encoding) = (Leaves::default(), Vec::new());
+        for Entry { submission, index, outcomes } in &self.entries {
+            encoding.clear();
+            borsh::to_writer(&mut encoding, submission).expect("writing to memory cannot fail");
+            leaves.push(submission, &encoding, *index, outcomes);
+        }
+        leaves.into_tree()
     }
 }

@@ -24,6 +24,18 @@ fn wages(network: &Network) -> Receipt {
 }
 
 #[test]
+fn a_block_of_lists_and_single_payments_has_the_tree_of_their_hashes() {
+    let network = Network::new(4, FaultModel::Byzantine);
+    let list = wages(&network).inclusion.entry;
+    let single = Entry { submission: network.payment(1), index: 0, outcomes: vec![Outcome::Settled] };
+    let entry = |index| Entry { index, ..if index % 3 == 1 { list.clone() } else { single.clone() } };
+    for count in [0, 1, 2, 400] {
+        let block = Block { header: network.first_header(None), entries: (0..count).map(entry).collect() };
+        assert_eq!(block.tree(), MerkleTree::new(block.entries.iter().map(Entry::hash).collect()));
+    }
+}
+
+#[test]
 fn the_receipt_of_a_line_proves_its_outcome_and_shows_no_other_line() {
     let network = Network::new(4, FaultModel::Byzantine);
     let whole = wages(&network);
