@@ -14,6 +14,10 @@ impl Stopwatch {
     }
 
     pub fn elapsed(&self) -> Duration {
-        self.0.elapsed().max(self.1.elapsed().unwrap_or_default())
+        self.until(Self::start())
+    }
+
+    pub(crate) fn until(&self, later: Self) -> Duration {
+        later.0.duration_since(self.0).max(later.1.duration_since(self.1).unwrap_or_default())
     }
 }

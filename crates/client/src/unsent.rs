@@ -27,7 +27,7 @@ impl Unsent {
     pub fn note(&self, id: SubmissionId) {
         let (now, ids) = (Stopwatch::start(), &mut *self.0.lock());
         if ids.noted_at.len() >= ids.sweep_at_entries {
-            ids.noted_at.retain(|_, noted_at| noted_at.elapsed() <= KEEPING_MAX);
+            ids.noted_at.retain(|_, noted_at| noted_at.until(now) <= KEEPING_MAX);
             ids.sweep_at_entries = SWEEP_ENTRIES_MIN.max(2 * ids.noted_at.len());
         }
         ids.noted_at.insert(id, now);
