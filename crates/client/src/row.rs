@@ -40,12 +40,13 @@ impl<'a> Movement<'a> {
     }
 
     /// Its [effects](LineRef::effects) on the accounts that are the holder's `own`. A list's claim of its name has none.
-    pub fn rows(self, is_own: impl FnMut(AccountId) -> bool) -> Vec<Row> {
+    pub fn rows(self, is_own: impl FnMut(AccountId) -> bool) -> impl Iterator<Item = Row> {
         let Self { header: &Header { height, time, .. }, index, id, line, outcome, hold } = self;
-        if outcome == Outcome::ZeroAmount && is_claim(line.transfer) {
-            return Vec::new();
-        }
-        let row = |effect| Row { height, time, index, id, line: line.to_line(), outcome, hold, effect };
-        line.effects(outcome, is_own).into_iter().map(row).collect()
+        let effects = match outcome == Outcome::ZeroAmount && is_claim(line.transfer) {
+            true => Vec::new(),
+            false => line.effects(outcome, is_own),
+        };
+        let row = move |effect| Row { height, time, index, id, line: line.to_line(), outcome, hold, effect };
+        effects.into_iter().map(row)
     }
 }

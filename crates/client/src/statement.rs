@@ -174,10 +174,10 @@ impl HolderStatement {
                 .then_some(None)
                 .ok_or(Error::Wrong { detail });
         };
-        let mut rows = Vec::new();
+        let (mut rows, mut own) = (Vec::new(), Vec::new());
         for movement in entries.iter().flat_map(|one| Movement::all_in(one.entry(), one.header())) {
-            let own = movement.rows(|account| self.accounts.binary_search(&account).is_ok());
-            rows.extend(own.into_iter().map(|row| self.enter(row)));
+            own.extend(movement.rows(|account| self.accounts.binary_search(&account).is_ok()));
+            rows.extend(own.drain(..).map(|row| self.enter(row)));
         }
         Ok(Some(rows))
     }
