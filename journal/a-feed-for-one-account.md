@@ -43,7 +43,7 @@ Four validators and the command shared four cores of a busy machine. These are t
 
 ## What it costs
 
-- A member's feed of long files takes twice the time. Its rows have eight more columns, and are now owned values. We have not profiled which matters more.
+- A member's feed of long files takes twice the time. Its rows have eight more columns, and are now owned values. [Profiling](what-version-3-costs-a-plain-transfer.md) later won back a part.
 - By count, a new credit takes about three more round trips to reach an account's feed than a follower of whole blocks. That is not measured on a wide area network.
 - Each stretch asks f + 1 validators for a digest, and each reads the blocks that its index has not reached. A quiet account on a busy network does so once a second.
   A bank with many accounts should follow the member, and not each account.
