@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use switchyard_api::question::Call;
 use switchyard_api::{AccountState, AccountsReply, AccountsRequest, READ_ACCOUNTS_MAX, READ_PROOFS_MAX};
 use switchyard_types::*;
+use tokio::time::Instant;
 
 use crate::link::Link;
 use crate::race::{Kind, Plan, Verdict};
@@ -89,14 +91,26 @@ impl Client {
         let mut pages =
             accounts.chunks(if proofs == Proofs::Checked { READ_PROOFS_MAX } else { READ_ACCOUNTS_MAX });
         let mut all = self.page(pages.next().unwrap_or_default(), height, proofs).await?;
-        let height = Some(all.height);
-        let rest: Vec<_> = pages.map(|page| self.page(page, height, proofs)).collect();
+        let (height, turn) = (Some(all.height), &Mutex::new((self.first, Instant::now())));
+        let read = |page| async move { self.in_turn(turn).page(page, height, proofs).await };
+        let rest: Vec<_> = pages.map(read).collect();
         let mut rest = stream::iter(rest).buffered(REQUESTS_AT_ONCE);
         while let Some(page) = rest.try_next().await? {
             all.accounts.extend(page.accounts);
             all.proved &= page.proved;
         }
         Ok(all)
+    }
+
+    /// A clone for the next page. A liar may send each page as slowly as a request allows, so a source has only a turn,
+    /// and the next is drawn by chance. `turn` says whose it is, and since when.
+    fn in_turn(&self, turn: &Mutex<(Option<ValidatorId>, Instant)>) -> Self {
+        let (source, since) = &mut *turn.lock();
+        if since.elapsed() > self.timeout / 2 {
+            (*source, *since) =
+                (Some(self.draw_validator(&ValidatorSet::from_iter(*source))), Instant::now());
+        }
+        Self { first: *source, ..self.clone() }
     }
 
     /// Unless proofs are skipped, it needs a height.

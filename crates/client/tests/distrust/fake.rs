@@ -25,6 +25,8 @@ pub enum Conduct {
     Stalled,
     /// Sends the first pulse of a stream, and nothing more.
     FallsSilent,
+    /// As `FallsSilent`, but answers the first submission of a stream.
+    AnswersOnce,
     /// Breaks its streams.
     Down,
     Refuses(Cause),
@@ -64,6 +66,8 @@ pub enum Conduct {
     Murmurs,
     /// As `Murmurs`, as fast as a slow line, and never ends an answer to a read.
     Babbles,
+    /// Fills its streams as `Babbles` does, and takes half a second over each page of accounts.
+    DripsPages,
     /// Sends nothing on a stream of movements, and junk on one of blocks.
     Withholds,
     /// Has a submission ordered, and keeps the receipt for six seconds.
@@ -139,6 +143,10 @@ impl Fakes {
         self.validators.iter().map(|fake| *fake.submissions.lock()).collect()
     }
 
+    pub fn reads_of(&self, validator: usize) -> usize {
+        *self.validators[validator].reads.lock()
+    }
+
     /// The most reads that one validator has had.
     pub fn reads_max(&self) -> usize {
         self.validators.iter().map(|fake| *fake.reads.lock()).max().unwrap()
@@ -172,6 +180,7 @@ impl Fake {
             | Conduct::FallsSilent
             | Conduct::Murmurs
             | Conduct::Babbles => return None,
+            Conduct::AnswersOnce if number > 0 => return None,
             Conduct::Down | Conduct::Distant => return Some(Err(Status::unavailable("down"))),
             Conduct::Refuses(cause) => Err(cause),
             Conduct::Impostor | Conduct::Tampers => Err(Cause::Expired),
@@ -295,14 +304,14 @@ impl Validator for Service {
             Conduct::Murmurs => usize::MAX,
             _ if !request.metadata().contains_key(PULSES_HEADER) => 0,
             Conduct::Stalled => usize::MAX,
-            Conduct::FallsSilent => 1,
+            Conduct::FallsSilent | Conduct::AnswersOnce => 1,
             _ => 0,
         };
         let pulses = stream::iter(0..pulses).then(|number| async move {
             tokio::time::sleep(Duration::from_millis(25) * u32::from(number > 0)).await;
             Ok(Answers { pulse: true, ..Answers::default() })
         });
-        if *fake.conduct.lock() == Conduct::Babbles {
+        if matches!(*fake.conduct.lock(), Conduct::Babbles | Conduct::DripsPages) {
             let murmurs = |()| stream::iter(vec![Ok(Answers::default()); 100]);
             let ticks = stream::repeat(Duration::from_millis(25)).then(tokio::time::sleep);
             return Ok(Response::new(ticks.flat_map(murmurs).boxed()));
@@ -337,6 +346,9 @@ impl Validator for Service {
     /// Gives proofs for the latest state only.
     async fn get_accounts(&self, request: Request<AccountsRequest>) -> Reply<AccountsReply> {
         let (conduct, request) = (self.0.admit_read().await?, request.into_inner());
+        if conduct == Conduct::DripsPages {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
         let (freshness, chain) = (self.0.gather(&request.nonce), self.0.chain.lock());
         let latest = match conduct {
             Conduct::ShowsOpening => 0,
@@ -360,10 +372,12 @@ impl Validator for Service {
                 key: bytes(&key),
                 balance,
                 frozen,
-                proof: bytes(&reading.proof),
+                proof: if request.without_proofs { Bytes::new() } else { bytes(&reading.proof) },
                 ..AccountState::default()
             }
         };
+        // A test of many pages asks for one account many times, which is read only once.
+        let states = |same: &[u32]| std::iter::repeat_n(state(&same[0]), same.len());
         let finality = if request.height.is_none() && height > 0 {
             bytes(&chain.blocks[height as usize - 1].0)
         } else {
@@ -371,7 +385,7 @@ impl Validator for Service {
         };
         Ok(Response::new(AccountsReply {
             height,
-            accounts: request.accounts.iter().map(state).collect(),
+            accounts: request.accounts.chunk_by(u32::eq).flat_map(states).collect(),
             finality,
             freshness,
         }))

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use switchyard_client::{Cause, Client, Error, Holder, Options};
+use switchyard_api::{READ_ACCOUNTS_MAX, Submissions};
+use switchyard_client::{Cause, Client, Error, Holder, Options, Proofs};
 use switchyard_types::*;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
@@ -12,7 +13,7 @@ use tokio::time::timeout;
 use crate::clock::tick_while_idle;
 use crate::fake::Conduct::{self, *};
 use crate::fake::Fakes;
-use crate::ledger::VALIDATORS;
+use crate::ledger::{TEST, VALIDATORS};
 use crate::reads::three_blocks;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -58,6 +59,39 @@ async fn nor_does_it_once_the_honest_have_pruned_the_block_or_in_a_survey() {
         ends = timeout(Duration::from_secs(3) + SLACK, reads) => assert!(matches!(ends, Ok((Err(_), Err(_)))), "{ends:?}"),
         end = liar.submit_in_order(&parts, None, drop) => panic!("a validator that the user has chosen is waited for: {end:?}"),
     }
+}
+
+/// Waits for `call` while validator 0's junk arrives on the connection of `client`, as a reply that keeps coming would.
+async fn amid_junk<T>(client: &Client, call: impl Future<Output = T>) -> T {
+    let (mut api, nothing) =
+        (client.api(ValidatorId(0)).unwrap(), futures_util::stream::pending::<Submissions>());
+    let mut junk = api.submit_stream(nothing).await.unwrap().into_inner();
+    tokio::select! {
+        end = call => end,
+        () = async { while junk.message().await.unwrap().is_some() {} } => panic!("the junk has ended"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_read_does_not_wait_for_a_reply_that_keeps_coming() {
+    tick_while_idle();
+    let net = babbling_among(Honest);
+    let client = net.client.with_timeout(Duration::from_secs(600));
+    let read = timeout(Duration::from_secs(5), amid_junk(&client, client.account(AccountId(0), None))).await;
+    assert_eq!(read.expect("the liar holds the read up").unwrap().1.balance, TEST.opening_balance - 30);
+    assert!(net.reads_of(0) > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_liar_that_drips_the_founding_accounts_is_left() {
+    tick_while_idle();
+    let net = Fakes::start(&[DripsPages]);
+    let client = net.client.starting_at(ValidatorId(0)).unwrap().with_timeout(Duration::from_secs(4));
+    // A test network has no short genesis, so this is the read that `whole_genesis` would make.
+    let ids = vec![AccountId(0); 100 * READ_ACCOUNTS_MAX];
+    let read = amid_junk(&client.for_bulk(), client.accounts(&ids, Some(Height(0)), Proofs::Skipped)).await;
+    assert_eq!(read.unwrap().accounts.len(), ids.len());
+    assert!((1..90).contains(&net.reads_of(0)), "the liar has dripped {} pages", net.reads_of(0));
 }
 
 /// A firewall before `address`. Once `forget` is notified, the bytes of the connections that it has vanish.

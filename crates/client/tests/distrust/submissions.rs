@@ -7,7 +7,7 @@ use switchyard_types::*;
 use tokio::task::{JoinSet, unconstrained};
 
 use crate::clock::tick_while_idle;
-use crate::fake::Conduct::*;
+use crate::fake::Conduct::{self, *};
 use crate::fake::Fakes;
 use crate::ledger::{LIARS_MAX, TEST, VALIDATORS};
 
@@ -125,21 +125,47 @@ async fn later_submissions_avoid_a_frozen_validator_until_it_recovers() {
 
 #[tokio::test]
 async fn all_that_wait_on_a_silent_validator_move_although_the_network_is_stalled() {
-    assert_all_leave_a_silent_validator(&Fakes::start(&[])).await;
+    assert_all_leave_a_silent_validator(&Fakes::start(&[]), FallsSilent).await;
 }
 
 #[tokio::test]
 async fn all_that_wait_on_a_silent_validator_move_although_an_outage_has_left_the_others_suspects() {
+    assert_all_leave_a_silent_validator(&after_an_outage().await, FallsSilent).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "some have not moved")]
+async fn known_bug_all_leave_a_validator_that_is_frozen_before_its_first_pulse() {
+    tick_while_idle();
+    assert_all_leave_a_silent_validator(&Fakes::start(&[]), Frozen).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_frozen_validator_is_left_without_waiting_for_a_payment_to_be_late() {
+    // No payment is hedged before 250 ms.
+    const BEFORE_ANY_HEDGE: Duration = Duration::from_millis(249);
+    tick_while_idle();
+    for net in [Fakes::start(&[]), after_an_outage().await] {
+        net.set(0, AnswersOnce);
+        let pay = async || net.client.submit(&net.payment(1, None), None).await.unwrap().validator;
+        assert_eq!(pay().await, ValidatorId(0));
+        assert_ne!(tokio::time::timeout(BEFORE_ANY_HEDGE, pay()).await.unwrap(), ValidatorId(0));
+    }
+}
+
+/// All are honest again, but the client still suspects all but validator 0.
+async fn after_an_outage() -> Fakes {
     let net = Fakes::start(&[Down; VALIDATORS]);
     let fail = async |other| net.hasty().only(ValidatorId(other)).submit(&net.payment(1, None), None).await;
     assert!(join_all((1..VALIDATORS as u16).map(fail)).await.iter().all(Result::is_err));
-    assert_all_leave_a_silent_validator(&net).await;
+    (0..VALIDATORS).for_each(|validator| net.set(validator, Honest));
+    net
 }
 
-async fn assert_all_leave_a_silent_validator(net: &Fakes) {
+async fn assert_all_leave_a_silent_validator(net: &Fakes, silent: Conduct) {
     // Tokens would allow fewer copies than this before the timeout.
     const SUBMISSIONS: usize = 5000;
-    net.set(0, FallsSilent);
+    net.set(0, silent);
     (1..VALIDATORS).for_each(|other| net.set(other, Stalled));
     let (client, payment) = (net.client.with_timeout(Duration::from_secs(15)), net.payment(1, None));
     let all_moved = async {
@@ -149,7 +175,7 @@ async fn assert_all_leave_a_silent_validator(net: &Fakes) {
     };
     tokio::select! {
         () = all_moved => {}
-        _ = join_all((0..SUBMISSIONS).map(|_| client.submit(&payment, None))) => panic!("{:?}", net.received()),
+        _ = join_all((0..SUBMISSIONS).map(|_| client.submit(&payment, None))) => panic!("some have not moved: {:?}", net.received()),
     }
 }
 
