@@ -57,3 +57,5 @@ Three holes were found. Each has a test that failed first.
 
 Reading the freshness proof's check showed no hole beyond the regression above. It binds the nonce, the network and the generation, counts each signer once,
 and counts an epoch's last block by the next epoch's quorum.
+
+The lease of Python's feeds has since gone, and the missing tests are back: see [A feed needs no lease](a-feed-needs-no-lease.md).

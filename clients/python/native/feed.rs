@@ -1,9 +1,9 @@
-//! Feeds and statements. The Rust client gives many rows under one proof, and Python takes them one at a time.
+//! Feeds and statements. A call hands out rows only under a proof that it has asked for itself.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
+use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 use switchyard_client::{self as client, *};
@@ -11,14 +11,11 @@ use switchyard_types::*;
 use tokio::sync::Mutex;
 
 use crate::Object;
-use crate::call::{Answer, Call, answer, plain};
+use crate::call::{Answer, Call, answer};
 use crate::lines::line_object;
-use crate::runtime::{OfRuntime, runtime};
+use crate::runtime::OfRuntime;
 use crate::session::Session;
 use crate::values::{self, class};
-
-/// Rows that have waited longer for their reader get a new proof that their blocks stand.
-const PROOF_AGE_MAX: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
 pub struct Wanted {
@@ -32,39 +29,39 @@ pub struct Wanted {
 struct Reader {
     wanted: Wanted,
     feed: Option<client::Feed>,
+    /// What a reader that takes one row at a time has left of the last run.
     rows: VecDeque<(Row, Bookmark)>,
-    proved_at: Stopwatch,
     /// It is reported once the reader has all the rows that the recovery has kept, since it goes on after those.
     given_up: Option<Error>,
 }
 
 impl Reader {
-    async fn fill(&mut self, client: &Client) -> Result<bool, Error> {
+    /// It gives no rows only at the feed's end.
+    async fn take(&mut self, client: &Client, rows_max: usize) -> Result<Vec<(Row, Bookmark)>, Error> {
         let Wanted { holder, from, until, last_block, only_credits } = self.wanted.clone();
         let feed = match &mut self.feed {
             Some(feed) => feed,
             none => none.insert(client.feed(holder, from, until, last_block).await?),
         };
-        if !self.rows.is_empty() {
-            match feed.confirm().await {
-                Err(error @ Error::GivenUp { kept_height, .. }) => {
-                    self.rows.retain(|(row, _)| row.height <= kept_height);
-                    self.given_up = Some(error);
-                }
-                confirmed => confirmed?,
-            }
+        while !self.rows.is_empty()
+            && let Err(error) = feed.confirm().await
+        {
+            let Error::GivenUp { kept_height, kept_block, .. } = &error else { return Err(error) };
+            // A further recovery may have undone what this one kept, so those rows need a proof too.
+            self.rows.retain(|(row, _)| row.height <= *kept_height);
+            feed.go_back(kept_height.next(), Some(kept_block.clone()));
+            self.given_up = Some(error);
         }
         while self.rows.is_empty() {
             self.given_up.clone().map_or(Ok(()), Err)?;
-            let Some(blocks) = feed.next().await? else { return Ok(false) };
+            let Some(blocks) = feed.next().await? else { break };
             for FeedBlock { rows, bookmark, .. } in blocks {
                 let rows =
                     rows.into_iter().filter(|row| !only_credits || row.effect.kind == EffectKind::Credit);
                 self.rows.extend(rows.map(|row| (row, bookmark.clone())));
             }
         }
-        self.proved_at = Stopwatch::start();
-        Ok(true)
+        Ok(self.rows.drain(..rows_max.min(self.rows.len())).collect())
     }
 }
 
@@ -73,37 +70,33 @@ pub struct Feed(OfRuntime<(Arc<Session>, Arc<Mutex<Reader>>)>);
 
 impl Feed {
     pub fn new(session: Arc<Session>, wanted: Wanted) -> Self {
-        let reader = Reader {
-            wanted,
-            feed: None,
-            rows: VecDeque::new(),
-            proved_at: Stopwatch::start(),
-            given_up: None,
-        };
+        let reader = Reader { wanted, feed: None, rows: VecDeque::new(), given_up: None };
         Self(OfRuntime::new((session, Arc::new(Mutex::new(reader)))))
     }
 }
 
 #[pymethods]
 impl Feed {
-    /// Waits until there are rows to take. Its result is false at the feed's end.
-    fn fill(&self) -> Call {
+    /// Waits for the next rows, and gives all that one proof covers, up to `rows_max`. The list is empty at the feed's end.
+    #[pyo3(signature = (rows_max=None))]
+    fn take(&self, rows_max: Option<usize>) -> Call {
         let (session, reader) = self.0.clone();
-        session.call(|session| async move { reader.lock().await.fill(&session.client).await.map(plain) })
+        session.call(move |session| async move {
+            let mut reader = reader.lock().await;
+            let rows = reader.take(&session.client, rows_max.unwrap_or(usize::MAX)).await?;
+            Ok(run(rows, reader.wanted.only_credits))
+        })
     }
+}
 
-    /// The next row, or None if it is time for `fill`.
-    fn take<'py>(&self, py: Python<'py>) -> PyResult<Option<Object<'py>>> {
-        runtime()?;
-        let reader = self.0.1.try_lock().ok().filter(|reader| reader.proved_at.elapsed() <= PROOF_AGE_MAX);
-        let next = reader.and_then(|mut reader| Some((reader.rows.pop_front()?, reader.wanted.only_credits)));
-        let Some(((row, block), only_credits)) = next else { return Ok(None) };
-        let block = values::bookmark(py, &block).into_any();
-        match only_credits {
-            true => credit(row, block).map(Some),
-            false => row_object(class!(py, FeedRow), row, (block,)).map(Some),
-        }
-    }
+fn run(rows: Vec<(Row, Bookmark)>, only_credits: bool) -> Answer {
+    answer(move |py| {
+        let item = |(row, block)| {
+            let block = values::bookmark(py, &block).into_any();
+            if only_credits { credit(row, block) } else { row_object(class!(py, FeedRow), row, (block,)) }
+        };
+        rows.into_iter().map(item).collect::<PyResult<Vec<_>>>()?.into_bound_py_any(py)
+    })
 }
 
 fn credit(row: Row, block: Object) -> PyResult<Object> {

@@ -53,6 +53,49 @@ def test_the_feed_of_an_account_fetches_no_other_accounts_lines(network: Network
     assert 0 < sum(received) < len(others[0].receipt) / 2
 
 
+def test_no_credit_is_handed_out_on_the_proof_of_an_earlier_call(network: Network, client: Client) -> None:
+    payment = client.sign(network.genesis.test_account_key(40), [Transfer(40, 41, 1)] * 2)
+    height = client.submit(payment).height
+    hooks: Hooks = {}
+
+    async def follow(misled: Network) -> None:
+        async with AsyncClient(misled, LIAR, 3) as reader:
+            feed = reader.credits(height, account=41)
+            await anext(feed)
+            hooks["GetFreshness"] = refusing(BEHIND)
+            with pytest.raises(Unanswered):
+                await anext(feed)
+
+    with fronted(network, dict.fromkeys((LIAR, *HONEST), hooks)) as misled, Client(misled, LIAR, 3) as reader:
+        feed = reader.credits(height, account=41)
+        next(feed)
+        hooks["GetFreshness"] = refusing(BEHIND)
+        with pytest.raises(Unanswered):
+            next(feed)
+        hooks.clear()
+        asyncio.run(follow(misled))
+
+
+@pytest.mark.parametrize("cross_check", [False, True])
+def test_one_slow_proof_serves_many_credits(network: Network, client: Client, cross_check: bool) -> None:
+    payment = client.sign(network.genesis.test_account_key(44), [Transfer(44, 45, 1)] * 5)
+    height = client.submit(payment).height
+    asked: list[bool] = []
+
+    def late(replies: Messages, _: grpc.ServicerContext) -> Messages:
+        asked.append(True)
+        time.sleep(2.05)
+        return replies
+
+    with (
+        fronted(network, {validator: {"GetFreshness": late} for validator in (LIAR, *HONEST)}) as far,
+        Client(far, 0, cross_check=cross_check) as reader,
+    ):
+        assert [len(run) for run in reader.credit_runs(height, height, account=45)] == [5]
+    # A client that may ask others sends them copies of a slow request, so its proofs cannot be counted here.
+    assert cross_check or len(asked) == 1
+
+
 def test_a_follower_asks_those_again_that_have_failed_once(network: Network, client: Client) -> None:
     height = client.submit(pay(client, network, Transfer(7, 8, 1))).height
     no_block: Hooks = {

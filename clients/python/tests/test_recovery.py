@@ -141,6 +141,24 @@ def test_a_slow_reader_gets_all_that_was_kept_before_it_is_told_to_go_back(clust
                 next(feed)
 
 
+def test_a_feed_hands_out_no_buffered_credit_that_was_undone(cluster: Cluster) -> None:
+    with Client(cluster.network) as client:
+        for amount in range(1, 5):
+            last = client.submit(pay(client, cluster.network, Transfer(0, 7, amount)))
+            if amount > 1:
+                back_up(cluster, f"after-{amount}")
+        feed = client.credits(1, last.height, account=7)
+        assert next(feed).transfer.amount == 1
+        recover_from(cluster, "after-3", epoch=1)
+        kept = next(feed)
+        assert kept.transfer.amount == 2
+        # The feed still holds the third credit, which the first recovery has kept.
+        recover_from(cluster, "after-2", epoch=1)
+        with pytest.raises(GivenUp) as stop:
+            next(feed)
+        assert (stop.value.kept_height, stop.value.kept_block) == (kept.height, kept.block)
+
+
 def test_credits_go_back_to_where_the_chains_part_after_several_recoveries(cluster: Cluster) -> None:
     network = cluster.network
 

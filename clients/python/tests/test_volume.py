@@ -112,16 +112,17 @@ def test_on_a_slow_line_nothing_times_out_or_comes_twice(network: Network, clien
     first, second = client.submit(client.sign(key, transfers)), client.submit(client.sign(key, transfers))
     size = len(first.receipt)
 
+    async def count_credits(reader: AsyncClient) -> int:
+        return sum([len(run) async for run in reader.credit_runs(first.height, second.height, account=4)])
+
     async def scenario() -> None:
         async with slow_line(network, 62_500) as (far, carried):
             async with AsyncClient(far, timeout_seconds=1) as hasty:
                 assert (await hasty.receipt(4, first.submission.content.id)).height == first.height
-                assert len([c async for c in hasty.credits(first.height, second.height, account=4)]) == 4_000
+                assert await count_credits(hasty) == 4_000
             before = carried()
             async with AsyncClient(far) as patient:
-                assert (
-                    len([c async for c in patient.credits(first.height, second.height, account=4)]) == 4_000
-                )
+                assert await count_credits(patient) == 4_000
                 assert await patient.submit(patient.sign(key, transfers))
             assert carried() - before < 4.5 * size
 

@@ -5,7 +5,15 @@ from typing import Self
 from ._native import Engine, SecretKey, Submission
 from .lines import Lines, Terms
 from .network import Network
-from .waiting import awaitable, awaitable_feed, blocking, blocking_feed, wait_for
+from .waiting import (
+    awaitable,
+    awaitable_feed,
+    awaitable_runs,
+    blocking,
+    blocking_feed,
+    blocking_runs,
+    wait_for,
+)
 
 
 class _Signer:
@@ -67,7 +75,9 @@ class Client(_Signer):
     generation = blocking(Engine.generation)
     block_hash = blocking(Engine.block_hash)
     credits = blocking_feed(Engine.credits)
+    credit_runs = blocking_runs(Engine.credits)
     feed = blocking_feed(Engine.feed)
+    feed_runs = blocking_runs(Engine.feed)
     statement = blocking(Engine.statement)
     hold = blocking(Engine.hold)
     accept_hold = blocking(Engine.accept_hold)
@@ -109,7 +119,9 @@ class AsyncClient(_Signer):
     generation = awaitable(Engine.generation)
     block_hash = awaitable(Engine.block_hash)
     credits = awaitable_feed(Engine.credits)
+    credit_runs = awaitable_runs(Engine.credits)
     feed = awaitable_feed(Engine.feed)
+    feed_runs = awaitable_runs(Engine.feed)
     statement = awaitable(Engine.statement)
     hold = awaitable(Engine.hold)
     accept_hold = awaitable(Engine.accept_hold)

@@ -73,8 +73,8 @@ def blocking_feed(
     @wraps(begin)
     def method(client: _HasEngine, /, *args: P.args, **kwargs: P.kwargs) -> Generator[T, None, None]:
         feed = begin(client._engine, *args, **kwargs)
-        while block_on(feed.fill()):
-            yield from iter(feed.take, None)
+        while run := block_on(feed.take(1)):
+            yield run[0]
 
     return method
 
@@ -85,8 +85,33 @@ def awaitable_feed(
     @wraps(begin)
     async def method(client: _HasEngine, /, *args: P.args, **kwargs: P.kwargs) -> AsyncGenerator[T, None]:
         feed = begin(client._engine, *args, **kwargs)
-        while await wait_for(feed.fill()):
-            for item in iter(feed.take, None):
-                yield item
+        while run := await wait_for(feed.take(1)):
+            yield run[0]
+
+    return method
+
+
+def blocking_runs(
+    begin: Callable[Concatenate[Engine, P], Feed[T]],
+) -> Callable[Concatenate[_HasEngine, P], Generator[list[T], None, None]]:
+    @wraps(begin)
+    def method(client: _HasEngine, /, *args: P.args, **kwargs: P.kwargs) -> Generator[list[T], None, None]:
+        feed = begin(client._engine, *args, **kwargs)
+        while run := block_on(feed.take()):
+            yield run
+
+    return method
+
+
+def awaitable_runs(
+    begin: Callable[Concatenate[Engine, P], Feed[T]],
+) -> Callable[Concatenate[_HasEngine, P], AsyncGenerator[list[T], None]]:
+    @wraps(begin)
+    async def method(
+        client: _HasEngine, /, *args: P.args, **kwargs: P.kwargs
+    ) -> AsyncGenerator[list[T], None]:
+        feed = begin(client._engine, *args, **kwargs)
+        while run := await wait_for(feed.take()):
+            yield run
 
     return method
