@@ -46,9 +46,7 @@ pub fn exception(py: Python, error: Error) -> PyResult<Object> {
         Error::UsedBeforeUpgrade { first } => {
             class!(py, UsedBeforeUpgrade).call1((first.height().0, values::outcomes(py, first.outcomes())?))
         }
-        Error::UnfinishedAtUpgrade { open, are_unpaid } => {
-            class!(py, UnfinishedAtUpgrade).call1((&message, open, are_unpaid))
-        }
+        Error::UnfinishedAtUpgrade { open } => class!(py, UnfinishedAtUpgrade).call1((&message, open)),
         Error::GivenUp { kept_height, kept_block, .. } => {
             class!(py, GivenUp).call1((kept_height.0, values::bookmark(py, kept_block)))
         }

@@ -10,7 +10,6 @@ from switchyard import (
     Client,
     Refused,
     Transfer,
-    UnfinishedAtUpgrade,
     UsedBeforeUpgrade,
     check_receipt_file,
     verifier,
@@ -38,10 +37,11 @@ def test_a_name_whose_block_is_pruned_gives_its_first_result(tmp_path: Path) -> 
         paid = client.pay(key(2), FIRST, "first")
         assert (paid.outcome, paid.repeat, paid.confirmation) == ("settled", True, None)
 
-        with pytest.raises(UnfinishedAtUpgrade) as half:
-            client.pay_list(key(8), [Transfer(8, 9, 1)] * 100_000, "cut")
-        assert half.value.open_lines == tuple(range(before[1].balance - 10**9, 100_000))
         assert client.accounts([3, 9]) == before
+
+        for repeat in (False, True):
+            assert client.pay_list(key(8), [Transfer(8, 9, 1)] * 100_000, "cut").repeat == repeat
+        assert client.accounts([9])[0].balance == 10**9 + 100_000
 
 
 def test_a_name_that_had_lapsed_is_no_success_and_receipts_check_across_all_versions(tmp_path: Path) -> None:

@@ -34,7 +34,7 @@ impl From<Error> for Failure {
             Error::Address { .. } => Self::input("bad_address", error),
             Error::Signing { .. } => Self::refused("unauthorised", format!("{error}, so nothing was sent")),
             Error::NotRefused { .. } => Self::refused("not_refused", error),
-            Error::UnfinishedAtUpgrade { .. } => Self::refused(UNFINISHED_AT_UPGRADE, error),
+            Error::UnfinishedAtUpgrade { .. } => Self::unknown(UNFINISHED_AT_UPGRADE, error),
             Error::Undecided { .. } => Self::not_now("undecided", error),
             Error::Refused { cause: Cause::HistoryUnknown, .. } => Self::not_now("history_unknown", error),
             Error::Refused { cause, .. } => Self::refused(refusal_code(*cause), error),

@@ -9,8 +9,6 @@ use crate::{Bookmark, Confirmation, FileError};
 const HAS_SUCCEEDED: &str = "a line that was to be tried again has not been refused, so nothing was sent";
 const NO_REFUSAL: &str = "the chain holds no such refusal under that name, so nothing was sent. If the job is unfinished, \
                           or a recovery has undone it, run the job itself again first";
-const MAY_BE_PAID: &str =
-    "Some may have been paid: check a statement of that time before you pay any under a new name";
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
@@ -43,13 +41,14 @@ pub enum Error {
     )]
     UsedBeforeUpgrade { first: Confirmation },
     /// An earlier version began the job, so its name takes no further line. `open` has the places of the lines without a
-    /// result, counted from 0. Unless they `are_unpaid`, the old records do not show whether they were paid.
+    /// result, counted from 0. The old records do not show whether they were paid.
     #[error(
-        "an earlier release began this job, and its name has been closed since the upgrade. {} of its lines have no result. {}",
-        open.len(),
-        if *are_unpaid { "They are unpaid: pay just those under a new name" } else { MAY_BE_PAID }
+        "an earlier release began this job, and its name has been closed since the upgrade. {} of its lines have no result, but \
+         may have been paid. If only one validator was asked, ask them all. Otherwise check a statement of that time before \
+         you pay any under a new name",
+        open.len()
     )]
-    UnfinishedAtUpgrade { open: Vec<usize>, are_unpaid: bool },
+    UnfinishedAtUpgrade { open: Vec<usize> },
     /// The ledger's refusal of an order, for calls that go on after its receipt.
     #[error("the ledger refused it: {}", outcome.name())]
     Rejected { outcome: Outcome },

@@ -28,6 +28,7 @@ mod latest;
 mod line;
 mod link;
 mod movements;
+mod name_proof;
 mod names;
 mod network;
 mod overtime;

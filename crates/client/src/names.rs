@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use switchyard_api::question::Call;
 use switchyard_api::{Cause, NameQuery, NamesReply, NamesRequest, REPLY_NAMES_BYTES, name_query};
 use switchyard_types::*;
@@ -15,6 +15,7 @@ use crate::setback::{Setback, decode};
 use crate::{Client, Error};
 
 const REQUESTS_AT_ONCE: usize = 4;
+const PROOFS_AT_ONCE: usize = 16;
 /// So many fit one request, even under the longest name.
 const QUERIES_PER_REQUEST: usize = 2048;
 const BULK_QUERIES_MIN: usize = 100;
@@ -33,7 +34,8 @@ pub struct FirstUses {
 }
 
 impl Client {
-    /// The state of the name `label` in each of `scopes`, with all its results. More validators than can lie vouch for each.
+    /// The state of the name `label` in each of `scopes`, with all its results. More validators than can lie vouch for each,
+    /// unless the client is bound to one. That one must show a receipt for every result.
     /// Earlier versions could let several jobs use one name. The state is then that of `job`, if it is one of them.
     pub async fn name_states(
         &self,
@@ -82,6 +84,11 @@ impl Client {
                 append(&mut states[place], piece);
                 wanted.extend(next_start(&states[place]).map(|start| (place, start)));
             }
+        }
+        if self.only.is_some() {
+            let prove = |(scope, state): (&Scope, _)| self.prove_name(*scope, &name.name, state).boxed();
+            let proofs: Vec<_> = scopes.iter().zip(&states).map(prove).collect();
+            stream::iter(proofs).buffer_unordered(PROOFS_AT_ONCE).try_collect::<()>().await?;
         }
         Ok(states)
     }

@@ -201,7 +201,11 @@ impl Client {
         let ask = || {
             let options = Options { only: self.only, timeout: LEARNING_WAIT_MAX.min(self.timeout) };
             let ask = async { self.learn_through(&Self::new(self.network().clone(), options)?).await };
-            tokio::runtime::Builder::new_current_thread().enable_all().build().ok()?.block_on(ask).ok()
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().ok()?;
+            // A read outlasts its timeout while bytes trickle in, and a dropped runtime waits for look-ups of host names.
+            let answer = runtime.block_on(async { tokio::time::timeout(options.timeout, ask).await });
+            runtime.shutdown_background();
+            answer.ok()
         };
         if !self.has_heard_generation() {
             self.shared.asked_generation.call_once(|| std::thread::scope(|scope| drop(scope.spawn(ask))));

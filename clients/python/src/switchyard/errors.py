@@ -43,13 +43,11 @@ class UsedBeforeUpgrade(Refused):
 
 
 class UnfinishedAtUpgrade(Refused):
-    """An earlier release began the job, and its name takes no further line."""
+    """An earlier release began the job, and its records do not show whether the open lines were paid."""
 
-    def __init__(self, detail: str, open_lines: Iterable[int], are_unpaid: bool) -> None:
+    def __init__(self, detail: str, open_lines: Iterable[int]) -> None:
         self.open_lines = tuple(open_lines)
         """The places of the lines without a result, counted from 0."""
-        self.are_unpaid = are_unpaid
-        """If this is false, only a statement of that time shows whether they were paid."""
         super().__init__("unfinished_at_upgrade", detail)
 
 

@@ -29,8 +29,11 @@ pub struct Doomed {
 
 impl Doomed {
     pub fn start() -> Self {
-        let mut doomed =
-            Self { net: Net::start(1000), backed_up: (Value::Null, Timestamp(0)), kept: Value::Null };
+        Self::of(Net::start(1000))
+    }
+
+    pub fn of(net: Net) -> Self {
+        let mut doomed = Self { net, backed_up: (Value::Null, Timestamp(0)), kept: Value::Null };
         doomed.back_up(&doomed.run("transfer --from 0 --to 1 --amount 1 --receipt kept").done()["height"]);
         doomed
     }

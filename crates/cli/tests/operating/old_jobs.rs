@@ -7,6 +7,7 @@ use serde_json::json;
 use switchyard_types::*;
 
 use crate::fixture::*;
+use crate::given_up::{ALL, Doomed};
 use crate::upgrade::assert_keeps_its_receipts;
 
 /// Account 3 was only a further payer under this name.
@@ -20,20 +21,39 @@ fn unpack(release: &str, sample: &str) -> Net {
 
 fn assert_names_bind(folder: &Folder) {
     let balances =
-        || [3, 7, 9, 50].map(|payee| folder.run(&format!("balance {payee}")).done()["balance"].clone());
+        || [3, 7, 50].map(|payee| folder.run(&format!("balance {payee}")).done()["balance"].clone());
     let before = balances();
     assert_eq!(folder.run("transfer --from 2 --to 3 --amount 1 --name first").done()["repeat"], true);
     folder.run("transfer --from 2 --to 3 --amount 2 --name first").fails(1, "other contents");
     folder.run(FURTHER_PAYERS_NAME).fails(1, "other contents");
     folder.write("wages.csv", "from,to,amount\n5,7,10\n6,7,20\n");
     assert_eq!(folder.run("submit wages.csv --name wages").done()["repeats"], 2);
-
-    folder.write("cut.csv", &format!("from,to,amount\n{}", "8,9,1\n".repeat(100_000)));
-    let cut = folder.run("submit cut.csv --name cut");
-    let settled = number(&cut.json["settled"]);
-    assert!((2_000..100_000).contains(&settled), "{cut:?}");
-    cut.fails(1, &format!("{}-100001", settled + 2));
     assert_eq!(balances(), before);
+    finish_the_cut_job(folder);
+}
+
+/// Returns how many of its lines were paid before.
+fn finish_the_cut_job(folder: &Folder) -> u64 {
+    let gained = || number(&folder.run("balance 9").done()["balance"]) - 1_000_000_000;
+    folder.write("cut.csv", &format!("from,to,amount\n{}", "8,9,1\n".repeat(100_000)));
+    let before = gained();
+    assert!((2_000..100_000).contains(&before), "{before}");
+    for repeats in [before, 100_000] {
+        let cut = folder.run("submit cut.csv --name cut --results results.csv").done();
+        assert_eq!([number(&cut["settled"]), number(&cut["repeats"]), gained()], [100_000, repeats, 100_000]);
+    }
+    before
+}
+
+#[test]
+fn a_job_that_was_unfinished_at_the_upgrade_is_paid_once_although_a_loss_undoes_its_rest() {
+    let mut net = unpack("0.6.0", "jobs");
+    net.start_all();
+    let mut doomed = Doomed::of(net);
+    let before = finish_the_cut_job(&doomed.net.folder);
+    doomed.recover(&ALL);
+    doomed.run("submit cut.csv --name cut --results results.csv --validator 0").fails(4, "ask them all");
+    assert_eq!(finish_the_cut_job(&doomed.net.folder), before);
 }
 
 /// It needs no motion, and a new disk gets all from its peers.

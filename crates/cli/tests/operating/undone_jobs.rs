@@ -41,6 +41,9 @@ fn a_retried_invoice_is_paid_once_whether_a_loss_undoes_its_retry_or_its_refusal
     assert_eq!(thaw_and_pay(&doomed), ["frozen", "frozen"]);
     doomed.recover(&ALL);
     doomed.run(&format!("{} --retry", invoice(21))).fails(1, "no such refusal");
+    doomed.run(&format!("{}+refused", invoice(21))).fails(2, "add --retry");
+    doomed.net.folder.write("invoice.csv", "from,to,amount\n10,21,100\n");
+    doomed.run("submit invoice.csv --name invoice-21+refused").fails(2, "--only-refused");
     assert_eq!(thaw_and_pay(&doomed), ["frozen", "settled"]);
 }
 
@@ -121,6 +124,28 @@ fn a_payment_without_a_name_is_signed_anew_after_a_recovery_only_if_that_has_und
         runtime.block_on(newcomer.submit(&of_a_lost_chain, None)).unwrap_err().is_refusal(Cause::Expired)
     );
     assert_eq!([20, 21, 22].map(|payee| gained(&doomed, payee)), [5; 3]);
+}
+
+#[test]
+fn the_first_signing_needs_neither_a_free_thread_of_its_runtime_nor_every_validator() {
+    let mut doomed = Doomed::start();
+    doomed.recover(&[0, 1, 2]);
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+        let signed_for = |client: Client| {
+            let action =
+                Action::Account { account: AccountId(0), order: AccountOrder::RaiseFence { number: 1 } };
+            client.sign(&SecretKey::from_seed(&[1; 32]), None, action).content.terms
+        };
+        let (informed, founding) = (connect(&doomed), connect(&doomed).terms());
+        informed.latest_header().await.unwrap();
+        assert_ne!(informed.terms(), founding);
+        assert_eq!(signed_for(connect(&doomed).starting_at(ValidatorId(3)).unwrap()), informed.terms());
+
+        let uninformed = connect(&doomed);
+        doomed.run("checkpoint --out checkpoint.json").done();
+        doomed.net.processes.kill_all();
+        assert_eq!([uninformed, connect(&doomed)].map(signed_for), [founding, informed.terms()]);
+    });
 }
 
 /// Submits one of the two parts of `payer`'s list, which pays 1 twice to the account 10 above.

@@ -149,9 +149,8 @@ fn forgotten_names_do_not_pay_again(mut net: Net) -> Net {
     net.folder.write("cut.csv", &format!("from,to,amount\n{}", "8,9,1\n".repeat(100_000)));
     let cut = net.folder.run("submit cut.csv --name cut --results results.csv");
     let paid = number(&net.folder.run("balance 9").done()["balance"]) - 1_000_000_000;
-    let counts = ["settled", "refused", "not_sent"].map(|count| number(&cut.json[count]));
-    assert_eq!((counts[0], counts.iter().sum()), (paid, 100_000));
-    cut.fails(1, &format!("Those lines of the file are {}-100001", 100_002 - counts[2]));
+    assert_eq!([number(&cut.json["settled"]), paid], [100_000; 2]);
+    cut.fails(1, "those earlier lines were not paid now");
 
     net.processes.kill_all();
     let data = |validator| net.processes.folder(ValidatorId(validator)).join("data");

@@ -94,7 +94,7 @@ impl Client {
         let (since, time) =
             name.parts.first().map(|old| (old.first.height, old.first.time)).unwrap_or_default();
         let had_lapsed = has_lapsed(time) && self.is_of_version_1(since);
-        Progress { verdicts, bar: Some(Bar::Closed { since, is_read }), had_lapsed }
+        Progress { verdicts, bar: Some(Bar::Closed { since, is_read }), old_lines: None, had_lapsed }
     }
 }
 

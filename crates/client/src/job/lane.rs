@@ -4,6 +4,7 @@ use switchyard_api::Cause;
 use switchyard_types::*;
 use tokio::time::{Duration, Instant, sleep};
 
+use super::rest::name_of_rest;
 use super::{Job, LineResult, Verdict, actor_at};
 use crate::keys::{describe, no_key};
 use crate::names::history_unknown;
@@ -17,6 +18,8 @@ pub(super) struct Progress {
     /// Those of its first lines, none of which is open.
     pub verdicts: Vec<Verdict>,
     pub bar: Option<Bar>,
+    /// How many lines its closed name holds, if the [rest](super::rest) can be sent.
+    pub old_lines: Option<usize>,
     /// As in [`super::Results`].
     pub had_lapsed: bool,
 }
@@ -41,39 +44,56 @@ pub(super) struct Lane {
 }
 
 impl Job {
-    /// Reads how far these `actors` have come. It waits for the import of old names, which mostly follows an upgrade at once.
-    pub(super) async fn read(&self, client: &Client, actors: &[usize]) -> Result<Vec<Progress>, Error> {
+    /// The name `label` at each of `actors`. It waits for the import of old names, which mostly follows an upgrade at once.
+    pub(super) async fn states(
+        &self,
+        client: &Client,
+        label: &str,
+        actors: &[usize],
+    ) -> Result<Vec<NameState>, Error> {
         let scopes: Vec<_> = actors.iter().map(|actor| self.list.actors[*actor].scope).collect();
         let deadline = Instant::now() + client.timeout;
-        let states = loop {
-            match client.name_states(&self.label, Some(&self.digest), &scopes).await? {
-                states if !states.contains(&NameState::HistoryUnknown) => break states,
+        loop {
+            match client.name_states(label, Some(&self.digest), &scopes).await? {
+                states if !states.contains(&NameState::HistoryUnknown) => return Ok(states),
                 _ if Instant::now() + IMPORT_POLL_INTERVAL < deadline => sleep(IMPORT_POLL_INTERVAL).await,
                 _ => return Err(history_unknown()),
             }
-        };
+        }
+    }
+
+    pub(super) async fn read_own_name(
+        &self,
+        client: &Client,
+        actors: &[usize],
+    ) -> Result<Vec<Progress>, Error> {
+        let states = self.states(client, &self.label, actors).await?;
         if let Some(whole) = self.read_as_one_old_submission(client, actors, &states).await? {
             return Ok(whole);
         }
         let (mark, mut all) = (job_mark(&self.digest), Vec::with_capacity(actors.len()));
         for (&actor, state) in actors.iter().zip(states) {
             all.push(match state {
-                NameState::Job(JobProgress { job, total, cuts, .. }) => {
-                    match job == mark && total as usize == self.list.actors[actor].places.len() {
-                        true => {
-                            let results = cuts.iter().flat_map(|cut| LineResult::of_cut(cut, true));
-                            let verdicts = results.take(total as usize).map(Verdict::Final).collect();
-                            Progress { verdicts, ..Progress::default() }
-                        }
-                        false => Progress::taken(cuts.first().map(|first| first.height)),
-                    }
-                }
                 NameState::Closed(name) if name.job == mark => self.read_closed(client, actor, &name).await?,
-                NameState::Closed(name) => Progress::taken(name.parts.first().map(|part| part.first.height)),
-                NameState::Unused | NameState::HistoryUnknown => Progress::default(),
+                state => self.progress_in(&state, self.list.actors[actor].places.len()),
             });
         }
         Ok(all)
+    }
+
+    /// For an actor that is to have so many `lines` under a name in this `state`.
+    pub(super) fn progress_in(&self, state: &NameState, lines: usize) -> Progress {
+        match state {
+            NameState::Job(job) if job.job == job_mark(&self.digest) && job.total as usize == lines => {
+                Progress {
+                    verdicts: LineResult::of_job(job).map(Verdict::Final).collect(),
+                    ..Progress::default()
+                }
+            }
+            NameState::Job(job) => Progress::taken(job.cuts.first().map(|first| first.height)),
+            NameState::Closed(name) => Progress::taken(name.parts.first().map(|part| part.first.height)),
+            NameState::Unused | NameState::HistoryUnknown => Progress::default(),
+        }
     }
 
     /// The places of the lines that `actor` has left.
@@ -114,13 +134,18 @@ impl Lane {
 
     /// The lines that it can still send, in the job's order. A bar on one actor stops all, since they may share groups.
     pub fn open(&self, job: &Job) -> Vec<usize> {
-        if self.actors.iter().any(|(_, progress)| progress.bar.is_some()) {
+        if self.actors.iter().any(|(_, progress)| progress.bar.is_some()) && self.old_lines().is_none() {
             return Vec::new();
         }
         let mut places: Vec<_> =
             self.actors.iter().flat_map(|(actor, progress)| job.left(*actor, progress)).copied().collect();
         places.sort();
         places
+    }
+
+    /// A submission has one name, so the rest of an old job needs a lane for each payer.
+    fn old_lines(&self) -> Option<usize> {
+        if let [(_, only)] = &self.actors[..] { only.old_lines } else { None }
     }
 
     fn done(&self) -> usize {
@@ -135,15 +160,16 @@ impl Lane {
         mut confirmed: impl FnMut(Confirmation),
     ) -> Result<(), Error> {
         loop {
-            let (open, done) = (self.open(job), self.done());
+            let (open, done, old_lines) = (self.open(job), self.done(), self.old_lines());
             if open.is_empty() {
                 return Ok(());
             }
             client.require_generation(generation)?;
             let sign = |(nth, places)| {
                 let (name, action) = job.cut_at(places);
+                let name = old_lines.into_iter().fold(name, name_of_rest);
                 // The offsets order the later cuts, when the ledger may have forgotten the id that the first one names.
-                let after = job.terms.after.filter(|_| done == 0 && nth == 0);
+                let after = job.terms.after.filter(|_| done == old_lines.unwrap_or(0) && nth == 0);
                 client.sign_with(
                     Terms { generation: Some(generation.mark()), after, ..job.terms },
                     keys,
@@ -177,7 +203,14 @@ impl Lane {
             // The name makes it safe to sign anew on anybody's word. It is of use while the job gets on, or time has passed.
             let is_stale = cause == Some(Cause::Expired) && client.is_stale(&cuts[0].content);
             if !(self.done() > done || is_stale && client.has_time(&job.terms) || self.open(job).is_empty()) {
-                return Err(error);
+                return Err(match error {
+                    // A conflict invites a new name, and no receipt has borne this one out.
+                    Error::Refused { cause: Cause::Conflict, detail } if client.only.is_some() => {
+                        self.is_in_doubt = true;
+                        Error::Unknown { last: cause, detail }
+                    }
+                    error => error,
+                });
             }
         }
     }

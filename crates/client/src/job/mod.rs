@@ -8,12 +8,13 @@
 //!    run read that state, and cut what is left.
 //! 3. A list first [claims](claim) its name, so that two different lists do not share its payers out between them.
 //! 4. A refused line is [retried](retry) under a name that follows from the first, and only in a generation that holds
-//!    its refusal.
+//!    its refusal. The same goes for the [rest] of a job that an earlier version began.
 
 mod claim;
 mod closed;
 mod lane;
 mod pay;
+mod rest;
 mod results;
 mod retry;
 mod run;
@@ -27,7 +28,7 @@ use switchyard_types::*;
 
 pub use self::claim::{claim_label, is_claim};
 pub use self::results::{LineResult, Payment, Results, Verdict};
-use self::retry::Basis;
+use self::retry::{Basis, derived_label};
 pub use self::retry::{RefusedLine, refused_label};
 pub use self::run::Run;
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use switchyard_api::Cause;
 use switchyard_types::*;
 
-use super::lane::{Bar, Lane};
-use super::{Job, Payment, Results, Run};
+use super::lane::{Bar, Lane, Progress};
+use super::{Job, Payment, Results, Run, Verdict};
 use crate::{Client, Confirmation, Error, Keys};
 
 impl Client {
@@ -28,6 +28,13 @@ impl Client {
             let mut lane = Lane::new(run.actors.drain(..).enumerate().collect());
             lane.pay((self, job, generation), keys, |one| receipt = Some(one)).await?;
             run.actors.extend(lane.actors.into_iter().map(|(_, progress)| progress));
+            run.conflict().or_else(|| run.unfinished_at_upgrade()).map_or(Ok(()), Err)?;
+            // Lines are left only if an earlier version has begun the job.
+            for (actor, progress) in run.actors.iter_mut().enumerate() {
+                let mut lane = Lane::new(vec![(actor, std::mem::take(progress))]);
+                lane.pay((self, job, generation), keys, drop).await?;
+                *progress = lane.actors.remove(0).1;
+            }
             let receipt = receipt.filter(|one| one.outcomes().len() == job.action().weight());
             let payment = run.payment(receipt)?.expect("a lane ends well only if no line is open");
             if run.actors.iter().any(|actor| actor.had_lapsed) {
@@ -95,7 +102,8 @@ impl Run {
     pub(super) fn payment(&self, receipt: Option<Confirmation>) -> Result<Option<Payment>, Error> {
         self.conflict().or_else(|| self.unfinished_at_upgrade()).map_or(Ok(()), Err)?;
         let results = self.results(None).verdicts.into_iter().map(|verdict| verdict.result()).collect();
-        match (results, self.actors[0].bar) {
+        let has_lost_results = |actor: &&Progress| actor.verdicts.contains(&Verdict::Used);
+        match (results, self.actors.iter().find(has_lost_results).and_then(|actor| actor.bar)) {
             (Some(results), _) => Ok(Some(Payment { results, receipt })),
             (None, Some(Bar::Closed { since, .. })) => Err(used(since)),
             (None, _) => Ok(None),

@@ -37,7 +37,11 @@ impl LineResult {
         })
     }
 
-    pub(super) fn of_cut(cut: &IncludedCut, repeat: bool) -> impl Iterator<Item = Self> {
+    pub(super) fn of_job(job: &JobProgress) -> impl Iterator<Item = Self> {
+        job.cuts.iter().flat_map(Self::of_cut).take(job.total as usize)
+    }
+
+    fn of_cut(cut: &IncludedCut) -> impl Iterator<Item = Self> {
         let &IncludedCut { height, time, id, scope, .. } = cut;
         cut.results.iter().map(move |(index, outcome)| Self {
             outcome,
@@ -47,7 +51,7 @@ impl LineResult {
             id,
             scope,
             position: index.saturating_sub(cut.index),
-            repeat,
+            repeat: true,
         })
     }
 }

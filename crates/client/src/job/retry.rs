@@ -14,6 +14,7 @@ use switchyard_crypto::HashDomain;
 use switchyard_types::limits::NAME_BYTES_MAX;
 use switchyard_types::*;
 
+use super::rest::rest_label;
 use super::{Job, LineResult, Payment, Results, Verdict};
 use crate::names::history_unknown;
 use crate::{Client, Error, Keys};
@@ -22,8 +23,12 @@ const AGAIN: HashDomain = HashDomain::new("switchyard 1 again");
 
 /// The name under which the refused lines of the job `label` are paid.
 pub fn refused_label(label: &str) -> String {
-    let longer = Some(format!("{label}+refused")).filter(|label| label.len() <= NAME_BYTES_MAX);
-    longer.unwrap_or_else(|| format!("{:.32}+refused", hex::encode(AGAIN.hash(label.as_bytes()).0)))
+    derived_label(label, "+refused")
+}
+
+pub(super) fn derived_label(label: &str, ending: &str) -> String {
+    let longer = Some(format!("{label}{ending}")).filter(|label| label.len() <= NAME_BYTES_MAX);
+    longer.unwrap_or_else(|| format!("{:.32}{ending}", hex::encode(AGAIN.hash(label.as_bytes()).0)))
 }
 
 /// Where the chain has a line's refusal, as its [`LineResult`] says.
@@ -155,10 +160,17 @@ impl Client {
             all.push(match state {
                 NameState::Unused => Vec::new(),
                 NameState::HistoryUnknown => return Err(history_unknown()),
-                NameState::Job(job) => {
-                    job.cuts.iter().flat_map(|cut| LineResult::of_cut(cut, true)).collect()
+                NameState::Job(job) => LineResult::of_job(&job).collect(),
+                NameState::Closed(name) => {
+                    let mut results = self.old_results(*scope, label, &name).await?;
+                    if let [NameState::Job(rest)] =
+                        &self.name_states(&rest_label(label), None, &[*scope]).await?[..]
+                        && rest.job == name.job
+                    {
+                        results.extend(LineResult::of_job(rest));
+                    }
+                    results
                 }
-                NameState::Closed(name) => self.old_results(*scope, label, &name).await?,
             });
         }
         Ok(all)

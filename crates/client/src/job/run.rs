@@ -99,7 +99,7 @@ impl Run {
         self.job.left(actor, &self.actors[actor])
     }
 
-    /// Fails if the lines that are left cannot be sent with these `keys`, or because an earlier version began the job.
+    /// Fails if the lines that are left cannot be sent with these `keys`, or because an earlier version may have paid them.
     pub fn check(&self, keys: &dyn Keys) -> Result<(), Error> {
         self.unfinished_at_upgrade().map_or(Ok(()), Err)?;
         self.unfinished_sets().try_for_each(|set| self.job.require_one_key(keys, &set))
@@ -183,9 +183,7 @@ impl Run {
             .iter()
             .flat_map(|actor| self.left(*actor))
             .for_each(|place| verdicts[*place] = Verdict::Unknown);
-        // If the old parts of one actor cannot be read, they may hold any other's lines too.
-        let is_unread =
-            self.actors.iter().any(|actor| matches!(actor.bar, Some(Bar::Closed { is_read: false, .. })));
+        let is_unread = self.has_unread_parts();
         for (actor, progress) in self.job.list.actors.iter().zip(&self.actors) {
             let rest = match progress.bar {
                 Some(Bar::OtherJob(_)) => Some(Verdict::Conflict),
@@ -200,15 +198,16 @@ impl Run {
         Results { verdicts, stopped_by: stopped_by.filter(|_| is_open), had_lapsed }
     }
 
+    /// If the old parts of one actor cannot be read, they may hold any other's lines too.
+    fn has_unread_parts(&self) -> bool {
+        self.actors.iter().any(|actor| matches!(actor.bar, Some(Bar::Closed { is_read: false, .. })))
+    }
+
     pub(super) fn unfinished_at_upgrade(&self) -> Option<Error> {
-        let closed = self.actors.iter().filter_map(|actor| match actor.bar {
-            Some(Bar::Closed { is_read, .. }) => Some(is_read),
-            _ => None,
-        });
-        let are_unpaid = closed.min()?;
-        let mut open: Vec<_> = (0..self.actors.len()).flat_map(|actor| self.left(actor)).copied().collect();
+        let actors = self.has_unread_parts().then_some(0..self.actors.len())?;
+        let mut open: Vec<_> = actors.flat_map(|actor| self.left(actor)).copied().collect();
         open.sort_unstable();
-        (!open.is_empty()).then_some(Error::UnfinishedAtUpgrade { open, are_unpaid })
+        (!open.is_empty()).then_some(Error::UnfinishedAtUpgrade { open })
     }
 
     /// The refusal, if some actor has used the name for another job.

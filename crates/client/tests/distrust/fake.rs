@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use switchyard_api::validator_server::{Validator, ValidatorServer};
 use switchyard_api::*;
 use switchyard_client::{Addresses, Client, Network, Options};
+use switchyard_ledger::{NameReader, Wanted};
 use switchyard_types::*;
 use tonic::transport::server::TcpIncoming;
 use tonic::{Request, Response, Status, Streaming};
@@ -70,6 +71,10 @@ pub enum Conduct {
     HoldsBack,
     /// Has heard of no recovery, and its chain has other balances.
     MissedRecovery,
+    /// Says that the lines under a name were refused.
+    CallsNamesRefused,
+    /// Gives the results of the name `paid` for any name.
+    CallsNamesPaid,
 }
 
 pub struct Fake {
@@ -442,8 +447,26 @@ impl Validator for Service {
         not_served()
     }
 
-    async fn get_names(&self, _: Request<NamesRequest>) -> Reply<NamesReply> {
-        not_served()
+    /// Every name is one of account 0.
+    async fn get_names(&self, request: Request<NamesRequest>) -> Reply<NamesReply> {
+        let (conduct, chain) = (self.0.admit_read().await?, self.0.chain.lock());
+        let state = |query: &NameQuery| {
+            let label = match conduct {
+                Conduct::CallsNamesPaid => "paid",
+                Conduct::SettlesAndRefuses(_) => "unused",
+                _ => &query.name,
+            };
+            let name = NameReader { names: &chain.ledger, scope: Scope::Account(AccountId(0)), label };
+            let mut state = name.state(Wanted { job: None, start: 0, submissions_max: 1 }).unwrap();
+            if let (NameState::Job(job), Conduct::CallsNamesRefused) = (&mut state, conduct) {
+                job.cuts[0].results = [(0, Outcome::Frozen)].into_iter().collect();
+            }
+            bytes(&state)
+        };
+        Ok(Response::new(NamesReply {
+            states: request.get_ref().queries.iter().map(state).collect(),
+            oldest_height: 0,
+        }))
     }
 
     async fn get_handoffs(&self, request: Request<HandoffsRequest>) -> Reply<HandoffsReply> {

@@ -4,6 +4,7 @@ mod clock;
 mod fake;
 mod ledger;
 mod lines;
+mod names;
 mod reads;
 mod standing;
 mod submissions;

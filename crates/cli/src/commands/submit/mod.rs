@@ -134,12 +134,20 @@ async fn job_of_refused(
     let retry = Job::of_refused(first_job, refusals::listed_in(file).zip(records));
     let rewritten = refusals::check(client, first_job, &retry, lines).await?;
     let label = again::label(client, first_job, &retry, given_name).await?;
-    Ok((if label == retry.label() { retry } else { Job::of(label, retry.action().clone()) }, rewritten))
+    if label == retry.label() {
+        return Ok((retry, rewritten));
+    }
+    // This job rests on no refusal, so it must not begin anew on a chain that has lost its first run.
+    let undone = Error::NotRefused { line: None, has_succeeded: false };
+    Ok((Job::of(label, retry.action().clone()), Some(undone.into())))
 }
 
 fn check_new_name(label: &str, is_derived: bool) -> Result<(), Failure> {
-    values::check_new_name(label)?;
-    if label.contains(char::is_control) && !is_derived {
+    if is_derived {
+        return values::check_new_name(label);
+    }
+    values::check_own_name(label)?;
+    if label.contains(char::is_control) {
         let message = format!(
             "a file of results cannot hold the tab or the like in the name {label:?}, so nothing was sent"
         );

@@ -106,14 +106,10 @@ fn trouble(
     results: &Results,
 ) -> Option<(&'static str, Exit, String)> {
     let (unknown, not_sent) = (totals.unknown.lines, totals.not_sent.lines);
-    if let Some(error @ Error::UnfinishedAtUpgrade { open, are_unpaid }) = &results.stopped_by {
+    if let Some(error @ Error::UnfinishedAtUpgrade { open }) = &results.stopped_by {
         let advice =
             format!("{error}. Those lines of the file are {}", in_ranges(open.iter().map(|at| lines[*at])));
-        return Some((
-            UNFINISHED_AT_UPGRADE,
-            if *are_unpaid { Exit::Refused } else { Exit::Unknown },
-            advice,
-        ));
+        return Some((UNFINISHED_AT_UPGRADE, Exit::Unknown, advice));
     }
     if let Some(error) = results.stopped_by.as_ref().filter(|_| unknown + not_sent > 0) {
         let (code, exit) = match error {

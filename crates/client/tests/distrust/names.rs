@@ -1,0 +1,32 @@
+use switchyard_client::{Cause, Error, Job};
+use switchyard_types::*;
+
+use crate::fake::Conduct::*;
+use crate::fake::Fakes;
+use crate::ledger::TEST;
+
+fn invoice(label: &str) -> Job {
+    Job::new(label, [Transfer { from: AccountId(0), to: AccountId(1), amount: 5, reference: String::new() }])
+}
+
+#[tokio::test]
+async fn the_only_validator_asked_cannot_change_invent_or_deny_a_names_result() {
+    let net = Fakes::start(&[]);
+    let (client, paid) = (net.client.only(ValidatorId(0)), invoice("paid"));
+    client.pay(&TEST, &paid).await.unwrap();
+    let balance = net.chain.lock().balance(1);
+    assert_eq!(client.retry(&TEST, &paid).await.unwrap().outcome(), Outcome::Settled);
+
+    net.set(0, CallsNamesRefused);
+    let retried = client.retry(&TEST, &paid).await;
+    assert_eq!(net.chain.lock().balance(1), balance, "the invoice was paid twice");
+    assert!(retried.is_err() && client.payment(&paid).await.is_err());
+
+    net.set(0, CallsNamesPaid);
+    let unpaid = net.hasty().only(ValidatorId(0)).payment(&invoice("unpaid")).await;
+    assert!(unpaid.is_err(), "{unpaid:?}");
+
+    net.set(0, SettlesAndRefuses(Cause::Conflict));
+    let denied = client.pay(&TEST, &invoice("denied")).await;
+    assert!(matches!(denied, Err(Error::Unknown { .. })), "{denied:?}");
+}
