@@ -12,6 +12,7 @@ use crate::{Client, Confirmation, Error, Keys, Options, now};
 
 /// The longest that the first [`Client::sign`] waits for a network that does not answer.
 const LEARNING_WAIT_MAX: Duration = Duration::from_secs(2);
+const LEARNING_PAUSE: Duration = Duration::from_millis(50);
 
 impl Client {
     /// The time for a new id: this machine's, or that of the newest block which this client has proved if that is later.
@@ -200,7 +201,14 @@ impl Client {
     fn block_on_generation(&self) {
         let ask = || {
             let options = Options { only: self.only, timeout: LEARNING_WAIT_MAX.min(self.timeout) };
-            let ask = async { self.learn_through(&Self::new(self.network().clone(), options)?).await };
+            let ask = async {
+                let asker = Self::new(self.network().clone(), options)?;
+                // Validators that are restarting refuse connections at once, and `submit` would outlast that.
+                while self.learn_through(&asker).await.is_err() {
+                    tokio::time::sleep(LEARNING_PAUSE).await;
+                }
+                Ok::<_, Error>(())
+            };
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().ok()?;
             // A read outlasts its timeout while bytes trickle in, and a dropped runtime waits for look-ups of host names.
             let answer = runtime.block_on(async { tokio::time::timeout(options.timeout, ask).await });
