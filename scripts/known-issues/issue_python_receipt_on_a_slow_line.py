@@ -13,4 +13,4 @@ except switchyard.Unanswered:
     sys.exit(3)
 """
 
-expect_receipts(4, "48kbit", lambda folder: [sys.executable, "-c", PROGRAM, folder])
+expect_receipts(4, ["48kbit", "24kbit"], lambda folder: [sys.executable, "-c", PROGRAM, folder])

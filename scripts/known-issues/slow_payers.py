@@ -8,6 +8,7 @@ from lines import CLIENTS, run
 from net import BINARY, CONTROL, Net, expect, need
 
 TIMEOUT = 10
+PAYERS_ON_EACH_LINE = 6
 
 
 def run_behind(line, payer, command):
@@ -24,7 +25,7 @@ def run_behind(line, payer, command):
     return subprocess.Popen(["ip", "netns", "exec", space, *command], stdout=subprocess.DEVNULL)
 
 
-def expect_receipts(validators, line, command):
+def expect_receipts(validators, lines, command):
     """`command` is given the network's folder. It fetches the receipt of account 5's name `day`."""
     net, addresses = (
         Net(validators, port=0),
@@ -39,8 +40,9 @@ def expect_receipts(validators, line, command):
     rows = "".join(f"5,6,1,ref{os.urandom(16).hex()}\n" for _ in range(2000))
     paid = net.ask("submit", net.file("day.csv", "from,to,amount,reference\n" + rows), "--name", "day")
     need(paid["exit"] == 0, paid)
-    calls = [run_behind("100mbit" if CONTROL else line, payer, command(net.dir)) for payer in range(1, 7)]
+    payers = enumerate(lines * PAYERS_ON_EACH_LINE, 1)
+    calls = [run_behind("100mbit" if CONTROL else line, payer, command(net.dir)) for payer, line in payers]
     while None in (exits := [call.poll() for call in calls]) and not any(exits):
         time.sleep(0.2)
     need(set(exits) <= {None, 0, 3}, exits)
-    expect(not any(exits), f"on lines of {line}, `receipt` exited with {exits}")
+    expect(not any(exits), f"on lines of {lines}, `receipt` exited with {exits}")
