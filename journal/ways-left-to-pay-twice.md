@@ -6,7 +6,7 @@ All four came from reading the code.
 | History | Mend | Cost |
 |---|---|---|
 | A job is unfinished at the upgrade, and its open lines get a new name. A loss undoes that name, and both are run again. | The plain rerun pays them under `NAME+rest`, in the generation in which it has read the closed name. | A job whose old submissions had several payers still needs a statement. |
-| The only validator that a client asks calls a settled line refused, and the retry pays it. | Such a client checks each result against its receipt. | It gets no results once their blocks are pruned. |
+| The only validator that a client asks calls a settled line refused, and the retry pays it. | Such a client retries only on the refusal's receipt. | It cannot retry once that block is pruned. A plain rerun then reports the validator's word. |
 | After a loss, a user reruns both `invoice` and, by hand, `invoice+refused`. | The commands refuse such new names. | The library does not refuse them. |
 | `--only-refused` takes a name that release 0.4.0 used, and a loss undoes that name just afterwards. | That job is only ever continued, and never begun. | None. |
 

@@ -36,12 +36,13 @@ def test_a_name_whose_block_is_pruned_gives_its_first_result(tmp_path: Path) -> 
             client.receipt(2, first.submission.content.id)
         paid = client.pay(key(2), FIRST, "first")
         assert (paid.outcome, paid.repeat, paid.confirmation) == ("settled", True, None)
-
         assert client.accounts([3, 9]) == before
 
-        for repeat in (False, True):
-            assert client.pay_list(key(8), [Transfer(8, 9, 1)] * 100_000, "cut").repeat == repeat
-        assert client.accounts([9])[0].balance == 10**9 + 100_000
+        for repeats in (12_000, 100_000):
+            cut = client.pay_list(key(8), [Transfer(8, 9, 1)] * 100_000, "cut")
+            assert cut
+            assert [place for place, line in enumerate(cut.results) if line.repeat] == list(range(repeats))
+            assert client.accounts([9])[0].balance == before[1].balance + 88_000
 
 
 def test_a_name_that_had_lapsed_is_no_success_and_receipts_check_across_all_versions(tmp_path: Path) -> None:

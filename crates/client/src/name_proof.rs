@@ -6,9 +6,24 @@ use switchyard_types::*;
 
 use crate::{Client, Confirmation, Error};
 
+/// Which results need a receipt.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Proven {
+    /// Names outlive their blocks, so a report can ask for no more. A liar can call any block pruned.
+    UnlessPruned,
+    /// This is for the results on which a new payment rests.
+    All,
+}
+
 impl Client {
-    /// Fails unless a receipt bears out every result in `state`.
-    pub(crate) async fn prove_name(&self, scope: Scope, label: &str, state: &NameState) -> Result<(), Error> {
+    /// Fails unless receipts bear out the results in `state`.
+    pub(crate) async fn prove_name(
+        &self,
+        scope: Scope,
+        label: &str,
+        state: &NameState,
+        proven: Proven,
+    ) -> Result<(), Error> {
         let require = |holds: bool| {
             let detail =
                 format!("the validator's word on the name {label:?} is at odds with its own receipts");
@@ -19,25 +34,42 @@ impl Client {
             NameState::Job(job) => {
                 let mut line = 0;
                 for cut in &job.cuts {
-                    let receipt = self.proof(scope, Lookup::Line { label: label.into(), line }).await?;
-                    let shown = cut_in(&receipt, scope);
-                    require(cut.first == line && shown == Some((job.job, job.total, cut.clone())))?;
+                    let receipt =
+                        self.proof(scope, Lookup::Line { label: label.into(), line }, proven).await?;
+                    let is_shown =
+                        |receipt| cut_in(&receipt, scope) == Some((job.job, job.total, cut.clone()));
+                    require(cut.first == line && receipt.is_none_or(is_shown))?;
                     line = cut.offsets().end;
                 }
                 require(line > 0 && line == job.done)
             }
             NameState::Closed(name) => {
                 for (old, part) in name.parts.iter().zip(0..) {
-                    let receipt = self.proof(scope, Lookup::Name { label: label.into(), part }).await?;
-                    require(old.first.job == name.job && is_part_in(&receipt, old))?;
+                    let receipt =
+                        self.proof(scope, Lookup::Name { label: label.into(), part }, proven).await?;
+                    require(
+                        old.first.job == name.job && receipt.is_none_or(|receipt| is_part_in(&receipt, old)),
+                    )?;
                 }
                 require(!name.parts.is_empty())
             }
         }
     }
 
-    async fn proof(&self, scope: Scope, lookup: Lookup) -> Result<Confirmation, Error> {
-        self.receipt(scope, &lookup).await.map_err(|error| match error {
+    async fn proof(
+        &self,
+        scope: Scope,
+        lookup: Lookup,
+        proven: Proven,
+    ) -> Result<Option<Confirmation>, Error> {
+        let error = match self.receipt(scope, &lookup).await {
+            Ok(receipt) => return Ok(Some(receipt)),
+            Err(
+                Error::Pruned { .. } | Error::MaybePruned { .. } | Error::Refused { cause: Cause::Used, .. },
+            ) if proven == Proven::UnlessPruned => return Ok(None),
+            Err(error) => error,
+        };
+        Err(match error {
             Error::Pruned { .. } | Error::Refused { cause: Cause::NotFound | Cause::Used, .. } => {
                 let detail = format!(
                     "the one validator that was asked cannot prove what it says of this name ({error}). Ask them \

@@ -10,6 +10,7 @@ use switchyard_api::{Cause, NameQuery, NamesReply, NamesRequest, REPLY_NAMES_BYT
 use switchyard_types::*;
 
 use crate::link::Link;
+use crate::name_proof::Proven;
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::{Setback, decode};
 use crate::{Client, Error};
@@ -35,7 +36,7 @@ pub struct FirstUses {
 
 impl Client {
     /// The state of the name `label` in each of `scopes`, with all its results. More validators than can lie vouch for each,
-    /// unless the client is bound to one. That one must show a receipt for every result.
+    /// unless the client is bound to one. That one must show a receipt for every result whose block it holds.
     /// Earlier versions could let several jobs use one name. The state is then that of `job`, if it is one of them.
     pub async fn name_states(
         &self,
@@ -43,13 +44,25 @@ impl Client {
         job: Option<&[u8; 16]>,
         scopes: &[Scope],
     ) -> Result<Vec<NameState>, Error> {
+        self.proven_states(label, job, scopes, Proven::UnlessPruned).await
+    }
+
+    pub(crate) async fn proven_states(
+        &self,
+        label: &str,
+        job: Option<&[u8; 16]>,
+        scopes: &[Scope],
+        proven: Proven,
+    ) -> Result<Vec<NameState>, Error> {
         let job = job.map(|job| Bytes::copy_from_slice(job)).unwrap_or_default();
         let name = &NameQuery { name: label.into(), job, ..NameQuery::default() };
         let client = if scopes.len() >= BULK_QUERIES_MIN { &self.for_bulk() } else { self };
         loop {
             let generation = self.generation();
-            let pages: Vec<_> =
-                scopes.chunks(QUERIES_PER_REQUEST).map(|page| client.whole_states(name, page)).collect();
+            let pages: Vec<_> = scopes
+                .chunks(QUERIES_PER_REQUEST)
+                .map(|page| client.whole_states(name, page, proven))
+                .collect();
             let states = stream::iter(pages).buffered(REQUESTS_AT_ONCE).try_concat().await;
             if self.generation() == generation {
                 return states;
@@ -73,7 +86,12 @@ impl Client {
         Ok(FirstUses { uses: states.into_iter().zip(parts).map(first_use).collect::<Result<_, _>>()? })
     }
 
-    async fn whole_states(&self, name: &NameQuery, scopes: &[Scope]) -> Result<Vec<NameState>, Error> {
+    async fn whole_states(
+        &self,
+        name: &NameQuery,
+        scopes: &[Scope],
+        proven: Proven,
+    ) -> Result<Vec<NameState>, Error> {
         let mut states = vec![NameState::Unused; scopes.len()];
         let mut wanted: Vec<_> = (0..scopes.len()).map(|place| (place, 0)).collect();
         while !wanted.is_empty() {
@@ -86,7 +104,8 @@ impl Client {
             }
         }
         if self.only.is_some() {
-            let prove = |(scope, state): (&Scope, _)| self.prove_name(*scope, &name.name, state).boxed();
+            let prove =
+                |(scope, state): (&Scope, _)| self.prove_name(*scope, &name.name, state, proven).boxed();
             let proofs: Vec<_> = scopes.iter().zip(&states).map(prove).collect();
             stream::iter(proofs).buffer_unordered(PROOFS_AT_ONCE).try_collect::<()>().await?;
         }

@@ -4,6 +4,7 @@
 //! `wages` from accounts 5 and 6, and was killed within the file `cut`.
 
 use serde_json::json;
+use switchyard_client::{Client, Network, Options};
 use switchyard_types::*;
 
 use crate::fixture::*;
@@ -21,7 +22,7 @@ fn unpack(release: &str, sample: &str) -> Net {
 
 fn assert_names_bind(folder: &Folder) {
     let balances =
-        || [3, 7, 50].map(|payee| folder.run(&format!("balance {payee}")).done()["balance"].clone());
+        || [3, 7, 9, 50].map(|payee| folder.run(&format!("balance {payee}")).done()["balance"].clone());
     let before = balances();
     assert_eq!(folder.run("transfer --from 2 --to 3 --amount 1 --name first").done()["repeat"], true);
     folder.run("transfer --from 2 --to 3 --amount 2 --name first").fails(1, "other contents");
@@ -32,11 +33,22 @@ fn assert_names_bind(folder: &Folder) {
     finish_the_cut_job(folder);
 }
 
+fn lines_in_old_parts(folder: &Folder) -> u64 {
+    let states = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
+        client.name_states("cut", None, &[Scope::Account(AccountId(8))]).await.unwrap()
+    });
+    let [NameState::Closed(name)] = &states[..] else { panic!("{states:?}") };
+    name.parts.iter().map(|part| part.first.result.as_ref().unwrap().outcomes().count() as u64).sum()
+}
+
 /// Returns how many of its lines were paid before.
 fn finish_the_cut_job(folder: &Folder) -> u64 {
-    let gained = || number(&folder.run("balance 9").done()["balance"]) - 1_000_000_000;
+    let balance = || number(&folder.run("balance 9").done()["balance"]);
     folder.write("cut.csv", &format!("from,to,amount\n{}", "8,9,1\n".repeat(100_000)));
-    let before = gained();
+    // The sample's load has moved the payee's balance too, so the ledger's old records must give the number.
+    let (opening, before) = (balance(), lines_in_old_parts(folder));
+    let gained = || balance() + before - opening;
     assert!((2_000..100_000).contains(&before), "{before}");
     for repeats in [before, 100_000] {
         let cut = folder.run("submit cut.csv --name cut --results results.csv").done();

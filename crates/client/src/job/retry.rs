@@ -16,6 +16,7 @@ use switchyard_types::*;
 
 use super::rest::rest_label;
 use super::{Job, LineResult, Payment, Results, Verdict};
+use crate::name_proof::Proven;
 use crate::names::history_unknown;
 use crate::{Client, Error, Keys};
 
@@ -156,7 +157,8 @@ impl Client {
     /// For each actor of `job`, its results under the name `label`, whichever job has that.
     async fn results_under(&self, label: &str, job: &Job) -> Result<Vec<Vec<LineResult>>, Error> {
         let (scopes, mut all): (Vec<_>, _) = (job.actors().collect(), Vec::new());
-        for (scope, state) in scopes.iter().zip(self.name_states(label, None, &scopes).await?) {
+        for (scope, state) in scopes.iter().zip(self.proven_states(label, None, &scopes, Proven::All).await?)
+        {
             all.push(match state {
                 NameState::Unused => Vec::new(),
                 NameState::HistoryUnknown => return Err(history_unknown()),
@@ -164,7 +166,7 @@ impl Client {
                 NameState::Closed(name) => {
                     let mut results = self.old_results(*scope, label, &name).await?;
                     if let [NameState::Job(rest)] =
-                        &self.name_states(&rest_label(label), None, &[*scope]).await?[..]
+                        &self.proven_states(&rest_label(label), None, &[*scope], Proven::All).await?[..]
                         && rest.job == name.job
                     {
                         results.extend(LineResult::of_job(rest));

@@ -79,6 +79,8 @@ pub enum Conduct {
     MissedRecovery,
     /// Says that the lines under a name were refused.
     CallsNamesRefused,
+    /// Says so too, and that their blocks are pruned.
+    CallsNamesRefusedAndPruned,
     /// Gives the results of the name `paid` for any name.
     CallsNamesPaid,
 }
@@ -420,7 +422,9 @@ impl Validator for Service {
 
     /// Finds block 1, whatever is asked.
     async fn get_receipt(&self, _: Request<ReceiptRequest>) -> Reply<ReceiptReply> {
-        self.0.admit_read().await?;
+        if self.0.admit_read().await? == Conduct::CallsNamesRefusedAndPruned {
+            return Err(Refusal::new(Cause::Pruned, 1_000, "the block is pruned").into());
+        }
         let (finality, inclusion) = self.0.chain.lock().receipt(Height(1));
         let receipt = bytes(&Receipt { handoffs: Vec::new(), finality, inclusion });
         Ok(Response::new(ReceiptReply { receipt, height: 1 }))
@@ -485,7 +489,9 @@ impl Validator for Service {
             };
             let name = NameReader { names: &chain.ledger, scope: Scope::Account(AccountId(0)), label };
             let mut state = name.state(Wanted { job: None, start: 0, submissions_max: 1 }).unwrap();
-            if let (NameState::Job(job), Conduct::CallsNamesRefused) = (&mut state, conduct) {
+            if let (NameState::Job(job), Conduct::CallsNamesRefused | Conduct::CallsNamesRefusedAndPruned) =
+                (&mut state, conduct)
+            {
                 job.cuts[0].results = [(0, Outcome::Frozen)].into_iter().collect();
             }
             bytes(&state)

@@ -22,6 +22,11 @@ async fn the_only_validator_asked_cannot_change_invent_or_deny_a_names_result() 
     assert_eq!(net.chain.lock().balance(1), balance, "the invoice was paid twice");
     assert!(retried.is_err() && client.payment(&paid).await.is_err());
 
+    net.set(0, CallsNamesRefusedAndPruned);
+    let retried = client.retry(&TEST, &paid).await;
+    assert_eq!(net.chain.lock().balance(1), balance, "the invoice was paid twice");
+    assert!(matches!(retried, Err(Error::MaybePruned { .. })), "{retried:?}");
+
     net.set(0, CallsNamesPaid);
     let unpaid = net.hasty().only(ValidatorId(0)).payment(&invoice("unpaid")).await;
     assert!(unpaid.is_err(), "{unpaid:?}");
