@@ -15,6 +15,7 @@ from switchyard import (
     verifier,
 )
 
+CUT = [Transfer(8, 9, 1)] * 100_000
 FIRST, WAGES = Transfer(2, 3, 1), [Transfer(5, 7, 10), Transfer(6, 7, 20)]
 
 
@@ -36,13 +37,25 @@ def test_a_name_whose_block_is_pruned_gives_its_first_result(tmp_path: Path) -> 
             client.receipt(2, first.submission.content.id)
         paid = client.pay(key(2), FIRST, "first")
         assert (paid.outcome, paid.repeat, paid.confirmation) == ("settled", True, None)
+
+        # The import may yet add parts to an unfinished job.
+        with (
+            Client(cluster.network, timeout_seconds=5) as hasty,
+            pytest.raises(Refused, match="history_unknown"),
+        ):
+            hasty.pay_list(key(8), CUT, "cut")
         assert client.accounts([3, 9]) == before
 
-        for repeats in (12_000, 100_000):
-            cut = client.pay_list(key(8), [Transfer(8, 9, 1)] * 100_000, "cut")
+
+def test_a_job_that_was_unfinished_at_the_upgrade_is_finished_once(tmp_path: Path) -> None:
+    with running_cluster(tmp_path, "0.6.0-jobs") as cluster, Client(cluster.network) as client:
+        paid = client.accounts([9])[0].balance - 10**9
+        assert 0 < paid < len(CUT)
+        for repeats in (paid, len(CUT)):
+            cut = client.pay_list(cluster.network.genesis.test_account_key(8), CUT, "cut")
             assert cut
             assert [place for place, line in enumerate(cut.results) if line.repeat] == list(range(repeats))
-            assert client.accounts([9])[0].balance == before[1].balance + 88_000
+            assert client.accounts([9])[0].balance == 10**9 + len(CUT)
 
 
 def test_a_name_that_had_lapsed_is_no_success_and_receipts_check_across_all_versions(tmp_path: Path) -> None:
