@@ -5,6 +5,7 @@ mod currencies;
 mod cuts;
 mod deals;
 mod epochs;
+mod extremes;
 mod founding;
 mod holds;
 mod keys;
