@@ -57,3 +57,31 @@ Three holes were found. Each has a test that failed first.
 
 Reading the freshness proof's check showed no hole beyond the regression above. It binds the nonce, the network and the generation, counts each signer once,
 and counts an epoch's last block by the next epoch's quorum.
+
+## Later changes to fault tests
+
+Another reader, who had written none of these, judged them in the same way.
+
+| Change | Verdict | Now |
+|---|---|---|
+| The simulator's `memory.rs` | Eased by accident. It weighs what dropping an engine frees, and the cluster's verdicts had come to share every checked batch. A flood of large batches weighed 60 KB for 170 under pbft, and 82 KB for 302 under hotstuff. | The cluster is dropped first, and the flood must show in the weight. The limit is unchanged, and holds. |
+| Verdicts and good signatures that all machines share | Otherwise as strict. A verdict is filed under the hash of the batch's bytes, and a signature with its key, context and message. The simulator no longer checks several batches in one call. | Unchanged. |
+| `a_running_follower_*` | Eased. The second block came 0.4 s after the first, so a follower that trusted a proof for less than that would have passed. | The block is held back until the fault, and follows it within a millisecond. |
+| `a_follower_gets_every_block_whole_and_in_order` | As strict. It has the same liars, and compares the whole list. | Unchanged. |
+| `a_backlog_of_releases…` | As strict. The numbers follow the limit of 512 for 2,000. Releases still overflow a block, the epoch still ends among them, and every count is exact. | Unchanged. |
+| The drill's `losses.rs` | It takes the last kept block from the recovery itself. `recover-from-backups` bounded that, but under raft `recover` would have excused the loss of the whole chain. | The recovery must keep a block that a survivor showed before the fault. |
+| The drill's `progress.rs` | It excused `expired` for ever if the old generation was signed. | It excuses only what was due up to 3 s after the recovery. |
+| The drill's `recovery.rs` | Excusing the seal of a recovery is right. But every seal of a block that was later given up was excused too. | Such a seal counts if the block follows a kept one that is known to be from after the harm. |
+
+The drill's three tighter rules have no doctored record that breaks them. `Losses::may_have_undone` is still broad: no banking call's answer is judged between the
+last kept block and the decision, since the record no longer has the blocks to judge it by.
+
+## Extreme values
+
+One lawful deal, which named account 4,294,967,295, once panicked every validator. The ledger's `extremes` test now draws every action and operation with extreme
+values in any field. It checks each at the door, executes, undoes, commits, replays, reads and restores it, and adds up the money.
+In 2,000 seeds of 2,400 drawn submissions each, with overflow checked, it found no other fault. Six seeds stay in the suite.
+
+The index of activity, reads of the past, the gateway's movements and answers, and the client's rows and statements were only read. They add in 128 bits or wrap on purpose,
+and size nothing by an account's number. A refused payment to account 4,294,967,295 leaves the mark that stands for any account, so reads of the past cannot skip its block.
+That costs time and changes no answer, and raising a fence does the same.

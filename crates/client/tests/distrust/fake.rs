@@ -54,6 +54,8 @@ pub enum Conduct {
     Distant,
     /// Streams a true block every 0.4 s.
     Drips,
+    /// Streams one true block, and the rest as soon as it is given another conduct.
+    Lingers,
     /// Has pruned this block, and holds the others.
     Lacks(u64),
     /// Answers a submission many times over.
@@ -395,7 +397,17 @@ impl Validator for Service {
         let heights = request.get_ref().from_height + skipped..;
         let blocks: Vec<_> = heights.map_while(|height| self.0.block(height, conduct)).map(Ok).collect();
         let pause = Duration::from_millis(400) * u32::from(conduct == Conduct::Drips);
-        let blocks = stream::iter(blocks).then(move |block| tokio::time::sleep(pause).map(|()| block));
+        let fake = self.0.clone();
+        let blocks = stream::iter(blocks).enumerate().then(move |(sent, block)| {
+            let fake = fake.clone();
+            async move {
+                while sent > 0 && *fake.conduct.lock() == Conduct::Lingers {
+                    tokio::time::sleep(Duration::from_millis(1)).await;
+                }
+                tokio::time::sleep(pause).await;
+                block
+            }
+        });
         Ok(Response::new(blocks.chain(stream::pending()).boxed()))
     }
 

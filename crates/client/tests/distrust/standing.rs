@@ -39,13 +39,14 @@ async fn no_read_shows_a_block_that_only_liars_say_stands() {
 #[tokio::test(start_paused = true)]
 async fn a_running_follower_asks_again_about_blocks_made_since_it_began() {
     tick_while_idle();
-    let net = Fakes::start(&[Drips; VALIDATORS]);
+    let net = Fakes::start(&[Lingers; VALIDATORS]);
     let mut follower = net.client.with_timeout(Duration::from_secs(3)).follow(Height(1));
     for _ in 0..2 {
         let payment = net.payment(1, None);
         net.chain.lock().order(payment).unwrap();
     }
     assert_eq!(follower.next().await.unwrap().len(), 1, "the other block is still on the open stream");
+    (0..VALIDATORS).for_each(|validator| net.set(validator, Honest));
     cast_doubt(&net);
     assert!(matches!(follower.next().await, Err(Error::Unavailable { .. })));
 }
@@ -53,9 +54,10 @@ async fn a_running_follower_asks_again_about_blocks_made_since_it_began() {
 #[tokio::test(start_paused = true)]
 async fn a_running_follower_hands_out_no_block_that_was_just_undone() {
     tick_while_idle();
-    let net = three_blocks(&[Drips; VALIDATORS]);
+    let net = three_blocks(&[Lingers; VALIDATORS]);
     let mut follower = net.hasty().follow(Height(1));
     assert_eq!(follower.next().await.unwrap().len(), 1, "the other blocks are still on the open stream");
+    (0..VALIDATORS).for_each(|validator| net.set(validator, Honest));
     net.chain.lock().give_up_all();
     assert!(follower.next().await.is_err(), "it hands out a block that was undone");
     assert!(net.client.epochs().newest_recovery().is_some(), "it failed without hearing of the recovery");

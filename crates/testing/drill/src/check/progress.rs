@@ -85,7 +85,8 @@ pub fn check(case: &Case, figures: &Figures, findings: &mut Findings) {
     case.timeline.stalls.iter().for_each(|stall| check_stall(case, *stall, findings));
 }
 
-/// Whether it was called `expired`, and was signed for a generation that a recovery has ended.
+/// Whether it was called `expired`, and was signed for a generation that a recovery has ended. A client that goes on
+/// signing for that generation has no excuse.
 fn has_met_a_recovery(case: &Case, write: &Write) -> bool {
     let is_decision = |incident: &&Incident| matches!(incident.kind, IncidentKind::Recovered { .. });
     let ends =
@@ -93,6 +94,7 @@ fn has_met_a_recovery(case: &Case, write: &Write) -> bool {
     matches!(&write.answer, Answer::Refused(cause) if cause == "expired")
         && case.record.incidents.iter().filter(is_decision).zip(ends).any(|(incident, end)| {
             incident.span.began < write.span.ended
+                && write.span.began < incident.span.ended + NOTICE_MAX
                 && end.generation.map(|generation| generation.mark())
                     == write.submission.content.terms.generation
         })

@@ -97,12 +97,23 @@ fn check_amnesia(case: &Case, validator: ValidatorId, harm: &Incident, findings:
         .filter(|header| (lost_from..=Height(seen)).contains(&header.height))
         .map(|header| header.epoch)
         .max();
+    // Heights are used again after a loss, so a block that it gave up may be from before the harm. But none is that
+    // follows the first new block in that block's own generation.
+    let first_new = case
+        .chain
+        .blocks
+        .iter()
+        .map(|sighting| &sighting.block.header)
+        .find(|header| header.height == new_from);
+    let may_be_older = |header: &Header| {
+        case.chain.has_given_up(header) && first_new.is_none_or(|new| new.generation != header.generation)
+    };
     let again = sealed.iter().find(|header| {
         header.height >= new_from
             && Some(header.epoch) <= forgotten
             && !leaves_crash_model(case, header)
             && !is_recovery(header)
-            && !case.chain.has_given_up(header)
+            && !may_be_older(header)
     });
     let describe = || {
         format!(

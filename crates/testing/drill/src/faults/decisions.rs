@@ -8,7 +8,7 @@ use switchyard_types::*;
 
 use super::Stage;
 use super::disks::BACKUP_AGE;
-use crate::record::IncidentKind;
+use crate::record::{IncidentKind, Question};
 
 /// The runbook says to wait until the validators show one height.
 const CATCHING_UP: Duration = Duration::from_secs(3);
@@ -17,8 +17,16 @@ impl Stage {
     /// Under a crash-only protocol, the lost disks may be all that held a block, so the members must accept a loss.
     pub fn recover(&mut self, victims: &[ValidatorId]) -> Result<()> {
         let may_lose = self.model() == FaultModel::Crash;
+        let latest = Question::Balances { accounts: vec![AccountId(0)], height: None };
+        let height_at = |survivor: &ValidatorId| {
+            self.runtime.block_on(self.scene.read_at(*survivor, latest.clone())).height()
+        };
+        let mut survivors = self.scene.honest.iter().filter(|its| !victims.contains(its));
+        let saved = survivors.find_map(height_at).context("no survivor shows its height")?;
         self.restart_after(victims, Self::wipe)?;
-        self.decide(may_lose).map(drop)
+        let kept = self.decide(may_lose)?;
+        ensure!(kept >= saved, "a survivor held block {saved}, and the recovery went back to {kept}");
+        Ok(())
     }
 
     pub fn recover_from_backups(&mut self) -> Result<()> {

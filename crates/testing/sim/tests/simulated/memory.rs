@@ -13,7 +13,7 @@ const FLOOD_BYTES: usize = 24 << 20;
 /// Makes the message of a turn.
 type Flood = fn(&mut Cluster, u64) -> Message;
 
-/// The bytes that only the victim's engine holds once the liar has sent it `flood`.
+/// The bytes that the victim's engine holds once the liar has sent it `flood`.
 fn weight_after(protocol: &'static str, flood: Option<Flood>) -> usize {
     let mut cluster = quiet(Setup { is_cramped: true, ..lean(protocol, 4) });
     cluster.settle(VICTIM, &cluster.everyone(), SOON);
@@ -29,7 +29,10 @@ fn weight_after(protocol: &'static str, flood: Option<Flood>) -> usize {
         cluster.run_for(millis(1) / 10);
     }
     cluster.run_for(millis(50));
-    weigh(cluster.take_engine(VICTIM))
+    let engine = cluster.take_engine(VICTIM);
+    // The cluster's verdicts share the bytes of every checked batch, which would then weigh nothing.
+    drop(cluster);
+    weigh(engine)
 }
 
 fn made_up(cluster: &mut Cluster, turn: u64) -> Statement {
@@ -58,13 +61,16 @@ fn a_flood_of_any_kind_leaves_no_more_in_memory_than_its_senders_share() {
     ];
     for protocol in ["pbft", "hotstuff"] {
         let budget = Setup { is_cramped: true, ..lean(protocol, 4) }.budget();
-        let allowed = weight_after(protocol, None) + budget.pool_bytes_per_peer + PEER_MESSAGES_BYTES_MAX;
+        let idle = weight_after(protocol, None);
+        let allowed = idle + budget.pool_bytes_per_peer + PEER_MESSAGES_BYTES_MAX;
         for (name, flood) in floods {
             let weight = weight_after(protocol, Some(flood));
             assert!(
                 weight <= allowed,
                 "{protocol} holds {weight} bytes after a flood of {name}, over {allowed}"
             );
+            let is_seen = name != "large batches" || weight > idle + limits::BATCH_BYTES_MAX / 2;
+            assert!(is_seen, "the batches that {protocol} keeps are not weighed");
         }
     }
 }
