@@ -85,3 +85,5 @@ In 2,000 seeds of 2,400 drawn submissions each, with overflow checked, it found 
 The index of activity, reads of the past, the gateway's movements and answers, and the client's rows and statements were only read. They add in 128 bits or wrap on purpose,
 and size nothing by an account's number. A refused payment to account 4,294,967,295 leaves the mark that stands for any account, so reads of the past cannot skip its block.
 That costs time and changes no answer, and raising a fence does the same.
+
+The lease of Python's feeds has since gone, and the missing tests are back: see [A feed needs no lease](a-feed-needs-no-lease.md).
