@@ -58,6 +58,8 @@ Three holes were found. Each has a test that failed first.
 Reading the freshness proof's check showed no hole beyond the regression above. It binds the nonce, the network and the generation, counts each signer once,
 and counts an epoch's last block by the next epoch's quorum.
 
+The lease of Python's feeds has since gone, and the missing tests are back: see [A feed needs no lease](a-feed-needs-no-lease.md).
+
 ## Later changes to fault tests
 
 Another reader, who had written none of these, judged them in the same way.
@@ -76,6 +78,9 @@ Another reader, who had written none of these, judged them in the same way.
 The drill's three tighter rules have no doctored record that breaks them. `Losses::may_have_undone` is still broad: no banking call's answer is judged between the
 last kept block and the decision, since the record no longer has the blocks to judge it by.
 
+A raft drill that tried these rules broke an older one, and the client was at fault. A call that outlasted a recovery forgot which ids it had signed before it, and so
+called its own payment a repeat. The money moved once, but no caller was told that it had paid. A call now keeps its ids through all its attempts.
+
 ## Extreme values
 
 One lawful deal, which named account 4,294,967,295, once panicked every validator. The ledger's `extremes` test now draws every action and operation with extreme
@@ -85,5 +90,3 @@ In 2,000 seeds of 2,400 drawn submissions each, with overflow checked, it found 
 The index of activity, reads of the past, the gateway's movements and answers, and the client's rows and statements were only read. They add in 128 bits or wrap on purpose,
 and size nothing by an account's number. A refused payment to account 4,294,967,295 leaves the mark that stands for any account, so reads of the past cannot skip its block.
 That costs time and changes no answer, and raising a fence does the same.
-
-The lease of Python's feeds has since gone, and the missing tests are back: see [A feed needs no lease](a-feed-needs-no-lease.md).

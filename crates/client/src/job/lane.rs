@@ -35,7 +35,7 @@ pub(super) struct Lane {
     /// By the actors' numbers, in ascending order.
     pub actors: Vec<(usize, Progress)>,
     /// The ids of all that it has signed.
-    signed: Vec<SubmissionId>,
+    pub signed: Vec<SubmissionId>,
     /// Something that it has sent may still be included.
     pub is_in_doubt: bool,
 }
@@ -97,6 +97,16 @@ impl Job {
             "lines that go in one submission need one key, but {one} and {other} have different ones"
         );
         Err(Error::Signing { detail })
+    }
+}
+
+/// A line is a repeat unless its submission is among those that the call has `signed`.
+pub(super) fn mark_repeats(actors: &mut [Progress], signed: &mut [SubmissionId]) {
+    signed.sort_unstable();
+    for verdict in actors.iter_mut().flat_map(|progress| &mut progress.verdicts) {
+        if let Verdict::Final(result) = verdict {
+            result.repeat = signed.binary_search(&result.id).is_err();
+        }
     }
 }
 
@@ -207,12 +217,7 @@ impl Lane {
         };
         let mut all = job.read(client, &actors).await.map_err(unread)?;
         client.require_generation(generation)?;
-        self.signed.sort_unstable();
-        for verdict in all.iter_mut().flat_map(|progress| &mut progress.verdicts) {
-            if let Verdict::Final(result) = verdict {
-                result.repeat = self.signed.binary_search(&result.id).is_err();
-            }
-        }
+        mark_repeats(&mut all, &mut self.signed);
         self.actors = actors.into_iter().zip(all).collect();
         Ok(())
     }

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use switchyard_api::Cause;
 use switchyard_types::*;
 
-use super::lane::{Bar, Lane};
+use super::lane::{Bar, Lane, mark_repeats};
 use super::{Job, Payment, Results, Run};
 use crate::{Client, Confirmation, Error, Keys};
 
@@ -21,13 +22,17 @@ impl Client {
         }
         job.require_one_key(keys, &Vec::from_iter(0..job.actors().len()))?;
         self.learn_generation().await;
+        let signed = &Mutex::new(Vec::new());
         self.in_one_generation(|generation| async move {
             self.refusals(job).await?;
             // Most names are new, and the ledger answers a repeat with the first receipt, so nothing is read first.
             let (mut run, mut receipt) = (Run::unread(self, job, generation), None);
             let mut lane = Lane::new(run.actors.drain(..).enumerate().collect());
-            lane.pay((self, job, generation), keys, |one| receipt = Some(one)).await?;
+            let end = lane.pay((self, job, generation), keys, |one| receipt = Some(one)).await;
+            signed.lock().extend(lane.signed);
+            end?;
             run.actors.extend(lane.actors.into_iter().map(|(_, progress)| progress));
+            mark_repeats(&mut run.actors, &mut signed.lock());
             let receipt = receipt.filter(|one| one.outcomes().len() == job.action().weight());
             let payment = run.payment(receipt)?.expect("a lane ends well only if no line is open");
             if run.actors.iter().any(|actor| actor.had_lapsed) {
@@ -55,10 +60,11 @@ impl Client {
     /// An error means that this call has had no line included. Otherwise the results say what is known of each line. In
     /// either case, call it again with the same job to pay what is left.
     pub async fn pay_list(&self, keys: Arc<dyn Keys>, job: &Job) -> Result<Results, Error> {
-        let mut stopped = None;
+        let (mut stopped, signed) = (None, Arc::default());
         loop {
             let attempt = async {
-                let run = self.begin(job).await?;
+                let mut run = self.begin(job).await?;
+                run.signed = Arc::clone(&signed);
                 Ok::<_, Error>((run.generation, run.pay(&keys, |_| ()).await?))
             };
             match attempt.await {

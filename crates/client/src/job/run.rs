@@ -4,11 +4,12 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use switchyard_api::Cause;
 use switchyard_types::*;
 use tokio::task::JoinSet;
 
-use super::lane::{Bar, Lane, Progress};
+use super::lane::{Bar, Lane, Progress, mark_repeats};
 use super::{Job, Results, Verdict};
 use crate::{Client, Confirmation, Error, Keys};
 
@@ -29,6 +30,8 @@ pub struct Run {
     /// The actors whose next lines have been sent, and may still be included.
     in_doubt: Vec<usize>,
     pub(super) has_claimed: bool,
+    /// The ids that the call has signed. All its runs share them, since a recovery may keep what an earlier run sent.
+    pub(super) signed: Arc<Mutex<Vec<SubmissionId>>>,
 }
 
 impl Client {
@@ -71,6 +74,7 @@ impl Run {
             actors,
             in_doubt: Vec::new(),
             has_claimed: false,
+            signed: Arc::default(),
         }
     }
 
@@ -130,6 +134,7 @@ impl Run {
             self.in_doubt = (0..self.actors.len()).collect();
             self.read().await.ok();
         }
+        mark_repeats(&mut self.actors, &mut self.signed.lock());
         Ok(self.results(stopped_by))
     }
 
@@ -165,6 +170,7 @@ impl Run {
             in_flight -= lines;
             window = if was_prompt { window + lines } else { window.saturating_sub(lines) }
                 .clamp(*WINDOW_LINES.start(), *WINDOW_LINES.end());
+            self.signed.lock().extend(lane.signed);
             for (actor, progress) in lane.actors {
                 self.actors[actor] = progress;
                 self.in_doubt.extend(lane.is_in_doubt.then_some(actor));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::join_all;
-use switchyard_client::{Cause, Client, Error, Holder, Options};
+use switchyard_client::{Cause, Client, Error, Holder, Job, Options};
 use switchyard_types::*;
 
 use crate::clock::tick_while_idle;
@@ -258,4 +258,25 @@ async fn the_liars_and_one_that_has_missed_a_recovery_give_no_old_balance() {
     (LIARS_MAX + 1..VALIDATORS).for_each(|honest| net.set(honest, Honest));
     net.let_all_attest();
     assert_eq!(read().await.unwrap().1.balance, TEST.opening_balance - 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_payment_that_a_recovery_keeps_is_no_repeat_to_the_call_that_made_it() {
+    tick_while_idle();
+    let net = Fakes::start(&[HoldsBack; VALIDATORS]);
+    let rent = Transfer { from: AccountId(0), to: AccountId(1), amount: 5, reference: String::new() };
+    let job = Job::new("rent", [Line::from(rent)]);
+    let recover = async {
+        while net.chain.lock().blocks.is_empty() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        let lost = net.payment(1, None);
+        let height = net.chain.lock().order(lost).unwrap();
+        net.chain.lock().give_up_from(height);
+        net.client.block(Height(1)).await.unwrap();
+        (0..VALIDATORS).for_each(|validator| net.set(validator, Replays));
+    };
+    let (paid, ()) = tokio::join!(net.client.pay(&TEST, &job), recover);
+    assert!(net.client.epochs().newest_recovery().is_some());
+    assert!(!paid.unwrap().is_repeat());
 }
