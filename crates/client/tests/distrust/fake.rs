@@ -57,6 +57,8 @@ pub enum Conduct {
     Distant,
     /// Streams a true block every 0.4 s.
     Drips,
+    /// Streams one true block, and the rest as soon as it is given another conduct.
+    Lingers,
     /// Has pruned this block, and holds the others.
     Lacks(u64),
     /// Answers a submission many times over.
@@ -79,6 +81,8 @@ pub enum Conduct {
     MissedRecovery,
     /// Says that the lines under a name were refused.
     CallsNamesRefused,
+    /// Says so too, and that their blocks are pruned.
+    CallsNamesRefusedAndPruned,
     /// Gives the results of the name `paid` for any name.
     CallsNamesPaid,
 }
@@ -414,13 +418,25 @@ impl Validator for Service {
         let heights = request.get_ref().from_height + skipped..;
         let blocks: Vec<_> = heights.map_while(|height| self.0.block(height, conduct)).map(Ok).collect();
         let pause = Duration::from_millis(400) * u32::from(conduct == Conduct::Drips);
-        let blocks = stream::iter(blocks).then(move |block| tokio::time::sleep(pause).map(|()| block));
+        let fake = self.0.clone();
+        let blocks = stream::iter(blocks).enumerate().then(move |(sent, block)| {
+            let fake = fake.clone();
+            async move {
+                while sent > 0 && *fake.conduct.lock() == Conduct::Lingers {
+                    tokio::time::sleep(Duration::from_millis(1)).await;
+                }
+                tokio::time::sleep(pause).await;
+                block
+            }
+        });
         Ok(Response::new(blocks.chain(stream::pending()).boxed()))
     }
 
     /// Finds block 1, whatever is asked.
     async fn get_receipt(&self, _: Request<ReceiptRequest>) -> Reply<ReceiptReply> {
-        self.0.admit_read().await?;
+        if self.0.admit_read().await? == Conduct::CallsNamesRefusedAndPruned {
+            return Err(Refusal::new(Cause::Pruned, 1_000, "the block is pruned").into());
+        }
         let (finality, inclusion) = self.0.chain.lock().receipt(Height(1));
         let receipt = bytes(&Receipt { handoffs: Vec::new(), finality, inclusion });
         Ok(Response::new(ReceiptReply { receipt, height: 1 }))
@@ -485,7 +501,9 @@ impl Validator for Service {
             };
             let name = NameReader { names: &chain.ledger, scope: Scope::Account(AccountId(0)), label };
             let mut state = name.state(Wanted { job: None, start: 0, submissions_max: 1 }).unwrap();
-            if let (NameState::Job(job), Conduct::CallsNamesRefused) = (&mut state, conduct) {
+            if let (NameState::Job(job), Conduct::CallsNamesRefused | Conduct::CallsNamesRefusedAndPruned) =
+                (&mut state, conduct)
+            {
                 job.cuts[0].results = [(0, Outcome::Frozen)].into_iter().collect();
             }
             bytes(&state)

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::join_all;
-use switchyard_client::{Cause, Client, Error, Holder, Options};
+use switchyard_client::{Cause, Client, Error, Holder, Job, Options};
 use switchyard_types::*;
 
 use crate::clock::tick_while_idle;
@@ -39,13 +39,14 @@ async fn no_read_shows_a_block_that_only_liars_say_stands() {
 #[tokio::test(start_paused = true)]
 async fn a_running_follower_asks_again_about_blocks_made_since_it_began() {
     tick_while_idle();
-    let net = Fakes::start(&[Drips; VALIDATORS]);
+    let net = Fakes::start(&[Lingers; VALIDATORS]);
     let mut follower = net.client.with_timeout(Duration::from_secs(3)).follow(Height(1));
     for _ in 0..2 {
         let payment = net.payment(1, None);
         net.chain.lock().order(payment).unwrap();
     }
     assert_eq!(follower.next().await.unwrap().len(), 1, "the other block is still on the open stream");
+    (0..VALIDATORS).for_each(|validator| net.set(validator, Honest));
     cast_doubt(&net);
     assert!(matches!(follower.next().await, Err(Error::Unavailable { .. })));
 }
@@ -53,9 +54,10 @@ async fn a_running_follower_asks_again_about_blocks_made_since_it_began() {
 #[tokio::test(start_paused = true)]
 async fn a_running_follower_hands_out_no_block_that_was_just_undone() {
     tick_while_idle();
-    let net = three_blocks(&[Drips; VALIDATORS]);
+    let net = three_blocks(&[Lingers; VALIDATORS]);
     let mut follower = net.hasty().follow(Height(1));
     assert_eq!(follower.next().await.unwrap().len(), 1, "the other blocks are still on the open stream");
+    (0..VALIDATORS).for_each(|validator| net.set(validator, Honest));
     net.chain.lock().give_up_all();
     assert!(follower.next().await.is_err(), "it hands out a block that was undone");
     assert!(net.client.epochs().newest_recovery().is_some(), "it failed without hearing of the recovery");
@@ -256,4 +258,25 @@ async fn the_liars_and_one_that_has_missed_a_recovery_give_no_old_balance() {
     (LIARS_MAX + 1..VALIDATORS).for_each(|honest| net.set(honest, Honest));
     net.let_all_attest();
     assert_eq!(read().await.unwrap().1.balance, TEST.opening_balance - 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_payment_that_a_recovery_keeps_is_no_repeat_to_the_call_that_made_it() {
+    tick_while_idle();
+    let net = Fakes::start(&[HoldsBack; VALIDATORS]);
+    let rent = Transfer { from: AccountId(0), to: AccountId(1), amount: 5, reference: String::new() };
+    let job = Job::new("rent", [Line::from(rent)]);
+    let recover = async {
+        while net.chain.lock().blocks.is_empty() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        let lost = net.payment(1, None);
+        let height = net.chain.lock().order(lost).unwrap();
+        net.chain.lock().give_up_from(height);
+        net.client.block(Height(1)).await.unwrap();
+        (0..VALIDATORS).for_each(|validator| net.set(validator, Replays));
+    };
+    let (paid, ()) = tokio::join!(net.client.pay(&TEST, &job), recover);
+    assert!(net.client.epochs().newest_recovery().is_some());
+    assert!(!paid.unwrap().is_repeat());
 }
