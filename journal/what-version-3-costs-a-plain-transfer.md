@@ -81,3 +81,16 @@ of a whole run of blocks before it gives any. Shorter runs would need less memor
 
 The two runs in which nothing was sent twice carried the whole load. In the others the client sent copies, and worked up to 75% longer for each transfer.
 So the rate under an overload is not the network's capacity, and these runs cannot rank the builds. The highest rate that each build sustains on a quiet machine could.
+
+## At loads that fit
+
+These runs compare 234868e with b0f66e62, in turn, on one machine with 32 cores that ran nothing else. The networks had 2 million accounts, and
+their data folders were in memory. Every transfer settled, and every answer was right. The host was busy during the first pair of runs.
+
+| p99 in ms | 0.6.0 | Version 3 |
+|---|---|---|
+| 4 validators, 70,000/s for 6 s | 396, 367, 196 | 422, 194, 113 |
+| 49 validators with `wan5.toml`, 4,000/s for 10 s | 351, 242, 233 | 297, 230, 234 |
+| The same at 2,000/s for 18 s, while switching to `pbft`, `hotstuff`, `raft` and `panel` | 382, 365, 451 | 399, 350, 418 |
+
+The waits differ by less than the noise. A whole run, with its starts and checks, took about 5% more processor time under version 3.
