@@ -120,16 +120,17 @@ impl Epochs {
 }
 
 /// The fields of the dataclass `Network`.
-type NetworkFields = (PyGenesis, Vec<String>, Option<PathBuf>, Option<PathBuf>);
+type NetworkFields = (PyGenesis, Vec<String>, Option<PathBuf>, Option<PathBuf>, Vec<String>);
 
 #[pyfunction]
 pub fn load_network(py: Python, folder: PathBuf) -> PyResult<NetworkFields> {
     py.detach(|| {
         let folder = std::path::absolute(folder)?;
-        let Network { genesis, validators, tls, checkpoint } = Network::load(&folder).map_err(file_error)?;
+        let Network { genesis, validators, observers, tls, checkpoint, .. } =
+            Network::load(&folder).map_err(file_error)?;
         let addresses = validators.into_iter().map(|validator| validator.api).collect();
         let checkpoint = checkpoint.map(|_| folder.join(Network::CHECKPOINT_FILE));
-        Ok((PyGenesis::of(genesis), addresses, tls.map(|_| folder), checkpoint))
+        Ok((PyGenesis::of(genesis), addresses, tls.map(|_| folder), checkpoint, observers))
     })
 }
 
@@ -147,7 +148,16 @@ pub fn network(value: &Object) -> PyResult<Network> {
     let checkpoint: Option<PathBuf> = field!(value.checkpoint).extract()?;
     let checkpoint =
         checkpoint.map(|path| read_checkpoint(&path, &genesis)).transpose().map_err(file_error)?;
-    Ok(Network { genesis, validators, tls: tls.as_deref().map(Credentials::in_folder), checkpoint })
+    let observers = each(field!(value.observers), text)?;
+    let reads_from_validators = field!(value.reads_from_validators).extract()?;
+    Ok(Network {
+        genesis,
+        validators,
+        observers,
+        reads_from_validators,
+        tls: tls.as_deref().map(Credentials::in_folder),
+        checkpoint,
+    })
 }
 
 /// Fails if a client could not use the addresses or the credentials. It connects to nobody.

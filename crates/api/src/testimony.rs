@@ -29,7 +29,7 @@ impl Witness<'_> {
         service: &impl Validator,
         request: Request<WitnessRequest>,
     ) -> Result<Testimony, Status> {
-        let (metadata, extensions, WitnessRequest { question }) = request.into_parts();
+        let (metadata, extensions, WitnessRequest { question, .. }) = request.into_parts();
         let call = Question::decode(question.clone()).ok().and_then(|question| question.call);
         let outer = Request::from_parts(metadata, extensions, ());
         let answer = match call.ok_or_else(|| Status::invalid_argument("the question names no known call"))? {

@@ -15,6 +15,7 @@ impl NetOptions {
         if network.genesis.accounts.len() > ACCOUNTS_READ_QUICKLY_MAX {
             note!("commands start sooner after: switchyard genesis shorten --net {}", self.net.display());
         }
+        let network = if self.observer.is_empty() { network } else { network.through(&self.observer) };
         Ok(Client::new(network, Options { only: self.validator, timeout: self.timeout })?)
     }
 }

@@ -14,6 +14,9 @@ pub struct NetOptions {
     /// Ask only this validator, instead of picking one and failing over
     #[arg(long, value_name = "N")]
     pub validator: Option<ValidatorId>,
+    /// Send every read through this observer, and only payments to validators. Repeat it to fail over
+    #[arg(long, value_name = "HOST:PORT", conflicts_with = "validator")]
+    pub observer: Vec<String>,
     /// How long to wait for an answer
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = seconds)]
     pub timeout: Duration,

@@ -146,8 +146,15 @@ async fn ask(
     let (call, floor) = (Call::GetAccounts(request.clone()), client.height_seen());
     // Answers that may be counted must be signed.
     let reply: AccountsReply = match proofs {
-        Proofs::Skipped => link.or_signed(link.api.clone().get_accounts(request).await, call).await?,
-        Proofs::Checked | Proofs::Witnessed => link.witness(call).await?,
+        Proofs::Skipped => link.or_signed(link.api.clone().get_accounts(request), call).await?,
+        Proofs::Checked => {
+            link.signed_if_possible(
+                link.api.clone().get_accounts(switchyard_api::checked_by_client(request)),
+                call,
+            )
+            .await?
+        }
+        Proofs::Witnessed => link.witness(call).await?,
     };
     if reply.accounts.len() != ids.len() || height.is_some_and(|asked| asked.0 != reply.height) {
         return Err(Setback::lie("it answers another question"));
@@ -168,6 +175,9 @@ async fn ask(
     };
     let proved =
         header.map(|header| check_proofs(genesis, &header, &ids, &reply.accounts)).transpose()?.flatten();
+    if proved.is_none() && proofs != Proofs::Skipped {
+        link.require_validator()?;
+    }
     let accounts = reply.accounts.iter().map(stated).collect::<Result<_, _>>()?;
     Ok(Accounts { height, accounts, proved: proved.is_some() })
 }

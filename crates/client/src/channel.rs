@@ -8,6 +8,7 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioIo;
 use switchyard_api::{REPLY_HANDOFFS_MAX, ValidatorClient};
 use switchyard_types::ValidatorId;
+use switchyard_types::limits::VALIDATORS_MAX;
 use tokio_rustls::rustls::pki_types::ServerName;
 use tonic::transport::{Channel, Endpoint};
 use tower::{BoxError, ServiceExt};
@@ -33,18 +34,31 @@ const HANDOFF_PAGE_BYTES_PER_VALIDATOR: usize = REPLY_HANDOFFS_MAX * 192;
 
 pub(crate) type Api = ValidatorClient<Channel>;
 
-/// One for each validator. Needs a Tokio runtime.
+/// One for each validator, and then for each observer. Needs a Tokio runtime.
 pub(crate) fn open_all(network: &Network) -> Result<Vec<(Api, Arc<Line>)>, Error> {
     let tls = network.tls.as_ref().map(Tls::new).transpose()?;
     let reply_bytes_max =
         SHORT_REPLY_BYTES_MAX.max(HANDOFF_PAGE_BYTES_PER_VALIDATOR * network.committee().size());
-    let open = |validator: ValidatorId| {
-        let address = &network.validators[validator.index()].api;
-        let unusable = |reason| Error::Address { validator, address: address.clone(), reason };
+    let addresses = network.validators.iter().map(|validator| &validator.api).chain(&network.observers);
+    let open = |(validator, address): (ValidatorId, &String)| {
+        let unusable = |reason| Error::Address {
+            validator: if validator.index() < network.validators.len() {
+                validator
+            } else {
+                ValidatorId::OBSERVER
+            },
+            address: address.clone(),
+            reason,
+        };
+        if validator.index() >= VALIDATORS_MAX {
+            return Err(unusable(format!(
+                "a client takes at most {VALIDATORS_MAX} validators and observers"
+            )));
+        }
         let (api, line) = open(address, tls.clone()).map_err(unusable)?;
         Ok((api.max_decoding_message_size(reply_bytes_max), line))
     };
-    network.committee().validators().map(open).collect()
+    (0..).map(ValidatorId).zip(addresses).map(open).collect()
 }
 
 fn open(address: &str, tls: Option<Arc<Tls>>) -> Result<(Api, Arc<Line>), String> {

@@ -19,6 +19,7 @@ use crate::health::Health;
 use crate::latest::Latest;
 use crate::line::{Line, TRANSFER_MAX, TRICKLE_MAX};
 use crate::link::Link;
+use crate::observers::Route;
 use crate::overtime::{REVIEW_INTERVAL, first_review};
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::Setback;
@@ -110,10 +111,18 @@ impl Client {
         let links = |is_watched: bool| {
             let channels = channel::open_all(&network)?;
             let apis: Arc<[_]> = channels.iter().map(|(api, _)| api.clone()).collect();
+            let (apis, observers): (Arc<[_]>, Arc<[_]>) =
+                (apis[..committee.size()].into(), apis[committee.size()..].into());
             let lookout = || is_watched.then(|| Lookout::new(apis.clone(), submissions.clone()));
-            let link =
-                |(validator, channel)| Arc::new(Link::new(validator, channel, chain.clone(), lookout()));
-            Ok::<_, Error>(committee.validators().zip(channels).map(link).collect())
+            let route = |source: ValidatorId| match source.index() < committee.size() {
+                true if network.reads_from_validators || observers.is_empty() => Route::Validator,
+                true => Route::Through(observers.clone()),
+                false => Route::Observer,
+            };
+            let link = |(source, channel)| {
+                Arc::new(Link::new(source, channel, chain.clone(), lookout(), route(source)))
+            };
+            Ok::<_, Error>((0..).map(ValidatorId).zip(channels).map(link).collect())
         };
         let shared = Shared {
             id: network.genesis.id(),
@@ -132,7 +141,9 @@ impl Client {
             asked_generation: std::sync::Once::new(),
             recovery_look: Arc::default(),
             refused_for_now: Mutex::default(),
-            reads: Arc::new(Health::new(committee, READ_WAIT_ASSUMED)),
+            reads: Arc::new(
+                Health::new(committee, READ_WAIT_ASSUMED).with_observers(network.observers.len()),
+            ),
             submissions,
             network,
         };
@@ -152,7 +163,7 @@ impl Client {
     /// A clone that asks `validator` and no other. Panics if the network has no such validator.
     #[must_use]
     pub fn only(&self, validator: ValidatorId) -> Self {
-        assert!(validator.index() < self.shared.links.len(), "there is no validator {validator}");
+        assert!(validator.index() < self.network().validators.len(), "there is no validator {validator}");
         Self { only: Some(validator), ..self.clone() }
     }
 
@@ -251,18 +262,23 @@ impl Client {
         }
     }
 
-    /// The bare gRPC client of one validator. Nothing that it returns is checked.
+    /// The bare gRPC client of one validator or [observer](Self::observers). Nothing that it returns is checked.
     pub fn api(&self, validator: ValidatorId) -> Result<channel::Api, Error> {
         Ok(self
-            .checked_link(validator)?
+            .source_link(validator)?
             .api
             .clone()
             .max_decoding_message_size(switchyard_api::REPLY_BYTES_MAX))
     }
 
     pub(crate) fn checked_link(&self, validator: ValidatorId) -> Result<&Arc<Link>, Error> {
-        let links = self.links();
+        let links = &self.links()[..self.network().validators.len()];
         links.get(validator.index()).ok_or(Error::NoSuchValidator { validator, validators: links.len() })
+    }
+
+    /// As [`Self::checked_link`], but it may be an observer's.
+    pub(crate) fn source_link(&self, source: ValidatorId) -> Result<&Arc<Link>, Error> {
+        self.links().get(source.index()).map_or_else(|| self.checked_link(source), Ok)
     }
 
     pub(crate) fn link(&self, validator: ValidatorId) -> &Arc<Link> {
@@ -281,7 +297,7 @@ impl Client {
     }
 
     pub(crate) fn any_validator(&self) -> ValidatorId {
-        ValidatorId(rand::random_range(0..self.shared.links.len() as u16))
+        ValidatorId(rand::random_range(0..self.network().validators.len() as u16))
     }
 
     /// A source for a stream, by chance, and not one that has `failed` unless all have. A suspect gets its turn too.
@@ -290,6 +306,9 @@ impl Client {
         let untried = self.validators().filter(|validator| !failed.contains(*validator));
         let drawn = untried.choose(&mut rand::rng()).unwrap_or_else(|| self.any_validator());
         self.health(Kind::Read).pardon(drawn);
+        self.observers()
+            .filter(|one| failed.contains(*one))
+            .for_each(|one| self.health(Kind::Read).suspect(one));
         drawn
     }
 

@@ -100,8 +100,9 @@ impl Client {
 
 async fn ask(client: Client, link: Arc<Link>, floor: Height) -> Result<Backing<Vec<Currency>>, Setback> {
     let challenge = Challenge::new();
+    let (mut api, request) = (link.api.clone(), CurrenciesRequest { nonce: challenge.nonce() });
     let reply: CurrenciesReply =
-        link.witness(Call::GetCurrencies(CurrenciesRequest { nonce: challenge.nonce() })).await?;
+        link.signed_if_possible(api.get_currencies(request.clone()), Call::GetCurrencies(request)).await?;
     let header = challenge.check(&client, &link, &reply.block.unwrap_or_default(), floor).await?;
     let proof: CurrenciesProof = decode(&reply.proof)?;
     Ok(match header.height {

@@ -18,7 +18,7 @@ pub enum Error {
     Invalid(#[from] SubmissionError),
     #[error("there is no validator {validator}: they count from 0, and this network has {validators}")]
     NoSuchValidator { validator: ValidatorId, validators: usize },
-    #[error("the address {address:?} of validator {validator} cannot be used: {reason}")]
+    #[error("the address {address:?} of {} cannot be used: {reason}", owner(*.validator))]
     Address { validator: ValidatorId, address: String, reason: String },
     #[error("only a test network's keys can be derived")]
     NotTestNetwork,
@@ -103,4 +103,8 @@ impl Error {
     pub fn is_refusal(&self, wanted: Cause) -> bool {
         matches!(self, Self::Refused { cause, .. } if *cause == wanted)
     }
+}
+
+fn owner(of_address: ValidatorId) -> String {
+    if of_address == ValidatorId::OBSERVER { "an observer".into() } else { format!("validator {of_address}") }
 }

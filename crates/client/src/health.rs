@@ -89,6 +89,12 @@ impl Health {
         }
     }
 
+    /// Also keeps the standing of so many observers, which [`Self::pick`] never picks.
+    pub fn with_observers(mut self, count: usize) -> Self {
+        self.standings.extend((0..count).map(|_| Standing::default()));
+        self
+    }
+
     /// How long to wait for one validator before asking another too.
     pub fn patience(&self) -> Duration {
         (2 * Duration::from_nanos(self.normal_wait_ns.load(Relaxed))).clamp(PATIENCE_MIN, PATIENCE_MAX)

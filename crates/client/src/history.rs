@@ -67,7 +67,8 @@ impl Client {
         }
         let prove = |link: Arc<Link>| async move {
             let request = AccountsRequest { height: Some(height.0), ..AccountsRequest::default() };
-            let plain = link.api.clone().get_accounts(checked_by_client(request.clone())).await;
+            let mut api = link.api.clone();
+            let plain = api.get_accounts(checked_by_client(request.clone()));
             let reply = link.or_signed(plain, Call::GetAccounts(request)).await?;
             link.chain.prove_at(height, &reply.finality, &link.api).await
         };
@@ -155,7 +156,7 @@ impl Client {
 pub(crate) async fn block(link: &Link, height: Height) -> Result<FinalBlock, Setback> {
     let request = BlockRequest { height: height.0 };
     let reply = link
-        .or_signed(link.api.clone().get_block(checked_by_client(request)).await, Call::GetBlock(request))
+        .or_signed(link.api.clone().get_block(checked_by_client(request)), Call::GetBlock(request))
         .await?;
     FinalBlock::check(reply, height, link).await
 }
@@ -163,7 +164,8 @@ pub(crate) async fn block(link: &Link, height: Height) -> Result<FinalBlock, Set
 /// The first block from `time` on. Block times never go back, so the blocks on either side prove the answer.
 async fn first_from(link: Arc<Link>, time: Timestamp) -> Result<Header, Setback> {
     let request = HeightAtRequest { time_us: time.0, close: false };
-    let plain = link.api.clone().get_height_at(checked_by_client(request)).await;
+    let mut api = link.api.clone();
+    let plain = api.get_height_at(checked_by_client(request));
     let height = Height(link.or_signed(plain, Call::GetHeightAt(request)).await?.height);
     if height == Height(0) || block(&link, height).await?.block.header.time < time {
         let first = block(&link, height.next()).await?.block.header;
@@ -181,8 +183,13 @@ pub(crate) async fn check_receipt(link: &Link, reply: ReceiptReply) -> Result<Co
 }
 
 async fn receipt(link: Arc<Link>, scope: Scope, lookup: Lookup) -> Result<Confirmation, Setback> {
-    let reply = link.witness(Call::GetReceipt(receipt_request(scope, &lookup))).await?;
-    let confirmation = check_receipt(&link, reply).await?;
+    let (mut api, request) = (link.api.clone(), receipt_request(scope, &lookup));
+    let plain = api.get_receipt(checked_by_client(request.clone()));
+    let confirmation =
+        check_receipt(&link, link.signed_if_possible(plain, Call::GetReceipt(request)).await?).await?;
+    if confirmation.sealed.is_before_checkpoint {
+        link.require_validator()?;
+    }
     if !confirmation.entry().submission.content.is_found_by(scope, &lookup) {
         return Err(Setback::lie("the receipt is that of another submission"));
     }

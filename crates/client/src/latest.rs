@@ -77,7 +77,8 @@ async fn ask(
         with_missing: true,
         ..AccountsRequest::default()
     };
-    let plain = link.api.clone().get_accounts(request.clone()).await;
+    let mut api = link.api.clone();
+    let plain = api.get_accounts(request.clone());
     let reply = link.or_signed(plain, Call::GetAccounts(request)).await?;
     let block = LatestBlock { height: reply.height, finality: reply.finality, freshness: reply.freshness };
     let header = challenge.check(&client, &link, &block, floor).await?;

@@ -31,6 +31,7 @@ mod movements;
 mod name_proof;
 mod names;
 mod network;
+mod observers;
 mod overtime;
 mod race;
 mod records;

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use crate::chain::Chain;
 use crate::channel::Api;
 use crate::line::Line;
+use crate::observers::Route;
 use crate::setback::Setback;
 use crate::silence::Lookout;
 use crate::{Confirmation, stream};
@@ -42,6 +43,7 @@ pub(crate) struct Link {
     pub chain: Arc<Chain>,
     /// Without one, the stream has no pulses.
     pub lookout: Option<Lookout>,
+    pub route: Route,
     outbox: Mutex<Outbox>,
     debt_began: Notify,
 }
@@ -67,8 +69,18 @@ impl Link {
         (api, line): (Api, Arc<Line>),
         chain: Arc<Chain>,
         lookout: Option<Lookout>,
+        route: Route,
     ) -> Self {
-        Self { validator, api, line, chain, lookout, outbox: Mutex::default(), debt_began: Notify::new() }
+        Self {
+            validator,
+            api,
+            line,
+            chain,
+            lookout,
+            route,
+            outbox: Mutex::default(),
+            debt_began: Notify::new(),
+        }
     }
 
     /// Copies reach the validator in the order of these calls.

@@ -50,6 +50,8 @@ impl Credentials {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct AddressFile {
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    observers: Vec<String>,
     validators: Vec<Addresses>,
 }
 
@@ -66,6 +68,10 @@ pub struct Network {
     pub genesis: Genesis,
     /// One for each member of the genesis, in its order.
     pub validators: Vec<Addresses>,
+    /// The client APIs of observers, each as `host:port`. Reads go to them first.
+    pub observers: Vec<String>,
+    /// Whether reads go to the validators when the observers fail. See [`Self::through`].
+    pub reads_from_validators: bool,
     /// Present if the folder holds `api-ca.pem`. Without it, only loopback addresses are used.
     pub tls: Option<Credentials>,
     /// Present if the folder holds `checkpoint.json`. Proofs then start from it.
@@ -80,13 +86,30 @@ impl Network {
 
     pub fn new(genesis: Genesis, validators: Vec<Addresses>) -> Self {
         assert_eq!(genesis.members.len(), validators.len(), "each member has one validator");
-        Self { genesis, validators, tls: None, checkpoint: None }
+        Self {
+            genesis,
+            validators,
+            observers: Vec::new(),
+            reads_from_validators: true,
+            tls: None,
+            checkpoint: None,
+        }
+    }
+
+    /// Sends every read through `observers`, in place of any that were listed. Only payments then connect to validators.
+    #[must_use]
+    pub fn through(self, observers: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        Self {
+            observers: observers.into_iter().map(Into::into).collect(),
+            reads_from_validators: false,
+            ..self
+        }
     }
 
     pub fn load(folder: &Path) -> Result<Self, FileError> {
         let genesis = read_genesis(&folder.join(Self::GENESIS_FILE))?;
         let path = folder.join(Self::ADDRESS_FILE);
-        let AddressFile { mut validators } = read_toml(&path)?;
+        let AddressFile { mut validators, observers } = read_toml(&path)?;
         let (listed, members) = (validators.len(), genesis.members.len());
         if listed != members {
             let reason = format!("it lists {listed} validators, and the genesis has {members} members");
@@ -100,12 +123,14 @@ impl Network {
         let tls = Some(Credentials::in_folder(folder)).filter(|tls| tls.ca.exists());
         let checkpoint = Some(folder.join(Self::CHECKPOINT_FILE)).filter(|path| path.exists());
         let checkpoint = checkpoint.map(|path| read_checkpoint(&path, &genesis)).transpose()?;
-        Ok(Self { genesis, validators, tls, checkpoint })
+        Ok(Self { observers, tls, checkpoint, ..Self::new(genesis, validators) })
     }
 
     /// Writes the genesis and the addresses into an existing folder.
     pub fn save(&self, folder: &Path) -> Result<(), FileError> {
-        write_toml(&folder.join(Self::ADDRESS_FILE), &AddressFile { validators: self.validators.clone() })?;
+        let addresses =
+            AddressFile { observers: self.observers.clone(), validators: self.validators.clone() };
+        write_toml(&folder.join(Self::ADDRESS_FILE), &addresses)?;
         write_genesis(&folder.join(Self::GENESIS_FILE), &self.genesis)
     }
 

@@ -84,7 +84,8 @@ pub(crate) async fn ask(
 ) -> Result<Records, Setback> {
     let challenge = Challenge::new();
     let request = HoldsRequest { ids: ids.iter().flat_map(|id| id.0).collect(), nonce: challenge.nonce() };
-    let HoldsReply { block, proofs, end } = link.witness(Call::GetHolds(request)).await?;
+    let HoldsReply { block, proofs, end } =
+        link.signed_if_possible(link.api.clone().get_holds(request.clone()), Call::GetHolds(request)).await?;
     if proofs.len() != ids.len() {
         return Err(Setback::lie("it answers another question"));
     }

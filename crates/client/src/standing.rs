@@ -176,7 +176,7 @@ async fn check_proof(link: Arc<Link>) -> Result<Proved, Setback> {
 /// A new nonce, the unchecked proof for it, and the epoch that `source` is in.
 pub(crate) async fn fetch_proof(source: &Api) -> Result<(Nonce, FreshnessProof, EpochNumber), Setback> {
     let nonce = Nonce(rand::random());
-    let request = FreshnessRequest { nonce: Bytes::copy_from_slice(&nonce.0) };
+    let request = FreshnessRequest { nonce: Bytes::copy_from_slice(&nonce.0), ..FreshnessRequest::default() };
     let reply = source.clone().get_freshness(request).await?.into_inner();
     Ok((nonce, decode(&reply.proof)?, EpochNumber(reply.epoch)))
 }

@@ -67,6 +67,7 @@ impl Overview {
 }
 
 async fn status(link: Arc<Link>, network: NetworkId) -> Result<StatusReply, Setback> {
+    link.require_validator()?;
     let reply = link.api.clone().get_status(StatusRequest {}).await?.into_inner();
     let ours = reply.network[..] == network.0;
     ours.then_some(()).ok_or_else(|| Setback::unreachable("it belongs to a network with another genesis"))?;

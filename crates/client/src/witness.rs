@@ -12,6 +12,7 @@ use switchyard_api::{
 use switchyard_types::{EpochNumber, Height, ValidatorId};
 
 use crate::link::Link;
+use crate::observers::Route;
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::{Setback, decode};
 use crate::{Client, Error};
@@ -34,9 +35,17 @@ impl Client {
                 Backing::Word(word) => words.hear(word),
             };
             let plan = Plan { kind: Kind::Read, prefer: None, width: 1, queues: false };
-            let answer = self
-                .race(plan, |validator| ask(self.clone(), self.link(validator).clone(), floor), judge)
-                .await;
+            let ask = |source| {
+                let link = self.link(source);
+                let (seated, answer) = (link.require_validator(), ask(self.clone(), link.clone(), floor));
+                async move {
+                    match answer.await? {
+                        word @ Backing::Word(_) => seated.map(|()| word),
+                        proof => Ok(proof),
+                    }
+                }
+            };
+            let answer = self.race(plan, ask, judge).await;
             if !self.has_news(asking) {
                 return answer;
             }
@@ -89,10 +98,15 @@ impl Link {
 
     /// An answer from any generation, signed under the newest key that the chain shows for this link's validator.
     pub async fn testimony(&self, call: Call) -> Result<Testimony, Setback> {
+        self.require_validator()?;
         let challenge = Bytes::copy_from_slice(&rand::random::<[u8; 16]>());
+        let is_payment = matches!(call, Call::Submit(_));
         let question = Bytes::from(Question { challenge, call: Some(call) }.encode_to_vec());
-        let request = checked_by_client(WitnessRequest { question: question.clone() });
-        let testimony = self.api.clone().witness(request).await?.into_inner();
+        let request = WitnessRequest { question: question.clone(), validator: self.validator.0.into() };
+        let testimony = match is_payment {
+            true => self.api.clone().witness(checked_by_client(request)).await?.into_inner(),
+            false => self.put(request).await?,
+        };
         self.check_identity(testimony.validator)?;
         self.chain.learn_epoch(EpochNumber(testimony.epoch), &self.api).await?;
         let is_signed = || {
@@ -109,19 +123,39 @@ impl Link {
     /// The `plain` reply to `call`. A refusal that counts only when it is signed is asked for again.
     pub async fn or_signed<Reply: Message + Default>(
         &self,
-        plain: tonic::Result<tonic::Response<Reply>>,
+        plain: impl Future<Output = tonic::Result<tonic::Response<Reply>>>,
         call: Call,
     ) -> Result<Reply, Setback> {
-        match plain.map_err(Setback::from) {
+        if let Route::Through(_) = self.route {
+            return self.witness(call).await;
+        }
+        match plain.await.map_err(Setback::from) {
             Err(Setback::Hearsay { .. }) => self.witness(call).await,
             reply => reply.map(tonic::Response::into_inner),
         }
     }
 
+    /// A validator's signed reply to `call`, or an observer's `plain` one. Unless the reply proves itself, the caller must
+    /// [require a validator](Self::require_validator).
+    pub async fn signed_if_possible<Reply: Message + Default>(
+        &self,
+        plain: impl Future<Output = tonic::Result<tonic::Response<Reply>>>,
+        call: Call,
+    ) -> Result<Reply, Setback> {
+        match self.route {
+            Route::Observer => Ok(plain.await?.into_inner()),
+            Route::Validator | Route::Through(_) => self.witness(call).await,
+        }
+    }
+
     /// `claimed` is who the other end says that it is.
     pub fn check_identity(&self, claimed: u32) -> Result<(), Setback> {
-        let mistaken =
-            || Setback::unreachable(format!("its address in network.toml is that of validator {claimed}"));
+        let mistaken = || match claimed == u32::from(ValidatorId::OBSERVER.0) {
+            true => Setback::unreachable("its address in network.toml is that of an observer"),
+            false => {
+                Setback::unreachable(format!("its address in network.toml is that of validator {claimed}"))
+            }
+        };
         (claimed == u32::from(self.validator.0)).then_some(()).ok_or_else(mistaken)
     }
 }

@@ -1,6 +1,6 @@
 """The folder that commands take as `--net`."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from os import PathLike
 from pathlib import Path
 from typing import Self
@@ -17,11 +17,19 @@ class Network:
     """Holds `api-ca.pem`, `client.pem` and `client.key`. Without it, all addresses must be loopback."""
     checkpoint: Path | None = None
     """A file of `switchyard checkpoint`, from which proofs start."""
+    observers: tuple[str, ...] = ()
+    """The client APIs of observers, each as `host:port`. Reads go to them first."""
+    reads_from_validators: bool = True
+    """Whether reads go to the validators when the observers fail."""
 
     def __post_init__(self) -> None:
         check_network(self)
 
     @classmethod
     def load(cls, folder: str | PathLike[str]) -> Self:
-        genesis, addresses, tls_folder, checkpoint = load_network(folder)
-        return cls(genesis, tuple(addresses), tls_folder, checkpoint)
+        genesis, addresses, tls_folder, checkpoint, observers = load_network(folder)
+        return cls(genesis, tuple(addresses), tls_folder, checkpoint, tuple(observers))
+
+    def through(self, *observers: str) -> Self:
+        """Sends every read through `observers`. Only payments then connect to validators."""
+        return replace(self, observers=observers, reads_from_validators=False)

@@ -20,6 +20,7 @@
 
 mod attempt;
 mod last_call;
+mod observers;
 mod tally;
 
 use std::sync::Arc;
@@ -180,6 +181,8 @@ struct Race<'a, T, A> {
     /// In this round of the validators.
     asked: ValidatorSet,
     want: Want,
+    /// The validator that would be asked first, for as long as [observers] are asked in its place.
+    spared: Option<ValidatorId>,
     /// How many more good answers it takes, at least.
     needed: usize,
     /// Attempts that are wanted and have not started.
@@ -217,6 +220,7 @@ where
             copies: Copies::default(),
             asked: ValidatorSet::default(),
             want: Want::Speed,
+            spared: None,
             needed: plan.width,
             owed: 0,
             pauses: 0,
@@ -248,6 +252,10 @@ where
     fn start(&mut self, plan: &Plan) {
         let preferred =
             self.client.only.or(plan.prefer).or(self.client.first).unwrap_or(self.client.shared.home);
+        let may_observe = self.kind == Kind::Read && plan.width == 1 && self.client.only.is_none();
+        let observer = self.client.observers_for(preferred).next().filter(|_| may_observe);
+        self.spared = observer.map(|_| preferred);
+        let preferred = observer.unwrap_or(preferred);
         let first = if self.health.is_suspected(preferred) { self.pick() } else { None }.unwrap_or(preferred);
         let now = Instant::now();
         self.launch(first, now);
@@ -262,7 +270,7 @@ where
     fn pick(&self) -> Option<ValidatorId> {
         match self.client.only {
             Some(only) => Some(only).filter(|only| !self.asked.contains(*only)),
-            None => self.health.pick(&self.asked, self.want, Instant::now()),
+            None => self.observer_or(|| self.health.pick(&self.asked, self.want, Instant::now())),
         }
     }
 
@@ -314,6 +322,10 @@ where
 
     /// Rules 2, 3 and 7.
     fn absorb(&mut self, validator: ValidatorId, setback: Setback) -> Result<(), Error> {
+        if self.client.is_observer(validator) && setback.calls_for_validators() {
+            self.turn_to_validators();
+            return Ok(());
+        }
         let cause = setback.cause();
         let witnesses_wanted = self.tally.record(validator, setback)?;
         self.owed += 1;

@@ -148,7 +148,8 @@ impl Tally {
     pub fn may_wait_on_liars(&self) -> bool {
         let spent: ValidatorSet =
             self.setbacks.iter().map(|(validator, _)| *validator).chain(self.answered.iter()).collect();
-        !self.sole_source && self.committee.size() - spent.len() < self.witnesses
+        !self.sole_source
+            && self.committee.validators().filter(|one| !spent.contains(*one)).count() < self.witnesses
     }
 
     fn pruned(&self, detail: String) -> Error {
@@ -164,13 +165,16 @@ impl Tally {
 
     /// `silent` is a validator whose answer is still outstanding.
     pub fn give_up(&self, kind: Kind, silent: Option<ValidatorId>) -> Error {
-        let describe =
-            |(validator, setback): &(ValidatorId, Setback)| format!("validator {validator} {setback}");
+        let name = |source: ValidatorId| match source.index().checked_sub(self.committee.size()) {
+            Some(observer) => format!("observer {observer}"),
+            None => format!("validator {source}"),
+        };
+        let describe = |(source, setback): &(ValidatorId, Setback)| format!("{} {setback}", name(*source));
         let spoken =
             self.setbacks.iter().rfind(|(_, setback)| !matches!(setback, Setback::Unreachable { .. }));
         let mut detail = spoken
             .map(describe)
-            .or(silent.map(|validator| format!("validator {validator} has not answered")))
+            .or(silent.map(|source| format!("{} has not answered", name(source))))
             .or(self.setbacks.last().map(describe))
             .unwrap_or_else(|| "the validators' answers differ".into());
         match (self.answered.len() + self.refusers().count(), self.witnesses) {

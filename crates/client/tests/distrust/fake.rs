@@ -349,7 +349,7 @@ impl Validator for Service {
             self.0.admit_read().await?;
         }
         let (proof, epoch) = (self.0.gather(&request.get_ref().nonce), 1 + u64::from(has_recovered));
-        Ok(Response::new(FreshnessReply { proof, epoch }))
+        Ok(Response::new(FreshnessReply { proof, epoch, height: 0 }))
     }
 
     /// Gives proofs for the latest state only.
@@ -536,6 +536,10 @@ impl Validator for Service {
     }
 
     async fn get_status(&self, _: Request<StatusRequest>) -> Reply<StatusReply> {
+        not_served()
+    }
+
+    async fn fetch(&self, _: Request<FetchRequest>) -> Reply<FetchReply> {
         not_served()
     }
 

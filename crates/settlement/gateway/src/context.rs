@@ -13,7 +13,7 @@ use crate::read::{Freshness, Turns};
 use crate::room::Room;
 use crate::submit::{Pending, Ticket, Waiting};
 use crate::view::View;
-use crate::{Config, Sources};
+use crate::{Config, Seat, Sources};
 
 pub struct Context {
     pub config: Config,
@@ -55,6 +55,10 @@ impl Context {
 
     /// A refusal that carries the height that this validator has reached.
     pub fn refusal(&self, cause: Cause, detail: impl Into<String>) -> Refusal {
+        let detail = match self.sources.seat {
+            Seat::Validator(_) => detail.into(),
+            Seat::Observer(_) => detail.into().replace("this validator", "this observer"),
+        };
         Refusal::new(cause, self.view.height().0, detail)
     }
 }

@@ -2,10 +2,12 @@
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use switchyard_api::{Testimony, WitnessRequest};
 use switchyard_engine::{DropReason, EngineStatus, Input, ReadVerdict, Room};
 use switchyard_replica::{Memory, Reader};
 use switchyard_types::*;
@@ -31,8 +33,7 @@ pub struct Config {
 /// The rest of the validator. No callback may block.
 pub struct Sources {
     pub genesis: Arc<Genesis>,
-    /// The validator's key, which signs nothing here but answers to `Witness`.
-    pub key: SecretKey,
+    pub seat: Seat,
     pub reader: Reader,
     pub memory: Arc<Memory>,
     /// Gives the engine [`Input::Submit`], [`Input::Read`], [`Input::Decision`] and [`Input::Summoned`], in the order of the calls.
@@ -43,6 +44,15 @@ pub struct Sources {
     /// Told how long each batch spends in each stage.
     pub observe: Box<dyn Fn(Stage, Duration) + Send + Sync>,
 }
+
+pub enum Seat {
+    /// The key signs nothing here but answers to `Witness`.
+    Validator(Box<SecretKey>),
+    /// It takes no submissions, and its engine is given only [`Input::Read`]. The function has a validator testify.
+    Observer(Box<dyn Fn(WitnessRequest) -> PassedOn + Send + Sync>),
+}
+
+type PassedOn = Pin<Box<dyn Future<Output = tonic::Result<Testimony>> + Send>>;
 
 pub struct NodeStatus {
     pub engine: EngineStatus,
@@ -129,7 +139,12 @@ impl Gateway {
     }
 
     pub fn read_settled(&self, token: u64, verdict: ReadVerdict) {
-        self.tell(Event::ReadSettled { token, verdict });
+        self.read_settled_upstream(token, verdict, Vec::new());
+    }
+
+    /// For an observer, whose attestations are of a larger tree. The path `above` leads from its question's root to theirs.
+    pub fn read_settled_upstream(&self, token: u64, verdict: ReadVerdict, above: Vec<Sibling>) {
+        self.tell(Event::ReadSettled { token, verdict, above });
     }
 
     /// Call it with the engine's `batch_interval()` after every flush.

@@ -1,4 +1,4 @@
-//! A validator's gRPC server. It decides nothing: it hands checked batches to the engine, and turns
+//! The gRPC server of a validator or an observer. It decides nothing: it hands checked batches to the engine, and turns
 //! commits into receipts.
 //!
 //! | Thread | Work |
@@ -26,5 +26,5 @@ mod submit;
 mod tls;
 mod view;
 
-pub use handle::{Config, Gateway, Health, NodeStatus, Sources, Stage, StartError};
+pub use handle::{Config, Gateway, Health, NodeStatus, Seat, Sources, Stage, StartError};
 pub use tls::Tls;

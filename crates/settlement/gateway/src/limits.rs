@@ -83,6 +83,9 @@ pub const STATUS_READS_PER_SECOND_MAX: u32 = 500;
 /// Each costs a quorum of signature checks.
 pub const DECISIONS_PER_SECOND_MAX: u32 = 50;
 pub const HANDOFF_READS_PER_SECOND_MAX: u32 = 1_000;
+/// All observers' downloads together. A request takes a further turn for each so many bytes that it reads.
+pub const FETCHES_PER_SECOND_MAX: u32 = 1_000;
+pub const FETCH_TURN_BYTES: usize = 96 << 10;
 /// A read that would wait longer than this for its turn is answered `busy`.
 pub const READ_WAIT_MAX: Duration = Duration::from_millis(500);
 pub const READS_OPEN_MAX: usize = 8192;

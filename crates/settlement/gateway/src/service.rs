@@ -12,7 +12,10 @@ use crate::framed::Framed;
 use crate::outlet::Replies;
 use crate::read::Checker;
 use crate::room::Caller;
-use crate::{decision, read, submit};
+use crate::{Seat, decision, read, submit};
+
+pub const OBSERVER_ONLY_READS: &str =
+    "this is an observer, which only serves reads: send this to a validator";
 
 pub struct Service(pub Arc<Context>);
 
@@ -30,6 +33,9 @@ impl Service {
     /// Every call that can change anything begins with this. `Witness` makes its calls through the same table.
     fn require_writer<T>(&self, request: &Request<T>) -> Result<(), Refusal> {
         match request.extensions().get() {
+            _ if matches!(self.0.sources.seat, Seat::Observer(_)) => {
+                Err(self.0.refusal(Cause::ReadOnly, OBSERVER_ONLY_READS))
+            }
             Some(Role::Writer) => Ok(()),
             _ => Err(self.0.refusal(Cause::ReadOnly, "this validator lets this client only read")),
         }
@@ -54,7 +60,7 @@ impl Validator for Service {
     }
 
     async fn witness(&self, request: Request<WitnessRequest>) -> Reply<Testimony> {
-        Ok(Response::new(read::witness(&self.0).await?.testify(self, request).await?))
+        Ok(Response::new(read::witness(self, request).await?))
     }
 
     async fn get_freshness(&self, request: Request<FreshnessRequest>) -> Reply<FreshnessReply> {
@@ -123,6 +129,10 @@ impl Validator for Service {
     async fn recover(&self, request: Request<RecoverRequest>) -> Reply<RecoverReply> {
         self.require_writer(&request)?;
         reply(decision::recover(&self.0, request.into_inner()).await)
+    }
+
+    async fn fetch(&self, request: Request<FetchRequest>) -> Reply<FetchReply> {
+        reply(read::fetch(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn follow_blocks(&self, request: Request<Span>) -> Reply<Replies<BlockReply>> {

@@ -13,6 +13,7 @@ pub use super::commits::{commits_in_pieces, whole_commits};
 use super::freshness::Checker;
 use super::resumption::await_first_block;
 use super::turns::Source;
+use crate::Seat;
 use crate::context::Context;
 use crate::outlet::{Outlet, Replies};
 use crate::room::Caller;
@@ -63,6 +64,11 @@ pub fn follow<T: Message + 'static>(
     let (mut next, until) = (Height(span.from_height.max(1)), Height(span.until_height.unwrap_or(u64::MAX)));
     if until.next() < next {
         return Err(context.refusal(Cause::Malformed, "the span ends before it starts"));
+    }
+    // Its clients keep to it, and would take its silence for an idle network.
+    let is_observer = matches!(context.sources.seat, Seat::Observer(_));
+    if is_observer && next > context.view.height() && !(context.sources.health)().problems.is_empty() {
+        return Err(context.refusal(Cause::Behind, "this observer is not up to date"));
     }
     let (place, context, read) = (context.follower()?, context.clone(), Arc::new(read));
     // The call itself has waited for a proof.

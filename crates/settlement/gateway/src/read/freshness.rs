@@ -7,7 +7,7 @@ use bytes::Bytes;
 use switchyard_api::{
     CHECKS_FRESHNESS_HEADER, Cause, FreshnessReply, FreshnessRequest, LatestBlock, Refusal,
 };
-use switchyard_types::{Handoff, Height, Nonce};
+use switchyard_types::{Digest, Handoff, Height, Nonce};
 use tonic::Request;
 
 use super::accounts::finality;
@@ -29,8 +29,19 @@ impl Checker {
 }
 
 pub async fn freshness(context: &Context, request: FreshnessRequest) -> Result<FreshnessReply, Refusal> {
-    let attested = context.prove_standing(Some(context.nonce(&request.nonce)?)).await?;
-    Ok(FreshnessReply { proof: attested.proof().into(), epoch: attested.epoch.0 })
+    let leaf = match &request.root[..] {
+        [] => context.nonce(&request.nonce)?.leaf(),
+        root => {
+            Digest(root.try_into().map_err(|_| context.refusal(Cause::Malformed, "a root has 32 bytes"))?)
+        }
+    };
+    let attested = if request.latest {
+        let _turn = context.turns.proofs.turn(context, 1).await?;
+        context.prove_latest(Some(leaf)).await?
+    } else {
+        context.prove_standing(Some(leaf)).await?
+    };
+    Ok(FreshnessReply { proof: attested.proof().into(), epoch: attested.epoch.0, height: attested.height.0 })
 }
 
 impl Context {
@@ -39,8 +50,8 @@ impl Context {
         Ok(self.prove_latest(None).await?.height)
     }
 
-    pub(super) async fn prove_latest(&self, nonce: Option<Nonce>) -> Result<Attested, Refusal> {
-        self.freshness.ask(nonce, true).await.ok_or_else(|| {
+    pub(super) async fn prove_latest(&self, leaf: Option<Digest>) -> Result<Attested, Refusal> {
+        self.freshness.ask(leaf, true).await.ok_or_else(|| {
             self.refusal(Cause::Behind, "this validator is catching up, or is not in touch with a quorum")
         })
     }
@@ -52,7 +63,7 @@ impl Context {
         read: impl Fn(Height) -> F,
     ) -> Result<(T, Bytes), Refusal> {
         loop {
-            let attested = self.prove_latest(nonce).await?;
+            let attested = self.prove_latest(nonce.map(|nonce| nonce.leaf())).await?;
             let found = read(attested.height).await?;
             if nonce.is_none() {
                 return Ok((found, Bytes::new()));
@@ -79,9 +90,9 @@ impl Context {
         }
     }
 
-    async fn prove_standing(&self, nonce: Option<Nonce>) -> Result<Attested, Refusal> {
+    async fn prove_standing(&self, leaf: Option<Digest>) -> Result<Attested, Refusal> {
         let _turn = self.turns.proofs.turn(self, 1).await?;
-        self.freshness.ask(nonce, false).await.ok_or_else(|| {
+        self.freshness.ask(leaf, false).await.ok_or_else(|| {
             self.refusal(Cause::Behind, "this validator hears too few peers to know that its chain stands")
         })
     }

@@ -39,7 +39,8 @@ impl Attested {
 }
 
 struct Waiter {
-    nonce: Option<Nonce>,
+    /// The leaf of a reader's nonce, or the root of an observer's tree.
+    leaf: Option<Digest>,
     wants_latest: bool,
     answer: oneshot::Sender<Attested>,
 }
@@ -49,9 +50,9 @@ pub struct Freshness(mpsc::UnboundedSender<Waiter>);
 
 impl Freshness {
     /// None if no quorum answers in time.
-    pub(super) async fn ask(&self, nonce: Option<Nonce>, wants_latest: bool) -> Option<Attested> {
+    pub(super) async fn ask(&self, leaf: Option<Digest>, wants_latest: bool) -> Option<Attested> {
         let (answer, answered) = oneshot::channel();
-        self.0.send(Waiter { nonce, wants_latest, answer }).ok()?;
+        self.0.send(Waiter { leaf, wants_latest, answer }).ok()?;
         timeout(FRESHNESS_WAIT_MAX, answered).await.ok()?.ok()
     }
 }
@@ -101,9 +102,9 @@ impl Questions {
         let oldest_root = self.open.front().map_or(self.token, |question| question.oldest);
         self.roots.drain(..self.roots.len() - (self.token - oldest_root) as usize);
 
-        waiters.sort_by_key(|waiter| waiter.nonce.is_none());
-        let nonces = waiters.iter().map_while(|waiter| waiter.nonce).chain([Nonce(rand::random())]);
-        let tree = MerkleTree::new(nonces.map(|nonce| nonce.leaf()).collect());
+        waiters.sort_by_key(|waiter| waiter.leaf.is_none());
+        let leaves = waiters.iter().map_while(|waiter| waiter.leaf).chain([Nonce(rand::random()).leaf()]);
+        let tree = MerkleTree::new(leaves.collect());
         let (token, wants_latest) = (self.token, waiters.iter().any(|waiter| waiter.wants_latest));
         self.roots.push_back(tree.root());
         self.open.push_back(Question {
@@ -115,8 +116,8 @@ impl Questions {
         Input::Read(ReadQuestion { token, root: self.second_tree(oldest, token).root(), wants_latest })
     }
 
-    /// Takes the engine's verdict, which it has reached in `epoch`.
-    pub fn settle(&mut self, token: u64, verdict: &ReadVerdict, epoch: EpochNumber) {
+    /// Takes the engine's verdict, which it has reached in `epoch`. Each reader's path ends with `above`.
+    pub fn settle(&mut self, token: u64, verdict: &ReadVerdict, above: &[Sibling], epoch: EpochNumber) {
         let Some(last) = self.open.iter().rposition(|question| question.token == token) else { return };
         let (fresh, attestations) = match verdict {
             ReadVerdict::Stands(attestations) => (None, attestations),
@@ -134,9 +135,11 @@ impl Questions {
                 waiters.extract_if(.., |(_, waiter)| fresh.is_some() || !waiter.wants_latest)
             {
                 let path = |_| {
-                    tree.sided_path(place).chain(second_tree.sided_path((*token - oldest) as usize)).collect()
+                    let own =
+                        tree.sided_path(place).chain(second_tree.sided_path((*token - oldest) as usize));
+                    own.chain(above.iter().copied()).collect()
                 };
-                let (path, attestations) = (waiter.nonce.map(path).unwrap_or_default(), attestations.clone());
+                let (path, attestations) = (waiter.leaf.map(path).unwrap_or_default(), attestations.clone());
                 waiter
                     .answer
                     .send(Attested { height: fresh.unwrap_or_default(), epoch, path, attestations })

@@ -6,14 +6,23 @@ use bytes::Bytes;
 use switchyard_api::{Cause, Refusal, StatusReply};
 
 use crate::context::Context;
-use crate::{Health, NodeStatus};
+use crate::{Health, NodeStatus, Seat};
 
 pub async fn status(context: &Context) -> Result<StatusReply, Refusal> {
     let _turn = context.turns.status.turn(context, 1).await?;
     let starting = || context.refusal(Cause::Behind, "this validator is starting");
-    let NodeStatus { engine, buffers } = (context.sources.status)().ok_or_else(starting)?;
+    let (engine_json, buffers) = match context.sources.seat {
+        Seat::Validator(_) => {
+            let NodeStatus { engine, buffers } = (context.sources.status)().ok_or_else(starting)?;
+            (
+                serde_json::to_string(&engine).expect("a status is plain data"),
+                [engine.buffered_bytes, buffers].concat(),
+            )
+        }
+        Seat::Observer(_) => Default::default(),
+    };
     let own = context.buffered_bytes().map(|(owner, bytes)| (owner.to_owned(), bytes));
-    let terms = engine.buffered_bytes.iter().cloned().chain(buffers).chain(own);
+    let terms = buffers.into_iter().chain(own);
     let buffers: HashMap<_, _> = terms.map(|(owner, bytes)| (owner, bytes as u64)).collect();
     let Health { hung, problems, warnings, datagram_bytes, other_wire_version, .. } =
         (context.sources.health)();
@@ -23,7 +32,7 @@ pub async fn status(context: &Context) -> Result<StatusReply, Refusal> {
         version: env!("CARGO_PKG_VERSION").into(),
         height: context.view.height().0,
         oldest_height: context.sources.reader.history().oldest().0,
-        engine_json: serde_json::to_string(&engine).expect("a status is plain data"),
+        engine_json,
         buffered_bytes: buffers.values().sum(),
         buffer_cap_bytes: context.config.buffer_cap_bytes as u64,
         buffers,

@@ -24,6 +24,7 @@ pub struct Turns {
     pub(super) handoffs: Pace,
     /// Apart from other reads, since one proof of freshness may be what thousands of a client's calls wait for.
     pub(super) proofs: Pace,
+    pub(super) fetches: Pace,
     /// When a block was last asked for, to close a period.
     pub(super) closed_at: Mutex<Option<Instant>>,
     pub decisions: Pace,
@@ -46,6 +47,7 @@ impl Turns {
             status: Pace::new(STATUS_READS_PER_SECOND_MAX),
             handoffs: Pace::new(HANDOFF_READS_PER_SECOND_MAX),
             proofs: Pace::new(READS_PER_SECOND_MAX),
+            fetches: Pace::new(FETCHES_PER_SECOND_MAX),
             closed_at: Mutex::default(),
             decisions: Pace::new(DECISIONS_PER_SECOND_MAX),
             followers: Arc::new(Semaphore::new(FOLLOWERS_MAX)),
@@ -80,6 +82,12 @@ impl Pace {
             sleep_until(turn - BURST).await;
         }
         Ok(open)
+    }
+
+    /// Makes later calls wait for work that has been done already.
+    pub fn charge(&self, weight: usize) {
+        let mut next = self.next.lock();
+        *next = Instant::now().max(*next) + self.interval * weight as u32;
     }
 
     fn book(&self, now: Instant, weight: u32) -> Option<Instant> {

@@ -25,7 +25,8 @@ async fn one_probe_covers_the_nonces_of_all_earlier_questions_and_of_no_later_on
     let mut validator = Validator::unconfirmed();
     let (mut calls, mut questions) = (Vec::new(), Vec::new());
     for byte in 0..8 {
-        let (mut api, request) = (validator.api(), FreshnessRequest { nonce: vec![byte; 16].into() });
+        let (mut api, request) =
+            (validator.api(), FreshnessRequest { nonce: vec![byte; 16].into(), ..Default::default() });
         calls.push(tokio::spawn(async move { api.get_freshness(request).await }));
         questions.push(next_question(&mut validator).await);
         if byte == 5 {
@@ -39,7 +40,7 @@ async fn one_probe_covers_the_nonces_of_all_earlier_questions_and_of_no_later_on
             proof.path.iter().fold(Nonce([byte; 16]).leaf(), |node, sibling| sibling.parent_with(&node));
         assert_eq!([root, proof.attestations.root], [questions[answered_by].root; 2]);
     }
-    let short = FreshnessRequest { nonce: vec![0; 15].into() };
+    let short = FreshnessRequest { nonce: vec![0; 15].into(), ..Default::default() };
     assert_eq!(cause(validator.api().get_freshness(short).await), Cause::Malformed);
 }
 

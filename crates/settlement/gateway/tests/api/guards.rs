@@ -169,8 +169,10 @@ async fn requests_that_wait_for_their_answers_make_only_that_connection_busy() {
             SubmitRequest { submission: encode(&validator.chain.pay(1, 2, 5)).into(), known_epoch: 0 };
         let question =
             Question { challenge: vec![0; 250_000].into(), call: Some(question::Call::Submit(submit)) };
-        let (mut api, request) =
-            (api.clone(), WitnessRequest { question: prost::Message::encode_to_vec(&question).into() });
+        let (mut api, request) = (
+            api.clone(),
+            WitnessRequest { question: prost::Message::encode_to_vec(&question).into(), validator: 0 },
+        );
         calls.spawn(async move { api.witness(request).await });
         tokio::select! {
             answer = calls.join_next() => break answer.unwrap().unwrap(),

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use switchyard_api::*;
 use switchyard_engine::{Input, ReadQuestion, ReadVerdict, Room};
-use switchyard_gateway::{Config, Gateway, Health, Sources, StartError, Tls};
+use switchyard_gateway::{Config, Gateway, Health, Seat, Sources, StartError, Tls};
 use switchyard_replica::{Disks, Memory, MemoryDisk};
 use switchyard_types::*;
 use tokio::sync::{mpsc, watch};
@@ -74,7 +74,7 @@ impl Validator {
         let (unconfirmed, (standing, mut questions)) = (is_unconfirmed.clone(), mpsc::unbounded_channel());
         let sources = Sources {
             genesis: chain.genesis.clone(),
-            key: SecretKey::from_seed(&[7; 32]),
+            seat: Seat::Validator(SecretKey::from_seed(&[7; 32]).into()),
             reader: chain.replica.reader.clone(),
             memory: Memory::open(&Disks::memory(&MemoryDisk::new(), &MemoryDisk::new()), &chain.genesis)
                 .into(),

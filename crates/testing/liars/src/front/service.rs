@@ -55,8 +55,11 @@ impl Validator for Front {
             })),
             ..Question::default()
         };
-        let truth =
-            self.validator.clone().witness(WitnessRequest { question: truth.encode_to_vec().into() }).await?;
+        let truth = self
+            .validator
+            .clone()
+            .witness(WitnessRequest { question: truth.encode_to_vec().into(), validator: 0 })
+            .await?;
         let Testimony { epoch, generation, .. } = truth.into_inner();
         let generation = borsh::from_slice(&generation).expect("its own validator encoded it");
         let witness =
@@ -135,6 +138,10 @@ impl Validator for Front {
 
     async fn get_status(&self, request: Request<StatusRequest>) -> Reply<StatusReply> {
         self.validator.clone().get_status(request.into_inner()).await
+    }
+
+    async fn fetch(&self, request: Request<FetchRequest>) -> Reply<FetchReply> {
+        self.validator.clone().fetch(request.into_inner()).await
     }
 
     async fn recover(&self, request: Request<RecoverRequest>) -> Reply<RecoverReply> {

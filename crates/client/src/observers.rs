@@ -1,0 +1,111 @@
+//! Reading from observers. Their links are numbered after the validators', so a race treats one like any other source.
+//! But an observer is never a witness: it gives only what has a proof, and passes other questions on.
+
+use std::sync::Arc;
+
+use switchyard_api::{Cause, Testimony, WitnessRequest};
+use switchyard_types::ValidatorId;
+use tonic::Status;
+
+use crate::channel::Api;
+use crate::link::Link;
+use crate::race::is_final;
+use crate::setback::Setback;
+use crate::{Client, Error};
+
+/// Who is at the other end of a link, and how its signed word is had.
+#[derive(Clone, Default)]
+pub(crate) enum Route {
+    #[default]
+    Validator,
+    /// A validator that the client asks for testimony only through these observers.
+    Through(Arc<[Api]>),
+    Observer,
+}
+
+impl Client {
+    /// The numbers by which [`Self::api`] knows the network's observers, which follow those of the validators.
+    pub fn observers(&self) -> impl Iterator<Item = ValidatorId> + Clone + use<> {
+        let first = self.network().validators.len() as u16;
+        (first..first + self.network().observers.len() as u16).map(ValidatorId)
+    }
+
+    pub(crate) fn is_observer(&self, source: ValidatorId) -> bool {
+        source.index() >= self.network().validators.len()
+    }
+
+    /// All observers, from the one that stands in for `validator`. That spreads reads as they are spread over validators.
+    pub(crate) fn observers_for(
+        &self,
+        validator: ValidatorId,
+    ) -> impl Iterator<Item = ValidatorId> + Clone + use<> {
+        let count = self.network().observers.len();
+        self.observers().cycle().skip(validator.index() % count.max(1)).take(count)
+    }
+
+    /// The first success of `ask`, which is given one source after another as a read is. It must check the answer itself.
+    pub async fn first_answer<T: Send + 'static, F>(&self, mut ask: impl FnMut(Api) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = tonic::Result<T>> + Send + 'static,
+    {
+        let ask = |link: Arc<Link>| {
+            let answer = ask(link.api.clone());
+            async move { Ok(answer.await?) }
+        };
+        self.read(None, ask).await
+    }
+
+    /// Adds the epochs and the recoveries that a validator or an observer can prove to [`Self::epochs`].
+    pub async fn learn_from(&self, source: ValidatorId) -> Result<(), Error> {
+        let link = self.source_link(source)?;
+        let learnt = self.await_answer(source, link.chain.keep_up(&link.api)).await;
+        let learnt = learnt.unwrap_or_else(|| Err(Setback::unreachable("it does not answer")));
+        learnt.map_err(|setback| Error::Unavailable { detail: format!("it {setback}") })
+    }
+
+    /// The unchecked answer of the validator that `request` names.
+    pub async fn pass_on(&self, request: WitnessRequest) -> tonic::Result<Testimony> {
+        let validator = self.validators().find(|validator| u32::from(validator.0) == request.validator);
+        let validator = validator.ok_or_else(|| Status::invalid_argument("there is no such validator"))?;
+        self.link(validator).put(request).await
+    }
+}
+
+impl Link {
+    /// Whatever may be counted as a validator's word must pass this.
+    pub fn require_validator(&self) -> Result<(), Setback> {
+        match self.route {
+            Route::Observer => {
+                Err(Setback::Hearsay { refusal: "what only a validator can vouch for".into() })
+            }
+            Route::Validator | Route::Through(_) => Ok(()),
+        }
+    }
+
+    /// Puts a question to this link's validator, through an observer if that is its route.
+    pub async fn put(&self, request: WitnessRequest) -> tonic::Result<Testimony> {
+        let ways = if let Route::Through(observers) = &self.route {
+            observers
+        } else {
+            std::slice::from_ref(&self.api)
+        };
+        let mut failure = None;
+        for way in ways.iter().cycle().skip(self.validator.index() % ways.len()).take(ways.len()) {
+            match way.clone().witness(switchyard_api::checked_by_client(request.clone())).await {
+                Ok(testimony) => return Ok(testimony.into_inner()),
+                Err(status) => failure = Some(status),
+            }
+        }
+        Err(failure.expect("every route has a way"))
+    }
+}
+
+impl Setback {
+    /// Whether it is no fault of an observer's, but shows that only validators can settle the request.
+    pub fn calls_for_validators(&self) -> bool {
+        matches!(self, Self::Hearsay { .. })
+            || self
+                .cause()
+                .is_some_and(|cause| is_final(cause) || matches!(cause, Cause::Pruned | Cause::ReadOnly))
+    }
+}

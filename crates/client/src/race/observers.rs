@@ -1,0 +1,37 @@
+//! Where a read goes if the network has observers.
+//!
+//! It starts at one, and tries the others if that fails. It turns to the validators once an observer has shown that it takes
+//! their word, or once all observers have failed, unless the client reads only through observers.
+
+use switchyard_types::ValidatorId;
+use tokio::time::Instant;
+
+use super::Race;
+use crate::setback::Setback;
+
+impl<T: Send + 'static, A, F> Race<'_, T, A>
+where
+    A: FnMut(ValidatorId) -> F,
+    F: Future<Output = Result<T, Setback>> + Send + 'static,
+{
+    /// `validator` picks the most promising validator.
+    pub(super) fn observer_or(&self, validator: impl FnOnce() -> Option<ValidatorId>) -> Option<ValidatorId> {
+        let Some(spared) = self.spared else { return validator() };
+        let mut unasked = self.client.observers_for(spared).filter(|one| !self.asked.contains(*one));
+        let sound = unasked.clone().find(|one| !self.health.is_suspected(*one));
+        // A suspect follows the first validator, in case no validator is within reach.
+        let is_validators_turn = self.client.network().reads_from_validators
+            && (self.asked.is_empty() || unasked.clone().next().is_none());
+        sound.or_else(|| if is_validators_turn { validator() } else { unasked.next() })
+    }
+
+    pub(super) fn turn_to_validators(&mut self) {
+        let is_fit = |one: &ValidatorId| {
+            !(self.client.is_observer(*one) || self.asked.contains(*one) || self.health.is_suspected(*one))
+        };
+        if let Some(preferred) = self.spared.take().filter(is_fit) {
+            self.launch(preferred, Instant::now());
+        }
+        self.widen(self.needed);
+    }
+}
