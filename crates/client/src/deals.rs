@@ -206,16 +206,8 @@ mod tests {
         let deal = Deal { nonce: [0; 16], until: Timestamp(100), parties };
         let record = |kind| {
             let (id, until, member) = (deal.id(), deal.until, ValidatorId(0));
-            Some(HoldRecord {
-                id,
-                until,
-                placed: Height(1),
-                ended: None,
-                member,
-                is_long: false,
-                is_named: true,
-                kind,
-            })
+            let room = HoldRoom { member, is_long: false, is_pooled: true, key: None };
+            Some(HoldRecord { id, until, placed: Height(1), ended: None, room, is_named: true, kind })
         };
         let state =
             |time, proved: [_; 3]| match judge(&deal, &Records { time, proved: proved.into(), end: None }) {

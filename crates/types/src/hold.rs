@@ -78,13 +78,22 @@ pub struct HoldRecord {
     /// The block that made the record.
     pub placed: Height,
     pub ended: Option<Height>,
-    /// The member against whose share it counts,
-    pub member: ValidatorId,
-    /// and whether it counts among the long-lived ones.
-    pub is_long: bool,
+    pub room: HoldRoom,
     /// Its end is remembered for good.
     pub is_named: bool,
     pub kind: HoldKind,
+}
+
+/// The shares against which a record counts until it is forgotten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct HoldRoom {
+    pub member: ValidatorId,
+    /// Long-lived records have a pool and members' parts of their own.
+    pub is_long: bool,
+    /// Whether it lies in the pool, or in its member's own part.
+    pub is_pooled: bool,
+    /// The start of the key that signed for it, if its member's room was scarce then. A cell has space for no more.
+    pub key: Option<[u8; 7]>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -6,7 +6,8 @@
 //! | What grows | Pooled | A member's own | An account's own |
 //! |---|---|---|---|
 //! | Accounts | half of [`Capacity::accounts`] that is free | an equal part of the other half | |
-//! | Accounts opened in a day, keys, holds and deals | see [`Allowance`] | | |
+//! | Accounts opened in a day, keys | see [`Allowance`] | | |
+//! | Holds and deals | see [`Allowance`] | | a part for its key; see `holds/room.rs` |
 //! | Ids | [`Capacity::ids`] | an equal part of [`Capacity::ids_reserved_per_second`], an order and a rejoin a second | one submission a second, from its member's |
 //! | Names | see [`NameLimits`] | | |
 //! | Epochs and eras | | see [`crate::seats`] | |
@@ -34,7 +35,8 @@ pub struct Capacity {
     pub accounts_per_day: Allowance,
     /// Beyond those of the founding accounts.
     pub keys: Allowance,
-    /// Records of holds and deals that live for minutes. One member can place 25,000 a second, each for 100 seconds.
+    /// Records of holds and deals that live for minutes. Two keys can place 28,000 a second each, beside 14,000
+    /// of the other members, if each record is kept for 100 seconds.
     pub short_holds: Allowance,
     pub long_holds: Allowance,
     /// An id lives for 65 seconds, so the default carries 984,000 submissions a second.
@@ -50,8 +52,8 @@ impl Default for Capacity {
             accounts: ACCOUNTS_MAX,
             accounts_per_day: Allowance { own: 16_000_000, pool: 32_000_000 },
             keys: Allowance { own: 16_000_000, pool: 32_000_000 },
-            short_holds: Allowance { own: 2_000_000, pool: 8_400_000 },
-            long_holds: Allowance { own: 2_000_000, pool: 2_000_000 },
+            short_holds: Allowance { own: 2_000_000, pool: 16_000_000 },
+            long_holds: Allowance { own: 2_000_000, pool: 4_000_000 },
             ids: 64_000_000,
             ids_reserved_per_second: 25_000,
             names: NameLimits::default(),
@@ -69,14 +71,21 @@ pub struct Allowance {
 }
 
 impl Allowance {
+    pub(crate) fn own_part(self, members: usize) -> u32 {
+        self.own / members as u32
+    }
+
+    /// How much more of the pool a member may have, if it has `drawn` so much of what is `drawn_by_all`.
+    pub(crate) fn left_in_pool(self, drawn: u32, drawn_by_all: u32) -> u32 {
+        self.pool.saturating_sub(drawn_by_all + drawn) / 2
+    }
+
     /// Whether `member` may have so many `more` than it has `used`.
     fn admits(self, used: &[u32], members: usize, member: ValidatorId, more: u32) -> bool {
-        let own = self.own / members as u32;
+        let beyond_own = |count: u32| count.saturating_sub(self.own_part(members));
         let has = used.get(member.index()).copied().unwrap_or_default();
-        let (drawn, wanted) = (has.saturating_sub(own), (has + more).saturating_sub(own));
-        let by_others =
-            || used.iter().map(|count| count.saturating_sub(own)).fold(0, u32::wrapping_add) - drawn;
-        wanted == 0 || by_others() + 2 * wanted <= self.pool
+        let (drawn, wanted) = (beyond_own(has), beyond_own(has + more));
+        wanted == 0 || wanted - drawn <= self.left_in_pool(drawn, used.iter().copied().map(beyond_own).sum())
     }
 }
 
@@ -85,6 +94,10 @@ impl Allowance {
 pub struct Tally(Vec<u32>);
 
 impl Tally {
+    pub fn of(&self, member: ValidatorId) -> u32 {
+        self.0.get(member.index()).copied().unwrap_or_default()
+    }
+
     pub fn change(&mut self, member: ValidatorId, change: i32) {
         if member != NO_MEMBER {
             self.0.resize(self.0.len().max(member.index() + 1), 0);
@@ -157,12 +170,6 @@ impl State {
     pub fn has_room_for_key(&self, member: ValidatorId, key: &PublicKey) -> bool {
         let (keys, allowance) = (&self.accounts.keys, self.charter.capacity.keys);
         keys.find(key).is_some() || allowance.admits(&keys.sponsored().0, self.operators().len(), member, 1)
-    }
-
-    pub fn has_room_for_holds(&self, member: ValidatorId, is_long: bool, count: u32) -> bool {
-        let Capacity { short_holds, long_holds, .. } = &self.charter.capacity;
-        let allowance = if is_long { long_holds } else { short_holds };
-        allowance.admits(&self.holds.tally(is_long).0, self.operators().len(), member, count)
     }
 
     /// Finds room for the id of a submission for which `member` answers: in the pool, or else by a turn.

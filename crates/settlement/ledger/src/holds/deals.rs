@@ -7,6 +7,10 @@ use super::table::Found;
 use crate::lines::{Occasion, Verdict, require};
 use crate::state::State;
 
+fn unjoined(deal: &Deal) -> HoldKind {
+    HoldKind::Deal { parties: deal.parties.len() as u16, joined: 0, state: DealState::Open }
+}
+
 impl State {
     /// The deal's record, if it can still be joined. It has none until its first line.
     fn open_deal(&self, id: &DealId, deal: &Deal, now: Timestamp) -> Result<Option<Found>, Outcome> {
@@ -33,21 +37,8 @@ impl State {
         holders.iter().try_for_each(|holder| self.check_running(holder.currency))
     }
 
-    fn member_of_party(&self, account: AccountId) -> ValidatorId {
-        self.accounts.holder(account).expect("the party's key has been checked").member
-    }
-
-    /// Makes the record of a deal that `first` is the first to join or cancel.
-    fn begin_deal(
-        &mut self,
-        id: &DealId,
-        deal: &Deal,
-        first: AccountId,
-        occasion: Occasion,
-    ) -> Result<Found, Outcome> {
-        let kind = HoldKind::Deal { parties: deal.parties.len() as u16, joined: 0, state: DealState::Open };
-        let record = self.new_record((id, deal.until, kind), self.member_of_party(first), 1, occasion)?;
-        Ok(self.holds.insert(record))
+    fn with_member(&self, account: AccountId) -> (AccountId, ValidatorId) {
+        (account, self.accounts.holder(account).expect("the party's key has been checked").member)
     }
 
     pub fn join_deal(
@@ -71,8 +62,9 @@ impl State {
         }
         let share = (&share_id(*id, account), deal.until, HoldKind::Share { account, amount });
         let needed = 1 + u32::from(found.is_none());
-        let share = self.new_record(share, self.member_of_party(account), needed, occasion)?;
-        let found = found.map_or_else(|| self.begin_deal(id, deal, account, occasion), Ok)?;
+        let share = self.new_record(share, self.with_member(account), needed, occasion)?;
+        let found =
+            found.unwrap_or_else(|| self.holds.insert(HoldRecord { id: *id, kind: unjoined(deal), ..share }));
         self.holds.insert(share);
         self.advance_deal(&found, 1, DealState::Open, occasion);
         Ok(Outcome::Held)
@@ -80,8 +72,13 @@ impl State {
 
     /// A deal that nobody has joined gets a record too, since the canceller's own join may still be on its way.
     pub fn cancel_deal(&mut self, id: &DealId, deal: &Deal, party: AccountId, occasion: Occasion) -> Verdict {
-        let found = self.open_deal(id, deal, occasion.stamp.time)?;
-        let found = found.map_or_else(|| self.begin_deal(id, deal, party, occasion), Ok)?;
+        let found = match self.open_deal(id, deal, occasion.stamp.time)? {
+            Some(found) => found,
+            None => {
+                let record = (id, deal.until, unjoined(deal));
+                self.holds.insert(self.new_record(record, self.with_member(party), 1, occasion)?)
+            }
+        };
         for share in self.shares_of(id, deal) {
             self.holds.replace(&share, &HoldRecord { until: Timestamp(0), ..share.record });
         }

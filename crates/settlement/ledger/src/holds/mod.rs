@@ -3,6 +3,7 @@
 mod deals;
 mod expiry;
 mod queue;
+mod room;
 mod rules;
 mod table;
 

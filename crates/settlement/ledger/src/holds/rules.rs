@@ -15,19 +15,19 @@ use crate::state::State;
 const SHORT_LIFE_MAX: Duration = Duration::from_secs(300);
 
 impl State {
-    /// An open record for which `member` has room. `needed` is how many its line adds in all.
+    /// An open record for which the `signer`, an account and its member, has room. `needed` is how many its line adds in all.
     pub(super) fn new_record(
         &self,
         (id, until, kind): (&Digest, Timestamp, HoldKind),
-        member: ValidatorId,
+        signer: (AccountId, ValidatorId),
         needed: u32,
         Occasion { stamp, is_named }: Occasion,
     ) -> Result<HoldRecord, Outcome> {
         require(stamp.time <= until, Outcome::DeadlinePassed)?;
         require(until <= stamp.time + HOLD_LIFE_MAX, Outcome::DeadlineTooFar)?;
         let is_long = until > stamp.time + SHORT_LIFE_MAX;
-        require(self.has_room_for_holds(member, is_long, needed), Outcome::TooManyHolds)?;
-        Ok(HoldRecord { id: *id, until, placed: stamp.height, ended: None, member, is_long, is_named, kind })
+        let room = self.find_room(signer, is_long, needed).ok_or(Outcome::TooManyHolds)?;
+        Ok(HoldRecord { id: *id, until, placed: stamp.height, ended: None, room, is_named, kind })
     }
 
     pub fn place_hold(
@@ -43,7 +43,7 @@ impl State {
         require(self.holds.find(id).is_none(), Outcome::DuplicateHold)?;
         let &Transfer { from: payer, to: payee, amount, .. } = transfer;
         let kind = HoldKind::Hold { payer, payee, amount, state: HoldState::Open };
-        self.holds.insert(self.new_record((id, until, kind), member, 1, occasion)?);
+        self.holds.insert(self.new_record((id, until, kind), (payer, member), 1, occasion)?);
         Ok(Outcome::Held)
     }
 

@@ -5,10 +5,10 @@ use std::hint::black_box;
 use switchyard_types::*;
 
 use super::queue::Queue;
+use super::room::Occupancy;
 use crate::column::Undo;
 use crate::index::Index;
 use crate::pages::Page;
-use crate::shares::Tally;
 use crate::slots::{Fill, Mark, Slots};
 
 pub const HOLD_CELL_BYTES: usize = Table::Holds.cell_bytes();
@@ -20,8 +20,7 @@ struct Derived {
     /// By member, as far as the last that has had any.
     open: Vec<Queue>,
     ended: Queue,
-    /// Of the short-lived records, and of the long-lived ones.
-    tallies: [Tally; 2],
+    occupancy: Occupancy,
 }
 
 impl Derived {
@@ -29,22 +28,22 @@ impl Derived {
         if record.ended.is_some() {
             return &mut self.ended;
         }
-        if self.open.len() <= record.member.index() {
-            self.open.resize_with(record.member.index() + 1, Queue::default);
+        if self.open.len() <= record.room.member.index() {
+            self.open.resize_with(record.room.member.index() + 1, Queue::default);
         }
-        &mut self.open[record.member.index()]
+        &mut self.open[record.room.member.index()]
     }
 
     fn add(&mut self, cell: u32, record: &HoldRecord) {
         self.index.insert(&record.id.0, cell);
         self.queue(record).insert(record.until, cell);
-        self.tallies[usize::from(record.is_long)].change(record.member, 1);
+        self.occupancy.change(record.room, 1);
     }
 
     fn remove(&mut self, cell: u32, record: &HoldRecord) {
         self.index.remove(&record.id.0, cell);
         self.queue(record).remove(record.until, cell);
-        self.tallies[usize::from(record.is_long)].change(record.member, -1);
+        self.occupancy.change(record.room, -1);
     }
 
     fn note(&mut self, cell: u32, old: &[u8; HOLD_CELL_BYTES], new: &[u8; HOLD_CELL_BYTES]) {
@@ -90,8 +89,8 @@ impl Holds {
         black_box(cells.iter().fold(0, |sum, [first, .., last]| sum ^ first ^ last));
     }
 
-    pub fn tally(&self, is_long: bool) -> &Tally {
-        &self.derived.tallies[usize::from(is_long)]
+    pub fn occupancy(&self) -> &Occupancy {
+        &self.derived.occupancy
     }
 
     pub fn insert(&mut self, record: HoldRecord) -> Found {
@@ -100,7 +99,7 @@ impl Holds {
         Found { cell, record }
     }
 
-    /// The `new` record has the id, the member and the kind of life of the old one.
+    /// The `new` record has the id and the room of the old one.
     pub fn replace(&mut self, Found { cell, record: old }: &Found, new: &HoldRecord) {
         self.derived.queue(old).remove(old.until, *cell);
         self.derived.queue(new).insert(new.until, *cell);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use switchyard_ledger::*;
+use switchyard_ledger::Names;
 use switchyard_types::Outcome::*;
 use switchyard_types::*;
 
@@ -149,44 +149,6 @@ fn one_id_under_two_scopes_places_a_hold_once() {
         [17, 33].map(|scope| chain.lines(&[transfer(scope, 2, 1).into(), line.clone()]));
     second.content.id = first.content.id;
     assert_eq!(chain.settle(&[first, second]).outcomes, [Settled, Held, Settled, DuplicateHold]);
-}
-
-#[test]
-fn a_member_that_holds_all_it_can_leaves_room_for_the_others() {
-    let mut chain = Chain::new(4);
-    let allowance = Allowance { own: 40, pool: 100 };
-    chain.ledger = chain.ledger.with_capacity(Capacity {
-        short_holds: allowance,
-        long_holds: allowance,
-        ..Capacity::default()
-    });
-    let placed = |chain: &mut Chain, payer, seconds| {
-        let flood = chain.lines(&vec![hold(payer, 3, 1, chain.in_seconds(seconds)); 200]);
-        let outcomes = chain.settle(&[flood]).outcomes.clone();
-        assert_eq!(outcomes[199], TooManyHolds);
-        outcomes.iter().filter(|outcome| **outcome == Held).count()
-    };
-    let counts =
-        [(0, 3600), (0, 10), (1, 10), (0, 10)].map(|(payer, seconds)| placed(&mut chain, payer, seconds));
-    assert_eq!(counts, [60, 60, 35, 0]);
-    chain.wait(Duration::from_secs(76));
-    chain.settle(&[]);
-    assert_eq!(placed(&mut chain, 1, 10), 60);
-}
-
-#[test]
-#[should_panic(expected = "one account has taken all its member's room")]
-fn an_account_that_holds_all_it_can_leaves_room_for_its_members_other_accounts() {
-    let mut chain = Chain::new(8);
-    let long_holds = Allowance { own: 40, pool: 100 };
-    chain.ledger = chain.ledger.with_capacity(Capacity { long_holds, ..Capacity::default() });
-    let flood = chain.lines(&vec![hold(0, 3, 1, chain.in_seconds(3600)); 200]);
-    chain.settle(&[flood]);
-    assert_eq!(
-        chain.run(hold(4, 3, 1, chain.in_seconds(3600))),
-        Held,
-        "one account has taken all its member's room"
-    );
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod deals;
 mod epochs;
 mod extremes;
 mod founding;
+mod hold_room;
 mod holds;
 mod keys;
 mod members;

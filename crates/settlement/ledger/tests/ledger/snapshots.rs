@@ -71,10 +71,10 @@ fn the_state_root_and_the_pieces_keep_their_format() {
     let (chain, pieces) = busy_chain();
     assert_eq!(
         chain.ledger.certified().state_root.to_string(),
-        "9c8a3490a0819830ff99529f6d7cc8d7e26fac261444d393e48fa44d431d0abe"
+        "2781b21c150e3236803b049afe40c1745b10e8ef0bed949e897553980c3503ed"
     );
     assert_eq!(
         blake3::hash(&pieces.concat()).to_string(),
-        "285442bc91b066a70d7ade8a44ae790368d633607756d68be66fcde9180ade46"
+        "41c6acec7f8016fdd60fed388c5ff5ae0486ea4b7df62316245d921f37bcfeeb"
     );
 }

@@ -211,23 +211,28 @@ impl Bank {
     ) -> Result<(), Outcome> {
         unless(until.0 < self.now, DeadlinePassed)?;
         unless(until.0 > self.now + 31 * DAY, DeadlineTooFar)?;
-        let (member, is_long) = (self.account(by).member, until.0 > self.now + 300 * SECOND);
-        let allowance = if is_long { self.capacity.long_holds } else { self.capacity.short_holds };
-        let mut used = [0; MEMBERS as usize];
-        self.records
-            .values()
-            .filter(|its| its.is_long == is_long)
-            .for_each(|its| used[its.member.index()] += 1);
-        used[member.index()] += new.len() as u32;
-        let pooled = used.map(|used: u32| used.saturating_sub(allowance.own / u32::from(MEMBERS)));
-        let free = allowance.pool.saturating_sub(pooled.iter().sum());
-        unless(!new.is_empty() && pooled[member.index()] > free, TooManyHolds)?;
+        let (signer, is_long) = (*self.account(by), until.0 > self.now + 300 * SECOND);
+        let [pooled, own] = [true, false].map(|is_pooled| self.room(signer, is_long, is_pooled, new.len()));
         for &(id, kind) in new {
-            let record =
-                HoldRecord { id, until, placed: self.height, ended: None, member, is_long, is_named, kind };
+            let room = pooled.or(own).ok_or(TooManyHolds)?;
+            let record = HoldRecord { id, until, placed: self.height, ended: None, room, is_named, kind };
             self.records.insert(id, record);
         }
         Ok(())
+    }
+
+    fn room(&self, signer: Account, is_long: bool, is_pooled: bool, more: usize) -> Option<HoldRoom> {
+        let allowance = if is_long { self.capacity.long_holds } else { self.capacity.short_holds };
+        let rooms = self.records.values().map(|its| its.room);
+        let all = Vec::from_iter(rooms.filter(|its| (its.is_long, its.is_pooled) == (is_long, is_pooled)));
+        let members = Vec::from_iter(all.iter().filter(|its| its.member == signer.member));
+        let left = match is_pooled {
+            true => (allowance.pool as usize - all.len()).saturating_sub(members.len()) / 2,
+            false => allowance.own as usize / usize::from(MEMBERS) - members.len(),
+        };
+        let key = signer.key.0.first_chunk().copied().filter(|_| members.len() >= left);
+        let keys = members.iter().filter(|its| key.is_some() && its.key == key).count();
+        (keys + more <= left).then_some(HoldRoom { member: signer.member, is_long, is_pooled, key })
     }
 
     fn check_open(&self, id: &HoldId, terms: (AccountId, AccountId, u64)) -> Result<(), Outcome> {
