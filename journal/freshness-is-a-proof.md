@@ -55,7 +55,7 @@ The files of the old mechanisms had 614 lines. The new ones have about 1,060, wh
 - A validator that is asked alone needs 33 running validators to serve the past, where 17 did.
 - A caller that checks nothing waits a round trip between validators for each read of the past.
 - The proof is as good as the keys. If the old machines of a whole quorum run on after a recovery with the same keys, any one of them can prove
-  its chain to a new client. Asking 33 addresses used to hide that, as long as the addresses had moved.
+  its chain. So a new client still [asks every address once](one-outdated-address.md).
 - Junk from the only validator within reach can keep a long call open for five minutes, since that validator can also bring true proofs.
 
 ## Not done: gathered witnesses

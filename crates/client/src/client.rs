@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::backlog::Backlog;
 use crate::chain::Chain;
+use crate::first_look::FirstLook;
 use crate::health::Health;
 use crate::latest::Latest;
 use crate::line::{Line, TRANSFER_MAX, TRICKLE_MAX};
@@ -73,6 +74,7 @@ pub(crate) struct Shared {
     pub in_flight: Semaphore,
     pub backlog: Backlog,
     pub standing: Standing,
+    pub first_look: FirstLook,
     pub latest: Sharing<AccountId, Latest>,
     pub unsent: Unsent,
     /// A proof is being fetched for [`Client::overtime_until`].
@@ -104,8 +106,12 @@ pub fn now() -> Timestamp {
 impl Client {
     /// Connects to each validator when it is first needed. Must be called within a Tokio runtime.
     pub fn new(network: Network, options: Options) -> Result<Self, Error> {
+        Self::proving(Arc::new(Chain::new(&network)), network, options)
+    }
+
+    /// A client with connections of its own, which adds what it proves to `chain`.
+    pub(crate) fn proving(chain: Arc<Chain>, network: Network, options: Options) -> Result<Self, Error> {
         let committee = network.committee();
-        let chain = Arc::new(Chain::new(&network));
         let submissions = Arc::new(Health::new(committee, SUBMIT_WAIT_ASSUMED));
         let links = |is_watched: bool| {
             let channels = channel::open_all(&network)?;
@@ -125,6 +131,7 @@ impl Client {
             in_flight: Semaphore::new(IN_FLIGHT_MAX),
             backlog: Backlog::new(),
             standing: Standing::default(),
+            first_look: FirstLook::default(),
             latest: Sharing::default(),
             unsent: Unsent::default(),
             is_reviewing: AtomicBool::new(false),

@@ -14,6 +14,7 @@ mod deals;
 mod error;
 mod feed;
 mod file;
+mod first_look;
 mod follow;
 mod founding;
 mod genesis_file;

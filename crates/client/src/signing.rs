@@ -202,7 +202,7 @@ impl Client {
         let ask = || {
             let options = Options { only: self.only, timeout: LEARNING_WAIT_MAX.min(self.timeout) };
             let ask = async {
-                let asker = Self::new(self.network().clone(), options)?;
+                let asker = Self::proving(self.shared.chain.clone(), self.network().clone(), options)?;
                 // Validators that are restarting refuse connections at once, and `submit` would outlast that.
                 while self.learn_through(&asker).await.is_err() {
                     tokio::time::sleep(LEARNING_PAUSE).await;

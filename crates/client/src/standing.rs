@@ -162,7 +162,8 @@ impl Client {
 async fn request_proof(client: Client, prefer: Option<ValidatorId>) -> Result<Proved, Error> {
     let plan = Plan { kind: Kind::Read, prefer, width: 1, queues: false };
     let ask = |validator| check_proof(client.link(validator).clone());
-    client.run_race(plan, ask, Verdict::Done).await.inspect(|proved| client.shared.standing.note(*proved))
+    let proved = client.beside_first_look(client.run_race(plan, ask, Verdict::Done)).await;
+    proved.inspect(|proved| client.shared.standing.note(*proved))
 }
 
 async fn check_proof(link: Arc<Link>) -> Result<Proved, Setback> {

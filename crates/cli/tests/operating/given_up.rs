@@ -458,10 +458,8 @@ fn a_liar_cannot_show_a_new_client_what_a_recovery_has_undone() {
     }
 }
 
-/// A known issue. The old machines hold a quorum's keys, so one of them gathers a true proof of freshness for its chain, and the
-/// client asks nobody else.
+/// The old machines hold a quorum's keys, so each of them can gather a true proof of freshness for its chain.
 #[test]
-#[should_panic(expected = "the undone payment was shown")]
 fn one_address_of_an_old_quorum_that_runs_on_does_not_show_a_new_client_what_a_recovery_has_undone() {
     let mut doomed = Doomed::start();
     let undone = doomed.pay(500);
@@ -472,6 +470,14 @@ fn one_address_of_an_old_quorum_that_runs_on_does_not_show_a_new_client_what_a_r
         assert_ne!(found.json["id"], undone["id"], "the undone payment was shown");
         found.fails(1, "not_found");
         assert_eq!(doomed.run("balance 0").done()["balance"], 999, "the undone payment was shown");
+    }
+    for paid in 1..=8 {
+        doomed.run("transfer --from 0 --to 1 --amount 1").done();
+        assert_eq!(
+            doomed.run("balance 0 --validator 1").done()["balance"],
+            999 - paid,
+            "it went to the old chain"
+        );
     }
 }
 

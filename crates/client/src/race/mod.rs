@@ -22,6 +22,7 @@ mod attempt;
 mod last_call;
 mod tally;
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -83,7 +84,11 @@ impl Client {
         F: Future<Output = Result<T, Setback>> + Send + 'static,
     {
         loop {
-            let (asking, result) = (self.asking(), self.run_race(plan, &mut ask, &mut judge).await);
+            let (asking, race) = (self.asking(), pin!(self.run_race(plan, &mut ask, &mut judge)));
+            let result = match plan.kind {
+                Kind::Read => self.beside_first_look(race).await,
+                Kind::Submit => race.await,
+            };
             let refusal = match result {
                 Err(refusal @ Error::Refused { cause, .. }) if rests_on_chain(cause) => refusal,
                 result => return result,
