@@ -3,10 +3,12 @@
 use std::net::SocketAddr;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use switchyard_client::{Placement, write_file};
 use switchyard_engine::budget::usual_cap_bytes;
+use switchyard_replica::Settings;
 use switchyard_types::{Committee, Genesis, PublicKey, ValidatorId};
 
 use crate::NodeError;
@@ -131,6 +133,11 @@ impl Config {
 
     pub fn buffer_cap_bytes(&self, committee: Committee) -> usize {
         self.buffer_cap_mib.map_or_else(|| usual_cap_bytes(committee), |mib| (mib as usize) << 20)
+    }
+
+    pub(crate) fn settings(&self) -> Settings {
+        let retain = self.prune_after_seconds.map(|seconds| Duration::from_secs(seconds.get()));
+        Settings { me: self.validator, retain, ..Settings::default() }
     }
 
     pub(crate) fn check(&self, genesis: &Genesis) -> Result<(), NodeError> {

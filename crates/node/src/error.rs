@@ -10,6 +10,8 @@ use switchyard_gateway::StartError;
 use switchyard_replica::{ReplicaError, StoreError};
 use switchyard_types::ValidatorId;
 
+use crate::observer::ObserverError;
+
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
     #[error("cannot {action} at {}: {cause}", path.display())]
@@ -49,6 +51,8 @@ pub enum NodeError {
         path.display()
     )]
     Forked { path: PathBuf },
+    #[error(transparent)]
+    Observer(#[from] ObserverError),
     #[error("the system refused a thread, a socket or a timer: {0}")]
     System(#[from] io::Error),
 }
@@ -75,6 +79,7 @@ impl NodeError {
             Self::Storage(_) | Self::InUse { .. } | Self::Gateway(StartError::Io(_)) | Self::System(_) => {
                 true
             }
+            Self::Observer(ObserverError::NoGenesis(_)) => true,
             _ => false,
         }
     }

@@ -13,9 +13,10 @@
 //! | `monitor` | HTTP |
 //! | `watcher` | follows changes to files, and the room on the disks |
 //!
-//! The gateway has its own.
+//! The gateway has its own. An [`observer`] is made of the same parts, without the engine and the links.
 
 mod clock;
+pub mod commits;
 mod config;
 mod consensus;
 mod descriptors;
@@ -27,6 +28,7 @@ mod interposer;
 mod listen;
 mod mailbox;
 mod monitor;
+pub mod observer;
 mod replies;
 mod signals;
 mod start;

@@ -22,12 +22,17 @@ pub enum Letter {
 #[derive(Clone)]
 pub struct Mailbox {
     letters: Arc<Mutex<Vec<Letter>>>,
-    waker: Arc<Waker>,
+    wake: Arc<dyn Fn() + Send + Sync>,
 }
 
 impl Mailbox {
     pub fn new(waker: Arc<Waker>) -> Self {
-        Self { letters: Arc::default(), waker }
+        Self::waking(move || waker.wake().expect("a waker's counter has room"))
+    }
+
+    /// It calls `wake` when a letter comes and there was none.
+    pub fn waking(wake: impl Fn() + Send + Sync + 'static) -> Self {
+        Self { letters: Arc::default(), wake: Arc::new(wake) }
     }
 
     pub fn post(&self, letter: Letter) {
@@ -37,7 +42,7 @@ impl Mailbox {
             letters.len() == 1
         };
         if first {
-            self.waker.wake().expect("a waker's counter has room");
+            (self.wake)();
         }
     }
 

@@ -5,6 +5,7 @@ pub mod allocations;
 mod health;
 mod http;
 mod metrics;
+mod progress;
 mod recorder;
 
 use std::collections::VecDeque;
@@ -25,6 +26,7 @@ use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
 use self::allocations::Allocations;
 pub use self::http::serve;
+pub use self::progress::Progress;
 pub use self::recorder::Recorder;
 use crate::{Config, LogLevel};
 
@@ -151,6 +153,8 @@ pub struct Monitor {
     /// Skipped blocks that it has yet to fetch.
     blocks_owed: Mutex<u64>,
     is_import_pending: Mutex<bool>,
+    /// An observer has this in place of snapshots.
+    observer: Option<Arc<Progress>>,
 }
 
 impl Monitor {
@@ -170,7 +174,12 @@ impl Monitor {
             surroundings: Mutex::default(),
             blocks_owed: Mutex::default(),
             is_import_pending: Mutex::default(),
+            observer: None,
         }
+    }
+
+    pub fn of_observer(self, progress: Arc<Progress>) -> Self {
+        Self { observer: Some(progress), ..self }
     }
 
     pub fn observe(&self, stage: Stage, time: Duration) {

@@ -8,10 +8,12 @@ use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::Duration;
 
 use sd_notify::NotifyState;
+use switchyard_engine::budget::Budget;
 use switchyard_gateway::Tls;
 use switchyard_types::Genesis;
 use tokio::sync::watch;
 
+use crate::descriptors::Connections;
 use crate::folder::TlsFiles;
 use crate::monitor::{DiskSpace, Monitor, Surroundings};
 use crate::{Config, NodeError};
@@ -34,6 +36,22 @@ impl Live {
     pub fn new(config: &Config) -> Result<Self, NodeError> {
         let tls = config.api_tls.as_ref().map(|paths| TlsFiles::read(paths)?.parse()).transpose()?;
         Ok(Self { peers: watch::Sender::new(config.peers.clone()), tls: tls.map(watch::Sender::new) })
+    }
+
+    /// A gateway that is started with it follows the TLS files.
+    pub fn gateway_config(
+        &self,
+        config: &Config,
+        budget: &Budget,
+        connections: Connections,
+    ) -> switchyard_gateway::Config {
+        switchyard_gateway::Config {
+            me: config.validator,
+            tls: self.tls.as_ref().map(|tls| tls.subscribe()),
+            buffer_cap_bytes: budget.cap_bytes,
+            connections_bytes: budget.connections_bytes,
+            sockets_max: connections.api,
+        }
     }
 
     /// Watches until the returned value is dropped.
@@ -83,7 +101,9 @@ impl Live {
 
     /// `first` is the configuration as the validator started with it.
     fn take(&self, Files { config, tls }: Files, first: &Config, genesis: &Genesis) -> Result<(), String> {
-        config.check(genesis).map_err(|error| error.to_string())?;
+        if config.file.is_some() {
+            config.check(genesis).map_err(|error| error.to_string())?;
+        }
         self.peers.send_replace(config.peers.clone());
         if let Some((live, files)) = self.tls.as_ref().zip(tls) {
             live.send_replace(files.parse().map_err(|error| error.to_string())?);

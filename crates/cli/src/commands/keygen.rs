@@ -1,9 +1,10 @@
 use std::path::{Path, PathBuf};
 
 use serde_json::json;
-use switchyard_client::{Credentials, Placement, key_file, write_file};
+use switchyard_client::{Credentials, Placement, create_folder, key_file, write_file};
 use switchyard_harness::ports::Host;
 use switchyard_harness::tls::{Identity, KeySource, write_identity};
+use switchyard_node::observer::tls_files;
 use switchyard_node::{ApiTls, CONFIG_FILE, Config};
 use switchyard_types::ValidatorId;
 
@@ -25,10 +26,13 @@ pub struct Args {
     #[arg(long, value_name = "DIR", group = "kind")]
     client_tls: Option<PathBuf>,
     /// Replace the TLS identity of the client API of the validator in this folder, which may be running
-    #[arg(long, value_name = "DIR", group = "kind", requires = "host")]
+    #[arg(long, value_name = "DIR", groups = ["kind", "server"], requires = "host")]
     api_tls: Option<PathBuf>,
-    /// With --api-tls: a name or an IP address at which clients reach the validator. May be repeated
-    #[arg(long, value_name = "NAME", requires = "api_tls", value_parser = bare_host)]
+    /// Write or replace the TLS identity of the observer in this folder, which is made if it is missing
+    #[arg(long, value_name = "DIR", groups = ["kind", "server"], requires = "host")]
+    observer_tls: Option<PathBuf>,
+    /// A name or an IP address at which clients reach the validator or the observer. May be repeated
+    #[arg(long, value_name = "NAME", requires = "server", value_parser = bare_host)]
     host: Vec<String>,
 }
 
@@ -50,6 +54,7 @@ pub fn run(args: Args) -> Result<Report, Failure> {
             let text = format!("give {certificate} to each member whose clients use this validator");
             return Ok(Report::new(text, json!({ "certificate": certificate })));
         }
+        Args { observer_tls: Some(home), host, .. } => return write_observer_identity(&home, &host),
         Args { client_tls, .. } => {
             let certificate = write_client_identity(&client_tls.expect("one option is required"))?;
             let text =
@@ -58,6 +63,24 @@ pub fn run(args: Args) -> Result<Report, Failure> {
         }
     };
     Ok(Report::new(key.public_key().to_string(), json!({ "public_key": key.public_key() })))
+}
+
+fn write_observer_identity(home: &Path, hosts: &[String]) -> Result<Report, Failure> {
+    if home.join(CONFIG_FILE).exists() {
+        return Err(Failure::file(home, "it is a validator's folder: use --api-tls"));
+    }
+    create_folder(home)?;
+    let files = tls_files(home);
+    write_api_identity(
+        home,
+        &files,
+        ValidatorId::OBSERVER,
+        &Vec::from_iter(hosts.iter().map(String::as_str)),
+    )?;
+    let (certificate, clients) = (files.certificate.display().to_string(), files.client_authority.display());
+    let text =
+        format!("give {certificate} to the observer's clients, and append their certificates to {clients}");
+    Ok(Report::new(text, json!({ "certificate": certificate })))
 }
 
 /// Returns the certificate's path.
@@ -75,8 +98,10 @@ pub fn write_api_identity(
     hosts: &[&str],
 ) -> Result<(), Failure> {
     let hosts = [hosts, &["localhost", "127.0.0.1", "::1"]].concat();
+    let owner =
+        if member == ValidatorId::OBSERVER { "observer".into() } else { format!("validator {member}") };
     let Identity { certificate, key } =
-        Identity::new(&format!("switchyard validator {member}"), &hosts, KeySource::Random)
+        Identity::new(&format!("switchyard {owner}"), &hosts, KeySource::Random)
             .map_err(|error| Failure::file(&files.certificate, error))?;
     if home.join(CLIENT_FOLDER).exists() {
         let path = Credentials::in_folder(&home.join(CLIENT_FOLDER)).ca;

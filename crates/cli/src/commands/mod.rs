@@ -18,6 +18,7 @@ mod init;
 mod issue;
 mod keygen;
 mod node;
+mod observer;
 mod old_names;
 mod operator;
 mod order;
@@ -44,6 +45,7 @@ pub enum Command {
     Demo(demo::Args),
     Testnet(testnet::Args),
     Node(node::Args),
+    Observer(observer::Args),
     Status(status::Args),
     Bench(Box<bench::Args>),
     Audit(audit::Args),
@@ -84,6 +86,7 @@ impl Command {
             Self::Demo(args) => block_on(demo::run(args)),
             Self::Testnet(args) => block_on(testnet::run(args, json)),
             Self::Node(args) => node::run(args),
+            Self::Observer(args) => observer::run(args),
             Self::Status(args) => block_on(status::run(args)),
             Self::Bench(args) => bench::run(*args),
             Self::Audit(args) => block_on(audit::run(args)),

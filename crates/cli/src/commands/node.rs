@@ -5,6 +5,7 @@ use std::time::Duration;
 use signal_hook::consts::{SIGINT, SIGQUIT, SIGTERM};
 use signal_hook::iterator::Signals;
 use switchyard_node::NodeError;
+use switchyard_node::observer::ObserverError;
 
 use crate::failure::{Exit, Failure};
 use crate::report::Report;
@@ -25,11 +26,15 @@ pub struct Args {
     vouch: bool,
 }
 
-/// The validator starts its own threads and runtime.
 pub fn run(args: Args) -> Result<Report, Failure> {
+    serve(|| switchyard_node::run(&args.config, args.vouch))
+}
+
+/// Runs a validator or an observer, which starts its own threads and runtime.
+pub fn serve(run: impl FnOnce() -> Result<(), NodeError>) -> Result<Report, Failure> {
     let mut signals = Signals::new([SIGTERM, SIGINT, SIGQUIT]).map_err(NodeError::from)?;
     spawn(move || signals.forever().next().map(|_| exit_after(STOP_WAIT_MAX, Exit::Done)));
-    let ending = switchyard_node::run(&args.config, args.vouch).map_err(Failure::from);
+    let ending = run().map_err(Failure::from);
     let status = ending.as_ref().map_or_else(Failure::exit, |()| Exit::Done);
     spawn(move || exit_after(LAST_WORDS_WAIT_MAX, status));
     ending?;
@@ -47,7 +52,9 @@ impl From<NodeError> for Failure {
         // `deploy/switchyard.service` starts the validator again after status 1, and not after status 2.
         match error {
             _ if error.may_pass() => Self::refused("failed", error),
-            NodeError::Halted(_) | NodeError::Forked { .. } => Self::input("halted", error),
+            NodeError::Halted(_)
+            | NodeError::Forked { .. }
+            | NodeError::Observer(ObserverError::GivenUp(_)) => Self::input("halted", error),
             _ => Self::input("bad_config", error),
         }
     }

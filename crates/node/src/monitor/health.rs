@@ -27,10 +27,24 @@ const IMPORT_PENDING: &str = "the names from before the upgrade are not imported
                               name: if this lasts, members must approve a list with `switchyard old-names`";
 
 impl Monitor {
+    /// Why the process should be restarted, if it should.
+    pub(super) fn fault(&self) -> Option<String> {
+        let (thread, silence) = match &self.observer {
+            Some(progress) => ("main", progress.alive_at()?.elapsed()),
+            None => ("consensus", self.snapshot()?.taken.elapsed()),
+        };
+        (silence > SILENCE_MAX)
+            .then(|| format!("the {thread} thread has not run for {} s", silence.as_secs()))
+    }
+
     pub fn health(&self) -> Health {
         let (snapshot, surroundings) = (self.snapshot(), self.surroundings.lock().clone());
         let snapshot = snapshot.as_deref();
-        let mut problems = reasons(self.me, snapshot);
+        let mut problems = Vec::from_iter(self.fault());
+        match &self.observer {
+            Some(progress) => problems.extend(progress.problem()),
+            None => problems.extend(reasons(self.me, snapshot)),
+        }
         if snapshot.is_some_and(|snapshot| snapshot.engine.is_before_upgrade) {
             problems.push("upgrading: its chain has not come to version 3 yet".into());
         }
@@ -41,14 +55,14 @@ impl Monitor {
         let mut warnings = Vec::from_iter(self.is_import_pending.lock().then(|| IMPORT_PENDING.into()));
         warnings.extend(surroundings.warnings());
         warnings.extend(snapshot.iter().flat_map(|snapshot| snapshot.warnings()));
-        if *self.blocks_owed.lock() > 0 {
+        if *self.blocks_owed.lock() > 0 && self.observer.is_none() {
             warnings.push(
                 "it is still fetching older blocks: replace no other validator's disk until it has them"
                     .into(),
             );
         }
         Health {
-            hung: fault(snapshot).is_some(),
+            hung: self.fault().is_some(),
             problems,
             warnings,
             datagram_bytes: snapshot.map(|its| its.datagram_bytes.clone()).unwrap_or_default(),
@@ -119,17 +133,11 @@ impl Snapshot {
     }
 }
 
-/// Why the process should be restarted, if it should.
-pub fn fault(snapshot: Option<&Snapshot>) -> Option<String> {
-    let silence = snapshot?.taken.elapsed();
-    (silence > SILENCE_MAX).then(|| format!("the consensus thread has not run for {} s", silence.as_secs()))
-}
-
 fn reasons(me: ValidatorId, snapshot: Option<&Snapshot>) -> Vec<String> {
     let Some(Snapshot { engine, tip_time, stuck, .. }) = snapshot else {
         return vec!["starting: reading its disk".into()];
     };
-    let mut reasons = Vec::from_iter(fault(snapshot));
+    let mut reasons = Vec::new();
     match &engine.phase {
         Phase::Recovering { reports, reports_needed, may_vouch } if reports < reports_needed => {
             let advice = if *may_vouch { format!(". {VOUCH_ADVICE}") } else { String::new() };

@@ -17,7 +17,7 @@ use switchyard_transport::Lobby;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 
-use super::{Monitor, health, metrics};
+use super::{Monitor, metrics};
 
 /// Beyond these the oldest is closed, so silent connections never make a probe wait.
 const CONNECTIONS_MAX: usize = 256;
@@ -75,12 +75,13 @@ fn answer<B>(monitor: &Monitor, request: &Request<B>) -> Response {
         return respond(StatusCode::METHOD_NOT_ALLOWED, TEXT, "these pages are read-only\n");
     }
     match request.uri().path() {
+        "/" if monitor.observer.is_some() => respond(StatusCode::OK, "application/json", status(monitor)),
         "/" => respond(StatusCode::OK, "text/html; charset=utf-8", include_str!("page/index.html")),
         "/page.css" => respond(StatusCode::OK, "text/css", include_str!("page/page.css")),
         "/page.js" => respond(StatusCode::OK, "text/javascript; charset=utf-8", include_str!("page/page.js")),
         "/status.json" => respond(StatusCode::OK, "application/json", status(monitor)),
         "/metrics" => respond(StatusCode::OK, METRICS, metrics::render(monitor)),
-        "/livez" => verdict("alive\n", Vec::from_iter(health::fault(monitor.snapshot().as_deref()))),
+        "/livez" => verdict("alive\n", Vec::from_iter(monitor.fault())),
         "/readyz" => verdict("ready\n", monitor.health().problems),
         _ => respond(StatusCode::NOT_FOUND, TEXT, "not found: try /, /metrics, /livez or /readyz\n"),
     }
@@ -98,7 +99,8 @@ fn status(monitor: &Monitor) -> String {
     let (snapshot, samples) = (monitor.snapshot(), monitor.samples.lock().clone());
     let (snapshot, health) = (snapshot.as_deref(), monitor.health());
     let status = json!({
-        "validator": monitor.me,
+        "validator": monitor.observer.is_none().then_some(monitor.me),
+        "observer": monitor.observer.as_ref().map(|progress| progress.figures()),
         "network": { "name": monitor.genesis.name, "id": monitor.network },
         "members": Vec::from_iter(monitor.genesis.members.iter().map(|member| &member.name)),
         "version": env!("CARGO_PKG_VERSION"),

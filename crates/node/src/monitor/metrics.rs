@@ -12,7 +12,7 @@ use rustix::time::{ClockId, clock_gettime};
 use switchyard_engine::{EngineStatus, PeerStatus, Phase};
 use switchyard_types::{Committee, Switch};
 
-use super::{Monitor, Snapshot, Surroundings};
+use super::{Monitor, Progress, Snapshot, Surroundings};
 
 pub fn render(monitor: &Monitor) -> String {
     let mut registry = Registry::default();
@@ -41,6 +41,12 @@ pub fn render(monitor: &Monitor) -> String {
         page.hazards(snapshot);
         page.work(snapshot);
         page.links(snapshot);
+    }
+    if let Some(progress) = &monitor.observer {
+        let labels =
+            [("network", monitor.network.to_string()), ("version", env!("CARGO_PKG_VERSION").into())];
+        page.0.register("observer", "What this observer runs", Info::new(labels));
+        page.observer(progress);
     }
     let mut text = String::new();
     prometheus_client::encoding::prometheus_text::encode(&mut text, &registry)
@@ -80,6 +86,24 @@ impl Page<'_> {
         );
         let trouble = u8::from(surroundings.file_trouble.is_some());
         self.gauge("files_not_in_force", "1 if a change to its files has not been taken", trouble);
+    }
+
+    fn observer(&mut self, progress: &Progress) {
+        let figures = progress.figures();
+        self.gauge("observer_height", "The newest block that it has executed", figures.height.0 as f64);
+        self.gauge(
+            "observer_network_height",
+            "The block last proved to be the latest",
+            figures.network_height.0 as f64,
+        );
+        self.gauge("observer_epoch", "The epoch that it has reached", figures.epoch.0 as f64);
+        self.gauge(
+            "observer_lag_seconds",
+            "How long ago it was proved to hold the whole chain",
+            progress.lag().as_secs_f64(),
+        );
+        self.counter("observer_turns", "Times that it has turned to a source", figures.turns);
+        self.counter("observer_flaws", "Commits that have failed a check", figures.flaws);
     }
 
     fn hazards(&mut self, snapshot: &Snapshot) {

@@ -12,7 +12,7 @@ use crate::ports::Host;
 use crate::tls::{self, KeySource};
 
 pub const OPENING_BALANCE_DEFAULT: u64 = 1_000_000_000;
-const ACCOUNT_KEYS_FILE: &str = "account-keys.bin";
+pub const ACCOUNT_KEYS_FILE: &str = "account-keys.bin";
 const API_KEY_FILE: &str = "api.key";
 const WAN_FILE: &str = "wan.toml";
 

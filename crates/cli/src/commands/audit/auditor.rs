@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use borsh::BorshDeserialize;
 use switchyard_harness::testnet::account_keys;
+use switchyard_node::commits::{SignedCommit, Unsound, follows};
 use switchyard_replica::{AnyLedger, Application};
 use switchyard_types::*;
 
@@ -12,12 +12,8 @@ use crate::user::operations::Operations;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Flaw {
-    #[error("a commit cannot be decoded")]
-    Malformed,
-    #[error("a submission is malformed, or its signature is wrong")]
-    BadSubmission,
-    #[error("a proposal does not follow the one before it, or does not name its batches")]
-    BrokenChain,
+    #[error(transparent)]
+    Unsound(#[from] Unsound),
     #[error("a commit does not begin where the one before it ends")]
     Gap,
     #[error("block {0} is not the one that the newest blocks, or the checkpoint, rest on")]
@@ -29,22 +25,6 @@ pub enum Flaw {
     Diverged { epoch: EpochNumber, sequence: Sequence },
     #[error("a certificate is wrong: {0}")]
     Certificate(#[from] ProofError),
-}
-
-/// A commit in which every submission's signature is good.
-pub struct SignedCommit(Commit);
-
-impl SignedCommit {
-    /// The costly part of an audit, which needs no state and so runs on many threads.
-    pub fn check(network: &NetworkId, mut steps: &[u8], rest: &[u8]) -> Result<Self, Flaw> {
-        let mut commit: Commit = borsh::from_slice(rest).map_err(|_| Flaw::Malformed)?;
-        while !steps.is_empty() {
-            commit.steps.push(Step::deserialize(&mut steps).map_err(|_| Flaw::Malformed)?);
-        }
-        let batches: Vec<_> = commit.steps.iter().flat_map(|step| step.batches.clone()).collect();
-        let signed = Batch::check_all(network, &batches).iter().all(Option::is_some);
-        signed.then_some(Self(commit)).ok_or(Flaw::BadSubmission)
-    }
 }
 
 #[derive(Clone, Copy, Default, serde::Serialize)]
@@ -112,9 +92,8 @@ impl Auditor {
             return Err(Flaw::Gap);
         }
         let start = self.loose[..kept].last().map_or(self.anchor.clone(), |step| step.proposal.anchor());
-        let anchor = commit.steps.iter().try_fold(start, follow)?;
-        if commit.certificate.statement.subject != anchor.id {
-            return Err(Flaw::BrokenChain);
+        if !follows(&start, first) {
+            return Err(Unsound::BrokenChain.into());
         }
         let is_other =
             |header: &&Header| self.pins.get(&header.height).is_some_and(|pin| *pin != header.hash());
@@ -179,12 +158,6 @@ impl Auditor {
             Some(sequence) => Err(Flaw::Diverged { epoch: commit.epoch, sequence }),
         }
     }
-}
-
-fn follow(anchor: Anchor, Step { proposal, batches, .. }: &Step) -> Result<Anchor, Flaw> {
-    let named = proposal.batches.iter().map(|batch| batch.id);
-    let follows = proposal.parent == anchor.id && proposal.sequence == anchor.sequence.next();
-    (follows && named.eq(batches.iter().map(Batch::id))).then(|| proposal.anchor()).ok_or(Flaw::BrokenChain)
 }
 
 #[cfg(test)]

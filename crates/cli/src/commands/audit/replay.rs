@@ -3,16 +3,14 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use switchyard_api::{Cause, CommitReply, Refusal, Span};
+use switchyard_api::{Cause, Refusal, Span};
 use switchyard_client::Client;
-use switchyard_engine::budget::{COMMIT_BYTES_MAX, COMMIT_RELEASES_BYTES_MAX};
+use switchyard_node::commits::EncodedCommit;
 use switchyard_types::*;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
-use tonic::{Status, Streaming};
 
-use super::auditor::{Auditor, Flaw, SignedCommit};
+use super::auditor::{Auditor, Flaw};
 use super::sources::Stop;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
@@ -40,10 +38,10 @@ pub async fn replay(
     let (mut checks, mut stop, began, mut shown) = (VecDeque::new(), None, Instant::now(), Instant::now());
     while auditor.newest().height < until {
         while stop.is_none() && checks.len() < threads {
-            let next = timeout(commit_wait_max, served(client, source, next_commit(&mut commits)));
+            let next = timeout(commit_wait_max, served(client, source, EncodedCommit::receive(&mut commits)));
             match next.await.unwrap_or(Err(Stop::Silent)) {
-                Ok((steps, rest)) => {
-                    checks.push_back(spawn_blocking(move || SignedCommit::check(&network, &steps, &rest)));
+                Ok(commit) => {
+                    checks.push_back(spawn_blocking(move || commit.check(&network)));
                     stop =
                         (began.elapsed() > TURN_MAX).then(|| Stop::Unserved("it sends nothing new".into()));
                 }
@@ -52,7 +50,7 @@ pub async fn replay(
         }
         let check = checks.pop_front().ok_or_else(|| stop.take().expect("only that leaves no check"))?;
         let commit = check.await.expect("a check does not panic");
-        commit.and_then(|commit| auditor.apply(commit)).map_err(|flaw| match flaw {
+        commit.map_err(Flaw::from).and_then(|commit| auditor.apply(commit)).map_err(|flaw| match flaw {
             // Its history may begin after commits without blocks.
             Flaw::Gap => Stop::Pruned,
             flaw => Stop::Flaw(auditor.newest().height, flaw),
@@ -63,19 +61,6 @@ pub async fn replay(
         }
     }
     Ok(())
-}
-
-/// Its steps, and the rest of it.
-async fn next_commit(commits: &mut Streaming<CommitReply>) -> tonic::Result<(Vec<u8>, Bytes)> {
-    let mut steps = Vec::new();
-    while steps.len() <= COMMIT_BYTES_MAX + COMMIT_RELEASES_BYTES_MAX {
-        let reply = commits.message().await?.ok_or_else(|| Status::unknown("its stream ended early"))?;
-        steps.extend_from_slice(&reply.steps);
-        if !reply.commit.is_empty() {
-            return Ok((steps, reply.commit));
-        }
-    }
-    Err(Status::unknown("its commit has no end"))
 }
 
 async fn served<T>(

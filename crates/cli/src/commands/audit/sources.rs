@@ -85,7 +85,7 @@ mod tests {
                 None => Stop::Done,
                 Some('p') => Stop::Pruned,
                 Some('s') => Stop::Silent,
-                Some(_) => Stop::Flaw(Height(height as u64), Flaw::Malformed),
+                Some(_) => Stop::Flaw(Height(height as u64), Flaw::Altered),
             };
             Turn { has_gained: height > before, stop }
         };

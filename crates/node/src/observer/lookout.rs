@@ -1,0 +1,47 @@
+//! Learns how far the chain reaches, since a source that holds commits back looks just like an idle network.
+
+use std::time::Duration;
+
+use switchyard_engine::Halt;
+use switchyard_types::*;
+use tokio::sync::watch;
+use tokio::time::{MissedTickBehavior, interval};
+
+use super::{Observer, Reached};
+
+/// Each look costs every validator one signature, however many observers follow this one.
+pub(super) const LOOK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Ends only once a recovery has given up the observer's chain.
+pub(super) async fn run(
+    Observer { client, progress, .. }: &Observer,
+    reached: &watch::Sender<Reached>,
+) -> Halt {
+    let mut looks = interval(LOOK_INTERVAL);
+    looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        looks.tick().await;
+        let latest = client.latest_header().await;
+        let (own, known) = (reached.borrow(), client.epochs());
+        let stands = match own.epochs.precedence(&known, None) {
+            Precedence::Theirs => true,
+            Precedence::Open => latest.is_ok(),
+            Precedence::Own => false,
+        };
+        if stands && own.has_parted_from(&known) {
+            return Halt::Stranded { height: own.tip.header.height };
+        }
+        progress.note_latest(latest.map(|header| header.height).map_err(|error| error.to_string()));
+    }
+}
+
+impl Reached {
+    fn has_parted_from(&self, other: &EpochChain) -> bool {
+        let (own, Tip { header, anchor }) = (self.epochs.current(), &self.tip);
+        // Proposals that made no block show only in the sequence.
+        let is_passed = |end: &Handoff| {
+            end.header.epoch == own.epoch && end.certificate.statement.slot.sequence <= anchor.sequence
+        };
+        other.rules_out(own.era(), own.epoch, header.height) || other.handoffs().recoveries().any(is_passed)
+    }
+}

@@ -1,0 +1,241 @@
+//! An observer: a validator's replica, workers and gateway, without a seat or a key. It trusts only the genesis.
+//!
+//! In the engine's place, one thread runs four tasks, which reach the network through the client API.
+//!
+//! | Task | Work |
+//! |---|---|
+//! | [`follower`] | checks, executes and stores the commits of one source after another |
+//! | [`lookout`] | learns how far the chain reaches, and whether this one still stands |
+//! | [`relay`] | gets proofs of freshness for the gateway's readers |
+//! | [`post`] | takes the workers' letters, and carries their downloads |
+
+mod follower;
+mod lookout;
+mod options;
+mod post;
+mod relay;
+
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use switchyard_client::{Client, Network, write_genesis};
+use switchyard_engine::budget::Budget;
+use switchyard_engine::{Halt, Input, ReadQuestion};
+use switchyard_gateway::{Gateway, Seat, Sources};
+use switchyard_replica::{Disks, Memory, Reader, Replica};
+use switchyard_types::*;
+use tokio::sync::{Semaphore, mpsc, watch};
+
+use self::follower::Follower;
+pub use self::options::{Options, tls_files};
+use crate::descriptors::Connections;
+use crate::folder::Tenancy;
+use crate::founding::Founding;
+use crate::monitor::{self, Monitor, Progress};
+use crate::signals::Signals;
+use crate::start::{STOP_WAIT_MAX, listen, open_replica};
+use crate::watcher::Live;
+use crate::workers::{Storage, Workers};
+use crate::{Config, NodeError, fork};
+
+/// A source that has not begun to answer by then is passed over.
+const SOURCE_WAIT_MAX: Duration = Duration::from_secs(3);
+/// Further questions for one validator's testimony wait, which bounds what a liar's answers can fill.
+const TESTIMONIES_OPEN_MAX: usize = 32;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ObserverError {
+    #[error("{} is a validator's folder: give the observer one of its own", .0.display())]
+    ValidatorsFolder(PathBuf),
+    #[error(
+        "an observer may listen for clients off loopback only with TLS: run `switchyard keygen --observer-tls {} --host NAME`",
+        .0.display()
+    )]
+    TlsRequired(PathBuf),
+    #[error(transparent)]
+    Client(switchyard_client::Error),
+    #[error("the genesis is the short form, and the sources have not served its accounts: {0}")]
+    NoGenesis(switchyard_client::Error),
+    #[error(
+        "the observer halted: a recovery has given up blocks that it holds. Move {} aside, and keep it as the record of \
+         what was undone. The next start then follows the chain that stands",
+        .0.display()
+    )]
+    GivenUp(PathBuf),
+}
+
+/// The end of the observer's own chain.
+struct Reached {
+    epochs: EpochChain,
+    tip: Tip,
+}
+
+/// Why the tasks have ended, if not for a failure.
+#[derive(PartialEq)]
+enum Ending {
+    Signalled,
+    SnapshotInstalled,
+}
+
+/// What outlasts a replica.
+struct Observer {
+    config: Config,
+    genesis: Arc<Genesis>,
+    client: Client,
+    /// The client's numbers for the observers that it follows, or else for all the validators.
+    sources: Vec<ValidatorId>,
+    budget: Budget,
+    connections: Connections,
+    live: Arc<Live>,
+    api_listener: TcpListener,
+    monitor: Arc<Monitor>,
+    progress: Arc<Progress>,
+}
+
+/// Runs an observer until SIGTERM, SIGINT or a failure. It logs to standard error.
+pub fn run(options: &Options) -> Result<(), NodeError> {
+    let (signals, config) = (Signals::catch()?, options.config()?);
+    let (data, _log) = (config.data.clone(), monitor::start_logging(config.log_level));
+    let runtime =
+        tokio::runtime::Builder::new_current_thread().enable_all().thread_name("verifier").build()?;
+    let result = runtime.block_on(start(options, config, &signals)).map_err(|error| match error {
+        NodeError::Halted(Halt::Stranded { .. }) | NodeError::Forked { .. } => {
+            ObserverError::GivenUp(data).into()
+        }
+        error => error,
+    });
+    runtime.shutdown_background();
+    result.inspect(|()| tracing::info!("stopped")).inspect_err(|error| tracing::error!(%error, "stopped"))
+}
+
+async fn start(options: &Options, mut config: Config, signals: &Signals) -> Result<(), NodeError> {
+    fork::require_none(&config)?;
+    let mut network = Network::load(&options.net)?.through(&options.sources);
+    let is_short = network.genesis.omitted.is_some();
+    network.genesis = network.genesis.shortened().unwrap_or(network.genesis);
+    let client = Client::new(network, Default::default()).map_err(ObserverError::Client)?;
+    switchyard_client::create_folder(&options.folder)?;
+    let mut tenancy = Tenancy::claim(&config)?;
+    if is_short {
+        config.genesis = options.folder.join(Network::GENESIS_FILE);
+        if !config.genesis.exists() {
+            write_genesis(&config.genesis, &client.whole_genesis().await.map_err(ObserverError::NoGenesis)?)?;
+        }
+    }
+    let founding = Founding::read(&config.genesis, &tenancy.disks)?;
+    if founding.genesis.id() != *client.network_id() {
+        return Err(NodeError::content("genesis of this network", &config.genesis)(
+            "it is another network's",
+        ));
+    }
+    switchyard_replica::make_room(&tenancy.disks, &founding.genesis, &config.settings())?;
+    tenancy.write_pid_file()?;
+    let observer = Observer::new(config, founding.genesis.clone(), client.with_timeout(SOURCE_WAIT_MAX))?;
+    let Observer { config, genesis, monitor, .. } = &observer;
+    let (api, http, version) = (config.listen.api, config.listen.http, env!("CARGO_PKG_VERSION"));
+    tracing::info!(network = %genesis.id(), name = genesis.name, %api, %http, version, "starting an observer");
+    let _server = monitor::serve(listen("http", http)?, observer.connections.http, monitor.clone())?;
+    let _watcher = observer.live.clone().watch(config.clone(), genesis.clone(), monitor.clone())?;
+    founding.settle(&config.genesis, &tenancy.disks)?;
+    while observer.run_replica(&tenancy.disks, signals).await? == Ending::SnapshotInstalled {
+        tracing::info!("starting again with what it has fetched");
+        observer.progress.note_start();
+        signals.obey_at_once();
+    }
+    Ok(())
+}
+
+impl Observer {
+    fn new(config: Config, genesis: Genesis, client: Client) -> Result<Self, NodeError> {
+        let (committee, genesis, progress) =
+            (genesis.committee(), Arc::new(genesis), Arc::<Progress>::default());
+        let observers: Vec<_> = client.observers().collect();
+        Ok(Self {
+            sources: if observers.is_empty() { client.validators().collect() } else { observers },
+            budget: Budget::new(config.buffer_cap_bytes(committee), committee)?,
+            connections: Connections::allowed(committee)?,
+            live: Arc::new(Live::new(&config)?),
+            api_listener: listen("api", config.listen.api)?,
+            monitor: Arc::new(Monitor::new(&config, &genesis).of_observer(progress.clone())),
+            config,
+            genesis,
+            client,
+            progress,
+        })
+    }
+
+    async fn run_replica(&self, disks: &Disks, signals: &Signals) -> Result<Ending, NodeError> {
+        let Replica { recovered, executor, writer, reader, chores } =
+            open_replica(&self.config, &self.genesis, disks)?;
+        let Recovered { epochs, tip, standstill, .. } = recovered;
+        tracing::info!(height = %tip.header.height, epoch = %epochs.current().epoch, standstill, "opened the disk");
+        self.progress.note_reached(tip.header.height, epochs.current().epoch);
+        let reached = watch::Sender::new(Reached { epochs, tip });
+        // No epochs are noted in it, so it is never saved, and a validator that inherits the folder vouches for nothing.
+        let memory = Arc::new(Memory::open(disks, &self.genesis));
+        let (gateway, questions) = self.start_gateway(reader.clone(), memory.clone())?;
+        let (post, executions) = post::Post::new();
+        let storage = Storage { executor, writer, reader: reader.clone(), chores, memory };
+        let workers = Workers::start(&self.genesis, 0, storage, post.mailbox.clone(), self.monitor.clone())?;
+        let follower = Follower::new(self, &workers, &gateway, &reached, executions);
+        let ending = tokio::select! {
+            ending = post.run(self, &workers, signals.defer()) => ending,
+            halt = follower.run(), if standstill.is_none() => Err(halt.into()),
+            halt = lookout::run(self, &reached) => Err(halt.into()),
+            never = relay::run(self, &gateway, &reached, questions) => match never {},
+        };
+        drop(gateway);
+        if let Err(NodeError::Halted(halt)) = &ending {
+            fork::record(&self.config, halt, &reader);
+        }
+        // No write of the old log's may be in flight when the disk is opened again.
+        workers.stop(if matches!(ending, Ok(Ending::SnapshotInstalled)) {
+            Duration::MAX
+        } else {
+            STOP_WAIT_MAX
+        });
+        ending
+    }
+
+    fn start_gateway(
+        &self,
+        reader: Reader,
+        memory: Arc<Memory>,
+    ) -> Result<(Gateway, mpsc::UnboundedReceiver<ReadQuestion>), NodeError> {
+        let config = self.live.gateway_config(&self.config, &self.budget, self.connections);
+        let (client, monitor, (asked, questions)) =
+            (self.client.clone(), self.monitor.clone(), mpsc::unbounded_channel());
+        let rooms: Arc<[_]> = client.validators().map(|_| Semaphore::new(TESTIMONIES_OPEN_MAX)).collect();
+        let sources = Sources {
+            genesis: self.genesis.clone(),
+            seat: Seat::Observer(Box::new(move |request| {
+                let (client, rooms) = (client.clone(), rooms.clone());
+                Box::pin(async move {
+                    let _place = rooms[request.validator as usize % rooms.len()].acquire().await;
+                    client.pass_on(request).await
+                })
+            })),
+            reader,
+            memory,
+            engine: Box::new(move |input| {
+                if let Input::Read(question) = input {
+                    asked.send(question).ok();
+                }
+            }),
+            status: Box::new(|| None),
+            health: Box::new(move || monitor.health()),
+            observe: Box::new(|_, _| {}),
+        };
+        Ok((Gateway::start(self.api_listener.try_clone()?, config, sources)?, questions))
+    }
+
+    fn name_of(&self, source: ValidatorId) -> String {
+        let Network { validators, observers, .. } = self.client.network();
+        match source.index().checked_sub(validators.len()) {
+            Some(observer) => format!("the observer at {}", observers[observer]),
+            None => format!("validator {source}"),
+        }
+    }
+}
