@@ -67,7 +67,7 @@ impl Client {
     pub async fn pass_on(&self, request: WitnessRequest) -> tonic::Result<Testimony> {
         let validator = self.validators().find(|validator| u32::from(validator.0) == request.validator);
         let validator = validator.ok_or_else(|| Status::invalid_argument("there is no such validator"))?;
-        self.link(validator).put(request).await
+        put(self.link(validator).ways(), request).await.map(|(testimony, _)| testimony)
     }
 }
 
@@ -82,22 +82,22 @@ impl Link {
         }
     }
 
-    /// Puts a question to this link's validator, through an observer if that is its route.
-    pub async fn put(&self, request: WitnessRequest) -> tonic::Result<Testimony> {
-        let ways = if let Route::Through(observers) = &self.route {
-            observers
-        } else {
-            std::slice::from_ref(&self.api)
-        };
-        let mut failure = None;
-        for way in ways.iter().cycle().skip(self.validator.index() % ways.len()).take(ways.len()) {
-            match way.clone().witness(switchyard_api::checked_by_client(request.clone())).await {
-                Ok(testimony) => return Ok(testimony.into_inner()),
-                Err(status) => failure = Some(status),
-            }
-        }
-        Err(failure.expect("every route has a way"))
+    /// The connections by which to ask this link's validator for testimony.
+    pub fn ways(&self) -> &[Api] {
+        if let Route::Through(observers) = &self.route { observers } else { std::slice::from_ref(&self.api) }
     }
+}
+
+/// Tries each of the `ways` in turn, and says which has brought the answer.
+pub(crate) async fn put(ways: &[Api], request: WitnessRequest) -> tonic::Result<(Testimony, &Api)> {
+    let mut failure = None;
+    for way in ways.iter().cycle().skip(request.validator as usize % ways.len()).take(ways.len()) {
+        match way.clone().witness(switchyard_api::checked_by_client(request.clone())).await {
+            Ok(testimony) => return Ok((testimony.into_inner(), way)),
+            Err(status) => failure = Some(status),
+        }
+    }
+    Err(failure.expect("every route has a way"))
 }
 
 impl Setback {

@@ -6,13 +6,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prost::Message;
 use switchyard_api::question::Call;
-use switchyard_api::{
-    Cause, HandoffsRequest, Question, Refusal, Testimony, WitnessRequest, checked_by_client,
-};
+use switchyard_api::{Cause, HandoffsRequest, Question, Refusal, Testimony, WitnessRequest};
 use switchyard_types::{EpochNumber, Height, ValidatorId};
 
 use crate::link::Link;
-use crate::observers::Route;
+use crate::observers::{Route, put};
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::{Setback, decode};
 use crate::{Client, Error};
@@ -100,21 +98,19 @@ impl Link {
     pub async fn testimony(&self, call: Call) -> Result<Testimony, Setback> {
         self.require_validator()?;
         let challenge = Bytes::copy_from_slice(&rand::random::<[u8; 16]>());
-        let is_payment = matches!(call, Call::Submit(_));
+        let ways =
+            if matches!(call, Call::Submit(_)) { std::slice::from_ref(&self.api) } else { self.ways() };
         let question = Bytes::from(Question { challenge, call: Some(call) }.encode_to_vec());
         let request = WitnessRequest { question: question.clone(), validator: self.validator.0.into() };
-        let testimony = match is_payment {
-            true => self.api.clone().witness(checked_by_client(request)).await?.into_inner(),
-            false => self.put(request).await?,
-        };
+        let (testimony, way) = put(ways, request).await?;
         self.check_identity(testimony.validator)?;
-        self.chain.learn_epoch(EpochNumber(testimony.epoch), &self.api).await?;
+        self.chain.learn_epoch(EpochNumber(testimony.epoch), way).await?;
         let is_signed = || {
             let (network, key) = self.chain.key_of(self.validator);
             testimony.is_signed_by(&key, &network, &question)
         };
         // A recovery may have brought back its earlier key.
-        if !(is_signed() || self.chain.take_recovery(&self.api).await.is_ok() && is_signed()) {
+        if !(is_signed() || self.chain.take_recovery(way).await.is_ok() && is_signed()) {
             return Err(Setback::unreachable("its answer is not signed with that validator's current key"));
         }
         Ok(testimony)

@@ -15,7 +15,7 @@ const ACCOUNTS_EACH: u64 = 600;
 const CHECKING: &str = "checking the founding accounts";
 
 /// Four members, whose accounts all have `account.key`, and hold their own number plus 100.
-fn found() -> Folder {
+pub fn found() -> Folder {
     found_with(|_| ())
 }
 
@@ -55,7 +55,7 @@ fn found_with(change: fn(&mut Value)) -> Folder {
     folder
 }
 
-fn start(folder: Folder) -> Net {
+pub fn start(folder: Folder) -> Net {
     let processes = Processes::new(BINARY.as_ref(), &folder.path(""), Committee::new(4));
     let mut net = Net { processes, folder };
     net.start_all();

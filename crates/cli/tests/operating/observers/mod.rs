@@ -1,0 +1,250 @@
+//! Observers, and the clients that read from them.
+
+mod fixture;
+
+use std::fs;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use serde_json::json;
+use switchyard_api::{Cause, HeightAtRequest, Question, Refusal, SubmitRequest, WitnessRequest, question};
+use switchyard_client::{Client, Error, Job, Network, Options, Proofs};
+use switchyard_types::*;
+use tokio::runtime::Runtime;
+
+use self::fixture::*;
+use crate::fixture::*;
+use crate::given_up::Doomed;
+use crate::short_genesis;
+
+const PAY: &str = "transfer --from 0 --to 1 --amount 1";
+
+fn with_client<T>(network: Network, calls: impl AsyncFnOnce(Client) -> T) -> T {
+    Runtime::new().unwrap().block_on(async { calls(Client::new(network, Options::default()).unwrap()).await })
+}
+
+#[test]
+fn a_client_that_reaches_only_the_second_observer_of_a_chain_does_every_read() {
+    let Net { folder, processes: _running } = &Net::start(1000);
+    let first = Observer::ready(folder, "--dir first");
+    walled_off(folder).save(&folder.path("first")).unwrap();
+    let mut second = Observer::ready(folder, &format!("--dir second --net first --source {}", first.api));
+    assert_eq!(second.read(folder, "balance 1").done()["balance"], 1000);
+
+    let pay = |line: &str| folder.run(&format!("{line} --observer {}", second.api)).done();
+    folder.run("currency now --code EUR --issuer 0 --existing-money").done();
+    let hold = pay("hold place --from 2 --to 3 --amount 70 --expires-in 900 --name goods")["hold"].take();
+    for paid in 1..=5 {
+        pay(&format!("{PAY} --name rent-{paid}"));
+        assert_eq!(second.read(folder, "balance 1").done()["balance"], 1000 + paid);
+    }
+    let last = pay(&format!("{PAY} --name rent-5"));
+    assert_eq!(last["repeat"], true);
+    let (show, credits) = (
+        format!("hold show {}", hold.as_str().unwrap()),
+        format!("credits --account 1 --from-height 1 --until-height {}", last["height"]),
+    );
+    let statement =
+        format!("statement --account 1 --since 2020-01-01 --until {}", last["time"].as_str().unwrap());
+    for (line, field) in [
+        ("balance 1 --height 1", "balance"),
+        ("balance 777", "error"),
+        ("block 2", "hash"),
+        ("receipt --from 0 --name rent-2", "id"),
+        ("receipt --from 0 --name unused", "error"),
+        ("currency list", "currencies"),
+        (&statement, "rows"),
+        ("checkpoint --out pinned.json", "fingerprint"),
+        (&show, "amount"),
+        (&credits, "credits"),
+    ] {
+        let (seen, truth) = (second.read(folder, line), folder.run(line));
+        assert!(!truth.json[field].is_null(), "{line}: {truth:?}");
+        assert_eq!((seen.exit, &seen.json[field]), (truth.exit, &truth.json[field]), "{line}: {seen:?}");
+    }
+
+    signal(first.process(), Signal::STOP);
+    folder.run(PAY).done();
+    assert_eq!(second.read(folder, "balance 1").json["error"], "behind");
+    second.await_ready(false);
+    assert!(second.page("/readyz").contains("behind") && second.page("/livez").contains("alive"));
+    signal(first.process(), Signal::CONT);
+    second.await_ready(true);
+    assert_eq!(second.read(folder, "balance 1").done()["balance"], 1006);
+}
+
+#[test]
+fn a_listed_observer_takes_reads_and_no_payment_and_validators_stand_in_for_it() {
+    let Net { folder, processes: _running } = &Net::start(1000);
+    let mut observer = Observer::ready(folder, "--dir observer");
+    folder.write(
+        "network.toml",
+        &format!("observers = [\"{}\"]\n{}", observer.api, folder.read("network.toml")),
+    );
+    let (payee, listed) = ([AccountId(1)], || Network::load(&folder.path("")).unwrap());
+    with_client(listed(), async |client| {
+        let transfer = Transfer { from: AccountId(0), to: payee[0], amount: 5, reference: String::new() };
+        let keys = client.network().genesis.test.unwrap();
+        client.pay(&keys, &Job::new("rent", [transfer.clone()])).await.unwrap();
+
+        let payment =
+            client.sign(&keys.key(TestKey::Account(AccountId(0))), None, Action::Transfers(vec![transfer]));
+        let request = SubmitRequest { submission: encode(&payment).into(), known_epoch: 0 };
+        let mut api = client.api(client.observers().next().unwrap()).unwrap();
+        let mut refusals = vec![api.submit(request.clone()).await.unwrap_err()];
+        let close = HeightAtRequest { time_us: 0, close: true };
+        for call in [question::Call::Submit(request), question::Call::GetHeightAt(close)] {
+            let question =
+                prost::Message::encode_to_vec(&Question { call: Some(call), ..Question::default() });
+            refusals.push(
+                api.witness(WitnessRequest { question: question.into(), validator: 0 }).await.unwrap_err(),
+            );
+        }
+        assert!(
+            refusals.iter().all(|status| Refusal::from_status(status).unwrap().cause() == Cause::ReadOnly)
+        );
+    });
+    with_client(walled_off(folder), async |client| {
+        let latest = client.latest_accounts(&payee).await.unwrap();
+        let past = client.accounts(&payee, Some(latest.height), Proofs::Checked).await.unwrap();
+        assert!(past.proved && [past, latest].iter().all(|read| read.accounts[0].balance == 1005));
+        assert_eq!(client.follow(Height(1)).next().await.unwrap()[0].0.block.header.height, Height(1));
+    });
+    observer.kill();
+    with_client(listed(), async |client| {
+        assert_eq!(client.latest_accounts(&payee).await.unwrap().accounts[0].balance, 1005)
+    });
+    let read = with_client(listed().through([observer.api.to_string()]), async |client| {
+        client.latest_header().await
+    });
+    assert!(matches!(read, Err(Error::Unavailable { .. })), "{read:?}");
+}
+
+#[test]
+fn it_outlasts_kills_switches_and_a_new_key_and_then_becomes_a_validator_by_a_rejoin() {
+    let Net { folder, processes } = &mut Net::start(1000);
+    let mut observer = Observer::ready(folder, "--dir standby");
+    folder.run("observer --dir standby").fails(1, "is using");
+    folder.run("observer --dir validator-0").fails(2, "a validator's folder");
+    for protocol in ["raft", "hotstuff", "panel"] {
+        folder.run(&format!("switch now --to {protocol} --in-blocks 3")).done();
+        folder.run(PAY).done();
+        observer.restart(folder);
+    }
+    folder.run("keygen --out new.key").done();
+    folder.run("validator rekey --member 3 --new-key new.key").done();
+    folder.await_status(|status| status["epoch"] == 5);
+    processes.kill(ValidatorId(3));
+    folder.run(PAY).done();
+    observer.await_ready(true);
+    observer.await_metric("observer_epoch", |epoch| epoch == 5.0);
+    assert_eq!(observer.read(folder, "balance 1").done()["balance"], 1004);
+
+    // Even its mark comes along, which the manual does not ask for.
+    observer.kill();
+    fs::remove_dir_all(folder.path("validator-3/data")).unwrap();
+    for (from, to) in [("standby/data", "data"), ("standby/mark", "mark"), ("new.key", "validator.key")] {
+        fs::rename(folder.path(from), folder.path("validator-3").join(to)).unwrap();
+    }
+    assert!(!folder.path("standby/epochs").exists());
+    processes.start(ValidatorId(3)).unwrap();
+    folder.await_status(|status| status["voters"] == 4 && status["epoch"] == 6);
+    processes.kill(ValidatorId(0));
+    folder.run(PAY).done();
+    assert_eq!(folder.run("audit --validator 3").done()["valid"], true);
+}
+
+#[test]
+fn sources_that_forge_or_drip_give_it_nothing_false_and_do_not_hold_it_back() {
+    let Net { folder, processes: _running } = &Net::start(1000);
+    folder.run(&format!("{PAY} --reference genuine")).done();
+    let network = Network::load(&folder.path("")).unwrap();
+    let (header, _) = with_client(network, async |client| client.header(Height(1)).await.unwrap());
+    let forgers = [b"genuine".to_vec(), header.state_root.0.to_vec()]
+        .map(|truth| meddler(api_of(folder, 0), forging(truth)));
+    for forger in forgers {
+        let mut observer = Observer::start(folder, &format!("--dir observer --source {forger}"));
+        observer.await_metric("observer_flaws_total", |flaws| flaws >= 2.0);
+        assert_eq!(observer.read(folder, "balance 1").json["error"], "behind");
+        assert_eq!(observer.metric("observer_height"), Some(0.0));
+    }
+    // It answers all else at once, so only the chain's height shows what it holds back.
+    let dripper = meddler(api_of(folder, 1), |bytes| {
+        if bytes.windows(4).any(|window| window == b"drip") {
+            std::thread::sleep(2 * PATIENCE);
+        }
+    });
+    let slow = meddler(api_of(folder, 2), |_| std::thread::sleep(Duration::from_millis(5)));
+    let sources =
+        [forgers[0], forgers[1], dripper, slow].map(|source| format!(" --source {source}")).concat();
+    let mut observer = Observer::ready(folder, &format!("--dir observer {sources}"));
+    for paid in 2..=4 {
+        let height = number(&folder.run(&format!("{PAY} --reference genuine-drip")).done()["height"]);
+        observer.await_metric("observer_height", |reached| reached >= height as f64);
+        assert_eq!(observer.read(folder, "balance 1").done()["balance"], 1000 + paid);
+    }
+}
+
+#[test]
+fn it_halts_if_a_recovery_gives_up_its_blocks_and_otherwise_goes_on() {
+    let mut doomed = Doomed::start();
+    let mut early = Observer::ready(&doomed.net.folder, "--dir early");
+    early.kill();
+    doomed.back_up(&doomed.pay(2)["height"]);
+    doomed.pay(500);
+    let mut late = Observer::ready(&doomed.net.folder, "--dir late");
+    assert_eq!(late.read(&doomed.net.folder, "balance 1").done()["balance"], 1503);
+    doomed.recover(&crate::given_up::ALL);
+
+    let folder = &doomed.net.folder;
+    late.await_exit().fails(2, "a recovery has given up");
+    late.restart(folder);
+    late.await_exit().fails(2, "a recovery has given up");
+    fs::rename(folder.path("late/data"), folder.path("undone")).unwrap();
+    doomed.pay(7);
+    for observer in [&mut early, &mut late] {
+        observer.restart(folder);
+        observer.await_ready(true);
+        assert_eq!(observer.read(folder, "balance 1").done()["balance"], 1010);
+        assert_eq!(observer.read(folder, "receipt --from 0 --name n500").json["error"], "not_found");
+    }
+}
+
+#[test]
+fn it_replays_an_upgraded_chain_or_starts_from_a_snapshot_if_that_is_pruned() {
+    for (mut net, is_pruned) in [(Net::unpack("pbft"), false), (Net::unpack_of("0.6.0", "pruned"), true)] {
+        net.start_all();
+        let folder = &net.folder;
+        folder.run(PAY).done();
+        let first = Observer::ready(folder, "--dir first");
+        let second = Observer::ready(folder, &format!("--dir second --source {}", first.api));
+        assert_eq!(
+            second.read(folder, "balance 1").done()["balance"],
+            folder.run("balance 1").done()["balance"]
+        );
+        let oldest = second.read(folder, "block 1").json;
+        assert_eq!(oldest["error"], json!(is_pruned.then_some("pruned")), "{oldest}");
+    }
+}
+
+#[test]
+fn on_a_founded_network_it_fetches_the_founding_accounts_and_admits_only_listed_clients() {
+    let Net { folder, processes: _running } = &short_genesis::start(short_genesis::found());
+    let plain = Observer::ready(folder, "--dir observer");
+    assert_eq!(plain.read(folder, "balance 700").done()["balance"], 800);
+    drop(plain);
+    folder.run("observer --dir observer --listen-api 0.0.0.0:1").fails(2, "only with TLS");
+
+    folder.run(&format!("{PAY} --key account.key --name rent")).done();
+    folder.run("keygen --observer-tls observer --host localhost").done();
+    folder.run("keygen --client-tls walled").done();
+    folder.write("walled/api-ca.pem", &folder.read("observer/api.pem"));
+    folder.write("observer/clients.pem", &folder.read("walled/client.pem"));
+    let observer = Observer::ready(folder, "--dir observer");
+    assert_eq!(observer.read(folder, "balance 1").done()["balance"], 102);
+    ["client.pem", "client.key"]
+        .iter()
+        .for_each(|file| fs::remove_file(folder.path("walled").join(file)).unwrap());
+    folder.run("keygen --client-tls walled").done();
+    assert_eq!(observer.read(folder, "balance 1").json["error"], "unavailable");
+}
