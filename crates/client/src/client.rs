@@ -149,6 +149,12 @@ impl Client {
         Ok(client)
     }
 
+    /// A new client with the same network and options, which shares no connection with this one.
+    pub fn separate(&self) -> Result<Self, Error> {
+        let options = Options { only: self.only, timeout: self.shared.timeout };
+        Ok(Self::new(self.network().clone(), options)?.with_timeout(self.timeout))
+    }
+
     /// A clone that asks `validator` and no other. Panics if the network has no such validator.
     #[must_use]
     pub fn only(&self, validator: ValidatorId) -> Self {

@@ -99,8 +99,9 @@ impl Demo {
     async fn perform(mut self) -> Result<Recap, Failure> {
         let (committee, (_, rate)) = (self.client.network().committee(), size());
         let shape = Shape::reference(self.test.seed, rate, LOAD_DURATION);
-        let workload = Workload::new(shape, committee, ACCOUNTS, committee.validators().collect());
-        let bench = Bench::prepare(&self.client, Plan::new(self.test, committee, Arc::new(workload))).await?;
+        let workload = Arc::new(Workload::new(shape, committee, ACCOUNTS, committee.validators().collect()));
+        let plan = Plan { workload: Some(workload.clone()), ..Plan::new(self.test, committee, workload) };
+        let bench = Bench::prepare(&self.client, plan).await?;
         say(format!("Sending {rate} signed transfers a second, and checking every receipt."));
         let start = bench.start;
         tokio::spawn(show_progress(bench.progress.clone(), start));
@@ -195,7 +196,7 @@ async fn show_progress(progress: Arc<Mutex<Progress>>, start: Instant) {
     let mut before = 0;
     for second in 1..=LOAD_DURATION.as_secs() {
         sleep_until(start + Duration::from_secs(second)).await;
-        let Progress { tally, cited } = &*progress.lock();
+        let Progress { tally, cited, .. } = &*progress.lock();
         // The run takes its results away when the last receipt is in.
         if let Some(rate) = tally.settled.checked_sub(before) {
             note!("  {second:>2} s {:>8} settled {rate:>7}/s   height {}", tally.settled, cited.newest());

@@ -131,6 +131,12 @@ fn bad_input_is_named_before_anything_is_sent() {
         ("--rate 1 --seconds 1 --save missing/results", "missing/results"),
         ("--rate 1 --trace fraction.csv", "cannot be used with"),
         ("--trace fraction.csv", "line: 2"),
+        ("--rate 1 --seconds 1 --step", "--night"),
+        ("--night --overload 2", "--capacity"),
+        ("--night --step --seconds 10", "does not fit"),
+        ("--night --plain --read-flood", "needs a rate"),
+        ("--night --named", "need --plain"),
+        ("--night --busy-members 0,1", "lists 1"),
         ("merge hosts", "not from --save"),
     ] {
         folder.run(&format!("bench {options}")).fails(2, words);

@@ -1,15 +1,14 @@
 //! A client on a line so slow that one message outlasts its timeout.
 
 use std::io::{self, Read, Write};
-use std::net::{Shutdown, TcpListener, TcpStream};
+use std::net::{Shutdown, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
-use switchyard_client::Network;
-
 use crate::fixture::*;
+use crate::relays::interpose;
 
 /// A connection carries so much each way, and then pauses.
 const CHUNK_BYTES: usize = 1500;
@@ -28,22 +27,9 @@ fn relay(mut from: TcpStream, mut to: TcpStream, pause: Duration, carried: &Atom
 /// Sends the folder's clients through slow relays, and returns the count of what those carry. From `full_at` bytes on, no new
 /// connection gets through.
 fn throttle(folder: &Folder, pause: Duration, full_at: usize) -> Arc<AtomicUsize> {
-    let (mut network, carried) = (Network::load(&folder.path("")).unwrap(), Arc::<AtomicUsize>::default());
-    for addresses in &mut network.validators {
-        let (listener, carried) = (TcpListener::bind("127.0.0.1:0").unwrap(), carried.clone());
-        let api = std::mem::replace(&mut addresses.api, listener.local_addr().unwrap().to_string());
-        thread::spawn(move || {
-            for client in listener.incoming().flatten().filter(|_| carried.load(Relaxed) < full_at) {
-                let validator = TcpStream::connect(&api).unwrap();
-                for (from, to) in [(&client, &validator), (&validator, &client)] {
-                    let (from, to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
-                    let carried = carried.clone();
-                    thread::spawn(move || relay(from, to, pause, &carried));
-                }
-            }
-        });
-    }
-    network.save(&folder.path("")).unwrap();
+    let carried = Arc::<AtomicUsize>::default();
+    let (seen, counted) = (carried.clone(), carried.clone());
+    interpose(folder, move || seen.load(Relaxed) < full_at, move |from, to| relay(from, to, pause, &counted));
     carried
 }
 

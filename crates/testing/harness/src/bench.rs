@@ -3,28 +3,35 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 use switchyard_client::{Client, Error, now};
 use switchyard_types::*;
+use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
 use crate::check::{Checker, Cited};
-use crate::extras::{self, Extras};
-use crate::load::{self, Answer, Routing};
+use crate::lane::{Lane, process_time};
+use crate::load::{Answer, OUTSTANDING_TRANSFERS_MAX, Routing, Sender};
+use crate::payment_file;
+use crate::reads::{Paid, Reader};
 use crate::schedule::Schedule;
-use crate::signer::{Presigned, Signer};
-use crate::tally::{Run, Tally};
+use crate::signer::{Signer, Signing};
+use crate::tally::{Run, Spent, Tally};
+use crate::workload::Workload;
 
 /// How much of the ids' lifetime may be spent on signing that takes longer than foreseen.
 const START_DELAY_MAX: Duration = Duration::from_secs(5);
+/// So many share the light submissions of one machine.
+const LIGHT_CLIENTS: usize = 4;
 
 pub struct Plan {
     pub test: TestNetwork,
     /// It covers the warm-up too.
     pub schedule: Arc<dyn Schedule>,
+    /// The same as the schedule, unless that is a trace. It decides the reads, the surge and the file's lines.
+    pub workload: Option<Arc<Workload>>,
     pub warm_up: Duration,
-    /// Reported with the results.
-    pub seed: u64,
     /// Those whose transfers the schedule holds.
     pub members: ValidatorSet,
     /// By default, as soon as the signing ahead is done.
@@ -32,7 +39,11 @@ pub struct Plan {
     pub routing: Routing,
     /// Each submission takes its id as its name.
     pub is_named: bool,
-    pub extras: Option<Extras>,
+    /// The busiest member submits them a third of the way into the measured window.
+    pub file_lines: usize,
+    /// How many threads send the schedule, and how many the reads. Each is a client with its own connections.
+    pub writers: usize,
+    pub readers: usize,
     pub with_timeline: bool,
     /// Replay blocks during the run, which costs processor time but works however soon they are pruned.
     pub replay_live: bool,
@@ -44,16 +55,33 @@ impl Plan {
         Self {
             test,
             schedule,
+            workload: None,
             warm_up: Duration::ZERO,
-            seed: 0,
             members: committee.validators().collect(),
             start_at: None,
             routing: Routing::Holder,
             is_named: false,
-            extras: None,
+            file_lines: 0,
+            writers: 1,
+            readers: 0,
             with_timeline: false,
             replay_live: false,
         }
+    }
+
+    fn run(&self, network: NetworkId, start: Timestamp) -> Run {
+        let shape = self.workload.as_ref().map(|workload| workload.shape());
+        Run {
+            network: Some(network),
+            seed: shape.map_or(0, |shape| shape.seed),
+            start_unix_ms: start.0 / 1000,
+            window: self.warm_up..self.schedule.duration(),
+            surge: shape.and_then(|shape| shape.surge.clone()),
+        }
+    }
+
+    fn has_light_clients(&self) -> bool {
+        self.workload.as_ref().is_some_and(|workload| workload.shape().light_rate() > 0.0)
     }
 }
 
@@ -62,6 +90,7 @@ impl Plan {
 pub struct Progress {
     pub tally: Tally,
     pub cited: Cited,
+    pub(crate) paid: Paid,
 }
 
 /// A run that is signed and ready to start.
@@ -69,54 +98,108 @@ pub struct Bench {
     client: Client,
     plan: Plan,
     checker: Checker,
-    signed: Presigned,
+    signing: Signing,
+    /// That of the light clients comes last.
+    writers: Vec<(Lane, Vec<Client>)>,
+    readers: Vec<(Lane, Vec<Client>)>,
     pub start: Instant,
     pub progress: Arc<Mutex<Progress>>,
 }
 
 impl Bench {
-    /// Reads the opening balances and signs ahead. Sends nothing.
+    /// Reads the opening balances, connects, and signs ahead. Sends nothing.
     pub async fn prepare(client: &Client, plan: Plan) -> Result<Self, Error> {
         let checker = Checker::open(client, plan.test).await?;
-        client.connect().await;
+        let (mut writers, readers) =
+            (lanes("write", plan.writers, 1, client)?, lanes("read", plan.readers, 1, client)?);
+        writers.extend(lanes("light", plan.has_light_clients().into(), LIGHT_CLIENTS, client)?);
+        let mut connecting = Vec::new();
+        for (lane, clients) in &writers {
+            connecting.extend(
+                clients.iter().cloned().map(|client| lane.run(async move { client.connect().await })),
+            );
+        }
+        tokio::join!(client.connect(), join_all(connecting));
+
         let network = client.network().genesis.id();
         let signer = Signer::new(network, client.terms(), plan.test, plan.is_named);
         let forecast = signer.forecast(&*plan.schedule);
         let planned = plan.start_at.unwrap_or(now() + forecast.time);
-        let signed = signer.start(plan.schedule.clone(), planned, forecast);
+        let signing =
+            signer.start(plan.schedule.clone(), planned, forecast, plan.writers, plan.has_light_clients());
         let latest = if plan.start_at.is_some() { planned } else { planned + START_DELAY_MAX };
-        let _ = timeout_at(instant_of(latest), signed.filled()).await;
+        let _ = timeout_at(instant_of(latest), signing.filled()).await;
         let start = plan.start_at.unwrap_or(planned.max(now()));
-        let window = plan.warm_up..plan.schedule.duration();
-        let run = Run { network: Some(network), seed: plan.seed, start_unix_ms: start.0 / 1000, window };
-        let tally = Tally::new(run, plan.members, plan.with_timeline);
-        let progress = Arc::new(Mutex::new(Progress { tally, cited: Cited::default() }));
-        Ok(Self { client: client.clone(), plan, checker, signed, start: instant_of(start), progress })
+
+        let tally = Tally::new(plan.run(network, start), plan.members, plan.with_timeline);
+        let progress = Progress { tally, cited: Cited::after(checker.height()), paid: Paid::default() };
+        let (client, start, progress) = (client.clone(), instant_of(start), Arc::new(Mutex::new(progress)));
+        Ok(Self { client, plan, checker, signing, writers, readers, start, progress })
     }
 
     /// Sends the load, and shows each answer to `observe`.
     pub async fn send(self, observe: impl Fn(&Answer) + Send + Sync + 'static) -> Sent {
-        let Self { client, plan, mut checker, signed, start, progress } = self;
-        let shared = progress.clone();
-        let record = move |answer: Answer| {
-            observe(&answer);
-            let mut progress = shared.lock();
-            progress.tally.record(&answer);
-            answer.result.iter().for_each(|receipt| progress.cited.note(receipt));
-        };
+        let Self { client, plan, checker, mut signing, writers, readers, start, progress } = self;
+        let record = recorder(progress.clone(), plan.readers > 0, observe);
+        let writing = writers.into_iter().zip(signing.take_lanes()).map(|((lane, clients), signed)| {
+            let sender = Sender { clients, start, routing: plan.routing.clone(), record: record.clone() };
+            lane.finish(sender.run(signed, OUTSTANDING_TRANSFERS_MAX / plan.writers))
+        });
+        let reading = readers.into_iter().enumerate().map(|(number, (lane, mut clients))| {
+            let workload = plan.workload.clone().expect("a trace has no reads");
+            let reader = Reader { client: clients.remove(0), workload, progress: progress.clone(), start };
+            lane.finish(reader.run(number, plan.readers))
+        });
+        let (writing, reading, (loading, loaded)) =
+            (join_all(writing), join_all(reading), oneshot::channel());
         let load = async {
-            let transfers = load::drive(&client, signed, start, &plan.routing, record);
-            tokio::join!(transfers, extras::run(&client, &plan, start, &progress));
+            let (writing, reading, ()) =
+                tokio::join!(writing, reading, payment_file::pay(&client, &plan, start, &progress));
             tokio::time::sleep_until(start + plan.schedule.duration()).await;
+            drop(loading);
+            (writing.into_iter().sum(), reading.into_iter().sum())
         };
-        tokio::select! {
-            () = load => {}
-            never = checker.follow(), if plan.replay_live => never,
-        }
-        let Progress { mut tally, cited } = std::mem::take(&mut *progress.lock());
+        let replay = async {
+            let progress = progress.clone();
+            match plan.replay_live {
+                true => checker.follow(move || progress.lock().cited.take_readings(), loaded).await,
+                false => checker,
+            }
+        };
+        let ((writing, reading), checker) = tokio::join!(load, replay);
+        let Progress { mut tally, cited, .. } = std::mem::take(&mut *progress.lock());
+        tally.spent = Spent { signing: signing.finish(), writing, reading, checking: Duration::ZERO };
         tally.findings.unchecked = Some("the run ended before its answers were checked".into());
         Sent { tally, cited, checker }
     }
+}
+
+/// So many lanes, each with so many `clients`.
+fn lanes(name: &str, count: usize, clients: usize, like: &Client) -> Result<Vec<(Lane, Vec<Client>)>, Error> {
+    let open = |_| {
+        let lane = Lane::start(name);
+        let clients = (0..clients).map(|_| lane.client(like)).collect::<Result<_, _>>()?;
+        Ok((lane, clients))
+    };
+    (0..count).map(open).collect()
+}
+
+fn recorder(
+    progress: Arc<Mutex<Progress>>,
+    has_reads: bool,
+    observe: impl Fn(&Answer) + Send + Sync + 'static,
+) -> Arc<dyn Fn(Answer) + Send + Sync> {
+    Arc::new(move |answer: Answer| {
+        observe(&answer);
+        let Progress { tally, cited, paid } = &mut *progress.lock();
+        tally.record(&answer);
+        if let Ok(receipt) = &answer.result {
+            cited.note(receipt);
+            if has_reads {
+                paid.note(answer.ended, receipt);
+            }
+        }
+    })
 }
 
 /// A run whose load is over.
@@ -132,6 +215,8 @@ impl Sent {
         let Self { mut tally, cited, checker } = self;
         tally.findings.unchecked = None;
         tally.findings.merge(checker.finish(cited).await);
+        let Spent { signing, writing, reading, .. } = tally.spent;
+        tally.spent.checking = process_time().saturating_sub(signing + writing + reading);
         tally
     }
 }

@@ -2,19 +2,24 @@
 //! validators.
 //!
 //! The client has proved each receipt to be in the block with a certain hash. So the receipts are right if
-//! those blocks are the ones that replay correctly, and the replay needs nothing else from the run. It covers
-//! other machines' transfers too.
+//! those blocks are the ones that replay correctly. A balance that was read is right if the replay has it at the read's
+//! height. The replay covers other machines' transfers too.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use switchyard_client::{Client, Confirmation, Error, FinalBlock, Proofs};
+use switchyard_client::{Client, Error, FinalBlock, Proofs};
 use switchyard_types::*;
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
+use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::model::{Holding, Model, supplies, totals};
+pub use crate::cited::Cited;
+use crate::cited::Readings;
+use crate::lane::on_every_core;
+use crate::model::Holding;
 use crate::nearby::Nearby;
 use crate::replay::Replay;
 
@@ -27,6 +32,8 @@ const CLOSING_PATIENCE: Duration = Duration::from_secs(20);
 /// A validator that stops answering in the middle of the check holds it up for this long at most.
 const READ_PATIENCE: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// A live replay fetches little at a time, so that no validator has a burst to send.
+const FOLLOWING_PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Findings {
@@ -37,6 +44,8 @@ pub struct Findings {
     pub blocks: u64,
     pub largest_block: u32,
     pub validators_compared: usize,
+    /// How many answers to reads of a balance were compared with the replay.
+    pub balances_compared: u64,
 }
 
 impl Findings {
@@ -49,6 +58,7 @@ impl Findings {
 
     pub fn merge(&mut self, other: Self) {
         self.wrong += other.wrong;
+        self.balances_compared += other.balances_compared;
         self.examples.extend(other.examples);
         self.examples.truncate(EXAMPLES_MAX);
         self.unchecked = self.unchecked.take().or(other.unchecked);
@@ -58,92 +68,82 @@ impl Findings {
     }
 }
 
-/// The blocks that a run's receipts name.
-#[derive(Default)]
-pub struct Cited {
-    blocks: BTreeMap<Height, Digest>,
-    findings: Findings,
-}
-
-impl Cited {
-    pub fn note(&mut self, receipt: &Confirmation) {
-        let (height, hash) = (receipt.height(), receipt.block_hash());
-        if *self.blocks.entry(height).or_insert(hash) != hash {
-            self.findings.wrong(format!("receipts name two blocks at height {height}"));
-        }
-    }
-
-    pub fn newest(&self) -> Height {
-        self.blocks.last_key_value().map_or(Height(0), |(height, _)| *height)
-    }
-}
+/// A validator's header at the closing height, and its balances for the sample.
+type Testimony = Result<(ValidatorId, Header, Vec<Holding>), Error>;
 
 pub struct Checker {
     client: Client,
     replay: Replay,
     /// Of the replayed blocks.
     hashes: BTreeMap<Height, Digest>,
+    /// Those of heights that the replay has yet to reach.
+    readings: Readings,
     findings: Findings,
 }
 
 impl Checker {
-    /// Reads every account as it stands now. Call it before anything is sent.
+    /// Learns how every account stands now. Call it before anything is sent.
     pub async fn open(client: &Client, test: TestNetwork) -> Result<Self, Error> {
-        crate::on_every_core(Self::read_opening(client.clone(), test)).await
+        let client = client.clone();
+        on_every_core(async move {
+            let (hashes, readings, mut findings) = Default::default();
+            let replay = crate::opening::read(&client.separate()?, test, &mut findings).await?;
+            Ok(Self { client: client.with_timeout(READ_PATIENCE), replay, hashes, readings, findings })
+        })
+        .await
     }
 
-    async fn read_opening(client: Client, test: TestNetwork) -> Result<Self, Error> {
-        let (genesis, mut findings) = (&client.network().genesis, Findings::default());
-        let (earlier, near) = (client.currencies().await?, Nearby::find(&client).await?);
-        let replay = if near.height == Height(0) {
-            Replay::new(genesis.header(), Model::founded(genesis, test))
-        } else {
-            // Open holds can be read only while the height is recent, so they come before the accounts.
-            let (mut currencies, open) = tokio::try_join!(client.currencies(), near.open_holds())?;
-            let header = client.block(near.height).await?.block.header;
-            let accounts = holdings(near.all_accounts(test.accounts).await?);
-            let money = totals(accounts.iter().copied());
-            // The supplies are the latest ones. They are those of the height too, unless an issuer is at work.
-            let adds_up = match currencies.iter().any(|currency| currency.issuer.is_some()) {
-                true => earlier != currencies || money == supplies(&currencies),
-                false => {
-                    money.values().sum::<u128>()
-                        == u128::from(test.accounts) * u128::from(test.opening_balance)
+    /// That of the newest block which has been replayed.
+    pub fn height(&self) -> Height {
+        self.replay.newest.height
+    }
+
+    /// Replays blocks as they come, until the sender of `end` is dropped. See [`Cited::take_readings`].
+    pub(crate) async fn follow(
+        mut self,
+        take_readings: impl Fn() -> (Readings, Height) + Send + Sync + 'static,
+        end: oneshot::Receiver<()>,
+    ) -> Self {
+        on_every_core(async move {
+            let following = async {
+                // `finish` takes up whatever is missed here, and reports a failure that lasts.
+                while self.keep_up(&take_readings).await.is_err() {
+                    sleep(RETRY_PAUSE).await;
                 }
             };
-            if !adds_up {
-                findings.wrong(format!(
-                    "the balances at height {} add up to {money:?}, unlike the supply",
-                    near.height
-                ));
+            tokio::select! {
+                _ = end => {}
+                () = following => {}
             }
-            currencies
-                .iter_mut()
-                .zip(money.values())
-                .for_each(|(currency, sum)| currency.supply = *sum as u64);
-            Replay::new(header, Model::resumed(accounts, currencies, &open))
-        };
-        Ok(Self { client: client.with_timeout(READ_PATIENCE), replay, hashes: BTreeMap::new(), findings })
+            self
+        })
+        .await
     }
 
-    /// Replays blocks as they come, for networks that prune them. It never ends, and may be cancelled.
-    pub async fn follow(&mut self) -> ! {
-        let mut blocks = self.client.resume(self.replay.newest.height.next(), self.replay.newest.hash());
+    async fn keep_up(&mut self, take_readings: impl Fn() -> (Readings, Height)) -> Result<(), Error> {
+        let mut near = self.connect().await?;
         loop {
-            match blocks.next().await {
-                Ok(run) => run.iter().for_each(|(block, _)| self.apply(block)),
-                // `finish` takes up whatever is missed here, and reports a failure that lasts.
-                Err(_) => sleep(RETRY_PAUSE).await,
-            }
+            let (readings, horizon) = take_readings();
+            self.expect(readings);
+            near.height = horizon;
+            near.blocks(self.height(), |block| self.apply(block)).await?;
+            sleep(FOLLOWING_PAUSE).await;
         }
+    }
+
+    /// New connections are served by the threads that check, and share nothing with those of the load.
+    async fn connect(&mut self) -> Result<Nearby, Error> {
+        self.client = self.client.separate()?;
+        Nearby::find(&self.client).await
     }
 
     /// Keeps trying for a while, since validators may be failing or restarting.
     pub async fn finish(self, cited: Cited) -> Findings {
-        crate::on_every_core(self.persist(cited)).await
+        on_every_core(self.persist(cited)).await
     }
 
-    async fn persist(mut self, cited: Cited) -> Findings {
+    async fn persist(mut self, mut cited: Cited) -> Findings {
+        self.expect(cited.take_readings().0);
         let mut give_up_at = None;
         while let Err(error) = self.close(&cited).await {
             if let Error::Wrong { detail } = &error {
@@ -160,7 +160,7 @@ impl Checker {
     }
 
     async fn close(&mut self, cited: &Cited) -> Result<(), Error> {
-        let first = Nearby::find(&self.client).await?;
+        let first = self.connect().await?;
         first.blocks(self.replay.newest.height, |block| self.apply(block)).await?;
         // Others may have gone on sending meanwhile, and only recent balances are quick to read.
         let mut near = Nearby::find(&self.client).await?;
@@ -174,11 +174,14 @@ impl Checker {
         near.height = near.height.max(cited.newest());
         near.blocks(self.replay.newest.height, |block| self.apply(block)).await?;
         near.height = self.replay.newest.height;
-        let touched = (0..).map(AccountId).zip(&self.replay.touched).filter(|(_, touched)| **touched);
-        let touched: Vec<_> = touched.map(|(account, _)| account).collect();
-        let sample = &touched[..touched.len().min(SAMPLE_ACCOUNTS)];
-        let (balances, ()) = tokio::join!(near.accounts(&touched), self.compare_validators(sample));
-        self.compare_balances(&touched, &holdings(balances?));
+        let sample = Vec::from_iter(self.replay.touched().take(SAMPLE_ACCOUNTS));
+        let answers = self.ask_every_validator(&sample);
+        near.visit_accounts(self.replay.touched(), |accounts, found| self.compare_balances(accounts, found))
+            .await?;
+        self.compare_validators(&sample, answers.join_all().await);
+        for height in std::mem::take(&mut self.readings).into_keys() {
+            self.findings.wrong(format!("a read gave the height {height}, which the chain has not reached"));
+        }
         for (height, _) in cited.blocks.iter().filter(|(height, hash)| self.hashes.get(height) != Some(hash))
         {
             self.findings
@@ -192,20 +195,33 @@ impl Checker {
         self.hashes.insert(block.header.height, *hash);
         self.findings.blocks += 1;
         self.findings.largest_block = self.findings.largest_block.max(block.header.transfers);
+        self.judge_readings();
+    }
+
+    fn expect(&mut self, readings: Readings) {
+        readings.into_iter().for_each(|(height, more)| self.readings.entry(height).or_default().extend(more));
+        self.judge_readings();
+    }
+
+    fn judge_readings(&mut self) {
+        for (account, found) in self.readings.remove(&self.height()).unwrap_or_default() {
+            self.compare_balances(&[account], &[found]);
+            self.findings.balances_compared += 1;
+        }
     }
 
     fn compare_balances(&mut self, accounts: &[AccountId], found: &[Holding]) {
-        for (account, found) in accounts.iter().zip(found) {
-            let replayed = self.replay.model.accounts[account.0 as usize];
-            if *found != replayed {
-                self.findings
-                    .wrong(format!("account {account} reads {found:?}, and replays to {replayed:?}"));
+        for (&account, found) in accounts.iter().zip(found) {
+            let (height, replayed) = (self.height(), self.replay.model.accounts.get(account));
+            if replayed != Some(*found) {
+                self.findings.wrong(format!(
+                    "account {account} reads {found:?} at height {height}, and replays to {replayed:?}"
+                ));
             }
         }
     }
 
-    /// The newest block's hash covers all the blocks before it, and the state.
-    async fn compare_validators(&mut self, sample: &[AccountId]) {
+    fn ask_every_validator(&self, sample: &[AccountId]) -> JoinSet<Result<Testimony, Elapsed>> {
         let height = self.replay.newest.height;
         let ask = |validator| {
             let (client, sample) = (self.client.only(validator), sample.to_vec());
@@ -215,9 +231,14 @@ impl Checker {
                 Ok::<_, Error>((validator, header, holdings(read.accounts)))
             })
         };
+        self.client.network().committee().validators().map(ask).collect()
+    }
+
+    /// The newest block's hash covers all the blocks before it, and the state.
+    fn compare_validators(&mut self, sample: &[AccountId], answers: Vec<Result<Testimony, Elapsed>>) {
+        let height = self.height();
         self.findings.validators_compared = 0;
-        let asked: JoinSet<_> = self.client.network().committee().validators().map(ask).collect();
-        for answer in asked.join_all().await.into_iter().flatten() {
+        for answer in answers.into_iter().flatten() {
             match answer {
                 Ok((validator, header, accounts)) => {
                     self.findings.validators_compared += 1;

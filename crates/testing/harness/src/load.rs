@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use switchyard_client::{Client, Confirmation, Error};
 use switchyard_types::*;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use crate::signer::{Presigned, Signed};
 
 /// Bounds this process's memory under overload. Beyond it a submission is not sent, and counts as refused.
-const OUTSTANDING_TRANSFERS_MAX: u32 = 2_000_000;
+pub(crate) const OUTSTANDING_TRANSFERS_MAX: usize = 2_000_000;
 
 /// Which validator gets a submission first. If that one fails, the client tries others.
 #[derive(Clone, Debug)]
@@ -28,8 +28,11 @@ pub struct Answer {
     pub forged: bool,
     /// Its place in a trace.
     pub row: usize,
-    /// The member that holds the payer.
+    /// The member that holds the account which has signed.
     pub member: ValidatorId,
+    pub is_light: bool,
+    /// For an acceptance, when its hold was due.
+    pub held_since: Option<Duration>,
     pub due: Duration,
     pub sent: Duration,
     /// Taken after the receipt is checked.
@@ -60,6 +63,11 @@ impl Verdict {
 }
 
 impl Answer {
+    /// Lines that are linked count as one.
+    pub fn transfers(&self) -> u64 {
+        self.submission.content.lines().filter(|line| !line.detail.linked).count() as u64
+    }
+
     /// None without a receipt.
     pub fn wait(&self) -> Option<Duration> {
         self.result.is_ok().then(|| self.ended.saturating_sub(self.due))
@@ -73,49 +81,64 @@ impl Answer {
     }
 }
 
-/// Returns once `record` has been called for every submission of the schedule.
-pub async fn drive(
-    client: &Client,
-    mut schedule: Presigned,
-    start: Instant,
-    routing: &Routing,
-    record: impl Fn(Answer) + Send + Sync + 'static,
-) {
-    let record = Arc::new(record);
-    let room = Arc::new(Semaphore::new(OUTSTANDING_TRANSFERS_MAX as usize));
-    let committee = client.network().committee();
-    let mut turn = 0;
-    while let Some(slice) = schedule.next().await {
-        for Signed { due, row, submission, forged, is_retry } in slice {
-            if start + due > Instant::now() {
-                tokio::time::sleep_until(start + due).await;
+/// One lane's part of the writes.
+pub(crate) struct Sender {
+    /// They take turns.
+    pub clients: Vec<Client>,
+    pub start: Instant,
+    pub routing: Routing,
+    pub record: Arc<dyn Fn(Answer) + Send + Sync>,
+}
+
+impl Sender {
+    /// Returns once every submission of the schedule has been recorded.
+    pub async fn run(self, mut schedule: Presigned, outstanding_max: usize) {
+        let (sender, room, mut turn) = (Arc::new(self), Arc::new(Semaphore::new(outstanding_max)), 0);
+        while let Some(slice) = schedule.next().await {
+            for signed in slice {
+                match sender.start + signed.due {
+                    due if due > Instant::now() => tokio::time::sleep_until(due).await,
+                    // A sender that has fallen behind never sleeps, and would starve the tasks on its thread.
+                    _ => tokio::task::coop::consume_budget().await,
+                }
+                turn += 1;
+                match room.clone().try_acquire_many_owned(signed.submission.content.weight() as u32) {
+                    Ok(place) => drop(tokio::spawn(sender.clone().pay(signed, turn, place))),
+                    Err(_) => (sender.record)(sender.unsent(signed)),
+                }
             }
-            let member =
-                crate::holder(committee, submission.content.lines().next().expect("it is a payment").actor());
-            turn += 1;
-            let first = match routing {
-                Routing::Holder => member,
+        }
+        drop(room.acquire_many(outstanding_max as u32).await);
+    }
+
+    /// Sends a submission. If it places a hold, the acceptance is due as soon as the hold's receipt has been checked.
+    async fn pay(self: Arc<Self>, mut signed: Signed, turn: usize, _place: OwnedSemaphorePermit) {
+        let (client, mut acceptance) = (&self.clients[turn % self.clients.len()], signed.acceptance.take());
+        let (is_retry, mut answer) = (signed.is_retry, self.unsent(signed));
+        loop {
+            let first = match &self.routing {
+                Routing::Holder => answer.member,
                 Routing::Spread(validators) => validators[turn % validators.len()],
             };
-            let permit = room.clone().try_acquire_many_owned(submission.content.weight() as u32);
-            let (client, record) = (client.clone(), record.clone());
-            tokio::spawn(async move {
-                let sent = start.elapsed();
-                if !is_retry {
-                    client.declare_unsent(submission.content.id);
-                }
-                let result = match &permit {
-                    Ok(_) => client.submit(&submission, Some(first)).await.map_err(Some),
-                    Err(_) => Err(None),
-                };
-                record(Answer { submission, forged, row, member, due, sent, ended: start.elapsed(), result });
-            });
+            if !is_retry {
+                client.declare_unsent(answer.submission.content.id);
+            }
+            answer.result = client.submit(&answer.submission, Some(first)).await.map_err(Some);
+            answer.ended = self.start.elapsed();
+            let is_held = answer.result.as_ref().is_ok_and(|receipt| receipt.outcomes() == [Outcome::Held]);
+            let Answer { due: hold_due, ended: due, row, is_light, .. } = answer;
+            (self.record)(answer);
+            let Some(submission) = acceptance.take().filter(|_| is_held).map(|boxed| *boxed) else { return };
+            let signed = Signed { due, row, submission, forged: false, is_retry, is_light, acceptance: None };
+            answer = Answer { held_since: Some(hold_due), ..self.unsent(signed) };
         }
-        // A sender that has fallen behind never sleeps, and would starve the tasks on its thread.
-        tokio::task::coop::consume_budget().await;
     }
-    // Each outstanding task holds a reference.
-    while Arc::strong_count(&record) > 1 {
-        tokio::time::sleep(crate::schedule::SLICE).await;
+
+    fn unsent(&self, Signed { due, row, submission, forged, is_light, .. }: Signed) -> Answer {
+        let actor = submission.content.lines().next().expect("it is a payment").actor();
+        let (member, now) =
+            (crate::holder(self.clients[0].network().committee(), actor), self.start.elapsed());
+        let (held_since, result) = (None, Err(None));
+        Answer { submission, forged, row, member, is_light, held_since, due, sent: now, ended: now, result }
     }
 }

@@ -8,13 +8,16 @@ use switchyard_types::*;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, timeout_at};
 
+use crate::model::Holding;
+
 /// How much later than the first a validator may answer and still count as near.
 const GRACE: Duration = Duration::from_millis(50);
 /// Each validator that is asked probes all the others, so a large network is not asked whole.
 const ASKED_MAX: usize = 128;
 /// Blocks are fetched and checked in runs of this length, so many runs at once.
-const RUN_BLOCKS: u64 = 64;
-const RUNS_AT_ONCE: usize = 12;
+const RUN_BLOCKS: u64 = 16;
+const RUNS_AT_ONCE: usize = 16;
+const ACCOUNTS_AT_ONCE: usize = 1 << 21;
 
 /// The validators that were quickest to answer a read of the latest state. Their word is not proved.
 pub(crate) struct Nearby {
@@ -59,12 +62,16 @@ impl Nearby {
             tokio::spawn(async move { client.blocks(Height(first)..=last, validator).await })
         };
         let firsts = (known.0 + 1..=self.height.0).step_by(RUN_BLOCKS as usize);
-        let mut unasked = firsts.zip(self.validators.iter().cycle());
+        let mut unasked =
+            firsts.zip(self.validators.iter().cycle().skip(rand::random_range(0..self.validators.len())));
         let mut asked = VecDeque::<JoinHandle<_>>::new();
         loop {
             asked.extend(unasked.by_ref().take(RUNS_AT_ONCE - asked.len()).map(fetch));
             let Some(run) = asked.pop_front() else { return Ok(()) };
-            run.await.expect("a read does not panic")?.iter().for_each(&mut visit);
+            let blocks = run.await.expect("a read does not panic")?;
+            blocks.iter().for_each(&mut visit);
+            // Only the visits must run in order, so another thread frees the blocks.
+            tokio::spawn(async move { drop(blocks) });
         }
     }
 
@@ -82,12 +89,28 @@ impl Nearby {
         Ok(all)
     }
 
+    /// Shows `visit` any number of accounts, a part at a time.
+    pub async fn visit_accounts(
+        &self,
+        mut accounts: impl Iterator<Item = AccountId>,
+        mut visit: impl FnMut(&[AccountId], &[Holding]),
+    ) -> Result<(), Error> {
+        loop {
+            let part: Vec<_> = accounts.by_ref().take(ACCOUNTS_AT_ONCE).collect();
+            if part.is_empty() {
+                return Ok(());
+            }
+            let found: Vec<_> = self.accounts(&part).await?.into_iter().map(Holding::from).collect();
+            visit(&part, &found);
+        }
+    }
+
     pub async fn open_holds(&self) -> Result<Vec<HoldRecord>, Error> {
         self.client.open_holds(self.validators[0], self.height).await
     }
 
     /// The `founded` accounts of the genesis, and those opened since.
-    pub async fn all_accounts(&self, founded: u32) -> Result<Vec<Account>, Error> {
+    pub async fn count_accounts(&self, founded: u32) -> Result<u32, Error> {
         // One order opens tens of thousands, so the stride doubles until it passes the last account, and then halves.
         let (mut count, mut stride, mut has_passed) = (founded, 1, false);
         while stride > 0 {
@@ -98,6 +121,6 @@ impl Nearby {
             }
             stride = if has_passed { stride / 2 } else { stride * 2 };
         }
-        self.accounts(&(0..count).map(AccountId).collect::<Vec<_>>()).await
+        Ok(count)
     }
 }

@@ -1,12 +1,16 @@
 //! Runs a chain of blocks through the [`Model`], and checks that each submission may be where it is.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use foldhash::HashSet;
 use switchyard_types::limits::{BLOCK_TRANSFERS_MAX, ID_EARLY_MAX, ID_LATE_MAX};
 use switchyard_types::*;
 
 use crate::model::Model;
+
+/// How often, in block time, the replay frees the memory that it no longer needs.
+const TIDYING_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Fault {
@@ -24,8 +28,9 @@ pub enum Fault {
 
 pub struct Replay {
     pub model: Model,
-    /// Whether any replayed line names the account.
-    pub touched: Vec<bool>,
+    /// A bit for each account, set if any replayed line names it.
+    touched: Vec<u64>,
+    tidied: Timestamp,
     pub newest: Header,
     /// Ids that could still be ordered again, by the second in the id.
     ids: BTreeMap<u64, HashSet<(Scope, SubmissionId)>>,
@@ -42,7 +47,7 @@ pub fn is_timely(content: &Content, &Header { time, generation, .. }: &Header) -
 impl Replay {
     /// The `model` is as the ledger stands after the block `newest`.
     pub fn new(newest: Header, model: Model) -> Self {
-        Self { touched: vec![false; model.accounts.len()], model, newest, ids: BTreeMap::new() }
+        Self { touched: Vec::new(), tidied: newest.time, model, newest, ids: BTreeMap::new() }
     }
 
     /// Applies the next block, and returns all that is wrong with it.
@@ -72,15 +77,29 @@ impl Replay {
         }
         self.ids.retain(|second, _| Timestamp((second + 1) * 1_000_000) + ID_LATE_MAX >= time);
         self.model.end_block(&block.header);
+        if time > self.tidied + TIDYING_INTERVAL {
+            self.model.accounts.compact();
+            self.model.forget_ended_holds(time);
+            self.tidied = time;
+        }
         self.newest = block.header.clone();
         faults
     }
 
+    /// The accounts that any replayed line names, in ascending order.
+    pub fn touched(&self) -> impl Iterator<Item = AccountId> + use<> {
+        let words = self.touched.clone().into_iter().zip(0u32..).filter(|(word, _)| *word != 0);
+        words.flat_map(|(word, place)| {
+            (0..64).filter(move |bit| word >> bit & 1 == 1).map(move |bit| AccountId(place * 64 + bit))
+        })
+    }
+
     fn touch(&mut self, content: &Content) {
-        self.touched.resize(self.model.accounts.len(), false);
-        let mut touch = |account: AccountId| {
-            if let Some(touched) = self.touched.get_mut(account.0 as usize) {
-                *touched = true;
+        let count = self.model.accounts.count();
+        self.touched.resize(count.div_ceil(64) as usize, 0);
+        let mut touch = |AccountId(number)| {
+            if number < count {
+                self.touched[number as usize / 64] |= 1 << (number % 64);
             }
         };
         match &content.action {
@@ -132,7 +151,12 @@ mod tests {
         let mut replay = replay();
         assert_eq!(replay.apply(&payment(&replay, 1, 7, Outcome::Settled)), []);
         assert_eq!(replay.apply(&payment(&replay, 2, 7, Outcome::InsufficientFunds)), []);
-        assert_eq!([replay.model.accounts[0].balance, replay.model.accounts[1].balance], [3, 17]);
+        assert_eq!(
+            Vec::from_iter(
+                replay.touched().map(|account| replay.model.accounts.get(account).unwrap().balance)
+            ),
+            [3, 17]
+        );
     }
 
     #[test]

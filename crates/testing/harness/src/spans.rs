@@ -25,7 +25,7 @@ impl Spans {
     pub fn record(&mut self, answer: &Answer) {
         if let Some(due) = answer.due.checked_sub(self.warm_up).filter(|_| !answer.forged) {
             let waits = self.waits.entry(due.as_secs() - due.as_secs() % self.length_seconds).or_default();
-            waits.record(answer.wait(), answer.submission.content.weight() as u64);
+            waits.record(answer.wait(), answer.transfers());
         }
     }
 

@@ -1,5 +1,7 @@
 //! All that a run counts, in a form that merges across machines without loss.
 
+mod reads;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
@@ -7,13 +9,21 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use switchyard_types::*;
 
+pub(crate) use self::reads::ReadTimes;
+pub use self::reads::Reads;
 use crate::check::Findings;
 use crate::load::{Answer, Verdict};
+use crate::shape::Surge;
 use crate::waits::Waits;
 
 pub const TIMELINE_STEP: Duration = Duration::from_millis(100);
+/// What leaves later than this after it was due is behind its schedule.
+pub const SEND_DELAY_MAX: Duration = Duration::from_millis(10);
+/// A longer run has periods of several seconds, so that its figures take no more memory.
+const PERIODS_MAX: u64 = 600;
+const EDGE_MAX: Duration = Duration::from_secs(300);
 
-/// Counts are of transfers, and include the warm-up. Waits are of those that were due in the window.
+/// Counts are of [transfers](Answer::transfers), and include the warm-up. Waits are of those that were due in the window.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tally {
     pub run: Run,
@@ -24,26 +34,52 @@ pub struct Tally {
     /// With a receipt that gives the ledger's reason, such as insufficient funds.
     pub declined: u64,
     pub refused: u64,
+    /// Those among the refused that never left, since too many were outstanding.
+    pub unsent: u64,
     pub unanswered: u64,
     /// Sent with a bad signature. They are in no other count, and have no waits.
     pub forged: u64,
     /// The first reason that the client gave for each way to end without a receipt.
     pub reasons: Vec<String>,
     pub receipts_in_window: u64,
+    /// The transfers among those that have moved money, which a hold does only when it is accepted.
+    pub payments_in_window: u64,
     pub waits: BTreeMap<ValidatorId, Waits>,
-    /// The waits again, by the second of the run in which they were due, the warm-up included.
-    pub seconds: BTreeMap<u64, Waits>,
-    /// The same for each member. Kept only with a timeline.
+    /// The waits again, for each of [`Run::edges`].
+    pub edge_waits: [Waits; 2],
+    /// From when a hold was due until its acceptance had a receipt.
+    pub held_waits: Waits,
+    /// Of the light clients' submissions that were due in the surge.
+    pub light_waits: Waits,
+    /// The waits again, by the [period](Run::period_of) in which they were due, the warm-up included.
+    pub periods: BTreeMap<u64, Waits>,
+    /// The same for each member and second. Kept only with a timeline.
     pub members_seconds: BTreeMap<ValidatorId, BTreeMap<u64, Waits>>,
     /// How late submissions left this process, which is part of their waits.
     pub send_delays: Waits,
+    /// How many writes and reads have left behind their schedule.
+    pub sent_late: u64,
+    /// One of the machines whose results were merged did not keep its schedule.
+    has_late_part: bool,
     /// One bit for each millisecond of the window, set if a receipt arrived in it.
     arrivals: Vec<u32>,
-    /// Empty unless it was asked for.
+    /// Empty unless it was asked for, or the run has a surge.
     pub timeline: Vec<Moment>,
-    pub read_waits: Waits,
+    pub reads: Reads,
     pub file_waits: Waits,
     pub findings: Findings,
+    pub spent: Spent,
+}
+
+/// The processor time of this process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Spent {
+    pub signing: Duration,
+    /// On sending submissions and checking their receipts.
+    pub writing: Duration,
+    pub reading: Duration,
+    /// All the rest, which is the opening balances, the replay and the closing balances.
+    pub checking: Duration,
 }
 
 /// What the machines that share a workload have in common.
@@ -54,6 +90,25 @@ pub struct Run {
     pub start_unix_ms: u64,
     /// The measured part, counted from the start.
     pub window: Range<Duration>,
+    pub surge: Option<Surge>,
+}
+
+impl Run {
+    /// The first and the last five minutes of the window, or its first and last third if that is less.
+    pub fn edges(&self) -> [Range<Duration>; 2] {
+        let Range { start, end } = self.window;
+        let length = EDGE_MAX.min((end - start) / 3);
+        [start..start + length, end - length..end]
+    }
+
+    /// The number of the period that holds this `second` of the run. Up to ten minutes, a period is a second.
+    pub fn period_of(&self, second: u64) -> u64 {
+        second / self.window.end.as_secs().div_ceil(PERIODS_MAX).max(1)
+    }
+
+    fn is_surging(&self, time: Duration) -> bool {
+        self.surge.as_ref().is_some_and(|surge| surge.span.contains(&time))
+    }
 }
 
 /// One step of the timeline.
@@ -67,7 +122,7 @@ pub struct Moment {
 
 #[derive(Debug, thiserror::Error)]
 pub enum MergeError {
-    #[error("it is of another run: the network, the seed, the start or the length differs")]
+    #[error("it is of another run: the network, the seed, the start, the length or the surge differs")]
     OtherRun,
     #[error("member {member} is in two of the results")]
     Overlap { member: ValidatorId },
@@ -76,12 +131,13 @@ pub enum MergeError {
 impl Tally {
     pub fn new(run: Run, members: ValidatorSet, with_timeline: bool) -> Self {
         let arrivals = vec![0; (run.window.end - run.window.start).as_millis() as usize / 32 + 1];
-        let timeline = if with_timeline { vec![Moment::default()] } else { Vec::new() };
+        let timeline =
+            if with_timeline || run.surge.is_some() { vec![Moment::default()] } else { Vec::new() };
         Self { run, members: members.iter().collect(), arrivals, timeline, ..Self::default() }
     }
 
     pub fn record(&mut self, answer: &Answer) {
-        let transfers = answer.submission.content.weight() as u64;
+        let transfers = answer.transfers();
         if answer.forged {
             if answer.result.is_ok() {
                 self.findings
@@ -91,19 +147,47 @@ impl Tally {
         }
         self.sent += transfers;
         match &answer.result {
-            Ok(receipt) => self.record_receipt(answer.ended, receipt.outcomes()),
+            Ok(receipt) => {
+                let lines = answer.submission.content.lines().zip(receipt.outcomes());
+                self.record_receipt(
+                    answer.ended,
+                    lines.filter(|(line, _)| !line.detail.linked).map(|(_, outcome)| *outcome),
+                )
+            }
             Err(Some(error)) => self.record_failure(answer.verdict(), transfers, error),
             Err(None) => {
+                self.unsent += transfers;
                 self.record_failure(Verdict::Refused, transfers, &"too many were outstanding to send more")
             }
         }
-        let wait = answer.wait();
+        self.record_wait(answer, transfers);
+    }
+
+    fn record_wait(&mut self, answer: &Answer, transfers: u64) {
+        let (wait, delay) = (answer.wait(), answer.sent.saturating_sub(answer.due));
+        self.sent_late += u64::from(delay > SEND_DELAY_MAX);
         if self.run.window.contains(&answer.due) {
             self.waits.entry(answer.member).or_default().record(wait, transfers);
-            self.send_delays.record(Some(answer.sent.saturating_sub(answer.due)), 1);
+            // An acceptance follows its hold's receipt, and has no schedule to keep.
+            if answer.held_since.is_none() {
+                self.send_delays.record(Some(delay), 1);
+            }
+        }
+        if let Some(edge) = self.run.edges().iter().position(|edge| edge.contains(&answer.due)) {
+            self.edge_waits[edge].record(wait, transfers);
+        }
+        if answer.is_light && self.run.is_surging(answer.due) {
+            self.light_waits.record(wait, 1);
+        }
+        let is_hold = |line: LineRef| matches!(line.detail.operation, Operation::Hold { .. });
+        let failed_hold =
+            (wait.is_none() && answer.submission.content.lines().any(is_hold)).then_some(answer.due);
+        if let Some(began) = answer.held_since.or(failed_hold).filter(|began| self.run.window.contains(began))
+        {
+            self.held_waits.record(wait.map(|_| answer.ended.saturating_sub(began)), 1);
         }
         let second = answer.due.as_secs();
-        self.seconds.entry(second).or_default().record(wait, transfers);
+        self.periods.entry(self.run.period_of(second)).or_default().record(wait, transfers);
         if let Some(moment) = self.moment(answer.due) {
             moment.waits.record(wait, transfers);
             let seconds = self.members_seconds.entry(answer.member).or_default();
@@ -123,13 +207,18 @@ impl Tally {
         *count += transfers;
     }
 
-    fn record_receipt(&mut self, arrived: Duration, outcomes: &[Outcome]) {
-        let transfers = outcomes.len() as u64;
-        let settled = outcomes.iter().filter(|outcome| outcome.is_success()).count() as u64;
+    fn record_receipt(&mut self, arrived: Duration, outcomes: impl IntoIterator<Item = Outcome>) {
+        let (mut transfers, mut settled, mut payments) = (0, 0, 0);
+        for outcome in outcomes {
+            transfers += 1;
+            settled += u64::from(outcome.is_success());
+            payments += u64::from(outcome == Outcome::Settled);
+        }
         self.settled += settled;
         self.declined += transfers - settled;
         if self.run.window.contains(&arrived) {
             self.receipts_in_window += transfers;
+            self.payments_in_window += payments;
             let millisecond = (arrived - self.run.window.start).as_millis() as usize;
             self.arrivals[millisecond / 32] |= 1 << (millisecond % 32);
         }
@@ -144,6 +233,12 @@ impl Tally {
             self.timeline.resize_with(step + 1, Moment::default);
         }
         self.timeline.get_mut(step)
+    }
+
+    /// Whether on every machine 99% of the writes, and of the reads, have left on time.
+    pub fn has_kept_schedule(&self) -> bool {
+        let is_prompt = |delays: &Waits| delays.share_over(SEND_DELAY_MAX) <= 0.01;
+        !self.has_late_part && is_prompt(&self.send_delays) && is_prompt(&self.reads.send_delays)
     }
 
     /// The longest stretch of the window without a receipt, its two ends included.
@@ -162,11 +257,14 @@ impl Tally {
         if let Some(&member) = other.members.iter().find(|member| self.members.contains(member)) {
             return Err(MergeError::Overlap { member });
         }
+        self.has_late_part = !(self.has_kept_schedule() && other.has_kept_schedule());
+        self.sent_late += other.sent_late;
         self.members.extend(other.members);
         self.sent += other.sent;
         self.settled += other.settled;
         self.declined += other.declined;
         self.refused += other.refused;
+        self.unsent += other.unsent;
         self.unanswered += other.unanswered;
         self.forged += other.forged;
         if self.reasons.is_empty() {
@@ -174,10 +272,14 @@ impl Tally {
         }
         self.receipts_in_window += other.receipts_in_window;
         self.waits.extend(other.waits);
+        self.payments_in_window += other.payments_in_window;
+        self.edge_waits.iter_mut().zip(&other.edge_waits).for_each(|(ours, theirs)| ours.merge(theirs));
+        self.held_waits.merge(&other.held_waits);
+        self.light_waits.merge(&other.light_waits);
         other
-            .seconds
+            .periods
             .iter()
-            .for_each(|(second, waits)| self.seconds.entry(*second).or_default().merge(waits));
+            .for_each(|(period, waits)| self.periods.entry(*period).or_default().merge(waits));
         self.members_seconds.extend(other.members_seconds);
         self.send_delays.merge(&other.send_delays);
         self.arrivals.iter_mut().zip(other.arrivals).for_each(|(ours, theirs)| *ours |= theirs);
@@ -186,7 +288,11 @@ impl Tally {
             ours.receipts += theirs.receipts;
             ours.waits.merge(&theirs.waits);
         }
-        self.read_waits.merge(&other.read_waits);
+        self.reads.merge(other.reads);
+        self.spent.signing += other.spent.signing;
+        self.spent.writing += other.spent.writing;
+        self.spent.reading += other.spent.reading;
+        self.spent.checking += other.spent.checking;
         self.file_waits.merge(&other.file_waits);
         self.findings.merge(other.findings);
         Ok(())
@@ -203,7 +309,7 @@ mod tests {
         let mut tally = Tally::new(run, [ValidatorId(member)].into_iter().collect(), false);
         arrivals_ms
             .iter()
-            .for_each(|&ms| tally.record_receipt(Duration::from_millis(ms), &[Outcome::Settled]));
+            .for_each(|&ms| tally.record_receipt(Duration::from_millis(ms), [Outcome::Settled]));
         tally
     }
 

@@ -10,7 +10,7 @@ use switchyard_types::*;
 
 use crate::load::{Answer, Verdict};
 use crate::nearby::Nearby;
-use crate::schedule::{Planned, SLICE, Schedule};
+use crate::schedule::{Form, Planned, SLICE, Schedule};
 
 const TRACE_DURATION_MAX: Duration = Duration::from_secs(30 * 24 * 3600);
 const QUIET: Duration = Duration::from_secs(1);
@@ -66,7 +66,17 @@ impl Trace {
             let transfers = vec![Transfer { from, to, amount, reference: String::new() }];
             let is_retry = first_dues.contains_key(&id);
             let first_due = *first_dues.entry(id).or_insert(due);
-            Planned { due, first_due, serial: id, is_retry, row, transfers, forged: false }
+            Planned {
+                due,
+                first_due,
+                serial: id,
+                is_retry,
+                row,
+                transfers,
+                forged: false,
+                form: Form::Plain,
+                is_light: false,
+            }
         };
         let planned = ours.into_iter().map(plan).collect();
         let duration = Duration::from_micros(rows.iter().map(|row| row.at_us).max().unwrap_or(0) + 1);

@@ -41,6 +41,15 @@ impl Waits {
         self.answered.values().sum()
     }
 
+    pub fn share_over(&self, limit: Duration) -> f64 {
+        let within: u64 = self.answered.range(..=limit.as_micros() as u64).map(|(_, count)| count).sum();
+        (self.count() - within) as f64 / self.count().max(1) as f64
+    }
+
+    pub fn quantile_if_any_ms(&self, quantile: f64) -> Option<f64> {
+        (self.count() > 0).then(|| self.quantile_ms(quantile))
+    }
+
     /// The shortest wait that at least `quantile` of all waits do not exceed; zero if there are none.
     pub fn quantile_ms(&self, quantile: f64) -> f64 {
         let rank = (self.count() as f64 * quantile).ceil() as u64;
@@ -52,6 +61,14 @@ impl Waits {
             }
         }
         if self.endless > 0 { ENDLESS_MS } else { 0.0 }
+    }
+}
+
+impl<'a> std::iter::Sum<&'a Self> for Waits {
+    fn sum<I: Iterator<Item = &'a Self>>(parts: I) -> Self {
+        let mut all = Self::default();
+        parts.for_each(|part| all.merge(part));
+        all
     }
 }
 

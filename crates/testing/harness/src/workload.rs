@@ -1,4 +1,4 @@
-//! The reference workload: transfers that arrive at random times, unevenly over members and accounts.
+//! Draws a workload: transfers and reads that arrive at random times, unevenly over members and accounts.
 
 use std::time::Duration;
 
@@ -9,69 +9,21 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::{Distribution, Exp, Zipf};
 use switchyard_types::*;
 
-use crate::schedule::{Planned, SLICE, Schedule};
+use crate::schedule::{Form, Planned, PlannedRead, ReadKind, SLICE, Schedule};
+pub use crate::shape::Shape;
+use crate::shape::{Mishaps, Payments, Senders};
 
 const AMOUNT_MAX: u64 = 10_000;
 /// A prime, so multiplying by it permutes a member's accounts.
 const ACCOUNT_STRIDE: u64 = 4_294_967_291;
-
-/// What to send. Machines that share a workload give the same shape, and each its own members.
-#[derive(Clone, Debug)]
-pub struct Shape {
-    /// Decides which members and accounts are busy, and every arrival.
-    pub seed: u64,
-    /// Transfers a second, from all members together.
-    pub rate: f64,
-    pub duration: Duration,
-    pub transfers_per_signature: usize,
-    /// The busiest member's share, in place of its share under the Zipf law.
-    pub dominant_share: Option<f64>,
-    /// The share of transfers that pay the busiest account, and of its member's that it pays.
-    pub hot_share: f64,
-    pub bursts: Option<Bursts>,
-    pub mishaps: Mishaps,
-}
-
-/// Shares of the submissions.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Mishaps {
-    /// Sent a second time, `retry_after` later.
-    pub retried: f64,
-    pub retry_after: Duration,
-    /// For more than any account holds, which the ledger declines.
-    pub overdrawn: f64,
-    /// With a bad signature, which the validators refuse.
-    pub forged: f64,
-}
-
-/// The rate is `factor` times as high for the last `length` of each `period`.
-#[derive(Clone, Copy, Debug)]
-pub struct Bursts {
-    pub factor: f64,
-    pub length: Duration,
-    pub period: Duration,
-}
-
-impl Shape {
-    pub fn reference(seed: u64, rate: f64, duration: Duration) -> Self {
-        Self {
-            seed,
-            rate,
-            duration,
-            transfers_per_signature: 1,
-            dominant_share: None,
-            hot_share: 0.0,
-            bursts: None,
-            mishaps: Mishaps::default(),
-        }
-    }
-
-    fn rate_at(&self, time: Duration) -> f64 {
-        let left = |bursts: &Bursts| bursts.period.as_micros() - time.as_micros() % bursts.period.as_micros();
-        let burst = self.bursts.filter(|bursts| left(bursts) <= bursts.length.as_micros());
-        self.rate * burst.map_or(1.0, |bursts| bursts.factor)
-    }
-}
+/// A machine's members may have only one account between them.
+const PAYEE_DRAWS_MAX: usize = 16;
+/// Shares of the retail payments.
+const HELD_SHARE: f64 = 0.5;
+const LINKED_SHARE: f64 = 0.05;
+/// Shares of mixed reads.
+const STATUS_SHARE: f64 = 0.5;
+const PROVED_SHARE: f64 = 0.1;
 
 /// One member's accounts, from the busiest down.
 struct Holding {
@@ -98,7 +50,15 @@ impl Workload {
         let mut rng = ChaCha8Rng::seed_from_u64(shape.seed);
         let mut holders: Vec<_> = committee.validators().take(accounts as usize).collect();
         holders.shuffle(&mut rng);
-        let shares = member_shares(holders.len(), shape.dominant_share);
+        let (busy, busy_share) = match shape.senders {
+            Senders::Zipf => (0, 0.0),
+            Senders::Dominant(share) => (1, share),
+            Senders::Busy { members, share } => {
+                holders.sort_by_key(|holder| !members.contains(*holder));
+                (holders.partition_point(|holder| members.contains(*holder)), share)
+            }
+        };
+        let shares = member_shares(holders.len(), busy, busy_share);
         let holding = |(member, share): (ValidatorId, &f64)| {
             let accounts = u64::from((accounts - u32::from(member.0)).div_ceil(committee.size() as u32));
             let ranks = Zipf::new(accounts as f64, 1.0).expect("a holder has an account");
@@ -109,6 +69,10 @@ impl Workload {
         let senders = WeightedIndex::new(holdings.iter().map(share_here)).ok();
         let anyone = WeightedIndex::new(shares).expect("a network has an account");
         Self { shape, committee, holdings, anyone, senders, members }
+    }
+
+    pub fn shape(&self) -> &Shape {
+        &self.shape
     }
 
     /// The part of the whole workload that this machine sends.
@@ -143,11 +107,17 @@ impl Workload {
     }
 
     pub fn transfer(&self, from: AccountId, rng: &mut ChaCha8Rng) -> Transfer {
-        let mut to = self.payee(rng);
-        if to == from {
-            to = AccountId(from.0.checked_sub(1).unwrap_or(1));
+        let to = Some(self.payee(rng)).filter(|to| *to != from);
+        payment(from, to.unwrap_or(AccountId(from.0.checked_sub(1).unwrap_or(1))), rng)
+    }
+
+    /// The payee of a hold must accept it, so it is a customer of a member that this machine sends for.
+    fn hold(&self, from: AccountId, rng: &mut ChaCha8Rng) -> Transfer {
+        let mut draws = std::iter::repeat_with(|| self.payer(rng)).take(PAYEE_DRAWS_MAX);
+        match draws.find(|to| *to != from) {
+            Some(to) => payment(from, to, rng),
+            None => self.transfer(from, rng),
         }
-        Transfer { from, to, amount: rng.random_range(1..=AMOUNT_MAX), reference: String::new() }
     }
 
     /// Independent of every other `stream`, and of the machines that send for other members.
@@ -168,6 +138,11 @@ impl Schedule for Workload {
         self.shape.duration
     }
 
+    fn busiest_slice(&self) -> u32 {
+        let surge = self.shape.surge.as_ref().filter(|surge| surge.rate > self.shape.rate);
+        surge.map_or(0, |surge| (surge.span.start + surge.rise).div_duration_f64(SLICE).ceil() as u32)
+    }
+
     fn slice(&self, index: u32) -> Vec<Planned> {
         let Mishaps { retried, retry_after, .. } = self.shape.mishaps;
         let mut planned = self.first_attempts(index);
@@ -185,44 +160,106 @@ impl Schedule for Workload {
 }
 
 impl Workload {
-    /// Poisson arrivals have no memory, so each slice can be drawn on its own.
     fn first_attempts(&self, index: u32) -> Vec<Planned> {
-        let (start, end) = (SLICE * index, (SLICE * (index + 1)).min(self.shape.duration));
-        let count = self.shape.transfers_per_signature;
-        let gaps = Exp::new(self.shape.rate_at(start) * self.share() / count as f64)
-            .expect("a rate is not negative");
-        let mut rng = self.rng(index.into());
-        let (mut planned, mut time) = (Vec::new(), start.as_secs_f64());
-        loop {
-            time += gaps.sample(&mut rng);
-            if time >= end.as_secs_f64() {
-                return planned;
-            }
-            let (due, from) = (Duration::from_secs_f64(time), self.payer(&mut rng));
-            let mut transfers: Vec<_> = (0..count).map(|_| self.transfer(from, &mut rng)).collect();
-            let mut befalls = |share| share > 0.0 && rng.random_bool(share);
-            if befalls(self.shape.mishaps.overdrawn) {
+        let transfers_per_payment = match self.shape.payments {
+            Payments::Plain { per_signature } => per_signature as f64,
+            Payments::Retail => 1.0 + HELD_SHARE,
+        };
+        let light = self.shape.light_rate();
+        let all = light + self.shape.rate_at(SLICE * index) / transfers_per_payment;
+        self.arrivals(index, all, &mut self.rng(index.into()), |due, rng| {
+            let (is_light, from) = (befalls(light / all, rng), self.payer(rng));
+            let (form, mut transfers) = self.draw_payment(from, is_light, rng);
+            if befalls(self.shape.mishaps.overdrawn, rng) {
                 transfers.iter_mut().for_each(|transfer| transfer.amount = u64::MAX);
             }
-            let forged = befalls(self.shape.mishaps.forged);
-            planned.push(Planned {
+            let (forged, serial) = (befalls(self.shape.mishaps.forged, rng), rng.random());
+            Planned {
                 due,
                 first_due: due,
-                serial: rng.random(),
+                serial,
                 is_retry: false,
                 row: 0,
                 transfers,
                 forged,
+                form,
+                is_light,
+            }
+        })
+    }
+
+    fn draw_payment(&self, from: AccountId, is_light: bool, rng: &mut ChaCha8Rng) -> (Form, Vec<Transfer>) {
+        let (form, lines) = match self.shape.payments {
+            _ if is_light => (Form::Plain, 1),
+            Payments::Plain { per_signature } => (Form::Plain, per_signature),
+            Payments::Retail => match rng.random::<f64>() {
+                lot if lot < HELD_SHARE => return (Form::Held, vec![self.hold(from, rng)]),
+                lot if lot < HELD_SHARE + LINKED_SHARE => (Form::Tagged, 2),
+                _ => (Form::Tagged, 1),
+            },
+        };
+        (form, (0..lines).map(|_| self.transfer(from, rng)).collect())
+    }
+
+    /// The reads that one `lane` of so many `lanes` sends in a slice, and a stream for its further choices.
+    pub(crate) fn reads(&self, index: u32, lane: usize, lanes: usize) -> (Vec<PlannedRead>, ChaCha8Rng) {
+        let mut rng = self.rng((lane as u64 + 1) << 32 | u64::from(index));
+        let reads =
+            self.arrivals(index, self.shape.reads_at(SLICE * index) / lanes as f64, &mut rng, |due, rng| {
+                let kind = match self.shape.has_mixed_reads {
+                    true => ReadKind {
+                        is_status: befalls(STATUS_SHARE, rng),
+                        is_proved: befalls(PROVED_SHARE, rng),
+                    },
+                    false => ReadKind { is_status: false, is_proved: true },
+                };
+                PlannedRead { due, kind, account: self.payer(rng) }
             });
+        (reads, rng)
+    }
+
+    /// This machine's part of what arrives in a slice, at `rate` from all members together. Poisson arrivals have no memory,
+    /// so each slice can be drawn on its own.
+    fn arrivals<T>(
+        &self,
+        index: u32,
+        rate: f64,
+        rng: &mut ChaCha8Rng,
+        mut draw: impl FnMut(Duration, &mut ChaCha8Rng) -> T,
+    ) -> Vec<T> {
+        let (start, end) = (SLICE * index, (SLICE * (index + 1)).min(self.shape.duration));
+        let gaps = Exp::new(rate * self.share()).expect("a rate is not negative");
+        let (mut drawn, mut time) = (Vec::new(), start.as_secs_f64());
+        loop {
+            time += gaps.sample(rng);
+            if time >= end.as_secs_f64() {
+                return drawn;
+            }
+            drawn.push(draw(Duration::from_secs_f64(time), rng));
         }
     }
 }
 
-/// From the largest down, adding up to 1.
-fn member_shares(members: usize, dominant_share: Option<f64>) -> Vec<f64> {
-    let others: f64 = (2..=members).map(|rank| 1.0 / rank as f64).sum();
-    let first = dominant_share.filter(|_| members > 1).unwrap_or(1.0 / (1.0 + others));
-    std::iter::once(first).chain((2..=members).map(|rank| (1.0 - first) / others / rank as f64)).collect()
+fn befalls(share: f64, rng: &mut ChaCha8Rng) -> bool {
+    share > 0.0 && rng.random_bool(share)
+}
+
+fn payment(from: AccountId, to: AccountId, rng: &mut ChaCha8Rng) -> Transfer {
+    Transfer { from, to, amount: rng.random_range(1..=AMOUNT_MAX), reference: String::new() }
+}
+
+/// They add up to 1. The first `busy` members have `busy_share` between them, and the rest follow the Zipf law.
+fn member_shares(members: usize, busy: usize, busy_share: f64) -> Vec<f64> {
+    let others: f64 = (busy + 1..=members).map(|rank| 1.0 / rank as f64).sum();
+    let busy_share = match busy {
+        0 => 0.0,
+        _ if busy == members => 1.0,
+        _ => busy_share,
+    };
+    let share = |rank| {
+        if rank <= busy { busy_share / busy as f64 } else { (1.0 - busy_share) / others / rank as f64 }
+    };
+    (1..=members).map(share).collect()
 }
 
 #[cfg(test)]

@@ -1,4 +1,5 @@
 mod args;
+mod workload;
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
@@ -7,25 +8,29 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use switchyard_client::{Client, Error, Network, Options, now};
 use switchyard_harness::bench::{Bench, Plan, Progress, Sent};
-use switchyard_harness::extras::Extras;
 use switchyard_harness::load::{Answer, Routing};
 use switchyard_harness::spans::Spans;
 use switchyard_harness::summary::{Summary, write_tails, write_timeline};
-use switchyard_harness::tally::Tally;
+use switchyard_harness::tally::{SEND_DELAY_MAX, Tally};
 use switchyard_harness::trace::{self, Trace};
 use switchyard_harness::workload::Workload;
 use switchyard_types::*;
 use tokio::time::Instant;
 
 pub use self::args::Args;
-use self::args::{Action, ResultFiles, among, threads_for};
+use self::args::{Action, ResultFiles, among};
 use crate::failure::{Exit, Failure};
 use crate::report::Report;
 use crate::user::destination::check_replaceable;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+/// A run that measures for longer keeps nothing that grows with its length, unless it is asked to.
+const SHORT_RUN_MAX: Duration = Duration::from_secs(120);
+/// What one thread sends and checks while staying prompt. A submission costs as much as 20 of its transfers.
+const SUBMISSIONS_PER_THREAD: f64 = 20_000.0;
+const TRANSFERS_PER_THREAD: f64 = 20.0 * SUBMISSIONS_PER_THREAD;
+const READS_PER_THREAD: f64 = 20_000.0;
 
-/// Starts a runtime of its own, sized to the load.
 pub fn run(args: Args) -> Result<Report, Failure> {
     let net = match (&args.action, &args.net) {
         (Some(Action::Merge { saved, files }), _) => {
@@ -36,14 +41,14 @@ pub fn run(args: Args) -> Result<Report, Failure> {
         (None, net) => net.as_ref().ok_or_else(|| Failure::input("usage", "bench needs --net DIR"))?,
     };
     let network = Network::load(&net.net)?;
-    let (plan, trace, threads) = plan(&args, &network)?;
+    let (plan, trace) = plan(&args, &network)?;
     // A path that cannot be written must not cost a whole run.
     for path in args.files.paths().chain(&args.spans).chain(&args.trace.outcomes).chain(&args.trace.balances)
     {
         check_replaceable(path)?;
         std::fs::write(path, "").map_err(|error| Failure::file(path, error))?;
     }
-    let tally = super::block_on_threads(args.threads.map_or(threads, usize::from), async {
+    let tally = super::block_on(async {
         let client = Client::new(network, Options { only: net.validator, timeout: net.timeout })?;
         match (trace, &args.spans) {
             (Some(trace), _) => replay_trace(&client, plan, trace, &args).await,
@@ -54,22 +59,32 @@ pub fn run(args: Args) -> Result<Report, Failure> {
     Ok(report(&tally))
 }
 
-/// Also returns the trace, if there is one, and how many threads the load takes.
-fn plan(args: &Args, network: &Network) -> Result<(Plan, Option<Arc<Trace>>, usize), Failure> {
+/// Also returns the trace, if there is one.
+fn plan(args: &Args, network: &Network) -> Result<(Plan, Option<Arc<Trace>>), Failure> {
     let (test, committee) = (network.genesis.test.ok_or(Error::NotTestNetwork)?, network.committee());
     let members = among(args.sharing.members, committee, "--members")?;
-    let (mut plan, trace, threads) = if let Some(path) = &args.trace.trace {
+    let (mut plan, trace) = if let Some(path) = &args.trace.trace {
         let trace = Arc::new(Trace::read(path, committee, members)?);
-        (Plan::new(test, committee, trace.clone()), Some(trace.clone()), threads_for(trace.mean_rate(), 1))
+        let writers = threads(args.threads, trace.mean_rate() / SUBMISSIONS_PER_THREAD);
+        (Plan { writers, ..Plan::new(test, committee, trace.clone()) }, Some(trace))
     } else {
-        let shape = args.workload.shape(args.sharing.start_at);
+        let shape = args.workload.shape(&args.night, committee, args.sharing.start_at)?;
         let workload = Arc::new(Workload::new(shape.clone(), committee, test.accounts, members));
-        let (reads_per_s, file_lines) = (args.workload.reads, args.workload.file_lines as usize);
-        let rate = shape.rate * (1.0 + shape.mishaps.retried) + reads_per_s;
-        let threads = threads_for(rate * workload.share(), shape.transfers_per_signature);
-        let extras = Some(Extras { workload: workload.clone(), reads_per_s, file_lines });
-        let (warm_up, seed) = (args.workload.warm_up(), shape.seed);
-        (Plan { warm_up, seed, extras, ..Plan::new(test, committee, workload) }, None, threads)
+        let transfers = shape.peak_rate() * (1.0 + shape.mishaps.retried) * workload.share();
+        let submissions = transfers / f64::from(args.workload.per_signature);
+        let reads = shape.peak_reads() * workload.share();
+        let plan = Plan {
+            workload: Some(workload.clone()),
+            warm_up: args.workload.warm_up(),
+            file_lines: args.workload.file_lines as usize,
+            writers: threads(
+                args.threads,
+                submissions / SUBMISSIONS_PER_THREAD + transfers / TRANSFERS_PER_THREAD,
+            ),
+            readers: if reads > 0.0 { threads(args.read_threads, reads / READS_PER_THREAD) } else { 0 },
+            ..Plan::new(test, committee, workload)
+        };
+        (plan, None)
     };
     if let Some(listed) = args.spread {
         plan.routing = Routing::Spread(among(listed, committee, "--spread")?.iter().collect());
@@ -80,9 +95,15 @@ fn plan(args: &Args, network: &Network) -> Result<(Plan, Option<Arc<Trace>>, usi
     }
     plan.members = members;
     plan.is_named = args.workload.named;
-    plan.with_timeline = args.files.paths().next().is_some();
-    plan.replay_live = args.replay_live;
-    Ok((plan, trace, threads))
+    let is_short = plan.schedule.duration() - plan.warm_up <= SHORT_RUN_MAX;
+    let ResultFiles { save, timeline, tails } = &args.files;
+    plan.with_timeline = timeline.is_some() || tails.is_some() || (save.is_some() && is_short);
+    plan.replay_live = args.replay_live || (plan.readers > 0 && !is_short);
+    Ok((plan, trace))
+}
+
+fn threads(chosen: Option<u8>, needed: f64) -> usize {
+    chosen.map_or((needed.ceil() as usize).clamp(1, switchyard_harness::cores()), usize::from)
 }
 
 async fn measure(
@@ -133,10 +154,14 @@ async fn check(sent: Sent, files: &ResultFiles) -> Result<Tally, Failure> {
 async fn show_progress(progress: Arc<Mutex<Progress>>, start: Instant, duration: Duration) {
     tokio::time::sleep_until(start).await;
     note!("sending for {duration:.1?}");
+    let mut late_before = 0;
     for elapsed in (1..).map(|step| PROGRESS_INTERVAL * step).take_while(|elapsed| *elapsed < duration) {
         tokio::time::sleep_until(start + elapsed).await;
-        let Tally { settled, declined, refused, unanswered, .. } = progress.lock().tally;
+        let Tally { settled, declined, refused, unanswered, sent_late, .. } = progress.lock().tally;
         note!("{elapsed:>5?}: {} receipts, {refused} refused, {unanswered} unanswered", settled + declined);
+        if let late @ 1.. = sent_late.saturating_sub(std::mem::replace(&mut late_before, sent_late)) {
+            note!("       bench fell behind: it sent {late} requests over {SEND_DELAY_MAX:?} late");
+        }
     }
 }
 

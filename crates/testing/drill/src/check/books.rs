@@ -106,7 +106,7 @@ impl<'a> Books<'a> {
 
     pub fn holding(&self, account: AccountId, height: Height) -> Option<Holding> {
         let changed = self.accounts.get(&account).map(|changes| changes.at(height));
-        changed.or(self.model.accounts.get(account.0 as usize)).copied()
+        changed.copied().or(self.model.accounts.get(account))
     }
 
     pub fn is_account(&self, id: AccountId, height: Height, read: &Account) -> bool {
@@ -159,7 +159,7 @@ impl<'a> Books<'a> {
 
     fn run(&mut self, header: &Header, entry: &Entry, findings: &mut Findings) {
         let (height, content, mut right) = (header.height, &entry.submission.content, Vec::new());
-        let exists = |account: &AccountId| (account.0 as usize) < self.model.accounts.len();
+        let exists = |account: &AccountId| account.0 < self.model.accounts.count();
         let frozen = match content.action {
             Action::Member { order: MemberOrder::FreezeAccount { account, .. }, .. } => Some(account),
             _ => None,
@@ -169,7 +169,7 @@ impl<'a> Books<'a> {
         for account in &named {
             self.accounts
                 .entry(*account)
-                .or_insert_with(|| Changes::new(self.model.accounts[account.0 as usize]));
+                .or_insert_with(|| Changes::new(self.model.accounts.get(*account).expect("it exists")));
         }
         match content.action {
             Action::Account { account, order: AccountOrder::RaiseFence { number } } => {
@@ -178,7 +178,7 @@ impl<'a> Books<'a> {
             _ => self.model.run(header, entry, &mut right),
         }
         for account in named {
-            let holding = &self.model.accounts[account.0 as usize];
+            let holding = &self.model.accounts.get(account).expect("it exists");
             self.accounts.entry(account).and_modify(|changes| changes.set(height, holding));
         }
         for (outcome, right) in entry.outcomes.iter().zip(right) {

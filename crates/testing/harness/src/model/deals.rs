@@ -104,7 +104,7 @@ impl Model {
         {
             Some(Some((DealState::Settled, _))) => Err(AlreadySettled),
             Some(Some(_)) => Err(AlreadyCancelled),
-            None if self.began_late && matches!(step.found, AlreadySettled | AlreadyCancelled) => {
+            None if self.has_gaps && matches!(step.found, AlreadySettled | AlreadyCancelled) => {
                 Err(step.found)
             }
             _ => refuse_if(step.block.time > deal.until, DeadlinePassed),

@@ -62,12 +62,19 @@ impl Model {
         Ok(Outcome::Released)
     }
 
+    /// Forgets the ended holds that the ledger may have forgotten by this `time`, so that a long run's memory stays flat.
+    pub fn forget_ended_holds(&mut self, time: Timestamp) {
+        let known = self.holds.len();
+        self.holds.retain(|_, hold| hold.ended.is_none() || time <= hold.until + REMEMBERED);
+        self.has_gaps |= self.holds.len() < known;
+    }
+
     /// The hold that `step` names, unless it has ended.
     fn open_hold(&self, step: Step, amount: u64) -> Result<Hold, Outcome> {
         use Outcome::*;
         let Some(&hold) = self.holds.get(&step.id) else {
             let had_ended =
-                self.began_late && matches!(step.found, AlreadyAccepted | AlreadyRejected | DeadlinePassed);
+                self.has_gaps && matches!(step.found, AlreadyAccepted | AlreadyRejected | DeadlinePassed);
             return Err(if had_ended { step.found } else { UnknownHold });
         };
         let named = (step.transfer.from, step.transfer.to, amount);
@@ -94,10 +101,7 @@ impl Model {
         refuse_if(until > step.block.time + LIFE_MAX, Outcome::DeadlineTooFar)?;
         let records =
             || self.holds.len() + self.deals.values().map(|deal| 1 + deal.joined.len()).sum::<usize>();
-        refuse_if(
-            step.found == Outcome::TooManyHolds && (self.began_late || records() >= ROOM_MIN),
-            step.found,
-        )
+        refuse_if(step.found == Outcome::TooManyHolds && (self.has_gaps || records() >= ROOM_MIN), step.found)
     }
 
     pub(super) fn reserve(&mut self, account: AccountId, amount: u64) {

@@ -3,11 +3,13 @@
 //! It is written from docs/ledger.md, and must share no rule with the ledger or with the postings of `types`. Each
 //! operation lists its causes of refusal in the manual's order, and changes nothing until it has passed them all.
 
+mod accounts;
 mod deals;
 mod holds;
 
 use std::collections::BTreeMap;
 
+pub use accounts::Accounts;
 pub use deals::DealProgress;
 use foldhash::HashMap;
 use switchyard_client::Hold;
@@ -23,6 +25,12 @@ pub struct Holding {
     pub frozen: bool,
 }
 
+impl Holding {
+    pub fn money(self) -> u128 {
+        u128::from(self.balance) + u128::from(self.held)
+    }
+}
+
 impl From<Account> for Holding {
     fn from(Account { balance, held, currency, frozen, .. }: Account) -> Self {
         Self { balance, held, currency, frozen }
@@ -32,8 +40,8 @@ impl From<Account> for Holding {
 /// The balances and held amounts of each currency, added up.
 pub fn totals(accounts: impl IntoIterator<Item = Holding>) -> BTreeMap<CurrencyId, u128> {
     let mut totals = BTreeMap::new();
-    for Holding { balance, held, currency, .. } in accounts {
-        *totals.entry(currency).or_default() += u128::from(balance) + u128::from(held);
+    for holding in accounts {
+        *totals.entry(holding.currency).or_default() += holding.money();
     }
     totals
 }
@@ -48,12 +56,12 @@ pub fn supplies(currencies: &[Currency]) -> BTreeMap<CurrencyId, u128> {
 }
 
 pub struct Model {
-    pub accounts: Vec<Holding>,
+    pub accounts: Accounts,
     pub currencies: Vec<Currency>,
     pub holds: HashMap<HoldId, Hold>,
     pub deals: HashMap<DealId, DealProgress>,
-    /// It began after the genesis, so it does not know the holds and deals that had ended by then.
-    began_late: bool,
+    /// It does not know all the holds and deals that have ended, since it began after the genesis or has forgotten some.
+    has_gaps: bool,
 }
 
 /// One line that is being run.
@@ -85,23 +93,18 @@ impl Model {
         };
         let mut currencies: Vec<_> = genesis.currencies.iter().cloned().map(found).collect();
         currencies.resize(currencies.len().max(1), Currency::default());
-        let open = |number: usize| {
-            let currency = number / genesis.members.len() % currencies.len();
-            currencies[currency].supply += test.opening_balance;
-            Holding {
-                balance: test.opening_balance,
-                currency: CurrencyId(currency as u8),
-                ..Holding::default()
-            }
-        };
-        let accounts = (0..test.accounts as usize).map(open).collect();
-        Self { began_late: false, ..Self::resumed(accounts, currencies, &[]) }
+        let accounts = Accounts::founded(genesis, test);
+        currencies
+            .iter_mut()
+            .zip(0..)
+            .for_each(|(currency, number)| currency.supply = accounts.founding_supply(number));
+        Self { has_gaps: false, ..Self::resumed(accounts, currencies, &[]) }
     }
 
     /// A network as it stands after some later block, at which the holds, deals and shares in `open` are open.
-    pub fn resumed(accounts: Vec<Holding>, currencies: Vec<Currency>, open: &[HoldRecord]) -> Self {
+    pub fn resumed(accounts: Accounts, currencies: Vec<Currency>, open: &[HoldRecord]) -> Self {
         let holds = open.iter().filter_map(|record| Some((record.id, Hold::of(*record)?))).collect();
-        Self { accounts, currencies, holds, deals: deals::under_way(open), began_late: true }
+        Self { accounts, currencies, holds, deals: deals::under_way(open), has_gaps: true }
     }
 
     /// Runs an entry of `block`, and fills `outcomes` with what it must have. A member's order is taken as it is found.
@@ -134,7 +137,7 @@ impl Model {
     pub fn end_block(&mut self, block: &Header) {
         let Some(loss) = block.next_epoch.as_ref().and_then(|next| next.recovery()?.loss) else { return };
         let retired = Holding { frozen: true, ..Holding::default() };
-        self.accounts.resize(self.accounts.len().max(loss.next_account as usize), retired);
+        self.accounts.extend_to(loss.next_account, retired);
         self.currencies.iter_mut().for_each(|currency| currency.paused |= currency.issuer.is_some());
     }
 
@@ -170,11 +173,11 @@ impl Model {
     }
 
     fn account(&self, account: AccountId) -> Result<Holding, Outcome> {
-        self.accounts.get(account.0 as usize).copied().ok_or(Outcome::UnknownAccount)
+        self.accounts.get(account).ok_or(Outcome::UnknownAccount)
     }
 
     fn account_mut(&mut self, account: AccountId) -> &mut Holding {
-        &mut self.accounts[account.0 as usize]
+        self.accounts.get_mut(account)
     }
 
     fn currency_of(&mut self, account: Holding) -> &mut Currency {
@@ -260,9 +263,9 @@ impl Model {
         if usize::from(currency.0) >= self.currencies.len() {
             return Outcome::UnknownCurrency;
         }
-        let first = self.accounts.len();
-        self.accounts.resize(first + count as usize, Holding { currency, ..Holding::default() });
-        Outcome::Opened(AccountId(first as u32))
+        let first = self.accounts.count();
+        self.accounts.extend_to(first + count, Holding { currency, ..Holding::default() });
+        Outcome::Opened(AccountId(first))
     }
 }
 

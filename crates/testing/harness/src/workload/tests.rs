@@ -1,6 +1,7 @@
 use std::collections::HashMap;
 
 use super::*;
+use crate::shape::{Bursts, Surge};
 
 const ACCOUNTS: u32 = 2_000_000;
 
@@ -56,7 +57,8 @@ fn machines_that_share_a_workload_send_the_whole_of_it() {
 #[test]
 fn a_dominant_member_a_hot_account_and_bursts_take_their_shares() {
     let bursts = Bursts { factor: 4.0, length: Duration::from_millis(250), period: Duration::from_secs(1) };
-    let shape = Shape { dominant_share: Some(0.5), hot_share: 0.8, bursts: Some(bursts), ..reference(1) };
+    let shape =
+        Shape { senders: Senders::Dominant(0.5), hot_share: 0.8, bursts: Some(bursts), ..reference(1) };
     let planned = draw(shape, 0..49);
     assert_near(planned.len() as f64, 175_000.0);
     assert_near(busiest(&planned, |transfer| transfer.from.0 % 49).1, 0.5);
@@ -77,5 +79,48 @@ fn a_retry_repeats_an_earlier_submission_and_refusals_take_their_shares() {
     let firsts: HashMap<_, _> = firsts.into_iter().map(|first| (first.serial, first)).collect();
     for retry in retries {
         assert_eq!(firsts[&retry.serial], Planned { due: retry.due - retry_after, is_retry: false, ..retry });
+    }
+}
+
+fn night() -> Shape {
+    let senders = Senders::Busy { members: [3, 30].map(ValidatorId).into_iter().collect(), share: 0.8 };
+    Shape { payments: Payments::Retail, reads: 40_000.0, has_mixed_reads: true, senders, ..reference(1) }
+}
+
+#[test]
+fn the_night_has_its_mix_and_its_senders_when_machines_share_it() {
+    let planned = [draw(night(), 0..20), draw(night(), 20..49)].concat();
+    let held: Vec<_> =
+        planned.iter().filter(|one| one.form == Form::Held).map(|one| &one.transfers[0]).collect();
+    assert_near(held.len() as f64 / planned.len() as f64, 0.5);
+    assert_near(
+        planned.iter().filter(|one| one.transfers.len() == 2).count() as f64 / planned.len() as f64,
+        0.05,
+    );
+    assert!(held.iter().all(|hold| hold.from != hold.to && (hold.from.0 % 49 < 20) == (hold.to.0 % 49 < 20)));
+    let signers = planned.iter().map(|one| one.transfers[0].from).chain(held.iter().map(|hold| hold.to));
+    assert_near(signers.clone().count() as f64, 100_000.0);
+    for member in [3, 30] {
+        assert_near(signers.clone().filter(|signer| signer.0 % 49 == member).count() as f64, 40_000.0);
+    }
+}
+
+#[test]
+fn lanes_share_the_nights_reads() {
+    let workload = &Workload::new(night(), Committee::new(49), ACCOUNTS, (0..49).map(ValidatorId).collect());
+    let of_lane = |lane| (0..workload.slices()).flat_map(move |index| workload.reads(index, lane, 3).0);
+    let reads: Vec<_> = (0..3).flat_map(of_lane).collect();
+    for (kind, count) in ReadKind::ALL.into_iter().zip([90_000.0, 10_000.0, 90_000.0, 10_000.0]) {
+        assert_near(reads.iter().filter(|read| read.kind == kind).count() as f64, count);
+    }
+}
+
+#[test]
+fn a_surge_rises_evenly_and_falls_at_once() {
+    let [rise, start, end] = [1, 2, 4].map(Duration::from_secs);
+    let surge = Surge { span: start..end, rise, rate: 100_000.0, reads: 0.0, capacity: None };
+    let planned = draw(Shape { surge: Some(surge), ..reference(1) }, 0..49);
+    for (second, rate) in (0..).zip([20_000.0, 20_000.0, 60_000.0, 100_000.0, 20_000.0]) {
+        assert_near(planned.iter().filter(|one| one.due.as_secs() == second).count() as f64, rate);
     }
 }

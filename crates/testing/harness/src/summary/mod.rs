@@ -1,13 +1,22 @@
 //! The figures that a run reports.
 
+mod effort;
+mod reads;
+mod surge;
+
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 use std::path::Path;
+use std::time::Duration;
 
 use serde::Serialize;
 use switchyard_client::FileError;
 use switchyard_types::ValidatorId;
 
+pub use self::effort::Effort;
+pub use self::reads::ReadFigures;
+pub use self::surge::SurgeFigures;
 use crate::tally::{TIMELINE_STEP, Tally};
 use crate::waits::{ENDLESS_MS, Waits};
 
@@ -19,22 +28,30 @@ pub struct Summary {
     pub seconds: f64,
     pub members: usize,
     pub receipts_per_s: f64,
+    pub payments_per_s: f64,
     pub p50_ms: f64,
     pub p90_ms: f64,
     pub p99_ms: f64,
     pub p999_ms: f64,
     pub max_ms: f64,
+    /// A held payment's whole time.
+    pub held_p50_ms: Option<f64>,
+    pub held_p99_ms: Option<f64>,
+    /// Of the first and the last `edge_seconds`.
+    pub first_p99_ms: f64,
+    pub last_p99_ms: f64,
+    pub edge_seconds: f64,
     pub worst_member: Option<ValidatorId>,
     pub worst_member_p99_ms: f64,
     pub p99_ms_by_member: BTreeMap<ValidatorId, f64>,
     /// From the start, the warm-up included. Zero where nothing was due.
     pub p99_ms_by_second: Vec<f64>,
     pub longest_gap_ms: usize,
-    pub send_delay_p99_ms: f64,
     pub sent: u64,
     pub settled: u64,
     pub declined: u64,
     pub refused: u64,
+    pub unsent: u64,
     pub unanswered: u64,
     pub forged: u64,
     pub wrong: u64,
@@ -43,44 +60,54 @@ pub struct Summary {
     pub blocks: u64,
     pub largest_block: u32,
     pub validators_compared: usize,
-    pub reads: u64,
-    pub read_p50_ms: Option<f64>,
-    pub read_p99_ms: Option<f64>,
+    pub balances_compared: u64,
+    #[serde(flatten)]
+    pub reads: ReadFigures,
+    pub surge: Option<SurgeFigures>,
+    #[serde(flatten)]
+    pub effort: Effort,
     pub file_clear_ms: Option<f64>,
     pub problems: Vec<String>,
 }
 
 impl Summary {
     pub fn of(tally: &Tally) -> Self {
-        let mut all = Waits::default();
-        tally.waits.values().for_each(|waits| all.merge(waits));
+        let all: Waits = tally.waits.values().sum();
         let member_p99s = tally.waits.iter().map(|(member, waits)| (*member, waits.quantile_ms(0.99)));
         let worst = member_p99s.clone().max_by(|a, b| a.1.total_cmp(&b.1));
         let seconds = (tally.run.window.end - tally.run.window.start).as_secs_f64();
-        let if_any = |waits: &Waits, quantile| (waits.count() > 0).then(|| waits.quantile_ms(quantile));
-        let p99_in = |second| tally.seconds.get(&second).map_or(0.0, |waits| waits.quantile_ms(0.99));
+        let p99_in = |second| {
+            tally.periods.get(&tally.run.period_of(second)).map_or(0.0, |waits| waits.quantile_ms(0.99))
+        };
+        let [edge, _] = tally.run.edges();
         let findings = &tally.findings;
         Self {
             seed: tally.run.seed,
             start_unix_ms: tally.run.start_unix_ms,
             seconds,
             members: tally.members.len(),
-            receipts_per_s: (tally.receipts_in_window as f64 / seconds * 10.0).round() / 10.0,
+            receipts_per_s: per_second(tally.receipts_in_window, &tally.run.window),
+            payments_per_s: per_second(tally.payments_in_window, &tally.run.window),
             p50_ms: all.quantile_ms(0.5),
             p90_ms: all.quantile_ms(0.9),
             p99_ms: all.quantile_ms(0.99),
             p999_ms: all.quantile_ms(0.999),
             max_ms: all.quantile_ms(1.0),
+            held_p50_ms: tally.held_waits.quantile_if_any_ms(0.5),
+            held_p99_ms: tally.held_waits.quantile_if_any_ms(0.99),
+            first_p99_ms: tally.edge_waits[0].quantile_ms(0.99),
+            last_p99_ms: tally.edge_waits[1].quantile_ms(0.99),
+            edge_seconds: rounded((edge.end - edge.start).as_secs_f64(), 1),
             worst_member: worst.map(|worst| worst.0),
             worst_member_p99_ms: worst.map_or(0.0, |worst| worst.1),
             p99_ms_by_member: member_p99s.collect(),
             p99_ms_by_second: (0..tally.run.window.end.as_secs_f64().ceil() as u64).map(p99_in).collect(),
             longest_gap_ms: tally.longest_gap_ms(),
-            send_delay_p99_ms: tally.send_delays.quantile_ms(0.99),
             sent: tally.sent,
             settled: tally.settled,
             declined: tally.declined,
             refused: tally.refused,
+            unsent: tally.unsent,
             unanswered: tally.unanswered,
             forged: tally.forged,
             wrong: findings.wrong,
@@ -88,10 +115,11 @@ impl Summary {
             blocks: findings.blocks,
             largest_block: findings.largest_block,
             validators_compared: findings.validators_compared,
-            reads: tally.read_waits.count(),
-            read_p50_ms: if_any(&tally.read_waits, 0.5),
-            read_p99_ms: if_any(&tally.read_waits, 0.99),
-            file_clear_ms: if_any(&tally.file_waits, 1.0),
+            balances_compared: findings.balances_compared,
+            reads: ReadFigures::of(tally),
+            surge: SurgeFigures::of(tally),
+            effort: Effort::of(tally),
+            file_clear_ms: tally.file_waits.quantile_if_any_ms(1.0),
             problems: findings
                 .examples
                 .iter()
@@ -101,6 +129,14 @@ impl Summary {
                 .collect(),
         }
     }
+}
+
+fn rounded(number: f64, places: i32) -> f64 {
+    (number * 10f64.powi(places)).round() / 10f64.powi(places)
+}
+
+fn per_second(count: u64, span: &Range<Duration>) -> f64 {
+    rounded(count as f64 / (span.end - span.start).as_secs_f64(), 1)
 }
 
 /// Shows a wait in milliseconds.
@@ -128,18 +164,30 @@ impl fmt::Display for Summary {
         if let Some((p99, second)) = self.p99_ms_by_second.iter().zip(0..).max_by(|a, b| a.0.total_cmp(b.0)) {
             writeln!(f, "           p99 {} in second {second} from the start, the worst", Wait(*p99))?;
         }
-        writeln!(f, "gap        {} ms at most between receipts", self.longest_gap_ms)?;
-        if let Some((p50, p99)) = self.read_p50_ms.zip(self.read_p99_ms) {
-            writeln!(f, "reads      {}: p50 {}, p99 {}", self.reads, Wait(p50), Wait(p99))?;
+        let (first, last) = (Wait(self.first_p99_ms), Wait(self.last_p99_ms));
+        writeln!(f, "           p99 {first} in the first {} s, and {last} in the last", self.edge_seconds)?;
+        if let Some((p50, p99)) = self.held_p50_ms.map(Wait).zip(self.held_p99_ms.map(Wait)) {
+            writeln!(
+                f,
+                "payments   {:.0}/s; from a hold to its acceptance's receipt p50 {p50}, p99 {p99}",
+                self.payments_per_s
+            )?;
         }
+        writeln!(f, "gap        {} ms at most between receipts", self.longest_gap_ms)?;
+        self.reads.fmt(f)?;
+        self.surge.iter().try_for_each(|surge| surge.fmt(f))?;
         if let Some(clear) = self.file_clear_ms {
             writeln!(f, "file       cleared in {}", Wait(clear))?;
         }
         write!(f, "transfers  {sent} sent: {settled} settled, {declined} declined by the ledger, ")?;
         writeln!(f, "{refused} refused, {unanswered} unanswered")?;
+        if self.unsent > 0 {
+            writeln!(f, "           {} of the refused never left bench", self.unsent)?;
+        }
         write!(f, "check      {}{wrong} wrong; ", if self.checked { "" } else { "NOT FINISHED; " })?;
         write!(f, "{blocks} blocks replayed, the largest of {} transfers; ", self.largest_block)?;
         writeln!(f, "{} validators compared", self.validators_compared)?;
+        self.effort.fmt(f)?;
         self.problems.iter().try_for_each(|problem| writeln!(f, "problem    {problem}"))
     }
 }

@@ -1,0 +1,142 @@
+//! Sends each read when it is due, and has every answer checked, whether or not it came with a proof.
+
+mod calls;
+mod paid;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand_chacha::ChaCha8Rng;
+use switchyard_client::{Client, Error};
+use switchyard_types::*;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+
+pub(crate) use self::paid::Paid;
+use self::paid::{Payment, Status};
+use crate::bench::Progress;
+use crate::model::Holding;
+use crate::schedule::{PlannedRead, ReadKind, Schedule};
+use crate::tally::ReadTimes;
+use crate::workload::Workload;
+
+/// Bounds this process's memory in a flood. While the reads of so long a time are unanswered, further ones are not sent.
+const OUTSTANDING_MAX: Duration = Duration::from_secs(2);
+const OUTSTANDING_READS_MIN: usize = 10_000;
+/// So many reads at most are begun under one hold of the lock, and before the lane turns to its answers.
+const TURN_READS_MAX: usize = 64;
+
+/// One lane's part of the reads.
+pub(crate) struct Reader {
+    pub client: Client,
+    pub workload: Arc<Workload>,
+    pub progress: Arc<Mutex<Progress>>,
+    pub start: Instant,
+}
+
+enum Answer {
+    Balance { account: AccountId, floor: Height, read: Result<(Height, Holding), Error> },
+    Status { payment: Payment, read: Result<Option<Status>, Error> },
+}
+
+type UnderWay = JoinSet<(ReadTimes, Answer)>;
+
+impl Reader {
+    /// Sends the part with the number `lane` of so many `lanes`, and waits for its answers.
+    pub async fn run(self, lane: usize, lanes: usize) {
+        let peak = self.workload.shape().peak_reads() * self.workload.share() / lanes as f64;
+        let room = OUTSTANDING_READS_MIN.max((peak * OUTSTANDING_MAX.as_secs_f64()) as usize);
+        let mut under_way = UnderWay::new();
+        for index in 0..self.workload.slices() {
+            let (slice, mut rng) = self.workload.reads(index, lane, lanes);
+            let mut rest = &slice[..];
+            while let Some(next) = rest.first() {
+                match self.start + next.due {
+                    due if due > Instant::now() => sleep_until(due).await,
+                    _ => tokio::task::yield_now().await,
+                }
+                let now = self.start.elapsed();
+                let count = rest.partition_point(|read| read.due <= now).min(TURN_READS_MAX);
+                let ended: Vec<_> = std::iter::from_fn(|| under_way.try_join_next()).collect();
+                let progress = &mut *self.progress.lock();
+                ended.into_iter().for_each(|ended| record(progress, ended.expect("a read does not panic")));
+                for &read in rest.split_off(..count).expect("so many are due") {
+                    match under_way.len() < room {
+                        true => self.begin(read, progress, &mut rng, &mut under_way),
+                        false => progress.tally.record_unsent_read(read),
+                    }
+                }
+            }
+        }
+        while let Some(ended) = under_way.join_next().await {
+            record(&mut self.progress.lock(), ended.expect("a read does not panic"));
+        }
+    }
+
+    /// Until the first payment has its receipt, every read is of a balance.
+    fn begin(
+        &self,
+        read: PlannedRead,
+        progress: &mut Progress,
+        rng: &mut ChaCha8Rng,
+        under_way: &mut UnderWay,
+    ) {
+        let (client, PlannedRead { due, account, kind }) = (self.client.clone(), read);
+        let payment = kind.is_status.then(|| progress.paid.draw(rng)).flatten();
+        let kind = ReadKind { is_status: payment.is_some(), ..kind };
+        // Each call has a task of its own size, since that of a proved read is far larger.
+        match payment {
+            None => {
+                let floor = progress.cited.begin_read();
+                self.spawn(under_way, kind, due, move || async move {
+                    Answer::Balance {
+                        account,
+                        floor,
+                        read: calls::balance(&client, account, kind.is_proved).await,
+                    }
+                })
+            }
+            Some(payment) if kind.is_proved => self.spawn(under_way, kind, due, move || async move {
+                Answer::Status {
+                    payment,
+                    read: calls::proved_status(&client, payment.actor, payment.id).await,
+                }
+            }),
+            Some(payment) => self.spawn(under_way, kind, due, move || async move {
+                Answer::Status {
+                    payment,
+                    read: calls::trusted_status(&client, payment.actor, payment.id).await,
+                }
+            }),
+        }
+    }
+
+    fn spawn<F: Future<Output = Answer> + Send>(
+        &self,
+        under_way: &mut UnderWay,
+        kind: ReadKind,
+        due: Duration,
+        ask: impl FnOnce() -> F + Send + 'static,
+    ) {
+        let start = self.start;
+        under_way.spawn(async move {
+            let (sent, answer) = (start.elapsed(), ask().await);
+            (ReadTimes { kind, due, sent, ended: start.elapsed() }, answer)
+        });
+    }
+}
+
+fn record(Progress { tally, cited, .. }: &mut Progress, (times, answer): (ReadTimes, Answer)) {
+    let error = match answer {
+        Answer::Balance { account, floor, read } => {
+            cited.end_read(floor, account, read.as_ref().ok().copied());
+            read.err()
+        }
+        Answer::Status { payment, read: Ok(status) } => {
+            payment.fault_in(status).map(|detail| Error::Wrong { detail })
+        }
+        Answer::Status { read: Err(error), .. } => Some(error),
+    };
+    tally.record_read(times, error);
+}

@@ -1,0 +1,85 @@
+//! The recent payments, whose status is asked for. Each has a checked receipt, in a block that the replay checks in turn. So
+//! the one right answer is known when the question is put.
+
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
+use std::time::Duration;
+
+use rand::{Rng, RngExt};
+use switchyard_client::Confirmation;
+use switchyard_types::*;
+
+/// For so long after its receipt, a payment may be asked about.
+const RECENT: Duration = Duration::from_secs(10);
+
+/// Where a submission is in the chain, and what became of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Status {
+    height: Height,
+    index: u32,
+    outcomes_hash: u64,
+}
+
+impl Status {
+    pub fn new(height: Height, index: u32, outcomes: &[Outcome]) -> Self {
+        Self {
+            height,
+            index,
+            outcomes_hash: foldhash::quality::FixedState::default().hash_one(encode(&outcomes)),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Payment {
+    pub actor: AccountId,
+    pub id: SubmissionId,
+    status: Status,
+}
+
+impl Payment {
+    /// What is wrong with this `answer`, if anything.
+    pub fn fault_in(&self, answer: Option<Status>) -> Option<String> {
+        let Self { id, status, .. } = *self;
+        (answer != Some(status))
+            .then(|| format!("{id} has a receipt with {status:?}, and a later read gave {answer:?}"))
+    }
+}
+
+/// Each with the time of its receipt, oldest first.
+#[derive(Default)]
+pub struct Paid(VecDeque<(Duration, Payment)>);
+
+impl Paid {
+    pub fn note(&mut self, time: Duration, receipt: &Confirmation) {
+        let Scope::Account(actor) = receipt.entry().submission.content.scope() else { return };
+        let status = Status::new(receipt.height(), receipt.index(), receipt.outcomes());
+        while self.0.pop_front_if(|(noted, _)| *noted + RECENT < time).is_some() {}
+        self.0.push_back((time, Payment { actor, id: receipt.id(), status }));
+    }
+
+    pub fn draw(&self, rng: &mut impl Rng) -> Option<Payment> {
+        (!self.0.is_empty()).then(|| self.0[rng.random_range(0..self.0.len())].1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_status_is_wrong_if_it_differs_from_the_receipt_in_any_way() {
+        let (settled, id) = ([Outcome::Settled; 2], SubmissionId([0; 16]));
+        let payment = Payment { actor: AccountId(0), id, status: Status::new(Height(5), 3, &settled) };
+        assert_eq!(payment.fault_in(Some(Status::new(Height(5), 3, &settled))), None);
+        for planted in [
+            None,
+            Some(Status::new(Height(6), 3, &settled)),
+            Some(Status::new(Height(5), 4, &settled)),
+            Some(Status::new(Height(5), 3, &settled[..1])),
+            Some(Status::new(Height(5), 3, &[Outcome::Settled, Outcome::InsufficientFunds])),
+        ] {
+            assert!(payment.fault_in(planted).is_some(), "{planted:?}");
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! What the run has cost `bench` itself, and whether it has kept its schedule.
+
+use std::fmt;
+use std::time::Duration;
+
+use serde::Serialize;
+
+use super::{Wait, rounded};
+use crate::tally::{SEND_DELAY_MAX, Spent, Tally};
+
+/// Times in microseconds are processor time. Machines that share a run each check all of it, and their times add up.
+#[derive(Clone, Debug, Serialize)]
+pub struct Effort {
+    /// On every machine, 99% of the writes and of the reads have left within [`SEND_DELAY_MAX`] of when they were due.
+    pub kept_schedule: bool,
+    pub send_delay_p99_ms: f64,
+    pub read_delay_p99_ms: f64,
+    pub sign_us_per_write: f64,
+    pub send_us_per_write: f64,
+    pub check_us_per_write: f64,
+    pub us_per_read: f64,
+}
+
+impl Effort {
+    pub fn of(tally: &Tally) -> Self {
+        let Spent { signing, writing, reading, checking } = tally.spent;
+        let each = |time: Duration, count: u64| rounded(time.as_secs_f64() * 1e6 / count.max(1) as f64, 1);
+        Self {
+            kept_schedule: tally.has_kept_schedule(),
+            send_delay_p99_ms: tally.send_delays.quantile_ms(0.99),
+            read_delay_p99_ms: tally.reads.send_delays.quantile_ms(0.99),
+            sign_us_per_write: each(signing, tally.sent),
+            send_us_per_write: each(writing, tally.sent),
+            check_us_per_write: each(checking, tally.sent),
+            us_per_read: each(reading, tally.reads.sent),
+        }
+    }
+}
+
+impl fmt::Display for Effort {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { sign_us_per_write: sign, send_us_per_write: send, check_us_per_write: check, .. } = self;
+        write!(f, "own cost   a write took {sign} µs to sign, {send} to send and {check} to check")?;
+        if self.us_per_read > 0.0 {
+            write!(f, "; a read took {} µs", self.us_per_read)?;
+        }
+        writeln!(f)?;
+        if self.kept_schedule {
+            return Ok(());
+        }
+        let [writes, reads] = [self.send_delay_p99_ms, self.read_delay_p99_ms].map(Wait);
+        writeln!(f, "BEHIND     bench itself sent over {SEND_DELAY_MAX:?} late, and the waits include that")?;
+        writeln!(f, "           p99 of its delays: {writes} for writes, {reads} for reads")
+    }
+}
