@@ -35,7 +35,7 @@ const READ_WAIT_ASSUMED: Duration = Duration::from_millis(125);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
-    /// Ask this validator and no other.
+    /// Ask this validator alone. Others are asked only to confirm a payment's result that it cannot prove.
     pub only: Option<ValidatorId>,
     /// For each request, retries included. An answer that is still arriving gets longer, if it can be an honest one.
     pub timeout: Duration,
@@ -149,7 +149,7 @@ impl Client {
         Ok(client)
     }
 
-    /// A clone that asks `validator` and no other. Panics if the network has no such validator.
+    /// A clone that asks `validator` [alone](Options::only). Panics if the network has no such validator.
     #[must_use]
     pub fn only(&self, validator: ValidatorId) -> Self {
         assert!(validator.index() < self.shared.links.len(), "there is no validator {validator}");

@@ -8,7 +8,7 @@ use switchyard_types::*;
 use crate::link::Link;
 use crate::records::{self, Records};
 use crate::setback::Setback;
-use crate::witness::Backing;
+use crate::witness::{Backing, unproved};
 use crate::{Answered, Client, Error, Job, Keys, ProvedLine};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,17 +55,35 @@ impl Client {
     /// The deal's latest state. Fails with [`Error::UnknownHold`] if its deadline is long past and it has no record.
     pub async fn deal(&self, deal: &Deal) -> Result<DealStatus, Error> {
         require_form(deal)?;
+        let (mut status, is_proved) = self.deal_record(deal).await?;
+        if let Some(word) = status.as_ref().filter(|word| word.state != DealState::Open)
+            && self.only.is_some()
+            && !is_proved
+        {
+            let is_its_end = |end: ProvedLine| {
+                matches!(end.line().detail.operation, Operation::Cancel(_))
+                    == (word.state == DealState::Cancelled)
+            };
+            if !self.hasty().deal_receipt(deal, word).await.is_ok_and(|end| end.is_some_and(is_its_end)) {
+                (status, _) = self.unbound().deal_record(deal).await.map_err(unproved)?;
+            }
+        }
+        status.ok_or(Error::UnknownHold { id: deal.id() })
+    }
+
+    /// Also says whether the answer has a proof.
+    async fn deal_record(&self, deal: &Deal) -> Result<(Option<DealStatus>, bool), Error> {
         let (client, shared) = (self.for_accounts(deal.parties.len()), Arc::new(deal.clone()));
         let read = || client.latest_or_agreed(|client, link, floor| ask(client, link, shared.clone(), floor));
         let mut status = read().await?;
         // An idle network makes no block for the deadline of a deal that nobody has joined.
-        if status.as_ref().is_some_and(|status| status.state == DealState::Open)
+        if status.0.as_ref().is_some_and(|status| status.state == DealState::Open)
             && self.id_time() > deal.until
             && self.hasty().close_period(Timestamp(deal.until.0 + 1)).await.is_ok()
         {
             status = read().await?;
         }
-        status.ok_or(Error::UnknownHold { id: deal.id() })
+        Ok(status)
     }
 
     /// Joins as `party`, which holds its debit. The outcome is [`Outcome::Held`] until the last party has joined. Call it
@@ -167,11 +185,14 @@ async fn ask(
     link: Arc<Link>,
     deal: Arc<Deal>,
     floor: Height,
-) -> Result<Backing<Option<DealStatus>>, Setback> {
+) -> Result<Backing<(Option<DealStatus>, bool)>, Setback> {
     let id = deal.id();
     let shares = deal.parties.iter().map(|party| share_id(id, party.account));
     let ids: Vec<_> = std::iter::once(id).chain(shares).collect();
-    judge(&deal, &records::ask(&client, &link, &ids, floor).await?)
+    Ok(match judge(&deal, &records::ask(&client, &link, &ids, floor).await?)? {
+        Backing::Proof(status) => Backing::Proof((status, true)),
+        Backing::Word(status) => Backing::Word((status, false)),
+    })
 }
 
 fn judge(

@@ -4,7 +4,7 @@
 
 use switchyard_types::*;
 
-use crate::witness::Backing;
+use crate::witness::{Backing, unproved};
 use crate::{Answered, Client, Error, Job, Keys, Payment, ProvedLine, records};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +26,18 @@ impl Hold {
     pub fn of(HoldRecord { id, until, placed, ended, kind, .. }: HoldRecord) -> Option<Self> {
         let HoldKind::Hold { payer, payee, amount, state } = kind else { return None };
         Some(Self { id, payer, payee, amount, until, state, placed, ended })
+    }
+
+    /// Whether it has the parties and the state that follow from the `line` which has ended it.
+    fn is_ended_by(&self, line: LineRef) -> bool {
+        let &Transfer { from, to, amount, .. } = line.transfer;
+        let (state, held) = match line.detail.operation {
+            Operation::Accept { held, .. } => (HoldState::Accepted { amount }, held),
+            Operation::Reject { reason, .. } => (HoldState::Rejected { reason }, amount),
+            Operation::Hold { .. } => return false,
+            _ => (HoldState::Expired, amount),
+        };
+        (self.payer, self.payee, self.amount, self.state) == (from, to, held, state)
     }
 }
 
@@ -70,15 +82,30 @@ impl HoldAnswer {
 impl Client {
     /// The hold's latest state. Fails with [`Error::UnknownHold`] if the ledger has no record of it.
     pub async fn hold(&self, id: HoldId) -> Result<Hold, Error> {
+        let (mut hold, is_proved) = self.hold_record(id).await?;
+        if let Some(word) = hold.filter(|_| self.only.is_some() && !is_proved)
+            && !self
+                .hasty()
+                .hold_receipt(&Hold { id, ..word })
+                .await
+                .is_ok_and(|end| word.is_ended_by(end.line()))
+        {
+            (hold, _) = self.unbound().hold_record(id).await.map_err(unproved)?;
+        }
+        hold.ok_or(Error::UnknownHold { id })
+    }
+
+    /// Also says whether the answer has a proof.
+    async fn hold_record(&self, id: HoldId) -> Result<(Option<Hold>, bool), Error> {
         let ask = |client, link: std::sync::Arc<_>, floor| async move {
             let found = records::ask(&client, &link, &[id], floor).await?;
             Ok(if found.proved[0].is_some() {
-                Backing::Proof(found.proved[0])
+                Backing::Proof((found.proved[0].and_then(Hold::of), true))
             } else {
-                Backing::Word(found.end)
+                Backing::Word((found.end.and_then(Hold::of), false))
             })
         };
-        self.latest_or_agreed(ask).await?.and_then(Hold::of).ok_or(Error::UnknownHold { id })
+        self.latest_or_agreed(ask).await
     }
 
     /// Reserves the amount of `payment` exactly once under the name `label`, as [`Self::pay`] would pay it. A repeat may

@@ -1,86 +1,85 @@
 //! Holds one validator's word on a name against receipts. Otherwise a liar could call an unpaid line settled, or call a
 //! settled one refused and so have it paid again. It can still leave results out, but the ledger then refuses those lines.
 
-use switchyard_api::Cause;
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
+use switchyard_api::{Cause, NameQuery};
 use switchyard_types::*;
 
+use crate::names::leads_to;
+use crate::witness::unproved;
 use crate::{Client, Confirmation, Error};
 
-/// Which results need a receipt.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Proven {
-    /// Names outlive their blocks, so a report can ask for no more. A liar can call any block pruned.
-    UnlessPruned,
-    /// This is for the results on which a new payment rests.
-    All,
-}
+const PROOFS_AT_ONCE: usize = 16;
 
 impl Client {
-    /// Fails unless receipts bear out the results in `state`.
-    pub(crate) async fn prove_name(
+    /// Fails unless receipts bear out the results in `states`. Names outlive their blocks, and the book of names has no
+    /// short proofs, so a result without a receipt takes the word of more validators than can lie.
+    pub(crate) async fn prove_names(
         &self,
-        scope: Scope,
-        label: &str,
-        state: &NameState,
-        proven: Proven,
+        name: &NameQuery,
+        scopes: &[Scope],
+        states: &mut [NameState],
     ) -> Result<(), Error> {
+        let prove = |(scope, state): (&Scope, _)| self.has_receipts(*scope, &name.name, state).boxed();
+        let proofs: Vec<_> = scopes.iter().zip(&*states).map(prove).collect();
+        let proved: Vec<bool> = stream::iter(proofs).buffered(PROOFS_AT_ONCE).try_collect().await?;
+        let (places, scopes): (Vec<_>, Vec<_>) =
+            scopes.iter().copied().enumerate().filter(|(place, _)| !proved[*place]).unzip();
+        let witnessed = self.unbound().whole_states(name, &scopes).await.map_err(unproved)?;
+        for (place, state) in places.into_iter().zip(witnessed) {
+            if !leads_to(&states[place], &state) && !leads_to(&state, &states[place]) {
+                return Err(unproved("they contradict it"));
+            }
+            states[place] = state;
+        }
+        Ok(())
+    }
+
+    /// False if the validator lacks a receipt for some result in `state`. Fails if one contradicts it.
+    async fn has_receipts(&self, scope: Scope, label: &str, state: &NameState) -> Result<bool, Error> {
         let require = |holds: bool| {
             let detail =
                 format!("the validator's word on the name {label:?} is at odds with its own receipts");
             holds.then_some(()).ok_or(Error::Unavailable { detail })
         };
         match state {
-            NameState::Unused | NameState::HistoryUnknown => Ok(()),
+            NameState::Unused | NameState::HistoryUnknown => {}
             NameState::Job(job) => {
                 let mut line = 0;
                 for cut in &job.cuts {
-                    let receipt =
-                        self.proof(scope, Lookup::Line { label: label.into(), line }, proven).await?;
-                    let is_shown =
-                        |receipt| cut_in(&receipt, scope) == Some((job.job, job.total, cut.clone()));
-                    require(cut.first == line && receipt.is_none_or(is_shown))?;
+                    let lookup = Lookup::Line { label: label.into(), line };
+                    let Some(receipt) = self.proof(scope, lookup).await? else { return Ok(false) };
+                    require(
+                        cut.first == line
+                            && cut_in(&receipt, scope) == Some((job.job, job.total, cut.clone())),
+                    )?;
                     line = cut.offsets().end;
                 }
-                require(line > 0 && line == job.done)
+                require(line > 0 && line == job.done)?;
             }
             NameState::Closed(name) => {
                 for (old, part) in name.parts.iter().zip(0..) {
-                    let receipt =
-                        self.proof(scope, Lookup::Name { label: label.into(), part }, proven).await?;
-                    require(
-                        old.first.job == name.job && receipt.is_none_or(|receipt| is_part_in(&receipt, old)),
-                    )?;
+                    let lookup = Lookup::Name { label: label.into(), part };
+                    let Some(receipt) = self.proof(scope, lookup).await? else { return Ok(false) };
+                    require(old.first.job == name.job && is_part_in(&receipt, old))?;
                 }
-                require(!name.parts.is_empty())
+                require(!name.parts.is_empty())?;
             }
         }
+        Ok(true)
     }
 
-    async fn proof(
-        &self,
-        scope: Scope,
-        lookup: Lookup,
-        proven: Proven,
-    ) -> Result<Option<Confirmation>, Error> {
-        let error = match self.receipt(scope, &lookup).await {
-            Ok(receipt) => return Ok(Some(receipt)),
+    async fn proof(&self, scope: Scope, lookup: Lookup) -> Result<Option<Confirmation>, Error> {
+        match self.receipt(scope, &lookup).await {
             Err(
-                Error::Pruned { .. } | Error::MaybePruned { .. } | Error::Refused { cause: Cause::Used, .. },
-            ) if proven == Proven::UnlessPruned => return Ok(None),
-            Err(error) => error,
-        };
-        Err(match error {
-            Error::Pruned { .. } | Error::Refused { cause: Cause::NotFound | Cause::Used, .. } => {
-                let detail = format!(
-                    "the one validator that was asked cannot prove what it says of this name ({error}). Ask them \
-                     all, as by leaving out --validator"
-                );
-                Error::MaybePruned { detail }
-            }
+                Error::Pruned { .. }
+                | Error::MaybePruned { .. }
+                | Error::Refused { cause: Cause::NotFound | Cause::Used, .. },
+            ) => Ok(None),
             // The caller would take a refusal for that of its own payment.
-            Error::Refused { .. } => Error::Unavailable { detail: error.to_string() },
-            error => error,
-        })
+            Err(error @ Error::Refused { .. }) => Err(Error::Unavailable { detail: error.to_string() }),
+            receipt => receipt.map(Some),
+        }
     }
 }
 

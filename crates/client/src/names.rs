@@ -4,19 +4,17 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use switchyard_api::question::Call;
 use switchyard_api::{Cause, NameQuery, NamesReply, NamesRequest, REPLY_NAMES_BYTES, name_query};
 use switchyard_types::*;
 
 use crate::link::Link;
-use crate::name_proof::Proven;
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::{Setback, decode};
 use crate::{Client, Error};
 
 const REQUESTS_AT_ONCE: usize = 4;
-const PROOFS_AT_ONCE: usize = 16;
 /// So many fit one request, even under the longest name.
 const QUERIES_PER_REQUEST: usize = 2048;
 const BULK_QUERIES_MIN: usize = 100;
@@ -35,8 +33,8 @@ pub struct FirstUses {
 }
 
 impl Client {
-    /// The state of the name `label` in each of `scopes`, with all its results. More validators than can lie vouch for each,
-    /// unless the client is bound to one. That one must show a receipt for every result whose block it holds.
+    /// The state of the name `label` in each of `scopes`, with all its results. More validators than can lie vouch for each.
+    /// A client that is bound to one takes its receipts instead, and asks the others only about results whose blocks it lacks.
     /// Earlier versions could let several jobs use one name. The state is then that of `job`, if it is one of them.
     pub async fn name_states(
         &self,
@@ -44,25 +42,13 @@ impl Client {
         job: Option<&[u8; 16]>,
         scopes: &[Scope],
     ) -> Result<Vec<NameState>, Error> {
-        self.proven_states(label, job, scopes, Proven::UnlessPruned).await
-    }
-
-    pub(crate) async fn proven_states(
-        &self,
-        label: &str,
-        job: Option<&[u8; 16]>,
-        scopes: &[Scope],
-        proven: Proven,
-    ) -> Result<Vec<NameState>, Error> {
         let job = job.map(|job| Bytes::copy_from_slice(job)).unwrap_or_default();
         let name = &NameQuery { name: label.into(), job, ..NameQuery::default() };
         let client = if scopes.len() >= BULK_QUERIES_MIN { &self.for_bulk() } else { self };
         loop {
             let generation = self.generation();
-            let pages: Vec<_> = scopes
-                .chunks(QUERIES_PER_REQUEST)
-                .map(|page| client.whole_states(name, page, proven))
-                .collect();
+            let pages: Vec<_> =
+                scopes.chunks(QUERIES_PER_REQUEST).map(|page| client.checked_states(name, page)).collect();
             let states = stream::iter(pages).buffered(REQUESTS_AT_ONCE).try_concat().await;
             if self.generation() == generation {
                 return states;
@@ -86,11 +72,18 @@ impl Client {
         Ok(FirstUses { uses: states.into_iter().zip(parts).map(first_use).collect::<Result<_, _>>()? })
     }
 
-    async fn whole_states(
+    async fn checked_states(&self, name: &NameQuery, scopes: &[Scope]) -> Result<Vec<NameState>, Error> {
+        let mut states = self.whole_states(name, scopes).await?;
+        if self.only.is_some() {
+            self.prove_names(name, scopes, &mut states).await?;
+        }
+        Ok(states)
+    }
+
+    pub(crate) async fn whole_states(
         &self,
         name: &NameQuery,
         scopes: &[Scope],
-        proven: Proven,
     ) -> Result<Vec<NameState>, Error> {
         let mut states = vec![NameState::Unused; scopes.len()];
         let mut wanted: Vec<_> = (0..scopes.len()).map(|place| (place, 0)).collect();
@@ -102,12 +95,6 @@ impl Client {
                 append(&mut states[place], piece);
                 wanted.extend(next_start(&states[place]).map(|start| (place, start)));
             }
-        }
-        if self.only.is_some() {
-            let prove =
-                |(scope, state): (&Scope, _)| self.prove_name(*scope, &name.name, state, proven).boxed();
-            let proofs: Vec<_> = scopes.iter().zip(&states).map(prove).collect();
-            stream::iter(proofs).buffer_unordered(PROOFS_AT_ONCE).try_collect::<()>().await?;
         }
         Ok(states)
     }
@@ -171,7 +158,7 @@ fn next_start(state: &NameState) -> Option<u32> {
 }
 
 /// Whether one chain can show a name as `earlier`, and then as `later`.
-fn leads_to(earlier: &NameState, later: &NameState) -> bool {
+pub(crate) fn leads_to(earlier: &NameState, later: &NameState) -> bool {
     use NameState::*;
     match (earlier, later) {
         (HistoryUnknown, _) | (Unused, Job(_)) => true,

@@ -1,7 +1,7 @@
 //! Signing under the network's generation, and the rule for signing a payment anew.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use switchyard_api::Cause;
 use switchyard_types::limits::ID_LATE_MAX;
@@ -116,7 +116,7 @@ impl Client {
                 SubmissionError::Inconsistent { reason: "a signing is that of another payment" }.into()
             );
         }
-        self.learn_generation().await;
+        self.ask_generation().await;
         let mut signings = signings.to_vec();
         loop {
             let (generation, mut expiry) = (self.generation(), None);
@@ -183,7 +183,21 @@ impl Client {
 
     /// Asks one validator for the generation, unless the client has heard from the network already. Its handoffs prove the
     /// answer. If it withholds some, the first submission expires, and the refusals then show the true generation.
+    ///
+    /// Validators that are restarting refuse connections at once, so it keeps asking until the timeout.
     pub async fn learn_generation(&self) {
+        let began = Instant::now();
+        loop {
+            self.with_timeout(self.timeout.saturating_sub(began.elapsed())).ask_generation().await;
+            if self.has_heard_generation() || began.elapsed() + LEARNING_PAUSE >= self.timeout {
+                return;
+            }
+            tokio::time::sleep(LEARNING_PAUSE).await;
+        }
+    }
+
+    /// One try is enough for a call that signs anew once it learns of a later generation.
+    pub(crate) async fn ask_generation(&self) {
         if !self.has_heard_generation() && self.learn_through(self).await.is_ok() {
             self.shared.asked_generation.call_once(|| ());
         }

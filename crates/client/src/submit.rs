@@ -126,6 +126,7 @@ impl Client {
         submission: &Submission,
         prefer: Option<ValidatorId>,
     ) -> Result<Confirmation, Error> {
+        self.require_own_name(&submission.content).await?;
         let receipt = self.first_receipt(submission, prefer).await?;
         require_fresh(&submission.content, &receipt).map(|()| receipt)
     }
@@ -150,6 +151,19 @@ impl Client {
     /// consecutive [cuts](crate::Job::cut) of one payer. Any other is sent only once the part before it has its receipt.
     /// [`Error::UsedBeforeUpgrade`] alone comes at the end, after every receipt.
     pub async fn submit_in_order(
+        &self,
+        parts: &[Submission],
+        prefer: Option<ValidatorId>,
+        confirmed: impl FnMut(Confirmation),
+    ) -> Result<(), Error> {
+        for part in parts {
+            self.require_own_name(&part.content).await?;
+        }
+        self.send_in_order(parts, prefer, confirmed).await
+    }
+
+    /// As [`Self::submit_in_order`], under any name.
+    pub(crate) async fn send_in_order(
         &self,
         parts: &[Submission],
         prefer: Option<ValidatorId>,

@@ -43,6 +43,11 @@ impl Client {
         }
     }
 
+    /// A clone that asks every validator, for a payment's result that the only one cannot prove.
+    pub(crate) fn unbound(&self) -> Self {
+        Self { only: None, ..self.clone() }
+    }
+
     /// Whether `validator` signs that it knows the last recovery. This client then knows any later one that it does.
     pub async fn knows_last_recovery(&self, validator: ValidatorId) -> Result<bool, Error> {
         self.checked_link(validator)?;
@@ -55,6 +60,13 @@ impl Client {
         };
         self.surveying(validator).read(None, ask).await
     }
+}
+
+/// The error for a result that neither the only validator nor [the others](Client::unbound) have borne out.
+pub(crate) fn unproved(why: impl std::fmt::Display) -> Error {
+    let detail =
+        format!("the chosen validator cannot prove this result, and the others have not confirmed it: {why}");
+    Error::Unknown { last: None, detail }
 }
 
 /// What one validator's answer rests on.

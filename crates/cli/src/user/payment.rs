@@ -91,7 +91,7 @@ impl PaymentOptions {
         let detail = LineDetail { operation, linked: false, tag, digest: self.digest, is_return };
         let action = Action::of_lines(vec![Line { transfer, detail }]);
         let manner = Manner { expires_in, is_retry: self.retry, fence: self.fence };
-        match self.name.as_deref().and_then(|label| Some((label, values::check_own_name(label).err()?))) {
+        match self.name.as_deref().and_then(|label| Some((label, values::check_new_name(label).err()?))) {
             Some((label, refusal)) => earlier_run(client, label, &action).await?.ok_or(refusal),
             None => send_as(manner, client, &key, self.name.clone(), action).await,
         }

@@ -124,18 +124,6 @@ pub fn check_new_name(name: &str) -> Result<(), Failure> {
     Err(Failure::input("usage", message))
 }
 
-/// A retry's name, given by hand, would rest on no refusal. After a loss it would pay beside the payment itself.
-pub fn check_own_name(name: &str) -> Result<(), Failure> {
-    let Some((first, ending @ ("refused" | "rest"))) = name.rsplit_once('+') else {
-        return check_new_name(name);
-    };
-    let message = format!(
-        "only the commands give a new name the ending +{ending}, so nothing was sent. Run the payment {first:?} again, and \
-         add --retry or --only-refused if it is still refused"
-    );
-    Err(Failure::input("usage", message))
-}
-
 /// A space, or a mark for a break or a direction, which comes along when text is copied from a page.
 pub fn is_unseen(c: char) -> bool {
     c.is_whitespace()

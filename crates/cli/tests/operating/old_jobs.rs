@@ -163,3 +163,33 @@ fn a_pruned_network_refuses_new_names_until_its_members_import_the_names_that_on
     folder.run("transfer --from 0 --to 1 --amount 1 --name new").done();
     folder.run("verify --genesis genesis.json receipts/first").done();
 }
+
+/// Account 3 has paid under the name `wages`, and no block or copy is left that says so.
+#[test]
+fn a_name_that_every_validator_has_lost_is_free_only_once_the_members_have_accepted_the_gap() {
+    let mut net = unpack("0.6.0", "pruned");
+    let data = |member: u16, file: &str| format!("validator-{member}/data/{file}");
+    (0..4).for_each(|member| std::fs::remove_file(net.folder.path(data(member, "further-payers"))).unwrap());
+    net.start_all();
+    let (folder, own) = (&net.folder, |member| data(member, "old-names.list"));
+    folder.await_status(|_| (0..4).all(|member| folder.path(own(member)).exists()));
+    folder
+        .run(&format!("old-names propose gap.json --list gap.list --from {}", ALL.map(own).join(" ")))
+        .done();
+    let approve = |member, flag: &str| {
+        folder.run(&format!(
+            "old-names approve gap.json --list gap.list --own {} --member {member} {flag}",
+            own(member)
+        ))
+    };
+    (0..4).for_each(|member| approve(member, "").fails(1, "can pay again"));
+    folder.run("old-names submit gap.json --list gap.list").fails(1, "of the 3 approvals");
+    folder.write("wages.csv", "from,to,amount\n3,50,1\n");
+    let waiting = folder.run("submit wages.csv --name wages --key firm.key --timeout 3");
+    waiting.fails(3, "have not imported the old names");
+    assert_eq!(waiting.json["error"], "history_unknown");
+
+    (0..3).for_each(|member| _ = approve(member, "--accept-gap").done());
+    folder.run("old-names submit gap.json --list gap.list").done();
+    assert_eq!(folder.run(FURTHER_PAYERS_NAME).done()["repeat"], false);
+}

@@ -1,7 +1,9 @@
 //! Payments and payment files that a recovery undoes.
 
+use std::sync::Arc;
+
 use rustix::process::Signal;
-use switchyard_client::{Cause, Client, Error, Job, Network, Options};
+use switchyard_client::{Cause, Client, Error, Job, Network, Options, Results};
 use switchyard_types::*;
 
 use crate::fixture::*;
@@ -45,6 +47,81 @@ fn a_retried_invoice_is_paid_once_whether_a_loss_undoes_its_retry_or_its_refusal
     doomed.net.folder.write("invoice.csv", "from,to,amount\n10,21,100\n");
     doomed.run("submit invoice.csv --name invoice-21+refused").fails(2, "--only-refused");
     assert_eq!(thaw_and_pay(&doomed), ["frozen", "settled"]);
+}
+
+/// Pays 100 from account 10.
+fn invoice(label: &str, payee: u32) -> Job {
+    Job::new(
+        label,
+        [Transfer { from: AccountId(10), to: AccountId(payee), amount: 100, reference: String::new() }],
+    )
+}
+
+/// Each call after the loss is the first of a client that knew the old generation.
+#[test]
+fn a_program_that_runs_through_a_loss_pays_once_and_knows_its_own_payments() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _inside = runtime.enter();
+    let mut doomed = Doomed::start();
+    let (client, stale) = (connect(&doomed), [(); 5].map(|()| connect(&doomed)));
+    let keys = Arc::new(client.network().genesis.test.unwrap());
+    let pay = |job: &Job| runtime.block_on(client.pay(&*keys, job));
+    let refusals = ["one", "list", "old"].map(|label| pay(&invoice(label, 777)).unwrap());
+    doomed.back_up(&refusals[2].results[0].height.0.into());
+
+    // Release 0.4.0 claimed no name, and sent refused lines under any.
+    doomed.net.folder.write("old.csv", "from,to,amount\n10,777,100\n");
+    assert_eq!(doomed.run("submit old.csv --name old --results results.csv").exit, 1);
+    doomed.net.folder.write("results.csv", &doomed.net.folder.read("results.csv").replace(",777,", ",25,"));
+    pay(&invoice("again", 25)).unwrap();
+    let only_refused = "submit results.csv --only-refused --name again";
+    assert_eq!(doomed.run(only_refused).done()["repeats"], 1);
+    // The command holds this job once it has found the name in use, which may be just before the loss.
+    let found = invoice("again", 25).only_if_begun(Error::NotRefused { line: None, has_succeeded: false });
+    assert!(pay(&found).unwrap().is_repeat());
+
+    stale.iter().for_each(|client| _ = runtime.block_on(client.latest_header()).unwrap());
+    doomed.recover(&ALL);
+    doomed.run(only_refused).fails(2, "nothing was sent");
+    assert!(matches!(pay(&found), Err(Error::NotRefused { .. })));
+    runtime.block_on(async {
+        assert!(matches!(client.pay_list(keys.clone(), &found).await, Err(Error::NotRefused { .. })));
+        for repeat in [false, true] {
+            let of_list = |list: Result<Results, _>| list.unwrap().verdicts[0].result().unwrap();
+            let results = [
+                stale[0].retry(&*keys, &invoice("one", 20)).await.unwrap().results[0],
+                of_list(stale[1].retry_list(keys.clone(), &invoice("list", 21)).await),
+                stale[2].pay(&*keys, &invoice("new", 22)).await.unwrap().results[0],
+                of_list(stale[3].pay_list(keys.clone(), &invoice("new list", 23)).await),
+                stale[4].only(ValidatorId(1)).pay(&*keys, &invoice("bound", 24)).await.unwrap().results[0],
+            ];
+            assert_eq!(results.map(|line| (line.outcome, line.repeat)), [(Outcome::Settled, repeat); 5]);
+        }
+
+        assert!(client.pay(&*keys, &invoice("one+refused", 20)).await.unwrap().is_repeat());
+        for by_hand in ["new+refused", "new+rest"].map(|label| invoice(label, 22)) {
+            let (name, action) = by_hand.cut(0..1).unwrap();
+            let signed = [client.sign(&keys.key(TestKey::Account(AccountId(10))), Some(name), action)];
+            for answer in [
+                client.pay(&*keys, &by_hand).await.map(drop),
+                client.pay_list(keys.clone(), &by_hand).await.map(drop),
+                client.submit(&signed[0], None).await.map(drop),
+                client.submit_in_order(&signed, None, drop).await,
+            ] {
+                assert!(matches!(answer, Err(Error::Invalid(_))), "{answer:?}");
+            }
+        }
+    });
+    assert_eq!([20, 21, 22, 23, 24, 25].map(|payee| gained(&doomed, payee)), [100, 100, 100, 100, 100, 0]);
+
+    doomed.net.processes.kill_all();
+    let newcomer = connect(&doomed).with_timeout(PATIENCE);
+    let mut learning = std::pin::pin!(newcomer.learn_generation());
+    let outage = tokio::time::timeout(std::time::Duration::from_millis(500), &mut learning);
+    assert!(runtime.block_on(outage).is_err(), "it gave up");
+    doomed.net.start_all();
+    runtime.block_on(learning);
+    assert_eq!(newcomer.generation(), client.generation());
 }
 
 /// Pays the payment of these `signings` without a name, and adds any new one to them.

@@ -4,6 +4,7 @@ use switchyard_api::Cause;
 use switchyard_types::*;
 use tokio::time::{Duration, Instant, sleep};
 
+use super::call::Signed;
 use super::rest::name_of_rest;
 use super::{Job, LineResult, Verdict, actor_at};
 use crate::keys::{describe, no_key};
@@ -37,8 +38,7 @@ pub(super) enum Bar {
 pub(super) struct Lane {
     /// By the actors' numbers, in ascending order.
     pub actors: Vec<(usize, Progress)>,
-    /// The ids of all that it has signed.
-    pub signed: Vec<SubmissionId>,
+    signed: Signed,
     /// Something that it has sent may still be included.
     pub is_in_doubt: bool,
 }
@@ -120,16 +120,6 @@ impl Job {
     }
 }
 
-/// A line is a repeat unless its submission is among those that the call has `signed`.
-pub(super) fn mark_repeats(actors: &mut [Progress], signed: &mut [SubmissionId]) {
-    signed.sort_unstable();
-    for verdict in actors.iter_mut().flat_map(|progress| &mut progress.verdicts) {
-        if let Verdict::Final(result) = verdict {
-            result.repeat = signed.binary_search(&result.id).is_err();
-        }
-    }
-}
-
 impl Progress {
     fn taken(since: Option<Height>) -> Self {
         Self { bar: Some(Bar::OtherJob(since.unwrap_or_default())), ..Self::default() }
@@ -137,9 +127,9 @@ impl Progress {
 }
 
 impl Lane {
-    pub fn new(mut actors: Vec<(usize, Progress)>) -> Self {
+    pub fn new(mut actors: Vec<(usize, Progress)>, signed: &Signed) -> Self {
         actors.sort_by_key(|(actor, _)| *actor);
-        Self { actors, signed: Vec::new(), is_in_doubt: false }
+        Self { actors, signed: signed.clone(), is_in_doubt: false }
     }
 
     /// The lines that it can still send, in the job's order. A bar on one actor stops all, since they may share groups.
@@ -189,14 +179,14 @@ impl Lane {
             };
             let cuts: Vec<_> =
                 job.divide(&open)?.into_iter().enumerate().map(sign).collect::<Result<_, _>>()?;
-            self.signed.extend(cuts.iter().map(|cut| cut.content.id));
+            self.signed.add(cuts.iter().map(|cut| cut.content.id));
             let mut note = |receipt: Confirmation| {
                 self.note(job, &receipt);
                 confirmed(receipt);
             };
             let end = match &cuts[..] {
                 [only] => client.first_receipt(only, None).await.map(note),
-                _ => client.submit_in_order(&cuts, None, &mut note).await,
+                _ => client.send_in_order(&cuts, None, &mut note).await,
             };
             let Err(error) = end else { continue };
             let cause = match error {
@@ -227,9 +217,7 @@ impl Lane {
 
     fn note(&mut self, job: &Job, receipt: &Confirmation) {
         let action = &receipt.entry().submission.content.action;
-        for (place, result) in
-            LineResult::of_receipt(receipt, !self.signed.contains(&receipt.id())).enumerate()
-        {
+        for (place, result) in LineResult::of_receipt(receipt, self.signed.lacks(receipt.id())).enumerate() {
             let number = job.list.numbers[&actor_at(action, place)];
             let at = self.actors.partition_point(|(actor, _)| *actor < number);
             self.actors[at].1.verdicts.push(Verdict::Final(result));
@@ -248,9 +236,8 @@ impl Lane {
             last: None,
             detail: format!("{refusal}, and the results under its name could not be read: {error}"),
         };
-        let mut all = job.read(client, &actors).await.map_err(unread)?;
+        let all = job.read(client, &actors).await.map_err(unread)?;
         client.require_generation(generation)?;
-        mark_repeats(&mut all, &mut self.signed);
         self.actors = actors.into_iter().zip(all).collect();
         Ok(())
     }

@@ -10,8 +10,10 @@
 //! 4. A refused line is [retried](retry) under a name that follows from the first, and only in a generation that holds
 //!    its refusal. The same goes for the [rest] of a job that an earlier version began.
 
+mod call;
 mod claim;
 mod closed;
+mod derived;
 mod lane;
 mod pay;
 mod rest;
@@ -27,10 +29,12 @@ use switchyard_types::limits::{BATCH_BYTES_MAX, SUBMISSION_TRANSFERS_MAX};
 use switchyard_types::*;
 
 pub use self::claim::{claim_label, is_claim};
+pub use self::derived::refused_label;
 pub use self::results::{LineResult, Payment, Results, Verdict};
-use self::retry::{Basis, derived_label};
-pub use self::retry::{RefusedLine, refused_label};
+use self::retry::Basis;
+pub use self::retry::RefusedLine;
 pub use self::run::Run;
+use crate::Error;
 
 /// The key, the signature, the id, every term and the longest name take no more than this.
 const ENVELOPE_BYTES_MAX: usize = 288;
@@ -44,6 +48,8 @@ pub struct Job {
     /// Each run fills in the generation.
     terms: Terms,
     basis: Option<Arc<Basis>>,
+    /// See [`Self::only_if_begun`].
+    unless_begun: Option<Error>,
 }
 
 struct List {
@@ -78,7 +84,16 @@ impl Job {
             actors[number].places.push(place);
         }
         let terms = Terms { generation: None, after: None, not_after: None, fence: None };
-        Self { label, digest, list: Arc::new(List { action, actors, numbers }), terms, basis: None }
+        let (list, unless_begun) =
+            (Arc::new(List { action, actors, numbers }), derived::reservation_of(&label));
+        Self { label, digest, list, terms, basis: None, unless_begun }
+    }
+
+    /// It is reported and finished, but never begun. Paying it fails with `otherwise` on a chain that holds none of its
+    /// lines, as after a loss.
+    #[must_use]
+    pub fn only_if_begun(self, otherwise: Error) -> Self {
+        Self { unless_begun: Some(otherwise), ..self }
     }
 
     /// No block with a later time includes any of its lines. Like the other conditions, this is no part of the job's

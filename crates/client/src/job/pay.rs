@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use switchyard_api::Cause;
 use switchyard_types::*;
 
-use super::lane::{Bar, Lane, Progress, mark_repeats};
+use super::call::Signed;
+use super::lane::{Bar, Lane, Progress};
 use super::{Job, Payment, Results, Run, Verdict};
 use crate::{Client, Confirmation, Error, Keys};
 
@@ -16,32 +16,40 @@ impl Client {
     /// Call it again with the same job after any error or crash, on any machine and at any later time. If the job is final
     /// already, the call moves no money and returns the first results.
     pub async fn pay(&self, keys: &dyn Keys, job: &Job) -> Result<Payment, Error> {
+        self.pay_within(&Signed::default(), keys, job).await
+    }
+
+    pub(super) async fn pay_within(
+        &self,
+        signed: &Signed,
+        keys: &dyn Keys,
+        job: &Job,
+    ) -> Result<Payment, Error> {
         if job.check()? > 1 {
             let reason = "the job does not fit one submission, so it must be paid as a list";
             return Err(SubmissionError::Inconsistent { reason }.into());
         }
         job.require_one_key(keys, &Vec::from_iter(0..job.actors().len()))?;
-        self.learn_generation().await;
-        let signed = &Mutex::new(Vec::new());
-        self.in_one_generation(|generation| async move {
+        self.ask_generation().await;
+        self.in_one_generation(signed, |generation| async move {
             self.refusals(job).await?;
-            // Most names are new, and the ledger answers a repeat with the first receipt, so nothing is read first.
-            let (mut run, mut receipt) = (Run::unread(self, job, generation), None);
-            let mut lane = Lane::new(run.actors.drain(..).enumerate().collect());
-            let end = lane.pay((self, job, generation), keys, |one| receipt = Some(one)).await;
-            signed.lock().extend(lane.signed);
-            end?;
+            let (mut run, mut receipt) =
+                (Run { signed: signed.clone(), ..Run::unread(self, job, generation) }, None);
+            // Most names are new, and the ledger answers a repeat with the first receipt, so most are not read first.
+            if job.unless_begun.is_some() {
+                Box::pin(run.read()).await?;
+                run.conflict().map_or_else(|| run.check_beginning(), Err)?;
+            }
+            let mut lane = Lane::new(run.actors.drain(..).enumerate().collect(), signed);
+            lane.pay((self, job, generation), keys, |one| receipt = Some(one)).await?;
             run.actors.extend(lane.actors.into_iter().map(|(_, progress)| progress));
             run.conflict().or_else(|| run.unfinished_at_upgrade()).map_or(Ok(()), Err)?;
             // Lines are left only if an earlier version has begun the job.
             for (actor, progress) in run.actors.iter_mut().enumerate() {
-                let mut lane = Lane::new(vec![(actor, std::mem::take(progress))]);
-                let end = lane.pay((self, job, generation), keys, drop).await;
-                signed.lock().extend(lane.signed);
-                end?;
+                let mut lane = Lane::new(vec![(actor, std::mem::take(progress))], signed);
+                lane.pay((self, job, generation), keys, drop).await?;
                 *progress = lane.actors.remove(0).1;
             }
-            mark_repeats(&mut run.actors, &mut signed.lock());
             let receipt = receipt.filter(|one| one.outcomes().len() == job.action().weight());
             let payment = run.payment(receipt)?.expect("a lane ends well only if no line is open");
             if run.actors.iter().any(|actor| actor.had_lapsed) {
@@ -69,16 +77,25 @@ impl Client {
     /// An error means that this call has had no line included. Otherwise the results say what is known of each line. In
     /// either case, call it again with the same job to pay what is left.
     pub async fn pay_list(&self, keys: Arc<dyn Keys>, job: &Job) -> Result<Results, Error> {
-        let (mut stopped, signed) = (None, Arc::default());
+        self.pay_list_within(&Signed::default(), keys, job).await
+    }
+
+    pub(super) async fn pay_list_within(
+        &self,
+        signed: &Signed,
+        keys: Arc<dyn Keys>,
+        job: &Job,
+    ) -> Result<Results, Error> {
+        let mut stopped = None;
         loop {
-            let attempt = async {
-                let mut run = self.begin(job).await?;
-                run.signed = Arc::clone(&signed);
-                Ok::<_, Error>((run.generation, run.pay(&keys, |_| ()).await?))
+            let (generation, end) = match self.begin(job).await {
+                Ok(run) => (run.generation, Run { signed: signed.clone(), ..run }.pay(&keys, |_| ()).await),
+                Err(error) => (self.generation(), Err(error)),
             };
-            match attempt.await {
-                Ok((generation, results)) if generation == self.generation() => return Ok(results),
-                Ok((_, results)) => stopped = Some(results),
+            match end {
+                Ok(results) if generation == self.generation() => return Ok(results),
+                Ok(results) => stopped = Some(results),
+                Err(_) if generation != self.generation() => {}
                 Err(error) => {
                     let stopped_by = Some(error.clone());
                     return stopped.map(|results| Results { stopped_by, ..results }).ok_or(error);

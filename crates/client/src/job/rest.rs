@@ -6,13 +6,10 @@
 
 use switchyard_types::*;
 
+use super::Job;
+use super::derived::rest_label;
 use super::lane::{Bar, Progress};
-use super::{Job, derived_label};
 use crate::{Client, Error};
-
-pub(super) fn rest_label(label: &str) -> String {
-    derived_label(label, "+rest")
-}
 
 /// The name of one payer's cut, if an earlier version has included its first `old_lines`.
 pub(super) fn name_of_rest(mut name: Name, old_lines: usize) -> Name {

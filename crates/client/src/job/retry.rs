@@ -10,27 +10,13 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use switchyard_api::Cause;
-use switchyard_crypto::HashDomain;
-use switchyard_types::limits::NAME_BYTES_MAX;
 use switchyard_types::*;
 
-use super::rest::rest_label;
+use super::call::Signed;
+use super::derived::{refused_label, rest_label};
 use super::{Job, LineResult, Payment, Results, Verdict};
-use crate::name_proof::Proven;
 use crate::names::history_unknown;
 use crate::{Client, Error, Keys};
-
-const AGAIN: HashDomain = HashDomain::new("switchyard 1 again");
-
-/// The name under which the refused lines of the job `label` are paid.
-pub fn refused_label(label: &str) -> String {
-    derived_label(label, "+refused")
-}
-
-pub(super) fn derived_label(label: &str, ending: &str) -> String {
-    let longer = Some(format!("{label}{ending}")).filter(|label| label.len() <= NAME_BYTES_MAX);
-    longer.unwrap_or_else(|| format!("{:.32}{ending}", hex::encode(AGAIN.hash(label.as_bytes()).0)))
-}
 
 /// Where the chain has a line's refusal, as its [`LineResult`] says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -65,7 +51,7 @@ impl Job {
 
     fn resting_on(label: &str, refusals: Vec<RefusedLine>, action: Action) -> Self {
         let basis = Some(Arc::new(Basis { label: label.into(), refusals }));
-        Self { basis, ..Self::of(refused_label(label), action) }
+        Self { basis, unless_begun: None, ..Self::of(refused_label(label), action) }
     }
 }
 
@@ -75,11 +61,12 @@ impl Client {
     ///
     /// If all the lines were refused, `job` may have them mended, in anything but their payers.
     pub async fn retry(&self, keys: &dyn Keys, job: &Job) -> Result<Payment, Error> {
-        self.learn_generation().await;
-        self.in_one_generation(|_| async move {
-            let (mut results, next) = self.tries(job).await?;
+        self.ask_generation().await;
+        let signed = &Signed::default();
+        self.in_one_generation(signed, |_| async move {
+            let (mut results, next) = self.tries(signed, job).await?;
             let Some((next, places)) = next else { return Ok(Payment { results, receipt: None }) };
-            let paid = self.pay(keys, &next).await?;
+            let paid = self.pay_within(signed, keys, &next).await?;
             places.iter().zip(paid.results).for_each(|(place, result)| results[*place] = result);
             Ok(Payment { receipt: paid.receipt.filter(|_| places.len() == results.len()), results })
         })
@@ -88,14 +75,15 @@ impl Client {
 
     /// As [`Self::retry`], for a job of [`Self::pay_list`].
     pub async fn retry_list(&self, keys: Arc<dyn Keys>, job: &Job) -> Result<Results, Error> {
-        self.learn_generation().await;
-        self.in_one_generation(|_| async {
-            let (results, next) = self.tries(job).await?;
+        self.ask_generation().await;
+        let signed = &Signed::default();
+        self.in_one_generation(signed, |_| async {
+            let (results, next) = self.tries(signed, job).await?;
             let mut verdicts: Vec<_> = results.into_iter().map(Verdict::Final).collect();
             let Some((next, places)) = next else {
                 return Ok(Results { verdicts, stopped_by: None, had_lapsed: false });
             };
-            let paid = self.pay_list(keys.clone(), &next).await?;
+            let paid = self.pay_list_within(signed, keys.clone(), &next).await?;
             places.iter().zip(&paid.verdicts).for_each(|(place, verdict)| verdicts[*place] = *verdict);
             Ok(Results { verdicts, ..paid })
         })
@@ -103,13 +91,15 @@ impl Client {
     }
 
     /// Follows `job` through its tries, up to the first that is not final.
-    async fn tries(&self, job: &Job) -> Result<Tries, Error> {
+    async fn tries(&self, signed: &Signed, job: &Job) -> Result<Tries, Error> {
         let unfinished = Error::NotRefused { line: None, has_succeeded: false };
         let mut results = self.final_results(job).await?.ok_or(unfinished)?;
         let mut label = job.label.clone();
         loop {
+            results.iter_mut().for_each(|result| signed.mark(result));
             let places: Vec<_> = (0..results.len()).filter(|at| !results[*at].outcome.is_success()).collect();
-            if places.is_empty() {
+            // A call makes one try, although a recovery has it read them all again.
+            if places.is_empty() || results.iter().any(|result| !result.repeat) {
                 return Ok((results, None));
             }
             let refusals = places.iter().map(|place| results[*place].into()).collect();
@@ -157,8 +147,7 @@ impl Client {
     /// For each actor of `job`, its results under the name `label`, whichever job has that.
     async fn results_under(&self, label: &str, job: &Job) -> Result<Vec<Vec<LineResult>>, Error> {
         let (scopes, mut all): (Vec<_>, _) = (job.actors().collect(), Vec::new());
-        for (scope, state) in scopes.iter().zip(self.proven_states(label, None, &scopes, Proven::All).await?)
-        {
+        for (scope, state) in scopes.iter().zip(self.name_states(label, None, &scopes).await?) {
             all.push(match state {
                 NameState::Unused => Vec::new(),
                 NameState::HistoryUnknown => return Err(history_unknown()),
@@ -166,7 +155,7 @@ impl Client {
                 NameState::Closed(name) => {
                     let mut results = self.old_results(*scope, label, &name).await?;
                     if let [NameState::Job(rest)] =
-                        &self.proven_states(&rest_label(label), None, &[*scope], Proven::All).await?[..]
+                        &self.name_states(&rest_label(label), None, &[*scope]).await?[..]
                         && rest.job == name.job
                     {
                         results.extend(LineResult::of_job(rest));

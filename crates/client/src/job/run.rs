@@ -4,12 +4,12 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use switchyard_api::Cause;
 use switchyard_types::*;
 use tokio::task::JoinSet;
 
-use super::lane::{Bar, Lane, Progress, mark_repeats};
+use super::call::Signed;
+use super::lane::{Bar, Lane, Progress};
 use super::{Job, Results, Verdict};
 use crate::{Client, Confirmation, Error, Keys};
 
@@ -28,10 +28,9 @@ pub struct Run {
     /// One for each of the job's actors.
     pub(super) actors: Vec<Progress>,
     /// The actors whose next lines have been sent, and may still be included.
-    in_doubt: Vec<usize>,
+    pub(super) in_doubt: Vec<usize>,
     pub(super) has_claimed: bool,
-    /// The ids that the call has signed. All its runs share them, since a recovery may keep what an earlier run sent.
-    pub(super) signed: Arc<Mutex<Vec<SubmissionId>>>,
+    pub(super) signed: Signed,
 }
 
 impl Client {
@@ -40,27 +39,13 @@ impl Client {
     pub async fn begin(&self, job: &Job) -> Result<Run, Error> {
         job.check()?;
         self.latest_header().await?;
-        self.in_one_generation(|generation| async move {
+        self.in_one_generation(&Signed::default(), |generation| async move {
             self.refusals(job).await?;
             let mut run = Run::unread(self, job, generation);
             run.read().await?;
             run.conflict().filter(|_| run.is_new()).map_or(Ok(run), Err)
         })
         .await
-    }
-
-    /// Repeats `attempt` until the client has learnt of no recovery during it.
-    pub(super) async fn in_one_generation<T, F: Future<Output = T>>(
-        &self,
-        attempt: impl Fn(Generation) -> F,
-    ) -> T {
-        loop {
-            let generation = self.generation();
-            let answer = attempt(generation).await;
-            if self.generation() == generation {
-                return answer;
-            }
-        }
     }
 }
 
@@ -74,7 +59,7 @@ impl Run {
             actors,
             in_doubt: Vec::new(),
             has_claimed: false,
-            signed: Arc::default(),
+            signed: Signed::default(),
         }
     }
 
@@ -103,8 +88,15 @@ impl Run {
         self.job.left(actor, &self.actors[actor])
     }
 
-    /// Fails if the lines that are left cannot be sent with these `keys`, or because an earlier version may have paid them.
+    /// Fails for a job that is new, and may [only be continued](Job::only_if_begun).
+    pub(super) fn check_beginning(&self) -> Result<(), Error> {
+        self.job.unless_begun.clone().filter(|_| self.is_new()).map_or(Ok(()), Err)
+    }
+
+    /// Fails if the lines that are left cannot be sent with these `keys` or under this name, or because an earlier version
+    /// may have paid them.
     pub fn check(&self, keys: &dyn Keys) -> Result<(), Error> {
+        self.check_beginning()?;
         self.unfinished_at_upgrade().map_or(Ok(()), Err)?;
         self.unfinished_sets().try_for_each(|set| self.job.require_one_key(keys, &set))
     }
@@ -134,7 +126,6 @@ impl Run {
             self.in_doubt = (0..self.actors.len()).collect();
             self.read().await.ok();
         }
-        mark_repeats(&mut self.actors, &mut self.signed.lock());
         Ok(self.results(stopped_by))
     }
 
@@ -155,7 +146,7 @@ impl Run {
             {
                 let lines = SUBMISSION_LINES + set.iter().map(|actor| self.left(*actor).len()).sum::<usize>();
                 let take = |actor: usize| (actor, std::mem::take(&mut self.actors[actor]));
-                let mut lane = Lane::new(set.into_iter().map(take).collect());
+                let mut lane = Lane::new(set.into_iter().map(take).collect(), &self.signed);
                 let (shared, progress, began) = (shared.clone(), progress.clone(), Instant::now());
                 in_flight += lines;
                 paying.spawn(async move {
@@ -170,7 +161,6 @@ impl Run {
             in_flight -= lines;
             window = if was_prompt { window + lines } else { window.saturating_sub(lines) }
                 .clamp(*WINDOW_LINES.start(), *WINDOW_LINES.end());
-            self.signed.lock().extend(lane.signed);
             for (actor, progress) in lane.actors {
                 self.actors[actor] = progress;
                 self.in_doubt.extend(lane.is_in_doubt.then_some(actor));
@@ -198,6 +188,7 @@ impl Run {
             let known = progress.verdicts.iter().copied().chain(rest.into_iter().cycle());
             actor.places.iter().zip(known).for_each(|(place, verdict)| verdicts[*place] = verdict);
         }
+        self.signed.mark_all(&mut verdicts);
         let is_open = verdicts.iter().any(|verdict| verdict.is_open());
         let stopped_by = stopped_by.or_else(|| self.unfinished_at_upgrade()).or_else(|| self.conflict());
         let had_lapsed = self.actors.iter().any(|actor| actor.had_lapsed);

@@ -25,7 +25,9 @@ async fn the_only_validator_asked_cannot_change_invent_or_deny_a_names_result() 
     net.set(0, CallsNamesRefusedAndPruned);
     let retried = client.retry(&TEST, &paid).await;
     assert_eq!(net.chain.lock().balance(1), balance, "the invoice was paid twice");
-    assert!(matches!(retried, Err(Error::MaybePruned { .. })), "{retried:?}");
+    for answer in [retried.map(Some), client.payment(&paid).await] {
+        assert!(matches!(answer, Err(Error::Unknown { .. })), "{answer:?}");
+    }
 
     net.set(0, CallsNamesPaid);
     let unpaid = net.hasty().only(ValidatorId(0)).payment(&invoice("unpaid")).await;

@@ -139,15 +139,12 @@ async fn job_of_refused(
     }
     // This job rests on no refusal, so it must not begin anew on a chain that has lost its first run.
     let undone = Error::NotRefused { line: None, has_succeeded: false };
-    Ok((Job::of(label, retry.action().clone()), Some(undone.into())))
+    Ok((Job::of(label, retry.action().clone()).only_if_begun(undone), None))
 }
 
 fn check_new_name(label: &str, is_derived: bool) -> Result<(), Failure> {
-    if is_derived {
-        return values::check_new_name(label);
-    }
-    values::check_own_name(label)?;
-    if label.contains(char::is_control) {
+    values::check_new_name(label)?;
+    if !is_derived && label.contains(char::is_control) {
         let message = format!(
             "a file of results cannot hold the tab or the like in the name {label:?}, so nothing was sent"
         );
