@@ -162,7 +162,8 @@ impl Client {
 async fn request_proof(client: Client, prefer: Option<ValidatorId>) -> Result<Proved, Error> {
     let plan = Plan { kind: Kind::Read, prefer, width: 1, queues: false };
     let ask = |validator| check_proof(client.link(validator).clone());
-    client.run_race(plan, ask, Verdict::Done).await.inspect(|proved| client.shared.standing.note(*proved))
+    let proved = client.beside_first_look(client.run_race(plan, ask, Verdict::Done)).await;
+    proved.inspect(|proved| client.shared.standing.note(*proved))
 }
 
 async fn check_proof(link: Arc<Link>) -> Result<Proved, Setback> {
@@ -176,7 +177,7 @@ async fn check_proof(link: Arc<Link>) -> Result<Proved, Setback> {
 /// A new nonce, the unchecked proof for it, and the epoch that `source` is in.
 pub(crate) async fn fetch_proof(source: &Api) -> Result<(Nonce, FreshnessProof, EpochNumber), Setback> {
     let nonce = Nonce(rand::random());
-    let request = FreshnessRequest { nonce: Bytes::copy_from_slice(&nonce.0) };
+    let request = FreshnessRequest { nonce: Bytes::copy_from_slice(&nonce.0), ..FreshnessRequest::default() };
     let reply = source.clone().get_freshness(request).await?.into_inner();
     Ok((nonce, decode(&reply.proof)?, EpochNumber(reply.epoch)))
 }
