@@ -37,7 +37,7 @@ const READ_WAIT_ASSUMED: Duration = Duration::from_millis(125);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
-    /// Ask this validator and no other.
+    /// Ask this validator alone. Others are asked only to confirm a payment's result that it cannot prove.
     pub only: Option<ValidatorId>,
     /// For each request, retries included. An answer that is still arriving gets longer, if it can be an honest one.
     pub timeout: Duration,
@@ -167,7 +167,13 @@ impl Client {
         Ok(client)
     }
 
-    /// A clone that asks `validator` and no other. Panics if the network has no such validator.
+    /// A new client with the same network and options, which shares no connection with this one.
+    pub fn separate(&self) -> Result<Self, Error> {
+        let options = Options { only: self.only, timeout: self.shared.timeout };
+        Ok(Self::new(self.network().clone(), options)?.with_timeout(self.timeout))
+    }
+
+    /// A clone that asks `validator` [alone](Options::only). Panics if the network has no such validator.
     #[must_use]
     pub fn only(&self, validator: ValidatorId) -> Self {
         assert!(validator.index() < self.network().validators.len(), "there is no validator {validator}");
