@@ -40,6 +40,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} halts at the pending switch unless it is upgraded."
 
+      - alert: SwitchyardVersionMissing
+        expr: switchyard_version_missing == 1
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} halts when the next version is activated, unless it is upgraded."
+
       - alert: SwitchyardCertificateInvalid
         expr: switchyard_certificate_valid_seconds == 0
         labels: { severity: page }

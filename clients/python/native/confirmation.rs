@@ -201,11 +201,17 @@ fn check(known: &Object, bytes: &[u8]) -> PyResult<Confirmation> {
         Ok(Confirmation { backing, finality: Arc::new(finality), inclusion, repeat: false })
     });
     checked.or_else(|error: Box<dyn std::error::Error + Send + Sync>| {
-        Err(PyErr::from_value(class!(known.py(), ProofError).call1((error.to_string(),))?))
+        let is_newer = error.downcast_ref().is_some_and(NewerFormat::explains)
+            || matches!(error.downcast_ref(), Some(ProofError::NewerFormat { .. }));
+        Err(PyErr::from_value(match is_newer {
+            true => class!(known.py(), Unanswered).call1((NewerFormat.to_string(), "newer_format"))?,
+            false => class!(known.py(), ProofError).call1((error.to_string(),))?,
+        }))
     })
 }
 
 /// Raises `ProofError` unless the receipt follows from the genesis or from the `Epochs`. It needs no network.
+/// One in a newer format raises `Unanswered`.
 #[pyfunction]
 pub fn check_receipt(known: &Object, receipt: &Object) -> PyResult<Confirmation> {
     check(known, stored(receipt)?.as_bytes())

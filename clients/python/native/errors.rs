@@ -51,9 +51,11 @@ pub fn exception(py: Python, error: Error) -> PyResult<Object> {
             class!(py, GivenUp).call1((kept_height.0, values::bookmark(py, kept_block)))
         }
         // Somebody must act before these end, so a program should not just call again.
-        Error::Unknown { last: last @ Some(Cause::ReadOnly | Cause::HistoryUnknown), .. } => {
-            unanswered(*last)
-        }
+        Error::Unknown {
+            last: last @ Some(Cause::ReadOnly | Cause::HistoryUnknown | Cause::NewerFormat),
+            ..
+        } => unanswered(*last),
+        Error::NewerFormat { .. } => unanswered(Some(Cause::NewerFormat)),
         Error::Unknown { .. } => unanswered(error.refusal_for_now()),
         Error::UnknownHold { .. } => class!(py, Unanswered).call1((&message, "unknown_hold")),
         Error::Wrong { .. }

@@ -45,6 +45,7 @@ impl From<Error> for Failure {
                 .with("kept_height", kept_height)
                 .with("kept_block", kept_block),
             Error::Wrong { .. } => Self::refused("wrong", error),
+            Error::NewerFormat { .. } => Self::newer_format(error),
             Error::Behind { .. } => Self::not_now("behind", error),
             Error::Unavailable { .. } | Error::MaybePruned { .. } => Self::not_now("unavailable", error),
             Error::UnknownHold { .. } => Self::unknown("unknown", error).with("state", "unknown"),

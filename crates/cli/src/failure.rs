@@ -77,6 +77,11 @@ impl Failure {
         Self::unknown("output_lost", message)
     }
 
+    /// Only a later release can tell, so the status must not read as a refusal.
+    pub fn newer_format(message: impl Display) -> Self {
+        Self::unknown("newer_format", message)
+    }
+
     pub fn is_conflict(&self) -> bool {
         self.code == "conflict"
     }

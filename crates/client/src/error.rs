@@ -67,6 +67,10 @@ pub enum Error {
     /// More validators gave false answers than can lie, and none gave a good one.
     #[error("{detail}")]
     Wrong { detail: String },
+    /// More validators answer in a newer format than can lie. A submission gets [`Self::Unknown`] instead, with the cause
+    /// [`Cause::NewerFormat`], since it may have settled.
+    #[error("{detail}")]
+    NewerFormat { detail: String },
 
     /// Nothing was submitted.
     #[error("{detail}")]

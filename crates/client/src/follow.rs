@@ -232,7 +232,8 @@ impl Follower {
                     served_at = Instant::now();
                 }
                 Err(error)
-                    if matches!(error, Error::Pruned { .. }) || served_at.elapsed() > self.client.timeout =>
+                    if matches!(error, Error::Pruned { .. } | Error::NewerFormat { .. })
+                        || served_at.elapsed() > self.client.timeout =>
                 {
                     return Err(error);
                 }

@@ -173,8 +173,10 @@ impl Link {
             Setback::Unreachable { reason, .. } => reason.clone(),
             other => format!("it {other}"),
         };
-        let failure = |sent| match setback.cause() {
-            Some(switchyard_api::Cause::ReadOnly) => setback.clone(),
+        let failure = |sent| match setback {
+            Setback::Refused { cause: switchyard_api::Cause::ReadOnly, .. } | Setback::Newer => {
+                setback.clone()
+            }
             _ => Setback::Unreachable { reason: reason.clone(), sent },
         };
         for waiting in ended.sent.into_values() {

@@ -155,13 +155,16 @@ impl Client {
         };
         let (began, mut next, mut entries, mut transfers) = (Instant::now(), first, Vec::new(), 0);
         let (line, last) = (source.link.line.clone(), source.last);
-        let (mut is_sound, mut is_retired) = (true, false);
+        let (mut is_sound, mut is_unusable) = (true, false);
         while next <= last && transfers < PAGE_TRANSFERS_MAX && began.elapsed() < PAGE_TIME_MAX {
             let received =
                 self.await_on(&line, SILENCE_MAX, TRICKLE_MAX, receive(&mut source, next..=last)).await;
             let Some(Ok((height, proved))) = received else {
                 is_sound = false;
-                is_retired = matches!(received, Some(Err(Setback::Refused { cause: Cause::Pruned, .. })));
+                is_unusable = matches!(
+                    received,
+                    Some(Err(Setback::Refused { cause: Cause::Pruned, .. } | Setback::Newer))
+                );
                 break;
             };
             transfers += proved.iter().map(|one| one.outcomes().len()).sum::<usize>();
@@ -170,8 +173,9 @@ impl Client {
         }
         let validator = source.link.validator;
         if next == first {
-            if is_retired {
-                // A liar can show a proof from before the checkpoint, so it counts only if nobody has a better one.
+            if is_unusable {
+                // A liar can show a proof from before the checkpoint, or in a newer format. So that counts only if nobody
+                // has a better one.
                 let prove = |link| async move {
                     receive(&mut open(link, holder, first, last).await?, first..=last).await
                 };

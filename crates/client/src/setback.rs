@@ -4,7 +4,7 @@ use std::fmt::{self, Display};
 
 use borsh::BorshDeserialize;
 use switchyard_api::{Cause, Refusal};
-use switchyard_types::{Height, ProofError};
+use switchyard_types::{Height, NewerFormat, ProofError};
 
 use crate::race::is_final;
 
@@ -35,6 +35,8 @@ pub(crate) enum Setback {
     Refused { cause: Cause, detail: String },
     /// A refusal that would count, but that nobody has signed.
     Hearsay { refusal: String },
+    /// An answer that only a later release could judge.
+    Newer,
     /// An answer that no honest validator gives.
     Lie { reason: String },
 }
@@ -71,7 +73,10 @@ fn printable(text: impl Display) -> String {
 }
 
 pub(crate) fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Setback> {
-    borsh::from_slice(bytes).map_err(|error| Setback::lie(format!("it cannot be decoded: {error}")))
+    borsh::from_slice(bytes).map_err(|error| match NewerFormat::explains(&error) {
+        true => Setback::Newer,
+        false => Setback::lie(format!("it cannot be decoded: {error}")),
+    })
 }
 
 impl Display for Setback {
@@ -80,6 +85,7 @@ impl Display for Setback {
             Self::Unreachable { reason, .. } => write!(f, "cannot be used: {reason}"),
             Self::Refused { cause, detail } => write!(f, "says {}: {detail}", cause.name()),
             Self::Hearsay { refusal } => write!(f, "says, without signing it, {refusal}"),
+            Self::Newer => write!(f, "answers in a newer format than this release reads"),
             Self::Lie { reason } => write!(f, "gave a false answer: {reason}"),
         }
     }
@@ -99,6 +105,7 @@ impl From<ProofError> for Setback {
         match error {
             // The answer may well be true. This client has chosen not to believe such old keys.
             ProofError::BeforeCheckpoint { .. } => Self::refused(Cause::Pruned, error),
+            ProofError::NewerFormat { .. } => Self::Newer,
             _ => Self::lie(error),
         }
     }

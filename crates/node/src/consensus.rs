@@ -103,7 +103,7 @@ impl<R: Interposer> Consensus<'_, R> {
                     self.engine.receive(self.clock.now(), from, &frame);
                 }
             }
-            Event::Link { peer, up } => self.engine.handle(self.clock.now(), Input::Link { peer, up }),
+            Event::Link { peer, wire } => self.engine.handle(self.clock.now(), Input::Link { peer, wire }),
         })?)
     }
 

@@ -41,7 +41,7 @@ pub enum NodeError {
     #[error(transparent)]
     Gateway(#[from] StartError),
     #[error("the validator's storage failed: {0}")]
-    Storage(#[from] ReplicaError),
+    Storage(#[source] ReplicaError),
     #[error("the validator halted: {0}")]
     Halted(#[from] Halt),
     #[error(
@@ -92,7 +92,17 @@ impl From<StoreError> for NodeError {
     fn from(error: StoreError) -> Self {
         match error {
             StoreError::GivenUp { height } => Self::Halted(Halt::Stranded { height }),
+            StoreError::Outdated(outdated) => Self::Halted(Halt::Outdated(outdated)),
             error => Self::Storage(error.into()),
+        }
+    }
+}
+
+impl From<ReplicaError> for NodeError {
+    fn from(error: ReplicaError) -> Self {
+        match error {
+            ReplicaError::Store(outdated @ StoreError::Outdated(_)) => outdated.into(),
+            error => Self::Storage(error),
         }
     }
 }

@@ -17,7 +17,7 @@ pub enum Action {
     Member { member: ValidatorId, order: MemberOrder },
     /// Signed by the validator's key: it has forgotten its votes and asks for a new epoch.
     Rejoin(Rejoin),
-    /// Signed by the validator's key: it ends an epoch of an older version, and the next has `version`.
+    /// Signed by the validator's key: the newest version that it can run. In version 1 that ended the epoch.
     Upgrade { validator: ValidatorId, version: FormatVersion },
     /// Any operations on money, signed by the key that owns every line's [actor](LineRef::actor).
     Lines(Vec<Line>),
@@ -106,7 +106,7 @@ impl Action {
         match self {
             Self::Transfers(_) | Self::Rejoin(_) | Self::Upgrade { .. } => true,
             Self::Member { order, .. } => {
-                !matches!(order, OpenAccounts { .. } | SetCurrency(_) | ImportNames(_))
+                !matches!(order, OpenAccounts { .. } | SetCurrency(_) | ImportNames(_) | Activate(_))
             }
             Self::Lines(_) | Self::Account { .. } | Self::Import { .. } => false,
         }
@@ -161,6 +161,8 @@ pub enum MemberOrder {
     SetCurrency(Box<Approved<CurrencyMotion>>),
     /// Any member may submit it.
     ImportNames(Box<Approved<ImportMotion>>),
+    /// Any member may submit it.
+    Activate(Box<Approved<Activation>>),
 }
 
 impl MemberOrder {

@@ -90,6 +90,8 @@ pub struct Undone {
     pub protocol: Option<String>,
     /// It is pending again, though a lost block may have cancelled it.
     pub switch: Option<Switch>,
+    /// A lost block has activated it. That alone is not taken back: the new epoch has this version.
+    pub version: Option<FormatVersion>,
 }
 
 /// Its base's hash fixes its generation. Validators on empty disks do not know that generation, and must check the
@@ -141,6 +143,7 @@ impl Decision {
             next_account: self.undone.next_account.min(ACCOUNTS_MAX),
             next_member: self.undone.next_member,
             supersedes: self.undone.generations.iter().copied().take(SUPERSEDED_MAX).collect(),
+            version: self.undone.version,
         })
     }
 

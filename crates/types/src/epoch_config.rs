@@ -36,7 +36,7 @@ pub struct EpochConfig {
     pub extensions: Extensions,
 }
 
-/// A run of epochs with the same keys and fault model, and no recovery.
+/// A run of epochs with the same version, keys and fault model, and no recovery.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Era {
     pub first: EpochNumber,
@@ -123,10 +123,7 @@ impl BorshDeserialize for EpochConfig {
         let (version, number) = match EpochNumber::deserialize_reader(reader)? {
             VERSION_FOLLOWS => match u8::deserialize_reader(reader)? {
                 0 | 1 => return Err(io::Error::other("version 1 does not announce itself")),
-                later => (
-                    FormatVersion::of(later.into()).ok_or(NewerFormat)?,
-                    EpochNumber::deserialize_reader(reader)?,
-                ),
+                later => (FormatVersion(later), EpochNumber::deserialize_reader(reader)?),
             },
             number => (FormatVersion::V1, number),
         };

@@ -14,7 +14,7 @@ pub(crate) const GENESIS: HashDomain = HashDomain::new("switchyard 1 genesis");
 const TEST_KEY: HashDomain = HashDomain::new("switchyard 1 test key");
 
 /// That of a new genesis.
-pub const GENESIS_VERSION: u32 = FormatVersion::NEWEST as u32;
+pub const GENESIS_VERSION: u32 = FormatVersion::NEWEST.0 as u32;
 
 /// What is wrong with a genesis that fails [`Genesis::is_covered_by_id`].
 pub const UNCOVERED_GENESIS: &str = "a founding account has no `held` or `fence` and a currency below 128, and a genesis \

@@ -1,12 +1,41 @@
 //! All that the engine and the transport have in common. The transport never looks inside a frame.
 
+use std::fmt;
 use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::{BATCH_BYTES_MAX, VALIDATORS_PER_GROUP};
 use crate::{Committee, ValidatorId};
 
-/// Peers compare it when they connect.
+/// The newest that this release speaks.
 pub const WIRE_VERSION: u16 = 7;
+
+/// The wire versions that one end of a link speaks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct WireVersions {
+    pub newest: u16,
+    pub oldest: u16,
+}
+
+impl WireVersions {
+    /// A release speaks its predecessor's too, unless that is from before version 7.
+    pub const SPOKEN: Self = Self { newest: WIRE_VERSION, oldest: 7 };
+
+    /// The highest that both speak.
+    pub fn agree(self, other: Self) -> Option<u16> {
+        Some(self.newest.min(other.newest)).filter(|version| *version >= self.oldest.max(other.oldest))
+    }
+}
+
+impl fmt::Display for WireVersions {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self { newest, oldest } if newest == oldest => write!(f, "wire version {newest}"),
+            Self { newest, oldest } => write!(f, "wire versions {oldest} to {newest}"),
+        }
+    }
+}
 
 /// Connections that are not yet authenticated. Each may hold a handoff, so this leaves about a hundred places.
 pub fn handshake_bytes_max(committee: Committee) -> usize {

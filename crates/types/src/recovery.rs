@@ -51,6 +51,8 @@ pub struct Loss {
     pub next_member: u16,
     /// The generations of other chains that it gives up.
     pub supersedes: Vec<GenerationMark>,
+    /// A lost block has activated this version, so the new epoch has it too.
+    pub version: Option<FormatVersion>,
 }
 
 impl Proposal {

@@ -104,13 +104,22 @@ impl EpochChain {
     /// Whether a decision on `base`, which is of the chain `kept`, would [give up a crash epoch](Undone::crash_epoch)
     /// that this chain has come to, and which no recovery has given up yet.
     pub fn is_in_a_crash_epoch_beyond(&self, kept: &Self, base: &Frontier) -> bool {
-        let newest = self.current();
-        let is_kept = kept.has_era(newest.era())
+        (self.current().model, kept.current().model) == (FaultModel::Crash, FaultModel::Byzantine)
+            && self.is_in_an_era_beyond(kept, base)
+    }
+
+    /// This chain's version, if such a decision would give up the block that activated it.
+    pub fn version_beyond(&self, kept: &Self, base: &Frontier) -> Option<FormatVersion> {
+        let version = self.current().version;
+        (version > kept.current().version.max(FormatVersion::V3) && self.is_in_an_era_beyond(kept, base))
+            .then_some(version)
+    }
+
+    fn is_in_an_era_beyond(&self, kept: &Self, base: &Frontier) -> bool {
+        let is_kept = kept.has_era(self.current().era())
             || self.handoffs().last().is_some_and(|last| last.header.hash() == base.block);
         let is_superseded = self.has_missed_a_recovery_of(kept) && !kept.has_missed_a_recovery_of(self);
-        (newest.model, kept.current().model) == (FaultModel::Crash, FaultModel::Byzantine)
-            && !is_kept
-            && !is_superseded
+        !is_kept && !is_superseded
     }
 
     /// Whether a `seal` of `epoch` reaches beyond the handoff that ended its era on this chain, or stands for another

@@ -1,28 +1,87 @@
 //! Versions of what is signed and stored. The version belongs to the epoch, so a release replays every older
 //! epoch under that epoch's own rules.
 
-use std::io;
+use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::link::{WIRE_VERSION, WireVersions};
 
 /// No validator of a version-1 epoch knows these.
 const PROTOCOLS_SINCE_2: [&str; 1] = ["panel"];
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-#[borsh(use_discriminant = true)]
-#[repr(u8)]
-pub enum FormatVersion {
-    /// Release 0.3.
-    V1 = 1,
-    /// Releases 0.4 to 0.6.
-    V2 = 2,
-    V3 = 3,
+/// It may be later than any that this release knows. From version 3 on, headers and configurations keep their layout, so
+/// every release can check the handoff that begins a version which it cannot run.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    serde::Serialize,
+    serde::Deserialize,
+)]
+pub struct FormatVersion(pub u8);
+
+impl fmt::Display for FormatVersion {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// What a build can run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Build {
+    /// The newest version whose blocks it can execute.
+    pub version: FormatVersion,
+    pub wire: WireVersions,
+}
+
+impl Build {
+    pub const THIS: Self = Self { version: FormatVersion::NEWEST, wire: WireVersions::SPOKEN };
+
+    /// Stands in for the next release in tests of upgrades. It changes one message and one rule of the ledger. Only
+    /// dev-dependencies turn the feature on, so no binary that is built for use has it.
+    pub const TRIAL: Option<Self> = match cfg!(feature = "trial-release") {
+        true => Some(Self {
+            version: FormatVersion::NEWEST.next(),
+            wire: WireVersions { newest: WIRE_VERSION + 1, oldest: WIRE_VERSION },
+        }),
+        false => None,
+    };
+
+    pub fn require(self, active: FormatVersion) -> Result<(), Outdated> {
+        if active <= self.version { Ok(()) } else { Err(Outdated { active, runs: self.version }) }
+    }
+}
+
+/// The chain has reached a version whose blocks this release cannot execute.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the network has activated version {active}, and this release runs versions up to {runs}: upgrade this program"
+)]
+pub struct Outdated {
+    pub active: FormatVersion,
+    pub runs: FormatVersion,
 }
 
 /// The bytes announce a version or a field that this release does not know. They may be perfectly valid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("it is in a newer format than this release reads: upgrade this program")]
 pub struct NewerFormat;
+
+impl NewerFormat {
+    /// Whether a decoder has stopped at a version, a flag or a variant that a later release may have added. Borsh tells
+    /// of a variant only in words.
+    pub fn explains(error: &io::Error) -> bool {
+        error.get_ref().is_some_and(|cause| cause.is::<Self>())
+            || error.to_string().starts_with("Unexpected variant tag")
+    }
+}
 
 impl From<NewerFormat> for io::Error {
     fn from(newer: NewerFormat) -> Self {
@@ -31,11 +90,21 @@ impl From<NewerFormat> for io::Error {
 }
 
 impl FormatVersion {
-    /// A new network starts in it, and an older network upgrades to it.
+    /// Release 0.3.
+    pub const V1: Self = Self(1);
+    /// Releases 0.4 to 0.6.
+    pub const V2: Self = Self(2);
+    pub const V3: Self = Self(3);
+    /// A new network starts in it.
     pub const NEWEST: Self = Self::V3;
 
+    /// None unless this release knows it.
     pub fn of(number: u32) -> Option<Self> {
-        borsh::from_slice(&[u8::try_from(number).ok()?]).ok()
+        Some(Self(number.try_into().ok()?)).filter(|version| (Self::V1..=Self::NEWEST).contains(version))
+    }
+
+    pub const fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
     }
 
     /// Whether `protocol` may run in an epoch of this version.

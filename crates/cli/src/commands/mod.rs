@@ -30,6 +30,7 @@ mod submit;
 mod switch;
 mod testnet;
 mod transfer;
+mod upgrade;
 mod validator;
 mod verify;
 
@@ -68,6 +69,7 @@ pub enum Command {
     Statement(statement::Args),
     Credits(credits::Args),
     Switch(switch::Args),
+    Upgrade(upgrade::Args),
     Recover(recover::Args),
     OldNames(old_names::Args),
     Evidence(evidence::Args),
@@ -107,6 +109,7 @@ impl Command {
             Self::Statement(args) => block_on(statement::run(args, json)),
             Self::Credits(args) => block_on(credits::run(args, json)),
             Self::Switch(args) => block_on(switch::run(args)),
+            Self::Upgrade(args) => block_on(upgrade::run(args)),
             Self::Recover(args) => block_on(recover::run(args)),
             Self::OldNames(args) => block_on(old_names::run(args)),
             Self::Evidence(args) => block_on(evidence::run(args)),

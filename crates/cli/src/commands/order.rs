@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use switchyard_client::{Client, Network, read_checkpoint, read_genesis};
 use switchyard_types::*;
 
-use super::{operator, switch, validator};
+use super::{operator, switch, upgrade, validator};
 use crate::failure::{Exit, Failure};
 use crate::options::NetOptions;
 use crate::report::Report;
@@ -232,6 +232,9 @@ async fn check(
         }
         MemberOrder::ChangeOperator(approved) => {
             operator::require_open(client, &approved.motion, &client.latest_header().await?).await
+        }
+        MemberOrder::Activate(approved) => {
+            upgrade::require_open(client, &approved.motion, &client.latest_header().await?).await
         }
         _ => Ok(()),
     }

@@ -66,8 +66,13 @@ fn prove<R: borsh::BorshDeserialize>(
     known: EpochChain,
     check: fn(&R, EpochChain) -> Result<Provenance, ProofError>,
 ) -> Result<(R, Provenance), Failure> {
-    let receipt = borsh::from_slice(&hex::decode(encoded).map_err(invalid)?).map_err(invalid)?;
-    let provenance = check(&receipt, known).map_err(invalid)?;
+    let newer = || Failure::newer_format(format!("the receipt has not been checked, since {NewerFormat}"));
+    let receipt = borsh::from_slice(&hex::decode(encoded).map_err(invalid)?)
+        .map_err(|error| if NewerFormat::explains(&error) { newer() } else { invalid(error) })?;
+    let provenance = check(&receipt, known).map_err(|error| match error {
+        ProofError::NewerFormat { .. } => newer(),
+        error => invalid(error),
+    })?;
     Ok((receipt, provenance))
 }
 

@@ -12,6 +12,7 @@ pub fn motion_of(order: &MemberOrder) -> Option<(u64, Vec<u8>)> {
         MemberOrder::Switch(approved) => Some((approved.motion.number, encode(&approved.motion))),
         MemberOrder::ChangeOperator(approved) => Some((approved.motion.number, encode(&approved.motion))),
         MemberOrder::SetCurrency(approved) => Some((approved.motion.number, encode(&approved.motion))),
+        MemberOrder::Activate(approved) => Some((approved.motion.number, encode(&approved.motion))),
         _ => None,
     }
 }

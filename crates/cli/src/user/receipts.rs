@@ -13,6 +13,7 @@ use crate::report::Report;
 use crate::user::destination::Destination;
 use crate::user::document::Document;
 use crate::user::lines::ShownLine;
+use crate::user::motion_file::Business;
 use crate::user::values::show_time;
 
 /// A summary lists no more transfers than this.
@@ -256,8 +257,8 @@ fn describe(action: &Action, lines: &[ShownLine], outcomes: &[Outcome]) -> Strin
         Action::Import { member, .. } => {
             vec![format!("member {member} takes part in the import of old names")]
         }
-        Action::Upgrade { version, .. } => {
-            vec![format!("the network upgrades to version {}", *version as u8)]
+        Action::Upgrade { validator, version } => {
+            vec![format!("validator {validator} can run version {version}")]
         }
     };
     let mut text = String::new();
@@ -275,6 +276,7 @@ pub fn describe_order(order: &MemberOrder) -> String {
         MemberOrder::OpenAccounts { key, currency, count } => {
             format!("opens {count} account(s) in currency {currency} under the key {key}")
         }
+        MemberOrder::Activate(approved) => format!("submits the motion to {}", approved.motion.describe()),
         MemberOrder::ImportNames(_) => "import the old names".into(),
         MemberOrder::SetCurrency(approved) => {
             format!("submits the motion to {}", describe_currency_motion(&approved.motion))

@@ -12,6 +12,7 @@ mod given_up;
 mod losses;
 mod old_jobs;
 mod recovery;
+mod rolling;
 mod runbooks;
 mod short_genesis;
 mod slow_lines;

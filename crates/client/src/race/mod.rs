@@ -315,7 +315,7 @@ where
     /// Rules 2, 3 and 7.
     fn absorb(&mut self, validator: ValidatorId, setback: Setback) -> Result<(), Error> {
         let cause = setback.cause();
-        let witnesses_wanted = self.tally.record(validator, setback)?;
+        let witnesses_wanted = self.tally.record(self.kind, validator, setback)?;
         self.owed += 1;
         match (cause, self.kind) {
             (

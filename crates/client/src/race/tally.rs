@@ -64,16 +64,29 @@ impl Tally {
 
     /// Fails once a refusal stands. For one that does not yet, returns how many validators to ask next:
     /// one after the first, which may be a lone liar's, and then all that it takes.
-    pub fn record(&mut self, validator: ValidatorId, setback: Setback) -> Result<usize, Error> {
+    pub fn record(&mut self, kind: Kind, validator: ValidatorId, setback: Setback) -> Result<usize, Error> {
         self.sent |= !matches!(setback, Setback::Unreachable { sent: false, .. });
         self.setbacks.retain(|(other, _)| *other != validator);
         self.setbacks.push((validator, setback.clone()));
+        let newer = || self.setbacks.iter().filter(|(_, setback)| matches!(setback, Setback::Newer));
+        if matches!(setback, Setback::Newer) && (self.sole_source || newer().count() >= self.witnesses) {
+            let detail = format!("newer_format: validator {validator} {setback}: upgrade this program");
+            return Err(match kind {
+                Kind::Read => Error::NewerFormat { detail },
+                Kind::Submit => Error::Unknown { last: Some(Cause::NewerFormat), detail },
+            });
+        }
         let Setback::Refused { cause, detail } = setback else { return Ok(0) };
-        // Each validator sets the role for itself. Even if all refuse, a liar may have passed the submission on.
-        if cause == Cause::ReadOnly
+        // Each validator has its own roles and its own release. Even if all refuse, a liar may have passed the submission on.
+        let habit = match cause {
+            Cause::ReadOnly => Some("lets this client only read"),
+            Cause::NewerFormat => Some("runs a release that cannot read this submission"),
+            _ => None,
+        };
+        if let Some(habit) = habit
             && (self.sole_source || self.saying(cause).count() == self.committee.size())
         {
-            let detail = "read_only: every validator that was asked lets this client only read".into();
+            let detail = format!("{}: every validator that was asked {habit}", cause.name());
             return Err(Error::Unknown { last: Some(cause), detail });
         }
         if !is_final(cause) {

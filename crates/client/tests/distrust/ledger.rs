@@ -30,7 +30,7 @@ impl Chain {
 
     pub fn under(version: FormatVersion, protocol: &'static str, model: FaultModel) -> Self {
         let genesis = TEST.genesis(Committee::new(VALIDATORS), protocol, model, now());
-        let genesis = Genesis { version: version as u32, ..genesis };
+        let genesis = Genesis { version: version.0.into(), ..genesis };
         let accounts = (0..TEST.accounts).map(|id| genesis.account(AccountId(id)).unwrap());
         let ledger = Ledger::new(&genesis, accounts);
         let epoch = EpochChain::new(&genesis).current().clone();

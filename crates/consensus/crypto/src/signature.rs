@@ -33,6 +33,7 @@ pub enum Purpose {
     Decision = 8,
     Currency = 9,
     Import = 10,
+    Activation = 11,
     Witness = 32,
     Freshness = 33,
 }

@@ -4,6 +4,7 @@ use switchyard_protocol::{Event, Module};
 use switchyard_types::*;
 
 use crate::flow::Core;
+use crate::wire::dialect;
 use crate::{Config, DropReason, EngineStatus, Input, Output, Room};
 
 /// One validator. Give it each waiting input with [`Self::handle`], then call [`Self::flush`], and call that
@@ -39,7 +40,7 @@ impl Engine {
         core.now = core.now.max(now);
         match input {
             Input::Frame { from, frame } => core.on_frame(from, &frame),
-            Input::Link { peer, up } => core.on_link(peer, up),
+            Input::Link { peer, wire } => core.on_link(peer, wire),
             Input::WallClock(wall_clock) => core.peers.set_own_clock(core.now, wall_clock),
             Input::Deliveries(links) => {
                 core.peers.take_deliveries(core.now, &links, core.chain.epochs.current().quorum())
@@ -74,8 +75,15 @@ impl Engine {
             self.core.start_jobs();
             self.core.save(|| self.module.as_ref().map(|module| module.checkpoint()));
         }
-        let Core { stagger, outbox, now, leader, config, .. } = &mut self.core;
+        let Core { stagger, outbox, now, leader, config, peers, .. } = &mut self.core;
+        let earlier = outputs.len();
         stagger.pass(*now, *leader == Some(config.me), outbox, outputs);
+        if config.release.wire.newest > config.release.wire.oldest {
+            outputs
+                .split_off(earlier)
+                .into_iter()
+                .for_each(|output| dialect::translate(output, peers, outputs));
+        }
     }
 
     pub fn deadline(&self) -> Time {

@@ -13,6 +13,7 @@ pub struct Config {
     pub me: ValidatorId,
     /// Signs only in epochs that list its public key for `me`.
     pub key: SecretKey,
+    pub release: Build,
     pub protocols: Vec<Protocol>,
     pub budget: Budget,
     /// The least time between two proposals, for operators who prefer full blocks to quick ones.
@@ -36,8 +37,8 @@ pub struct Config {
 pub enum Input {
     /// One whole frame from an authenticated peer.
     Frame { from: ValidatorId, frame: Bytes },
-    /// Both lanes to the peer are up, or one has gone down. All links start down.
-    Link { peer: ValidatorId, up: bool },
+    /// The link to the peer has come up in this `wire` version, or has gone down. All links start down.
+    Link { peer: ValidatorId, wire: Option<u16> },
     /// This machine's clock, about once a second.
     WallClock(Timestamp),
     /// Every 100 ms, for each link that is up. Without it, the line counts as wide.
@@ -215,4 +216,6 @@ pub enum Halt {
     Stranded { height: Height },
     #[error("epoch {epoch} runs the protocol {protocol:?}, which this version lacks: upgrade it")]
     UnknownProtocol { epoch: EpochNumber, protocol: String },
+    #[error(transparent)]
+    Outdated(Outdated),
 }

@@ -39,6 +39,8 @@ pub struct PeerStatus {
     /// Its clock less the network's.
     pub clock_skew_us: i64,
     pub version: String,
+    /// That of the link to it.
+    pub wire_version: Option<u16>,
     pub protocols: Vec<String>,
     /// Messages of its that broke a rule.
     pub offences: u64,
@@ -116,7 +118,27 @@ pub struct EngineStatus {
     /// Its epoch is of version 1 or 2, so whatever is signed now will expire with the upgrade.
     #[serde(default)]
     pub is_before_upgrade: bool,
+    /// Releases up to 0.6.0 do not say.
+    pub versions: Option<Versions>,
     pub counters: Counters,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Versions {
+    pub active: FormatVersion,
+    /// The newest that this validator can run.
+    pub runs: FormatVersion,
+    /// Those that have announced on the chain that they can run the next.
+    pub ready: Vec<ValidatorId>,
+    /// How many of them it takes, once a motion to activate it has been carried.
+    pub needed: Option<usize>,
+}
+
+impl Versions {
+    /// Whether an activation is pending at which this validator would halt.
+    pub fn will_halt(&self) -> bool {
+        self.needed.is_some() && self.runs <= self.active
+    }
 }
 
 /// A change of fault model at a validator's frontier.

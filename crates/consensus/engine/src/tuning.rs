@@ -180,8 +180,8 @@ pub const DUE_BLOCK_GRACE: Duration = ms(2_000);
 
 // Chain and sync
 
-/// How often a validator gives an idle leader work again for the sake of a read, since its batch may have been lost.
-pub const NUDGE_REPEAT: Duration = ms(2000);
+/// How often a validator announces its version again, as news or to give an idle leader work, since its batch may have been lost.
+pub const ANNOUNCEMENT_REPEAT: Duration = ms(2000);
 
 /// How often the fetcher looks at what is missing. Each look costs a pass over the unready proposals.
 pub const FETCH_POLL: Duration = ms(5);

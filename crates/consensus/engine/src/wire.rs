@@ -1,6 +1,7 @@
 //! The messages between validators. A frame is one Borsh-encoded [`Message`].
 
 mod check;
+pub(crate) mod dialect;
 mod offer;
 mod packing;
 mod parcel;
@@ -317,7 +318,12 @@ impl Message {
     }
 
     pub fn decode(frame: &[u8]) -> std::io::Result<Self> {
-        borsh::from_slice(frame)
+        Self::decode_up_to(u16::MAX, frame)
+    }
+
+    /// As a release does that speaks no wire version after `newest`.
+    pub fn decode_up_to(newest: u16, frame: &[u8]) -> std::io::Result<Self> {
+        borsh::from_slice(&dialect::understand(frame, newest))
     }
 
     /// The lane that it usually takes.

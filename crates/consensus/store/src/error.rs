@@ -1,7 +1,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use switchyard_types::{Height, NetworkId, ProofError};
+use switchyard_types::{Height, NetworkId, Outdated, ProofError};
 
 use crate::FORMAT_VERSION;
 
@@ -17,6 +17,8 @@ pub enum StoreError {
         "the file {file} has format version {found}, and this release reads versions 1 to {FORMAT_VERSION}"
     )]
     UnknownVersion { file: String, found: u32 },
+    #[error(transparent)]
+    Outdated(#[from] Outdated),
     #[error("this validator is set up already: it has the file {file}")]
     AlreadySetUp { file: String },
     #[error("the file {file} is damaged at byte {offset}")]

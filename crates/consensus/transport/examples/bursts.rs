@@ -60,13 +60,17 @@ fn link_up(me: ValidatorId, peers: Vec<String>) -> Transport {
     let epochs = EpochChain::new(&test.genesis(committee, "pbft", FaultModel::Byzantine, Timestamp(0)));
     let (listener, key_seed) =
         (TcpListener::bind(&peers[me.index()]).unwrap(), test.key_seed(TestKey::Validator(me)));
-    let mut transport =
-        Transport::start(Options { me, key_seed, epochs, listener, peers }, 4 << 20, None).unwrap();
+    let mut transport = Transport::start(
+        Options { me, key_seed, wire: Build::THIS.wire, epochs, listener, peers },
+        4 << 20,
+        None,
+    )
+    .unwrap();
     let (mut linked, deadline) = (ValidatorSet::default(), Instant::now() + Duration::from_secs(20));
     while linked.len() + 1 < committee.size() {
         assert!(Instant::now() < deadline, "not every link came up");
         let note = |event: Event<'_>| {
-            if let Event::Link { peer, up: true } = event {
+            if let Event::Link { peer, wire: Some(_) } = event {
                 linked.insert(peer);
             }
         };

@@ -75,7 +75,14 @@ fn network(wan: Option<Wan>) -> Vec<Transport> {
     let peers: Vec<_> = listeners.iter().map(|listener| listener.local_addr().unwrap().to_string()).collect();
     let start = |(me, listener)| {
         let key_seed = test.key_seed(TestKey::Validator(me));
-        let options = Options { me, key_seed, epochs: epochs.clone(), listener, peers: peers.clone() };
+        let options = Options {
+            me,
+            key_seed,
+            wire: Build::THIS.wire,
+            epochs: epochs.clone(),
+            listener,
+            peers: peers.clone(),
+        };
         Transport::start(options, 8 << 20, wan.clone()).unwrap()
     };
     committee.validators().zip(listeners).map(start).collect()

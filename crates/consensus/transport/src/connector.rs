@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use socket2::SockRef;
-use switchyard_types::link::handshake_bytes_max;
+use switchyard_types::link::{WireVersions, handshake_bytes_max};
 use switchyard_types::{Committee, EpochChain, PublicKey, ValidatorId};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{oneshot, watch};
@@ -47,6 +47,7 @@ const STRANGER_LOG_INTERVAL: Duration = Duration::from_secs(10);
 pub struct Options {
     pub me: ValidatorId,
     pub key_seed: [u8; 32],
+    pub wire: WireVersions,
     pub epochs: EpochChain,
     pub listener: std::net::TcpListener,
     /// Every validator's `host:port`, in order.
@@ -63,6 +64,8 @@ pub struct Connection {
 pub struct Link {
     pub peer: ValidatorId,
     pub key: PublicKey,
+    /// The wire version that both ends have agreed on.
+    pub wire: u16,
     pub votes: Connection,
     pub bulk: Connection,
     /// Dropping it has the connector dial again.
@@ -78,6 +81,7 @@ pub struct Connector {
 struct Shared {
     me: ValidatorId,
     process: u64,
+    wire: WireVersions,
     committee: Committee,
     addresses: Mutex<watch::Receiver<Vec<String>>>,
     listening: SocketAddr,
@@ -125,13 +129,14 @@ impl Connector {
         resolver: Resolver,
         on_link: impl Fn(Link) + Send + Sync + 'static,
     ) -> io::Result<Self> {
-        let Options { me, key_seed, epochs, listener, peers } = options;
+        let Options { me, key_seed, wire, epochs, listener, peers } = options;
         let committee = epochs.current().committee();
         assert_eq!(peers.len(), committee.size(), "each validator needs an address");
         let (client, server) = crate::tls::endpoints(&key_seed);
         let shared = Arc::new(Shared {
             me,
             process: rand::random(),
+            wire,
             committee,
             client,
             server,
@@ -224,7 +229,14 @@ impl Connector {
 impl Shared {
     fn greeting<'a>(&'a self, stream: TlsStream<Metered<'a>>) -> Greeting<'a> {
         let may_learn = self.held_until.lock().is_none_or(|until| Instant::now() >= until);
-        Greeting { stream, me: self.me, process: self.process, epochs: &self.epochs, may_learn }
+        Greeting {
+            stream,
+            me: self.me,
+            process: self.process,
+            wire: self.wire,
+            epochs: &self.epochs,
+            may_learn,
+        }
     }
 
     fn source(&self) -> Source {
@@ -330,7 +342,8 @@ impl Shared {
             ended.await.ok();
             up.send_if_modified(|up| up.take_if(|up| *up == hello).is_some());
         });
-        (self.on_link)(Link { peer: hello.from, key, votes, bulk, lease });
+        let wire = self.wire.agree(hello.wire).expect("any other hello has been refused");
+        (self.on_link)(Link { peer: hello.from, key, wire, votes, bulk, lease });
     }
 
     fn note_failure(&self, peer: ValidatorId, address: &str, error: &LinkError) {

@@ -1,6 +1,7 @@
 //! What two validators say between the TLS handshake and the first frame.
 //!
-//! 1. The dialler sends its [`Hello`], and the other answers with its own.
+//! 1. The dialler sends its [`Hello`], and the other answers with its own. The link speaks the highest wire version
+//!    that both offer.
 //! 2. Each sends a [`Verdict`] on the other's key, by the newest epoch that it knows.
 //! 3. One that finds an unknown key on a peer in a later epoch asks for the handoffs in between, checks
 //!    them, and judges again. So a validator with only the genesis can reach peers that all have new keys.
@@ -11,7 +12,7 @@ use std::task::{Context, Poll, ready};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use switchyard_types::link::WIRE_VERSION;
+use switchyard_types::link::WireVersions;
 use switchyard_types::*;
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt, Interest, Join, Take};
 use tokio::net::TcpStream;
@@ -20,6 +21,8 @@ use tokio_rustls::TlsStream;
 
 use crate::clamp::{Cutter, PAYLOAD_BYTES_MIN};
 
+/// An earlier hello names one version, and has another layout after that.
+const NEGOTIATING_VERSION_MIN: u16 = 7;
 const HELLO_BYTES_MAX: usize = 1 << 10;
 /// What a stranger may make TLS buffer beyond the message that is expected of it.
 const TLS_BYTES_MAX: usize = 6 << 10;
@@ -71,10 +74,11 @@ pub(crate) fn handoff_bytes_max(committee: Committee) -> usize {
     HELLO_BYTES_MAX + committee.size() * HANDOFF_BYTES_PER_VALIDATOR
 }
 
-/// The version comes first in every version, so that any two can refuse each other clearly.
+/// It is sent before a version is agreed, so a later release may only add fields at its end. The newest version comes
+/// first, where releases up to 0.6.0 look for their own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Hello {
-    pub version: u16,
+    pub wire: WireVersions,
     pub network: [u8; 32],
     pub epoch: EpochNumber,
     pub from: ValidatorId,
@@ -105,10 +109,8 @@ pub enum Refusal {
 
 #[derive(Debug, thiserror::Error)]
 pub enum LinkError {
-    #[error(
-        "the peer speaks wire version {theirs} and this validator speaks {WIRE_VERSION}: upgrade the older"
-    )]
-    Version { theirs: u16 },
+    #[error("the peer speaks {theirs} and this validator speaks {ours}: upgrade the older")]
+    Version { theirs: WireVersions, ours: WireVersions },
     #[error("the peer belongs to network {theirs} and this validator to {ours}: compare their genesis files")]
     Network { theirs: NetworkId, ours: NetworkId },
     #[error("refused the peer: {0}")]
@@ -161,6 +163,7 @@ pub(crate) struct Greeting<'a> {
     pub stream: TlsStream<Metered<'a>>,
     pub me: ValidatorId,
     pub process: u64,
+    pub wire: WireVersions,
     pub epochs: &'a Mutex<EpochChain>,
     /// Whether the peer may prove later epochs.
     pub may_learn: bool,
@@ -176,7 +179,7 @@ impl Greeting<'_> {
     ) -> Result<(Hello, PublicKey), LinkError> {
         let ours = self.hello(Hello { to, bulk, attempt, ..Hello::default() });
         self.write(&ours).await?;
-        let theirs = decode_hello(&self.read_bytes(HELLO_BYTES_MAX).await?)?;
+        let theirs = decode_hello(self.wire, &self.read_bytes(HELLO_BYTES_MAX).await?)?;
         Ok((theirs, self.settle(&ours, &theirs).await?))
     }
 
@@ -184,13 +187,13 @@ impl Greeting<'_> {
     pub async fn open_notice(&mut self, to: ValidatorId) -> Result<(), LinkError> {
         let ours = self.hello(Hello { to, notice: true, ..Hello::default() });
         self.write(&ours).await?;
-        let theirs = decode_hello(&self.read_bytes(HELLO_BYTES_MAX).await?)?;
+        let theirs = decode_hello(self.wire, &self.read_bytes(HELLO_BYTES_MAX).await?)?;
         ((theirs.network, theirs.from) == (ours.network, to)).then_some(()).ok_or(LinkError::OutOfTurn)
     }
 
     /// Returns the peer's hello, and its key unless a notice follows.
     pub async fn answer(&mut self) -> Result<(Hello, Option<PublicKey>), LinkError> {
-        let theirs = decode_hello(&self.read_bytes(HELLO_BYTES_MAX).await?);
+        let theirs = decode_hello(self.wire, &self.read_bytes(HELLO_BYTES_MAX).await?);
         let echo = theirs.as_ref().map_or(Hello::default(), |theirs| Hello { to: theirs.from, ..*theirs });
         let ours = self.hello(echo);
         self.write(&ours).await?;
@@ -205,7 +208,7 @@ impl Greeting<'_> {
     fn hello(&self, rest: Hello) -> Hello {
         let epochs = self.epochs.lock();
         let (network, epoch) = (epochs.network().0, epochs.current().config.number);
-        Hello { version: WIRE_VERSION, network, epoch, from: self.me, process: self.process, ..rest }
+        Hello { wire: self.wire, network, epoch, from: self.me, process: self.process, ..rest }
     }
 
     async fn settle(&mut self, ours: &Hello, theirs: &Hello) -> Result<PublicKey, LinkError> {
@@ -306,22 +309,27 @@ fn verdict(judged: Result<PublicKey, Refusal>) -> Verdict {
     judged.map_or_else(Verdict::Refuse, |_| Verdict::Accept)
 }
 
-fn decode_hello(bytes: &[u8]) -> Result<Hello, LinkError> {
-    match u16::deserialize(&mut &*bytes)? {
-        WIRE_VERSION => Ok(borsh::from_slice(bytes)?),
-        theirs => Err(LinkError::Version { theirs }),
-    }
+/// Fails unless it offers one of `ours`.
+fn decode_hello(ours: WireVersions, bytes: &[u8]) -> Result<Hello, LinkError> {
+    let theirs = match u16::deserialize(&mut &*bytes)? {
+        only @ ..NEGOTIATING_VERSION_MIN => WireVersions { newest: only, oldest: only },
+        _ => WireVersions::deserialize(&mut &*bytes)?,
+    };
+    ours.agree(theirs).ok_or(LinkError::Version { theirs, ours })?;
+    Ok(Hello::deserialize(&mut &*bytes)?)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    const OURS: WireVersions = WireVersions { newest: 8, oldest: 7 };
+
     #[test]
-    fn a_hello_keeps_its_layout() {
+    fn a_hello_keeps_its_layout_and_may_grow() {
         let (from, to) = (ValidatorId(3), ValidatorId(4));
         let hello = Hello {
-            version: WIRE_VERSION,
+            wire: WireVersions { newest: 9, oldest: 8 },
             network: [7; 32],
             epoch: EpochNumber(2),
             from,
@@ -332,20 +340,33 @@ mod tests {
             notice: false,
         };
         let bytes = [
-            &WIRE_VERSION.to_le_bytes()[..],
+            &[9, 0, 8, 0][..],
             &[7; 32],
             &2u64.to_le_bytes(),
             &[3, 0, 4, 0, 1],
             &5u64.to_le_bytes(),
             &6u64.to_le_bytes(),
             &[0],
+            b"a later field",
         ]
         .concat();
-        assert_eq!(decode_hello(&bytes).unwrap(), hello);
+        assert_eq!(decode_hello(OURS, &bytes).unwrap(), hello);
     }
 
     #[test]
     fn another_version_is_named_whatever_follows_it() {
-        assert!(matches!(decode_hello(&[9, 0, 0xff]), Err(LinkError::Version { theirs: 9 })));
+        let refusal = |bytes| decode_hello(OURS, bytes).unwrap_err().to_string();
+        assert!(refusal(&[6, 0, 0xff]).starts_with("the peer speaks wire version 6 and"));
+        assert!(refusal(&[10, 0, 9, 0, 0xff]).starts_with("the peer speaks wire versions 9 to 10 and"));
+    }
+
+    #[test]
+    fn both_ends_choose_the_highest_version_that_they_share() {
+        for (oldest, newest, agreed) in
+            [(7, 7, Some(7)), (7, 8, Some(8)), (8, 9, Some(8)), (9, 9, None), (8, 7, None)]
+        {
+            let theirs = WireVersions { newest, oldest };
+            assert_eq!([OURS.agree(theirs), theirs.agree(OURS)], [agreed; 2]);
+        }
     }
 }

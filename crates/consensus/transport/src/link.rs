@@ -360,8 +360,14 @@ mod tests {
         let ([a, b], [a_bulk, b_bulk]) = (connections(), connections());
         [(a, a_bulk, [0, 1]), (b, b_bulk, [1, 0])].map(|(votes, bulk, ids)| {
             let ends = ids.map(|id| (ValidatorId(id), None));
-            let link =
-                Link { peer: ends[1].0, key: PublicKey([0; 32]), votes, bulk, lease: oneshot::channel().0 };
+            let link = Link {
+                peer: ends[1].0,
+                key: PublicKey([0; 32]),
+                wire: 0,
+                votes,
+                bulk,
+                lease: oneshot::channel().0,
+            };
             OpenLink::new(Instant::now(), link, ends, Path::default(), Clamp::Off, Committee::new(2)).unwrap()
         })
     }

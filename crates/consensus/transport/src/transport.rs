@@ -39,7 +39,8 @@ pub enum Event<'a> {
     /// The link came up, or went down with all that it had queued. A peer's frames come only in between.
     Link {
         peer: ValidatorId,
-        up: bool,
+        /// Its wire version, or none if it is down.
+        wire: Option<u16>,
     },
 }
 
@@ -112,7 +113,7 @@ impl Links {
     }
 
     fn report_lost(&mut self, deliver: &mut impl FnMut(Event<'_>)) {
-        self.lost.drain(..).for_each(|peer| deliver(Event::Link { peer, up: false }));
+        self.lost.drain(..).for_each(|peer| deliver(Event::Link { peer, wire: None }));
     }
 }
 
@@ -271,7 +272,7 @@ impl Transport {
     }
 
     fn adopt(&mut self, link: Link, deliver: &mut impl FnMut(Event<'_>)) {
-        let peer = link.peer;
+        let Link { peer, wire, .. } = link;
         if self.connector.check_key(peer, link.key).is_err() {
             return;
         }
@@ -288,8 +289,8 @@ impl Transport {
         }
         [Class::Urgent, Class::Heavy].into_iter().for_each(|class| self.receiving.notice(peer, class));
         self.sending.notice(peer);
-        tracing::info!(%peer, "link up");
-        deliver(Event::Link { peer, up: true });
+        tracing::info!(%peer, wire, "link up");
+        deliver(Event::Link { peer, wire: Some(wire) });
     }
 
     fn inspect_some(&mut self, now: Instant) {

@@ -99,6 +99,12 @@ impl Snapshot {
         let switch = self.switch_too_new().map(|Switch { protocol, height, .. }| {
             format!("this release lacks {protocol:?}, and halts at height {height} unless it is upgraded")
         });
+        let version = self.engine.versions.as_ref().filter(|its| its.will_halt()).map(|its| {
+            format!(
+                "this release lacks version {}, and halts at its activation unless it is upgraded",
+                its.active.next()
+            )
+        });
         let failures = self.link_failures.iter().enumerate();
         let failures = failures.filter_map(|(peer, failure)| {
             Some(format!("no link to validator {peer}: {}", failure.as_ref()?))
@@ -115,7 +121,7 @@ impl Snapshot {
             "the newest block is dated ahead of the clocks, so block time runs slowly until they catch up"
                 .into()
         });
-        clones.chain(switch).chain(held).chain(ahead).chain(failures).chain(without_udp)
+        clones.chain(switch).chain(version).chain(held).chain(ahead).chain(failures).chain(without_udp)
     }
 }
 

@@ -9,7 +9,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use rustix::time::{ClockId, clock_gettime};
-use switchyard_engine::{EngineStatus, PeerStatus, Phase};
+use switchyard_engine::{EngineStatus, PeerStatus, Phase, Versions};
 use switchyard_types::{Committee, Switch};
 
 use super::{Monitor, Snapshot, Surroundings};
@@ -37,6 +37,7 @@ pub fn render(monitor: &Monitor) -> String {
         ];
         page.0.register("validator", "Who this is, and what it runs", Info::new(labels));
         page.chain(&snapshot.engine);
+        snapshot.engine.versions.iter().for_each(|versions| page.versions(versions));
         page.peers(&snapshot.engine.peers);
         page.hazards(snapshot);
         page.work(snapshot);
@@ -86,6 +87,29 @@ impl Page<'_> {
         self.gauge("cloned_peers", "Peers whose keys two processes hold", snapshot.cloned.len() as f64);
         let too_new = u8::from(snapshot.switch_too_new().is_some());
         self.gauge("protocol_missing", "1 if this release lacks the pending switch's protocol", too_new);
+    }
+
+    fn versions(&mut self, versions: &Versions) {
+        self.gauge("version_active", "The version of the current epoch", versions.active.0);
+        self.gauge("version_supported", "The newest version that this release runs", versions.runs.0);
+        let ready = versions.ready.iter().map(|validator| (validator.to_string(), 1.0));
+        self.gauges(
+            "version_ready",
+            "1 for each validator that is ready for the next version",
+            "peer",
+            ready,
+        );
+        let needed = versions.needed.unwrap_or(0) as f64;
+        self.gauge(
+            "version_ready_needed",
+            "Ready validators that the pending activation needs, or 0",
+            needed,
+        );
+        self.gauge(
+            "version_missing",
+            "1 if this release lacks the pending version",
+            u8::from(versions.will_halt()),
+        );
     }
 
     fn chain(&mut self, engine: &EngineStatus) {

@@ -197,7 +197,9 @@ impl<'a> Cutter<'a> {
             Action::Import { member, step } => {
                 self.execution.outcomes.push(self.state.take_import_step(*member, step))
             }
-            Action::Upgrade { .. } => self.execution.outcomes.push(Outcome::Lapsed),
+            Action::Upgrade { validator, version } => {
+                self.execution.outcomes.push(self.state.governance_mut().announce(*validator, *version))
+            }
         }
         let (index, outcomes) = (self.block.transfers as u32, &self.execution.outcomes[start..]);
         self.state.remember(candidate, admission, self.block.stamp, index, outcomes);
@@ -229,6 +231,12 @@ impl<'a> Cutter<'a> {
                 let weighed = state.governance.weigh_operator_change(&approved.motion);
                 self.vote_on(member, approved, weighed, |state, motion| {
                     state.governance_mut().change_operator(motion)
+                })
+            }
+            MemberOrder::Activate(ref approved) => {
+                let weighed = state.governance.weigh_activation(&approved.motion);
+                self.vote_on(member, approved, weighed, |state, motion| {
+                    state.governance_mut().carry_activation(motion)
                 })
             }
             MemberOrder::ImportNames(ref approved) => {
@@ -305,6 +313,7 @@ impl<'a> Cutter<'a> {
             extensions: Extensions::default(),
             next_epoch: ends_epoch.then(|| Box::new(governance.epoch.clone())),
         };
+        header.set_rollout(&governance.rollout);
         if let Some(deadline) = self.state.holds.next_deadline() {
             header.set_due(deadline);
         }

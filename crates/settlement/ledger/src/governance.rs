@@ -1,4 +1,4 @@
-//! Switches, rejoins and new keys: all that ends an epoch.
+//! Switches, activations, rejoins and new keys: all that ends an epoch.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,6 +28,7 @@ pub struct Governance {
     epoch_began: Timestamp,
     pub motions: u64,
     pub pending_switch: Option<Switch>,
+    pub rollout: Rollout,
     seats: Vec<Seat>,
     /// The operator keys that hold from the next epoch on.
     operators_waiting: BTreeMap<ValidatorId, PublicKey>,
@@ -44,6 +45,7 @@ impl Governance {
             epoch_began: genesis.time,
             motions: genesis.motions,
             pending_switch: genesis.pending_switch.clone(),
+            rollout: Rollout::default(),
             seats,
             operators_waiting: BTreeMap::new(),
             rejoins: Debts::default(),
@@ -123,13 +125,42 @@ impl Governance {
         self.motions += 1;
     }
 
-    /// Whether a rejoin or a new key waits for the epoch to end.
+    /// Takes a validator's word that it `runs` the versions up to this one. It has lapsed if that changes nothing.
+    pub fn announce(&mut self, validator: ValidatorId, runs: FormatVersion) -> Outcome {
+        let before = self.rollout.ready;
+        if runs > self.epoch.version {
+            self.rollout.ready.insert(validator);
+        } else {
+            self.rollout.ready.remove(validator);
+        }
+        if self.rollout.ready == before { Outcome::Lapsed } else { Outcome::Settled }
+    }
+
+    /// The outcome that the motion would have with enough approvals.
+    pub fn weigh_activation(&self, activation: &Activation) -> Outcome {
+        activation
+            .flaw(self.motions, self.epoch.version, &self.rollout)
+            .map_or(Outcome::Settled, |_| Outcome::Lapsed)
+    }
+
+    /// Applies a motion that a quorum has approved, and that [`Self::weigh_activation`] has passed.
+    pub fn carry_activation(&mut self, activation: &Activation) {
+        self.rollout.threshold = activation.threshold;
+        self.motions += 1;
+    }
+
+    fn committee(&self) -> Committee {
+        Committee::new(self.seats.len())
+    }
+
+    /// Whether a rejoin, a new key or a version waits for the epoch to end.
     pub fn is_ending(&self) -> bool {
         !self.operators_waiting.is_empty()
+            || self.rollout.is_due(self.committee())
             || self.seats.iter().any(|seat| seat.rejoin.waiting.is_some() || seat.key.waiting.is_some())
     }
 
-    /// A switch may cut a proposal short. Rejoins and new keys can wait for its last block.
+    /// A switch may cut a proposal short. All else can wait for its last block.
     pub fn ends_with(&self, block: Stamp, last_of_proposal: bool) -> bool {
         self.switches_after(block.height)
             || last_of_proposal && self.is_ending() && block.time >= self.epoch_began + EPOCH_SPAN_MIN
@@ -154,7 +185,12 @@ impl Governance {
             (self.epoch.protocol, self.epoch.model) = (switch.protocol, switch.model);
             self.motions += 1;
         }
-        let committee = Committee::new(self.seats.len());
+        let committee = self.committee();
+        let activated = self.rollout.is_due(committee).then(|| ended.version.next());
+        let regained = proposal.loss().and_then(|loss| loss.version);
+        if let Some(version) = activated.max(regained).filter(|version| *version > ended.version) {
+            (self.epoch.version, self.rollout) = (version, Rollout::default());
+        }
         self.epoch.number = self.epoch.number.next();
         // The proposer is the proposal's own word, which a liar can make anything.
         self.epoch.first_leader = ValidatorId(proposal.proposer.0 % committee.size() as u16);

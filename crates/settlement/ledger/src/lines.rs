@@ -92,6 +92,10 @@ impl State {
 
     #[inline]
     fn pay(&self, transfer: &Transfer) -> Verdict {
+        // The one rule in which the trial version differs.
+        if Build::TRIAL.is_some_and(|trial| self.governance.epoch.version >= trial.version) {
+            require(transfer.reference != "trial", Outcome::Frozen)?;
+        }
         self.check_running(self.check_parties(transfer)?.currency)?;
         self.check_funds(transfer).map(|()| Outcome::Settled)
     }

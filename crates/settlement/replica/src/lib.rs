@@ -25,6 +25,7 @@ mod slots;
 mod snapshot;
 mod sorted;
 mod tenure;
+mod version;
 mod writer;
 
 pub use activity::Activity;

@@ -69,6 +69,7 @@ pub fn make_room(disks: &Disks, genesis: &Genesis, settings: &Settings) -> Resul
 }
 
 fn prepare(origins: &Origins, settings: &Settings) -> Result<(Scan, Vec<Listed>), StoreError> {
+    crate::version::require(&*origins.disks.data, settings.release)?;
     let (scan, mut listed) = (Scan::new(origins.disks, origins.genesis)?, origins.list()?);
     remove_drafts(origins.disks)?;
     prune(origins, &mut listed, settings)?;
@@ -134,7 +135,7 @@ fn start<Accounts: Iterator<Item = Account>>(
         last_before_hole: blocked.as_ref().map(|tip| tip.anchor.id),
         catalog: catalog.clone(),
     };
-    let download = Download::new(&reader, recovered.epochs.clone());
+    let download = Download::new(&reader, recovered.epochs.clone(), settings.release);
     let bookmark = Bookmark::open(&disks.data, "scrubbed-names", &origins.network)?;
     let repair = Repair::new(
         archive,
@@ -143,7 +144,7 @@ fn start<Accounts: Iterator<Item = Account>>(
         bookmark,
         lacks_names.filter(|_| blocked.is_some()),
     );
-    let writer = Writer::new(log, blocked.is_some());
+    let writer = Writer::new(log, disks.data.clone(), blocked.is_some());
     let mender = Mender::new(history.clone(), recovered.epochs.clone(), &settings, blocked);
     let scrub =
         Scrub::new(history.clone(), Bookmark::open(&disks.data, "scrubbed-history", &origins.network)?);

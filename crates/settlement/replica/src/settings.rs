@@ -1,12 +1,13 @@
 use std::time::Duration;
 
 use switchyard_store::SEGMENT_BYTES_DEFAULT;
-use switchyard_types::ValidatorId;
+use switchyard_types::{Build, ValidatorId};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
     /// Decides when this validator takes its snapshots.
     pub me: ValidatorId,
+    pub release: Build,
     pub segment_bytes: u32,
     /// The block time between two snapshots.
     pub snapshot_period: Duration,
@@ -24,6 +25,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             me: ValidatorId(0),
+            release: Build::THIS,
             segment_bytes: SEGMENT_BYTES_DEFAULT,
             snapshot_period: Duration::from_secs(40),
             snapshot_every_transfers: 250_000,

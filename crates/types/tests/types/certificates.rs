@@ -37,12 +37,11 @@ fn a_block_needs_33_of_49_seals_or_25_in_a_crash_epoch() {
 
 #[test]
 fn a_handoff_needs_the_larger_quorum_and_from_version_2_more_to_leave_a_crash_epoch() {
-    use FormatVersion::*;
     let cases = [
-        (V1, Crash, Byzantine, 33),
-        (V1, Byzantine, Crash, 33),
-        (V2, Crash, Byzantine, 41),
-        (V2, Byzantine, Crash, 33),
+        (FormatVersion::V1, Crash, Byzantine, 33),
+        (FormatVersion::V1, Byzantine, Crash, 33),
+        (FormatVersion::V2, Crash, Byzantine, 41),
+        (FormatVersion::V2, Byzantine, Crash, 33),
     ];
     for (version, old, new, needed) in cases {
         let network = Network::in_version(version, 49, old);

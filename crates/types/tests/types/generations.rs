@@ -78,11 +78,27 @@ fn only_a_certified_extension_with_an_odd_number_asks_for_an_upgrade() {
         assert!(check(101, 3).unwrap_err().to_string().ends_with("upgrade this program"));
         assert_eq!(check(101, 1), Err(ProofError::TooFewSigners { found: 1, needed: 3 }));
     }
-    let mut later = encode(&network.epoch.config);
-    later[size_of::<EpochNumber>()] += 1;
-    assert!(
-        borsh::from_slice::<EpochConfig>(&later).unwrap_err().to_string().ends_with("upgrade this program")
-    );
+}
+
+#[test]
+fn the_handoff_into_a_later_version_can_be_checked() {
+    let network = Network::new(4, Byzantine);
+    let mut header = network.first_header(Some(Byzantine));
+    let next = header.next_epoch.as_mut().unwrap();
+    next.version = FormatVersion(200);
+    next.follow_by(&network.epoch.config, &header.parent, None);
+    let bytes = encode(&sealed_in(&network, Round(0), header, 3));
+    let mut epochs = network.epochs();
+    epochs.extend(&borsh::from_slice(&bytes).unwrap()).unwrap();
+    assert_eq!(epochs.generation(), network.epochs().generation());
+    let outdated = Build::THIS.require(epochs.current().version).unwrap_err();
+    assert!(outdated.to_string().ends_with("upgrade this program"));
+}
+
+#[test]
+fn an_unknown_variant_may_be_newer_and_missing_bytes_are_not() {
+    let is_newer = |bytes| NewerFormat::explains(&borsh::from_slice::<Outcome>(bytes).unwrap_err());
+    assert_eq!([&[200][..], &[], &[0, 0]].map(is_newer), [true, false, false]);
 }
 
 #[test]

@@ -16,7 +16,7 @@ impl Network {
 
     pub fn in_version(version: FormatVersion, validators: usize, model: FaultModel) -> Self {
         let genesis = KEYS.genesis(Committee::new(validators), "first", model, Timestamp(1 << 50));
-        let genesis = Genesis { version: version as u32, ..genesis };
+        let genesis = Genesis { version: version.0.into(), ..genesis };
         Self { epoch: EpochChain::new(&genesis).current().clone(), genesis }
     }
 

@@ -6,7 +6,7 @@ from itertools import pairwise
 from typing import Self
 
 from .crypto import digest
-from .encoding import NewerFormat, Reader, decode, listed, optional, require, string, uint
+from .encoding import Reader, decode, listed, optional, require, string, uint
 from .genesis import Genesis, Model
 from .submission import read_rejoin, read_switch
 
@@ -55,8 +55,7 @@ class Epoch:
     def read(cls, reader: Reader) -> Self:
         version, number = 1, reader.uint(8)
         if number == 0:
-            if (version := reader.uint(1)) > 3:
-                raise NewerFormat(f"an epoch of version {version}")
+            version = reader.uint(1)
             require(version > 1, "an epoch of version 1 does not give its version")
             number = reader.uint(8)
         epoch = version, number, reader.string(), Model.read(reader), reader.listed(Reader.digest)

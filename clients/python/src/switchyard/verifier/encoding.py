@@ -66,11 +66,12 @@ class Reader:
     def variant(self, count: int) -> int:
         number = self.uint(1)
         if number >= count:
-            raise ProofError(f"there is no variant {number}")
+            raise NewerFormat(f"the unknown variant {number}")
         return number
 
     def flag(self) -> bool:
-        return self.variant(2) == 1
+        require((byte := self.uint(1)) < 2, "a flag is neither 0 nor 1")
+        return byte == 1
 
     def flags(self, count: int) -> list[bool]:
         if (bits := self.uint(1)) >> count:

@@ -164,7 +164,7 @@ def _read_action(reader: Reader, is_old: bool) -> tuple[Line, ...] | bytes:
 
 
 def _skip_order(reader: Reader, is_old: bool) -> None:
-    match order := reader.variant(7 if is_old else 10):
+    match order := reader.variant(7 if is_old else 11):
         case 0:
             reader.take(32)
         case 1:
@@ -189,5 +189,8 @@ def _skip_order(reader: Reader, is_old: bool) -> None:
         case 9:
             reader.take(8 + 32)
             reader.optional(lambda gap: gap.take(8 + 8))
-    if order in (4, 5, 8, 9):
+        case 10:
+            reader.take(8 + 1)
+            reader.optional(lambda threshold: threshold.variant(2))
+    if order in (4, 5, 8, 9, 10):
         reader.listed(lambda approval: approval.take(2 + 64))

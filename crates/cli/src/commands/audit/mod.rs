@@ -115,12 +115,17 @@ pub async fn audit(
     // Without a quorum, nobody can say how far the chain reaches.
     let latest = once_caught_up(async || sources.latest_header().await).await.ok();
     let epochs = client.epochs();
+    let release = switchyard_node::release(&genesis);
+    let require_rules =
+        |epochs: &EpochChain| release.require(epochs.current().version).map_err(Failure::newer_format);
+    require_rules(&epochs)?;
     let recovery = epochs.newest_recovery();
     let handoffs = epochs.handoffs().iter().map(|handoff| &handoff.header);
     let mut auditor = Auditor::new(&genesis, handoffs.chain(&latest));
     drop(genesis);
     let target = latest.map(|latest| latest.height);
     let ends = replay_from_all(sources, patience, &views, target, &mut auditor).await;
+    require_rules(&auditor.epochs)?;
     let reached = auditor.newest().height;
     require_no_recovery_since(client, recovery)?;
     if !ends.is_flawed && target.is_some_and(|target| reached < target) {

@@ -38,7 +38,9 @@ pub async fn replay(
         .into_inner();
     let (network, threads) = (*client.network_id(), switchyard_harness::cores());
     let (mut checks, mut stop, began, mut shown) = (VecDeque::new(), None, Instant::now(), Instant::now());
+    let release = switchyard_node::release(&client.network().genesis);
     while auditor.newest().height < until {
+        release.require(auditor.epochs.current().version).map_err(|_| Stop::Done)?;
         while stop.is_none() && checks.len() < threads {
             let next = timeout(commit_wait_max, served(client, source, next_commit(&mut commits)));
             match next.await.unwrap_or(Err(Stop::Silent)) {

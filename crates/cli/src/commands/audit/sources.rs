@@ -9,7 +9,7 @@ use super::auditor::Flaw;
 /// Why a validator's turn has ended.
 #[derive(Debug)]
 pub enum Stop {
-    /// The chain has been audited as far as it is known to reach.
+    /// The chain has been audited as far as it is known to reach, or as this release knows its rules.
     Done,
     Flaw(Height, Flaw),
     Pruned,

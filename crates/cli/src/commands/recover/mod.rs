@@ -225,6 +225,9 @@ fn undone_text(Decision { accepts_loss, undone, .. }: &Decision) -> String {
             );
         }
     }
+    if let Some(version) = undone.version {
+        text += &format!("\nversion     a lost block has activated version {version}, and it stays active");
+    }
     if let Some(protocol) = protocol {
         text += &format!("\nprotocol    a switch is undone, and the network runs {protocol} again");
     }

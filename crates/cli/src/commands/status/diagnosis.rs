@@ -143,6 +143,7 @@ pub fn sample_status() -> EngineStatus {
         attests: false,
         stands_still: false,
         is_before_upgrade: false,
+        versions: None,
         start: Digest::ZERO,
         uptime_us: None,
         age_us: 0,
@@ -197,6 +198,7 @@ mod tests {
             sync_us: if number < slow { 700_000 } else { 500 },
             clock_skew_us: 0,
             version: String::new(),
+            wire_version: None,
             protocols: Vec::new(),
             offences: 0,
         };

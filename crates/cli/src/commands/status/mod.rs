@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use switchyard_client::{Client, Error, StatusReply};
-use switchyard_engine::{Counters, PeerStatus, Phase, VOUCH_ADVICE};
+use switchyard_engine::{Counters, PeerStatus, Phase, VOUCH_ADVICE, Versions};
 use switchyard_node::survey::{View, is_over_releases, survey};
 use switchyard_types::*;
 
@@ -54,6 +54,7 @@ struct Status {
     /// Who prepares proposals, unless everyone does.
     panel: Option<Vec<ValidatorId>>,
     pending_switch: Option<Switch>,
+    versions: Option<Versions>,
     quorum: usize,
     voters: usize,
     buffered_bytes: u64,
@@ -79,6 +80,8 @@ struct Row {
     detail: Option<String>,
     height: Option<Height>,
     version: Option<String>,
+    /// That of the viewer's link to it.
+    wire_version: Option<u16>,
     clock_skew_ms: Option<f64>,
     round_trip_ms: Option<f64>,
     /// The size of the largest datagrams that the viewer sends it.
@@ -227,6 +230,7 @@ impl Status {
             round: engine.round,
             panel: engine.panel,
             pending_switch: engine.pending_switch,
+            versions: engine.versions,
             quorum: engine.quorum,
             voters: engine.voters,
             buffered_bytes: node.buffered_bytes,
@@ -281,6 +285,7 @@ impl Row {
             detail,
             height: own.map(|own| own.engine.height).or(live.map(|peer| peer.height)),
             version: own.map(|own| &own.node.version).or(live.map(|peer| &peer.version)).cloned(),
+            wire_version: live.and_then(|peer| peer.wire_version),
             clock_skew_ms: live.map(|peer| peer.clock_skew_us as f64 / 1000.0),
             round_trip_ms: live.and_then(|peer| peer.round_trip_us).map(|micros| micros as f64 / 1000.0),
             datagram_bytes: viewer.datagram_bytes.get(&validator.0.into()).copied(),

@@ -1,5 +1,6 @@
 //! The status, for a person.
 
+use switchyard_engine::Versions;
 use switchyard_types::*;
 
 use super::diagnosis::State;
@@ -37,6 +38,20 @@ pub fn render(status: &Status) -> String {
     let list = |validators: &[ValidatorId]| {
         validators.iter().map(ValidatorId::to_string).collect::<Vec<_>>().join(", ")
     };
+    if let Some(Versions { active, ready, needed, .. }) = &status.versions {
+        lines.push(format!("version   {active}"));
+        if needed.is_some() || !ready.is_empty() {
+            let takes =
+                needed.map_or("a motion to activate it".into(), |needed| format!("{needed} to activate it"));
+            let (count, next) = (ready.len(), active.next());
+            lines.push(format!(
+                "upgrade   {count} of {size} are ready for version {next}, and it takes {takes}"
+            ));
+            let all = status.validators.iter().map(|row| row.validator);
+            let unready: Vec<_> = all.filter(|validator| !ready.contains(validator)).collect();
+            lines.extend((!unready.is_empty()).then(|| format!("not ready {}", list(&unready))));
+        }
+    }
     lines.extend(status.panel.iter().map(|panel| format!("panel     {}", list(panel))));
     if !diagnosis.missing.is_empty() {
         lines.push(format!("missing   {}", list(&diagnosis.missing)));
@@ -57,7 +72,7 @@ pub fn render(status: &Status) -> String {
     }));
     lines.push(String::new());
     let heading =
-        ["", "member", "state", "height", "version", "clock ms", "trip ms", "datagram", "offences", ""];
+        ["", "member", "state", "height", "release", "clock ms", "trip ms", "datagram", "offences", ""];
     lines.extend(table(
         std::iter::once(heading.map(String::from)).chain(status.validators.iter().map(cells)).collect(),
     ));

@@ -25,6 +25,7 @@ pub(super) fn laggard(height: Height) -> Core {
         verifiers: 1,
         nonce: 1,
         earlier_start: None,
+        release: Build::THIS,
         secret: 2,
         vouched: false,
         wall_clock: Timestamp(0),

@@ -165,7 +165,7 @@ impl Core {
 
     fn start_epoch(&mut self, last: &Commit) {
         let epoch = self.chain.epochs.current();
-        tracing::info!(epoch = %epoch.config.number, protocol = epoch.config.protocol, height = %epoch.first_height, "new epoch");
+        tracing::info!(epoch = %epoch.config.number, version = %epoch.version, protocol = epoch.config.protocol, height = %epoch.first_height, "new epoch");
         let ended = std::mem::replace(&mut self.epoch, EpochState::new(epoch.committee()));
         self.lineages.start_epoch(&self.chain.epochs);
         self.guard.start_epoch();
@@ -174,5 +174,6 @@ impl Core {
         self.leader = None;
         self.timers.heartbeat = self.now;
         self.enter_if_cleared(ended.exit, last);
+        self.halt_if_outdated();
     }
 }

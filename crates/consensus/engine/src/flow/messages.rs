@@ -13,7 +13,7 @@ impl Core {
         if !self.peers.is_peer(from) {
             return;
         }
-        let message = match Message::decode(frame) {
+        let message = match Message::decode_up_to(self.config.release.wire.newest, frame) {
             Ok(message) => message,
             Err(error) => return self.peers.convict(self.now, from, &error),
         };
@@ -130,10 +130,12 @@ impl Core {
         self.mempool.take_heartbeat(from, heartbeat);
     }
 
-    pub fn on_link(&mut self, peer: ValidatorId, up: bool) {
+    pub fn on_link(&mut self, peer: ValidatorId, wire: Option<u16>) {
         if !self.peers.is_peer(peer) {
             return;
         }
+        let up = wire.is_some();
+        self.peers[peer].wire = wire;
         self.peers.set_link(self.now, peer, up);
         self.router.on_link(peer, up, &mut self.outbox);
         if up {

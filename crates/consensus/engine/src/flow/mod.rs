@@ -95,7 +95,7 @@ impl EpochState {
 struct Timers {
     tick: Time,
     heartbeat: Time,
-    nudge: Time,
+    announcement: Time,
     sweep: Time,
     proposal: Time,
     vote_repeat: Time,
@@ -162,6 +162,13 @@ impl Core {
     /// Whether it must wait for a new epoch to readmit it.
     pub fn is_following(&self) -> bool {
         self.recovery.amnesia().is_some()
+    }
+
+    /// The block that activates a version is made by the old rules, so this is soon enough.
+    fn halt_if_outdated(&mut self) {
+        if let Err(outdated) = self.config.release.require(self.chain.epochs.current().version) {
+            self.halt(Halt::Outdated(outdated));
+        }
     }
 
     pub fn halt(&mut self, halt: Halt) {

@@ -1,7 +1,7 @@
 //! Submissions that a validator makes under its own key, other than a rejoin.
 
 use super::*;
-use crate::tuning::{NUDGE_REPEAT, PROBE_REPEAT};
+use crate::tuning::{ANNOUNCEMENT_REPEAT, PROBE_REPEAT};
 
 impl Core {
     pub fn on_import_step(&mut self, step: ImportStep) {
@@ -15,15 +15,31 @@ impl Core {
         }
     }
 
-    /// Gives the leader work, by asking for an upgrade to the version that the epoch has. That changes nothing.
+    /// Corrects what the chain says of this validator, whether it has been upgraded or taken back.
+    pub(super) fn review_readiness(&mut self) {
+        let is_ready = self.config.release.version > self.chain.epochs.current().version;
+        let is_misstated = !self.chain.tip.is_before_upgrade()
+            && self.chain.tip.rollout().ready.contains(self.me()) != is_ready;
+        if is_misstated && self.now >= self.timers.announcement {
+            self.announce_version();
+        }
+    }
+
+    /// Gives the leader work, by an announcement that need not be news.
     pub(super) fn nudge_leader(&mut self) {
-        let is_due = self.now >= self.timers.nudge;
-        let has_moved = self.chain.last_commit + NUDGE_REPEAT > self.timers.nudge;
-        let is_wanted = self.is_read_held_up() && (is_due || has_moved);
-        if is_wanted && self.may_sign() && !self.is_behind() {
-            self.timers.nudge = self.now + NUDGE_REPEAT;
+        let is_due = self.now >= self.timers.announcement;
+        let has_moved = self.chain.last_commit + ANNOUNCEMENT_REPEAT > self.timers.announcement;
+        if self.is_read_held_up() && (is_due || has_moved) {
+            self.announce_version();
+        }
+    }
+
+    fn announce_version(&mut self) {
+        if self.may_sign() && !self.is_behind() {
+            self.timers.announcement = self.now + ANNOUNCEMENT_REPEAT;
             let id = SubmissionId::new(self.peers.network_time(self.now), &[0; 10]);
-            self.broadcast_batch(self.guard.sign_upgrade(id, self.chain.epochs.current().config.terms()));
+            let terms = self.chain.epochs.current().config.terms();
+            self.broadcast_batch(self.guard.sign_version(id, terms, self.config.release.version));
         }
     }
 

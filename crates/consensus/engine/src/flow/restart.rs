@@ -101,6 +101,7 @@ impl Core {
                 Amnesia::Bounded(reason, alibi) => core.resume_with(reason, alibi),
             }
         }
+        core.halt_if_outdated();
         core.chain.restore(now, uncertified, &mut core.mempool.pool, &mut core.outbox);
         core.chain.restore_sealed(saved.sealed);
         core.peers.clock.note_block(now, core.chain.tip.time);

@@ -136,6 +136,11 @@ impl Core {
         if !decision.undone.crash_epoch && self.lineages.remembered.as_ref().is_some_and(is_left) {
             return Err(Objection::CrashEpoch);
         }
+        let activated =
+            self.lineages.remembered.as_ref().and_then(|its| its.version_beyond(own, &decision.base));
+        if let Some(version) = activated.filter(|_| activated > decision.undone.version) {
+            return Err(Objection::LowerVersion { version });
+        }
         self.lineages.take_decision(decision);
         Ok(())
     }

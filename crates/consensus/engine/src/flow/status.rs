@@ -26,6 +26,7 @@ impl Core {
         let own = &mut peers[self.me().index()];
         (own.height, own.version, own.protocols) =
             (self.chain.tip.height, env!("CARGO_PKG_VERSION").into(), self.protocol_names());
+        let rollout = self.chain.tip.rollout();
         EngineStatus {
             phase: self.phase(),
             height: self.chain.tip.height,
@@ -54,6 +55,12 @@ impl Core {
             attests: self.attests(),
             stands_still: self.recovery.stands_still(),
             is_before_upgrade: self.chain.tip.is_before_upgrade(),
+            versions: Some(Versions {
+                active: epoch.version,
+                runs: self.config.release.version,
+                ready: rollout.ready.iter().collect(),
+                needed: rollout.threshold.map(|threshold| threshold.among(epoch.committee())),
+            }),
             key: Some(self.guard.public_key),
             counters: Counters { parcels_missed: self.router.parcels_missed, ..self.counters.clone() },
         }

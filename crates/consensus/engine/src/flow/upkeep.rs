@@ -39,6 +39,7 @@ impl Core {
             self.resend_own_batches();
             self.mempool.sweep(now);
             self.nudge_leader();
+            self.review_readiness();
             self.greet();
             self.ask_to_rejoin();
             self.ask_for_alibi();

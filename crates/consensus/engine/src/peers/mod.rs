@@ -38,6 +38,8 @@ const GOLDEN_TURN: u16 = 40_503;
 #[derive(Clone, Default)]
 pub struct Peer {
     pub linked_since: Option<Time>,
+    /// The wire version of its link.
+    pub wire: Option<u16>,
     pub heard: Option<Time>,
     pub voting: bool,
     /// Holds after it has stopped voting with its link up. Otherwise one that comes and goes would keep changing every
@@ -522,6 +524,7 @@ impl Peers {
                 .clock_offset_us
                 .map_or(0, |offset| offset.saturating_sub(self.clock.offset_us())),
             version: peer.version.clone(),
+            wire_version: peer.wire,
             protocols: peer.protocols.clone(),
             offences: peer.offences,
         }

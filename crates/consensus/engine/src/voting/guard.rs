@@ -100,8 +100,8 @@ impl Guard {
         self.sign_action(id, terms, Action::Rejoin(Rejoin { validator: self.me, nonce }))
     }
 
-    pub fn sign_upgrade(&self, id: SubmissionId, terms: Terms) -> Verified<Batch> {
-        self.sign_action(id, terms, Action::Upgrade { validator: self.me, version: FormatVersion::NEWEST })
+    pub fn sign_version(&self, id: SubmissionId, terms: Terms, version: FormatVersion) -> Verified<Batch> {
+        self.sign_action(id, terms, Action::Upgrade { validator: self.me, version })
     }
 
     pub fn sign_import(&self, id: SubmissionId, terms: Terms, step: ImportStep) -> Verified<Batch> {

@@ -29,6 +29,7 @@ impl Network {
         Options {
             me: ValidatorId(me),
             key_seed: key_seed(me, 1),
+            wire: Build::THIS.wire,
             epochs: EpochChain::new(&self.genesis),
             listener: self.listeners[usize::from(me)].try_clone().unwrap(),
             peers: self.peers.clone(),
@@ -108,7 +109,7 @@ impl Node {
         self.transport.flush();
         let note = |event: Event<'_>| match event {
             Event::Frame { from, frame } => self.frames.push((from.0, frame.to_vec())),
-            Event::Link { peer, up } => self.links.push((peer.0, up)),
+            Event::Link { peer, wire } => self.links.push((peer.0, wire.is_some())),
         };
         self.transport.poll(Instant::now() + Duration::from_millis(1), note).unwrap();
     }

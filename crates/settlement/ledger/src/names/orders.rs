@@ -22,6 +22,7 @@ fn purpose_of(order: &MemberOrder) -> usize {
         | Switch(_)
         | ChangeOperator(_)
         | SetCurrency(_)
+        | Activate(_)
         | ImportNames(_) => 2,
     }
 }

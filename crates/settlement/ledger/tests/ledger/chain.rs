@@ -210,13 +210,16 @@ impl Chain {
 
     /// Gives up all that is not committed, and executes the decision to accept that loss.
     pub fn execute_loss(&mut self, next_account: u32) -> Step {
+        self.execute_undoing(Undone { next_account, ..Undone::default() })
+    }
+
+    pub fn execute_undoing(&mut self, undone: Undone) -> Step {
         self.uncommitted.clear();
         let (Anchor { id: proposal, sequence, .. }, newest) =
             (self.committed.clone(), self.ledger.certified());
         let base =
             Frontier { round: Round(0), sequence, proposal, height: newest.height, block: newest.hash() };
         let decision = Decision::on(&EpochChain::new(&self.genesis).signers(EpochNumber(1)).unwrap(), base);
-        let undone = Undone { next_account, ..Undone::default() };
         self.execute_proposal(Decision { accepts_loss: true, undone, ..decision }.proposal(), Vec::new())
     }
 

@@ -18,4 +18,5 @@ mod random_runs;
 mod receipts;
 mod shares;
 mod snapshots;
+mod versions;
 mod workload;

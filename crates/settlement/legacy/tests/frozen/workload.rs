@@ -34,7 +34,7 @@ impl Workload {
             |id: u32| Account::new(ValidatorId(id as u16 % 3), keys[(id % KEYS) as usize], 1_000_000);
         let (now, accounts) = (Timestamp(1_800_000_000 * SECOND), (0..ACCOUNTS).map(account).collect());
         let genesis = TEST.genesis(Committee::new(MEMBERS as usize), "pbft", FaultModel::Byzantine, now);
-        let genesis = Genesis { version: version as u32, accounts, test: None, ..genesis };
+        let genesis = Genesis { version: version.0.into(), accounts, test: None, ..genesis };
         Self {
             rules: Rules::Original,
             epoch: EpochChain::new(&genesis).current().config.clone(),

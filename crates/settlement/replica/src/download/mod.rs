@@ -64,6 +64,7 @@ pub(crate) struct Download {
     /// In a standstill it falls short of the history.
     ledger: Arc<RwLock<AnyLedger>>,
     epochs: EpochChain,
+    release: Build,
     peers: ValidatorSet,
     failures: u32,
     /// Those whose offer came to nothing.
@@ -75,7 +76,7 @@ pub(crate) struct Download {
 }
 
 impl Download {
-    pub fn new(reader: &crate::Reader, epochs: EpochChain) -> Self {
+    pub fn new(reader: &crate::Reader, epochs: EpochChain, release: Build) -> Self {
         Self {
             genesis: reader.genesis.clone(),
             archive: reader.archive.clone(),
@@ -83,6 +84,7 @@ impl Download {
             history: reader.history.clone(),
             ledger: reader.ledger.clone(),
             epochs,
+            release,
             peers: ValidatorSet::default(),
             failures: 0,
             failed: ValidatorSet::default(),
@@ -134,6 +136,8 @@ impl Download {
     }
 
     pub fn step(&mut self, now: Time) -> Result<(), StoreError> {
+        // Peers prove the eras before they offer a snapshot, whose pieces this release might take for false.
+        self.release.require(self.epochs.current().version)?;
         self.phase = match std::mem::replace(&mut self.phase, Phase::Idle) {
             Phase::Survey(survey) if self.is_over(now, &survey) => {
                 let unheard = self.peers.iter().filter(|peer| survey.is_silent(*peer)).collect();
@@ -216,7 +220,10 @@ impl Download {
         let transfers = self.catalog.newest_up_to(height).map_or(0, |own| own.transfers);
         let stands = proof.check(&mut self.epochs);
         match stands.and_then(|()| Manifest::of_offer(proof, &self.epochs, &self.genesis, transfers)) {
-            Ok(manifest) => landing.finish(&manifest)?,
+            Ok(manifest) => {
+                crate::version::note(&*self.catalog.disk, self.epochs.current().version)?;
+                landing.finish(&manifest)?
+            }
             Err(flaw) => {
                 tracing::warn!(%height, %flaw, "a snapshot's offer proves nothing");
                 return self.fail(offerers);

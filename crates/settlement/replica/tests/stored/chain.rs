@@ -115,7 +115,7 @@ impl Chain {
     fn founded(committee: Committee, version: FormatVersion, seed: u64, count: u32) -> Self {
         let test = TestNetwork::new(seed, count, 1000);
         let genesis = test.genesis(committee, "pbft", FaultModel::Byzantine, Timestamp(1 << 50));
-        let genesis = Genesis { version: version as u32, ..genesis };
+        let genesis = Genesis { version: version.0.into(), ..genesis };
         let payers: Vec<_> = (0..PAYERS).filter_map(|id| genesis.account(AccountId(id))).collect();
         let accounts: Vec<_> = payers.into_iter().cycle().take(count as usize).collect();
         let ledger = AnyLedger::new(&genesis, accounts.iter().copied(), PROTOCOLS);

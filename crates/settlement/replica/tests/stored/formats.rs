@@ -129,7 +129,7 @@ fn no_peers_request_lets_earlier_releases_in_again() {
 
 fn open_the_sample(version: u32, rules: FormatVersion, tip_hash: &str) {
     let Chain { genesis, accounts, .. } = Chain::new(6, 0);
-    let genesis = Genesis { version: rules as u32, ..genesis };
+    let genesis = Genesis { version: rules.0.into(), ..genesis };
     for keeps_snapshots in [true, false] {
         let (data, mark) = disks_of_sample(version);
         let snapshots = data.list().unwrap().into_iter().filter(|name| name.ends_with(".snapshot"));

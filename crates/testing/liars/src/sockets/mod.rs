@@ -35,6 +35,7 @@ pub fn run(
     let options = Options {
         me: cast.me,
         key_seed: cast.key_seed,
+        wire: Build::THIS.wire,
         epochs: EpochChain::new(genesis),
         listener: TcpListener::bind(config.listen.peer)?,
         peers: config.peers.clone(),

@@ -169,7 +169,7 @@ impl Cluster {
                 self.start_job(machine, Job::Download(DownloadInput::Reply { peer, bytes }))
             }
             Output::Halt(halt) => {
-                if self.is_honest(machine) {
+                if self.is_honest(machine) && !self.is_left_behind(machine, &halt.to_string()) {
                     self.enforce(machine, Err(Violation::Halted { reason: halt.to_string() }));
                 }
                 self.stop_by_itself(machine, halt.to_string());

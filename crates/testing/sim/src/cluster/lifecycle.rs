@@ -124,8 +124,17 @@ impl Cluster {
 
     pub(super) fn disk_failed(&mut self, machine: MachineId, error: String) {
         let Machine { failing, damaged, .. } = self.machines[machine];
-        assert!(failing || damaged, "machine {machine} stopped on a working disk: {error}");
+        assert!(
+            failing || damaged || self.is_left_behind(machine, &error),
+            "machine {machine} stopped on a working disk: {error}"
+        );
         self.stop_by_itself(machine, error);
+    }
+
+    /// Whether the `reason` for which the machine stops is that its release is outdated, and that is true.
+    pub fn is_left_behind(&self, machine: MachineId, reason: &str) -> bool {
+        let verdict = self.machines[machine].release.require(self.epoch().version);
+        verdict.is_err_and(|outdated| outdated.to_string() == reason)
     }
 
     pub(super) fn stop_by_itself(&mut self, machine: MachineId, reason: String) {
@@ -150,6 +159,7 @@ impl Cluster {
             switchyard_modules::all().iter().map(|module| (module.name, module.model)).collect();
         let settings = Settings {
             name_pages_per_run: 1,
+            release: self.machines[machine].release,
             me: self.machines[machine].validator,
             segment_bytes: self.setup.segment_bytes,
             snapshot_every_transfers: self.setup.snapshot_every_transfers,
@@ -166,6 +176,7 @@ impl Cluster {
         Config {
             me: self.machines[machine].validator,
             key: self.machines[machine].key.clone(),
+            release: self.machines[machine].release,
             protocols: if self.setup.is_gullible {
                 crate::gullible::protocols()
             } else {

@@ -20,6 +20,8 @@ pub type MachineId = usize;
 pub struct Machine {
     pub validator: ValidatorId,
     pub key: SecretKey,
+    /// What its next process runs.
+    pub release: Build,
     /// The state from which its ledger starts.
     pub opening_accounts: Vec<Account>,
     pub data_disk: MemoryDisk,
@@ -150,6 +152,7 @@ impl Machine {
             mark_disk: MemoryDisk::new(),
             epochs_disk: MemoryDisk::new(),
             skew_us: 0,
+            release: Build::THIS,
             disk_hung_until: Time(0),
             vouched: false,
             ignores_locks: false,

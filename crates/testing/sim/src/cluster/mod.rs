@@ -156,7 +156,7 @@ impl Cluster {
         let (committee, model) = (Committee::new(setup.validators), protocol(setup.protocol).model);
         let keys = TestNetwork::new(0, ACCOUNTS, OPENING_BALANCE);
         let genesis = keys.genesis(committee, setup.protocol, model, GENESIS_TIME);
-        let genesis = Genesis { version: setup.version as u32, ..genesis };
+        let genesis = Genesis { version: setup.version.0.into(), ..genesis };
         let accounts: Vec<_> =
             (0..ACCOUNTS).filter_map(|account| genesis.account(AccountId(account))).collect();
         let machine = |validator| Machine::new(validator, keys.key(TestKey::Validator(validator)), &accounts);

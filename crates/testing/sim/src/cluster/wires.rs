@@ -209,10 +209,12 @@ impl Cluster {
             let before = std::mem::replace(&mut self.process(machine).links[peer.index()], link);
             if link != before && before != 0 {
                 self.drop_queued_frames(machine, peer);
-                self.give(machine, Input::Link { peer, up: false });
+                self.give(machine, Input::Link { peer, wire: None });
             }
             if link != before && link != 0 {
-                self.give(machine, Input::Link { peer, up: true });
+                let wire =
+                    self.machines[machine].release.wire.agree(self.machines[peer.index()].release.wire);
+                self.give(machine, Input::Link { peer, wire });
             }
         }
     }

@@ -22,7 +22,7 @@ pub fn decide(cluster: &Cluster, asked: &[MachineId]) -> Verified<Decision> {
     approve(cluster, motion)
 }
 
-fn approve(cluster: &Cluster, motion: Decision) -> Verified<Decision> {
+pub fn approve(cluster: &Cluster, motion: Decision) -> Verified<Decision> {
     let (network, keys) = (cluster.genesis.id(), cluster.genesis.test.unwrap());
     let members = cluster.genesis.committee().validators();
     let approvals = members

@@ -38,6 +38,7 @@ mod oversize_reports;
 mod panels;
 mod passed_quorums;
 mod relays;
+mod rolling;
 mod slow_disks;
 mod snapshots;
 mod spreading;

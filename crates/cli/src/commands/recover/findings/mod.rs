@@ -163,6 +163,13 @@ impl Findings {
         self.those(|view| view.engine.key.is_some_and(|key| key != self.signers.keys[view.validator.index()]))
     }
 
+    /// The validators that would halt after `decision`, since their release lacks the version that it keeps active.
+    fn outdated(&self, decision: &Decision) -> Vec<ValidatorId> {
+        self.those(|view| {
+            view.engine.versions.as_ref().is_some_and(|its| Some(its.runs) < decision.undone.version)
+        })
+    }
+
     fn silent(&self) -> Vec<ValidatorId> {
         let answered = [self.those(|_| true), self.strays.clone(), self.disputed.clone()].concat();
         self.signers.committee().validators().filter(|validator| !answered.contains(validator)).collect()
@@ -178,10 +185,10 @@ impl Findings {
 
     /// The validators that have not restarted since `decision` was drafted, and could vote after it.
     fn readmitted_by(&self, decision: &Decision) -> Vec<ValidatorId> {
-        let unlisted = self.unlisted();
+        let unfit = [self.unlisted(), self.outdated(decision)].concat();
         self.those(|view| {
             decision.starts.contains(&(view.validator, view.engine.start))
-                && !unlisted.contains(&view.validator)
+                && !unfit.contains(&view.validator)
                 && !view.engine.stands_still
         })
     }

@@ -92,6 +92,12 @@ impl Findings {
                     list(&unlisted)
                 );
             }
+            if let outdated @ [_, ..] = &self.outdated(decision)[..] {
+                message += &format!(
+                    "\nThese run a release that lacks the version which the network had activated: {}. Upgrade them",
+                    list(outdated)
+                );
+            }
             if !standing_still.is_empty() {
                 message += &format!(
                     "\nThese are in a standstill, and seal nothing: {}. Leave one running until the others have caught up, \

@@ -45,6 +45,7 @@ impl Findings {
             validator_keys: replaced(|epochs| &epochs.current().keys),
             operator_keys: replaced(EpochChain::operators),
             switch: self.certified.pending_switch.clone(),
+            version: self.lost.iter().filter_map(|lost| lost.version_beyond(&self.epochs, &base)).max(),
         }
     }
 

@@ -464,6 +464,7 @@ impl Model {
                 return Err(self.bank.open(member, key, currency, count));
             }
             ImportNames(_) => return Err(Outcome::Lapsed),
+            Activate(_) => unreachable!("the workload activates no version"),
             SetCurrency(ref approved) => return Err(self.set_currency(member, approved)?),
             FreezeAccount { account, frozen } => self.held(member, account)?.frozen = frozen,
             RekeyAccount { account, key } => {

@@ -1,0 +1,177 @@
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use serde_json::json;
+use switchyard_client::{Client, Error};
+use switchyard_types::*;
+
+use super::order::{OrderOptions, Risks};
+use crate::failure::Failure;
+use crate::options::NetOptions;
+use crate::report::Report;
+use crate::user::motion_file::{ApproveArgs, Business, MotionFile};
+use crate::user::sending::send;
+
+const POLL: Duration = Duration::from_millis(200);
+
+/// Activate the next version once enough validators run its release, by a motion that members approve
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    step: Step,
+}
+
+#[derive(clap::Subcommand)]
+enum Step {
+    /// Write a motion to activate a version, for members to approve
+    Propose {
+        /// The file to write
+        file: PathBuf,
+        #[command(flatten)]
+        target: Target,
+    },
+    Approve(ApproveArgs),
+    /// Have an approved motion ordered, as any member. The version becomes active as soon as enough validators are ready
+    Submit {
+        /// Copies of one motion, whose approvals are joined
+        #[arg(required = true, value_name = "FILE")]
+        files: Vec<PathBuf>,
+        #[command(flatten)]
+        options: OrderOptions,
+    },
+    /// Write a motion to cancel the pending activation. It is approved and submitted like any other
+    Cancel {
+        /// The file to write
+        file: PathBuf,
+        #[command(flatten)]
+        net: NetOptions,
+    },
+    /// Test networks only: wait until enough validators are ready, then propose, approve, submit and wait for the version
+    Now(Target),
+}
+
+#[derive(clap::Args)]
+struct Target {
+    /// The version to activate, which is the one after that in `status`
+    #[arg(long, value_name = "VERSION")]
+    to: u8,
+    /// Go ahead once a quorum is ready (33 of 49), instead of 41 of 49. The network may then have no validator to spare
+    #[arg(long)]
+    quorum: bool,
+    #[command(flatten)]
+    net: NetOptions,
+}
+
+impl Target {
+    fn motion(&self, newest: &Header) -> Activation {
+        Activation {
+            number: newest.motions,
+            version: FormatVersion(self.to),
+            threshold: Some(self.threshold()),
+        }
+    }
+
+    fn threshold(&self) -> Threshold {
+        if self.quorum { Threshold::Quorum } else { Threshold::Most }
+    }
+}
+
+impl Business for Activation {
+    const FORMAT: &str = "switchyard upgrade";
+
+    fn describe(&self) -> String {
+        let version = self.version;
+        match self.threshold {
+            Some(Threshold::Most) => {
+                format!("activate version {version} once 41 in every 49 validators are ready")
+            }
+            Some(Threshold::Quorum) => format!("activate version {version} once a bare quorum is ready"),
+            None => format!("cancel the activation of version {version}"),
+        }
+    }
+}
+
+pub async fn run(args: Args) -> Result<Report, Failure> {
+    match args.step {
+        Step::Propose { file, target } => {
+            let client = target.net.connect()?;
+            let newest = client.latest_header().await?;
+            let motion = target.motion(&newest);
+            require_open(&client, &motion, &newest).await?;
+            MotionFile::propose(&client, &newest, motion, &file).await
+        }
+        Step::Approve(args) => MotionFile::<Activation>::approve(args),
+        Step::Submit { files, mut options } => {
+            let order = MemberOrder::Activate(Box::new(options.take_motion(&files)?));
+            options.give_made(|_, _| order, |_| Some(ValidatorId(0)), Risks::default()).await
+        }
+        Step::Cancel { file, net } => {
+            let client = net.connect()?;
+            let newest = client.latest_header().await?;
+            let version = version_after(&client, &newest).await?.next();
+            let motion = Activation { number: newest.motions, version, threshold: None };
+            require_open(&client, &motion, &newest).await?;
+            MotionFile::propose(&client, &newest, motion, &file).await
+        }
+        Step::Now(target) => now(&target.net.connect()?, &target).await,
+    }
+}
+
+async fn version_after(client: &Client, header: &Header) -> Result<FormatVersion, Failure> {
+    Ok(client.epoch(header.epoch_after()).await?.version)
+}
+
+/// Says why the ledger would refuse the motion, before members spend time on it or its name is used up.
+pub async fn require_open(client: &Client, motion: &Activation, newest: &Header) -> Result<(), Failure> {
+    let active = version_after(client, newest).await?;
+    motion.flaw(newest.motions, active, &newest.rollout()).map_or(Ok(()), |flaw| {
+        Err(Failure::refused(Outcome::Lapsed.name(), format!("{flaw}; the network runs version {active}")))
+    })
+}
+
+async fn now(client: &Client, target: &Target) -> Result<Report, Failure> {
+    let test = client.network().genesis.test.ok_or(Error::NotTestNetwork)?;
+    let (deadline, version) = (Instant::now() + target.net.timeout, FormatVersion(target.to));
+    let motion = once_ready(client, target, deadline).await?;
+    let (member, order) = (ValidatorId(0), MemberOrder::Activate(client.approved_by_all(motion)?.into()));
+    let summary =
+        send(client, &test.key(TestKey::Operator(member)), None, Action::Member { member, order }).await?;
+    if !summary.success {
+        return Ok(summary.report());
+    }
+    let deadline = Instant::now() + target.net.timeout;
+    while Instant::now() < deadline {
+        // The motion has been carried, so a failed read must not end the command with "nothing was sent".
+        if let Ok(newest) = client.latest_header().await
+            && version_after(client, &newest).await.is_ok_and(|active| active >= version)
+        {
+            let epoch = newest.epoch_after();
+            let json = json!({"version": version, "epoch": epoch});
+            return Ok(Report::new(format!("epoch {epoch} runs version {version}"), json));
+        }
+        tokio::time::sleep(POLL).await;
+    }
+    let message = format!(
+        "the motion is carried, but version {version} is not active yet: `switchyard status` follows it"
+    );
+    Err(Failure::unknown("unknown", message))
+}
+
+/// A validator that has just been upgraded takes a moment to say so.
+async fn once_ready(client: &Client, target: &Target, deadline: Instant) -> Result<Activation, Failure> {
+    let needed = target.threshold().among(client.network().committee());
+    loop {
+        let newest = client.latest_header().await?;
+        let (motion, ready) = (target.motion(&newest), newest.rollout().ready.len());
+        require_open(client, &motion, &newest).await?;
+        if ready >= needed {
+            return Ok(motion);
+        }
+        if Instant::now() >= deadline {
+            let message =
+                format!("{ready} validators are ready for version {}, and it takes {needed}", motion.version);
+            return Err(Failure::not_now("not_enough_validators", message));
+        }
+        tokio::time::sleep(POLL).await;
+    }
+}

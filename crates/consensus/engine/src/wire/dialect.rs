@@ -1,0 +1,40 @@
+//! All that differs between the wire versions of one release. This release speaks one, so only the
+//! [trial release](Build::TRIAL) has anything here: its heartbeats have another kind, and a further field.
+//!
+//! The engine makes each frame in the oldest version. It is translated as it leaves the engine, since the peer may have
+//! come back as another release while the frame was waiting. A message that changes gets a new kind, so a frame can be read
+//! without knowing its link.
+
+use std::borrow::Cow;
+
+use switchyard_types::Build;
+use switchyard_types::link::Recipient;
+
+use crate::Output;
+use crate::peers::Peers;
+
+const HEARTBEAT: &[u8] = &[3];
+const TRIAL_HEARTBEAT: &[u8] = b"\xf0trial";
+
+fn is_trial(wire: u16) -> bool {
+    Build::TRIAL.is_some_and(|trial| wire >= trial.wire.newest)
+}
+
+/// Appends `output`, with any frame in the version of the link that it takes.
+pub fn translate(mut output: Output, peers: &Peers, outputs: &mut Vec<Output>) {
+    if let Output::Send { to: Recipient::One(peer), frame, .. } = &mut output
+        && peers[*peer].wire.is_some_and(is_trial)
+        && let Some(fields) = frame.strip_prefix(HEARTBEAT)
+    {
+        *frame = [TRIAL_HEARTBEAT, fields].concat().into();
+    }
+    outputs.push(output);
+}
+
+/// `frame` in the oldest version, for a release that speaks those up to `newest`.
+pub fn understand(frame: &[u8], newest: u16) -> Cow<'_, [u8]> {
+    match is_trial(newest).then(|| frame.strip_prefix(TRIAL_HEARTBEAT)).flatten() {
+        Some(fields) => [HEARTBEAT, fields].concat().into(),
+        None => frame.into(),
+    }
+}
