@@ -35,6 +35,8 @@ pub enum Conduct {
     SettlesAndRefuses(Cause),
     /// Changes an outcome, a balance or a block, and keeps the true proof.
     Alters,
+    /// Gives receipts and blocks whose last outcome only a later release knows.
+    Innovates,
     /// Answers with the true receipt or state of block 1.
     Replays,
     /// Invents a block, under the signatures of all who can lie.
@@ -207,7 +209,11 @@ impl Fake {
                     Vec::from_iter(
                         (conduct != Conduct::ReplaysOnce || number == 0).then(|| bytes(&finality)),
                     ),
-                    answer::Result::Inclusion(bytes(&inclusion)),
+                    answer::Result::Inclusion(ending_in_outcome(
+                        &inclusion,
+                        encode(&inclusion.path).len(),
+                        conduct,
+                    )),
                 )
             }
             Err(cause) => (Vec::new(), answer::Result::Refusal(Refusal::new(cause, 0, "so I say"))),
@@ -283,12 +289,21 @@ impl Fake {
         if conduct == Conduct::Alters {
             block.entries.clear();
         }
-        Some(BlockReply { height, block: bytes(&block), finality: bytes(&finality) })
+        Some(BlockReply { height, block: ending_in_outcome(&block, 0, conduct), finality: bytes(&finality) })
     }
 }
 
 fn bytes(value: &impl borsh::BorshSerialize) -> Bytes {
     encode(value).into()
+}
+
+/// The encoding of a `value` in which so many bytes follow the last outcome.
+fn ending_in_outcome(value: &impl borsh::BorshSerialize, following: usize, conduct: Conduct) -> Bytes {
+    let mut bytes = encode(value);
+    if conduct == Conduct::Innovates {
+        *bytes.iter_mut().nth_back(following).unwrap() = u8::MAX;
+    }
+    bytes.into()
 }
 
 struct Service(Arc<Fake>);

@@ -5,6 +5,7 @@ mod fake;
 mod ledger;
 mod lines;
 mod names;
+mod newer;
 mod reads;
 mod standing;
 mod submissions;

@@ -103,16 +103,15 @@ impl Run {
 
 #[test]
 fn old_blocks_execute_as_they_did_under_release_0_6_0() {
-    use FormatVersion::{V1, V2};
     let mut seen = BTreeSet::new();
     // Each has its seed, and the turns from which a validator may upgrade and from which release 0.6.0 proposes.
     let runs = [
-        (V1, 1, TURNS, TURNS),
-        (V1, 2, 100, 200),
-        (V1, 3, 200, 100),
-        (V2, 4, 0, TURNS),
-        (V2, 5, 0, 100),
-        (V2, 6, 0, 0),
+        (FormatVersion::V1, 1, TURNS, TURNS),
+        (FormatVersion::V1, 2, 100, 200),
+        (FormatVersion::V1, 3, 200, 100),
+        (FormatVersion::V2, 4, 0, TURNS),
+        (FormatVersion::V2, 5, 0, 100),
+        (FormatVersion::V2, 6, 0, 0),
     ];
     let digests = runs.map(|(version, seed, upgrade, revision)| {
         let mut run = Run::new(version, seed);
