@@ -154,6 +154,7 @@ fn a_recovery_from_backups_of_the_old_version_stays_in_the_new() {
         copy(folder, &data, &backup);
         start_new(processes, folder, validator);
     }
+    await_ready(folder, &[0, 1, 2, 3]);
     folder.run(&format!("upgrade now --to {NEXT}")).done();
     (0..4).for_each(|validator| stop(processes, validator));
     for validator in 0..4 {

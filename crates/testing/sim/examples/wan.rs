@@ -36,6 +36,9 @@ struct Args {
     /// Starts killed victims again at the end, and measures how long they take to vote.
     #[arg(long)]
     back: bool,
+    /// Stops and starts every validator in turn instead, and gives each turn so many seconds.
+    #[arg(long, value_name = "SECONDS")]
+    roll: Option<u64>,
     #[arg(long, default_value_t = 10)]
     seconds: u64,
     #[arg(long, default_value_t = 0)]
@@ -121,6 +124,9 @@ fn main() {
     cluster.expect_voting(&everyone, START);
     load(&mut cluster, &everyone, 1, Duration::from_secs(args.warm_up));
 
+    if let Some(turn) = args.roll {
+        return roll(&mut cluster, Duration::from_secs(turn));
+    }
     let most = cluster.genesis.committee().liars_max();
     let leader = cluster.leader().expect("the network has started");
     let members = panel(&cluster).into_iter().filter(|member| *member != leader);
@@ -149,15 +155,11 @@ fn main() {
     }
     let (mut waits, gap) = load(&mut cluster, &rest, args.transfers, Duration::from_secs(args.seconds));
     assert_eq!(cluster.epoch().config.protocol, protocol, "the switch needs more --seconds");
-    waits.sort();
-    let percentile = |percent: usize| waits[(waits.len() - 1) * percent / 100].as_millis();
     println!(
-        "{protocol} {:?} {:?}: p50 {} p99 {} max {} longest gap {} ms, {} changes of leader, to {:?}, panel of {}",
+        "{protocol} {:?} {:?}: {} longest gap {} ms, {} changes of leader, to {:?}, panel of {}",
         args.fault,
         args.victims,
-        percentile(50),
-        percentile(99),
-        percentile(100),
+        percentiles(&mut waits),
         gap.as_millis(),
         cluster.status(rest[0]).expect("it is running").counters.leader_changes - before.leader_changes,
         cluster.leader(),
@@ -166,6 +168,34 @@ fn main() {
     if args.back {
         println!("back to voting in {} ms", bring_back(&mut cluster, &victims).as_millis());
     }
+}
+
+/// Each validator is down for a second. Nobody pays through it during its turn.
+fn roll(cluster: &mut Cluster, turn: Duration) {
+    let mut all = Vec::new();
+    for victim in cluster.everyone() {
+        let (began, mut has_led) = (cluster.now(), false);
+        let (mut waits, _) =
+            load_with(cluster, &cluster.others(&[victim]), 1, turn, |cluster| {
+                match (cluster.now() - began).as_millis() {
+                    500 => {
+                        has_led = cluster.leader() == Some(victim);
+                        cluster.kill(victim);
+                    }
+                    1500 => cluster.restart(victim),
+                    _ => {}
+                }
+            });
+        println!("{victim}{}: {}", if has_led { ", the leader" } else { "" }, percentiles(&mut waits));
+        all.append(&mut waits);
+    }
+    println!("all: {}", percentiles(&mut all));
+}
+
+fn percentiles(waits: &mut [Duration]) -> String {
+    waits.sort();
+    let [p50, p99, max] = [50, 99, 100].map(|percent| waits[(waits.len() - 1) * percent / 100].as_millis());
+    format!("p50 {p50} p99 {p99} max {max}")
 }
 
 /// Those that may cast the newest first vote.
@@ -249,6 +279,17 @@ fn load(
     transfers: usize,
     span: Duration,
 ) -> (Vec<Duration>, Duration) {
+    load_with(cluster, payers, transfers, span, |_| {})
+}
+
+/// It calls `act` every millisecond.
+fn load_with(
+    cluster: &mut Cluster,
+    payers: &[MachineId],
+    transfers: usize,
+    span: Duration,
+    mut act: impl FnMut(&mut Cluster),
+) -> (Vec<Duration>, Duration) {
     let mut open: Vec<(Time, MachineId, Submission)> = Vec::new();
     let (mut waits, mut gap) = (Vec::new(), Duration::ZERO);
     let (end, mut next_payment, mut last_commit) = (cluster.now() + span, cluster.now(), cluster.now());
@@ -266,6 +307,7 @@ fn load(
             next_payment = next_payment + PAYMENT_GAP;
         }
         cluster.run_for(POLL);
+        act(cluster);
         let now = cluster.now();
         let done = open.extract_if(.., |(_, payer, payment)| cluster.has_committed(*payer, payment));
         waits.extend(done.map(|(sent, ..)| now - sent));

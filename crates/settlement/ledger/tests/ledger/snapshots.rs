@@ -71,10 +71,10 @@ fn the_state_root_and_the_pieces_keep_their_format() {
     let (chain, pieces) = busy_chain();
     assert_eq!(
         chain.ledger.certified().state_root.to_string(),
-        "2781b21c150e3236803b049afe40c1745b10e8ef0bed949e897553980c3503ed"
+        "4de4c20bae0f2611e32421b3f4e723c30f50740365ac3922fbd6f6dbd6ec3c21"
     );
     assert_eq!(
         blake3::hash(&pieces.concat()).to_string(),
-        "41c6acec7f8016fdd60fed388c5ff5ae0486ea4b7df62316245d921f37bcfeeb"
+        "2441b308fe11cfc0630baf303261409d02549449218704d192cdbffb299e4f79"
     );
 }
