@@ -27,7 +27,11 @@ def test_reads_need_only_an_observer(folder: Path, network: Network, tmp_path: P
     api, http, nowhere = (f"127.0.0.1:{port + offset}" for offset in range(3))
     line = command("observer", "--net", folder, "--dir", tmp_path, "--listen-api", api, "--listen-http", http)
     walled_off = replace(network, addresses=(nowhere,) * VALIDATORS).through(api)
-    with subprocess.Popen(line) as observer, Client(network.through(api)) as payer, Client(walled_off) as reader:
+    with (
+        subprocess.Popen(line) as observer,
+        Client(network.through(api)) as payer,
+        Client(walled_off) as reader,
+    ):
         try:
             await_answer(reader)
             rent = Transfer(0, 1, 250, "rent")

@@ -135,9 +135,9 @@ impl Config {
         self.buffer_cap_mib.map_or_else(|| usual_cap_bytes(committee), |mib| (mib as usize) << 20)
     }
 
-    pub(crate) fn settings(&self) -> Settings {
+    pub(crate) fn settings(&self, genesis: &Genesis) -> Settings {
         let retain = self.prune_after_seconds.map(|seconds| Duration::from_secs(seconds.get()));
-        Settings { me: self.validator, retain, ..Settings::default() }
+        Settings { me: self.validator, retain, release: crate::release(genesis), ..Settings::default() }
     }
 
     pub(crate) fn check(&self, genesis: &Genesis) -> Result<(), NodeError> {

@@ -54,7 +54,9 @@ impl From<NodeError> for Failure {
             _ if error.may_pass() => Self::refused("failed", error),
             NodeError::Halted(_)
             | NodeError::Forked { .. }
-            | NodeError::Observer(ObserverError::GivenUp(_)) => Self::input("halted", error),
+            | NodeError::Observer(ObserverError::GivenUp(_) | ObserverError::Halted(_)) => {
+                Self::input("halted", error)
+            }
             _ => Self::input("bad_config", error),
         }
     }

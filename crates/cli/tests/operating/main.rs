@@ -15,6 +15,7 @@ mod observers;
 mod old_jobs;
 mod recovery;
 mod relays;
+mod rolling;
 mod runbooks;
 mod short_genesis;
 mod slow_lines;

@@ -138,6 +138,7 @@ impl<'a> Follower<'a> {
     }
 
     async fn follow(&mut self, source: ValidatorId) -> Result<std::convert::Infallible, Stop> {
+        self.require_rules()?;
         let (client, network) = (self.observer.client.for_bulk(), *self.observer.client.network_id());
         let mut api =
             client.api(source).expect("it is one of the client's").max_decoding_message_size(REPLY_BYTES_MAX);
@@ -165,10 +166,18 @@ impl<'a> Follower<'a> {
         while self.observer.progress.lag() < 2 * LOOK_INTERVAL || began.elapsed() < self.turn() {
             if let Ok(Some(commit)) = timeout(UPKEEP_INTERVAL, commits.next()).await {
                 self.apply(commit?).await?;
+                self.require_rules()?;
             }
             self.upkeep();
         }
         Err(Stop::Slow)
+    }
+
+    fn require_rules(&self) -> Result<(), Stop> {
+        let version = self.reached.borrow().epochs.current().version;
+        crate::release(&self.observer.genesis)
+            .require(version)
+            .map_err(|outdated| Stop::Halt(Halt::Outdated(outdated)))
     }
 
     fn turn(&self) -> Duration {

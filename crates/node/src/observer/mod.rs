@@ -64,6 +64,8 @@ pub enum ObserverError {
         .0.display()
     )]
     GivenUp(PathBuf),
+    #[error("the observer halted: {}", .0.to_string().replace("this validator", "it"))]
+    Halted(Halt),
 }
 
 /// The end of the observer's own chain.
@@ -104,6 +106,7 @@ pub fn run(options: &Options) -> Result<(), NodeError> {
         NodeError::Halted(Halt::Stranded { .. }) | NodeError::Forked { .. } => {
             ObserverError::GivenUp(data).into()
         }
+        NodeError::Halted(halt) => ObserverError::Halted(halt).into(),
         error => error,
     });
     runtime.shutdown_background();
@@ -130,7 +133,7 @@ async fn start(options: &Options, mut config: Config, signals: &Signals) -> Resu
             "it is another network's",
         ));
     }
-    switchyard_replica::make_room(&tenancy.disks, &founding.genesis, &config.settings())?;
+    switchyard_replica::make_room(&tenancy.disks, &founding.genesis, &config.settings(&founding.genesis))?;
     tenancy.write_pid_file()?;
     let observer = Observer::new(config, founding.genesis.clone(), client.with_timeout(SOURCE_WAIT_MAX))?;
     let Observer { config, genesis, monitor, .. } = &observer;
