@@ -10,12 +10,16 @@ pub const UNFINISHED_AT_UPGRADE: &str = "unfinished_at_upgrade";
 const ACCOUNTS_READ_QUICKLY_MAX: usize = 100_000;
 
 impl NetOptions {
-    pub fn connect(&self) -> Result<Client, Failure> {
+    pub fn network(&self) -> Result<Network, Failure> {
         let network = Network::load(&self.net)?;
+        Ok(if self.observer.is_empty() { network } else { network.through(&self.observer) })
+    }
+
+    pub fn connect(&self) -> Result<Client, Failure> {
+        let network = self.network()?;
         if network.genesis.accounts.len() > ACCOUNTS_READ_QUICKLY_MAX {
             note!("commands start sooner after: switchyard genesis shorten --net {}", self.net.display());
         }
-        let network = if self.observer.is_empty() { network } else { network.through(&self.observer) };
         Ok(Client::new(network, Options { only: self.validator, timeout: self.timeout })?)
     }
 }

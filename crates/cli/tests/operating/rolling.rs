@@ -34,13 +34,13 @@ fn stop(processes: &mut Processes, validator: u16) {
     assert!(exited.validator.0 == validator && exited.status.success(), "{exited}");
 }
 
-fn start_new(processes: &mut Processes, folder: &Folder, validator: u16) {
+pub fn start_new(processes: &mut Processes, folder: &Folder, validator: u16) {
     let mut command = folder.command(&format!("node --config validator-{validator}/config.toml"));
     command.env(TRIAL_VARIABLE, "1");
     processes.start_as(ValidatorId(validator), command).unwrap();
 }
 
-fn await_ready(folder: &Folder, ready: &[u16]) -> Value {
+pub fn await_ready(folder: &Folder, ready: &[u16]) -> Value {
     let votes = |row: &Value| row["answered"] == true && row["state"] == "voting";
     folder.await_status(|status| {
         status["versions"]["ready"] == json!(ready)

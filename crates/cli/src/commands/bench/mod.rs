@@ -40,7 +40,7 @@ pub fn run(args: Args) -> Result<Report, Failure> {
         }
         (None, net) => net.as_ref().ok_or_else(|| Failure::input("usage", "bench needs --net DIR"))?,
     };
-    let network = Network::load(&net.net)?;
+    let network = net.network()?;
     let (plan, trace) = plan(&args, &network)?;
     // A path that cannot be written must not cost a whole run.
     for path in args.files.paths().chain(&args.spans).chain(&args.trace.outcomes).chain(&args.trace.balances)

@@ -14,8 +14,8 @@ use tokio::runtime::Runtime;
 
 use self::fixture::*;
 use crate::fixture::*;
-use crate::given_up::Doomed;
-use crate::short_genesis;
+use crate::given_up::{ALL, Doomed};
+use crate::{rolling, short_genesis};
 
 const PAY: &str = "transfer --from 0 --to 1 --amount 1";
 
@@ -194,7 +194,7 @@ fn it_halts_if_a_recovery_gives_up_its_blocks_and_otherwise_goes_on() {
     doomed.pay(500);
     let mut late = Observer::ready(&doomed.net.folder, "--dir late");
     assert_eq!(late.read(&doomed.net.folder, "balance 1").done()["balance"], 1503);
-    doomed.recover(&crate::given_up::ALL);
+    doomed.recover(&ALL);
 
     let folder = &doomed.net.folder;
     late.await_exit().fails(2, "a recovery has given up");
@@ -247,4 +247,20 @@ fn on_a_founded_network_it_fetches_the_founding_accounts_and_admits_only_listed_
         .for_each(|file| fs::remove_file(folder.path("walled").join(file)).unwrap());
     folder.run("keygen --client-tls walled").done();
     assert_eq!(observer.read(folder, "balance 1").json["error"], "unavailable");
+}
+
+#[test]
+fn it_halts_if_its_execution_differs_or_its_release_lacks_the_active_version() {
+    let Net { folder, processes } = &mut Net::start(1000);
+    let mut observer = Observer::ready(folder, "--dir observer");
+    processes.kill_all();
+    (0..4).for_each(|validator| rolling::start_new(processes, folder, validator));
+    rolling::await_ready(folder, &ALL);
+    folder.run(&format!("upgrade now --to {}", FormatVersion::NEWEST.next())).done();
+    observer.await_exit().fails(2, "upgrade this program");
+
+    let mut keys = fs::read(folder.path("account-keys.bin")).unwrap();
+    keys.copy_within(..32, 32 * 50);
+    fs::write(folder.path("account-keys.bin"), keys).unwrap();
+    Observer::start(folder, "--dir mistaken").await_exit().fails(2, "the observer halted: it computed");
 }
