@@ -110,7 +110,7 @@ impl Flow {
             joiner: Joiner::default(),
             outflows: Reliable::ALL.map(|lane| Outflow::new(now, lane, payload_bytes_max(datagram_bytes))),
             inflows: Reliable::ALL
-                .map(|lane| Inflow::new(now, lane, lane.lane().frame_bytes_among(committee), ack_wait)),
+                .map(|lane| Inflow::new(lane, lane.lane().frame_bytes_among(committee), ack_wait)),
             sent: 0,
             confirmed: Receipt::default(),
             flying_bytes: 0,
@@ -254,7 +254,7 @@ impl Flow {
                 }
                 Head::Segment { lane, number, place, is_last } => {
                     let inflow = &mut self.inflows[lane as usize];
-                    inflow.owe_ack(now - unread.min(now - self.began));
+                    inflow.owe_ack(now);
                     if has_room && inflow.wants(number) {
                         inflow.take_segment(number, Held { bytes: payload.to_vec(), place, is_last });
                     }
@@ -404,7 +404,7 @@ impl Flow {
     fn put_reports(&mut self, now: Instant, packet: &mut Packet, early_too: bool) {
         for inflow in &mut self.inflows {
             if inflow.ack_due.is_some_and(|due| early_too || due <= now) {
-                inflow.put_ack(now, packet);
+                inflow.put_ack(packet);
             }
         }
         if self.tally.due.is_some_and(|due| due <= now) || early_too && self.tally.may_ride(now) {

@@ -33,14 +33,13 @@ pub(super) struct Inflow {
     next: u64,
     released_when_tidied: u64,
     ack_wait: Duration,
-    acknowledged: Instant,
     pub ack_due: Option<Instant>,
     pub bytes: usize,
     pub mended: u64,
 }
 
 impl Inflow {
-    pub fn new(now: Instant, lane: Reliable, frame_bytes_max: usize, ack_wait: Duration) -> Self {
+    pub fn new(lane: Reliable, frame_bytes_max: usize, ack_wait: Duration) -> Self {
         Self {
             lane,
             frame_bytes_max,
@@ -51,7 +50,6 @@ impl Inflow {
             next: 0,
             released_when_tidied: 0,
             ack_wait,
-            acknowledged: now,
             ack_due: None,
             bytes: 0,
             mended: 0,
@@ -59,11 +57,8 @@ impl Inflow {
     }
 
     /// Even a segment that is not taken is answered, so that its sender learns what is missing.
-    ///
-    /// The wait runs from when the segment `came` to the socket, so that it does not add to a wait for a processor. It
-    /// never runs from before the last acknowledgement, so a backlog brings no more of those.
-    pub fn owe_ack(&mut self, came: Instant) {
-        self.ack_due.get_or_insert(came.max(self.acknowledged) + self.ack_wait);
+    pub fn owe_ack(&mut self, now: Instant) {
+        self.ack_due.get_or_insert(now + self.ack_wait);
     }
 
     pub fn wants(&self, number: u64) -> bool {
@@ -123,7 +118,7 @@ impl Inflow {
         Ok(())
     }
 
-    pub fn put_ack(&mut self, now: Instant, packet: &mut Packet) {
+    pub fn put_ack(&mut self, packet: &mut Packet) {
         let mut bits = Vec::new();
         for (number, _) in self.segments.range(self.next..self.next + ACK_BITS_MAX) {
             let offset = (number - self.next) as usize;
@@ -131,7 +126,7 @@ impl Inflow {
             bits[offset / 8] |= 1 << (offset % 8);
         }
         if packet.put(Head::Ack { lane: self.lane, next: self.next }, &bits) {
-            (self.acknowledged, self.ack_due) = (now, None);
+            self.ack_due = None;
         }
     }
 
