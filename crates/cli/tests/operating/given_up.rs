@@ -23,7 +23,7 @@ pub struct Doomed {
     pub net: Net,
     /// The height of the backups' last payment, and when they were taken.
     backed_up: (Value, Timestamp),
-    /// The height that the last recovery has kept. Only empty blocks lie between that payment and this.
+    /// The height that the last recovery has kept. Nothing has taken effect between that payment and this.
     kept: Value,
 }
 

@@ -61,11 +61,8 @@ fn finish_the_cut_job(folder: &Folder) -> u64 {
 fn a_job_that_was_unfinished_at_the_upgrade_is_paid_once_although_a_loss_undoes_its_rest() {
     let mut net = unpack("0.6.0", "jobs");
     net.start_all();
-    // Each validator submits its word on the old names until it has seen the import, and none may follow the kept payment.
+    // A new name waits for the import, so no step of that takes effect after the kept payment.
     net.folder.run("transfer --from 0 --to 1 --amount 1 --name imported").done();
-    (0..4).for_each(|validator| {
-        _ = net.folder.run(&format!("transfer --from 0 --to 1 --amount 1 --validator {validator}")).done()
-    });
     let mut doomed = Doomed::of(net);
     let before = finish_the_cut_job(&doomed.net.folder);
     doomed.recover(&ALL);

@@ -45,7 +45,14 @@ pub fn await_stall_from(folder: &Folder, validators: &[u16], paid: &Value) -> Va
     status["network_height"].clone()
 }
 
-/// Each block after `paid`, as far as `last`, is empty, the same at these validators, and no newer than `time`.
+/// Whether a validator has sent it unasked, and it has changed nothing. A validator nudges the leader whenever a read has waited
+/// long, and its step of an import can come after the import's end.
+fn is_idle(Entry { submission, outcomes, .. }: &Entry) -> bool {
+    matches!(submission.content.action, Action::Upgrade { .. } | Action::Import { .. })
+        && *outcomes == [Outcome::Lapsed]
+}
+
+/// Each block after `paid`, as far as `last`, has only idle entries, is the same at these validators, and is no newer than `time`.
 pub fn assert_nothing_follows(
     folder: &Folder,
     validators: &[u16],
@@ -65,7 +72,8 @@ pub fn assert_nothing_follows(
                 let its = client.only(ValidatorId(validator)).block(later).await.unwrap();
                 assert_eq!(*hash.get_or_insert(its.hash), its.hash);
                 let Block { header, entries } = its.block;
-                assert!(entries.is_empty() && header.time <= time, "{header:?}");
+                assert!(entries.iter().all(is_idle), "block {later} follows with {entries:#?}");
+                assert!(header.time <= time, "block {later} is newer than {time:?}: {header:?}");
             }
         }
     });
