@@ -88,11 +88,17 @@ fn the_busiest_night_fits_the_default_room_with_two_fifths_to_spare() {
     // A record is kept for 35 and 65 seconds, so the table turns over twice.
     for _ in 0..300 {
         let until = chain.in_seconds(35);
-        let submissions = [(0, 28_000), (1, 28_000), (2, 7_000), (3, 7_000)].map(|(payer, rate)| {
-            chain.lines(&vec![hold(payer, (payer + 1) % 4, 1, until); (rate / SCALE) as usize])
-        });
-        let held = chain.settle(&submissions).outcomes.iter().filter(|outcome| **outcome == Held).count();
-        assert_eq!(held as u32, 70_000 / SCALE);
+        for (payer, thousands) in [(0, 28), (1, 28), (2, 7), (3, 7)] {
+            let payee = (payer + 1) % 4;
+            let accept = |hold| Line::new(Operation::Accept { hold, held: 1 }, transfer(payer, payee, 1));
+            for _ in 0..thousands {
+                let holds = chain.lines(&vec![hold(payer, payee, 1, until); (1_000 / SCALE) as usize]);
+                let accepts = Vec::from_iter(holds.content.record_ids().into_iter().flatten().map(accept));
+                let accepts = chain.lines(&accepts);
+                let outcomes = chain.settle(&[holds, accepts]).outcomes.clone();
+                assert_eq!(outcomes.iter().find(|outcome| !outcome.is_success()), None);
+            }
+        }
         chain.wait(Duration::from_secs(1));
     }
 }
