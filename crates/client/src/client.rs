@@ -20,6 +20,7 @@ use crate::health::Health;
 use crate::latest::Latest;
 use crate::line::{Line, TRANSFER_MAX, TRICKLE_MAX};
 use crate::link::Link;
+use crate::observers::Route;
 use crate::overtime::{REVIEW_INTERVAL, first_review};
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::Setback;
@@ -36,7 +37,7 @@ const READ_WAIT_ASSUMED: Duration = Duration::from_millis(125);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
-    /// Ask this validator and no other.
+    /// Ask this validator alone. Others are asked only to confirm a payment's result that it cannot prove.
     pub only: Option<ValidatorId>,
     /// For each request, retries included. An answer that is still arriving gets longer, if it can be an honest one.
     pub timeout: Duration,
@@ -116,10 +117,18 @@ impl Client {
         let links = |is_watched: bool| {
             let channels = channel::open_all(&network)?;
             let apis: Arc<[_]> = channels.iter().map(|(api, _)| api.clone()).collect();
+            let (apis, observers): (Arc<[_]>, Arc<[_]>) =
+                (apis[..committee.size()].into(), apis[committee.size()..].into());
             let lookout = || is_watched.then(|| Lookout::new(apis.clone(), submissions.clone()));
-            let link =
-                |(validator, channel)| Arc::new(Link::new(validator, channel, chain.clone(), lookout()));
-            Ok::<_, Error>(committee.validators().zip(channels).map(link).collect())
+            let route = |source: ValidatorId| match source.index() < committee.size() {
+                true if network.reads_from_validators || observers.is_empty() => Route::Validator,
+                true => Route::Through(observers.clone()),
+                false => Route::Observer,
+            };
+            let link = |(source, channel)| {
+                Arc::new(Link::new(source, channel, chain.clone(), lookout(), route(source)))
+            };
+            Ok::<_, Error>((0..).map(ValidatorId).zip(channels).map(link).collect())
         };
         let shared = Shared {
             id: network.genesis.id(),
@@ -139,7 +148,9 @@ impl Client {
             asked_generation: std::sync::Once::new(),
             recovery_look: Arc::default(),
             refused_for_now: Mutex::default(),
-            reads: Arc::new(Health::new(committee, READ_WAIT_ASSUMED)),
+            reads: Arc::new(
+                Health::new(committee, READ_WAIT_ASSUMED).with_observers(network.observers.len()),
+            ),
             submissions,
             network,
         };
@@ -156,10 +167,10 @@ impl Client {
         Ok(client)
     }
 
-    /// A clone that asks `validator` and no other. Panics if the network has no such validator.
+    /// A clone that asks `validator` [alone](Options::only). Panics if the network has no such validator.
     #[must_use]
     pub fn only(&self, validator: ValidatorId) -> Self {
-        assert!(validator.index() < self.shared.links.len(), "there is no validator {validator}");
+        assert!(validator.index() < self.network().validators.len(), "there is no validator {validator}");
         Self { only: Some(validator), ..self.clone() }
     }
 
@@ -258,18 +269,23 @@ impl Client {
         }
     }
 
-    /// The bare gRPC client of one validator. Nothing that it returns is checked.
+    /// The bare gRPC client of one validator or [observer](Self::observers). Nothing that it returns is checked.
     pub fn api(&self, validator: ValidatorId) -> Result<channel::Api, Error> {
         Ok(self
-            .checked_link(validator)?
+            .source_link(validator)?
             .api
             .clone()
             .max_decoding_message_size(switchyard_api::REPLY_BYTES_MAX))
     }
 
     pub(crate) fn checked_link(&self, validator: ValidatorId) -> Result<&Arc<Link>, Error> {
-        let links = self.links();
+        let links = &self.links()[..self.network().validators.len()];
         links.get(validator.index()).ok_or(Error::NoSuchValidator { validator, validators: links.len() })
+    }
+
+    /// As [`Self::checked_link`], but it may be an observer's.
+    pub(crate) fn source_link(&self, source: ValidatorId) -> Result<&Arc<Link>, Error> {
+        self.links().get(source.index()).map_or_else(|| self.checked_link(source), Ok)
     }
 
     pub(crate) fn link(&self, validator: ValidatorId) -> &Arc<Link> {
@@ -288,7 +304,7 @@ impl Client {
     }
 
     pub(crate) fn any_validator(&self) -> ValidatorId {
-        ValidatorId(rand::random_range(0..self.shared.links.len() as u16))
+        ValidatorId(rand::random_range(0..self.network().validators.len() as u16))
     }
 
     /// A source for a stream, by chance, and not one that has `failed` unless all have. A suspect gets its turn too.
@@ -297,6 +313,9 @@ impl Client {
         let untried = self.validators().filter(|validator| !failed.contains(*validator));
         let drawn = untried.choose(&mut rand::rng()).unwrap_or_else(|| self.any_validator());
         self.health(Kind::Read).pardon(drawn);
+        self.observers()
+            .filter(|one| failed.contains(*one))
+            .for_each(|one| self.health(Kind::Read).suspect(one));
         drawn
     }
 
