@@ -143,17 +143,18 @@ fn bursts_learn_a_bottleneck_and_then_take_about_its_time() {
 }
 
 /// Goes through the spells again and again, with ten times the traffic in every fifth turn, and returns the longest
-/// that a batch took.
+/// that a batch took. While the line's delay stays the same, the link must never lower its rate. Where that delay drops, datagrams
+/// overtake others, which count as lost until they come.
 fn slowest_in_spells(spells: &[(Weather, usize)]) -> Duration {
     let mut pair = Pair::new(spells[0].0, 9);
+    let may_reorder = spells.iter().any(|(weather, _)| weather.one_way != spells[0].0.one_way);
     for turn in 1..=20 {
         for &(weather, milliseconds) in spells {
             pair.weather = weather;
-            pair.stream(
-                (Lane::Batches, 1_200, if turn % 5 == 0 { 30 } else { 3 }),
-                ms(10),
-                milliseconds / 10,
-            );
+            for _ in 0..milliseconds / 10 {
+                pair.stream((Lane::Batches, 1_200, if turn % 5 == 0 { 30 } else { 3 }), ms(10), 1);
+                assert!(may_reorder || !pair.ends[0].pace.is_congested(), "the rate fell in turn {turn}");
+            }
         }
     }
     pair.weather = spells[0].0;
@@ -163,6 +164,7 @@ fn slowest_in_spells(spells: &[(Weather, usize)]) -> Duration {
     slowest(&pair)
 }
 
+/// On the longest line, about one seed in 25 exceeds the limit without any cut of the rate. See `journal/a-resend-between-busy-processors.md`.
 #[test]
 fn waiting_for_a_processor_is_not_taken_for_congestion() {
     for (loss, one_way) in [(0.0, ms(1)), (0.01, ms(10)), (0.01, ms(75))] {
