@@ -24,7 +24,7 @@ pub fn proof(epochs: &EpochChain, runs: &[(usize, Option<u64>)]) -> FreshnessPro
     }
 }
 
-fn block(network: &Network, height: u64) -> Header {
+pub fn block(network: &Network, height: u64) -> Header {
     Header { height: Height(height), ..network.first_header(None) }
 }
 

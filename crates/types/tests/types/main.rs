@@ -4,6 +4,7 @@ mod batches;
 mod certificates;
 mod decoders;
 mod freshness;
+mod freshness_vectors;
 mod generations;
 mod line_receipts;
 mod merkle;

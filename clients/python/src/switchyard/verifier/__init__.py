@@ -1,4 +1,4 @@
-"""Checks receipts and account proofs in pure Python, as an independent check of the formats.
+"""Checks receipts and proofs of accounts and of freshness in pure Python, as an independent check.
 
 It is written from docs/formats.md, and shares no code with the validator or with the rest of this package.
 It needs the extra `verifier`.
@@ -6,6 +6,7 @@ It needs the extra `verifier`.
 
 from .encoding import NewerFormat, ProofError
 from .epochs import Epochs
+from .freshness import check_latest, check_standing
 from .genesis import Account, Genesis
 from .receipt import ProvedLine, ProvedSubmission, check_line_receipt, check_receipt, check_receipt_file
 from .state import check_account
@@ -19,7 +20,9 @@ __all__ = [
     "ProvedLine",
     "ProvedSubmission",
     "check_account",
+    "check_latest",
     "check_line_receipt",
     "check_receipt",
     "check_receipt_file",
+    "check_standing",
 ]

@@ -16,6 +16,7 @@ SIGNATURES_KEPT = 1024
 class Purpose(IntEnum):
     SUBMISSION = 1
     STATEMENT = 2
+    FRESHNESS = 33
 
 
 @cache

@@ -1,0 +1,58 @@
+"""Proofs that a chain stands now, and that a block is its latest."""
+
+from itertools import pairwise
+
+from .chain import Epoch, Header
+from .crypto import Purpose, digest, signed_bytes, verifies
+from .encoding import Reader, decode, optional, require, uint
+from .epochs import Epochs
+from .genesis import Genesis, Model, liars_max
+
+# A validator, the height that it has sealed if it may vote, and its signature.
+_Attestation = tuple[int, int | None, bytes]
+
+
+def check_standing(genesis: Genesis, epochs: Epochs, nonce: bytes, proof: bytes) -> None:
+    """Checks that no recovery had given up any block of `epochs` when `nonce` was picked."""
+    _sealed_heights(genesis, epochs.current(), nonce, proof)
+
+
+def check_latest(genesis: Genesis, epochs: Epochs, nonce: bytes, proof: bytes, header: bytes) -> None:
+    """Checks that a block, whose finality you have checked, was the latest when `nonce` was picked."""
+    block = decode(header, Header.read)
+    number, generation = block.epoch, block.generation
+    if block.next_epoch:
+        number, generation = block.next_epoch.number, block.next_epoch.generation
+        require(epochs.current().number >= number, f"epoch {number} is not proved from this genesis")
+    epoch = epochs.get(number)[1]
+    require(generation == epoch.generation, f"block {block.height} is of another generation")
+    covered = sum(height <= block.height for height in _sealed_heights(genesis, epoch, nonce, proof))
+    quorum = epoch.model.quorum(len(epoch.validator_keys))
+    require(covered >= quorum, f"a block after {block.height} may be final")
+
+
+def _read_attestation(reader: Reader) -> _Attestation:
+    return reader.uint(2), reader.optional(lambda reader: reader.uint(8)), reader.take(64)
+
+
+def _sealed_heights(genesis: Genesis, epoch: Epoch, nonce: bytes, proof: bytes) -> list[int]:
+    """Checks that enough validators attest the epoch's generation, and returns the voters' heights."""
+    reader = Reader(proof)
+    node = digest("nonce", nonce)
+    for is_right, sibling in reader.listed(lambda reader: (reader.flag(), reader.digest())):
+        node = digest("entry node", node + sibling if is_right else sibling + node)
+    root, generation, attestations = reader.digest(), reader.digest(), reader.listed(_read_attestation)
+    require(reader.position == len(proof), "bytes are left over")
+    require(node == root, "the proof is not for this nonce")
+    require(generation == epoch.generation, "the validators attest another generation")
+
+    count = len(epoch.validator_keys)
+    ascending = all(a < b for a, b in pairwise([*(signer for signer, _, _ in attestations), count]))
+    require(ascending, "the signers are repeated, unknown or out of order")
+    liars = liars_max(count) if epoch.model is Model.BYZANTINE else 0
+    require(len(attestations) > count - epoch.model.quorum(count) + liars, "too few validators attest")
+    for signer, sealed, signature in attestations:
+        message = root + generation + optional(None if sealed is None else uint(sealed, 8))
+        signed = signed_bytes(Purpose.FRESHNESS, genesis.network_id, message)
+        require(verifies(epoch.validator_keys[signer], signed, signature), f"attestation {signer} is wrong")
+    return [sealed for _, sealed, _ in attestations if sealed is not None]
