@@ -87,3 +87,14 @@ fn a_loss_pauses_no_currency_that_nobody_could_resume_and_retires_a_whole_bulk_o
     assert_eq!([2, next - 1].map(|to| chain.run(transfer(1, to, 5).into())), [Settled, Frozen]);
     assert_eq!((chain.account(next - 1), chain.obey(1, bulk)), (Account::RETIRED, Opened(AccountId(next))));
 }
+
+/// Without a name, a rerun after a loss could not tell whether the loss had kept it.
+#[test]
+fn issuing_and_redeeming_need_a_name() {
+    let mut chain = Chain::of(genesis_with_currencies(8));
+    for operation in [Operation::Issue, Operation::Redeem] {
+        let unnamed = chain.lines(&[Line::new(operation, transfer(0, 0, 5))]);
+        assert!(unnamed.content.check_limits().is_err());
+        assert!(named(unnamed, "funding", 0, 0).content.check_limits().is_ok());
+    }
+}

@@ -107,3 +107,12 @@ fn each_deal_whose_end_a_name_keeps_for_good_uses_a_daily_name() {
     let execution = chain.settle(&[first, named(last, "three deals", 0, 0), further]);
     assert_eq!((&execution.outcomes[3..], execution.fates[2]), (&[Settled; 3][..], Fate::OutOfNames));
 }
+
+#[test]
+fn a_deal_that_lists_an_account_twice_is_malformed() {
+    let mut chain = Chain::new(4);
+    for (third, is_sound) in [(2, true), (1, false)] {
+        let deal = deal(&chain, 0, [(0, -2), (1, 1), (third, 1)]);
+        assert_eq!(chain.lines(&[join(&deal, 0)]).content.check_limits().is_ok(), is_sound);
+    }
+}

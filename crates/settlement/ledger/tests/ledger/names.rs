@@ -220,3 +220,22 @@ fn nothing_is_executed_on_a_name_that_cannot_be_read() {
         assert_eq!(broken.shelved().fetch(&batches).is_ok(), is_sound);
     }
 }
+
+#[test]
+fn a_jobs_digest_covers_links_and_tags_but_not_the_deadlines_of_holds() {
+    let job = |first| Name::of_job("job", &Action::Lines(vec![first, transfer(1, 2, 1).into()])).job;
+    let held = |until| hold(1, 2, 5, Timestamp(until));
+    let mut tagged = held(1);
+    tagged.detail.tag = Some([1; 16]);
+    assert_eq!(
+        [held(2), linked(held(1)), tagged].map(|line| job(line) == job(held(1))),
+        [true, false, false]
+    );
+}
+
+#[test]
+fn a_cut_that_ends_inside_a_linked_group_is_malformed() {
+    let (mut chain, group) = (Chain::new(4), [linked(transfer(1, 2, 5).into()), transfer(1, 3, 1).into()]);
+    let mut is_sound = |lines| named(chain.lines(lines), "job", 0, 0).content.check_limits().is_ok();
+    assert_eq!([is_sound(&group[..]), is_sound(&group[..1])], [true, false]);
+}

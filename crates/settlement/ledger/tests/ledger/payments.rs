@@ -155,3 +155,17 @@ fn a_proof_serves_no_other_leaf_and_cannot_hide_an_account() {
     let AccountProof::Tables { summary, .. } = proof else { panic!("a new proof has the new form") };
     assert_eq!(AccountProof::Tables { summary, leaves: Vec::new() }.check(AccountId(1), &header), refused);
 }
+
+#[test]
+fn what_comes_after_needs_that_accounts_submission_included_and_not_settled() {
+    let mut chain = Chain::new(4);
+    let (first, mut second) = (chain.pay(1, 2, OPENING_BALANCE + 1), chain.pay(1, 2, 1));
+    second.content.terms.after = Some(After { scope: first.content.scope(), id: first.content.id });
+    let mut strangers = chain.pay(3, 2, 1);
+    strangers.content.id = first.content.id;
+    assert_eq!((chain.outcome(&strangers), chain.fate(&second)), (Outcome::Settled, Fate::OutOfOrder));
+    assert_eq!(
+        [first, second].map(|its| chain.outcome(&its)),
+        [Outcome::InsufficientFunds, Outcome::Settled]
+    );
+}

@@ -183,6 +183,15 @@ fn what_signs_another_generation_or_none_is_rationed() {
     }
 }
 
+/// A lying leader can bring that fate about, by reversing an honest origin's batches.
+#[test]
+fn what_is_out_of_order_uses_up_no_ration() {
+    let mut cluster = quiet(lean("pbft", 4));
+    let Content { id, terms, .. } = junk(&mut cluster, 1).content;
+    let after = Some(After { scope: Scope::Account(AccountId(0)), id });
+    assert!(!is_rationed_for(&mut cluster, Terms { after, ..terms }));
+}
+
 #[test]
 fn a_fence_or_a_deadline_uses_up_a_ration_only_once_every_door_must_have_known_of_it() {
     for has_fence in [true, false] {
