@@ -36,3 +36,21 @@ so the deletion is gone, and both expected failures are back. The next attempt s
 - Moving the files aside deletes nothing, but in that test the validator would then answer as an empty disk. The members would recover at height 0 with the kept block on its disk. A safe trigger needs an honest holder's word, so more than
   f peers, and the case to be cured has one holder.
 - To 32 attesters, a new machine cannot tell 16 that missed the recovery and 16 liars from 32 honest voters. If it waited for 33, liars that vote and do not attest could keep it out for good while one peer is down.
+
+## Checking the approvals after all
+
+The first row of the table was rejected because it does not close the hole. It does shrink it to the case of a liar, so it was built.
+
+An unchecked decision served two purposes, and each now has a narrower way:
+
+- **A new machine does not know later operator keys.** `recover submit` now sends the handoffs to each validator that answers `behind`, and the gateway checks
+  them from the genesis. One request would have been simpler, but it holds only about 40 handoffs of 49 validators, and every new key adds one. So they go in pages,
+  and the gateway keeps the chain that it has been shown.
+- **New machines must copy from a standstill before the draft is final.** A heartbeat now says whether its sender stands still, and a decision without approvals makes
+  only such peers guides. Taking every peer that does not attest would have needed no new field, but a restored backup of a given-up chain does not attest either.
+
+**Cost.** A new machine without a link to the standstill no longer copies from another new machine during `propose`. The command then waits out its timeout, and that
+machine catches up at `submit`.
+
+**What is left.** A draft still works if the holder of the given-up chain stands still, or lies that it does. The liar that attests is not mended either. Among four, its test gives the
+engine the same two attestations as `a_validator_that_remembers_nothing_bears_out_no_chain_and_follows_no_lone_peer`, which demands the opposite. No rule can pass both.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use serde::Deserialize;
-use switchyard_api::{Cause, RecoverRequest, Refusal, StatusReply, StatusRequest};
+use switchyard_api::{Cause, REQUEST_BYTES_MAX, RecoverRequest, Refusal, StatusReply, StatusRequest};
 use switchyard_types::limits::{ID_EARLY_MAX, ID_LATE_MAX};
 use switchyard_types::*;
 use tokio::time::{Instant, sleep};
@@ -86,7 +86,35 @@ impl Client {
 
     /// Gives one validator the members' decision to recover. It judges it by its own seals, and says no more.
     pub async fn recover(&self, validator: ValidatorId, decision: &Approved<Decision>) -> Result<(), Error> {
-        let request = RecoverRequest { decision: encode(decision).into() };
+        self.send_decision(validator, decision, Vec::new()).await
+    }
+
+    /// Gives the decision to a validator that is behind, with the `handoffs` that prove its approvers' keys. A new machine
+    /// that hears few peers does not catch up before it has checked those.
+    pub async fn summon(
+        &self,
+        validator: ValidatorId,
+        decision: &Approved<Decision>,
+        handoffs: &[Handoff],
+    ) -> Result<(), Error> {
+        let largest = handoffs.iter().map(|handoff| encode(handoff).len()).max().unwrap_or(1);
+        // The other half of a request is for the decision.
+        for page in handoffs.chunks((REQUEST_BYTES_MAX / 2 / largest).max(1)) {
+            match self.send_decision(validator, decision, encode(&page)).await {
+                Err(Error::Refused { cause: Cause::Behind, .. }) => {}
+                answer => return answer,
+            }
+        }
+        Ok(())
+    }
+
+    async fn send_decision(
+        &self,
+        validator: ValidatorId,
+        decision: &Approved<Decision>,
+        handoffs: Vec<u8>,
+    ) -> Result<(), Error> {
+        let request = RecoverRequest { decision: encode(decision).into(), handoffs: handoffs.into() };
         let answer = tokio::time::timeout(self.timeout, self.api(validator)?.recover(request)).await;
         let status = answer.map_err(|_| Error::Unavailable { detail: "it does not answer".into() })?.err();
         status.map_or(Ok(()), |status| {

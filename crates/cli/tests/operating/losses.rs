@@ -4,7 +4,7 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
-use switchyard_api::{Cause, Refusal, Span};
+use switchyard_api::{Cause, RecoverRequest, Refusal, Span};
 use switchyard_client::{read_checkpoint, read_genesis};
 use switchyard_types::*;
 use tokio::runtime::Runtime;
@@ -28,14 +28,18 @@ fn await_answers(doomed: &Doomed, validators: &[u16]) {
     doomed.net.folder.await_status(|status| validators.iter().all(|validator| answers(status, validator)));
 }
 
-/// The file beside the mark is written in the background. Its handoffs and its count follow a preamble and a checksum.
+/// The handoffs and the count of accounts in the file beside the mark. They follow a preamble and a checksum.
+fn noted(doomed: &Doomed, validator: u16) -> Option<(Handoffs, u32)> {
+    let bytes = fs::read(doomed.net.folder.path(format!("validator-{validator}/epochs"))).ok()?;
+    borsh::BorshDeserialize::deserialize(&mut bytes.get(52..)?).ok()
+}
+
+/// A validator that was not needed for a quorum may write that file later.
 fn await_noted(doomed: &Doomed, validators: &[u16], is_noted: impl Fn(&Handoffs, u32) -> bool) {
-    let noted = |validator: &u16| {
-        let bytes = fs::read(doomed.net.folder.path(format!("validator-{validator}/epochs"))).ok()?;
-        let (handoffs, accounts) = borsh::BorshDeserialize::deserialize(&mut bytes.get(52..)?).ok()?;
-        Some(is_noted(&handoffs, accounts))
+    let has_noted = |validator: &u16| {
+        noted(doomed, *validator).is_some_and(|(handoffs, accounts)| is_noted(&handoffs, accounts))
     };
-    doomed.net.folder.await_status(|_| validators.iter().all(|validator| noted(validator) == Some(true)));
+    doomed.net.folder.await_status(|_| validators.iter().all(has_noted));
 }
 
 fn await_noted_recovery(doomed: &Doomed, validators: &[u16]) {
@@ -143,10 +147,8 @@ fn new_machines_never_copy_a_given_up_chain() {
     });
 }
 
-/// A known issue. They serve none of it, but halt later, and must be wiped again.
 #[test]
-#[should_panic(expected = "one client's word made it copy")]
-fn known_bug_a_decision_without_approvals_has_a_new_machine_copy_a_given_up_chain() {
+fn a_decision_without_approvals_has_no_new_machine_copy_a_given_up_chain() {
     let (mut doomed, _) = after_a_second_disaster();
     forget(&doomed, &[2, 3]);
     start(&mut doomed, &[0, 2, 3]);
@@ -187,6 +189,50 @@ fn new_machines_take_part_in_a_recovery_after_an_operator_key_was_replaced() {
     }
     doomed.run("recover submit decision.json").done();
     assert_eq!(doomed.run("balance 1").done()["balance"], 1003);
+}
+
+/// Two operator keys have been replaced, so neither the founding keys nor those after one handoff make a quorum of the approvers.
+#[test]
+fn a_new_machine_takes_the_proof_of_a_decisions_keys_in_pages_and_only_in_order() {
+    let (mut doomed, runtime) = (Doomed::start(), Runtime::new().unwrap());
+    for member in [3, 2] {
+        let key = doomed.run(&format!("keygen --out {member}.key")).done()["public_key"].clone();
+        let (file, key) = (format!("{member}.json"), key.as_str().unwrap());
+        let epoch = number(&doomed.net.folder.await_status(|status| status["voters"] == 4)["epoch"]);
+        doomed.run(&format!("operator propose {file} --member {member} --public-key {key}")).done();
+        approve(&doomed.net.folder, &format!("operator approve {file}"));
+        doomed.run(&format!("operator submit {file} --member 0")).done();
+        doomed.net.folder.await_status(|status| number(&status["epoch"]) > epoch);
+    }
+    doomed.await_height(&doomed.pay(2)["height"]);
+    await_noted(&doomed, &[0], |handoffs, _| handoffs.len() == 2);
+    doomed.net.processes.kill_all();
+    [1, 2].into_iter().for_each(|validator| wipe(&doomed, validator));
+    forget(&doomed, &[1, 2]);
+    start(&mut doomed, &[0, 1, 2]);
+    await_answers(&doomed, &[0, 1, 2]);
+    doomed.run("recover propose decision.json --accept-loss --next-account 100").done();
+    let draft: Value = serde_json::from_str(&doomed.net.folder.read("decision.json")).unwrap();
+    let (motion, client) =
+        (serde_json::from_value::<Decision>(draft["motion"].clone()).unwrap(), doomed.client(&runtime));
+    let approval = |member| {
+        let founding = || client.network().genesis.test.unwrap().key(TestKey::Operator(member));
+        let new = switchyard_client::key_file::read(&doomed.net.folder.path(format!("{member}.key")));
+        (member, motion.approve(Generation::first(client.network_id()), &new.unwrap_or_else(|_| founding())))
+    };
+    let approvals = [0, 2, 3].map(ValidatorId).map(approval).into();
+    let (decision, (handoffs, _)) = (encode(&Approved { motion, approvals }), noted(&doomed, 0).unwrap());
+    let send = |page: Vec<u8>| {
+        let request = RecoverRequest { decision: decision.clone().into(), handoffs: page.into() };
+        let status = runtime.block_on(client.api(ValidatorId(1)).unwrap().recover(request)).unwrap_err();
+        Refusal::from_status(&status).unwrap().cause()
+    };
+    let [first, second] = [&handoffs[..1], &handoffs[1..]].map(|page| encode(&page));
+    assert_eq!([vec![7], second.clone()].map(send), [Cause::Malformed; 2]);
+    assert_eq!([first, second].map(send), [Cause::Behind; 2]);
+    let status =
+        doomed.net.folder.await_status(|status| status["validators"][1]["height"].as_u64() > Some(0));
+    assert_eq!(status["validators"][2]["height"], 0);
 }
 
 /// The motion's new key has leaked meanwhile, and the loss has put the motion's number back.
@@ -350,6 +396,9 @@ fn no_account_number_is_given_out_twice_in_three_recoveries_from_one_backup() {
         let key = doomed.run(&format!("keygen --out {holder}.key")).done()["public_key"].clone();
         let opened =
             doomed.run(&format!("account open --member 1 --public-key {}", key.as_str().unwrap())).done();
+        let counts = ALL.iter().filter_map(|validator| noted(&doomed, *validator));
+        let savers = counts.filter(|(_, accounts)| u64::from(*accounts) > number(&opened["account"]));
+        assert!(savers.count() >= 3, "a validator has sealed a number that it had not saved");
         for undone in &given {
             let wages = doomed.run(&format!("transfer --from 0 --to {undone} --amount 5"));
             assert_eq!((wages.exit, &wages.json["status"]), (1, &json!("frozen")), "{wages:?}");

@@ -53,7 +53,7 @@ impl Engine {
             Input::Served { peer, frames, read_bytes } => core.on_served(peer, frames, read_bytes),
             Input::Downloading => core.on_downloading(),
             Input::Decision(decision) => core.on_decision(*decision),
-            Input::Summoned(start) => core.on_summons(start),
+            Input::Summoned { start, is_approved } => core.on_summons(start, is_approved),
             Input::Remembered(epochs) => core.on_remembered(*epochs),
             Input::Notice { from, proof } => core.on_notice(from, *proof),
         }

@@ -61,9 +61,9 @@ pub enum Input {
     Downloading,
     /// The members have decided to end this epoch. Give it again until a quorum votes.
     Decision(Box<Verified<Decision>>),
-    /// A decision or its draft names this start. That only lets the validator catch up, and until then it may lack the
-    /// operator keys to check a decision by.
-    Summoned(StartId),
+    /// A decision names this start. That only lets a new machine catch up: from anybody if the members have approved the
+    /// decision, and otherwise only from validators in a standstill.
+    Summoned { start: StartId, is_approved: bool },
     /// The epochs that this validator had reached before this start, whatever its data holds now. It comes first.
     Remembered(Box<EpochChain>),
     /// A peer with which there is no link holds this chain, which has been checked, and gives this decision for its newest recovery.

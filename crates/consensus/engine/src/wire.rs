@@ -224,6 +224,8 @@ pub struct Lineage {
     pub disowns: Option<Position>,
     /// The sender would remember any recovery that it took part in, and knows of none that its chain lacks.
     pub attests: bool,
+    /// The sender is in a standstill, and so may lose its links before a decision can be approved.
+    pub stands_still: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

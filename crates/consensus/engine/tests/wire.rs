@@ -93,6 +93,7 @@ fn heartbeat(position: Position, mark: SignedMark, overdue: BatchId) -> Message 
             recovery: Some(RecoveryId::Named(GenerationMark([29; 8]))),
             disowns: Some(position),
             attests: true,
+            stands_still: false,
         },
         voting: true,
         cramped: false,

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+use parking_lot::Mutex;
 use switchyard_api::{Cause, Refusal};
 use switchyard_door::Door;
-use switchyard_types::NetworkId;
+use switchyard_types::{EpochChain, NetworkId};
 use tokio::sync::Semaphore;
 
 use crate::limits::SUBMIT_STREAMS_MAX;
@@ -28,6 +29,8 @@ pub struct Context {
     pub waiting: Waiting,
     pub freshness: Freshness,
     pub turns: Turns,
+    /// The chain that clients have proved with their decisions to recover.
+    pub shown_epochs: Mutex<Option<EpochChain>>,
 }
 
 impl Context {
@@ -43,6 +46,7 @@ impl Context {
             pending: Pending::default(),
             waiting: Waiting::new(),
             turns: Turns::new(),
+            shown_epochs: Mutex::default(),
             config,
             sources,
             freshness,

@@ -1,5 +1,6 @@
 //! Takes the members' decision to recover to the engine, which judges it against this validator's own seals.
 
+use std::error::Error;
 use std::sync::Arc;
 
 use switchyard_api::{Cause, RecoverReply, RecoverRequest, Refusal};
@@ -23,7 +24,10 @@ pub async fn recover(context: &Arc<Context>, request: RecoverRequest) -> Result<
         (context.sources.engine)(Input::Decision(decision.into()));
     });
     let own = approved.motion.starts.iter().find(|(validator, _)| *validator == context.config.me);
-    own.into_iter().for_each(|(_, start)| (context.sources.engine)(Input::Summoned(*start)));
+    if let Some(&(_, start)) = own {
+        let is_approved = taken.is_ok() || is_approved_by_later_keys(context, &approved, &request.handoffs)?;
+        (context.sources.engine)(Input::Summoned { start, is_approved });
+    }
     if handoffs.epoch() < *epoch {
         return Err(context.refusal(Cause::Behind, format!("this validator has yet to reach epoch {epoch}")));
     }
@@ -33,4 +37,24 @@ pub async fn recover(context: &Arc<Context>, request: RecoverRequest) -> Result<
     let unapproved =
         |error| context.refusal(Cause::Unauthorised, format!("the decision is not approved: {error}"));
     taken.map(|()| RecoverReply {}).map_err(unapproved)
+}
+
+/// A new machine knows only the founding keys, and will not catch up without an approved decision. So the client proves the
+/// later keys to it, and this is the next `page` of that proof.
+fn is_approved_by_later_keys(
+    context: &Context,
+    approved: &Approved<Decision>,
+    page: &[u8],
+) -> Result<bool, Refusal> {
+    if page.is_empty() {
+        return Ok(false);
+    }
+    let malformed =
+        |error: &dyn Error| context.refusal(Cause::Malformed, format!("the handoffs do not hold: {error}"));
+    let page: Vec<Handoff> = borsh::from_slice(page).map_err(|error| malformed(&error))?;
+    let mut shown = context.shown_epochs.lock();
+    let shown = shown.get_or_insert_with(|| EpochChain::new(&context.sources.genesis));
+    *shown = shown.branch(&page).map_err(|error| malformed(&error))?;
+    let epochs = shown.before(approved.motion.epoch);
+    Ok(approved.check(Generation::first(&context.network), epochs.operators()).is_ok())
 }

@@ -2,6 +2,7 @@ mod chains;
 mod findings;
 mod open_holds;
 mod standstill;
+mod summonses;
 
 use std::io::{IsTerminal, stderr, stdin};
 use std::path::PathBuf;
@@ -9,6 +10,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use serde_json::{Value, json};
+use summonses::Summonses;
 use switchyard_client::Client;
 use switchyard_types::*;
 use tokio::time::{Instant, sleep};
@@ -316,7 +318,7 @@ async fn submit(
             },
         )?;
     }
-    let mut recovered_at = None;
+    let (mut recovered_at, mut summonses) = (None, Summonses::new(client, approved, &findings.epochs));
     loop {
         let is_recovered = findings.has_carried_out(decision) && findings.has_quorum();
         if is_recovered {
@@ -330,6 +332,7 @@ async fn submit(
         }
         let hasty = client.with_timeout(DELIVERY_INTERVAL);
         let answers = join_all(client.validators().map(|validator| hasty.recover(validator, approved))).await;
+        summonses.follow_up(&answers);
         if !is_recovered && Instant::now() > deadline {
             let refusals = answers.iter().enumerate().filter_map(|(validator, answer)| {
                 Some(format!("\nvalidator {validator}: {}", answer.as_ref().err()?))

@@ -142,7 +142,12 @@ impl Core {
         let now = self.now;
         let heartbeat = Heartbeat {
             position: self.chain.position(),
-            lineage: self.lineages.lineage_for(peer, &self.chain.epochs, self.attests()),
+            lineage: self.lineages.lineage_for(
+                peer,
+                &self.chain.epochs,
+                self.attests(),
+                self.recovery.stands_still(),
+            ),
             mark: self.outbox.mark,
             wall_clock: self.peers.own_clock(now),
             trusted_time: self.peers.clock.trusted_time(now),

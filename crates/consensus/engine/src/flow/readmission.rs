@@ -159,8 +159,8 @@ impl Core {
         }
     }
 
-    pub fn on_summons(&mut self, start: StartId) {
-        self.recovery.take_summons(start);
+    pub fn on_summons(&mut self, start: StartId, is_approved: bool) {
+        self.recovery.take_summons(start, is_approved);
     }
 
     pub fn unused_start(&self) -> Option<StartId> {

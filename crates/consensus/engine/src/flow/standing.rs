@@ -87,12 +87,18 @@ impl Core {
     pub(super) fn guides(&self) -> Option<ValidatorSet> {
         let (epoch, wary) = (self.chain.epochs.current(), self.recovery.is_young(self.now));
         let has_heard_enough = || self.heard().count() > epoch.committee().size() - epoch.quorum();
-        if self.is_lost()
+        if self.is_lost() && !self.recovery.is_drafted
             || wary && (!has_heard_enough() || self.lineages.lacks_any_proof(&self.chain.epochs))
         {
             return Some(ValidatorSet::default());
         }
-        self.lineages.guides(&self.chain.epochs, wary)
+        let guides = self.lineages.guides(&self.chain.epochs, wary);
+        if !self.is_lost() {
+            return guides;
+        }
+        // Anybody can send a draft, so that serves only where waiting for the approvals could lose the last copy of a block.
+        let is_guide = |peer: &ValidatorId| guides.as_ref().is_none_or(|guides| guides.contains(*peer));
+        Some(self.lineages.standstills().filter(is_guide).collect())
     }
 
     /// It remembers nothing, and those that it hears may all have missed a recovery. They are then too few to go on without

@@ -79,7 +79,12 @@ fn hear(core: &mut Core, peer: ValidatorId, position: Position, lineage: Lineage
 fn hear_of(core: &mut Core, peer: ValidatorId, recovery: &Handoff) {
     let (next, height) = (Epoch::after(&recovery.header).unwrap(), recovery.header.height);
     let position = Position { epoch: next.epoch, sequence: Sequence(0), height, era: next.era() };
-    hear(core, peer, position, Lineage { recovery: recovery.recovery(), disowns: None, attests: true });
+    hear(
+        core,
+        peer,
+        position,
+        Lineage { recovery: recovery.recovery(), attests: true, ..Lineage::default() },
+    );
 }
 
 fn hear_attestation(core: &mut Core, peer: ValidatorId, attests: bool) {
@@ -211,10 +216,23 @@ fn a_validator_that_remembers_nothing_copies_a_lone_peer_only_for_a_decision_tha
     core.follow("its disk is empty".into());
     core.now = LATER + ms(86_400_000);
     hear_attestation(&mut core, PEERS[0], true);
-    core.on_summons(Digest::ZERO);
+    core.on_summons(Digest::ZERO, true);
     assert!(!core.is_guided_by(PEERS[0]));
-    core.on_summons(core.recovery.id);
+    core.on_summons(core.recovery.id, true);
     assert!(core.is_guided_by(PEERS[0]) && core.attest(Digest::ZERO).is_none());
+}
+
+#[test]
+fn a_decision_without_approvals_has_a_new_machine_copy_only_from_a_standstill() {
+    let mut core = survivor();
+    core.follow("its disk is empty".into());
+    hear_attestation(&mut core, PEERS[0], true);
+    let position = core.chain.position();
+    hear(&mut core, PEERS[1], position, Lineage { stands_still: true, ..Lineage::default() });
+    for (start, guides) in [(Digest::ZERO, [false; 3]), (core.recovery.id, [false, true, false])] {
+        core.on_summons(start, false);
+        assert_eq!(PEERS.map(|peer| core.is_guided_by(peer)), guides);
+    }
 }
 
 /// A known issue. One peer has missed the recovery. Another has sealed it, and lies. The third is away.

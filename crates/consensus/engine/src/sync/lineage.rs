@@ -146,6 +146,10 @@ impl Lineages {
         self.later.is_some() || attesters > size - own.least_quorum() || self.words.len() + 1 == size
     }
 
+    pub fn standstills(&self) -> impl Iterator<Item = ValidatorId> {
+        self.words.iter().filter(|(_, word)| word.stands_still).map(|(peer, _)| *peer)
+    }
+
     /// The later chain, unless the members have decided to do without it, or the peers have gone beyond it.
     fn standing(&self) -> Option<&EpochChain> {
         let later = self.later.as_ref()?;
@@ -184,9 +188,15 @@ impl Lineages {
     }
 
     /// What to tell `peer`.
-    pub fn lineage_for(&self, peer: ValidatorId, epochs: &EpochChain, attests: bool) -> Lineage {
+    pub fn lineage_for(
+        &self,
+        peer: ValidatorId,
+        epochs: &EpochChain,
+        attests: bool,
+        stands_still: bool,
+    ) -> Lineage {
         let disowns = self.strays.iter().find(|(stray, _)| *stray == peer).map(|(_, position)| *position);
-        Lineage { recovery: epochs.newest_recovery(), disowns, attests }
+        Lineage { recovery: epochs.newest_recovery(), disowns, attests, stands_still }
     }
 
     /// Takes what a heartbeat says. False if its sender is on another chain.

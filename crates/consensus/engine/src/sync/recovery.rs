@@ -46,6 +46,8 @@ pub struct Recovery {
     has_voted: bool,
     /// The members want it to take part in a recovery.
     pub is_summoned: bool,
+    /// Some client says so, perhaps without their approvals.
+    pub is_drafted: bool,
     /// The proposals of the decisions that name this start.
     readmitting: Vec<ProposalId>,
 }
@@ -78,6 +80,7 @@ impl Recovery {
             earlier_uptime,
             has_voted: false,
             is_summoned: false,
+            is_drafted: false,
             readmitting,
         }
     }
@@ -156,8 +159,9 @@ impl Recovery {
         (!self.has_voted).then_some(self.id)
     }
 
-    pub fn take_summons(&mut self, start: StartId) {
-        self.is_summoned |= start == self.id;
+    pub fn take_summons(&mut self, start: StartId, is_approved: bool) {
+        self.is_drafted |= start == self.id;
+        self.is_summoned |= start == self.id && is_approved;
     }
 
     pub fn is_named_by(&self, decision: &Decision) -> bool {
