@@ -1,7 +1,7 @@
 # Ways left to pay twice
 
 The ledger counts lines under a name, so every way to pay twice that a review of version 3 found needs a second name, or a lost one.
-All came from reading the code.
+These came from reading the code.
 
 | History | Mend | Cost |
 |---|---|---|
@@ -32,6 +32,18 @@ The ledger cannot enforce the rule unless a retry signs its refusals. A program 
 `retry` called its own payment a repeat whenever it was a client's first call after a recovery. It paid, saw that the generation had changed, read again, and found the
 payment done. Each layer had its own list of signed ids. Now one set lasts for the whole call. That set also shows when an error such as "nothing was submitted" is
 true only of the last attempt, and the call then says `unknown`.
+
+## What a tester found on real processes
+
+| History | Mend |
+|---|---|
+| A loss undoes a raise to fence 2. The restarted service gets 1, and the old run still pays with 2. | The ledger wants exactly the key's number, and numbers follow the time. Counting recoveries in the high bits would fail when a loss undoes a recovery. |
+| The manual repaid an expired hold by a transfer under the hold's id. A second loss undid both, and both paid. | An expired hold counts as a refusal, so the usual retry covers it. |
+| A rerun in a paused currency spent its name on the outcome `paused`. | The client sends nothing then. A pause begins only with a generation, so one read for each generation leaves no race. |
+| A retry's `conflict` advised a new name, although an earlier try had settled. | It says what has settled. A refusal says that it has been retried. |
+| `--expires-in` began to count only once the network answered. | It counts the wait too. |
+
+A fence that is too high is `Unauthorised`, which is not final and which a door foresees. As `OutOfOrder` it could have been ordered again and again at no cost to its sender.
 
 ## What stays
 

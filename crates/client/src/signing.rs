@@ -13,6 +13,8 @@ use crate::{Client, Confirmation, Error, Keys, Options, now};
 /// The longest that the first [`Client::sign`] waits for a network that does not answer.
 const LEARNING_WAIT_MAX: Duration = Duration::from_secs(2);
 const LEARNING_PAUSE: Duration = Duration::from_millis(50);
+/// In microseconds, and so far less than a recovery takes.
+const FENCE_STEP_MAX: u64 = 1 << 16;
 
 impl Client {
     /// The time for a new id: this machine's, or that of the newest block which this client has proved if that is later.
@@ -153,7 +155,10 @@ impl Client {
     }
 
     /// Raises the fence of the key that owns `account`, and returns the new number with the order's receipt. No later block
-    /// includes a submission of that key which has signed a lower number. Two callers never get the same one.
+    /// includes a submission of that key which has signed another number. Two callers never get the same one.
+    ///
+    /// A loss can undo a raise, so counting would give its number out again. Numbers therefore follow the time, and have
+    /// a random part in case a clock has gone back.
     pub async fn raise_fence(
         &self,
         keys: &dyn Keys,
@@ -161,7 +166,7 @@ impl Client {
     ) -> Result<(u64, Confirmation), Error> {
         let mut fence = self.account(account, None).await?.1.fence;
         loop {
-            let number = fence.saturating_add(1);
+            let number = fence.max(self.id_time().0).saturating_add(rand::random_range(1..=FENCE_STEP_MAX));
             let order = Action::Account { account, order: AccountOrder::RaiseFence { number } };
             // The order signs the old number, so it is itself fenced off if another caller is first.
             let terms = Terms { fence: Some(fence), ..self.terms() };

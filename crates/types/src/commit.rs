@@ -26,7 +26,7 @@ pub enum Fate {
     Early,
     /// A debited account does not exist.
     UnknownPayer,
-    /// The key does not own all that the submission acts on.
+    /// The key does not own all that the submission acts on, or has not reached the fence that it signs.
     Unauthorised,
     /// The part before it has not been included.
     OutOfOrder,

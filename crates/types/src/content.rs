@@ -27,7 +27,7 @@ pub struct Terms {
     pub after: Option<After>,
     /// No block with a later time includes it.
     pub not_after: Option<Timestamp>,
-    /// No block includes it once the fence of its key is higher.
+    /// No block includes it unless the fence of its key is this number.
     pub fence: Option<u64>,
 }
 

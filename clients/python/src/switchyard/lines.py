@@ -167,7 +167,7 @@ class Terms:
     after: After | None = None
     """No block includes it before that submission, which must be less than a minute old."""
     fence: int | None = None
-    """No block includes it once its key's fence is higher."""
+    """No block includes it unless its key's fence is this number."""
 
 
 @dataclass(frozen=True)

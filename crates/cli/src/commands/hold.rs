@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 use switchyard_client::{Hold, HoldAnswer};
 use switchyard_types::*;
 
-use crate::failure::Failure;
+use crate::failure::{Exit, Failure};
 use crate::options::NetOptions;
 use crate::report::Report;
 use crate::user::destination::Destination;
@@ -119,7 +119,11 @@ async fn place(Place { from: payer, to: payee, expires_in, payment }: Place) -> 
         summary.json["status"] = state_name(hold.state).into();
         summary.text.insert_str(0, "Before that it was ");
     }
-    Ok(report(&hold).followed_by(summary.saved(&client, destination)))
+    let exit = match hold.state {
+        HoldState::Open | HoldState::Accepted { .. } => Exit::Done,
+        HoldState::Rejected { .. } | HoldState::Expired => Exit::Refused,
+    };
+    Ok(report(&hold).followed_by(summary.saved(&client, destination)).exit(exit))
 }
 
 async fn answer(Target { hold: id, signer }: Target, answer: HoldAnswer) -> Result<Report, Failure> {

@@ -9,6 +9,7 @@ use crate::options::NetOptions;
 use crate::report::Report;
 use crate::user::destination::Destination;
 use crate::user::receipts::{Expectation, Summary};
+use crate::user::sending::with_retry;
 use crate::user::{line_receipt, values};
 
 /// Find a submission's receipt, and check it
@@ -52,9 +53,12 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             (receipt, Some(index)) => line_receipt::report(&client, receipt, index, destination)?,
             (receipt, None) => Summary::of(receipt).saved(&client, destination),
         },
-        (None, label) => by_name(&client, scope, label.expect("the group is required"), args.part)
-            .await?
-            .saved(&client, destination),
+        (None, label) => {
+            let label = label.expect("the group is required");
+            let found = by_name(&client, scope, label.clone(), args.part).await?;
+            let found = if found.success { found } else { with_retry(&client, scope, &label, found).await };
+            found.saved(&client, destination)
+        }
     };
     Ok(args.expectation.judge(report))
 }

@@ -59,10 +59,10 @@ pub struct PaymentOptions {
     /// The salted digest of the payment's message: 32 bytes
     #[arg(long, value_name = "HEX", value_parser = values::digest)]
     digest: Option<Digest>,
-    /// The ledger has refused the payment under this --name: try it again, mended if need be. It still pays only once
+    /// The ledger has refused the payment under this --name, or its hold has expired: try it again, mended if need be. It still pays only once
     #[arg(long, requires = "name")]
     retry: bool,
-    /// No block can include it once `fence raise` has given its key a higher number than this
+    /// The number from `fence raise`. No block can include the payment once its key has another
     #[arg(long, value_name = "N")]
     fence: Option<u64>,
     #[command(flatten)]

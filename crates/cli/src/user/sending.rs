@@ -1,8 +1,8 @@
 //! Seeing one submission through, or finding what an earlier run under its name did.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use switchyard_client::{Cause, Client, Confirmation, Error, Job, Payment};
+use switchyard_client::{Cause, Client, Confirmation, Error, Job, Payment, refused_label};
 use switchyard_types::*;
 
 use crate::failure::Failure;
@@ -39,12 +39,14 @@ pub async fn send_as(
     label: Option<String>,
     action: Action,
 ) -> Result<Summary, Failure> {
-    let scope = action.scope();
+    let (scope, began) = (action.scope(), Instant::now());
     let validator = client.ready(client.validator_for(scope)).await?;
     if let Some(refusal) = lack_of_authority(client, validator, scope, key.public_key()).await? {
         return unless_done(client, label.as_deref().filter(|_| !manner.is_retry), &action, refusal).await;
     }
-    let not_after = manner.expires_in.map(|span| client.id_time() + span);
+    // The network's time is known only now, but the deadline has been running during those waits.
+    let start = Timestamp(client.id_time().0.saturating_sub(began.elapsed().as_micros() as u64));
+    let not_after = manner.expires_in.map(|span| start + span);
     let Some(label) = label else {
         let (terms, mut id) = (Terms { not_after, fence: manner.fence, ..client.terms() }, None);
         let note_id = |signing: &Submission| {
@@ -59,7 +61,31 @@ pub async fn send_as(
     let job = not_after.into_iter().fold(Job::of(label, action), Job::not_after);
     let job = manner.fence.into_iter().fold(job, Job::fence);
     let paid = if manner.is_retry { client.retry(key, &job).await } else { client.pay(key, &job).await };
-    summarise(client, &job, paid).await
+    let is_old_refusal = paid.as_ref().is_ok_and(|paid| paid.is_repeat() && !paid.outcome().is_success());
+    let summary = summarise(client, &job, paid).await?;
+    Ok(if is_old_refusal && !manner.is_retry {
+        with_retry(client, scope, job.label(), summary).await
+    } else {
+        summary
+    })
+}
+
+/// A refusal that has been tried again must not pass for an unpaid invoice.
+pub async fn with_retry(client: &Client, scope: Scope, label: &str, mut refusal: Summary) -> Summary {
+    let retry = refused_label(label);
+    let verb = match client.with_timeout(RECEIPT_WAIT).name_states(&retry, None, &[scope]).await.as_deref() {
+        Ok([NameState::Unused]) => return refusal,
+        Ok([NameState::Job(_) | NameState::Closed(_)]) => {
+            refusal.json["retried_as"] = retry.as_str().into();
+            "has"
+        }
+        _ => "may have",
+    };
+    refusal.text = format!(
+        "{}\nIt {verb} been tried again as {retry:?}, which may have settled. Do not pay it under a new name\n",
+        refusal.text.trim_end()
+    );
+    refusal
 }
 
 /// For a submission that was signed elsewhere. It waits for a validator that is ready, and only then has `sign` pick the

@@ -15,6 +15,9 @@ fn a_loss_lists_the_open_holds_and_pauses_the_currency_until_its_issuer_has_mend
     let (accept, redeem) =
         (format!("hold accept {}", placed["hold"].as_str().unwrap()), "redeem --amount 400 --name cash");
     doomed.run(&accept).done();
+    doomed.net.folder.write("wages.csv", "from,to,amount\n8,9,1\n");
+    let undone = ["transfer --from 8 --to 9 --amount 1 --name rent", "submit wages.csv --name wages"];
+    undone.iter().for_each(|line| _ = doomed.run(line).done());
     doomed.await_height(&doomed.run(redeem).done()["height"]);
 
     doomed.recover(&ALL);
@@ -30,12 +33,43 @@ fn a_loss_lists_the_open_holds_and_pauses_the_currency_until_its_issuer_has_mend
     {
         assert_eq!(doomed.run(line).json["status"], "paused");
     }
+    undone.iter().for_each(|line| doomed.run(line).fails(3, "has been paused"));
+    let kept = doomed.run("hold place --from 2 --to 3 --amount 70 --expires-in 900 --name goods").done();
+    assert_eq!(kept["repeat"], true);
     assert_eq!(doomed.run(redeem).done()["repeat"], false);
     for repeat in [false, true] {
         assert_eq!(doomed.run("currency resume EUR").done()["repeat"], repeat);
         assert_eq!(doomed.run(&accept).done()["repeat"], repeat);
+        undone.iter().for_each(|line| _ = doomed.run(line).done());
+        assert_eq!(doomed.run("balance 9").done()["balance"], 1002);
     }
     assert!(currency()["paused"] == false && currency()["supply"] == 99_600);
     assert_eq!(doomed.run("balance 3").done()["balance"], 1070);
     assert_eq!(doomed.run("audit").done()["currencies"][0]["held"], 10);
+}
+
+#[test]
+fn neither_the_retry_of_an_expired_hold_nor_an_undone_fence_pays_twice_after_a_loss() {
+    let mut doomed = Doomed::start();
+    let place = "hold place --from 2 --to 3 --amount 100 --name order --expires-in";
+    let accept = |doomed: &Doomed, options: &str| {
+        let placed = doomed.run(&format!("{place} 900 {options}")).done();
+        doomed.run(&format!("hold accept {}", placed["hold"].as_str().unwrap())).done();
+        assert_eq!(doomed.run("balance 3").done()["balance"], 1100);
+    };
+    let raise = |doomed: &Doomed| doomed.run("fence raise 4").done()["fence"].as_u64().unwrap();
+    let pay = |fence| format!("transfer --from 4 --to 5 --amount 100 --name run-{fence} --fence {fence}");
+    doomed.run(&format!("{place} 3")).done();
+    let old = raise(&doomed);
+    doomed.net.folder.await_status(|_| doomed.run("balance 2").done()["held"] == 0);
+    let rerun = doomed.run(&format!("{place} 900"));
+    assert!(rerun.exit == 1 && rerun.json["status"] == "expired", "{rerun:?}");
+    ["--retry"; 2].iter().for_each(|options| accept(&doomed, options));
+
+    doomed.recover(&ALL);
+    ["", "--retry"].iter().for_each(|options| accept(&doomed, options));
+    doomed.run(&pay(old)).fails(4, "fence");
+    doomed.run(&pay(raise(&doomed))).done();
+    doomed.run(&pay(old)).fails(1, "expired");
+    assert_eq!(doomed.run("balance 5").done()["balance"], 1100);
 }

@@ -47,6 +47,12 @@ fn a_retried_invoice_is_paid_once_whether_a_loss_undoes_its_retry_or_its_refusal
     doomed.net.folder.write("invoice.csv", "from,to,amount\n10,21,100\n");
     doomed.run("submit invoice.csv --name invoice-21+refused").fails(2, "--only-refused");
     assert_eq!(thaw_and_pay(&doomed), ["frozen", "settled"]);
+    for line in [&invoice(20), "receipt --from 10 --name invoice-20"] {
+        assert_eq!(doomed.run(line).json["retried_as"], "invoice-20+refused");
+    }
+    doomed
+        .run("transfer --from 10 --to 22 --amount 100 --name invoice-21 --retry")
+        .fails(1, "is settled in block");
 }
 
 /// Pays 100 from account 10.

@@ -44,6 +44,22 @@ fn a_deadline_that_passes_in_a_stall_leaves_the_outcome_unknown_until_the_chain_
             Ok(paid) => assert!(paid.results[0].time <= deadline && firm.gained(20) == 5),
             Err(error) => assert!(error.is_refusal(Cause::Expired) && firm.gained(20) == 0, "{error}"),
         }
+
+        // A command's deadline runs while it waits for the network.
+        stalling.iter().for_each(|validator| net.processes.pause(*validator));
+        let waiting = net
+            .folder
+            .spawn("transfer --from 5 --to 21 --amount 5 --name late --expires-in 1 --receipt late");
+        // It reserves the receipt's file just before it turns to the network.
+        let is_its = |file: std::io::Result<std::fs::DirEntry>| {
+            file.unwrap().file_name().to_string_lossy().starts_with(".tmp")
+        };
+        while !std::fs::read_dir(net.folder.path("")).unwrap().any(is_its) {
+            tokio::time::sleep(wait / 100).await;
+        }
+        tokio::time::sleep(3 * wait).await;
+        stalling.iter().for_each(|validator| net.processes.resume(*validator));
+        crate::fixture::Ran::of(waiting).fails(1, "expired");
     });
 }
 
@@ -53,10 +69,12 @@ fn nothing_that_was_signed_behind_a_fence_settles_once_that_is_raised() {
         let raised = try_join_all([1, 3, 1].map(|account| client.raise_fence(key, AccountId(account)))).await;
         let mut numbers: Vec<_> = raised.unwrap().into_iter().map(|(number, _)| number).collect();
         numbers.sort();
-        assert_eq!(numbers, [1, 2, 3]);
+        assert!(numbers.is_sorted_by(|one, next| one < next), "{numbers:?}");
         let job = Job::of("rent", action_of([(3, 20, 5)]));
-        assert!(client.pay(key, &job.clone().fence(2)).await.unwrap_err().is_refusal(Cause::Expired));
-        assert!(!client.pay(key, &job.fence(3)).await.unwrap().is_repeat());
+        assert!(
+            client.pay(key, &job.clone().fence(numbers[1])).await.unwrap_err().is_refusal(Cause::Expired)
+        );
+        assert!(!client.pay(key, &job.fence(numbers[2])).await.unwrap().is_repeat());
         assert_eq!(firm.gained(20), 5);
     });
 }

@@ -112,6 +112,7 @@ fn a_file_that_can_be_read_in_two_ways_sends_nothing() {
         ("from,to,amount,reference\n7,2,10,50\n", "line 2: the amount may be 10 or 10,50"),
         ("from,to,amount,reference\n1,2,5,x\n0,2,31", "line 3: the file may have been cut short"),
         ("from,to,amount,reference\n\"1\",\"2\",\"30", "line 2: a quotation mark"),
+        ("from,to,amount,tag\n1,2,5,eb6305c9-1f7f-49de-aed0-16487c27b42d\n", "--ignore-column \"tag\""),
         ("from,to,amount,currency\n1,2,5,JPY\n", "--ignore-column \"currency\""),
     ] {
         folder.write("pay.csv", file);
@@ -150,9 +151,13 @@ fn a_mended_results_file_pays_only_its_refused_lines() {
     assert_eq!(folder.run("receipt --from 1 --name first+refused").done()["transfers"][0]["reference"], "=b");
     assert_eq!(folder.run("submit results.csv --name third --only-refused").done()["repeats"], 1);
     folder.write("more.csv", &folder.read("results.csv").replace(",20,", ",21,"));
-    folder.run("submit more.csv --name fourth --only-refused").fails(1, "other contents");
+    folder.run("submit more.csv --name fourth --only-refused").fails(1, "other contents. That was a retry");
     folder.write("renamed.csv", &folder.read("results.csv").replace("first", "First"));
     folder.run("submit renamed.csv --only-refused").fails(2, "put it back");
+
+    assert_eq!(folder.run("submit pay.csv --name both --all-or-nothing --results both.csv").exit, 1);
+    folder.write("half.csv", &folder.read("both.csv").split_inclusive('\n').take(2).collect::<String>());
+    folder.run("submit half.csv --only-refused").fails(2, "give --all-or-nothing again");
     assert_eq!(balance(folder, 2), OPENING + 30);
 }
 

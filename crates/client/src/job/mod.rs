@@ -109,7 +109,7 @@ impl Job {
         Self { terms: Terms { after: Some(earlier), ..self.terms }, ..self }
     }
 
-    /// None of its lines is included once its key's [fence](crate::Client::raise_fence) is higher than `number`.
+    /// None of its lines is included unless its key's [fence](crate::Client::raise_fence) is `number`.
     #[must_use]
     pub fn fence(self, number: u64) -> Self {
         Self { terms: Terms { fence: Some(number), ..self.terms }, ..self }

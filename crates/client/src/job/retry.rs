@@ -59,6 +59,8 @@ impl Client {
     /// Tries the refused lines of a final `job` once more, and returns the newest result of each line. It can be called any
     /// number of times: a line that has succeeded in any try is never sent again.
     ///
+    /// A job that is one hold counts as refused once that hold has expired.
+    ///
     /// If all the lines were refused, `job` may have them mended, in anything but their payers.
     pub async fn retry(&self, keys: &dyn Keys, job: &Job) -> Result<Payment, Error> {
         self.ask_generation().await;
@@ -97,7 +99,9 @@ impl Client {
         let mut label = job.label.clone();
         loop {
             results.iter_mut().for_each(|result| signed.mark(result));
-            let places: Vec<_> = (0..results.len()).filter(|at| !results[*at].outcome.is_success()).collect();
+            let has_expired = self.is_expired_hold(job, &results[0]).await?;
+            let places: Vec<_> =
+                (0..results.len()).filter(|at| has_expired || !results[*at].outcome.is_success()).collect();
             // A call makes one try, although a recovery has it read them all again.
             if places.is_empty() || results.iter().any(|result| !result.repeat) {
                 return Ok((results, None));
@@ -112,6 +116,18 @@ impl Client {
         }
     }
 
+    /// Whether `job` is a single hold, and the one that `result` has placed has expired. That is as final as a refusal.
+    async fn is_expired_hold(&self, job: &Job, result: &LineResult) -> Result<bool, Error> {
+        let Action::Lines(lines) = job.action() else { return Ok(false) };
+        match (&lines[..], result.outcome) {
+            ([line], Outcome::Held) if matches!(line.detail.operation, Operation::Hold { .. }) => {
+                let hold = Box::pin(self.hold(self.hold_placed_by(line.transfer.from, result))).await?;
+                Ok(hold.state == HoldState::Expired)
+            }
+            _ => Ok(false),
+        }
+    }
+
     /// None unless the try `job` is final. One with other contents stands for it if it has paid nothing at all.
     async fn final_results(&self, job: &Job) -> Result<Option<Vec<LineResult>>, Error> {
         let conflict = match self.payment(&Job { basis: None, ..job.clone() }).await {
@@ -120,7 +136,18 @@ impl Client {
         };
         let mut all = vec![None; job.action().weight()];
         for (actor, results) in job.list.actors.iter().zip(self.results_under(&job.label, job).await?) {
-            if results.len() == actor.places.len() && results.iter().all(|line| !line.outcome.is_success()) {
+            if let Some(LineResult { outcome, height, .. }) =
+                results.iter().find(|line| line.outcome.is_success())
+            {
+                let detail = format!(
+                    "the try {:?} had other contents, and a payment of it is {} in block {height}. Nothing was sent now. \
+                     Do not pay that again under a new name",
+                    job.label,
+                    outcome.name()
+                );
+                return Err(Error::Refused { cause: Cause::Conflict, detail });
+            }
+            if results.len() == actor.places.len() {
                 actor.places.iter().zip(results).for_each(|(place, result)| all[*place] = Some(result));
             }
         }
@@ -134,6 +161,12 @@ impl Client {
         let mut held = HashMap::new();
         for (actor, results) in job.list.actors.iter().zip(self.results_under(&basis.label, job).await?) {
             held.extend(results.into_iter().map(|result| ((actor.scope, RefusedLine::from(result)), result)));
+        }
+        let first = basis.refusals.first().and_then(|refusal| held.get(&(job.actor_at(0), *refusal)));
+        if let Some(first) = first
+            && self.is_expired_hold(job, first).await?
+        {
+            return Ok(vec![*first]);
         }
         // Each is taken out, so that two lines cannot rest on one refusal.
         let take = |(line, refusal): (usize, &RefusedLine)| match held.remove(&(job.actor_at(line), *refusal))

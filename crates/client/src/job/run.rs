@@ -214,6 +214,10 @@ impl Run {
             _ => None,
         })?;
         let advice = match self.client.is_of_version_1(since) {
+            _ if self.job.basis.is_some() => {
+                "That was a retry of this job's refused lines, and it may have settled them. Look at its receipt, and do not \
+                 pay them again under a new name"
+            }
             false => "A rerun needs the very same contents, and a new payment needs a new name",
             true => {
                 "That was under release 0.3.0, which let a name be used again after a week. So these contents may have \

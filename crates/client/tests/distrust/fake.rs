@@ -85,6 +85,8 @@ pub enum Conduct {
     CallsNamesRefusedAndPruned,
     /// Gives the results of the name `paid` for any name.
     CallsNamesPaid,
+    /// Says that any hold or deal has ended so, long ago.
+    RecallsEnd(HoldRecord),
 }
 
 pub struct Fake {
@@ -474,8 +476,20 @@ impl Validator for Service {
         Ok(Response::new(testimony))
     }
 
-    async fn get_holds(&self, _: Request<HoldsRequest>) -> Reply<HoldsReply> {
-        not_served()
+    async fn get_holds(&self, request: Request<HoldsRequest>) -> Reply<HoldsReply> {
+        let end = if let Conduct::RecallsEnd(end) = self.0.admit_read().await? {
+            bytes(&end)
+        } else {
+            Bytes::new()
+        };
+        let (freshness, chain) = (self.0.gather(&request.get_ref().nonce), self.0.chain.lock());
+        let (height, finality) = (chain.blocks.len() as u64, bytes(&chain.blocks.last().unwrap().0));
+        let proofs = vec![Bytes::new(); request.get_ref().ids.len() / size_of::<Digest>()];
+        Ok(Response::new(HoldsReply {
+            block: Some(LatestBlock { height, finality, freshness }),
+            proofs,
+            end,
+        }))
     }
 
     async fn get_open_holds(&self, _: Request<OpenHoldsRequest>) -> Reply<OpenHoldsReply> {

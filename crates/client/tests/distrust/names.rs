@@ -37,3 +37,24 @@ async fn the_only_validator_asked_cannot_change_invent_or_deny_a_names_result() 
     let denied = client.pay(&TEST, &invoice("denied")).await;
     assert!(matches!(denied, Err(Error::Unknown { .. })), "{denied:?}");
 }
+
+#[tokio::test]
+async fn the_only_validator_asked_cannot_invent_the_end_of_a_hold_or_a_deal() {
+    let net = Fakes::start(&[]);
+    let client = net.client.only(ValidatorId(0));
+    client.pay(&TEST, &invoice("paid")).await.unwrap();
+    let parties = [(0, -5), (1, 5)].map(|(account, net)| Party { account: AccountId(account), net });
+    let deal =
+        Deal { nonce: [0; 16], until: client.id_time() + limits::ID_LATE_MAX, parties: parties.into() };
+    let (id, until, placed, ended) = (deal.id(), deal.until, Height(1), Some(Height(1)));
+    let room = HoldRoom { member: ValidatorId(0), is_long: false, is_pooled: true, key: None };
+    let recall =
+        |kind| net.set(0, RecallsEnd(HoldRecord { id, until, placed, ended, room, is_named: true, kind }));
+
+    let state = HoldState::Accepted { amount: 5 };
+    recall(HoldKind::Hold { payer: AccountId(0), payee: AccountId(1), amount: 5, state });
+    let hold = client.hold(id).await;
+    assert!(matches!(hold, Err(Error::UnknownHold { .. })), "{hold:?}");
+    recall(HoldKind::Deal { parties: 2, joined: 2, state: DealState::Settled });
+    assert_eq!(client.deal(&deal).await.unwrap().state, DealState::Open);
+}

@@ -21,9 +21,15 @@ pub fn is_of_generation(content: &Content, epoch: &EpochConfig) -> bool {
 }
 
 /// For a submission that has authority. Only the keys of accounts have fences.
-pub fn is_fenced(content: &Content, account: impl Fn(AccountId) -> Option<Account>) -> bool {
-    let (Some(signed), Scope::Account(actor)) = (content.terms.fence, content.scope()) else { return false };
-    account(actor).map(|actor| actor.fence).is_some_and(|fence| signed < fence)
+///
+/// A higher number than the key's is no good either, since it may be from a raise that a loss has undone.
+pub fn check_fence(content: &Content, account: impl Fn(AccountId) -> Option<Account>) -> Result<(), Fate> {
+    let (Some(signed), Scope::Account(actor)) = (content.terms.fence, content.scope()) else { return Ok(()) };
+    match account(actor) {
+        Some(actor) if signed < actor.fence => Err(Fate::Fenced),
+        Some(actor) if signed > actor.fence => Err(Fate::Unauthorised),
+        _ => Ok(()),
+    }
 }
 
 impl State {
@@ -47,9 +53,7 @@ impl State {
             return Err(Fate::Early);
         }
         let member = self.authorise(&candidate.submission, &self.governance, |id| self.accounts.get(id))?;
-        if is_fenced(content, |id| self.accounts.get(id)) {
-            return Err(Fate::Fenced);
-        }
+        check_fence(content, |id| self.accounts.get(id))?;
         if let Some(fate) = clash {
             return Err(fate);
         }

@@ -3,7 +3,7 @@
 use switchyard_types::*;
 
 use crate::Ledger;
-use crate::admission::{is_fenced, is_of_generation};
+use crate::admission::{check_fence, is_of_generation};
 
 impl Ledger {
     /// Why the submission would be left out at the certified height, if its terms have lapsed or its key lacks
@@ -18,6 +18,6 @@ impl Ledger {
             return Some(Fate::Late);
         }
         let authority = self.state.authorise(submission, &certified.outline.governance, |id| self.holder(id));
-        authority.err().or_else(|| is_fenced(content, |id| self.account(id)).then_some(Fate::Fenced))
+        authority.err().or_else(|| check_fence(content, |id| self.account(id)).err())
     }
 }

@@ -83,7 +83,17 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     client.ready(client.validator_for(Scope::Account(transfers[0].from))).await?;
     let records = into_lines(transfers, args.all_or_nothing);
     let (job, unless_begun) = match args.only_refused {
-        true => job_of_refused(&client, &label, &layout, (records.collect(), &lines), args.name).await?,
+        true => {
+            job_of_refused(
+                &client,
+                &label,
+                &layout,
+                (records.collect(), &lines),
+                args.name,
+                args.all_or_nothing,
+            )
+            .await?
+        }
         false => (Job::new(label, records), unless_begun),
     };
     let mut run = client.begin(&job).await?;
@@ -130,9 +140,10 @@ async fn job_of_refused(
     file: &PaymentFile,
     (records, lines): (Vec<Line>, &[usize]),
     given_name: Option<String>,
+    is_one_group: bool,
 ) -> Result<(Job, Option<Failure>), Failure> {
     let retry = Job::of_refused(first_job, refusals::listed_in(file).zip(records));
-    let rewritten = refusals::check(client, first_job, &retry, lines).await?;
+    let rewritten = refusals::check(client, first_job, &retry, lines, is_one_group).await?;
     let label = again::label(client, first_job, &retry, given_name).await?;
     if label == retry.label() {
         return Ok((retry, rewritten));

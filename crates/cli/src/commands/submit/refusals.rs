@@ -34,6 +34,7 @@ pub async fn check(
     first_job: &str,
     retry: &Job,
     lines: &[usize],
+    is_one_group: bool,
 ) -> Result<Option<Failure>, Failure> {
     let records: Vec<_> = retry.action().lines().collect();
     let refusals = client.refusals(retry).await.map_err(|error| match error {
@@ -44,7 +45,7 @@ pub async fn check(
         error => error.into(),
     })?;
     let was_linked = refusals.iter().position(|refusal| refusal.outcome == Outcome::LinkedFailed);
-    if let Some(record) = was_linked.filter(|_| records.len() > 1 && !records[0].detail.linked) {
+    if let Some(record) = was_linked.filter(|_| !is_one_group) {
         return Err(bad_line(
             lines[record],
             "its job was to settle all or nothing, so give --all-or-nothing again",

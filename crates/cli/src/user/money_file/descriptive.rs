@@ -30,7 +30,6 @@ const TEXTS: &[&str] = &[
     "reason",
     "remark",
     "surname",
-    "tag",
     "team",
     "text",
     "title",

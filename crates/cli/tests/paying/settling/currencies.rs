@@ -65,14 +65,14 @@ fn members_add_a_currency_and_open_accounts_in_it() {
     );
     assert_eq!(fields(&banks.run("balance 700").done(), "currency balance_text"), format!("JPY {most}"));
 
-    assert_eq!(banks.run("fence raise 201 --key holder.key").done()["fence"], 1);
+    let fence = banks.run("fence raise 201 --key holder.key").done()["fence"].as_u64().unwrap();
     let pay = |fence| {
         banks.run(&format!(
             "transfer --from 700 --to 201 --amount 9 --key holder.key --name a --fence {fence}"
         ))
     };
     pay(0).fails(1, "expired");
-    pay(1).done();
+    pay(fence).done();
     assert_eq!(banks.rows(201), ["credit pay 9"]);
     assert_eq!(fields(&banks.audit()["currencies"][2], "code supply_text"), format!("JPY {most}"));
 }

@@ -171,6 +171,9 @@ fn a_late_rerun_repeats_or_is_unknown_and_never_looks_like_an_expiry() {
 
     calendar.pass(Duration::from_secs(3600));
     calendar.run("transfer --from 3 --to 4 --amount 1").done();
+    for step in [&steps[0], &steps[2]] {
+        assert_eq!(calendar.run(&format!("{step} --validator 1")).done()["repeat"], true);
+    }
     let reruns = steps.map(|step| verdict(calendar.run(&step)));
     assert_eq!(reruns, ["0 settled accepted true", "4 null unknown null", "0 settled settled true"]);
     assert_eq!(verdict(calendar.run(&format!("{place} --name rent"))), "0 accepted accepted true");

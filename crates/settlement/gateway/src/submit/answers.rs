@@ -79,7 +79,10 @@ pub(super) fn answer_excluded(
         Fate::Conflict { first } => conflict(first),
         Fate::Early => refusal(Cause::Early, "the time in its id is ahead of the network's: check the clock"),
         Fate::UnknownPayer => refusal(Cause::UnknownPayer, "an account for which it acts does not exist"),
-        Fate::Unauthorised => refusal(Cause::Unauthorised, "its key does not own all that it acts on"),
+        Fate::Unauthorised => refusal(
+            Cause::Unauthorised,
+            "its key does not own all that it acts on, or has not reached the fence that it signs",
+        ),
         Fate::OutOfOrder => return context.waiting.push(context, Ticket { was_ordered: true, ..ticket }),
         Fate::Overtaken => refusal(
             Cause::Overtaken,

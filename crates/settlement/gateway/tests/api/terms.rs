@@ -83,7 +83,7 @@ async fn a_generation_that_the_validator_does_not_know_gets_neither_a_denial_nor
 #[tokio::test]
 async fn a_raised_fence_ends_what_signs_a_lower_one() {
     let mut validator = Validator::new();
-    let [settled, unsent, newer] = [1, 1, 2].map(|fence| {
+    let [settled, unsent, newer] = [0, 0, 2].map(|fence| {
         let payment = validator.chain.pay(1, 2, 5);
         validator.chain.under(Terms { fence: Some(fence), ..payment.content.terms }, &payment)
     });

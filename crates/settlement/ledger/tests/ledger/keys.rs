@@ -20,17 +20,18 @@ fn rekey(chain: &mut Chain, account: u32, key: PublicKey) -> Outcome {
 #[test]
 fn a_fence_stops_what_any_account_of_the_key_has_in_flight() {
     let mut chain = Chain::new(20);
-    let in_flight = [(17, Some(4)), (17, Some(5)), (17, None), (2, Some(0))].map(|(payer, fence)| {
-        let mut payment = chain.pay(payer, 3, 5);
-        payment.content.terms.fence = fence;
-        payment
-    });
+    let in_flight =
+        [(17, Some(4)), (17, Some(5)), (17, None), (2, Some(0)), (17, Some(6))].map(|(payer, fence)| {
+            let mut payment = chain.pay(payer, 3, 5);
+            payment.content.terms.fence = fence;
+            payment
+        });
     let outcomes = [5, 5, 4].map(|number| chain.account_order(1, AccountOrder::RaiseFence { number }));
     assert_eq!(outcomes, [Settled, Lapsed, Lapsed]);
     assert_eq!(chain.ledger.junk_fate(&in_flight[0]), Some(Fate::Fenced));
     assert_eq!(
         chain.settle(&in_flight).fates,
-        [Fate::Fenced, Fate::Included, Fate::Included, Fate::Included]
+        [Fate::Fenced, Fate::Included, Fate::Included, Fate::Included, Fate::Unauthorised]
     );
 }
 

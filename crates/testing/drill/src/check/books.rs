@@ -135,6 +135,7 @@ impl<'a> Books<'a> {
         }
         if let (Some(fence), Scope::Account(account)) = (terms.fence, content.scope()) {
             require(fence >= self.fence(account, height), "behind its key's fence");
+            require(fence <= self.fence(account, height), "ahead of its key's fence");
         }
         if let Some(name) = &content.name {
             require(self.use_name(name, &content.action), "out of its turn in its name's job");

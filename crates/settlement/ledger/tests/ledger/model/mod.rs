@@ -331,11 +331,11 @@ impl Model {
             _ => {}
         }
         let member = self.owner(submission)?;
-        let is_fenced =
-            terms.fence.zip(self.account(scope)).is_some_and(|(signed, actor)| signed < actor.fence);
+        let fence = terms.fence.zip(self.account(scope)).map(|(signed, actor)| signed.cmp(&actor.fence));
         let lacks_names = |(actor, _)| !self.has_names(actor, self.account(actor).unwrap().member);
         match clash {
-            _ if is_fenced => Err(Fate::Fenced),
+            _ if fence.is_some_and(|signed| signed.is_lt()) => Err(Fate::Fenced),
+            _ if fence.is_some_and(|signed| signed.is_gt()) => Err(Fate::Unauthorised),
             Some(fate) => Err(fate),
             _ if terms.after.is_some_and(|after| self.find(after.scope, after.id).is_none()) => {
                 Err(Fate::OutOfOrder)
