@@ -35,6 +35,8 @@ true only of the last attempt, and the call then says `unknown`.
 
 ## What a tester found on real processes
 
+[The tester's entry](trying-to-pay-twice.md) has all nine finds.
+
 | History | Mend |
 |---|---|
 | A loss undoes a raise to fence 2. The restarted service gets 1, and the old run still pays with 2. | The ledger wants exactly the key's number, and numbers follow the time. Counting recoveries in the high bits would fail when a loss undoes a recovery. |
@@ -42,6 +44,8 @@ true only of the last attempt, and the call then says `unknown`.
 | A rerun in a paused currency spent its name on the outcome `paused`. | The client sends nothing then. A pause begins only with a generation, so one read for each generation leaves no race. |
 | A retry's `conflict` advised a new name, although an earlier try had settled. | It says what has settled. A refusal says that it has been retried. |
 | `--expires-in` began to count only once the network answered. | It counts the wait too. |
+| `--only-refused` took the pruned parts of an old job for absent. | It says `unknown`. |
+| A rerun of `hold place` exited with 0 for a hold that had ended unpaid. A column `tag` was dropped, and one row of a linked group was paid alone. | The first exits with 1, and the others are refused. |
 
 A fence that is too high is `Unauthorised`, which is not final and which a door foresees. As `OutOfOrder` it could have been ordered again and again at no cost to its sender.
 

@@ -160,6 +160,12 @@ fn a_pruned_network_refuses_new_names_until_its_members_import_the_names_that_on
     folder.await_status(|status| !is_pending(status));
 
     assert_names_bind(folder);
+    folder.write("short.csv", "from,to,amount\n1,2,100\n3,777777,700\n");
+    assert_eq!(
+        folder.run("submit short.csv --name short --key firm.key --results results.csv").json["refused"],
+        1
+    );
+    folder.run("submit results.csv --only-refused --key firm.key").fails(4, "which is pruned");
     folder.run("transfer --from 0 --to 1 --amount 1 --name new").done();
     folder.run("verify --genesis genesis.json receipts/first").done();
 }

@@ -68,7 +68,7 @@ impl Client {
         }
     }
 
-    /// The results under a closed name, whatever its job was, as far as they are known to be of the lines of `scope`.
+    /// The results under a closed name, whatever its job was. It fails unless it can tell which are of the lines of `scope`.
     pub(super) async fn old_results(
         &self,
         scope: Scope,
@@ -85,6 +85,13 @@ impl Client {
                 results.extend(kept);
             } else if let Some(receipt) = self.old_receipt(scope, label, part, old).await? {
                 results.extend(results_of_actor(&receipt, scope));
+            } else {
+                let detail = format!(
+                    "an earlier release ran the job {label:?} in block {}, which is pruned, so nothing shows whose lines \
+                     were refused. Nothing was sent. Check a statement of that time before you pay any under a new name",
+                    old.first.height
+                );
+                return Err(Error::Unknown { last: None, detail });
             }
         }
         Ok(results)
