@@ -65,7 +65,7 @@ fn loss() -> (Height, Time) {
 #[test]
 fn a_kill_a_loss_and_a_partition_break_no_promise() {
     assert_eq!(report(&TRUE_RECORD).broken(), []);
-    breaks(Promise::Complete, "no hold was held", |record| record.blocks.truncate(1));
+    breaks(Promise::Complete, "no hold was held", |record| record.blocks.clear());
 }
 
 #[test]
