@@ -332,7 +332,7 @@ where
             return Ok(());
         }
         let cause = setback.cause();
-        let witnesses_wanted = self.tally.record(validator, setback)?;
+        let witnesses_wanted = self.tally.record(self.kind, validator, setback)?;
         self.owed += 1;
         match (cause, self.kind) {
             (

@@ -1,6 +1,7 @@
 //! The messages between validators. A frame is one Borsh-encoded [`Message`].
 
 mod check;
+pub(crate) mod dialect;
 mod offer;
 mod packing;
 mod parcel;
@@ -224,6 +225,8 @@ pub struct Lineage {
     pub disowns: Option<Position>,
     /// The sender would remember any recovery that it took part in, and knows of none that its chain lacks.
     pub attests: bool,
+    /// The sender is in a standstill, and so may lose its links before a decision can be approved.
+    pub stands_still: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -317,7 +320,12 @@ impl Message {
     }
 
     pub fn decode(frame: &[u8]) -> std::io::Result<Self> {
-        borsh::from_slice(frame)
+        Self::decode_up_to(u16::MAX, frame)
+    }
+
+    /// As a release does that speaks no wire version after `newest`.
+    pub fn decode_up_to(newest: u16, frame: &[u8]) -> std::io::Result<Self> {
+        borsh::from_slice(&dialect::understand(frame, newest))
     }
 
     /// The lane that it usually takes.

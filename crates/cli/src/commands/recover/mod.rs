@@ -2,6 +2,7 @@ mod chains;
 mod findings;
 mod open_holds;
 mod standstill;
+mod summonses;
 
 use std::io::{IsTerminal, stderr, stdin};
 use std::path::PathBuf;
@@ -9,6 +10,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use serde_json::{Value, json};
+use summonses::Summonses;
 use switchyard_client::Client;
 use switchyard_types::*;
 use tokio::time::{Instant, sleep};
@@ -225,6 +227,9 @@ fn undone_text(Decision { accepts_loss, undone, .. }: &Decision) -> String {
             );
         }
     }
+    if let Some(version) = undone.version {
+        text += &format!("\nversion     a lost block has activated version {version}, and it stays active");
+    }
     if let Some(protocol) = protocol {
         text += &format!("\nprotocol    a switch is undone, and the network runs {protocol} again");
     }
@@ -316,7 +321,7 @@ async fn submit(
             },
         )?;
     }
-    let mut recovered_at = None;
+    let (mut recovered_at, mut summonses) = (None, Summonses::new(client, approved, &findings.epochs));
     loop {
         let is_recovered = findings.has_carried_out(decision) && findings.has_quorum();
         if is_recovered {
@@ -330,6 +335,7 @@ async fn submit(
         }
         let hasty = client.with_timeout(DELIVERY_INTERVAL);
         let answers = join_all(client.validators().map(|validator| hasty.recover(validator, approved))).await;
+        summonses.follow_up(&answers);
         if !is_recovered && Instant::now() > deadline {
             let refusals = answers.iter().enumerate().filter_map(|(validator, answer)| {
                 Some(format!("\nvalidator {validator}: {}", answer.as_ref().err()?))

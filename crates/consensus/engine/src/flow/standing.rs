@@ -87,12 +87,18 @@ impl Core {
     pub(super) fn guides(&self) -> Option<ValidatorSet> {
         let (epoch, wary) = (self.chain.epochs.current(), self.recovery.is_young(self.now));
         let has_heard_enough = || self.heard().count() > epoch.committee().size() - epoch.quorum();
-        if self.is_lost()
+        if self.is_lost() && !self.recovery.is_drafted
             || wary && (!has_heard_enough() || self.lineages.lacks_any_proof(&self.chain.epochs))
         {
             return Some(ValidatorSet::default());
         }
-        self.lineages.guides(&self.chain.epochs, wary)
+        let guides = self.lineages.guides(&self.chain.epochs, wary);
+        if !self.is_lost() {
+            return guides;
+        }
+        // Anybody can send a draft, so that serves only where waiting for the approvals could lose the last copy of a block.
+        let is_guide = |peer: &ValidatorId| guides.as_ref().is_none_or(|guides| guides.contains(*peer));
+        Some(self.lineages.standstills().filter(is_guide).collect())
     }
 
     /// It remembers nothing, and those that it hears may all have missed a recovery. They are then too few to go on without
@@ -135,6 +141,11 @@ impl Core {
         let is_left = |recorded: &EpochChain| recorded.is_in_a_crash_epoch_beyond(own, &decision.base);
         if !decision.undone.crash_epoch && self.lineages.remembered.as_ref().is_some_and(is_left) {
             return Err(Objection::CrashEpoch);
+        }
+        let activated =
+            self.lineages.remembered.as_ref().and_then(|its| its.version_beyond(own, &decision.base));
+        if let Some(version) = activated.filter(|_| activated > decision.undone.version) {
+            return Err(Objection::LowerVersion { version });
         }
         self.lineages.take_decision(decision);
         Ok(())
