@@ -1,6 +1,7 @@
 //! Times the ledger on one thread: `cargo run --release -p switchyard-ledger --example speed [ACCOUNTS [KEYS [PART]]]`.
-//! `PART` is `plain` or `operations`, and without it both run.
+//! `PART` is `plain`, `night` or `operations`, and without it all run.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -24,6 +25,9 @@ enum Kind {
     /// Every other proposal accepts the holds of the one before.
     AcceptedHolds,
     ExpiringHolds,
+    /// Every line has a tag and a digest. Half of the payments are holds, each with a deadline of its own, which are
+    /// accepted once they have been committed. One in twenty is two linked lines.
+    Night,
 }
 
 struct Load {
@@ -60,6 +64,8 @@ const SINGLE: Load = Load {
     seconds: 85,
     ..REFERENCE
 };
+const NIGHT: Load =
+    Load { name: "night", kind: Kind::Night, transfers_per_s: 100_000, per_proposal: 1_250, ..REFERENCE };
 
 /// The ledger checks no signature and takes no key apart, so any bytes will do.
 fn key_of(number: u32) -> PublicKey {
@@ -81,7 +87,7 @@ struct Driver {
     time: Timestamp,
     uncommitted: Vec<Step>,
     keys: u32,
-    accepts: Vec<Line>,
+    accepts: VecDeque<Line>,
 }
 
 impl Driver {
@@ -101,8 +107,37 @@ impl Driver {
         Submission { key, signature: Signature([0; 64]), content }
     }
 
+    fn night_submission(&mut self) -> Submission {
+        if self.accepts.len() > PIPELINE * NIGHT.per_proposal / 3 {
+            let accept = self.accepts.swap_remove_front(self.random.random_range(..NIGHT.per_proposal));
+            return self.submission(Vec::from_iter(accept));
+        }
+        let transfer =
+            Transfer { from: self.account(), to: self.account(), amount: 1, reference: String::new() };
+        let (tag, digest) = (Some(self.random.random()), Some(Digest(self.random.random())));
+        let line = |operation, linked| Line {
+            transfer: transfer.clone(),
+            detail: LineDetail { operation, linked, tag, digest, is_return: false },
+        };
+        match self.random.random_range(0..20) {
+            0 => self.submission(vec![line(Operation::Pay, true), line(Operation::Pay, false)]),
+            1..10 => self.submission(vec![line(Operation::Pay, false)]),
+            _ => {
+                let until =
+                    self.time + HOLD_LIFE + Duration::from_micros(self.random.random_range(..100_000));
+                let placing = self.submission(vec![line(Operation::Hold { until }, false)]);
+                let hold = placing.content.record_ids()[0].unwrap();
+                self.accepts.push_back(line(Operation::Accept { hold, held: 1 }, false));
+                placing
+            }
+        }
+    }
+
     fn submissions(&mut self, &Load { kind, per_submission, .. }: &Load, count: usize) -> Vec<Submission> {
-        let mut accepts = std::mem::take(&mut self.accepts);
+        if kind == Kind::Night {
+            return (0..count).map(|_| self.night_submission()).collect();
+        }
+        let mut accepts = Vec::from(std::mem::take(&mut self.accepts));
         if !accepts.is_empty() {
             accepts.sort_by_key(|line| line.transfer.to);
             return accepts.chunks(per_submission).map(|lines| self.submission(lines.to_vec())).collect();
@@ -161,7 +196,7 @@ impl Driver {
         self.parent = proposal.anchor();
         let start = Instant::now();
         let execution = Arc::new(self.ledger.execute(&proposal, &batches));
-        assert_eq!(execution.outcomes.len(), load.per_proposal);
+        assert!(execution.fates.iter().all(|fate| *fate == Fate::Included));
         self.uncommitted.push(Step { proposal, batches, execution });
         if self.uncommitted.len() > PIPELINE {
             let steps = vec![self.uncommitted.remove(0)];
@@ -240,6 +275,7 @@ fn compare_operations(driver: &mut Driver) {
             let (name, transfers_per_s) = match kind {
                 Plain => ("plain", 50_000),
                 Linked => ("linked", 50_000),
+                Night => ("night", 50_000),
                 AcceptedHolds => ("holds and their accepts", 50_000),
                 ExpiringHolds => ("holds, each with its release", 25_000),
             };
@@ -268,7 +304,7 @@ fn main() {
         time: genesis.time,
         uncommitted: Vec::new(),
         keys,
-        accepts: Vec::new(),
+        accepts: VecDeque::new(),
     };
     if runs("plain") {
         driver.run(&REFERENCE);
@@ -278,6 +314,10 @@ fn main() {
         driver.snapshot(&genesis);
         driver.run(&BULK);
         driver.run(&SINGLE);
+    }
+    if runs("night") {
+        driver.run(&NIGHT);
+        driver.accepts.clear();
     }
     if runs("operations") {
         compare_operations(&mut driver);
