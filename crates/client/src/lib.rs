@@ -33,6 +33,7 @@ mod name_proof;
 mod names;
 mod network;
 mod observers;
+mod offer;
 mod overtime;
 mod race;
 mod records;

@@ -1,5 +1,6 @@
 //! One measured and checked run.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -80,8 +81,9 @@ impl Plan {
         }
     }
 
-    fn has_light_clients(&self) -> bool {
-        self.workload.as_ref().is_some_and(|workload| workload.shape().light_rate() > 0.0)
+    fn overload(&self) -> Option<Range<Duration>> {
+        let surge = self.workload.as_ref()?.shape().surge.as_ref()?;
+        surge.capacity.map(|_| surge.span.clone())
     }
 }
 
@@ -112,7 +114,7 @@ impl Bench {
         let checker = Checker::open(client, plan.test).await?;
         let (mut writers, readers) =
             (lanes("write", plan.writers, 1, client)?, lanes("read", plan.readers, 1, client)?);
-        writers.extend(lanes("light", plan.has_light_clients().into(), LIGHT_CLIENTS, client)?);
+        writers.extend(lanes("light", plan.overload().is_some().into(), LIGHT_CLIENTS, client)?);
         let mut connecting = Vec::new();
         for (lane, clients) in &writers {
             connecting.extend(
@@ -126,7 +128,7 @@ impl Bench {
         let forecast = signer.forecast(&*plan.schedule);
         let planned = plan.start_at.unwrap_or(now() + forecast.time);
         let signing =
-            signer.start(plan.schedule.clone(), planned, forecast, plan.writers, plan.has_light_clients());
+            signer.start(plan.schedule.clone(), planned, forecast, plan.writers, plan.overload().is_some());
         let latest = if plan.start_at.is_some() { planned } else { planned + START_DELAY_MAX };
         let _ = timeout_at(instant_of(latest), signing.filled()).await;
         let start = plan.start_at.unwrap_or(planned.max(now()));
@@ -142,7 +144,8 @@ impl Bench {
         let Self { client, plan, checker, mut signing, writers, readers, start, progress } = self;
         let record = recorder(progress.clone(), plan.readers > 0, observe);
         let writing = writers.into_iter().zip(signing.take_lanes()).map(|((lane, clients), signed)| {
-            let sender = Sender { clients, start, routing: plan.routing.clone(), record: record.clone() };
+            let (routing, overload) = (plan.routing.clone(), plan.overload().unwrap_or_default());
+            let sender = Sender { clients, start, routing, overload, record: record.clone() };
             lane.finish(sender.run(signed, OUTSTANDING_TRANSFERS_MAX / plan.writers))
         });
         let reading = readers.into_iter().enumerate().map(|(number, (lane, mut clients))| {
@@ -162,7 +165,7 @@ impl Bench {
         let replay = async {
             let progress = progress.clone();
             match plan.replay_live {
-                true => checker.follow(move || progress.lock().cited.take_readings(), loaded).await,
+                true => checker.follow(move || progress.lock().cited.take_news(), loaded).await,
                 false => checker,
             }
         };
@@ -193,6 +196,9 @@ fn recorder(
         observe(&answer);
         let Progress { tally, cited, paid } = &mut *progress.lock();
         tally.record(&answer);
+        if answer.is_shed {
+            cited.shed.push(answer.submission.content.id);
+        }
         if let Ok(receipt) = &answer.result {
             cited.note(receipt);
             if has_reads {

@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 use switchyard_client::{Client, Error, FinalBlock, Proofs};
 use switchyard_types::*;
@@ -17,7 +18,7 @@ use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep, timeout};
 
 pub use crate::cited::Cited;
-use crate::cited::Readings;
+use crate::cited::{News, Readings};
 use crate::lane::on_every_core;
 use crate::model::Holding;
 use crate::nearby::Nearby;
@@ -78,6 +79,7 @@ pub struct Checker {
     hashes: BTreeMap<Height, Digest>,
     /// Those of heights that the replay has yet to reach.
     readings: Readings,
+    shed: HashSet<SubmissionId>,
     findings: Findings,
 }
 
@@ -86,9 +88,9 @@ impl Checker {
     pub async fn open(client: &Client, test: TestNetwork) -> Result<Self, Error> {
         let client = client.clone();
         on_every_core(async move {
-            let (hashes, readings, mut findings) = Default::default();
+            let (hashes, readings, shed, mut findings) = Default::default();
             let replay = crate::opening::read(&client.separate()?, test, &mut findings).await?;
-            Ok(Self { client: client.with_timeout(READ_PATIENCE), replay, hashes, readings, findings })
+            Ok(Self { client: client.with_timeout(READ_PATIENCE), replay, hashes, readings, shed, findings })
         })
         .await
     }
@@ -98,16 +100,16 @@ impl Checker {
         self.replay.newest.height
     }
 
-    /// Replays blocks as they come, until the sender of `end` is dropped. See [`Cited::take_readings`].
+    /// Replays blocks as they come, until the sender of `end` is dropped. See [`Cited::take_news`].
     pub(crate) async fn follow(
         mut self,
-        take_readings: impl Fn() -> (Readings, Height) + Send + Sync + 'static,
+        take_news: impl Fn() -> News + Send + Sync + 'static,
         end: oneshot::Receiver<()>,
     ) -> Self {
         on_every_core(async move {
             let following = async {
                 // `finish` takes up whatever is missed here, and reports a failure that lasts.
-                while self.keep_up(&take_readings).await.is_err() {
+                while self.keep_up(&take_news).await.is_err() {
                     sleep(RETRY_PAUSE).await;
                 }
             };
@@ -120,12 +122,12 @@ impl Checker {
         .await
     }
 
-    async fn keep_up(&mut self, take_readings: impl Fn() -> (Readings, Height)) -> Result<(), Error> {
+    async fn keep_up(&mut self, take_news: impl Fn() -> News) -> Result<(), Error> {
         let mut near = self.connect().await?;
         loop {
-            let (readings, horizon) = take_readings();
-            self.expect(readings);
-            near.height = horizon;
+            let news = take_news();
+            near.height = news.horizon;
+            self.expect(news);
             near.blocks(self.height(), |block| self.apply(block)).await?;
             sleep(FOLLOWING_PAUSE).await;
         }
@@ -143,7 +145,7 @@ impl Checker {
     }
 
     async fn persist(mut self, mut cited: Cited) -> Findings {
-        self.expect(cited.take_readings().0);
+        self.expect(cited.take_news());
         let mut give_up_at = None;
         while let Err(error) = self.close(&cited).await {
             if let Error::Wrong { detail } = &error {
@@ -179,6 +181,12 @@ impl Checker {
         near.visit_accounts(self.replay.touched(), |accounts, found| self.compare_balances(accounts, found))
             .await?;
         self.compare_validators(&sample, answers.join_all().await);
+        self.judge_leftovers(cited);
+        Ok(())
+    }
+
+    /// Call it once the whole chain has been replayed.
+    fn judge_leftovers(&mut self, cited: &Cited) {
         for height in std::mem::take(&mut self.readings).into_keys() {
             self.findings.wrong(format!("a read gave the height {height}, which the chain has not reached"));
         }
@@ -187,7 +195,6 @@ impl Checker {
             self.findings
                 .wrong(format!("a receipt names a block at height {height} that is not in the chain"));
         }
-        Ok(())
     }
 
     fn apply(&mut self, FinalBlock { block, hash, .. }: &FinalBlock) {
@@ -196,9 +203,15 @@ impl Checker {
         self.findings.blocks += 1;
         self.findings.largest_block = self.findings.largest_block.max(block.header.transfers);
         self.judge_readings();
+        let ids = block.entries.iter().map(|entry| entry.submission.content.id);
+        for id in ids.filter(|id| self.shed.contains(id)) {
+            self.findings
+                .wrong(format!("{id} was turned away as busy, and block {} holds it", block.header.height));
+        }
     }
 
-    fn expect(&mut self, readings: Readings) {
+    fn expect(&mut self, News { readings, shed, .. }: News) {
+        self.shed.extend(shed);
         readings.into_iter().for_each(|(height, more)| self.readings.entry(height).or_default().extend(more));
         self.judge_readings();
     }
@@ -258,3 +271,6 @@ impl Checker {
 fn holdings(accounts: Vec<Account>) -> Vec<Holding> {
     accounts.into_iter().map(Holding::from).collect()
 }
+
+#[cfg(test)]
+mod tests;

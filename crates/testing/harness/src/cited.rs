@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use switchyard_client::Confirmation;
-use switchyard_types::{AccountId, Digest, Height};
+use switchyard_types::{AccountId, Digest, Height, SubmissionId};
 
 use crate::check::Findings;
 use crate::model::Holding;
@@ -12,11 +12,21 @@ use crate::model::Holding;
 /// Accounts as reads have shown them, by the height of the read.
 pub(crate) type Readings = BTreeMap<Height, Vec<(AccountId, Holding)>>;
 
+/// What the answers have said since the replay last asked.
+pub(crate) struct News {
+    pub readings: Readings,
+    pub shed: Vec<SubmissionId>,
+    /// How far the replay may go. No later reading can be of a lower height.
+    pub horizon: Height,
+}
+
 #[derive(Default)]
 pub struct Cited {
     /// The blocks that receipts name.
     pub(crate) blocks: BTreeMap<Height, Digest>,
     pub(crate) readings: Readings,
+    /// Submissions whose only attempt was answered `busy`, which promises that no block will hold them.
+    pub(crate) shed: Vec<SubmissionId>,
     pub(crate) findings: Findings,
     newest: Height,
     /// How many reads are under way, by the height that their answers must have at least.
@@ -62,10 +72,9 @@ impl Cited {
         }
     }
 
-    /// The readings so far, and how far the replay may go. No later reading can be of a lower height.
-    pub(crate) fn take_readings(&mut self) -> (Readings, Height) {
+    pub(crate) fn take_news(&mut self) -> News {
         let horizon = self.floors.first_key_value().map_or(self.newest, |(floor, _)| *floor);
-        (std::mem::take(&mut self.readings), horizon)
+        News { readings: std::mem::take(&mut self.readings), shed: std::mem::take(&mut self.shed), horizon }
     }
 }
 
@@ -90,7 +99,7 @@ mod tests {
         cited.newest = Height(9);
         for (floor, horizon) in floors.into_iter().zip([7, 9]) {
             cited.end_read(floor, AccountId(0), None);
-            assert_eq!(cited.take_readings().1, Height(horizon));
+            assert_eq!(cited.take_news().horizon, Height(horizon));
         }
     }
 }

@@ -1,9 +1,10 @@
 //! Sends each submission when it is due, whatever is still outstanding.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use switchyard_client::{Client, Confirmation, Error};
+use switchyard_client::{Cause, Client, Confirmation, Error};
 use switchyard_types::*;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
@@ -12,6 +13,8 @@ use crate::signer::{Presigned, Signed};
 
 /// Bounds this process's memory under overload. Beyond it a submission is not sent, and counts as refused.
 pub(crate) const OUTSTANDING_TRANSFERS_MAX: usize = 2_000_000;
+/// A submission's task counts as so many more transfers.
+const TASK_TRANSFERS: usize = 3;
 
 /// Which validator gets a submission first. If that one fails, the client tries others.
 #[derive(Clone, Debug)]
@@ -31,6 +34,8 @@ pub struct Answer {
     /// The member that holds the account which has signed.
     pub member: ValidatorId,
     pub is_light: bool,
+    /// It was offered once in an overload, and the answer was `busy`.
+    pub is_shed: bool,
     /// For an acceptance, when its hold was due.
     pub held_since: Option<Duration>,
     pub due: Duration,
@@ -87,6 +92,9 @@ pub(crate) struct Sender {
     pub clients: Vec<Client>,
     pub start: Instant,
     pub routing: Routing,
+    /// What is due in an overload is offered once, unless it is light. If it were tried again, the surplus would queue in this
+    /// process and never reach the validators, and the waits afterwards would time that queue.
+    pub overload: Range<Duration>,
     pub record: Arc<dyn Fn(Answer) + Send + Sync>,
 }
 
@@ -102,7 +110,10 @@ impl Sender {
                     _ => tokio::task::coop::consume_budget().await,
                 }
                 turn += 1;
-                match room.clone().try_acquire_many_owned(signed.submission.content.weight() as u32) {
+                match room
+                    .clone()
+                    .try_acquire_many_owned((signed.submission.content.weight() + TASK_TRANSFERS) as u32)
+                {
                     Ok(place) => drop(tokio::spawn(sender.clone().pay(signed, turn, place))),
                     Err(_) => (sender.record)(sender.unsent(signed)),
                 }
@@ -120,10 +131,17 @@ impl Sender {
                 Routing::Holder => answer.member,
                 Routing::Spread(validators) => validators[turn % validators.len()],
             };
-            if !is_retry {
-                client.declare_unsent(answer.submission.content.id);
+            if self.overload.contains(&answer.due) && !answer.is_light {
+                answer.result = client.offer(&answer.submission, first).await.map_err(Some);
+                answer.is_shed =
+                    matches!(answer.result, Err(Some(Error::Unknown { last: Some(Cause::Busy), .. })));
+            } else {
+                if !is_retry {
+                    client.declare_unsent(answer.submission.content.id);
+                }
+                // The box keeps the far more numerous tasks of an overload small.
+                answer.result = Box::pin(client.submit(&answer.submission, Some(first))).await.map_err(Some);
             }
-            answer.result = client.submit(&answer.submission, Some(first)).await.map_err(Some);
             answer.ended = self.start.elapsed();
             let is_held = answer.result.as_ref().is_ok_and(|receipt| receipt.outcomes() == [Outcome::Held]);
             let Answer { due: hold_due, ended: due, row, is_light, .. } = answer;
@@ -139,6 +157,18 @@ impl Sender {
         let (member, now) =
             (crate::holder(self.clients[0].network().committee(), actor), self.start.elapsed());
         let (held_since, result) = (None, Err(None));
-        Answer { submission, forged, row, member, is_light, held_since, due, sent: now, ended: now, result }
+        Answer {
+            submission,
+            forged,
+            row,
+            member,
+            is_light,
+            is_shed: false,
+            held_since,
+            due,
+            sent: now,
+            ended: now,
+            result,
+        }
     }
 }

@@ -114,19 +114,24 @@ impl Replay {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
 
     const TEST: TestNetwork = TestNetwork::new(1, 2, 10);
     const GENERATION: Generation = Generation(Digest::ZERO);
 
-    fn replay() -> Replay {
-        let genesis = TEST.genesis(Committee::new(1), "pbft", FaultModel::Byzantine, Timestamp(0));
+    pub fn genesis() -> Genesis {
+        TEST.genesis(Committee::new(1), "pbft", FaultModel::Byzantine, Timestamp(0))
+    }
+
+    /// Two accounts, with 10 in each.
+    pub fn replay() -> Replay {
+        let genesis = genesis();
         Replay::new(genesis.header(), Model::founded(&genesis, TEST))
     }
 
     /// The next block, in which account 0 pays account 1.
-    fn payment(replay: &Replay, serial: u8, amount: u64, outcome: Outcome) -> Block {
+    pub fn payment(replay: &Replay, serial: u8, amount: u64, outcome: Outcome) -> Block {
         let transfer = Transfer { from: AccountId(0), to: AccountId(1), amount, reference: String::new() };
         let id = SubmissionId::new(Timestamp(0), &[serial; 10]);
         let content = Content {

@@ -101,8 +101,9 @@ pub struct NightOptions {
     /// Raise the reads to this rate for a while [default: 2.5 times --reads]
     #[arg(long, value_name = "RATE", num_args = 0..=1, value_parser = within(0.01..=1e7))]
     read_flood: Option<Option<f64>>,
-    /// Offer so many times --capacity for a while, beside clients that send little
-    #[arg(long, value_name = "FACTOR", value_parser = within(1.0..=100.0), requires = "capacity", conflicts_with = "step")]
+    /// Offer so many times --capacity for a while, beside clients that send little. What gets `busy` then is dropped
+    #[arg(long, value_name = "FACTOR", value_parser = within(1.0..=100.0), requires = "capacity")]
+    #[arg(conflicts_with_all = ["step", "retries"])]
     overload: Option<f64>,
     /// The highest rate that the network carries, as other runs have found. --rate is then half of it by default
     #[arg(long, value_name = "RATE", value_parser = within(1.0..=1e7), requires = "overload")]

@@ -53,6 +53,7 @@ pub struct Summary {
     pub refused: u64,
     pub unsent: u64,
     pub unanswered: u64,
+    pub shed: u64,
     pub forged: u64,
     pub wrong: u64,
     /// Whether the replay and the comparisons ran to their end.
@@ -109,6 +110,7 @@ impl Summary {
             refused: tally.refused,
             unsent: tally.unsent,
             unanswered: tally.unanswered,
+            shed: tally.shed,
             forged: tally.forged,
             wrong: findings.wrong,
             checked: findings.unchecked.is_none(),
@@ -181,6 +183,13 @@ impl fmt::Display for Summary {
         }
         write!(f, "transfers  {sent} sent: {settled} settled, {declined} declined by the ledger, ")?;
         writeln!(f, "{refused} refused, {unanswered} unanswered")?;
+        if self.shed > 0 {
+            writeln!(
+                f,
+                "           {} were turned away as busy in the overload, and have no wait",
+                self.shed
+            )?;
+        }
         if self.unsent > 0 {
             writeln!(f, "           {} of the refused never left bench", self.unsent)?;
         }

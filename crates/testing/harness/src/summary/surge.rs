@@ -44,7 +44,7 @@ impl SurgeFigures {
         let receipts_per_s = per_second(during.iter().map(|step| step.receipts).sum(), span);
         let p99_before_ms = waits(before).quantile_ms(0.99);
         Some(Self {
-            offered_per_s: per_second(waits(during).count(), span),
+            offered_per_s: per_second(tally.offered_in_surge, span),
             receipts_per_s,
             p99_before_ms,
             p99_ms: waits(during).quantile_ms(0.99),

@@ -37,10 +37,14 @@ pub struct Tally {
     /// Those among the refused that never left, since too many were outstanding.
     pub unsent: u64,
     pub unanswered: u64,
+    /// Offered once in an overload, and answered `busy`. They have no waits.
+    pub shed: u64,
     /// Sent with a bad signature. They are in no other count, and have no waits.
     pub forged: u64,
     /// The first reason that the client gave for each way to end without a receipt.
     pub reasons: Vec<String>,
+    /// Those that were given to the client library during the surge, whenever they were due.
+    pub offered_in_surge: u64,
     pub receipts_in_window: u64,
     /// The transfers among those that have moved money, which a hold does only when it is accepted.
     pub payments_in_window: u64,
@@ -146,7 +150,9 @@ impl Tally {
             return self.forged += transfers;
         }
         self.sent += transfers;
+        self.record_departure(answer, transfers);
         match &answer.result {
+            _ if answer.is_shed => return self.shed += transfers,
             Ok(receipt) => {
                 let lines = answer.submission.content.lines().zip(receipt.outcomes());
                 self.record_receipt(
@@ -163,15 +169,22 @@ impl Tally {
         self.record_wait(answer, transfers);
     }
 
-    fn record_wait(&mut self, answer: &Answer, transfers: u64) {
-        let (wait, delay) = (answer.wait(), answer.sent.saturating_sub(answer.due));
+    fn record_departure(&mut self, answer: &Answer, transfers: u64) {
+        let delay = answer.sent.saturating_sub(answer.due);
         self.sent_late += u64::from(delay > SEND_DELAY_MAX);
+        // An acceptance follows its hold's receipt, and has no schedule to keep.
+        if self.run.window.contains(&answer.due) && answer.held_since.is_none() {
+            self.send_delays.record(Some(delay), 1);
+        }
+        if self.run.is_surging(answer.sent) && !matches!(answer.result, Err(None)) {
+            self.offered_in_surge += transfers;
+        }
+    }
+
+    fn record_wait(&mut self, answer: &Answer, transfers: u64) {
+        let wait = answer.wait();
         if self.run.window.contains(&answer.due) {
             self.waits.entry(answer.member).or_default().record(wait, transfers);
-            // An acceptance follows its hold's receipt, and has no schedule to keep.
-            if answer.held_since.is_none() {
-                self.send_delays.record(Some(delay), 1);
-            }
         }
         if let Some(edge) = self.run.edges().iter().position(|edge| edge.contains(&answer.due)) {
             self.edge_waits[edge].record(wait, transfers);
@@ -266,10 +279,12 @@ impl Tally {
         self.refused += other.refused;
         self.unsent += other.unsent;
         self.unanswered += other.unanswered;
+        self.shed += other.shed;
         self.forged += other.forged;
         if self.reasons.is_empty() {
             self.reasons = other.reasons;
         }
+        self.offered_in_surge += other.offered_in_surge;
         self.receipts_in_window += other.receipts_in_window;
         self.waits.extend(other.waits);
         self.payments_in_window += other.payments_in_window;
@@ -323,6 +338,25 @@ mod tests {
         let mut tally = with_receipts(0, &[1100, 1900]);
         tally.merge(with_receipts(1, &[1400])).unwrap();
         assert_eq!((tally.longest_gap_ms(), tally.receipts_in_window), (500, 3));
+    }
+
+    #[test]
+    fn one_late_machine_is_not_hidden_by_a_busier_one() {
+        let (mut prompt, mut late) = (with_receipts(0, &[]), with_receipts(1, &[]));
+        prompt.send_delays.record(Some(Duration::ZERO), 1_000);
+        late.reads.send_delays.record(Some(2 * SEND_DELAY_MAX), 1);
+        prompt.reads.send_delays.record(Some(Duration::ZERO), 1_000);
+        assert!(prompt.has_kept_schedule());
+        prompt.merge(late).unwrap();
+        assert!(!prompt.has_kept_schedule());
+    }
+
+    #[test]
+    fn half_an_hour_has_edges_of_five_minutes_and_few_periods() {
+        let seconds = |span: Range<u64>| Duration::from_secs(span.start)..Duration::from_secs(span.end);
+        let run = Run { window: seconds(5..1805), ..Run::default() };
+        assert_eq!(run.edges(), [5..305, 1505..1805].map(seconds));
+        assert!(run.period_of(1805) <= PERIODS_MAX);
     }
 
     #[test]

@@ -1,0 +1,53 @@
+//! Planted wrong answers about a chain of one block, in which account 0 pays 7 of its 10 to account 1.
+
+use switchyard_client::{Addresses, Network, Options};
+
+use super::*;
+use crate::replay::tests::{genesis, payment, replay};
+
+fn problems(plant: impl FnOnce(&mut Cited, &Block)) -> String {
+    let network = Network::new(genesis(), vec![Addresses::consecutive("127.0.0.1", 0)]);
+    // It is never asked for anything, and so never connects.
+    let client = Client::new(network, Options::default()).unwrap();
+    let (hashes, readings, shed, findings) = Default::default();
+    let (mut checker, mut cited) =
+        (Checker { client, replay: replay(), hashes, readings, shed, findings }, Cited::default());
+    let block = payment(&checker.replay, 1, 7, Outcome::Settled);
+    plant(&mut cited, &block);
+    checker.expect(cited.take_news());
+    checker.apply(&FinalBlock { hash: block.header.hash(), block, finality: None });
+    checker.judge_leftovers(&cited);
+    checker.findings.examples.join("\n")
+}
+
+fn problems_of_read(account: u32, height: u64, balance: u64, held: u64) -> String {
+    problems(|cited, _| {
+        let (floor, holding) = (cited.begin_read(), Holding { balance, held, ..Holding::default() });
+        cited.end_read(floor, AccountId(account), Some((Height(height), holding)));
+    })
+}
+
+#[tokio::test]
+async fn a_balance_must_be_that_of_its_own_height() {
+    assert_eq!(problems_of_read(0, 0, 10, 0) + &problems_of_read(0, 1, 3, 0), "");
+    for (account, height, balance, held) in [(0, 1, 10, 0), (0, 0, 3, 0), (0, 1, 3, 1), (2, 1, 10, 0)] {
+        assert!(problems_of_read(account, height, balance, held).contains("and replays to"));
+    }
+    assert!(problems_of_read(0, 2, 3, 0).contains("the chain has not reached"));
+}
+
+#[tokio::test]
+async fn a_submission_that_was_turned_away_must_be_in_no_block() {
+    assert_eq!(problems(|cited, _| cited.shed.push(SubmissionId([9; 16]))), "");
+    assert!(
+        problems(|cited, block| cited.shed.push(block.entries[0].submission.content.id)).contains("as busy")
+    );
+}
+
+#[tokio::test]
+async fn a_receipt_must_name_a_replayed_block() {
+    assert_eq!(problems(|cited, block| cited.blocks.extend([(Height(1), block.header.hash())])), "");
+    assert!(
+        problems(|cited, _| cited.blocks.extend([(Height(1), Digest::ZERO)])).contains("not in the chain")
+    );
+}
