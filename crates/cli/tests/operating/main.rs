@@ -14,6 +14,7 @@ mod night;
 mod old_jobs;
 mod recovery;
 mod relays;
+mod rolling;
 mod runbooks;
 mod short_genesis;
 mod slow_lines;

@@ -19,4 +19,5 @@ mod random_runs;
 mod receipts;
 mod shares;
 mod snapshots;
+mod versions;
 mod workload;
