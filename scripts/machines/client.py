@@ -1,0 +1,57 @@
+"""A client machine's part in a run: `bench` sends the share of some members."""
+
+import lzma
+import subprocess
+import time
+from pathlib import Path
+from typing import Any
+
+import usage
+from plan import WARM_UP_SECONDS, Run, items, sleep_until
+
+# `bench` needs a running network, and then this long to connect and to sign ahead.
+PREPARATION_SECONDS = 12
+
+
+class Client:
+    def __init__(self, run: Run, net: Path, members: range, saved: Path) -> None:
+        """The results for `bench merge` go to the file `saved`, compressed."""
+        self.run, self.saved, self.draft, self.log = run, saved, net / "saved.json", net / "log"
+        command = [
+            str(run.binary),
+            "bench",
+            "--net",
+            str(net),
+            *run.case.load.split(),
+            *items(run.case.bench),
+        ]
+        command += [
+            "--members",
+            ",".join(map(str, members)),
+            "--seed",
+            str(run.seed),
+            "--save",
+            str(self.draft),
+        ]
+        command += ["--start-at", str(run.sending_from * 1000), "--warm-up", str(WARM_UP_SECONDS)]
+        command += ["--seconds", str(run.case.seconds)]
+        sleep_until(run.sending_from - PREPARATION_SECONDS)
+        with self.log.open("w") as log:
+            self.process = subprocess.Popen(command, stdout=log, stderr=log)
+
+    def stop(self) -> None:
+        """Keeps what `bench` has saved, even if its check is unfinished."""
+        self.process.kill()
+        self.process.wait()
+        if self.draft.exists() and (saved := self.draft.read_bytes()):
+            self.saved.write_bytes(lzma.compress(saved, preset=4))
+
+    def measure(self, result: dict[str, Any]) -> None:
+        pid = self.process.pid
+        sleep_until(self.run.measuring_from)
+        began, before = time.time(), usage.counters(pid)
+        # The sending threads end with the load.
+        result["resident_mb"] = usage.watch_memory(pid, self.run.measuring_until - 1)
+        result["rates"] = usage.rates(before, usage.counters(pid), time.time() - began)
+        result["exit"] = self.process.wait(self.run.end - time.time())
+        result["spare_s"] = round(self.run.end - time.time())

@@ -1,0 +1,138 @@
+"""The runs on separate machines, and their times. Every machine works out the same plan."""
+
+import time
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import dataclass, fields, replace
+from pathlib import Path
+
+WARM_UP_SECONDS = 5
+# Between two runs, for stopping the processes and removing their data.
+PAUSE_SECONDS = 4
+FAULTS = ("kill", "freeze", "stutter", "restart", "wipe")
+
+
+@dataclass(frozen=True)
+class Case:
+    """Times are in seconds. A list is joined by `+`."""
+
+    # The options of `bench` that make the case, and a list of further ones.
+    load: str = "--rate 20000"
+    bench: str = ""
+    # A list of further options for `testnet`, and one of NAME=VALUE for the validators' environment.
+    testnet: str = ""
+    env: str = ""
+    accounts: int = 2_000_000
+    # With 0, each account has its own.
+    keys: int = 0
+    # With 0, history is kept whole.
+    prune: int = 0
+    # For the validators to start and `bench` to sign ahead; for measuring; for checking the answers.
+    lead: int = 22
+    seconds: int = 30
+    tail: int = 22
+    # One of FAULTS, which strikes so long after the warm-up.
+    fault: str = ""
+    fault_at: int = 10
+    # A list of validators' numbers, `leader`, or `region` for the leader's whole region.
+    victims: str = "leader"
+    # The same kind of list, for those that take a profile with `perf` as the warm-up ends.
+    profile: str = ""
+
+
+NIGHT = Case(load="--night", accounts=300_000_000, keys=1_000, lead=75, tail=75)
+CASES = {
+    "reference": Case(),
+    "burst": Case(load="--rate 20000 --burst 10", tail=40),
+    "night": NIGHT,
+    "step": replace(NIGHT, load="--night --step"),
+    "flood": replace(NIGHT, load="--night --read-flood"),
+    "plain": replace(NIGHT, load="--night --plain"),
+    # These two need `bench=--capacity=RATE`.
+    "overload-2": replace(NIGHT, load="--night --plain --overload 2"),
+    "overload-10": replace(NIGHT, load="--night --plain --overload 10"),
+    "long": replace(NIGHT, seconds=1800, prune=60, tail=180),
+    "kill-leader": replace(NIGHT, fault="kill"),
+    "freeze-leader": replace(NIGHT, fault="freeze"),
+    "lose-region": replace(NIGHT, fault="freeze", victims="region"),
+    "stutter": replace(NIGHT, fault="stutter", fault_at=0, victims="0+1+2+3+4"),
+    "restart": replace(NIGHT, fault="restart", victims="3", seconds=60, tail=120),
+    "wipe": replace(NIGHT, fault="wipe", victims="3", fault_at=300, seconds=1200, prune=60, tail=180),
+}
+
+
+def parse_case(text: str) -> Case:
+    """Reads `NAME,field=value,...`."""
+    name, *changes = text.split(",")
+    if name not in CASES:
+        raise ValueError(f"there is no case {name!r}, only {', '.join(CASES)}")
+    case = CASES[name]
+    for change in changes:
+        field, _, value = change.partition("=")
+        if field not in (known.name for known in fields(Case)):
+            raise ValueError(f"a case has no field {field!r}")
+        case = replace(case, **{field: type(getattr(case, field))(value)})
+    if case.fault not in ("", *FAULTS):
+        raise ValueError(f"there is no fault {case.fault!r}, only {', '.join(FAULTS)}")
+    for word in items(case.victims) + items(case.profile):
+        if word not in ("leader", "region") and not word.isdigit():
+            raise ValueError(f"{word!r} is not a validator's number, `leader` or `region`")
+    if "--overload" in case.load and "--capacity" not in case.load + case.bench:
+        raise ValueError(f"{name} needs bench=--capacity=RATE")
+    return case
+
+
+def items(joined: str) -> list[str]:
+    return [item for item in joined.split("+") if item]
+
+
+@dataclass(frozen=True)
+class Run:
+    """One case with one build, on a new network. Its moments are Unix times."""
+
+    title: str
+    binary: Path
+    case: Case
+    seed: int
+    start: int
+
+    @property
+    def sending_from(self) -> int:
+        return self.start + self.case.lead
+
+    @property
+    def measuring_from(self) -> int:
+        return self.sending_from + WARM_UP_SECONDS
+
+    @property
+    def measuring_until(self) -> int:
+        return self.measuring_from + self.case.seconds
+
+    @property
+    def end(self) -> int:
+        return self.measuring_until + self.case.tail
+
+
+def schedule(titles: list[str], builds: Path, first_start: int) -> Iterator[Run]:
+    """A title is `BUILD:CASE`. Each repetition of one has a new seed, which all builds share."""
+    start, repetitions = first_start, Counter[str]()
+    for title in titles:
+        build, _, case = title.partition(":")
+        if not (builds / build).is_file():
+            raise ValueError(f"there is no build {builds / build}")
+        run = Run(
+            title, (builds / build).resolve(), parse_case(case), first_start + repetitions[title], start
+        )
+        yield run
+        repetitions[title] += 1
+        start = run.end + PAUSE_SECONDS
+
+
+def in_turn(hosts: list[str], regions: int) -> list[str]:
+    """Reorders hosts that are listed region by region, so that number i is in region i % regions."""
+    places = sorted(range(len(hosts)), key=lambda place: place % regions)
+    return [host for _, host in sorted(zip(places, hosts, strict=True))]
+
+
+def sleep_until(moment: float) -> None:
+    time.sleep(max(0.0, moment - time.time()))

@@ -1,0 +1,73 @@
+"""What a machine and one of its processes use, from Linux's counters."""
+
+import os
+import re
+import subprocess
+import time
+from collections import defaultdict
+from contextlib import suppress
+from pathlib import Path
+
+Figures = dict[str, float]
+
+SAMPLES_MAX = 30
+PROFILE_SECONDS = 3
+PROFILE_LINES_MAX = 60
+NETWORK_COUNTERS = {
+    "Tcp:": ("OutSegs", "RetransSegs"),
+    "Udp:": ("OutDatagrams", "InDatagrams", "RcvbufErrors", "SndbufErrors"),
+}
+
+
+def counters(pid: int) -> Figures:
+    """All that only grows. The name of a thread's counter ends in `#` and the thread's id."""
+    ticks = Path("/proc/stat").read_text().split()[1:9]
+    user, nice, system, _, _, interrupts, deferred, stolen = (
+        int(n) / os.sysconf("SC_CLK_TCK") for n in ticks
+    )
+    found = {"cores machine": user + nice + system + interrupts + deferred, "cores stolen": stolen}
+    tables = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines()]
+    for names, values in zip(tables[::2], tables[1::2], strict=True):
+        for name in NETWORK_COUNTERS.get(names[0], ()):
+            found[f"network {names[0]}{name}"] = int(values[names.index(name)])
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        # A thread may end at any moment.
+        with suppress(OSError):
+            name = re.sub(r"[-_ ]?\d*$", "", (task / "comm").read_text().strip())
+            running, queued, _ = (task / "schedstat").read_text().split()
+            found[f"thread {name}#{task.name}"] = int(running) / 1e9
+            found[f"queued {name}#{task.name}"] = int(queued) / 1e9
+    return found
+
+
+def rates(before: Figures, after: Figures, seconds: float) -> Figures:
+    """The growth of each counter in a second. Threads of one name are added up."""
+    growth: Figures = defaultdict(float)
+    for name, value in after.items():
+        growth[name.partition("#")[0]] += (value - before.get(name, 0)) / seconds
+    return dict(growth)
+
+
+def memory_mb(pid: int, field: str) -> int:
+    """Zero for a process that has exited."""
+    found = re.search(rf"{field}:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())
+    return int(found[1]) * 1024 // 10**6 if found else 0
+
+
+def watch_memory(pid: int, until: float) -> list[int]:
+    """Samples the resident memory at even intervals, and returns at the Unix time `until`."""
+    samples = []
+    for left in range(SAMPLES_MAX, 0, -1):
+        time.sleep(max(0.0, until - time.time()) / left)
+        samples.append(memory_mb(pid, "VmRSS"))
+    return samples
+
+
+def profile(pid: int, folder: Path) -> list[str]:
+    """The functions in which the process spends the most time."""
+    data = str(folder / "perf.data")
+    record = ["perf", "record", "-e", "cpu-clock", "-F", "999", "-p", str(pid), "-o", data]
+    subprocess.run([*record, "--", "sleep", str(PROFILE_SECONDS)], capture_output=True, check=True)
+    report = ["perf", "report", "-i", data, "--stdio", "--quiet", "--sort", "comm,sym"]
+    lines = subprocess.run(report, capture_output=True, text=True, check=True).stdout.splitlines()
+    return [" ".join(line.split())[:170] for line in lines if line.strip()][:PROFILE_LINES_MAX]

@@ -1,0 +1,114 @@
+"""A validator's part in a run: it starts, may be harmed, and has its threads and metrics recorded."""
+
+import os
+import shutil
+import signal
+import subprocess
+import time
+import urllib.request
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import usage
+from plan import Run, items, sleep_until
+
+# All machines ask who leads at this time before a fault, so that none sees its effects.
+LOOK_AHEAD_SECONDS = 0.5
+STUTTER_STOPPED_SECONDS, STUTTER_RUNNING_SECONDS = 0.02, 0.04
+READY_POLL_SECONDS = 0.2
+
+
+class Validator:
+    def __init__(self, run: Run, net: Path, number: int, regions: int, http_address: str) -> None:
+        self.run, self.number, self.regions, self.http_address = run, number, regions, http_address
+        self.folder = net / f"validator-{number}"
+        self.log = net / "log"
+        self.process = self.start()
+
+    def start(self) -> subprocess.Popen[bytes]:
+        environment = os.environ | dict(pair.split("=", 1) for pair in items(self.run.case.env))
+        with self.log.open("a") as log:
+            command = [str(self.run.binary), "node", "--config", str(self.folder / "config.toml")]
+            return subprocess.Popen(command, stdout=log, stderr=log, env=environment)
+
+    def stop(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+    def page(self, path: str) -> str:
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(f"http://{self.http_address}/{path}", timeout=3) as reply:
+            return str(reply.read(), "utf-8")
+
+    def metrics(self) -> usage.Figures:
+        lines = (
+            line for line in self.page("metrics").splitlines() if line[:1] != "#" and "peer=" not in line
+        )
+        pairs = (line.removeprefix("switchyard_").rsplit(" ", 1) for line in lines)
+        return {name: float(value) for name, value in pairs}
+
+    def counters(self) -> usage.Figures:
+        growing = {
+            name: value for name, value in self.metrics().items() if "_total" in name or "stage_" in name
+        }
+        return usage.counters(self.process.pid) | growing
+
+    def is_among(self, listed: str) -> bool:
+        leader = self.metrics()["leader"]
+        roles = {
+            "leader": leader == self.number,
+            "region": leader % self.regions == self.number % self.regions,
+        }
+        return any(word == str(self.number) or (leader >= 0 and roles.get(word)) for word in items(listed))
+
+    def measure(self, result: dict[str, Any]) -> None:
+        """In a run with a fault, the figures start with the fault."""
+        run, case, pid = self.run, self.run.case, self.process.pid
+        result["ready_after_s"] = self.await_ready(run.sending_from)
+        if case.profile:
+            sleep_until(run.measuring_from - usage.PROFILE_SECONDS)
+            if self.is_among(case.profile):
+                result["profile"] = usage.profile(pid, self.folder)
+        if case.fault:
+            strikes_at = run.measuring_from + case.fault_at
+            sleep_until(strikes_at - LOOK_AHEAD_SECONDS)
+            result["victim"] = self.is_among(case.victims)
+            sleep_until(strikes_at)
+            if result["victim"]:
+                return self.suffer(result)
+        sleep_until(run.measuring_from)
+        began, before = time.time(), self.counters()
+        result["resident_mb"] = usage.watch_memory(pid, run.measuring_until)
+        result["rates"] = usage.rates(before, self.counters(), time.time() - began)
+        result["peak_mb"] = usage.memory_mb(pid, "VmHWM")
+        result["disk_free_mb"] = shutil.disk_usage(self.folder).free // 10**6
+        result["leads"] = self.is_among("leader")
+
+    def suffer(self, result: dict[str, Any]) -> None:
+        fault = self.run.case.fault
+        if fault == "freeze":
+            self.process.send_signal(signal.SIGSTOP)
+        elif fault == "stutter":
+            while time.time() < self.run.measuring_until:
+                self.process.send_signal(signal.SIGSTOP)
+                time.sleep(STUTTER_STOPPED_SECONDS)
+                self.process.send_signal(signal.SIGCONT)
+                time.sleep(STUTTER_RUNNING_SECONDS)
+        else:
+            self.stop()
+        if fault == "wipe":
+            shutil.rmtree(self.folder / "data")
+        if fault in ("restart", "wipe"):
+            self.process = self.start()
+            result["back_after_s"] = self.await_ready(self.run.measuring_until)
+
+    def await_ready(self, until: float) -> float | None:
+        """How long it took until the validator was voting and up to date. None if it was not by `until`."""
+        began = time.time()
+        while time.time() < until:
+            with suppress(OSError):
+                self.page("readyz")
+                return round(time.time() - began, 1)
+            time.sleep(READY_POLL_SECONDS)
+        return None
