@@ -1,7 +1,7 @@
 //! What a run's answers say of the chain. It is kept until the replay can judge it.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, LinkedList};
 
 use switchyard_client::Confirmation;
 use switchyard_types::{AccountId, Digest, Height, SubmissionId};
@@ -15,7 +15,7 @@ pub(crate) type Readings = BTreeMap<Height, Vec<(AccountId, Holding)>>;
 /// What the answers have said since the replay last asked.
 pub(crate) struct News {
     pub readings: Readings,
-    pub shed: Vec<SubmissionId>,
+    pub shed: LinkedList<SubmissionId>,
     /// How far the replay may go. No later reading can be of a lower height.
     pub horizon: Height,
 }
@@ -25,8 +25,9 @@ pub struct Cited {
     /// The blocks that receipts name.
     pub(crate) blocks: BTreeMap<Height, Digest>,
     pub(crate) readings: Readings,
-    /// Submissions whose only attempt was answered `busy`, which promises that no block will hold them.
-    pub(crate) shed: Vec<SubmissionId>,
+    /// Submissions whose only attempt was answered `busy`, which promises that no block will hold them. There can be
+    /// millions, and a growing vector would stop every lane while it is copied.
+    pub(crate) shed: LinkedList<SubmissionId>,
     pub(crate) findings: Findings,
     newest: Height,
     /// How many reads are under way, by the height that their answers must have at least.

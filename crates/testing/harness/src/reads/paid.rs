@@ -11,6 +11,8 @@ use switchyard_types::*;
 
 /// For so long after its receipt, a payment may be asked about.
 const RECENT: Duration = Duration::from_secs(10);
+/// Room for so many is made at once. Growing the list would stop every lane while it is copied.
+const PAYMENTS_MAX: usize = 1 << 20;
 
 /// Where a submission is in the chain, and what became of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +57,10 @@ impl Paid {
         let Scope::Account(actor) = receipt.entry().submission.content.scope() else { return };
         let status = Status::new(receipt.height(), receipt.index(), receipt.outcomes());
         while self.0.pop_front_if(|(noted, _)| *noted + RECENT < time).is_some() {}
+        if self.0.len() == PAYMENTS_MAX {
+            self.0.pop_front();
+        }
+        self.0.reserve_exact(PAYMENTS_MAX - self.0.len());
         self.0.push_back((time, Payment { actor, id: receipt.id(), status }));
     }
 
