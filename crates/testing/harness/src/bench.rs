@@ -197,7 +197,7 @@ fn recorder(
         let Progress { tally, cited, paid } = &mut *progress.lock();
         tally.record(&answer);
         if answer.is_shed {
-            cited.shed.push(answer.submission.content.id);
+            cited.shed.push_back(answer.submission.content.id);
         }
         if let Ok(receipt) = &answer.result {
             cited.note(receipt);

@@ -38,9 +38,10 @@ async fn a_balance_must_be_that_of_its_own_height() {
 
 #[tokio::test]
 async fn a_submission_that_was_turned_away_must_be_in_no_block() {
-    assert_eq!(problems(|cited, _| cited.shed.push(SubmissionId([9; 16]))), "");
+    assert_eq!(problems(|cited, _| cited.shed.push_back(SubmissionId([9; 16]))), "");
     assert!(
-        problems(|cited, block| cited.shed.push(block.entries[0].submission.content.id)).contains("as busy")
+        problems(|cited, block| cited.shed.push_back(block.entries[0].submission.content.id))
+            .contains("as busy")
     );
 }
 
