@@ -36,6 +36,8 @@ pub struct Config {
     /// Threads that check clients' signatures in peers' batches.
     #[serde(default = "verifiers_default")]
     pub verifiers: NonZeroUsize,
+    /// How many cores may share one large check or block. Without it, all that the process may use, up to 16.
+    pub cores: Option<NonZeroUsize>,
     /// The least time between two proposals. At 100, 20,000 transfers a second travel in full blocks, for less
     /// processor time and disk. It is off because every receipt then waits longer; turn it on, on every validator,
     /// where machines cost more than time does. See journal/relays.md.
@@ -91,6 +93,13 @@ pub struct TestSettings {
     pub wan: Option<PathBuf>,
 }
 
+/// No check is large enough to keep more than half of these busy.
+const CORES_MAX: usize = 16;
+
+pub(crate) fn machine_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from).min(CORES_MAX)
+}
+
 fn verifiers_default() -> NonZeroUsize {
     NonZeroUsize::new(3).expect("3 is not zero")
 }
@@ -109,6 +118,7 @@ impl Config {
             peers,
             buffer_cap_mib: None,
             verifiers: verifiers_default(),
+            cores: None,
             proposal_interval_ms: 0,
             prune_after_seconds: None,
             log_level: LogLevel::default(),

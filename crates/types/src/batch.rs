@@ -11,6 +11,8 @@ use crate::submission::Possession;
 use crate::*;
 
 const BATCH: HashDomain = HashDomain::new("switchyard 1 batch");
+/// A check is shared with idle cores in parts of at least this: about a hundred signatures.
+const CHECK_PART_BYTES_MIN: usize = 16 << 10;
 
 /// Names a batch. The size is part of the name, so room can be set aside before it is fetched.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -62,6 +64,16 @@ impl Batch {
         })
     }
 
+    /// A look at each submission of a checked batch.
+    pub fn glances(&self) -> impl Iterator<Item = Glance<'_>> {
+        let mut rest = &self.bytes[..];
+        std::iter::from_fn(move || {
+            let glance = Glance::at(Some(rest).filter(|rest| !rest.is_empty())?)?;
+            rest = &rest[glance.encoding.len()..];
+            Some(glance)
+        })
+    }
+
     /// Checks the form and the signature of every submission, all batches at once, and keeps the good
     /// batches if some are bad. The verdicts are in the order given.
     pub fn check_all(network: &NetworkId, batches: &[Batch]) -> Vec<Option<Verified<Batch>>> {
@@ -77,14 +89,23 @@ impl Batch {
 
 fn all_valid(network: &NetworkId, batches: &[Batch]) -> bool {
     let bytes: usize = batches.iter().map(|batch| batch.bytes.len()).sum();
-    let mut signatures = SignatureBatch::new(Submission::context(network), bytes / 128);
-    let (mut bytes_read, mut possessions) = (0, Vec::new());
-    for (submission, encoding) in batches.iter().flat_map(Batch::submissions) {
+    let mut encodings = Vec::from_iter(batches.iter().flat_map(Batch::glances).map(|glance| glance.encoding));
+    // An encoding starts with its key, and the signatures of one key cost half as much if they are in one part.
+    encodings.sort_unstable_by_key(|encoding| encoding[0]);
+    encodings.iter().map(|encoding| encoding.len()).sum::<usize>() == bytes
+        && switchyard_parallel::all(&encodings, bytes / CHECK_PART_BYTES_MIN, |part| are_valid(network, part))
+}
+
+/// Whether each is exactly one submission, which is well-formed and well-signed.
+fn are_valid(network: &NetworkId, encodings: &[&[u8]]) -> bool {
+    let mut signatures = SignatureBatch::new(Submission::context(network), encodings.len());
+    let mut possessions = Vec::new();
+    for encoding in encodings {
+        let Ok(submission) = &Submission::read_whole(encoding) else { return false };
         signatures.push(&submission.key, &encoding[Submission::CONTENT_OFFSET..], &submission.signature);
         possessions.extend(Possession::of(&submission.content));
-        bytes_read += encoding.len();
     }
-    bytes_read == bytes && signatures.all_valid() && Possession::all_valid(network, &possessions)
+    signatures.all_valid() && Possession::all_valid(network, &possessions)
 }
 
 impl BorshSerialize for Batch {

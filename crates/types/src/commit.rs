@@ -111,6 +111,12 @@ pub struct Step {
 }
 
 impl Step {
+    /// A look at each included submission, in the order of the blocks' entries.
+    pub fn included(&self) -> impl Iterator<Item = Glance<'_>> {
+        let glances = self.batches.iter().flat_map(Batch::glances).zip(&self.execution.fates);
+        glances.filter_map(|(glance, fate)| (*fate == Fate::Included).then_some(glance))
+    }
+
     /// Panics unless the execution is that of these batches.
     pub fn blocks(&self) -> Vec<Block> {
         self.blocks_if_whole().expect("the execution is that of the batches")

@@ -204,9 +204,8 @@ impl Content {
         self.action.scope()
     }
 
-    /// Fills `bytes` with what [`contents_mark`] hashes. Its own `encoding` spares encoding the action again.
+    /// Adds to `bytes` what [`contents_mark`] hashes. Its own `encoding` spares encoding the action again.
     pub fn copy_name_and_action(&self, encoding: &[u8], bytes: &mut Vec<u8>) {
-        bytes.clear();
         self.name.serialize(bytes).expect("writing to memory cannot fail");
         bytes.extend_from_slice(&encoding[self.action_offset()..]);
     }

@@ -69,10 +69,14 @@ impl Leaves {
         self.leaves.len() as u32
     }
 
-    pub fn into_tree(mut self) -> MerkleTree {
+    pub fn into_tree(self) -> MerkleTree {
+        MerkleTree::new(self.into_hashes())
+    }
+
+    pub fn into_hashes(mut self) -> Vec<Digest> {
         self.hash_entries();
         self.hash_lists();
-        MerkleTree::new(self.leaves)
+        self.leaves
     }
 
     fn hash_entries(&mut self) {

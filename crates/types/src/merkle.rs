@@ -74,9 +74,14 @@ impl MerkleTree {
 
     /// The siblings from leaf `position` upwards.
     pub fn path(&self, position: u32) -> Vec<Digest> {
+        self.siblings(position).collect()
+    }
+
+    /// The same, one by one.
+    pub fn siblings(&self, position: u32) -> impl Iterator<Item = Digest> {
         let sibling =
-            |(depth, level): (usize, &Vec<Digest>)| level.get((position as usize >> depth) ^ 1).copied();
-        self.levels.iter().enumerate().filter_map(sibling).collect()
+            move |(depth, level): (usize, &Vec<Digest>)| level.get((position as usize >> depth) ^ 1).copied();
+        self.levels.iter().enumerate().filter_map(sibling)
     }
 
     /// The same, each with its side.

@@ -3,12 +3,12 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use switchyard_crypto::HashDomain;
+use switchyard_crypto::{HashDomain, hash_all, hash_each};
 
 use crate::*;
 
 const JOB: HashDomain = HashDomain::new("switchyard 1 job memo");
-pub const CONTENTS_MEMO: HashDomain = HashDomain::new("switchyard 1 contents memo");
+const CONTENTS_MEMO: HashDomain = HashDomain::new("switchyard 1 contents memo");
 const LONG_CONTENTS: HashDomain = HashDomain::new("switchyard 1 long contents");
 
 /// What the chain has made of one scope's name.
@@ -160,18 +160,26 @@ pub fn job_mark(job: &[u8; 16]) -> [u8; 8] {
 
 /// The short hash by which the ledger tells a rerun of a submission with this name and action from a conflict.
 pub fn contents_mark(name: &Name, action: &Action) -> [u8; 8] {
-    let padded = padded_contents(&encode(&(Some(name), action)));
-    *CONTENTS_MEMO.hash(&padded).0.first_chunk().expect("a digest has 32 bytes")
+    contents_marks(&[&encode(&(Some(name), action))])[0]
 }
 
-/// An encoded name and action, or their hash if they are long, and last a byte that tells these apart.
-pub fn padded_contents(contents: &[u8]) -> [u8; 64] {
-    let mut padded = [0; 64];
-    if contents.len() < padded.len() {
-        padded[..contents.len()].copy_from_slice(contents);
-        padded[63] = contents.len() as u8;
-    } else {
-        padded[..32].copy_from_slice(&LONG_CONTENTS.hash(contents).0);
-    }
-    padded
+/// The same for many at once. Each is an encoded name, or its absence, and an action.
+pub fn contents_marks(all: &[&[u8]]) -> Vec<[u8; 8]> {
+    let long = Vec::from_iter(all.iter().copied().filter(|contents| contents.len() >= 64));
+    let mut long = hash_all(&LONG_CONTENTS, &long).into_iter();
+    // The last byte tells short contents from the hash of long ones.
+    let pad = |contents: &&[u8]| {
+        let mut padded = [0; 64];
+        if contents.len() < padded.len() {
+            padded[..contents.len()].copy_from_slice(contents);
+            padded[63] = contents.len() as u8;
+        } else {
+            padded[..32].copy_from_slice(&long.next().expect("each long one has been hashed").0);
+        }
+        padded
+    };
+    let (padded, mut marks) = (Vec::from_iter(all.iter().map(pad)), Vec::with_capacity(all.len()));
+    let keep = |_, hash: [u8; 32]| marks.push(*hash.first_chunk().expect("a digest has 32 bytes"));
+    hash_each(&CONTENTS_MEMO, all.len(), |i| &padded[i], keep);
+    marks
 }

@@ -83,6 +83,15 @@ impl Submission {
         Ok(submission)
     }
 
+    /// As [`Self::read`], where nothing may follow.
+    pub fn read_whole(mut rest: &[u8]) -> Result<Self, SubmissionError> {
+        let submission = Self::read(&mut rest)?;
+        match rest.len() {
+            0 => Ok(submission),
+            bytes => Err(SubmissionError::Malformed { reason: format!("{bytes} bytes follow its end") }),
+        }
+    }
+
     #[must_use]
     pub fn is_signed_for(&self, network: &NetworkId) -> bool {
         self.key.verifies(&Self::context(network), &encode(&self.content), &self.signature)

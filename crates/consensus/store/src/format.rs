@@ -5,7 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_types::*;
 
-use crate::frame::{Place, Span};
+use crate::bodies::Body;
+use crate::frame::Span;
 
 /// A proposal's place in the whole chain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -48,7 +49,7 @@ pub(crate) enum Item {
     Summary(Summary),
     /// A segment's second frame.
     Carried(Box<Carried>),
-    /// The rest of the frame is batches, end to end.
+    /// The rest of the frame is batches and packs of batches, end to end.
     Bodies,
     Proposal(StoredProposal),
     Execution(Arc<Execution>),
@@ -131,8 +132,8 @@ pub(crate) struct Pending {
 pub(crate) struct StoredProposal {
     pub epoch: EpochNumber,
     pub proposal: Proposal,
-    /// Where each of its batches starts.
-    pub bodies: Vec<Place>,
+    /// One for each of its batches.
+    pub bodies: Vec<Body>,
 }
 
 impl StoredProposal {
@@ -140,7 +141,7 @@ impl StoredProposal {
         Point { epoch: self.epoch, sequence: self.proposal.sequence }
     }
 
-    pub fn bodies(&self) -> impl Iterator<Item = (BatchId, Place)> {
+    pub fn bodies(&self) -> impl Iterator<Item = (BatchId, Body)> {
         self.proposal.batches.iter().map(|batch| batch.id).zip(self.bodies.iter().copied())
     }
 }

@@ -5,6 +5,7 @@
 //! [`History`] to read from any thread, and the [`Upkeep`] that stays off the commit path. What
 //! the log lacks, or has damaged, is written beside it as a [`Patch`].
 
+mod bodies;
 mod cursor;
 mod disk;
 mod error;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use borsh::BorshSerialize;
 use switchyard_types::*;
 
+use crate::bodies::{self, Body};
 use crate::format::*;
 use crate::frame::{FRAME_HEADER_BYTES, Frame, Place, Span, Witness};
 use crate::mark::MarkNote;
@@ -54,14 +55,14 @@ impl Tail {
     ) -> Self {
         let mut tail = Self::new(file, Place { segment: segment.number, offset: 0 }, witness);
         tail.buffer = Preamble::encode(network);
-        tail.put(&Item::Summary(segment.summary), &[]);
-        tail.put(&Item::Carried(Box::new(carried.clone())), &[]);
+        tail.put(&Item::Summary(segment.summary));
+        tail.put(&Item::Carried(Box::new(carried.clone())));
         tail
     }
 
     /// Ends the segment, durably. Returns its index's place and the witness for the next segment.
     pub fn close(&mut self, index: &[IndexEntry]) -> Result<(Span, Witness), StoreError> {
-        let span = self.put(&Item::Index(index.to_vec()), &[]);
+        let span = self.put(&Item::Index(index.to_vec()));
         self.sync()?;
         Ok((span, self.witness))
     }
@@ -70,12 +71,20 @@ impl Tail {
         self.written.plus(self.buffer.len())
     }
 
-    pub fn put(&mut self, item: &Item, bodies: &[&Batch]) -> Span {
+    pub fn put(&mut self, item: &Item) -> Span {
         let start = self.end();
         Frame::write(&mut self.buffer, start, self.witness, |buffer| {
             item.serialize(buffer).expect("writing to memory cannot fail");
-            bodies.iter().for_each(|batch| buffer.extend_from_slice(batch.bytes()));
         })
+    }
+
+    pub fn put_bodies(&mut self, batches: &[&Batch]) -> Vec<Body> {
+        let (start, mut written) = (self.end(), Vec::new());
+        Frame::write(&mut self.buffer, start, self.witness, |buffer| {
+            buffer.extend(encode(&Item::Bodies));
+            written = bodies::write(buffer, start.plus(FRAME_HEADER_BYTES + size_of::<u8>()), batches);
+        });
+        written
     }
 
     pub fn unsynced_bytes(&self) -> u32 {
@@ -185,7 +194,7 @@ impl Log {
     }
 
     fn put(&mut self, item: Item) {
-        let span = self.tail.put(&item, &[]);
+        let span = self.tail.put(&item);
         self.state.apply(item, span);
     }
 
@@ -211,18 +220,14 @@ impl Log {
         }
         let named = proposal.batches.iter().map(|batch| batch.id);
         assert!(named.eq(batches.iter().map(Batch::id)), "a proposal is logged with exactly its batches");
-        let mut next = self.tail.end().plus(FRAME_HEADER_BYTES + size_of::<u8>());
-        let (mut bodies, mut fresh) = (Vec::with_capacity(batches.len()), Vec::new());
-        for batch in batches {
-            bodies.push(*self.state.bodies.entry(batch.id()).or_insert_with(|| {
-                fresh.push(batch);
-                let after = next.plus(batch.bytes().len());
-                std::mem::replace(&mut next, after)
-            }));
-        }
+        let mut seen = foldhash::HashSet::default();
+        let is_fresh =
+            |batch: &&Batch| !self.state.bodies.contains_key(&batch.id()) && seen.insert(batch.id());
+        let fresh = Vec::from_iter(batches.iter().filter(is_fresh));
         if !fresh.is_empty() {
-            self.tail.put(&Item::Bodies, &fresh);
+            self.state.bodies.extend(fresh.iter().map(|batch| batch.id()).zip(self.tail.put_bodies(&fresh)));
         }
+        let bodies = batches.iter().map(|batch| self.state.bodies[&batch.id()]).collect();
         self.put(Item::Proposal(StoredProposal { epoch, proposal: proposal.clone(), bodies }));
     }
 

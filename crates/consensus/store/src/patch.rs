@@ -5,7 +5,7 @@ use std::sync::Arc;
 use switchyard_types::*;
 
 use crate::format::*;
-use crate::frame::{FRAME_HEADER_BYTES, Place, Span, Witness};
+use crate::frame::{Place, Span, Witness};
 use crate::log::Tail;
 use crate::search::Keys;
 use crate::segments::segment_name;
@@ -36,7 +36,7 @@ impl Patch {
         let start = Place { segment: number, offset: Preamble::BYTES as u32 };
         let mut tail = Tail::new(file, start, Witness { token: 0, synced: start });
         let extent = Extent { from, to: from, index: Span { start, bytes: 0 } };
-        let kept = tail.put(&Item::Extent(extent), &[]).end();
+        let kept = tail.put(&Item::Extent(extent)).end();
         let (history, index, steps, keys) = (history.clone(), Vec::new(), Vec::new(), Keys::default());
         Ok(Self { history, tail, extent, index, kept, steps, keys, anchor: None })
     }
@@ -52,18 +52,12 @@ impl Patch {
 
     pub fn push(&mut self, step: &Step) -> Result<(), StoreError> {
         let Step { proposal, batches, execution } = step;
-        let mut next = self.tail.end().plus(FRAME_HEADER_BYTES + size_of::<u8>());
-        let place = |batch: &Batch| {
-            let after = next.plus(batch.bytes().len());
-            std::mem::replace(&mut next, after)
-        };
-        let (epoch, bodies) = (self.reach().point.epoch, batches.iter().map(place).collect());
-        self.tail.put(&Item::Bodies, &batches.iter().collect::<Vec<_>>());
+        let (epoch, bodies) = (self.reach().point.epoch, self.tail.put_bodies(&Vec::from_iter(batches)));
         let stored = Item::Proposal(StoredProposal { epoch, proposal: proposal.clone(), bodies });
         self.steps.push(StoredStep {
             sequence: proposal.sequence,
-            proposal: self.tail.put(&stored, &[]),
-            execution: self.tail.put(&Item::Execution(Arc::clone(execution)), &[]),
+            proposal: self.tail.put(&stored),
+            execution: self.tail.put(&Item::Execution(Arc::clone(execution))),
         });
         self.keys.add(step);
         self.anchor = Some(proposal.anchor());
@@ -78,7 +72,7 @@ impl Patch {
         let Keys { range: keys, fingerprints } = std::mem::take(&mut self.keys);
         let (reach, steps) = (Reach::of(&tip), std::mem::take(&mut self.steps));
         let commit = StoredCommit { epoch, steps, certificate, tip, keys, fingerprints };
-        let span = self.tail.put(&Item::Commit(Box::new(commit)), &[]);
+        let span = self.tail.put(&Item::Commit(Box::new(commit)));
         self.index.push(IndexEntry { reach, keys, span });
         (self.extent.to, self.kept) = (reach, span.end());
     }
@@ -97,7 +91,7 @@ impl Patch {
         }
         self.rewind()?;
         let start = self.extent.index.start;
-        self.extent.index = self.tail.put(&Item::Index(self.index), &[]);
+        self.extent.index = self.tail.put(&Item::Index(self.index));
         self.tail.overwrite(start, &Item::Extent(self.extent))?;
         disk.publish(self.tail.written()?, DRAFT, &segment_name(self.extent.number()))?;
         self.history.0.patches.lock().add(self.extent);

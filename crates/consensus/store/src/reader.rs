@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use switchyard_types::*;
 
+use crate::bodies::{Body, PACK_BYTES_MAX};
 use crate::format::*;
 use crate::frame::{Frame, Place, Span};
 use crate::segments::{Segment, Shared, damaged, segment_name};
@@ -109,19 +110,43 @@ impl Reader {
     /// Neighbours are read in one go. A batch's digest stands in for its frame's checksum.
     pub fn batches(
         &mut self,
-        bodies: impl Iterator<Item = (BatchId, Place)>,
+        bodies: impl Iterator<Item = (BatchId, Body)>,
     ) -> Result<Vec<Batch>, StoreError> {
         let bodies: Vec<_> = bodies.collect();
-        let mut batches = Vec::with_capacity(bodies.len());
-        for run in bodies.chunk_by(|(id, place), (_, next)| place.plus(id.bytes as usize) == *next) {
-            let length = run.iter().map(|(id, _)| id.bytes as usize).sum();
-            let mut bytes = Bytes::from(self.bytes(run[0].1, length)?);
-            for (id, place) in run {
+        let (mut batches, mut last_pack) = (Vec::with_capacity(bodies.len()), None::<(Place, Vec<u8>)>);
+        let is_before = |(id, body): &(BatchId, Body), (_, next): &(BatchId, Body)| {
+            body.in_pack.or(next.in_pack).is_none() && body.start.plus(id.bytes as usize) == next.start
+        };
+        for run in bodies.chunk_by(is_before) {
+            let (Body { start, in_pack }, length) =
+                (run[0].1, run.iter().map(|(id, _)| id.bytes as usize).sum());
+            let mut bytes = match in_pack {
+                Some(offset) => {
+                    let pack = match last_pack.take().filter(|(place, _)| *place == start) {
+                        Some((_, pack)) => pack,
+                        None => self.pack(start)?,
+                    };
+                    let own =
+                        last_pack.insert((start, pack)).1.get(offset as usize..offset as usize + length);
+                    // A slice would keep the whole pack in memory.
+                    Bytes::copy_from_slice(own.unwrap_or_default())
+                }
+                None => self.bytes(start, length)?.into(),
+            };
+            for (id, body) in run {
                 let batch = Batch::new(bytes.split_to(bytes.len().min(id.bytes as usize)));
-                batches.push(batch.ok().filter(|batch| batch.id() == *id).ok_or_else(|| damaged(*place))?);
+                batches
+                    .push(batch.ok().filter(|batch| batch.id() == *id).ok_or_else(|| damaged(body.start))?);
             }
         }
         Ok(batches)
+    }
+
+    fn pack(&mut self, start: Place) -> Result<Vec<u8>, StoreError> {
+        let length =
+            borsh::from_slice::<u32>(&self.bytes(start, size_of::<u32>())?).map_err(|_| damaged(start))?;
+        let packed = self.bytes(start.plus(size_of::<u32>()), (length as usize).min(2 * PACK_BYTES_MAX))?;
+        switchyard_packing::unpack(&mut &packed[..], PACK_BYTES_MAX).map_err(|_| damaged(start))
     }
 
     pub fn step(&mut self, step: &StoredStep) -> Result<Step, StoreError> {

@@ -184,7 +184,7 @@ impl Losses {
             }
             Item::Proposal(stored) => self.skipped.retain(|lost| {
                 let first_body = lost.start.plus(FRAME_HEADER_BYTES + size_of::<u8>());
-                lost.end != span.start || !stored.bodies.contains(&first_body)
+                lost.end != span.start || stored.bodies.iter().all(|body| body.start != first_body)
             }),
             Item::Commit(commit) => {
                 for StoredStep { proposal, execution, .. } in &commit.steps {

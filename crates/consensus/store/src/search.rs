@@ -26,14 +26,10 @@ fn fingerprint(scope: Scope, id: SubmissionId, scratch: &mut Vec<u8>) -> u32 {
     crc32fast::hash(scratch)
 }
 
-/// The included submissions' contents, each with the height of its block.
-fn included(step: &Step) -> impl Iterator<Item = (Content, Height)> {
-    let submissions = step.batches.iter().flat_map(Batch::submissions).zip(&step.execution.fates);
-    let included = submissions.filter(|(_, fate)| **fate == Fate::Included);
+/// The included submissions, each with the height of its block.
+fn included(step: &Step) -> impl Iterator<Item = (Glance<'_>, Height)> {
     let heights = |header: &Header| std::iter::repeat_n(header.height, header.entries as usize);
-    included
-        .map(|((submission, _), _)| submission.content)
-        .zip(step.execution.headers.iter().flat_map(heights))
+    step.included().zip(step.execution.headers.iter().flat_map(heights))
 }
 
 /// What a commit stores of its steps' ids.
@@ -52,11 +48,11 @@ impl Default for Keys {
 impl Keys {
     pub fn add(&mut self, step: &Step) {
         let (Self { range, fingerprints }, mut scratch) = (self, Vec::new());
-        for (content, _) in included(step) {
-            let (scope, time) = (content.scope(), content.id.time());
+        for Glance { scope, id, is_named, .. } in step.included() {
+            let time = id.time();
             (range.earliest, range.latest) = (range.earliest.min(time), range.latest.max(time));
-            range.has_names |= content.name.is_some();
-            fingerprints.push(fingerprint(scope, content.id, &mut scratch));
+            range.has_names |= is_named;
+            fingerprints.push(fingerprint(scope, id, &mut scratch));
         }
     }
 }
@@ -72,8 +68,8 @@ fn look_in(
         return Ok(None);
     }
     let commit = cursor.read(|reader| reader.commit(stored))?;
-    let mut in_scope = commit.steps.iter().flat_map(included).filter(|(content, _)| content.scope() == scope);
-    Ok(in_scope.find_map(|(content, height)| (content.id == id).then_some(height)))
+    let mut in_scope = commit.steps.iter().flat_map(included).filter(|(glance, _)| glance.scope == scope);
+    Ok(in_scope.find_map(|(glance, height)| (glance.id == id).then_some(height)))
 }
 
 impl History {

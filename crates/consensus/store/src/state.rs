@@ -3,8 +3,9 @@
 use foldhash::HashMap;
 use switchyard_types::*;
 
+use crate::bodies::Body;
 use crate::format::*;
-use crate::frame::{Place, Span};
+use crate::frame::Span;
 
 /// One proof convicts; a few are kept so that a liar cannot fill every segment with more.
 const EVIDENCE_PER_SIGNER_MAX: usize = 4;
@@ -12,7 +13,7 @@ const EVIDENCE_PER_SIGNER_MAX: usize = 4;
 pub(crate) struct State {
     pub carried: Carried,
     /// Batches that a new proposal may refer to: those pending, or in this segment or the one before.
-    pub bodies: HashMap<BatchId, Place>,
+    pub bodies: HashMap<BatchId, Body>,
     /// This segment's commits.
     pub index: Vec<IndexEntry>,
     /// Those not yet taken by the owner.
@@ -92,9 +93,11 @@ impl State {
     pub fn next_segment(&mut self, kept: u32) -> u32 {
         let pending = self.carried.pending.iter();
         self.index.clear();
-        self.bodies.retain(|_, place| place.segment >= kept);
+        self.bodies.retain(|_, body| body.start.segment >= kept);
         self.bodies.extend(pending.clone().flat_map(|pending| pending.stored.bodies()));
-        let places = pending.flat_map(|pending| pending.stored.bodies.iter().chain([&pending.span.start]));
+        let places = pending.flat_map(|pending| {
+            pending.stored.bodies.iter().map(|body| body.start).chain([pending.span.start])
+        });
         places.map(|place| place.segment).fold(kept, u32::min)
     }
 }

@@ -98,7 +98,7 @@ pub const FOLLOWERS_MAX: usize = 64;
 pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The index of accounts takes in so many transfers and then rests, so that a flood does not make it take a core.
-pub const INDEX_STEP_TRANSFERS: usize = 40_000;
+pub const INDEX_STEP_TRANSFERS: usize = 150_000;
 pub const INDEX_INTERVAL: Duration = Duration::from_millis(200);
 /// It rests this much longer while the validator is not ready, which then has better use for the processor.
 pub const INDEX_UNREADY_PAUSE: Duration = Duration::from_secs(3);

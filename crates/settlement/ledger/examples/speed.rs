@@ -1,4 +1,4 @@
-//! Times the ledger on one thread: `cargo run --release -p switchyard-ledger --example speed [ACCOUNTS [KEYS [PART]]]`.
+//! Times the ledger: `cargo run --release -p switchyard-ledger --example speed [ACCOUNTS [KEYS [PART [THREADS]]]]`.
 //! `PART` is `plain`, `night` or `operations`, and without it all run.
 
 use std::collections::VecDeque;
@@ -286,6 +286,8 @@ fn compare_operations(driver: &mut Driver) {
 
 fn main() {
     let number = |place| std::env::args().nth(place).map(|text| text.parse().expect("a number"));
+    let _crew =
+        switchyard_parallel::Crew::lead("crew", number(4).unwrap_or(1) as usize).expect("threads start");
     let accounts = number(1).unwrap_or(2_000_000);
     let (keys, runs) =
         (number(2).unwrap_or(accounts), |part| std::env::args().nth(3).is_none_or(|its| its == part));

@@ -112,25 +112,14 @@ impl Accounts {
         self.holders.set(id.0, HolderCell { link, has_reserve, ..holder }.bytes());
     }
 
-    /// Pulls the lines' accounts into the cache. These loads overlap, unlike those of the real work.
-    pub fn warm<'a>(&self, lines: impl Iterator<Item = LineRef<'a>>, count: usize) {
+    /// Pulls the accounts into the cache, and the keys of the `actors`. These loads overlap, unlike those of the real work.
+    pub fn warm(&self, actors: &[AccountId], others: &[AccountId]) {
         // Finding the cells first leaves loops so short that the processor runs many turns of them at once.
-        let (mut cells, mut actors) = (Vec::with_capacity(2 * count), Vec::with_capacity(count));
-        let mut find = |AccountId(number)| {
-            if number < self.count {
-                cells.push((self.balances.get(number), self.holders.get(number)));
-            }
-        };
-        lines.for_each(|line| {
-            let (actor, &Transfer { from, to, .. }) = (line.actor(), line.transfer);
-            if actors.last() != Some(&actor) {
-                actors.push(actor);
-                find(actor);
-            }
-            find(if actor == from { to } else { from });
-        });
+        let mut cells = Vec::with_capacity(actors.len() + others.len());
+        let known = actors.iter().chain(others).filter(|id| id.0 < self.count);
+        known.for_each(|id| cells.push((self.balances.get(id.0), self.holders.get(id.0))));
         black_box(cells.iter().fold(0, |sum, (balance, holder)| sum ^ balance[0] ^ holder[0]));
-        let holders = actors.into_iter().filter_map(|actor| self.holder(actor));
+        let holders = actors.iter().filter_map(|actor| self.holder(*actor));
         let keys: Vec<_> =
             holders.map(|holder| self.keys.slots.column.get(self.reserve(holder).key)).collect();
         black_box(keys.iter().fold(0, |sum, [first, .., last]| sum ^ first ^ last));

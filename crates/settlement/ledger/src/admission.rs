@@ -4,8 +4,9 @@ use switchyard_types::limits::{ID_EARLY_MAX, ID_LATE_MAX};
 use switchyard_types::*;
 
 use crate::governance::Governance;
-use crate::memo::{Candidate, id_key};
+use crate::memo::id_key;
 use crate::names::fate_by_name;
+use crate::prepare::Candidate;
 use crate::register::Stamp;
 use crate::shares::Turn;
 use crate::state::State;

@@ -3,30 +3,28 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use switchyard_parallel as parallel;
 use switchyard_types::limits::BLOCK_TRANSFERS_MAX;
 use switchyard_types::*;
 
 use crate::admission::Admission;
+use crate::entries::Entries;
 use crate::lines::Verdict;
-use crate::memo::Candidate;
+use crate::prepare::{Candidate, PART_TRANSFERS_MIN, Window};
 use crate::register::Stamp;
 use crate::state::{State, Version};
 
-/// About how many transfers are decoded, and pulled into the cache, before the first of them is applied.
-const LOOKAHEAD_TRANSFERS: usize = 128;
-
-struct OpenBlock {
+struct OpenBlock<'a> {
     stamp: Stamp,
-    leaves: Leaves,
-    transfers: usize,
+    entries: Entries<'a>,
 }
 
-impl OpenBlock {
+impl OpenBlock<'_> {
     fn after(parent: &Header, proposal: &Proposal, state: &mut State) -> Self {
         let stamp = Stamp { height: parent.height.next(), time: parent.time.max(proposal.time) };
         state.forget_ids(stamp.time);
         state.forget_holds(stamp.time);
-        Self { stamp, leaves: Leaves::default(), transfers: 0 }
+        Self { stamp, entries: Entries::default() }
     }
 }
 
@@ -34,17 +32,13 @@ pub struct Cutter<'a> {
     state: &'a mut State,
     versions: &'a mut VecDeque<Version>,
     proposal: &'a Proposal,
-    block: OpenBlock,
+    batches: &'a [Batch],
+    block: OpenBlock<'a>,
     /// The sender of each motion that lacked its approvals.
     unapproved: Vec<ValidatorId>,
-    /// The headers whose state roots are taken on trust.
+    /// The headers whose roots are taken on trust.
     known: &'a [Header],
     execution: Execution,
-}
-
-/// How many of its lines can concern a hold or a deal.
-fn operation_count(content: &Content) -> usize {
-    if let Action::Lines(lines) = &content.action { lines.len() } else { 0 }
 }
 
 fn newest(versions: &VecDeque<Version>) -> &Header {
@@ -55,28 +49,24 @@ impl<'a> Cutter<'a> {
     pub fn new(
         state: &'a mut State,
         versions: &'a mut VecDeque<Version>,
-        proposal: &'a Proposal,
+        (proposal, batches): (&'a Proposal, &'a [Batch]),
         known: &'a [Header],
     ) -> Self {
         let block = OpenBlock::after(newest(versions), proposal, state);
         let execution = Execution::without_blocks(proposal);
-        Self { state, versions, proposal, block, unapproved: Vec::new(), known, execution }
+        Self { state, versions, proposal, batches, block, unapproved: Vec::new(), known, execution }
     }
 
     /// Makes at least one block.
-    pub fn run(mut self, batches: &[Batch]) -> Execution {
+    pub fn run(mut self, windows: &'a [Window]) -> Execution {
         let since = newest(self.versions).time;
-        let mut submissions = (0..).zip(batches).flat_map(|(number, batch)| {
-            batch.submissions().map(move |(submission, encoding)| (submission, encoding, number))
-        });
-        while let Some(window) = self.look_ahead(&mut submissions) {
-            let contents = window.iter().map(|candidate| &candidate.submission.content);
-            let records = Content::record_ids_of(contents.filter(|content| operation_count(content) > 0));
-            self.state.holds.warm(&records);
-            let mut records = &records[..];
-            for candidate in &window {
-                let records =
-                    records.split_off(..operation_count(&candidate.submission.content)).unwrap_or_default();
+        for window in windows {
+            self.state.accounts.warm(&window.actors, &window.others);
+            self.state.ids.warm(window.id_keys.iter());
+            self.state.holds.warm(&window.records);
+            let mut records = &window.records[..];
+            for candidate in &window.candidates {
+                let records = records.split_off(..candidate.operation_count()).unwrap_or_default();
                 self.note_start(candidate.batch);
                 let Some(fate) = self.decide(candidate, records) else {
                     return Execution { batches_used: candidate.batch, ..self.execution };
@@ -92,7 +82,7 @@ impl<'a> Cutter<'a> {
         if self.proposal.round.is_decided() || self.release_overdue(since).is_some() {
             self.close_block(true);
         }
-        Execution { batches_used: batches.len() as u32, ..self.execution }
+        Execution { batches_used: self.batches.len() as u32, ..self.execution }
     }
 
     /// None if the epoch ends before the last release.
@@ -102,14 +92,8 @@ impl<'a> Cutter<'a> {
                 self.make_room(1)?;
                 let submission = release.submission(self.block.stamp.time, self.state.generation());
                 let line = submission.content.lines().next().expect("a release has a line");
-                let outcome = self.state.settle(line, Ok(Outcome::Released));
-                self.block.leaves.push(
-                    &submission,
-                    &encode(&submission),
-                    self.block.transfers as u32,
-                    &[outcome],
-                );
-                self.block.transfers += 1;
+                self.state.settle(line, Ok(Outcome::Released));
+                self.block.entries.release(submission);
                 self.execution.releases.push(release);
             }
             self.state.expire(&overdue, self.block.stamp);
@@ -121,31 +105,14 @@ impl<'a> Cutter<'a> {
         let Execution { headers, fates, outcomes, starts, .. } = &mut self.execution;
         if starts.len() <= batch as usize {
             let entries =
-                headers.iter().map(|header| header.entries).sum::<u32>() + self.block.leaves.count();
+                headers.iter().map(|header| header.entries).sum::<u32>() + self.block.entries.count();
             let start = BatchStart { fates: fates.len() as u32, entries, outcomes: outcomes.len() as u32 };
             starts.resize(batch as usize + 1, start);
         }
     }
 
-    /// The next few submissions, if any are left.
-    fn look_ahead<'b>(
-        &self,
-        submissions: &mut impl Iterator<Item = (Submission, &'b [u8], u32)>,
-    ) -> Option<Vec<Candidate<'b>>> {
-        let mut transfers = 0;
-        let window = Candidate::of_all(std::iter::from_fn(|| {
-            let next = (transfers < LOOKAHEAD_TRANSFERS).then(|| submissions.next())??;
-            transfers += next.0.content.weight();
-            Some(next)
-        }));
-        let State { accounts, ids, .. } = &*self.state;
-        accounts.warm(window.iter().flat_map(|candidate| candidate.submission.content.lines()), transfers);
-        ids.warm(window.iter().map(|candidate| &candidate.id_key));
-        (!window.is_empty()).then_some(window)
-    }
-
     /// None if the epoch ends before the submission.
-    fn decide(&mut self, candidate: &Candidate, records: &[Option<Digest>]) -> Option<Fate> {
+    fn decide(&mut self, candidate: &'a Candidate, records: &[Option<Digest>]) -> Option<Fate> {
         let admission = match self.state.admit(candidate, self.block.stamp.time) {
             Ok(admission) => admission,
             Err(fate) => return Some(fate),
@@ -157,7 +124,7 @@ impl<'a> Cutter<'a> {
 
     /// Cuts the block unless it has so many free places. None if that ends the epoch.
     fn make_room(&mut self, weight: usize) -> Option<()> {
-        if self.block.transfers + weight > BLOCK_TRANSFERS_MAX {
+        if self.block.entries.transfers() + weight > BLOCK_TRANSFERS_MAX {
             self.close_block(false);
             let parent = newest(self.versions);
             if parent.next_epoch.is_some() {
@@ -168,7 +135,7 @@ impl<'a> Cutter<'a> {
         Some(())
     }
 
-    fn include(&mut self, candidate: &Candidate, records: &[Option<Digest>], admission: Admission) {
+    fn include(&mut self, candidate: &'a Candidate, records: &[Option<Digest>], admission: Admission) {
         let start = self.execution.outcomes.len();
         match &candidate.submission.content.action {
             Action::Transfers(_) | Action::Lines(_) => {
@@ -201,10 +168,9 @@ impl<'a> Cutter<'a> {
                 self.execution.outcomes.push(self.state.governance_mut().announce(*validator, *version))
             }
         }
-        let (index, outcomes) = (self.block.transfers as u32, &self.execution.outcomes[start..]);
+        let (index, outcomes) = (self.block.entries.transfers() as u32, &self.execution.outcomes[start..]);
         self.state.remember(candidate, admission, self.block.stamp, index, outcomes);
-        self.block.leaves.push(&candidate.submission, candidate.encoding, index, outcomes);
-        self.block.transfers += outcomes.len();
+        self.block.entries.include(candidate, start..self.execution.outcomes.len());
     }
 
     fn obey(&mut self, member: ValidatorId, order: &MemberOrder) -> Verdict {
@@ -288,12 +254,14 @@ impl<'a> Cutter<'a> {
                 .orders
                 .forgive_replaced(&ended.operators, &self.state.governance.epoch.operators);
         }
-        let known_root = self.known.get(self.execution.headers.len()).map(|header| header.state_root);
-        let undo = Arc::new(self.state.close_block(known_root.is_none()));
+        let (known, entries) = (self.known.get(self.execution.headers.len()), &self.block.entries);
+        let (undo, tree) = parallel::join(
+            entries.transfers() >= 2 * PART_TRANSFERS_MIN,
+            || Arc::new(self.state.close_block(known.is_none())),
+            || known.is_none().then(|| entries.tree(self.batches, &self.execution.outcomes)),
+        );
         let outline = self.state.outline();
         let (summary, governance) = (outline.summary(), &outline.governance);
-        let entries = self.block.leaves.count();
-        let tree = std::mem::take(&mut self.block.leaves).into_tree();
         let mut header = Header {
             height: stamp.height,
             parent,
@@ -301,10 +269,14 @@ impl<'a> Cutter<'a> {
             time: stamp.time,
             sequence: self.proposal.sequence,
             part: self.execution.headers.len() as u32,
-            entries,
-            transfers: self.block.transfers as u32,
-            entries_root: tree.root(),
-            state_root: known_root.unwrap_or_else(|| summary.root()),
+            entries: entries.count(),
+            transfers: entries.transfers() as u32,
+            entries_root: tree
+                .as_ref()
+                .map(MerkleTree::root)
+                .or(known.map(|its| its.entries_root))
+                .expect("one is there"),
+            state_root: known.map_or_else(|| summary.root(), |its| its.state_root),
             motions: governance.motions,
             pending_switch: governance.pending_switch.clone(),
             epoch_ending: governance.is_ending(),
@@ -318,7 +290,7 @@ impl<'a> Cutter<'a> {
             header.set_due(deadline);
         }
         self.execution.headers.push(header.clone());
-        self.execution.trees.push(tree);
+        self.execution.trees.extend(tree);
         self.versions.push_back(Version { header, outline, summary, undo });
     }
 }

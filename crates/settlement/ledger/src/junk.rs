@@ -17,7 +17,30 @@ impl Ledger {
         if certified.header.time > content.last_time() {
             return Some(Fate::Late);
         }
-        let authority = self.state.authorise(submission, &certified.outline.governance, |id| self.holder(id));
-        authority.err().or_else(|| check_fence(content, |id| self.account(id)).err())
+        // Tracing an account back through the uncommitted blocks costs many times as much as reading it.
+        let holder = |id: AccountId| match self.keys_changed <= certified.header.height {
+            true => self.state.accounts.get(id).filter(|_| id.0 < certified.outline.accounts()),
+            false => self.holder(id),
+        };
+        let authority = self.state.authorise(submission, &certified.outline.governance, holder);
+        authority.err().or_else(|| check_fence(content, holder).err())
     }
+
+    /// The [`Self::junk_fate`] of each.
+    pub fn junk_fates(&self, submissions: &[Submission]) -> Vec<Option<Fate>> {
+        let first_lines = submissions.iter().filter_map(|submission| submission.content.lines().next());
+        self.state.accounts.warm(&Vec::from_iter(first_lines.map(LineRef::actor)), &[]);
+        submissions.iter().map(|submission| self.junk_fate(submission)).collect()
+    }
+}
+
+/// Whether it may change the key of an account that exists, or that key's fence.
+pub fn may_change_keys(action: &Action) -> bool {
+    use MemberOrder::*;
+    !matches!(
+        action,
+        Action::Transfers(_)
+            | Action::Lines(_)
+            | Action::Member { order: OpenAccount { .. } | OpenAccounts { .. } | FreezeAccount { .. }, .. }
+    )
 }

@@ -33,6 +33,8 @@ pub struct Ledger {
     versions_bytes: usize,
     /// The newest block that was skimmed. Its version and all before it are of no use for reads.
     skimmed: Option<Height>,
+    /// No later block, executed or undone, has changed the key or the fence of an account that existed.
+    pub(crate) keys_changed: Height,
     /// The epoch whose proposals are being executed. It moves on only with a commit.
     epoch: EpochNumber,
     committed: Reached,
@@ -65,6 +67,7 @@ impl Ledger {
             versions_bytes: bytes_of(&version),
             versions: [version].into(),
             skimmed: None,
+            keys_changed: height,
             committed: Reached { proposal, height },
             uncommitted: VecDeque::new(),
         }
@@ -104,7 +107,7 @@ impl Ledger {
         self.cut(proposal, batches, names, &[])
     }
 
-    /// Executes a certified step again in about half the time, taking its state roots on trust. The root of the next
+    /// Executes a certified step again in about half the time, taking its roots on trust. The root of the next
     /// block that is executed in full shows whether they were true. Until that one is committed, nothing may be read
     /// or undone, and no snapshot taken.
     pub fn skim(&mut self, Step { proposal, batches, execution }: &Step, names: Fetched) -> Execution {
@@ -112,10 +115,17 @@ impl Ledger {
         self.cut(proposal, batches, names, &execution.headers)
     }
 
-    fn cut(&mut self, proposal: &Proposal, batches: &[Batch], names: Fetched, known: &[Header]) -> Execution {
+    fn cut(
+        &mut self,
+        proposal: &Proposal,
+        batches: &[Batch],
+        mut names: Fetched,
+        known: &[Header],
+    ) -> Execution {
         let named = proposal.batches.iter().map(|batch| batch.id);
         assert!(named.eq(batches.iter().map(Batch::id)), "the batches are not the proposal's");
         self.go_back_to(proposal.parent);
+        let windows = std::mem::take(&mut names.windows);
         self.state.book.supply(names);
 
         let epoch_ended = self.state.governance.epoch.number != self.epoch;
@@ -125,8 +135,11 @@ impl Ledger {
         let execution = if epoch_ended || batches.is_empty() && !wants_block {
             Execution::without_blocks(proposal)
         } else {
-            Cutter::new(&mut self.state, &mut self.versions, proposal, known).run(batches)
+            Cutter::new(&mut self.state, &mut self.versions, (proposal, batches), known).run(&windows)
         };
+        if windows.iter().any(|window| window.may_change_keys) {
+            self.keys_changed = self.keys_changed.max(self.newest().header.height);
+        }
         self.versions_bytes +=
             self.versions.iter().rev().take(execution.headers.len()).map(bytes_of).sum::<usize>();
         self.uncommitted.push_back(Reached { proposal: proposal.id(), height: self.newest().header.height });

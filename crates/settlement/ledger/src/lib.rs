@@ -1,7 +1,7 @@
 //! The replicated state machine: it cuts ordered proposals into blocks and applies them to the accounts.
 //!
 //! The [`Ledger`] runs ahead of the decision and can undo whatever is not committed. Reads and snapshots
-//! see committed state only. It has no threads or clock, reads a disk only through a [`Shelf`] of old names, and
+//! see committed state only. It starts no threads, has no clock, reads a disk only through a [`Shelf`] of old names, and
 //! every result is a function of the chain.
 
 mod account_orders;
@@ -11,6 +11,7 @@ mod application;
 mod column;
 mod currencies;
 mod cutter;
+mod entries;
 mod genesis;
 mod governance;
 mod holds;
@@ -24,6 +25,7 @@ mod lines;
 mod memo;
 mod names;
 mod pages;
+mod prepare;
 mod reads;
 mod register;
 mod replay;

@@ -125,8 +125,12 @@ impl<const MEMO: usize> Queue<MEMO> {
         self.start + u64::from(low.wrapping_sub(self.start as u32))
     }
 
+    #[inline]
     fn hash(&self, key: &[u8]) -> u64 {
-        self.hasher.hash_one(&key[..KEY_BYTES])
+        let word = |start: usize| {
+            u128::from(u64::from_le_bytes(*key[start..].first_chunk().expect("a key is longer")))
+        };
+        self.hasher.hash_one(word(0) << 64 | word(KEY_BYTES - 8))
     }
 
     fn hash_at(&self, low: u32) -> u64 {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use switchyard_parallel::join;
 use switchyard_types::*;
 
 use crate::accounts::{Accounts, Words};
@@ -10,6 +11,7 @@ use crate::column::{Column, PAGE_LEAVES, Undo};
 use crate::holds::{HOLD_CELL_BYTES, Holds};
 use crate::keys::{KEY_CELL_BYTES, Keys};
 use crate::pages::{Page, Pages};
+use crate::prepare::PART_TRANSFERS_MIN;
 use crate::slots::{Fill, Slots};
 use crate::snapshot::take_page;
 use crate::state::State;
@@ -114,14 +116,15 @@ impl State {
     }
 
     pub fn close_tables(&mut self) -> BlockUndo {
-        BlockUndo {
-            balances: self.accounts.balances.close_block(),
-            holders: self.accounts.holders.close_block(),
-            reserves: self.accounts.reserves.column.close_block(),
-            keys: self.accounts.keys.slots.column.close_block(),
-            holds: self.holds.slots.column.close_block(),
-            name_counts: Undo::default(),
-        }
+        let (Accounts { balances, holders, reserves, keys, .. }, holds) =
+            (&mut self.accounts, &mut self.holds.slots.column);
+        let is_long = |writes| writes >= PART_TRANSFERS_MIN;
+        let ((balances, reserves, keys), (holds, holders)) = join(
+            is_long(holds.writes() + holders.writes()),
+            || (balances.close_block(), reserves.column.close_block(), keys.slots.column.close_block()),
+            || join(is_long(holders.writes()), || holds.close_block(), || holders.close_block()),
+        );
+        BlockUndo { balances, holders, reserves, keys, holds, name_counts: Undo::default() }
     }
 
     /// Undoes the newest block.

@@ -103,6 +103,7 @@ impl Spec {
         let spare_cores = NonZeroUsize::new(crate::cores() / sharing).unwrap_or(NonZeroUsize::MIN);
         let fitting = if sharing > 1 { config.verifiers.min(spare_cores) } else { config.verifiers };
         config.verifiers = self.verifiers.unwrap_or(fitting);
+        config.cores = (sharing > 1).then_some(spare_cores);
         config.prune_after_seconds = self.prune_after_seconds;
         let Credentials { ca, certificate, .. } = Credentials::in_folder(&shared(""));
         let api_tls = ApiTls {

@@ -89,6 +89,18 @@ fn fuzz_submission(network: &Network, content: Content) {
                 last_time <= content.id.time() + ID_LATE_MAX
                     && content.action.actors()[0].0 == content.scope()
             );
+            let (encoding, mut accounts) = (encode(submission), Vec::new());
+            let followed = [&encoding[..], &encoding[..]].concat();
+            let glance = Glance::at(&followed).unwrap();
+            glance.accounts(|account| accounts.push(account));
+            assert_eq!(
+                (glance.encoding, glance.id, glance.scope),
+                (&encoding[..], content.id, content.scope())
+            );
+            assert_eq!((glance.weight, glance.is_named), (content.weight(), content.name.is_some()));
+            assert_eq!(accounts, Vec::from_iter(content.lines().flat_map(LineRef::accounts)));
+            assert_eq!(glance.is_order, accounts.is_empty());
+            assert!(Glance::at(&encoding[..encoding.len() - 1]).is_none());
             for line in content.lines() {
                 assert!(
                     line.postings(Outcome::Settled)

@@ -70,8 +70,7 @@ impl Rations {
 
     fn note_new_keys(&mut self, now: Time, step: &Step) {
         let until = now + BATCH_AGE_MAX;
-        let submissions = step.batches.iter().flat_map(Batch::submissions).zip(&step.execution.fates);
-        for ((submission, _), _) in submissions.filter(|(_, fate)| **fate == Fate::Included) {
+        for submission in step.included().filter(|glance| glance.is_order).map(|order| order.decode()) {
             match submission.content.action {
                 Action::Member { order: MemberOrder::RekeyAccount { account, .. }, .. } => {
                     self.stale_account_keys[key_record(account)] = until;

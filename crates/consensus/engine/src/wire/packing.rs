@@ -1,55 +1,10 @@
-//! Compression of what makes up nearly all the bytes between validators: batches, alone or in a parcel.
-//!
-//! It saves about a seventh of singly signed transfers, and up to three quarters of a payment file.
+//! The packed form of a batch that travels alone.
 
-use std::borrow::Cow;
-use std::cell::RefCell;
 use std::io;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+pub use switchyard_packing::{EXPANSION_MAX, pack, unpack};
 use switchyard_types::Batch;
 use switchyard_types::limits::BATCH_BYTES_MAX;
-use zstd::bulk::{Compressor, Decompressor};
-
-/// Unpacking yields at most this many times the bytes that were sent, which bounds the work that a liar can cause.
-pub const EXPANSION_MAX: usize = 4;
-/// Fewer bytes share a packet anyway.
-const WORTHWHILE_BYTES_MIN: usize = 1 << 10;
-const LEVEL: i32 = 1;
-
-thread_local! {
-    static COMPRESSOR: RefCell<Compressor<'static>> = Compressor::new(LEVEL).expect("the level is valid").into();
-    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
-}
-
-#[derive(BorshSerialize, BorshDeserialize)]
-enum Packed<'a> {
-    Plain(Cow<'a, [u8]>),
-    Zstd { bytes: u32, frame: Vec<u8>, padding: Vec<u8> },
-}
-
-pub fn pack(plain: &[u8], writer: &mut impl io::Write) -> io::Result<()> {
-    if plain.len() >= WORTHWHILE_BYTES_MIN {
-        let frame = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(plain))?;
-        if frame.len() + 2 * size_of::<u32>() < plain.len() {
-            let padding = vec![0; plain.len().div_ceil(EXPANSION_MAX).saturating_sub(frame.len())];
-            return Packed::Zstd { bytes: plain.len() as u32, frame, padding }.serialize(writer);
-        }
-    }
-    Packed::Plain(plain.into()).serialize(writer)
-}
-
-pub fn unpack(reader: &mut impl io::Read, bytes_max: usize) -> io::Result<Vec<u8>> {
-    match Packed::deserialize_reader(reader)? {
-        Packed::Plain(plain) if plain.len() <= bytes_max => Ok(plain.into_owned()),
-        Packed::Zstd { bytes, frame, padding }
-            if bytes as usize <= bytes_max.min((frame.len() + padding.len()) * EXPANSION_MAX) =>
-        {
-            DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(&frame, bytes as usize))
-        }
-        _ => Err(io::Error::other("it unpacks to too many bytes")),
-    }
-}
 
 pub fn pack_batch(batch: &Batch, writer: &mut impl io::Write) -> io::Result<()> {
     pack(batch.bytes(), writer)
@@ -58,38 +13,4 @@ pub fn pack_batch(batch: &Batch, writer: &mut impl io::Write) -> io::Result<()> 
 pub fn unpack_batch(reader: &mut impl io::Read) -> io::Result<Batch> {
     // A pool counts a batch by its length, so it must hold no more.
     Batch::new(unpack(reader, BATCH_BYTES_MAX)?.into_boxed_slice().into()).map_err(io::Error::other)
-}
-
-#[cfg(test)]
-mod tests {
-    use switchyard_crypto::HashDomain;
-
-    use super::*;
-
-    fn packed(plain: &[u8]) -> Vec<u8> {
-        let mut packed = Vec::new();
-        pack(plain, &mut packed).unwrap();
-        packed
-    }
-
-    #[test]
-    fn any_bytes_come_back_whole_and_never_from_under_a_quarter_as_many() {
-        let noise: Vec<_> =
-            (0..1000u32).flat_map(|its| HashDomain::new("noise").hash_value(&its).0).collect();
-        for (plain, packed_bytes) in [(&noise[..], 32_005), (&[0; 32_000], 8_013), (&[0; 100], 105)] {
-            let packed = packed(plain);
-            assert_eq!(packed.len(), packed_bytes);
-            assert_eq!(unpack(&mut &packed[..], plain.len()).unwrap(), plain);
-            assert!(unpack(&mut &packed[..], plain.len() - 1).is_err());
-        }
-    }
-
-    #[test]
-    fn a_frame_that_unpacks_to_more_than_was_paid_for_or_stated_is_refused() {
-        let frame = zstd::bulk::compress(&[0; 32_000], LEVEL).unwrap();
-        for (bytes, padding_bytes) in [(32_000, 7_000), (31_999, 8_000)] {
-            let bomb = Packed::Zstd { bytes, frame: frame.clone(), padding: vec![0; padding_bytes] };
-            assert!(unpack(&mut &borsh::to_vec(&bomb).unwrap()[..], usize::MAX).is_err());
-        }
-    }
 }

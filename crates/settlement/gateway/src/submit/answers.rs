@@ -1,4 +1,4 @@
-//! Answers from a fresh commit. Only this validator's own batches are decoded.
+//! Answers from a fresh commit. Only this validator's own batches are looked at.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -47,12 +47,14 @@ impl Answerer<'_> {
     fn answer_batch(&self, batch: &Batch, start: BatchStart, pending: &mut PendingBatch) {
         let mut cursor = Cursor::new(self.execution, start);
         let fates = &self.execution.fates[start.fates as usize..];
-        for (place, ((submission, encoding), &fate)) in batch.submissions().zip(fates).enumerate() {
-            let weight = submission.content.weight();
-            let proof = (fate == Fate::Included).then(|| cursor.next(encoding, weight, self.finality));
-            for ticket in pending.copies.iter_mut().filter_map(|slots| slots[place].take()) {
-                match &proof {
-                    Some(proof) => ticket.answer(Ok(proof.clone())),
+        for (place, (glance, &fate)) in batch.glances().zip(fates).enumerate() {
+            let proof =
+                (fate == Fate::Included).then(|| cursor.next(glance.encoding, glance.weight, self.finality));
+            // The last copy takes the proof itself, since the first clone of its bytes would allocate.
+            for (proof, slots) in std::iter::repeat_n(proof, pending.copies.len()).zip(&mut pending.copies) {
+                let Some(ticket) = slots[place].take() else { continue };
+                match proof {
+                    Some(proof) => ticket.answer(Ok(proof)),
                     None => answer_excluded(self.context, self.retries, ticket, fate, self.finality.last),
                 }
             }
@@ -117,12 +119,21 @@ struct Cursor<'a> {
     position: u32,
     index: u32,
     outcomes: &'a [Outcome],
+    /// Its memory serves every answer.
+    path: Vec<Digest>,
 }
 
 impl<'a> Cursor<'a> {
     fn new(execution: &'a Execution, start: BatchStart) -> Self {
         let outcomes = &execution.outcomes[start.outcomes as usize..];
-        Self { execution, block: 0, position: start.entries, index: start.outcomes, outcomes }
+        Self {
+            execution,
+            block: 0,
+            position: start.entries,
+            index: start.outcomes,
+            outcomes,
+            path: Vec::new(),
+        }
     }
 
     fn next(&mut self, submission: &[u8], weight: usize, finality: &Arc<EncodedFinality>) -> Proof {
@@ -132,14 +143,18 @@ impl<'a> Cursor<'a> {
             self.index -= headers[self.block].transfers;
             self.block += 1;
         }
-        let (height, path) = (headers[self.block].height, trees[self.block].path(self.position));
+        let (height, path) = (headers[self.block].height, &mut self.path);
+        path.clear();
+        path.extend(trees[self.block].siblings(self.position));
         let outcomes = self.outcomes.split_off(..weight).expect("each transfer has an outcome");
         // An `Inclusion`, without encoding the submission again.
-        let mut inclusion = Vec::with_capacity(submission.len() + weight + size_of_val(&path[..]) + 32);
+        let (before, after) = ((height, self.position), (self.index, outcomes, &path[..]));
+        let bytes = borsh::object_length(&(before, after)).expect("counting bytes cannot fail");
+        let mut inclusion = Vec::with_capacity(bytes + submission.len());
         let write = |bytes: &mut Vec<u8>| {
-            borsh::to_writer(&mut *bytes, &(height, self.position))?;
+            borsh::to_writer(&mut *bytes, &before)?;
             bytes.extend_from_slice(submission);
-            borsh::to_writer(bytes, &(self.index, outcomes, path))
+            borsh::to_writer(bytes, &after)
         };
         write(&mut inclusion).expect("writing to memory cannot fail");
         self.position += 1;

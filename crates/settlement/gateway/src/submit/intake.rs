@@ -1,4 +1,6 @@
 //! The thread that checks submissions and makes batches of them.
+//!
+//! It makes one batch at a time, so each stream keeps its order. Idle cores share the check of each batch.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -9,7 +11,7 @@ use switchyard_door::{Cut, ROOM_POLL_INTERVAL};
 use switchyard_engine::Input;
 use switchyard_types::*;
 
-use super::junk::is_suspect;
+use super::junk::are_suspect;
 use super::ticket::Ticket;
 use super::{BEHIND, BUSY, Junk};
 use crate::Stage;
@@ -38,8 +40,7 @@ impl Intake {
                 continue;
             };
             due = Instant::now() + Duration::from_micros(context.batch_interval_us.load(Relaxed));
-            let (sound, suspects): (Vec<_>, Vec<_>) = runs.into_iter().map(|run| self.sort(run)).unzip();
-            self.take(sound, |batch, tickets| self.submit(batch, tickets));
+            let suspects = self.admit(runs);
             (context.sources.observe)(Stage::Intake, first_arrival.elapsed());
             self.take(suspects, |_, tickets| {
                 tickets.into_iter().for_each(|ticket| self.junk.push(context, ticket))
@@ -47,17 +48,39 @@ impl Intake {
         }
     }
 
-    /// Refuses the malformed. Returns those that a block could include now, and those that look like junk.
-    fn sort(&self, run: Vec<Ticket>) -> (Vec<Ticket>, Vec<Ticket>) {
-        let (mut sound, mut suspects) = (Vec::with_capacity(run.len()), Vec::new());
-        for ticket in run {
-            match read_whole(&ticket.submission) {
-                Ok(submission) if is_suspect(&self.context, &submission) => suspects.push(ticket),
-                Ok(_) => sound.push(ticket),
-                Err(error) => self.refuse(ticket, &error),
-            }
+    /// Submits those that a block could include now, and returns those that look like junk.
+    ///
+    /// The ledger is asked once for the whole batch. If it is executing a block, the signatures are checked meanwhile.
+    fn admit(&self, runs: Vec<Vec<Ticket>>) -> Vec<Vec<Ticket>> {
+        let (context, mut submissions) =
+            (&*self.context, Vec::with_capacity(runs.iter().map(Vec::len).sum()));
+        let mut runs: Vec<_> = runs.into_iter().map(|run| self.decode(run, &mut submissions)).collect();
+        let is_executing = context.sources.reader.ledger().is_locked_exclusive();
+        let checked = is_executing.then(|| self.check(runs.iter().flatten())).flatten();
+        let mut verdicts = are_suspect(context, &submissions).into_iter();
+        let take_suspects =
+            |run: &mut Vec<_>| Vec::from_iter(run.extract_if(.., |_| verdicts.next() == Some(true)));
+        let suspects: Vec<_> = runs.iter_mut().map(take_suspects).collect();
+        match checked.filter(|_| suspects.iter().all(Vec::is_empty)) {
+            Some(batch) => self.submit(batch, runs.into_iter().flatten().collect()),
+            None => self.take(runs, |batch, tickets| self.submit(batch, tickets)),
         }
-        (sound, suspects)
+        suspects
+    }
+
+    /// Refuses the malformed. Returns the others, and adds them to `submissions`.
+    fn decode(&self, run: Vec<Ticket>, submissions: &mut Vec<Submission>) -> Vec<Ticket> {
+        let well_formed = |ticket: Ticket| match Submission::read_whole(&ticket.submission) {
+            Ok(submission) => {
+                submissions.push(submission);
+                Some(ticket)
+            }
+            Err(error) => {
+                self.refuse(ticket, &error);
+                None
+            }
+        };
+        run.into_iter().filter_map(well_formed).collect()
     }
 
     /// Gives `pass` the well-signed tickets, as batches. After a bad signature, the streams that sent none go
@@ -102,14 +125,6 @@ impl Intake {
             self.context.door.use_room(batch.bytes().len());
             (self.context.sources.engine)(Input::Submit(batch));
         }
-    }
-}
-
-fn read_whole(mut rest: &[u8]) -> Result<Submission, SubmissionError> {
-    let submission = Submission::read(&mut rest)?;
-    match rest.len() {
-        0 => Ok(submission),
-        bytes => Err(SubmissionError::Malformed { reason: format!("{bytes} bytes follow its end") }),
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use switchyard_api::{Cause, Refusal};
 use switchyard_door::{Allowance, Charge};
-use switchyard_ledger::{Names, fate_by_name};
+use switchyard_ledger::{Ledger, Names, fate_by_name};
 use switchyard_types::*;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
@@ -102,16 +102,20 @@ fn fate(
     Ok(rerun.or(by_id).or(fate).zip(Some(height)))
 }
 
-/// Whether it looks like junk. Only before the import of old names does this wait for the disk.
-pub(super) fn is_suspect(context: &Context, submission: &Submission) -> bool {
-    let content = &submission.content;
-    let has_unknown_history = || {
+/// Whether each looks like junk. Only before the import of old names does this wait for the disk.
+pub(super) fn are_suspect(context: &Context, submissions: &[Submission]) -> Vec<bool> {
+    let ask = |ledger: &Ledger| (ledger.junk_fates(submissions), ledger.import().is_some());
+    let Ok((fates, may_lack_names)) = context.sources.reader.ledger().read().live().map(ask) else {
+        return vec![true; submissions.len()];
+    };
+    let has_unknown_history = |content: &Content| {
         context.names(Height(0)).is_ok_and(|names| {
             content.action.actors().iter().any(|(actor, _)| names.is_history_unknown(*actor))
                 && fate_by_name(&names, content) == Ok(Some(Fate::HistoryUnknown))
         })
     };
-    let is_sound =
-        context.sources.reader.ledger().read().live().is_ok_and(|its| its.junk_fate(submission).is_none());
-    !is_sound || content.name.is_some() && has_unknown_history()
+    let is_suspect = |(Submission { content, .. }, fate): (&Submission, Option<Fate>)| {
+        fate.is_some() || may_lack_names && content.name.is_some() && has_unknown_history(content)
+    };
+    submissions.iter().zip(fates).map(is_suspect).collect()
 }

@@ -8,6 +8,7 @@ use switchyard_types::*;
 use super::keys::{name_key, rival_key};
 use super::reading::keys_near;
 use super::{BookRecord, Shelf, Unreadable};
+use crate::prepare::{Window, windows};
 use crate::register::Key;
 
 /// The shelf as it is for one ledger until its next commit. It needs no lock on the ledger.
@@ -16,9 +17,10 @@ pub struct Shelved {
     pub(super) pages: u64,
 }
 
-/// What the shelf has under the keys that some batches need.
+/// Some batches, decoded, and what the shelf has under the keys that they need.
 #[derive(Default)]
 pub struct Fetched {
+    pub(crate) windows: Vec<Window>,
     pub(super) pages: u64,
     pub(super) records: HashMap<Key, BookRecord>,
 }
@@ -27,18 +29,20 @@ impl Shelved {
     /// Makes every read that the execution of `batches` will need. A name's other records follow its first in the book,
     /// so they are sought only if the shelf has that one.
     pub fn fetch(self, batches: &[Batch]) -> Result<Fetched, Unreadable> {
+        let windows = windows(batches);
         if self.pages == 0 {
-            return Ok(Fetched::default());
+            return Ok(Fetched { windows, ..Fetched::default() });
         }
         let (mut keys, mut names) = (Vec::new(), Vec::new());
-        for (Submission { content, .. }, _) in batches.iter().flat_map(Batch::submissions) {
+        for candidate in windows.iter().flat_map(|window| &window.candidates) {
+            let content = &candidate.submission.content;
             if let Action::Import { step: ImportStep::Piece(piece), .. } = &content.action {
                 keys.extend(piece.names.iter().flat_map(|name| [name.key, rival_key(&name.key, name.job)]));
             }
-            if let Some(Name { label, job, cut: Cut::Offsets(offsets) }) = content.name {
-                let with_head = |((scope, _), offset)| (scope, name_key(scope, &label, 0), offset);
+            if let Some(Name { label, job, cut: Cut::Offsets(offsets) }) = &content.name {
+                let with_head = |((scope, _), offset)| (scope, name_key(scope, label, 0), offset);
                 let actors: Vec<_> =
-                    content.action.actors().into_iter().zip(offsets).map(with_head).collect();
+                    content.action.actors().into_iter().zip(offsets.iter().copied()).map(with_head).collect();
                 keys.extend(actors.iter().map(|(_, head, _)| *head));
                 names.push((label, job, actors));
             }
@@ -47,14 +51,14 @@ impl Shelved {
         for (label, job, actors) in names {
             for (scope, head, Offset { first, total }) in actors {
                 match records.get(&head) {
-                    Some(BookRecord::Old(_)) => further.push(rival_key(&head, job_mark(&job))),
-                    Some(_) if first > 0 => further.extend(keys_near(scope, &label, first - 1, total)),
+                    Some(BookRecord::Old(_)) => further.push(rival_key(&head, job_mark(job))),
+                    Some(_) if first > 0 => further.extend(keys_near(scope, label, first - 1, total)),
                     _ => {}
                 }
             }
         }
         records.extend(self.find(further)?);
-        Ok(Fetched { pages: self.pages, records })
+        Ok(Fetched { windows, pages: self.pages, records })
     }
 
     pub(super) fn find(&self, mut keys: Vec<Key>) -> Result<Vec<(Key, BookRecord)>, Unreadable> {

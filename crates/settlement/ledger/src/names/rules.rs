@@ -6,7 +6,7 @@ use switchyard_types::*;
 use super::keys::{anchor, cut_key};
 use super::quota::day_of;
 use super::{BookRecord, CutRecord, Names, Unreadable};
-use crate::memo::Candidate;
+use crate::prepare::Candidate;
 use crate::register::{Key, Stamp};
 use crate::state::State;
 

@@ -4,6 +4,7 @@
 //! simply read.
 
 mod span;
+mod touched;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use switchyard_store::{Disk, History, ReadError, StoreError};
 use switchyard_types::*;
 
 use self::span::{BLOCKS_MAX, MARK_BYTES, Mark, Span};
+use self::touched::touched;
 use crate::sorted::{Label, Sorted, SortedWriter};
 
 /// What reading a block costs beside its transfers, in transfers.
@@ -123,14 +125,14 @@ impl Activity {
         }
         for commit in self.history.commits_from(next) {
             let commit = commit?;
-            for block in
-                commit.steps.iter().flat_map(Step::blocks).filter(|block| block.header.height >= next)
+            for (header, accounts) in
+                commit.steps.iter().flat_map(touched).filter(|(its, _)| its.height >= next)
             {
-                if self.run_at(block.header.height).is_some() {
+                if self.run_at(header.height).is_some() {
                     return Ok(self.close()?);
                 }
-                self.add(&block)?;
-                weight += block.header.transfers as usize;
+                self.add(header.height, &accounts)?;
+                weight += header.transfers as usize;
             }
             weight += BLOCK_WEIGHT;
             if weight >= transfers {
@@ -140,7 +142,7 @@ impl Activity {
         Ok(())
     }
 
-    fn add(&self, block: &Block) -> Result<(), StoreError> {
+    fn add(&self, height: Height, accounts: &[AccountId]) -> Result<(), StoreError> {
         let is_full = |(run, marks): &(Span, Vec<Mark>)| {
             marks.len() >= self.run_marks || run.end.0 - run.first.0 == BLOCKS_MAX
         };
@@ -148,10 +150,10 @@ impl Activity {
             self.close()?;
         }
         let (run, marks) = &mut *self.open.write();
-        if block.header.height != run.end {
+        if height != run.end {
             return Err(StoreError::Damaged { file: run.name(), offset: 0 });
         }
-        marks.extend(block.entries.iter().flat_map(touched).map(|account| run.mark(account, run.end)));
+        marks.extend(accounts.iter().map(|account| run.mark(*account, run.end)));
         run.end = run.end.next();
         Ok(())
     }
@@ -186,23 +188,4 @@ impl Activity {
         self.runs.write().remove(&run);
         self.disk.remove(&run.name())
     }
-}
-
-/// The accounts that the entry names or opens, whatever its outcomes.
-fn touched(entry: &Entry) -> impl Iterator<Item = AccountId> {
-    let content = &entry.submission.content;
-    let amended = match (&content.action, &entry.outcomes[..]) {
-        (Action::Member { order: MemberOrder::OpenAccounts { .. }, .. }, [Outcome::Opened(_)])
-        | (Action::Account { .. }, [Outcome::Settled]) => Some(ANY_ACCOUNT),
-        (_, [Outcome::Opened(account)]) => Some(*account),
-        (
-            Action::Member {
-                order: MemberOrder::FreezeAccount { account, .. } | MemberOrder::RekeyAccount { account, .. },
-                ..
-            },
-            _,
-        ) => Some(*account),
-        _ => None,
-    };
-    content.lines().flat_map(LineRef::accounts).chain(amended)
 }

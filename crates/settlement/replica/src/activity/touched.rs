@@ -1,0 +1,40 @@
+//! Which accounts a block concerns.
+
+use switchyard_types::*;
+
+use super::ANY_ACCOUNT;
+
+/// Each block of the step, with the accounts that its entries name or open, whatever their outcomes.
+pub(super) fn touched(step: &Step) -> impl Iterator<Item = (&Header, Vec<AccountId>)> {
+    let Execution { headers, outcomes, releases, .. } = &*step.execution;
+    let (mut included, mut outcomes, mut releases) = (step.included(), &outcomes[..], releases.iter());
+    headers.iter().map(move |header| {
+        let mut accounts = Vec::with_capacity(2 * header.transfers as usize);
+        for _ in 0..header.entries {
+            let Some(glance) = included.next() else {
+                accounts
+                    .extend(releases.next().into_iter().flat_map(|release| [release.payer, release.payee]));
+                continue;
+            };
+            let outcomes = outcomes.split_off(..glance.weight).expect("each line and order has an outcome");
+            match glance.is_order {
+                true => accounts.extend(amended(&glance.decode().content.action, outcomes[0])),
+                false => glance.accounts(|account| accounts.push(account)),
+            }
+        }
+        (header, accounts)
+    })
+}
+
+fn amended(order: &Action, outcome: Outcome) -> Option<AccountId> {
+    use MemberOrder::*;
+    match (order, outcome) {
+        (Action::Member { order: OpenAccounts { .. }, .. }, Outcome::Opened(_))
+        | (Action::Account { .. }, Outcome::Settled) => Some(ANY_ACCOUNT),
+        (_, Outcome::Opened(account))
+        | (&Action::Member { order: FreezeAccount { account, .. } | RekeyAccount { account, .. }, .. }, _) => {
+            Some(account)
+        }
+        _ => None,
+    }
+}
