@@ -34,7 +34,7 @@ pub trait Application {
     fn certified(&self) -> &Header;
 
     /// The state at the certified height, unless that is 0, whose state is the genesis. A [`Restore`] takes it back.
-    fn snapshot(&self) -> Option<Snapshot>;
+    fn snapshot(&self) -> Option<Snapshot<Self>>;
 
     /// Fetches and executes at once, for a caller that shares the application with no other thread.
     fn fetch_and_execute(&mut self, proposal: &Proposal, batches: &[Batch]) -> Result<Execution, Unreadable> {
@@ -45,24 +45,90 @@ pub trait Application {
 
 pub type Fetcher<Fetched> = Box<dyn FnOnce(&[Batch]) -> Result<Fetched, Unreadable>>;
 
-/// A committed state, whose pieces can be made on another thread while execution goes on.
-pub struct Snapshot {
+/// Calls the function that it is given with the application, which executes nothing meanwhile.
+pub type Lend<'a, Of> = dyn Fn(&mut dyn FnMut(&Of)) + 'a;
+
+type PieceMaker<Of> = Box<dyn FnMut(&Lend<Of>) -> Option<Vec<u8>> + Send>;
+
+/// A committed state, whose pieces can be made on another thread while execution goes on. They are the same bytes on
+/// every validator.
+pub struct Snapshot<Of: ?Sized> {
     pub piece_count: u32,
-    /// They are the same bytes on every validator.
-    pub pieces: Box<dyn Iterator<Item = Vec<u8>> + Send>,
     /// How many closed pages it rests on. Those never change, so they are stored once, outside the snapshots.
     pub closed_pages: u64,
+    make: PieceMaker<Of>,
 }
 
-/// Takes the pieces of the snapshot at a certified tip, in order, from any mix of sources. It trusts only the tip's header.
+impl<Of: 'static> Snapshot<Of> {
+    pub fn new(
+        piece_count: u32,
+        closed_pages: u64,
+        make: impl FnMut(&Lend<Of>) -> Option<Vec<u8>> + Send + 'static,
+    ) -> Self {
+        Self { piece_count, closed_pages, make: Box::new(make) }
+    }
+
+    /// It may borrow the application that it is of, for a moment.
+    pub fn next_piece(&mut self, lend: &Lend<Of>) -> Option<Vec<u8>> {
+        (self.make)(lend)
+    }
+
+    /// All the pieces that are left, for a caller that shares the application with no other thread.
+    pub fn into_pieces(mut self, of: &Of) -> impl Iterator<Item = Vec<u8>> {
+        std::iter::from_fn(move || self.next_piece(&|read| read(of)))
+    }
+
+    /// The same snapshot, as that of an application in which `pick` finds this one.
+    pub fn within<Outer: 'static>(mut self, pick: fn(&Outer) -> Option<&Of>) -> Snapshot<Outer> {
+        Snapshot::new(self.piece_count, self.closed_pages, move |lend| {
+            self.next_piece(&|read| lend(&mut |outer| pick(outer).into_iter().for_each(&mut *read)))
+        })
+    }
+}
+
+/// How large and how busy a state is. It follows from the chain, so all validators agree on it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StateSize {
+    /// Those of its snapshot.
+    pub pieces: u32,
+    /// So many pieces, from the second on, are *loose*: the first alone proves them, so they may come in any order.
+    pub loose_pieces: u32,
+    /// How many have been included so far.
+    pub submissions: u64,
+    /// How many have been included in about the last minute.
+    pub recent_submissions: u64,
+}
+
+impl StateSize {
+    pub fn is_loose(&self, piece: u32) -> bool {
+        (1..=self.loose_pieces).contains(&piece)
+    }
+}
+
+/// Takes the pieces of the snapshot at a certified tip, from any mix of sources. It trusts only the tip's header.
 pub trait Restore: Send {
+    /// The first that it lacks.
     fn next_piece(&self) -> u32;
 
-    /// A refused piece changes nothing.
+    /// Takes the next piece. A refused piece changes nothing.
     fn push(&mut self, piece: &[u8]) -> Result<(), PieceError>;
 
     /// Once it has every piece: how many closed pages the state rests on, and the digest of the last.
     fn closed_pages(&self) -> Option<(u64, Digest)>;
+
+    /// Once it has the first piece. A state that never tells its size has no loose pieces.
+    fn size(&self) -> Option<StateSize> {
+        None
+    }
+
+    /// Takes a loose piece, out of turn.
+    fn push_loose(&mut self, number: u32, _piece: &[u8]) -> Result<(), PieceError> {
+        Err(PieceError::Wrong { piece: number })
+    }
+
+    /// Reads and takes the loose pieces on all cores. It may stop at one that is missing or wrong, which [`Self::push`]
+    /// then comes to.
+    fn push_all_loose(&mut self, _read: &(dyn Fn(u32) -> Option<Vec<u8>> + Sync)) {}
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -205,7 +205,7 @@ impl Driver {
 
     fn snapshot(&mut self, genesis: &Genesis) {
         let start = Instant::now();
-        let snapshot = self.ledger.snapshot().unwrap();
+        let (snapshot, header) = (self.ledger.snapshot().unwrap(), self.ledger.certified().clone());
         let taking = start.elapsed();
         let slowest = (0..100).map(|_| self.step(&REFERENCE)).max().unwrap();
         println!(
@@ -213,10 +213,10 @@ impl Driver {
             resident_mb()
         );
 
-        let tip = Tip { header: snapshot.header().clone(), anchor: self.parent.clone() };
+        let tip = Tip { header, anchor: self.parent.clone() };
         let mut restorer = Restorer::new(genesis, &tip);
         let (start, mut bytes) = (Instant::now(), 0);
-        for piece in snapshot.into_pieces() {
+        for piece in snapshot.into_pieces(&self.ledger) {
             bytes += piece.len();
             restorer.push(&piece).unwrap();
         }

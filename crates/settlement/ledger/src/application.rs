@@ -1,9 +1,9 @@
 //! The ledger as the consensus core sees it.
 
-use switchyard_application::{Application, Fetcher, PieceError, Restore, Snapshot};
+use switchyard_application::{Application, Fetcher, Snapshot};
 use switchyard_types::*;
 
-use crate::{Fetched, Ledger, PieceChecker, Restorer};
+use crate::{Fetched, Ledger};
 
 impl Application for Ledger {
     type Fetched = Fetched;
@@ -33,37 +33,7 @@ impl Application for Ledger {
         self.certified()
     }
 
-    fn snapshot(&self) -> Option<Snapshot> {
-        let snapshot = self.snapshot()?;
-        let (piece_count, closed_pages) = (snapshot.piece_count(), snapshot.name_pages());
-        Some(Snapshot { piece_count, closed_pages, pieces: Box::new(snapshot.into_pieces()) })
-    }
-}
-
-impl Restore for Restorer {
-    fn next_piece(&self) -> u32 {
-        self.next_piece()
-    }
-
-    fn push(&mut self, piece: &[u8]) -> Result<(), PieceError> {
-        self.push(piece)
-    }
-
-    fn closed_pages(&self) -> Option<(u64, Digest)> {
-        self.name_pages()
-    }
-}
-
-impl Restore for PieceChecker {
-    fn next_piece(&self) -> u32 {
-        self.next_piece()
-    }
-
-    fn push(&mut self, piece: &[u8]) -> Result<(), PieceError> {
-        self.push(piece)
-    }
-
-    fn closed_pages(&self) -> Option<(u64, Digest)> {
-        self.name_pages()
+    fn snapshot(&self) -> Option<Snapshot<Self>> {
+        self.snapshot()
     }
 }

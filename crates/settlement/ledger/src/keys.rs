@@ -60,19 +60,25 @@ impl Keys {
         &self.derived.sponsored
     }
 
-    /// Gives `key` to one more founding account. It cannot be undone, and so takes no memory for that.
+    /// The number of a founding account's key. It cannot be undone, and so takes no memory for that.
     pub fn found(&mut self, key: PublicKey) -> u32 {
-        let (number, accounts) = match self.find(&key) {
-            Some(number) => (number, self.get(number).accounts + 1),
-            None => {
-                let number = self.slots.fill.cells;
-                self.slots.fill.cells += 1;
-                self.derived.index.insert(&key.0, number);
-                (number, 1)
-            }
-        };
-        self.slots.column.append(number, KeyCell { key, fence: 0, accounts, sponsor: NO_MEMBER }.bytes());
-        number
+        self.find(&key).unwrap_or_else(|| {
+            let number = self.slots.fill.cells;
+            self.slots.fill.cells += 1;
+            self.derived.index.insert(&key.0, number);
+            self.slots
+                .column
+                .append(number, KeyCell { key, fence: 0, accounts: 0, sponsor: NO_MEMBER }.bytes());
+            number
+        })
+    }
+
+    /// Takes in how many founding `accounts` have each key.
+    pub fn close_founding(&mut self, accounts: &[u32]) {
+        for (number, &accounts) in (0..).zip(accounts) {
+            self.slots.column.append(number, KeyCell { accounts, ..self.get(number) }.bytes());
+        }
+        self.slots.column.close_block();
     }
 
     /// Gives `key` to further `accounts`. If it is new, it counts against `sponsor`.

@@ -1,7 +1,8 @@
 //! Runs ahead of the decision, goes back, and makes blocks final.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::mpsc::Sender;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use switchyard_types::*;
@@ -11,6 +12,7 @@ use crate::cutter::Cutter;
 use crate::names::{Fetched, Shelf, Shelved};
 use crate::shares::Capacity;
 use crate::state::{Charter, State, Version};
+use crate::tables::BlockUndo;
 
 /// A height stays readable while it is this recent in block time,
 const READABLE_SPAN: Duration = Duration::from_secs(12);
@@ -37,6 +39,8 @@ pub struct Ledger {
     epoch: EpochNumber,
     committed: Reached,
     uncommitted: VecDeque<Reached>,
+    /// Each snapshot that is being made hears what every committed block has overwritten.
+    pub(crate) snapshots: Mutex<Vec<Sender<Arc<BlockUndo>>>>,
 }
 
 /// Counts the governance and the quotas as if no version shared them.
@@ -67,6 +71,7 @@ impl Ledger {
             skimmed: None,
             committed: Reached { proposal, height },
             uncommitted: VecDeque::new(),
+            snapshots: Mutex::default(),
         }
     }
 
@@ -151,6 +156,7 @@ impl Ledger {
 
     /// Makes final the commit's steps. Panics unless they are the oldest that are executed and uncommitted.
     pub fn commit(&mut self, commit: &Commit) {
+        let before = self.committed.height;
         for step in &commit.steps {
             let oldest = self.uncommitted.pop_front().filter(|oldest| oldest.proposal == step.proposal.id());
             self.committed = oldest.expect("a commit's steps are the oldest executed ones");
@@ -164,7 +170,15 @@ impl Ledger {
         let (ids, book) = (outline.ids, outline.added.book);
         self.state.ids.release(&ids);
         self.state.book.release(&book);
+        self.tell_snapshots(before);
         self.drop_old_versions();
+    }
+
+    /// Tells them of the committed blocks `after` a height.
+    fn tell_snapshots(&self, after: Height) {
+        let committed = self.versions_after(after).take((self.committed.height.0 - after.0) as usize);
+        let mut snapshots = self.snapshots.lock().expect("nothing panics under this lock");
+        snapshots.retain(|snapshot| committed.clone().all(|block| snapshot.send(block.undo.clone()).is_ok()));
     }
 
     fn drop_old_versions(&mut self) {

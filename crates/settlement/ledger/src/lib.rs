@@ -47,7 +47,8 @@ pub use names::{
 pub use reads::{ReadError, Reading};
 pub use register::Key as NameKey;
 pub use replay::{FollowedAccounts, Replay};
-pub use restore::{PieceChecker, PieceError, Restorer, account_in_snapshot, fences_in_snapshot};
+pub use restore::{PieceError, Restorer, account_in_snapshot, fences_in_snapshot, piece_checker};
 pub use seats::{REJOINS, REKEYS, Ration, VALIDATOR_REST_MIN};
 pub use shares::{Allowance, Capacity};
-pub use snapshot::{PIECE_BYTES_MAX, Snapshot};
+pub use snapshot::PIECE_BYTES_MAX;
+pub use switchyard_application::{Restore, Snapshot};

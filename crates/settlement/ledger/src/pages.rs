@@ -1,78 +1,109 @@
-//! Equal blocks of bytes that a snapshot can share, and that are copied before they are next written.
+//! A run of a table's leaves, with the subtree over them. Tables grow by whole pages, so growing moves nothing.
 
-// Has no weak count, so it finds out whether it is shared without an atomic write.
-use triomphe::Arc;
+use std::collections::BTreeMap;
 
-pub type Page = Box<[u8]>;
+use switchyard_crypto::hash_each;
+use switchyard_types::*;
 
-/// Enough for the balances of 33 million accounts. Beyond that, spares would cost gigabytes.
-const SPARES_MAX: usize = 4096;
+pub const PAGE_DEPTH: usize = 4;
+pub const PAGE_LEAVES: usize = 1 << (2 * PAGE_DEPTH);
+/// Where each level begins among a page's families, from the leaves' hashes up, and where the last one ends.
+const LEVEL_STARTS: [usize; PAGE_DEPTH + 1] = [0, 64, 80, 84, 85];
 
-pub struct Pages {
-    current: Vec<Arc<Page>>,
-    /// For each of the first pages, memory for its next copy.
-    spares: Vec<Arc<Page>>,
+/// Four siblings, in two cache lines.
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+pub struct Family(pub [[u8; 32]; 4]);
+
+impl Family {
+    pub fn bytes(&self) -> &[u8; 128] {
+        self.0.as_flattened().try_into().expect("four digests have 128 bytes")
+    }
+
+    pub fn without(&self, position: usize) -> Siblings {
+        std::array::from_fn(|i| Digest(self.0[i + usize::from(i >= position % 4)]))
+    }
 }
 
-impl Pages {
-    pub fn new(pages: Vec<Page>) -> Self {
-        Self { current: pages.into_iter().map(Arc::new).collect(), spares: Vec::new() }
+/// The default is *blank*: it stands for a page of zeros, and takes no memory.
+#[derive(Clone, Default)]
+pub struct Page {
+    pub bytes: Box<[u8]>,
+    /// All the nodes below the page's root.
+    families: Box<[Family]>,
+}
+
+impl Page {
+    /// A page whose leaves have yet to be hashed.
+    pub fn unhashed(bytes: Vec<u8>) -> Self {
+        Self { bytes: bytes.into(), families: vec![Family::default(); LEVEL_STARTS[PAGE_DEPTH]].into() }
     }
 
-    /// For pages that will all be written soon after a snapshot. Copying them takes a few milliseconds,
-    /// but faulting in fresh memory for them can take fifty.
-    #[must_use]
-    pub fn with_spares(self) -> Self {
-        Self {
-            spares: self.current.iter().take(SPARES_MAX).map(|page| Arc::new(Page::clone(page))).collect(),
-            ..self
+    pub fn hashed<const LEAF: usize>(bytes: Vec<u8>) -> Self {
+        let mut page = Self::unhashed(bytes);
+        rehash_within::<LEAF>(std::slice::from_mut(&mut page), 0, (0..PAGE_LEAVES).collect());
+        page
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
+    pub fn root(&self) -> Digest {
+        STATE_NODE.hash(self.family(PAGE_DEPTH - 1, 0).bytes())
+    }
+
+    /// The path from a `leaf` up to the page's root, if some `other` leaves had these bytes.
+    pub fn path_with<const LEAF: usize>(
+        &self,
+        leaf: usize,
+        other: &BTreeMap<usize, [u8; LEAF]>,
+    ) -> Vec<Siblings> {
+        // Each node that differs, by any leaf below it.
+        let mut nodes: Vec<_> = other.iter().map(|(leaf, bytes)| (*leaf, STATE_LEAF.hash(bytes))).collect();
+        let siblings = |level: usize| {
+            let (mut own, place) = (*self.family(level, leaf), |leaf| family_above(level, leaf));
+            for changes in std::mem::take(&mut nodes).chunk_by(|one, next| place(one.0) == place(next.0)) {
+                let (below, mut family) = (changes[0].0, *self.family(level, changes[0].0));
+                changes.iter().for_each(|(leaf, node)| family.0[(leaf >> (2 * level)) % 4] = node.0);
+                match place(below) == place(leaf) {
+                    true => own = family,
+                    false => nodes.push((below, STATE_NODE.hash(family.bytes()))),
+                }
+            }
+            own.without(leaf >> (2 * level))
+        };
+        (0..PAGE_DEPTH).map(siblings).collect()
+    }
+
+    fn family(&self, level: usize, leaf: usize) -> &Family {
+        &self.families[family_above(level, leaf)]
+    }
+}
+
+/// The place of the family at this `level` on the path from a `leaf`.
+fn family_above(level: usize, leaf: usize) -> usize {
+    LEVEL_STARTS[level] + ((leaf % PAGE_LEAVES) >> (2 * level + 2))
+}
+
+/// Hashes the `dirty` leaves, which ascend, and the nodes above them in their pages. `pages` are a table's from position
+/// `first` on. Returns the position and the new root of each page that has changed.
+pub fn rehash_within<const LEAF: usize>(
+    pages: &mut [Page],
+    first: usize,
+    mut dirty: Vec<usize>,
+) -> Vec<(usize, [u8; 32])> {
+    dirty.dedup();
+    let (page_of, mut digests) = (|leaf: usize| leaf / PAGE_LEAVES - first, Vec::with_capacity(dirty.len()));
+    let leaf = |i: usize| &pages[page_of(dirty[i])].bytes.as_chunks::<LEAF>().0[dirty[i] % PAGE_LEAVES];
+    hash_each(&STATE_LEAF, dirty.len(), leaf, |_, digest| digests.push(digest));
+    for level in 0..PAGE_DEPTH {
+        for (&leaf, digest) in dirty.iter().zip(digests.drain(..)) {
+            pages[page_of(leaf)].families[family_above(level, leaf)].0[(leaf >> (2 * level)) % 4] = digest;
         }
+        dirty.dedup_by_key(|leaf| *leaf >> (2 * level + 2));
+        let family = |i: usize| pages[page_of(dirty[i])].family(level, dirty[i]).bytes();
+        hash_each(&STATE_NODE, dirty.len(), family, |_, digest| digests.push(digest));
     }
-
-    pub fn share(&self) -> Self {
-        Self { current: self.current.clone(), spares: Vec::new() }
-    }
-
-    pub fn len(&self) -> usize {
-        self.current.len()
-    }
-
-    pub fn push(&mut self, page: Page) {
-        self.current.push(Arc::new(page));
-    }
-
-    /// Adds pages up to `len` that share one `page`, and so take no memory until they are written.
-    pub fn extend_to(&mut self, len: usize, page: Page) {
-        self.current.resize(len.max(self.len()), Arc::new(page));
-    }
-
-    /// Whether the page at `position` shares its memory with the one before.
-    pub fn repeats(&self, position: usize) -> bool {
-        position > 0 && Arc::ptr_eq(&self.current[position - 1], &self.current[position])
-    }
-
-    pub fn truncate(&mut self, pages: usize) {
-        self.current.truncate(pages);
-    }
-
-    /// Empties a shared page, which saves its other holder from copying it.
-    pub fn release(&mut self, position: usize) {
-        self.current[position] = Arc::default();
-    }
-
-    pub fn get(&self, position: usize) -> &[u8] {
-        &self.current[position]
-    }
-
-    pub fn get_mut(&mut self, position: usize) -> &mut [u8] {
-        let page = &mut self.current[position];
-        if !page.is_unique()
-            && let Some(spare) = self.spares.get_mut(position)
-            && let Some(bytes) = Arc::get_mut(spare)
-        {
-            bytes.copy_from_slice(page);
-            std::mem::swap(page, spare);
-        }
-        &mut Arc::make_mut(page)[..]
-    }
+    dirty.into_iter().map(|leaf| leaf / PAGE_LEAVES).zip(digests).collect()
 }

@@ -87,7 +87,7 @@ impl Ledger {
         })
     }
 
-    fn undos_after(&self, height: Height) -> impl Later<'_> {
+    pub(crate) fn undos_after(&self, height: Height) -> impl Later<'_> {
         self.versions_after(height).map(|block| &*block.undo)
     }
 

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
+use rayon::prelude::*;
 pub use switchyard_application::PieceError;
+use switchyard_application::{Restore, StateSize};
 use switchyard_types::*;
 
 use crate::Ledger;
@@ -24,40 +26,45 @@ fn decode<T: BorshDeserialize>(piece: &[u8]) -> Option<T> {
 /// All that has been accepted since the outline.
 struct Assembly {
     outline: Outline,
-    missing: VecDeque<Part>,
-    pages: PerTable<Vec<Page>>,
+    parts: Vec<Part>,
+    /// Those of the loose pieces, by number.
+    pages: BTreeMap<u32, Page>,
     ids: VecDeque<Arc<Segment<ID_MEMO_BYTES>>>,
-    name_counts: Vec<Page>,
     open_name_page: NamePage,
 }
 
 impl Assembly {
     fn begin(piece: &[u8], state_root: Digest) -> Option<Self> {
         let outline = decode::<Outline>(piece).filter(|outline| outline.summary().root() == state_root)?;
-        let (pages, ids, name_counts, open_name_page) = Default::default();
-        Some(Self { missing: outline.parts().collect(), outline, pages, ids, name_counts, open_name_page })
+        let (pages, ids, open_name_page) = Default::default();
+        Some(Self { parts: outline.parts().collect(), outline, pages, ids, open_name_page })
     }
 
-    fn add(&mut self, piece: &[u8]) -> Option<()> {
-        let outline = &self.outline;
-        match *self.missing.front()? {
+    /// None unless the piece with this `number` is a page, and `piece` is it.
+    fn check_page(&self, number: u32, piece: &[u8]) -> Option<Page> {
+        let (outline, PagePiece { page, path }) = (&self.outline, decode(piece)?);
+        match *self.parts.get(number as usize)? {
             Part::Page(table, position) => {
-                let PagePiece { page, path } = decode(piece)?;
-                tables::is_page(table, outline.tables[table as usize].root, position, &page, &path)
-                    .then(|| self.pages[table as usize].push(page.into()))
+                tables::check_page(table, outline.tables[table as usize].root, position, page, &path)
             }
-            Part::Ids(number) => add_segment(&mut self.ids, &outline.ids, number, piece),
             Part::NameCounts(position) => {
-                let PagePiece { page, path } = decode(piece)?;
-                Words::is_page(outline.added.quota.root, position, &page, &path)
-                    .then(|| self.name_counts.push(page.into()))
+                let page = Words::check_page(outline.added.quota.root, position, page, &path)?;
+                Some(if *page.bytes == [0; Words::PAGE_BYTES] { Page::default() } else { page })
             }
+            _ => None,
+        }
+    }
+
+    /// Takes a loose piece, or else the next one.
+    fn add(&mut self, number: u32, piece: &[u8]) -> Option<()> {
+        match *self.parts.get(number as usize)? {
+            Part::Ids(segment) => add_segment(&mut self.ids, &self.outline.ids, segment, piece),
             Part::OpenNamePage => {
                 let page: NamePage = decode(piece)?;
-                (page.digest() == outline.added.book.digest).then(|| self.open_name_page = page)
+                (page.digest() == self.outline.added.book.digest).then(|| self.open_name_page = page)
             }
-        }?;
-        self.missing.pop_front().map(drop)
+            _ => self.check_page(number, piece).map(|page| _ = self.pages.insert(number, page)),
+        }
     }
 }
 
@@ -73,57 +80,70 @@ fn add_segment<const MEMO: usize>(
     (segment.chain_after(extent.memos_in(number))? == expected).then(|| newer.push_front(Arc::new(segment)))
 }
 
-/// Takes the pieces of the snapshot at a certified tip, in order, from any mix of sources.
+/// Takes the pieces of the snapshot at a certified tip, from any mix of sources.
 pub struct Restorer {
     charter: Charter,
     tip: Tip,
     next_piece: u32,
     assembly: Option<Assembly>,
+    keeps_pieces: bool,
+}
+
+/// Checks pieces as a [`Restorer`] does, but keeps none, so a download does not hold a second ledger.
+pub fn piece_checker(genesis: &Genesis, tip: &Tip) -> impl Restore + use<> {
+    Restorer { keeps_pieces: false, ..Restorer::new(genesis, tip) }
 }
 
 impl Restorer {
     pub fn new(genesis: &Genesis, tip: &Tip) -> Self {
-        Self { charter: Charter::new(genesis), tip: tip.clone(), next_piece: 0, assembly: None }
-    }
-
-    pub fn next_piece(&self) -> u32 {
-        self.next_piece
+        Self {
+            charter: Charter::new(genesis),
+            tip: tip.clone(),
+            next_piece: 0,
+            assembly: None,
+            keeps_pieces: true,
+        }
     }
 
     pub fn is_complete(&self) -> bool {
-        self.assembly.as_ref().is_some_and(|assembly| assembly.missing.is_empty())
+        self.assembly.as_ref().is_some_and(|assembly| assembly.parts.len() == self.next_piece as usize)
     }
 
-    /// Once it is complete: how many closed pages of names the state rests on, and the digest of the last.
-    pub fn name_pages(&self) -> Option<(u64, Digest)> {
-        let assembly = self.assembly.as_ref().filter(|_| self.is_complete())?;
-        Some((assembly.outline.added.book.closed_pages, assembly.open_name_page.before))
-    }
-
-    /// A refused piece changes nothing.
-    pub fn push(&mut self, piece: &[u8]) -> Result<(), PieceError> {
-        let wrong = PieceError::Wrong { piece: self.next_piece };
-        match &mut self.assembly {
-            Some(assembly) => assembly.add(piece).ok_or(wrong)?,
-            None => self.assembly = Some(Assembly::begin(piece, self.tip.header.state_root).ok_or(wrong)?),
+    fn take(&mut self, number: u32, piece: &[u8]) -> Option<()> {
+        let assembly = self.assembly.as_mut()?;
+        assembly.add(number, piece)?;
+        if !self.keeps_pieces {
+            assembly.pages.entry(number).and_modify(|page| *page = Page::default());
+            // The segment taken last checks the next one.
+            assembly.ids.truncate(1);
         }
-        self.next_piece += 1;
-        Ok(())
+        self.next_piece += u32::from(number == self.next_piece);
+        self.pass_loose_pieces();
+        Some(())
+    }
+
+    fn pass_loose_pieces(&mut self) {
+        while self.assembly.as_ref().is_some_and(|assembly| assembly.pages.contains_key(&self.next_piece)) {
+            self.next_piece += 1;
+        }
     }
 
     pub fn finish(self) -> Result<Ledger, PieceError> {
-        let complete = self.assembly.filter(|assembly| assembly.missing.is_empty());
-        let Assembly { outline, pages, ids, name_counts, open_name_page, .. } =
-            complete.ok_or(PieceError::Missing { piece: self.next_piece })?;
-        let (accounts, holds) = tables::from_pages(outline.tables, pages);
+        let (is_complete, missing) = (self.is_complete(), PieceError::Missing { piece: self.next_piece });
+        let Assembly { outline, pages, ids, open_name_page, .. } =
+            self.assembly.filter(|_| is_complete).ok_or(missing)?;
+        let mut pages = pages.into_values();
+        let of_tables = Table::ALL.map(|table| pages.by_ref().take(outline.pages(table)).collect());
+        let ((accounts, holds), ids) =
+            rayon::join(|| tables::from_pages(outline.tables, of_tables), || Register::new(outline.ids, ids));
         let state = State {
             charter: self.charter,
             accounts,
             holds,
             currencies: outline.currencies,
-            ids: Register::new(outline.ids, ids),
+            ids,
             book: Book::new(outline.added.book, open_name_page),
-            quota: Quota::new(outline.added.quota.clone(), name_counts),
+            quota: Quota::new(outline.added.quota.clone(), pages.collect()),
             governance: outline.governance,
             added: outline.added,
         };
@@ -131,31 +151,42 @@ impl Restorer {
     }
 }
 
-/// Checks pieces as a [`Restorer`] does, but keeps none, so a download does not hold a second ledger.
-pub struct PieceChecker(Restorer);
-
-impl PieceChecker {
-    pub fn new(genesis: &Genesis, tip: &Tip) -> Self {
-        Self(Restorer::new(genesis, tip))
+impl Restore for Restorer {
+    fn next_piece(&self) -> u32 {
+        self.next_piece
     }
 
-    pub fn next_piece(&self) -> u32 {
-        self.0.next_piece()
-    }
-
-    /// As [`Restorer::name_pages`].
-    pub fn name_pages(&self) -> Option<(u64, Digest)> {
-        self.0.name_pages()
-    }
-
-    pub fn push(&mut self, piece: &[u8]) -> Result<(), PieceError> {
-        self.0.push(piece)?;
-        let Assembly { pages, ids, name_counts, .. } = self.0.assembly.as_mut().expect("a piece was taken");
-        pages.iter_mut().for_each(Vec::clear);
-        name_counts.clear();
-        // The segment taken last checks the next one.
-        ids.truncate(1);
+    fn push(&mut self, piece: &[u8]) -> Result<(), PieceError> {
+        let wrong = PieceError::Wrong { piece: self.next_piece };
+        if self.assembly.is_some() {
+            return self.take(self.next_piece, piece).ok_or(wrong);
+        }
+        self.assembly = Some(Assembly::begin(piece, self.tip.header.state_root).ok_or(wrong)?);
+        self.next_piece = 1;
         Ok(())
+    }
+
+    fn closed_pages(&self) -> Option<(u64, Digest)> {
+        let assembly = self.assembly.as_ref().filter(|_| self.is_complete())?;
+        Some((assembly.outline.added.book.closed_pages, assembly.open_name_page.before))
+    }
+
+    fn size(&self) -> Option<StateSize> {
+        self.assembly.as_ref().map(|assembly| assembly.outline.size())
+    }
+
+    fn push_loose(&mut self, number: u32, piece: &[u8]) -> Result<(), PieceError> {
+        let is_loose = self.size().is_some_and(|size| size.is_loose(number));
+        is_loose.then(|| self.take(number, piece)).flatten().ok_or(PieceError::Wrong { piece: number })
+    }
+
+    fn push_all_loose(&mut self, read: &(dyn Fn(u32) -> Option<Vec<u8>> + Sync)) {
+        let Some(assembly) = self.assembly.as_mut().filter(|_| self.keeps_pieces) else { return };
+        let numbers = (self.next_piece..1 + assembly.outline.size().loose_pieces).into_par_iter();
+        let checked = numbers.map(|number| Some((number, assembly.check_page(number, &read(number)?)?)));
+        let pages: Vec<_> = checked.while_some().collect();
+        assembly.pages.extend(pages);
+        self.pass_loose_pieces();
     }
 }
 
@@ -183,7 +214,7 @@ pub fn fences_in_snapshot<E: From<PieceError>>(
     let outline: Outline = decode(&read_piece(0)?).ok_or(PieceError::Wrong { piece: 0 })?;
     let mut fences = BTreeMap::new();
     for (piece, _) in
-        (1..).zip(outline.parts()).filter(|(_, part)| matches!(part, Part::Page(Table::Keys, _)))
+        (0..).zip(outline.parts()).filter(|(_, part)| matches!(part, Part::Page(Table::Keys, _)))
     {
         let PagePiece { page, .. } = decode(&read_piece(piece)?).ok_or(PieceError::Wrong { piece })?;
         let raised = page.as_chunks().0.iter().map(KeyCell::read).filter(|cell| cell.fence > 0);

@@ -5,7 +5,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::column::{Column, Undo};
-use crate::pages::{Page, Pages};
+use crate::pages::Page;
 
 /// Where the next cell comes from.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -30,7 +30,7 @@ pub struct Slots<const CELL: usize, const LEAF: usize> {
 
 impl<const CELL: usize, const LEAF: usize> Slots<CELL, LEAF> {
     pub fn new(fill: Fill, pages: Vec<Page>) -> Self {
-        Self { column: Column::new(Pages::new(pages)), fill }
+        Self { column: Column::new(pages), fill }
     }
 
     pub fn insert(&mut self, cell: [u8; CELL]) -> u32 {

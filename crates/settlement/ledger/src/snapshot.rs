@@ -1,24 +1,32 @@
 //! The committed state in pieces, made on another thread while execution goes on.
 //!
-//! The pieces are the outline, the pages of each table, the segments of ids, newest first, the pages of name counts,
-//! and the open page of the book of names. Each is checked by the state root and those before it. The book's closed
-//! pages never change, so no snapshot repeats them.
+//! The pieces are the outline, the pages of each table and of the name counts, the segments of ids, newest first, and the
+//! open page of the book of names. A page is checked by the outline alone, and any other piece by those before it. The
+//! book's closed pages never change, so no snapshot repeats them.
+//!
+//! A snapshot copies a few pages at a time from the running ledger, and takes them back to its own block by what the
+//! blocks since have overwritten. So no block copies anything for it.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::mpsc::{Receiver, channel};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use switchyard_application::{Lend, Snapshot, StateSize};
 use switchyard_types::*;
 
 use crate::Ledger;
 use crate::accounts::Words;
-use crate::column::{Column, Undos};
+use crate::column::Capture;
 use crate::memo::ID_MEMO_BYTES;
 use crate::names::NamePage;
-use crate::register::{Extent, Segment};
+use crate::register::Segment;
 use crate::state::Outline;
-use crate::tables::{BlockUndo, PageTaker, PerTable, page_cells};
+use crate::tables::{BlockUndo, PerTable, page_cells};
 
 pub const PIECE_BYTES_MAX: usize = 128 << 10;
+/// Execution waits while so many are copied, which takes about 0.2 ms.
+const PAGES_PER_LOAN: usize = 16;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct PagePiece {
@@ -26,11 +34,13 @@ pub(crate) struct PagePiece {
     pub path: Vec<Siblings>,
 }
 
-/// What a piece after the outline holds: a page by its position, or a segment by its number.
+/// What a piece holds: a page by its position, or a segment by its number.
+#[derive(Clone, Copy)]
 pub(crate) enum Part {
+    Outline,
     Page(Table, usize),
-    Ids(u64),
     NameCounts(usize),
+    Ids(u64),
     OpenNamePage,
 }
 
@@ -39,92 +49,111 @@ impl Outline {
         (self.tables[table as usize].fill.cells as usize).div_ceil(page_cells(table))
     }
 
-    /// In the order of the pieces, from piece 1.
-    pub(crate) fn parts(&self) -> impl Iterator<Item = Part> + Send + use<> {
+    /// In the order of the pieces.
+    pub(crate) fn parts(&self) -> impl Iterator<Item = Part> + Clone + Send + use<> {
         let tables = Table::ALL.map(|table| (0..self.pages(table)).map(move |page| Part::Page(table, page)));
-        let ids = self.ids.segments().rev().map(Part::Ids);
         let counts = (0..Words::pages_for(self.added.quota.cells)).map(Part::NameCounts);
+        let ids = self.ids.segments().rev().map(Part::Ids);
         let open_page = (self.added.book.open_bytes > 0).then_some(Part::OpenNamePage);
-        tables.into_iter().flatten().chain(ids).chain(counts).chain(open_page)
-    }
-}
-
-/// Shares its pages with the ledger, which copies one only to change it before its piece is made.
-pub struct Snapshot {
-    header: Header,
-    outline: Outline,
-    tables: PerTable<PageTaker>,
-    /// Those of the blocks that were executed but not committed, oldest first.
-    undos: Vec<Arc<BlockUndo>>,
-    ids: Vec<Arc<Segment<ID_MEMO_BYTES>>>,
-    name_counts: Words,
-    open_name_page: NamePage,
-}
-
-impl Ledger {
-    /// The state at the certified height, unless that is 0, whose state is the genesis.
-    pub fn snapshot(&self) -> Option<Snapshot> {
-        let (state, version) = (&self.state, self.certified_version());
-        (version.header.height > Height(0)).then(|| Snapshot {
-            header: version.header.clone(),
-            outline: version.outline.clone(),
-            tables: Table::ALL.map(|table| state.share_pages(table)),
-            undos: self.versions_after(version.header.height).map(|later| later.undo.clone()).collect(),
-            ids: state.ids.share_segments(&version.outline.ids),
-            name_counts: state.quota.counts.share_pages(),
-            open_name_page: state.book.open_page_at(&version.outline.added.book),
-        })
-    }
-}
-
-impl Snapshot {
-    pub fn header(&self) -> &Header {
-        &self.header
+        std::iter::once(Part::Outline)
+            .chain(tables.into_iter().flatten())
+            .chain(counts)
+            .chain(ids)
+            .chain(open_page)
     }
 
-    /// How many closed pages of names it rests on.
-    pub fn name_pages(&self) -> u64 {
-        self.outline.added.book.closed_pages
-    }
-
-    pub fn piece_count(&self) -> u32 {
-        1 + self.outline.parts().count() as u32
-    }
-
-    /// The same bytes on every validator, each piece at most [`PIECE_BYTES_MAX`].
-    pub fn into_pieces(mut self) -> impl Iterator<Item = Vec<u8>> + Send {
-        std::iter::once(encode(&self.outline)).chain(self.outline.parts().map(move |part| self.take(part)))
-    }
-
-    fn take(&mut self, part: Part) -> Vec<u8> {
-        let undos = self.undos.iter();
-        match part {
-            Part::Page(table, page) => self.tables[table as usize](page, &self.undos),
-            Part::Ids(number) => take_segment(&mut self.ids, &self.outline.ids, number),
-            Part::NameCounts(page) => {
-                take_page(&mut self.name_counts, page, undos.map(|undo| &undo.name_counts))
-            }
-            Part::OpenNamePage => encode(&self.open_name_page),
+    pub(crate) fn size(&self) -> StateSize {
+        let tables: usize = Table::ALL.iter().map(|table| self.pages(*table)).sum();
+        let pages = tables + Words::pages_for(self.added.quota.cells);
+        let others = 1 + self.ids.segments().count() + usize::from(self.added.book.open_bytes > 0);
+        StateSize {
+            pieces: (pages + others) as u32,
+            loose_pieces: pages as u32,
+            submissions: self.ids.end,
+            recent_submissions: self.ids.len(),
         }
     }
 }
 
-pub(crate) fn take_page<'a, const CELL: usize, const LEAF: usize>(
-    column: &mut Column<CELL, LEAF>,
-    position: usize,
-    undos: impl Undos<'a, CELL>,
-) -> Vec<u8> {
-    let page = column.page_before(position, undos.clone()).into_owned();
-    column.release_page(position);
-    encode(&PagePiece { page, path: column.page_path_before(position, undos) })
+struct PieceMaker<Parts> {
+    outline: Outline,
+    /// Those of the pieces that are still to be made.
+    parts: Parts,
+    /// The next few pages, as later blocks have left them.
+    copies: VecDeque<Vec<u8>>,
+    committed: Receiver<Arc<BlockUndo>>,
+    tables: PerTable<Capture>,
+    name_counts: Capture,
+    ids: Vec<Arc<Segment<ID_MEMO_BYTES>>>,
+    open_name_page: NamePage,
 }
 
-fn take_segment<const MEMO: usize>(
-    segments: &mut Vec<Arc<Segment<MEMO>>>,
-    extent: &Extent,
-    number: u64,
-) -> Vec<u8> {
-    let mut segment = Arc::unwrap_or_clone(segments.pop().expect("each number has its segment"));
-    segment.truncate(extent.memos_in(number));
-    encode(&segment)
+impl Ledger {
+    /// That of the certified state.
+    pub fn size(&self) -> StateSize {
+        self.certified_version().outline.size()
+    }
+
+    /// The state at the certified height, unless that is 0, whose state is the genesis. No piece is longer than
+    /// [`PIECE_BYTES_MAX`].
+    pub fn snapshot(&self) -> Option<Snapshot<Self>> {
+        let height = Some(self.certified().height).filter(|height| *height > Height(0))?;
+        let (state, outline, undos) =
+            (&self.state, &self.certified_version().outline, self.undos_after(height));
+        let (watcher, committed) = channel();
+        self.snapshots.lock().expect("nothing panics under this lock").push(watcher);
+        let mut maker = PieceMaker {
+            outline: outline.clone(),
+            parts: outline.parts(),
+            copies: VecDeque::new(),
+            committed,
+            tables: Table::ALL.map(|table| state.capture_before(table, undos.clone())),
+            name_counts: state.quota.counts.capture_before(undos.map(|undo| &undo.name_counts)),
+            ids: state.ids.share_segments(&outline.ids),
+            open_name_page: state.book.open_page_at(&outline.added.book),
+        };
+        Some(Snapshot::new(outline.size().pieces, outline.added.book.closed_pages, move |lend| {
+            maker.make(lend)
+        }))
+    }
+
+    /// None unless the part is a page.
+    fn certified_page(&self, part: Part) -> Option<Vec<u8>> {
+        let (state, undos) = (&self.state, self.undos_after(self.certified().height));
+        match part {
+            Part::Page(table, position) => Some(state.page_before(table, position, undos)),
+            Part::NameCounts(position) => {
+                Some(state.quota.counts.page_before(position, undos.map(|undo| &undo.name_counts)))
+            }
+            _ => None,
+        }
+    }
+}
+
+impl<Parts: Iterator<Item = Part> + Clone> PieceMaker<Parts> {
+    fn make(&mut self, lend: &Lend<Ledger>) -> Option<Vec<u8>> {
+        if self.copies.is_empty() {
+            lend(&mut |ledger| {
+                let next = self.parts.clone().take(PAGES_PER_LOAN);
+                self.copies.extend(next.map_while(|part| ledger.certified_page(part)));
+            });
+            // This comes second, so that it covers every block that the copies show.
+            self.committed.try_iter().for_each(|undo| undo.note_in(&mut self.tables, &mut self.name_counts));
+        }
+        let mut page_of = |capture: &mut Capture| {
+            let mut page = self.copies.pop_front().expect("the page has been copied");
+            encode(&PagePiece { path: capture.take_back(&mut page), page })
+        };
+        Some(match self.parts.next()? {
+            Part::Outline => encode(&self.outline),
+            Part::Page(table, _) => page_of(&mut self.tables[table as usize]),
+            Part::NameCounts(_) => page_of(&mut self.name_counts),
+            Part::Ids(number) => {
+                let mut segment = Arc::unwrap_or_clone(self.ids.pop().expect("each number has its segment"));
+                segment.truncate(self.outline.ids.memos_in(number));
+                encode(&segment)
+            }
+            Part::OpenNamePage => encode(&self.open_name_page),
+        })
+    }
 }

@@ -1,17 +1,14 @@
 //! All the [`Table`]s together: closing a block, undoing it, and reading any of them as it was some blocks ago.
 
-use std::sync::Arc;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_types::*;
 
 use crate::accounts::{Accounts, Words};
-use crate::column::{Column, PAGE_LEAVES, Undo};
+use crate::column::{Capture, Column, Undo};
 use crate::holds::{HOLD_CELL_BYTES, Holds};
 use crate::keys::{KEY_CELL_BYTES, Keys};
-use crate::pages::{Page, Pages};
+use crate::pages::{PAGE_LEAVES, Page};
 use crate::slots::{Fill, Slots};
-use crate::snapshot::take_page;
 use crate::state::State;
 
 /// What one block overwrote.
@@ -34,6 +31,16 @@ impl BlockUndo {
             + keys.bytes()
             + holds.bytes()
             + name_counts.bytes()
+    }
+
+    pub fn note_in(&self, tables: &mut PerTable<Capture>, name_counts: &mut Capture) {
+        let [balances, holders, reserves, keys, holds] = tables;
+        balances.note(&self.balances);
+        holders.note(&self.holders);
+        reserves.note(&self.reserves);
+        keys.note(&self.keys);
+        holds.note(&self.holds);
+        name_counts.note(&self.name_counts);
     }
 }
 
@@ -71,32 +78,35 @@ pub struct TableOutline {
 
 pub type PerTable<T> = [T; Table::ALL.len()];
 
-/// Makes the piece for one page of a table, as it was before the blocks that have these undos.
-pub type PageTaker = Box<dyn FnMut(usize, &[Arc<BlockUndo>]) -> Vec<u8> + Send + Sync>;
-
 pub fn page_cells(table: Table) -> usize {
     PAGE_LEAVES * table.leaf_cells()
 }
 
-/// Whether `page` is the one at `position` in the table that has this `root`.
-pub fn is_page(table: Table, root: Digest, position: usize, page: &[u8], path: &[Siblings]) -> bool {
+/// None unless `bytes` are the page at `position` in the table that has this `root`.
+pub fn check_page(
+    table: Table,
+    root: Digest,
+    position: usize,
+    bytes: Vec<u8>,
+    path: &[Siblings],
+) -> Option<Page> {
     const WIDE: usize = Table::Keys.leaf_bytes();
     match table.leaf_bytes() {
-        WIDE => Column::<KEY_CELL_BYTES, WIDE>::is_page(root, position, page, path),
-        _ => Words::is_page(root, position, page, path),
+        WIDE => Column::<KEY_CELL_BYTES, WIDE>::check_page(root, position, bytes, path),
+        _ => Words::check_page(root, position, bytes, path),
     }
 }
 
 pub fn from_pages(outlines: PerTable<TableOutline>, pages: PerTable<Vec<Page>>) -> (Accounts, Holds) {
     let (fill, [balances, holders, reserves, keys, holds]) = (|table| outlines[table as usize].fill, pages);
-    let accounts = Accounts {
+    let accounts = || Accounts {
         count: fill(Table::Balances).cells,
-        balances: Words::new(Pages::new(balances)).with_spares(),
-        holders: Words::new(Pages::new(holders)),
+        balances: Words::new(balances),
+        holders: Words::new(holders),
         reserves: Slots::new(fill(Table::Reserves), reserves),
         keys: Keys::new(fill(Table::Keys), keys),
     };
-    (accounts, Holds::new(fill(Table::Holds), holds))
+    rayon::join(accounts, || Holds::new(fill(Table::Holds), holds))
 }
 
 impl State {
@@ -146,12 +156,11 @@ impl State {
         with_table!(self, table, |column, part| column.prove_before(number, later.map(part)))
     }
 
-    pub fn share_pages(&self, table: Table) -> PageTaker {
-        with_table!(self, table, |column, part| {
-            let mut shared = column.share_pages();
-            Box::new(move |position, undos| {
-                take_page(&mut shared, position, undos.iter().map(|undo| part(undo)))
-            })
-        })
+    pub fn page_before<'a>(&self, table: Table, position: usize, later: impl Later<'a>) -> Vec<u8> {
+        with_table!(self, table, |column, part| column.page_before(position, later.map(part)))
+    }
+
+    pub fn capture_before<'a>(&self, table: Table, later: impl Later<'a>) -> Capture {
+        with_table!(self, table, |column, part| column.capture_before(later.map(part)))
     }
 }

@@ -154,7 +154,7 @@ impl Application for Ledger {
         &self.versions[0].header
     }
 
-    fn snapshot(&self) -> Option<Snapshot> {
+    fn snapshot(&self) -> Option<Snapshot<Self>> {
         (self.certified().height > Height(0)).then(|| self.share().into())
     }
 }

@@ -80,14 +80,13 @@ impl Ledger {
     }
 }
 
-impl From<Shared> for Snapshot {
+impl From<Shared> for Snapshot<Ledger> {
     fn from(mut shared: Shared) -> Self {
         let (outline, parts) = (encode(&shared.outline), shared.outline.parts());
-        Self {
-            piece_count: 1 + shared.outline.parts().count() as u32,
-            closed_pages: shared.outline.added.book.closed_pages,
-            pieces: Box::new(std::iter::once(outline).chain(parts.map(move |part| shared.take(part)))),
-        }
+        let (count, closed_pages) =
+            (1 + shared.outline.parts().count() as u32, shared.outline.added.book.closed_pages);
+        let mut pieces = std::iter::once(outline).chain(parts.map(move |part| shared.take(part)));
+        Self::new(count, closed_pages, move |_| pieces.next())
     }
 }
 

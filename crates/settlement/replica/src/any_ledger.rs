@@ -76,7 +76,7 @@ impl AnyLedger {
     pub(crate) fn piece_checker(genesis: &Genesis, tip: &Tip) -> Box<dyn Restore> {
         match tip.header.is_before_upgrade() {
             true => Box::new(legacy::PieceChecker::new(genesis, tip)),
-            false => Box::new(live::PieceChecker::new(genesis, tip)),
+            false => Box::new(live::piece_checker(genesis, tip)),
         }
     }
 
@@ -254,10 +254,11 @@ impl Application for AnyLedger {
         self.certified()
     }
 
-    fn snapshot(&self) -> Option<Snapshot> {
+    fn snapshot(&self) -> Option<Snapshot<Self>> {
         match &self.0 {
-            Stage::Old(old) => old.ledger.snapshot(),
-            Stage::Live(ledger) => Application::snapshot(&**ledger),
+            // The old ledger's snapshot shares its pages, so it borrows nothing and outlives the upgrade.
+            Stage::Old(old) => Some(old.ledger.snapshot()?.within(|_| None)),
+            Stage::Live(ledger) => Some(Ledger::snapshot(ledger)?.within(|any: &Self| any.live().ok())),
         }
     }
 }

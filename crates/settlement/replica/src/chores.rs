@@ -59,7 +59,9 @@ impl Chores {
         self.upkeep.prepare_segment()?;
         self.keeper.step(&self.ledger)?;
         self.importer.step(now, &self.ledger)?;
-        if let Some(snapshot) = self.taker.step(STEP_INTERVAL, &self.history, &self.keeper.archive)? {
+        if let Some(snapshot) =
+            self.taker.step(STEP_INTERVAL, &self.ledger, &self.history, &self.keeper.archive)?
+        {
             tracing::debug!(height = %snapshot.height, "wrote a snapshot");
             let retain = self.settings.retain.filter(|_| !self.importer.needs_blocks());
             let settings = Settings { retain, ..self.settings };

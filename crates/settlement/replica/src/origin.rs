@@ -88,6 +88,9 @@ impl Origins<'_> {
                 }
                 let number = restorer.next_piece();
                 restorer.push(&file.piece(number)?).map_err(|_| file.bad_piece(number))?;
+                if number == 0 {
+                    restorer.push_all_loose(&|number| file.piece(number).ok());
+                }
             }
         })?;
         Ok((base, manifest, ledger))

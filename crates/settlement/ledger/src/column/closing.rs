@@ -1,9 +1,15 @@
 //! Brings a column's tree up to date with what a block has written.
 
+use std::cell::LazyCell;
+
 use switchyard_crypto::hash_each;
 use switchyard_types::*;
 
-use super::{Column, PAGE_DEPTH, PAGE_LEAVES, Undo, node_key};
+use super::{Column, Undo, node_key};
+use crate::pages::{PAGE_LEAVES, rehash_within};
+
+/// Pages' positions, which ascend, with their roots.
+type Roots = Vec<(usize, [u8; 32])>;
 
 /// The first entry under each key, by ascending key. A radix sort is stable, and several times as fast as comparing.
 fn first_of_each<T: Copy>(entries: &[(u32, T)]) -> Vec<(u32, T)> {
@@ -33,47 +39,47 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
         let new_pages = self.pages_hashed..self.pages.len();
         let mut leaves =
             Vec::from_iter(Self::leaves_of(&cells).take_while(|leaf| leaf / PAGE_LEAVES < new_pages.start));
-        self.fit_levels();
-        let mut repeated = None;
-        for page in new_pages {
-            if self.pages.repeats(page) {
-                let tree = repeated.get_or_insert_with(|| Self::hash_page(self.pages.get(page)));
-                for (level, nodes) in self.levels.iter_mut().zip(tree) {
-                    level[page * nodes.len()..][..nodes.len()].copy_from_slice(nodes);
-                }
-                // One leaf is enough to have the page's root hashed, and all above it.
-                leaves.push(page * PAGE_LEAVES);
-            } else {
-                repeated = None;
-                leaves.extend(page * PAGE_LEAVES..(page + 1) * PAGE_LEAVES);
-            }
-        }
-        Undo { nodes: self.rehash(leaves), cells }
+        let filled = new_pages.clone().filter(|page| !self.pages[*page].is_blank());
+        leaves.extend(filled.flat_map(|page| page * PAGE_LEAVES..(page + 1) * PAGE_LEAVES));
+        let mut roots = self.rehash_pages(leaves);
+        roots.retain(|(position, _)| *position < new_pages.start);
+        roots.extend(self.take_in_new_pages());
+        Undo { nodes: self.raise(roots), cells }
     }
 
-    /// Hashes the `dirty` leaves, which ascend, and all above them. Returns the nodes for an [`Undo`].
-    pub(super) fn rehash(&mut self, mut dirty: Vec<usize>) -> Vec<(u32, [u8; 32])> {
-        let mut overwritten = Vec::new();
-        dirty.dedup();
-        let (pages, leaves) = (&self.pages, &mut self.levels[0]);
-        hash_each::<LEAF>(
-            &STATE_LEAF,
-            dirty.len(),
-            |i| &pages.get(dirty[i] / PAGE_LEAVES).as_chunks().0[dirty[i] % PAGE_LEAVES],
-            |i, digest| leaves[dirty[i] / 4].0[dirty[i] % 4] = digest,
-        );
-        for level in 1..self.levels.len() {
-            dirty.iter_mut().for_each(|position| *position /= 4);
+    /// Hashes the `dirty` leaves, which ascend, up to their pages' roots.
+    pub(super) fn rehash_pages(&mut self, dirty: Vec<usize>) -> Roots {
+        rehash_within::<LEAF>(&mut self.pages, 0, dirty)
+    }
+
+    /// Makes room in the tree for the pages that it does not cover yet, which are hashed or blank.
+    pub(super) fn take_in_new_pages(&mut self) -> Roots {
+        let (first, blank) = (self.pages_hashed, LazyCell::new(|| Self::page_of(Vec::new()).root()));
+        self.fit_levels();
+        (first..)
+            .zip(self.pages[first..].iter().map(|page| if page.is_blank() { blank.0 } else { page.root().0 }))
+            .collect()
+    }
+
+    /// Puts the `roots` in the tree, and hashes all above them. Returns the nodes for an [`Undo`].
+    pub(super) fn raise(&mut self, roots: Roots) -> Vec<(u32, [u8; 32])> {
+        let (mut dirty, mut digests): (Vec<_>, Vec<_>) = roots.into_iter().unzip();
+        let (top, mut overwritten) = (self.levels.len() - 1, Vec::new());
+        for (level, families) in self.levels.iter_mut().enumerate() {
+            for (position, digest) in dirty.iter_mut().zip(digests.drain(..)) {
+                let node = &mut families[*position / 4].0[*position % 4];
+                overwritten.push((node_key(level, *position), std::mem::replace(node, digest)));
+                *position /= 4;
+            }
             dirty.dedup();
-            let [children, parents] = &mut self.levels[level - 1..=level] else { unreachable!() };
-            let store = |i: usize, digest| {
-                let node = &mut parents[dirty[i] / 4].0[dirty[i] % 4];
-                if level >= PAGE_DEPTH {
-                    overwritten.push((node_key(level, dirty[i]), *node));
-                }
-                *node = digest;
-            };
-            hash_each(&STATE_NODE, dirty.len(), |i| children[dirty[i]].bytes(), store);
+            if level < top {
+                hash_each(
+                    &STATE_NODE,
+                    dirty.len(),
+                    |i| families[dirty[i]].bytes(),
+                    |_, node| digests.push(node),
+                );
+            }
         }
         overwritten.shrink_to_fit();
         overwritten

@@ -1,34 +1,17 @@
 //! One table with its Merkle tree, now and as it was some blocks ago.
 //!
-//! Cells lie in copy-on-write pages, each a whole subtree. A block's [`Undo`] keeps the old cells, and the
+//! Cells lie in pages, each a whole subtree. A block's [`Undo`] keeps the old cells, and the
 //! old nodes from the pages' roots upwards. Old nodes within a page are hashed again when asked for.
 
+mod capture;
 mod closing;
 
-use std::borrow::Cow;
+use std::collections::BTreeMap;
 
-use switchyard_crypto::hash_each;
+pub use capture::Capture;
 use switchyard_types::*;
 
-use crate::pages::Pages;
-
-const PAGE_DEPTH: usize = 4;
-pub const PAGE_LEAVES: usize = 1 << (2 * PAGE_DEPTH);
-
-/// Four siblings, in two cache lines.
-#[derive(Clone, Copy, Default)]
-#[repr(align(64))]
-struct Family([[u8; 32]; 4]);
-
-impl Family {
-    fn bytes(&self) -> &[u8; 128] {
-        self.0.as_flattened().try_into().expect("four digests have 128 bytes")
-    }
-
-    fn without(&self, position: usize) -> Siblings {
-        std::array::from_fn(|i| Digest(self.0[i + usize::from(i >= position % 4)]))
-    }
-}
+use crate::pages::{Family, PAGE_DEPTH, PAGE_LEAVES, Page};
 
 type Level = Vec<Family>;
 
@@ -49,6 +32,13 @@ fn node_key(level: usize, position: usize) -> u32 {
     (level << 24 | position) as u32
 }
 
+fn put_back(levels: &mut [Level], nodes: &[(u32, [u8; 32])]) {
+    for (key, node) in nodes {
+        let (level, position) = (*key as usize >> 24, *key as usize & 0xff_ffff);
+        levels[level][position / 4].0[position % 4] = *node;
+    }
+}
+
 /// The entries of a sorted list whose keys are among the `count` from `first`.
 fn within<T>(sorted: &[(u32, T)], first: u32, count: usize) -> impl Iterator<Item = &(u32, T)> {
     let start = sorted.partition_point(|(key, _)| *key < first);
@@ -63,8 +53,8 @@ impl<const CELL: usize> Undo<CELL> {
 
 /// A leaf has `LEAF` bytes. A node with no page below it is zero.
 pub struct Column<const CELL: usize, const LEAF: usize> {
-    pages: Pages,
-    /// From the leaves' hashes up to the root.
+    pages: Vec<Page>,
+    /// From the pages' roots up to the table's.
     levels: Vec<Level>,
     /// How many pages the tree covers. The rest were added by the open block.
     pages_hashed: usize,
@@ -75,18 +65,21 @@ pub struct Column<const CELL: usize, const LEAF: usize> {
 impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
     const LEAF_CELLS: usize = LEAF / CELL;
     pub const PAGE_CELLS: usize = PAGE_LEAVES * Self::LEAF_CELLS;
-    const PAGE_BYTES: usize = PAGE_LEAVES * LEAF;
+    pub const PAGE_BYTES: usize = PAGE_LEAVES * LEAF;
 
-    pub fn new(pages: Pages) -> Self {
-        let levels = vec![Level::new(); Table::DEPTH + 1];
+    /// Each of the `pages` is hashed or blank.
+    pub fn new(pages: Vec<Page>) -> Self {
+        let levels = vec![Level::new(); Table::DEPTH - PAGE_DEPTH + 1];
         let mut column = Self { pages, levels, pages_hashed: 0, written: Vec::new() };
-        column.close_block();
+        let roots = column.take_in_new_pages();
+        column.raise(roots);
         column
     }
 
-    #[must_use]
-    pub fn with_spares(self) -> Self {
-        Self { pages: self.pages.with_spares(), ..self }
+    /// Hashes a page, which zeros fill up.
+    pub fn page_of(mut bytes: Vec<u8>) -> Page {
+        bytes.resize(Self::PAGE_BYTES, 0);
+        Page::hashed::<LEAF>(bytes)
     }
 
     pub fn pages_for(cells: u32) -> usize {
@@ -99,7 +92,12 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
 
     pub fn get(&self, number: u32) -> &[u8; CELL] {
         let index = number as usize;
-        &self.pages.get(index / Self::PAGE_CELLS).as_chunks().0[index % Self::PAGE_CELLS]
+        self.pages[index / Self::PAGE_CELLS]
+            .bytes
+            .as_chunks()
+            .0
+            .get(index % Self::PAGE_CELLS)
+            .unwrap_or(&[0; CELL])
     }
 
     /// The cell may be the first of a new page.
@@ -119,9 +117,9 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
         }
     }
 
-    /// Adds the pages of zeros that so many `cells` need. Each costs little until it is written.
+    /// Adds the blank pages that so many `cells` need. No cell in such a page can be proved.
     pub fn extend_to(&mut self, cells: u32) {
-        self.pages.extend_to(Self::pages_for(cells), vec![0; Self::PAGE_BYTES].into());
+        self.pages.resize(self.pages.len().max(Self::pages_for(cells)), Page::default());
     }
 
     pub fn writes(&self) -> usize {
@@ -145,10 +143,13 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
     #[inline]
     fn cell_mut(&mut self, index: usize) -> &mut [u8; CELL] {
         if index == self.pages.len() * Self::PAGE_CELLS {
-            self.pages.push(vec![0; Self::PAGE_BYTES].into());
+            self.pages.push(Page::unhashed(vec![0; Self::PAGE_BYTES]));
         }
-        let page = self.pages.get_mut(index / Self::PAGE_CELLS);
-        &mut page.as_chunks_mut().0[index % Self::PAGE_CELLS]
+        let page = &mut self.pages[index / Self::PAGE_CELLS];
+        if page.is_blank() {
+            *page = Self::page_of(Vec::new());
+        }
+        &mut page.bytes.as_chunks_mut().0[index % Self::PAGE_CELLS]
     }
 
     /// Undoes the newest block, before which there were so many `cells`.
@@ -156,14 +157,11 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
         for (number, cell) in &undo.cells {
             *self.cell_mut(*number as usize) = *cell;
         }
-        for (key, node) in &undo.nodes {
-            let (level, position) = (*key as usize >> 24, *key as usize & 0xff_ffff);
-            self.levels[level][position / 4].0[position % 4] = *node;
-        }
+        put_back(&mut self.levels, &undo.nodes);
         self.pages.truncate(Self::pages_for(cells));
         self.fit_levels();
         let leaves = self.pages.len() * PAGE_LEAVES;
-        self.rehash(Self::leaves_of(&undo.cells).take_while(|leaf| *leaf < leaves).collect());
+        self.rehash_pages(Self::leaves_of(&undo.cells).take_while(|leaf| *leaf < leaves).collect());
     }
 
     fn leaves_of(cells: &[(u32, [u8; CELL])]) -> impl Iterator<Item = usize> {
@@ -172,45 +170,19 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
 
     fn fit_levels(&mut self) {
         self.pages_hashed = self.pages.len();
-        let mut nodes = self.pages.len() * PAGE_LEAVES;
+        let mut nodes = self.pages.len();
         for level in &mut self.levels {
             nodes = nodes.div_ceil(4);
             level.resize(nodes.max(1), Family::default());
         }
     }
 
-    /// The levels of one page's tree, below its root.
-    fn hash_page(page: &[u8]) -> Vec<Level> {
-        let leaves = page.as_chunks::<LEAF>().0;
-        let mut levels = vec![vec![Family::default(); leaves.len() / 4]];
-        hash_each(&STATE_LEAF, leaves.len(), |i| &leaves[i], |i, leaf| levels[0][i / 4].0[i % 4] = leaf);
-        for level in 1..PAGE_DEPTH {
-            let children = &levels[level - 1];
-            let mut parents = vec![Family::default(); children.len() / 4];
-            let store = |i: usize, digest| parents[i / 4].0[i % 4] = digest;
-            hash_each(&STATE_NODE, children.len(), |i| children[i].bytes(), store);
-            levels.push(parents);
-        }
-        levels
-    }
-
-    /// Whether `page` is the one at `position` in the table that has this `root`.
-    pub fn is_page(root: Digest, position: usize, page: &[u8], path: &[Siblings]) -> bool {
-        let page_root = || STATE_NODE.hash(Self::hash_page(page)[PAGE_DEPTH - 1][0].bytes());
-        page.len() == Self::PAGE_BYTES
-            && path.len() == Table::DEPTH - PAGE_DEPTH
-            && Table::climb(page_root(), position, path) == root
-    }
-
-    /// A copy that shares the pages, and serves only [`Self::page_before`] and [`Self::page_path_before`].
-    pub fn share_pages(&self) -> Self {
-        let upper = self.levels[PAGE_DEPTH..].iter().cloned();
-        let levels = std::iter::repeat_n(Level::new(), PAGE_DEPTH).chain(upper).collect();
-        Self { pages: self.pages.share(), levels, pages_hashed: self.pages_hashed, written: Vec::new() }
-    }
-
-    pub fn release_page(&mut self, position: usize) {
-        self.pages.release(position);
+    /// None unless `bytes` are the page at `position` in the table that has this `root`.
+    pub fn check_page(root: Digest, position: usize, bytes: Vec<u8>, path: &[Siblings]) -> Option<Page> {
+        let has_shape = bytes.len() == Self::PAGE_BYTES && path.len() == Table::DEPTH - PAGE_DEPTH;
+        has_shape
+            .then(|| Self::page_of(bytes))
+            .filter(|page| Table::climb(page.root(), position, path) == root)
     }
 
     pub fn get_before<'a>(&self, number: u32, mut undos: impl Undos<'a, CELL>) -> [u8; CELL] {
@@ -218,21 +190,27 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
         first_change.map_or(*self.get(number), |(_, cell)| *cell)
     }
 
-    /// Borrowed if those blocks left the page alone.
-    pub fn page_before<'a>(&self, position: usize, undos: impl Undos<'a, CELL>) -> Cow<'_, [u8]> {
-        let mut page = Cow::Borrowed(self.pages.get(position));
+    /// What those blocks overwrote in a page, newest first, by the cells' places in it.
+    fn overwritten_in<'a>(
+        position: usize,
+        undos: impl Undos<'a, CELL>,
+    ) -> impl Iterator<Item = (usize, &'a [u8; CELL])> {
         let first = (position * Self::PAGE_CELLS) as u32;
-        let changes = undos.rev().flat_map(|undo| within(&undo.cells, first, Self::PAGE_CELLS));
-        for (number, cell) in changes {
-            page.to_mut().as_chunks_mut().0[(number - first) as usize] = *cell;
-        }
+        let changes = undos.rev().flat_map(move |undo| within(&undo.cells, first, Self::PAGE_CELLS));
+        changes.map(move |(number, cell)| ((number - first) as usize, cell))
+    }
+
+    pub fn page_before<'a>(&self, position: usize, undos: impl Undos<'a, CELL>) -> Vec<u8> {
+        let mut page = self.pages[position].bytes.to_vec();
+        page.resize(Self::PAGE_BYTES, 0);
+        Self::overwritten_in(position, undos).for_each(|(place, cell)| page.as_chunks_mut().0[place] = *cell);
         page
     }
 
     /// From the page's root upwards.
-    pub fn page_path_before<'a>(&self, position: usize, undos: impl Undos<'a, CELL>) -> Vec<Siblings> {
+    fn page_path_before<'a>(&self, position: usize, undos: impl Undos<'a, CELL>) -> Vec<Siblings> {
         let siblings = |level: usize| {
-            let position = position >> (2 * (level - PAGE_DEPTH));
+            let position = position >> (2 * level);
             let now = self.levels[level][position / 4];
             // A node that is zero now has always been.
             let mut known: [bool; 4] = std::array::from_fn(|i| i == position % 4 || now.0[i] == [0; 32]);
@@ -249,23 +227,22 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
             }
             family.without(position)
         };
-        (PAGE_DEPTH..self.levels.len() - 1).map(siblings).collect()
+        (0..self.levels.len() - 1).map(siblings).collect()
     }
 
     pub fn prove_before<'a>(&self, number: u32, undos: impl Undos<'a, CELL>) -> LeafProof {
         let leaf = number as usize / Self::LEAF_CELLS;
-        let (position, leaf_in_page) = (leaf / PAGE_LEAVES, leaf % PAGE_LEAVES);
-        let page = self.page_before(position, undos.clone());
-        let climb = |levels: &[Level], leaf: usize| -> Vec<_> {
-            let siblings = |level: usize| levels[level][leaf >> (2 * level + 2)].without(leaf >> (2 * level));
-            (0..PAGE_DEPTH).map(siblings).collect()
-        };
-        let mut path = match &page {
-            Cow::Borrowed(_) => climb(&self.levels, leaf),
-            Cow::Owned(page) => climb(&Self::hash_page(page), leaf_in_page),
-        };
+        let (position, leaf) = (leaf / PAGE_LEAVES, leaf % PAGE_LEAVES);
+        let (page, mut old) = (&self.pages[position], BTreeMap::new());
+        let leaves = page.bytes.as_chunks::<LEAF>().0;
+        for (place, cell) in Self::overwritten_in(position, undos.clone()) {
+            let changed = old.entry(place / Self::LEAF_CELLS).or_insert_with_key(|leaf| leaves[*leaf]);
+            changed.as_chunks_mut().0[place % Self::LEAF_CELLS] = *cell;
+        }
+        let bytes = old.remove(&leaf).unwrap_or(leaves[leaf]);
+        let mut path = page.path_with(leaf, &old);
         path.extend(self.page_path_before(position, undos));
-        LeafProof::new(page.as_chunks::<LEAF>().0[leaf_in_page].to_vec(), path)
+        LeafProof::new(bytes.to_vec(), path)
     }
 }
 
@@ -274,11 +251,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn pages_that_were_never_written_share_their_memory_and_have_the_tree_of_any_others() {
+    fn pages_that_were_never_written_take_no_memory_and_have_the_tree_of_any_others() {
         type Words = Column<8, 256>;
         let cells = 9 * Words::PAGE_CELLS as u32;
-        let mut sparse = Words::new(Pages::new(Vec::new()));
-        let mut dense = Words::new(Pages::new(vec![vec![0; Words::PAGE_BYTES].into(); 9]));
+        let mut sparse = Words::new(Vec::new());
+        let mut dense = Words::new(vec![Words::page_of(Vec::new()); 9]);
         sparse.extend_to(cells);
         let undos = [cells / 2, cells - 700].map(|number| {
             [&mut sparse, &mut dense].into_iter().for_each(|column| column.set(number, [1; 8]));
@@ -286,7 +263,7 @@ mod tests {
             assert_eq!(sparse.root(), dense.root());
             undo
         });
-        assert_eq!(Vec::from_iter((0..9).filter(|page| sparse.pages.repeats(*page))), [1, 2, 3, 6, 7]);
+        assert_eq!(Vec::from_iter((0..9).filter(|page| !sparse.pages[*page].is_blank())), [4, 8]);
         sparse.undo(&undos[1], cells);
         sparse.undo(&undos[0], 0);
         assert_eq!(sparse.root(), Digest::ZERO);

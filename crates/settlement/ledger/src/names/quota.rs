@@ -11,7 +11,7 @@ use switchyard_types::*;
 
 use crate::accounts::Words;
 use crate::column::Undo;
-use crate::pages::{Page, Pages};
+use crate::pages::Page;
 
 const DAY_MICROS: u64 = 24 * 3600 * 1_000_000;
 
@@ -90,7 +90,7 @@ pub struct Quota {
 impl Quota {
     pub fn new(outline: QuotaOutline, pages: Vec<Page>) -> Self {
         let QuotaOutline { cells, drawn, .. } = outline;
-        Self { counts: Words::new(Pages::new(pages)), cells, drawn }
+        Self { counts: Words::new(pages), cells, drawn }
     }
 
     /// Holds between blocks only.

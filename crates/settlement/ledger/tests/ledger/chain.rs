@@ -346,3 +346,7 @@ impl Chain {
         Ok(restorer.finish()?.with_shelf(self.shelf.clone()))
     }
 }
+
+pub fn pieces_of(ledger: &Ledger) -> impl Iterator<Item = Vec<u8>> {
+    ledger.snapshot().unwrap().into_pieces(ledger)
+}

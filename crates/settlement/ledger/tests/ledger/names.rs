@@ -37,7 +37,7 @@ pub fn use_many_names(chain: &mut Chain) {
 }
 
 pub fn restart(chain: &mut Chain) {
-    chain.ledger = chain.restore(&chain.tip(), chain.ledger.snapshot().unwrap().into_pieces()).unwrap();
+    chain.ledger = chain.restore(&chain.tip(), pieces_of(&chain.ledger)).unwrap();
 }
 
 fn state(names: &impl Names, payer: u32, start: u32, submissions_max: usize) -> NameState {
@@ -212,7 +212,7 @@ fn nothing_is_executed_on_a_name_that_cannot_be_read() {
     }
     let mut chain = Chain::new(4);
     use_many_names(&mut chain);
-    let broken = chain.restore(&chain.tip(), chain.ledger.snapshot().unwrap().into_pieces());
+    let broken = chain.restore(&chain.tip(), pieces_of(&chain.ledger));
     let broken = broken.unwrap().with_shelf(Arc::new(Broken));
     let (unnamed, rerun) = (chain.pay(0, 1, 5), wages(&mut chain, 2, "0-0"));
     for (payment, is_sound) in [(unnamed, true), (rerun, false)] {

@@ -36,7 +36,7 @@ struct Run {
     /// The newest certified headers, each with the money after it.
     past: VecDeque<(Header, Bank)>,
     /// Read only some steps after it is taken.
-    snapshot: Option<(Snapshot, Vec<Vec<u8>>)>,
+    snapshot: Option<(Snapshot<Ledger>, Vec<Vec<u8>>)>,
     seen: BTreeSet<String>,
     /// The holds, deals and shares whose end a committed block has shown.
     ended: BTreeSet<Digest>,
@@ -233,13 +233,17 @@ impl Run {
     fn use_snapshots(&mut self) {
         if let Some((snapshot, expected)) = self.snapshot.take() {
             assert_eq!(snapshot.piece_count() as usize, expected.len());
-            assert!(snapshot.into_pieces().eq(expected), "a snapshot differs from the witness's");
+            assert!(
+                snapshot.into_pieces(&self.chain.ledger).eq(expected),
+                "a snapshot differs from the witness's"
+            );
         }
         let Some(snapshot) = self.chain.ledger.snapshot() else { return };
         if self.workload.one_in(2) {
-            self.snapshot = Some((snapshot, self.witness.snapshot().unwrap().into_pieces().collect()));
+            self.snapshot = Some((snapshot, pieces_of(&self.witness).collect()));
         } else {
-            let restored = self.chain.restore(&self.chain.tip(), snapshot.into_pieces()).unwrap();
+            let restored =
+                self.chain.restore(&self.chain.tip(), snapshot.into_pieces(&self.chain.ledger)).unwrap();
             self.chain.ledger = restored.with_capacity(self.capacity);
             self.chain.uncommitted.clear();
             self.models.truncate(1);

@@ -16,7 +16,7 @@ fn busy_chain() -> (Chain, Vec<Vec<u8>>) {
         let payment = named(chain.pay(payer, 8_999 - payer, 5), "wages", 0, 1);
         chain.fate(&payment);
     }
-    let pieces = chain.ledger.snapshot().unwrap().into_pieces().collect();
+    let pieces = pieces_of(&chain.ledger).collect();
     (chain, pieces)
 }
 
@@ -41,7 +41,26 @@ fn a_wrong_piece_is_refused_and_the_right_one_still_fits() {
         assert_eq!(restorer.push(piece), Ok(()));
     }
     assert!(restorer.push(&pieces[1]).is_err() && restorer.is_complete());
-    assert!(restorer.finish().unwrap().snapshot().unwrap().into_pieces().eq(pieces));
+    assert!(pieces_of(&restorer.finish().unwrap()).eq(pieces));
+}
+
+#[test]
+fn pages_are_taken_in_any_order_but_only_under_their_own_numbers() {
+    let (chain, pieces) = busy_chain();
+    let mut restorer = Restorer::new(&chain.genesis, &chain.tip());
+    assert!(restorer.push_loose(1, &pieces[1]).is_err());
+    restorer.push(&pieces[0]).unwrap();
+    let size = restorer.size().unwrap();
+    assert_eq!(size.pieces as usize, pieces.len());
+    for number in (0..size.pieces).rev() {
+        for piece in &pieces {
+            let fits = size.is_loose(number) && *piece == pieces[number as usize];
+            assert_eq!(restorer.push_loose(number, piece).is_ok(), fits);
+        }
+    }
+    assert_eq!(restorer.next_piece(), 1 + size.loose_pieces);
+    pieces[restorer.next_piece() as usize..].iter().for_each(|piece| restorer.push(piece).unwrap());
+    assert!(pieces_of(&restorer.finish().unwrap()).eq(pieces));
 }
 
 #[test]

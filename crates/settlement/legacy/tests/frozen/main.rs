@@ -90,7 +90,7 @@ impl Run {
         let Some(snapshot) = self.ledger.snapshot() else { return };
         let tip = Tip { header: self.ledger.certified().clone(), anchor: self.committed.clone() };
         let mut restorer = Restorer::new(&self.workload.genesis, &tip, PROTOCOLS);
-        for piece in snapshot.pieces {
+        for piece in Vec::from_iter(snapshot.into_pieces(&self.ledger)) {
             self.record(&piece);
             restorer.push(&piece).unwrap();
         }

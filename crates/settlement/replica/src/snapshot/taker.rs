@@ -30,7 +30,7 @@ enum Baton {
     Free,
     /// It is overdue if it has displaced an earlier one, as in a replay after two were cut short.
     Taken {
-        taken: Box<(Snapshot, Manifest)>,
+        taken: Box<(Snapshot<AnyLedger>, Manifest)>,
         is_overdue: bool,
     },
     Writing,
@@ -106,11 +106,8 @@ pub(crate) struct Taker {
 
 struct Job {
     manifest: Manifest,
-    pieces: Box<dyn Iterator<Item = Vec<u8>> + Send>,
-    /// The pages of names that the snapshot rests on.
-    name_pages: u64,
+    snapshot: Snapshot<AnyLedger>,
     pieces_left: u32,
-    piece_count: u32,
     haste: u32,
     writer: SnapshotWriter,
 }
@@ -120,19 +117,21 @@ impl Taker {
     pub fn step(
         &mut self,
         step: Duration,
+        ledger: &RwLock<AnyLedger>,
         history: &History,
         archive: &Archive,
     ) -> Result<Option<Listed>, StoreError> {
         let Some(job) = &mut self.job else { return self.begin().map(|()| None) };
-        let share = (f64::from(job.piece_count) * step.div_duration_f64(self.span)).ceil() as u32;
-        let count = (share.clamp(1, job.piece_count) * job.haste).min(job.pieces_left);
-        job.pieces.by_ref().take(count as usize).try_for_each(|piece| job.writer.push(piece))?;
+        let share = (f64::from(job.snapshot.piece_count) * step.div_duration_f64(self.span)).ceil() as u32;
+        let count = (share.clamp(1, job.snapshot.piece_count) * job.haste).min(job.pieces_left);
+        let pieces = std::iter::from_fn(|| job.snapshot.next_piece(&|read| read(&ledger.read())));
+        pieces.take(count as usize).try_for_each(|piece| job.writer.push(piece))?;
         job.pieces_left -= count;
         // A crash must not leave a snapshot that the log or the names do not reach.
         let is_done = |job: &mut Job| {
             job.pieces_left == 0
                 && history.durable() >= job.manifest.proof.point()
-                && archive.pages() >= job.name_pages
+                && archive.pages() >= job.snapshot.closed_pages
         };
         let Some(Job { writer, manifest, .. }) = self.job.take_if(is_done) else { return Ok(None) };
         writer.finish(&manifest)?;
@@ -147,10 +146,8 @@ impl Taker {
         drop(baton);
         let (snapshot, manifest) = *taken;
         let writer = SnapshotWriter::new(&self.catalog.disk, DRAFT, &self.catalog.network)?;
-        let Snapshot { piece_count, pieces, closed_pages: name_pages } = snapshot;
         let haste = if is_overdue { HASTE } else { 1 };
-        self.job =
-            Some(Job { manifest, pieces, name_pages, pieces_left: piece_count, piece_count, haste, writer });
+        self.job = Some(Job { manifest, pieces_left: snapshot.piece_count, snapshot, haste, writer });
         Ok(())
     }
 }

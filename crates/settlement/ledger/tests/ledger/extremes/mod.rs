@@ -105,9 +105,9 @@ fn settle_some(draw: &mut Draw, seen: &mut BTreeSet<String>) {
 }
 
 fn restart_and_add_up(chain: &mut Chain) {
-    let pieces: Vec<_> = chain.ledger.snapshot().unwrap().into_pieces().collect();
+    let pieces: Vec<_> = pieces_of(&chain.ledger).collect();
     chain.ledger = chain.restore(&chain.tip(), pieces.iter().cloned()).unwrap();
-    assert!(chain.ledger.snapshot().unwrap().into_pieces().eq(pieces));
+    assert!(pieces_of(&chain.ledger).eq(pieces));
     let mut unfound: Vec<_> = chain.currencies().iter().map(|currency| i128::from(currency.supply)).collect();
     for account in (0..chain.ledger.accounts()).map(|id| chain.account(id)) {
         unfound[usize::from(account.currency.0)] -= i128::from(account.balance) + i128::from(account.held);
