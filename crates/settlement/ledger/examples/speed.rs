@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use switchyard_ledger::{Ledger, Restorer};
+use switchyard_ledger::{Ledger, Restore, Restorer};
 use switchyard_types::*;
 
 #[global_allocator]

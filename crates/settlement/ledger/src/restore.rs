@@ -17,7 +17,7 @@ use crate::pages::Page;
 use crate::register::{Extent, Register, Segment};
 use crate::snapshot::{PIECE_BYTES_MAX, PagePiece, Part};
 use crate::state::{Charter, Outline, State};
-use crate::tables::{self, PerTable, page_cells};
+use crate::tables::{self, page_cells};
 
 fn decode<T: BorshDeserialize>(piece: &[u8]) -> Option<T> {
     Some(piece).filter(|piece| piece.len() <= PIECE_BYTES_MAX).and_then(|piece| borsh::from_slice(piece).ok())

@@ -66,7 +66,6 @@ fn place_of(entry: &[u8]) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
     use crate::accounts::Words;
 
     #[test]

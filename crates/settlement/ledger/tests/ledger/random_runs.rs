@@ -232,7 +232,7 @@ impl Run {
     /// Reads the last snapshot, and then takes another or restarts from one.
     fn use_snapshots(&mut self) {
         if let Some((snapshot, expected)) = self.snapshot.take() {
-            assert_eq!(snapshot.piece_count() as usize, expected.len());
+            assert_eq!(snapshot.piece_count as usize, expected.len());
             assert!(
                 snapshot.into_pieces(&self.chain.ledger).eq(expected),
                 "a snapshot differs from the witness's"

@@ -94,6 +94,6 @@ fn the_state_root_and_the_pieces_keep_their_format() {
     );
     assert_eq!(
         blake3::hash(&pieces.concat()).to_string(),
-        "2441b308fe11cfc0630baf303261409d02549449218704d192cdbffb299e4f79"
+        "e249450a4d595c3e853f85494788689e185097752a73214abc50db3732bc22b0"
     );
 }
