@@ -2,7 +2,7 @@
 
 use std::io;
 
-use rayon_core::{ThreadPool, ThreadPoolBuilder};
+use rayon::{ThreadPool, ThreadPoolBuilder};
 
 /// Its threads end when it is dropped.
 pub struct Crew {
@@ -19,7 +19,7 @@ impl Crew {
 }
 
 fn threads() -> usize {
-    rayon_core::current_thread_index().map_or(1, |_| rayon_core::current_num_threads())
+    rayon::current_thread_index().map_or(1, |_| rayon::current_num_threads())
 }
 
 /// Into how many parts to cut so much `work`, if less than `least` is not worth waking a thread.
@@ -33,7 +33,7 @@ pub fn join<A: Send, B: Send>(
     first: impl FnOnce() -> A + Send,
     second: impl FnOnce() -> B + Send,
 ) -> (A, B) {
-    if is_worthwhile && threads() > 1 { rayon_core::join(first, second) } else { (first(), second()) }
+    if is_worthwhile && threads() > 1 { rayon::join(first, second) } else { (first(), second()) }
 }
 
 /// The result of `work` on each of the `parts`, in their order. Each must be worth waking a thread.
