@@ -1,5 +1,6 @@
 //! Times the ledger: `cargo run --release -p switchyard-ledger --example speed [ACCOUNTS [KEYS [PART [THREADS]]]]`.
-//! `PART` is `plain`, `night` or `operations`, and without it all run.
+//! `PART` is `plain`, `night` or `operations`, and without it all run. The loads are timed by the first thread's processor
+//! time, which other programs disturb less than the clock. With further `THREADS`, it leaves out their share.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -7,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rustix::time::{ClockId, clock_gettime};
 use switchyard_ledger::{Ledger, Restore, Restorer};
 use switchyard_types::*;
 
@@ -70,6 +72,10 @@ const NIGHT: Load =
 /// The ledger checks no signature and takes no key apart, so any bytes will do.
 fn key_of(number: u32) -> PublicKey {
     PublicKey(std::array::from_fn(|i| number.to_le_bytes()[i % 4]))
+}
+
+fn thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
 }
 
 fn resident_mb() -> u64 {
@@ -173,14 +179,16 @@ impl Driver {
         submissions
     }
 
-    /// Returns the time spent in the ledger.
+    /// Returns the processor time that this thread spent in the ledger.
     fn step(&mut self, load: &Load) -> Duration {
         self.time =
             self.time + Duration::from_secs_f64(load.per_proposal as f64 / load.transfers_per_s as f64);
         let count = load.per_proposal / load.per_submission;
         let submissions = self.submissions(load, count);
-        let batches: Vec<_> =
-            submissions.chunks(count.div_ceil(49)).map(|part| Batch::of(part).unwrap()).collect();
+        let batches: Vec<_> = submissions
+            .chunks(count.div_ceil(49))
+            .map(|part| Batch::new(Vec::from_iter(part.iter().map(encode)).concat().into()).unwrap())
+            .collect();
         let proposal = Proposal::new(ProposalContent {
             parent: self.parent.id,
             sequence: self.parent.sequence.next(),
@@ -194,7 +202,7 @@ impl Driver {
                 .collect(),
         });
         self.parent = proposal.anchor();
-        let start = Instant::now();
+        let start = thread_time();
         let execution = Arc::new(self.ledger.execute(&proposal, &batches));
         assert!(execution.fates.iter().all(|fate| *fate == Fate::Included));
         self.uncommitted.push(Step { proposal, batches, execution });
@@ -205,7 +213,7 @@ impl Driver {
             let certificate = Certificate { statement, signatures: Vec::new() };
             self.ledger.commit(&Commit { epoch: EpochNumber(1), steps, certificate });
         }
-        let elapsed = start.elapsed();
+        let elapsed = thread_time() - start;
         assert!(
             self.uncommitted.last().unwrap().execution.outcomes.iter().all(|outcome| outcome.is_success())
         );
@@ -226,6 +234,13 @@ impl Driver {
             times.iter().max().unwrap(),
             resident_mb(),
         );
+        if load.kind == Kind::AcceptedHolds {
+            let each = |first| {
+                timed[first..].iter().step_by(2).sum::<Duration>()
+                    / (timed.len() * load.per_proposal / 2) as u32
+            };
+            println!("    a hold takes {:?}, and an accept {:?}", each(0), each(1));
+        }
     }
 
     fn read(&mut self, name: &str, height: Height) {

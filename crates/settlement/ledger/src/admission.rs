@@ -117,8 +117,8 @@ impl State {
 
     /// The fate that an earlier use of its id, or the state of its name, gives it.
     fn clash(&self, candidate: &Candidate) -> Option<Fate> {
-        let by_name =
-            || fate_by_name(self, &candidate.submission.content).expect("its names have been fetched");
+        let named = Some(&candidate.submission.content).filter(|content| content.name.is_some());
+        let by_name = || fate_by_name(self, named?).expect("its names have been fetched");
         let Some((memo, Stamp { height: first, .. })) = self.ids.find(&candidate.id_key, &self.ids.extent())
         else {
             return by_name();

@@ -4,20 +4,16 @@
 //! the queue's start. The index is each validator's own, and no part of the state.
 
 use std::collections::VecDeque;
-use std::hash::BuildHasher;
-use std::hint::black_box;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use foldhash::quality::RandomState;
-use hashbrown::HashTable;
 use switchyard_crypto::HashDomain;
 use switchyard_types::limits::BLOCK_TRANSFERS_MAX;
 use switchyard_types::*;
 
-use crate::index::{SHARDS, shard_of};
+use crate::index::{Index, WARMED_MAX};
 
 const CHAIN: HashDomain = HashDomain::new("switchyard 1 memo chain");
 
@@ -26,8 +22,6 @@ pub const KEY_BYTES: usize = 14;
 pub type Key = [u8; KEY_BYTES];
 
 const SEGMENT_MEMOS: u64 = 2048;
-/// So many places in the index stay in the nearest cache until they are used.
-const WARMED_MEMOS: u64 = 128;
 /// More than a block can add, yet few enough that the first block after a quiet minute does not stall.
 const FORGOTTEN_PER_BLOCK_MAX: u64 = 2 * BLOCK_TRANSFERS_MAX as u64;
 
@@ -108,7 +102,6 @@ struct Queue<const MEMO: usize> {
     /// The position of the first segment's first memo.
     start: u64,
     segments: VecDeque<Arc<Segment<MEMO>>>,
-    hasher: RandomState,
 }
 
 impl<const MEMO: usize> Queue<MEMO> {
@@ -125,16 +118,8 @@ impl<const MEMO: usize> Queue<MEMO> {
         self.start + u64::from(low.wrapping_sub(self.start as u32))
     }
 
-    #[inline]
-    fn hash(&self, key: &[u8]) -> u64 {
-        let word = |start: usize| {
-            u128::from(u64::from_le_bytes(*key[start..].first_chunk().expect("a key is longer")))
-        };
-        self.hasher.hash_one(word(0) << 64 | word(KEY_BYTES - 8))
-    }
-
-    fn hash_at(&self, low: u32) -> u64 {
-        self.hash(self.memo(self.widen(low)))
+    fn key(&self, position: u64) -> &Key {
+        self.memo(position).first_chunk().expect("a memo starts with its key")
     }
 }
 
@@ -145,17 +130,16 @@ pub struct Register<const MEMO: usize> {
     /// Where the open block's run starts in the last segment.
     open_run: Option<usize>,
     /// Holds every position from `indexed_from` on, so that forgetting is free to undo.
-    index: Vec<HashTable<u32>>,
+    index: Index,
     indexed_from: u64,
 }
 
 impl<const MEMO: usize> Register<MEMO> {
     pub fn new(extent: Extent, segments: VecDeque<Arc<Segment<MEMO>>>) -> Self {
         let start = extent.segments().start * SEGMENT_MEMOS;
-        let queue = Queue { start, segments, hasher: RandomState::default() };
-        let index = (0..SHARDS).map(|_| HashTable::with_capacity(extent.len() as usize / SHARDS)).collect();
+        let (queue, index) = (Queue { start, segments }, Index::default());
         let mut register = Self { queue, extent, open_run: None, index, indexed_from: extent.first };
-        (extent.first..extent.end).for_each(|position| register.add_to_index(position));
+        register.change_index(extent.first..extent.end, Index::insert);
         register
     }
 
@@ -174,9 +158,7 @@ impl<const MEMO: usize> Register<MEMO> {
 
     /// Pulls the keys' places in the index into the cache, with loads that overlap.
     pub fn warm<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
-        let hashes: Vec<_> = keys.map(|key| self.queue.hash(key)).collect();
-        let found = hashes.iter().filter_map(|hash| self.index[shard_of(*hash)].find(*hash, |_| true));
-        black_box(Vec::from_iter(found).into_iter().fold(0, |sum, low| sum ^ low));
+        self.index.warm(keys);
     }
 
     pub fn stamp(&self, position: u64) -> Stamp {
@@ -185,8 +167,7 @@ impl<const MEMO: usize> Register<MEMO> {
 
     /// The position of the newest memo under `key` within `extent`, which is no older than the last commit's.
     pub fn newest(&self, key: &Key, extent: &Extent) -> Option<u64> {
-        let hash = self.queue.hash(key);
-        let candidates = self.index[shard_of(hash)].iter_hash(hash).map(|low| self.queue.widen(*low));
+        let candidates = self.index.candidates(key).map(|low| self.queue.widen(low));
         let live = candidates.filter(|position| (extent.first..extent.end).contains(position));
         live.filter(|position| self.memo(*position)[..KEY_BYTES] == *key).max()
     }
@@ -212,7 +193,7 @@ impl<const MEMO: usize> Register<MEMO> {
         segment.memos.push(memo);
         segment.runs.push(Run { stamp, end: segment.memos.len() as u16 });
         self.extent.end += 1;
-        self.add_to_index(position);
+        self.index.insert(self.queue.key(position), position as u32);
     }
 
     /// Must end each block.
@@ -240,7 +221,7 @@ impl<const MEMO: usize> Register<MEMO> {
 
     /// Goes back to the end of an earlier block, no older than the last commit's.
     pub fn rewind(&mut self, extent: Extent) {
-        (extent.end..self.extent.end).for_each(|position| self.drop_from_index(position));
+        self.change_index(extent.end..self.extent.end, Index::remove);
         let kept = extent.segments().end - self.queue.start / SEGMENT_MEMOS;
         self.queue.segments.truncate(kept as usize);
         if let Some(last) = self.queue.segments.back_mut().filter(|_| extent.end < self.extent.end) {
@@ -251,13 +232,7 @@ impl<const MEMO: usize> Register<MEMO> {
 
     /// Frees what was forgotten by the time of `committed`.
     pub fn release(&mut self, committed: &Extent) {
-        for first in (self.indexed_from..committed.first).step_by(WARMED_MEMOS as usize) {
-            let positions = first..committed.first.min(first + WARMED_MEMOS);
-            self.warm(
-                positions.clone().map(|position| self.memo(position).first_chunk().expect("it has a key")),
-            );
-            positions.for_each(|position| self.drop_from_index(position));
-        }
+        self.change_index(self.indexed_from..committed.first, Index::remove);
         self.indexed_from = committed.first;
         while self.queue.start + SEGMENT_MEMOS <= committed.first {
             self.queue.segments.pop_front();
@@ -265,17 +240,11 @@ impl<const MEMO: usize> Register<MEMO> {
         }
     }
 
-    fn add_to_index(&mut self, position: u64) {
-        let hash = self.queue.hash(self.memo(position));
-        self.index[shard_of(hash)].insert_unique(hash, position as u32, |low| self.queue.hash_at(*low));
-    }
-
-    fn drop_from_index(&mut self, position: u64) {
-        let hash = self.queue.hash(self.memo(position));
-        let shard = &mut self.index[shard_of(hash)];
-        shard.find_entry(hash, |low| *low == position as u32).expect("every memo is indexed").remove();
-        if shard.capacity() > 8 * (shard.len() + 8) {
-            shard.shrink_to(2 * shard.len(), |low| self.queue.hash_at(*low));
+    fn change_index(&mut self, positions: Range<u64>, change: impl Fn(&mut Index, &Key, u32)) {
+        for first in positions.clone().step_by(WARMED_MAX) {
+            let some = first..positions.end.min(first + WARMED_MAX as u64);
+            self.index.warm(some.clone().map(|position| self.queue.key(position)));
+            some.for_each(|position| change(&mut self.index, self.queue.key(position), position as u32));
         }
     }
 }

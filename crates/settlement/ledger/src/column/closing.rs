@@ -3,10 +3,14 @@
 use std::cell::LazyCell;
 
 use switchyard_crypto::hash_each;
+use switchyard_parallel as parallel;
 use switchyard_types::*;
 
 use super::{Column, Undo, node_key};
 use crate::pages::{PAGE_LEAVES, rehash_within};
+
+/// Hashing fewer leaves is not worth waking a thread.
+const PART_LEAVES_MIN: usize = 256;
 
 /// Pages' positions, which ascend, with their roots.
 type Roots = Vec<(usize, [u8; 32])>;
@@ -48,8 +52,18 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
     }
 
     /// Hashes the `dirty` leaves, which ascend, up to their pages' roots.
-    pub(super) fn rehash_pages(&mut self, dirty: Vec<usize>) -> Roots {
-        rehash_within::<LEAF>(&mut self.pages, 0, dirty)
+    pub(super) fn rehash_pages(&mut self, mut dirty: Vec<usize>) -> Roots {
+        dirty.dedup();
+        let share = dirty.len().div_ceil(parallel::parts(dirty.len(), PART_LEAVES_MIN));
+        let (mut dirty, mut pages, mut first, mut parts) = (&dirty[..], &mut self.pages[..], 0, Vec::new());
+        while let Some(last) = dirty[..share.min(dirty.len())].last() {
+            let end = last / PAGE_LEAVES + 1;
+            let leaves = dirty.split_off(..dirty.partition_point(|leaf| leaf / PAGE_LEAVES < end));
+            let own = pages.split_off_mut(..end - first).zip(leaves).expect("every leaf lies in a page");
+            parts.push((own, std::mem::replace(&mut first, end)));
+        }
+        parallel::map(parts, |((pages, leaves), first)| rehash_within::<LEAF>(pages, first, leaves.to_vec()))
+            .concat()
     }
 
     /// Makes room in the tree for the pages that it does not cover yet, which are hashed or blank.

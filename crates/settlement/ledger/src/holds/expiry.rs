@@ -59,10 +59,10 @@ impl State {
 
     pub fn forget_holds(&mut self, now: Timestamp) {
         let horizon = Timestamp(now.0.saturating_sub(END_REMEMBERED.as_micros() as u64));
-        for Found { record, .. } in self.holds.take_ended(horizon, FORGOTTEN_PER_BLOCK_MAX) {
+        self.holds.take_ended(horizon, FORGOTTEN_PER_BLOCK_MAX, |record| {
             if record.is_named {
-                self.book.record_end(&record.id, &record);
+                self.book.record_end(&record.id, record);
             }
-        }
+        });
     }
 }

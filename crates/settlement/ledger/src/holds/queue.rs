@@ -28,6 +28,17 @@ impl Queue {
         self.0.first_key_value().map(|((until, _), _)| *until)
     }
 
+    /// Takes out the first cell, if its deadline is before `time`.
+    pub fn pop_before(&mut self, time: Timestamp) -> Option<u32> {
+        let mut bits = self.0.first_entry().filter(|first| first.key().0 < time)?;
+        let cell = bits.key().1 * 64 + bits.get().trailing_zeros();
+        *bits.get_mut() &= bits.get() - 1;
+        if *bits.get() == 0 {
+            bits.remove();
+        }
+        Some(cell)
+    }
+
     pub fn before(&self, time: Timestamp) -> impl Iterator<Item = u32> {
         self.0.range(..(time, 0)).flat_map(|(&(_, group), &bits)| {
             let fewer =

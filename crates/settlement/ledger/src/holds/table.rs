@@ -7,7 +7,7 @@ use switchyard_types::*;
 use super::queue::Queue;
 use super::room::Occupancy;
 use crate::column::Undo;
-use crate::index::Index;
+use crate::index::{Index, WARMED_MAX};
 use crate::pages::Page;
 use crate::slots::{Fill, Mark, Slots};
 
@@ -41,8 +41,12 @@ impl Derived {
     }
 
     fn remove(&mut self, cell: u32, record: &HoldRecord) {
-        self.index.remove(&record.id.0, cell);
         self.queue(record).remove(record.until, cell);
+        self.remove_unqueued(cell, record);
+    }
+
+    fn remove_unqueued(&mut self, cell: u32, record: &HoldRecord) {
+        self.index.remove(&record.id.0, cell);
         self.occupancy.change(record.room, -1);
     }
 
@@ -50,6 +54,10 @@ impl Derived {
         HoldRecord::read(old).inspect(|old| self.remove(cell, old));
         HoldRecord::read(new).inspect(|new| self.add(cell, new));
     }
+}
+
+fn id_in(cell: &[u8; HOLD_CELL_BYTES]) -> &[u8; 32] {
+    cell.first_chunk().expect("a record starts with its id")
 }
 
 /// A record, and the number of its cell.
@@ -67,7 +75,11 @@ pub struct Holds {
 impl Holds {
     pub fn new(fill: Fill, pages: Vec<Page>) -> Self {
         let (slots, mut derived) = (Slots::new(fill, pages), Derived::default());
-        (0..fill.cells).for_each(|cell| derived.note(cell, &[0; HOLD_CELL_BYTES], slots.column.get(cell)));
+        for first in (0..fill.cells).step_by(WARMED_MAX) {
+            let cells = first..fill.cells.min(first + WARMED_MAX as u32);
+            derived.index.warm(cells.clone().map(|cell| id_in(slots.column.get(cell))));
+            cells.for_each(|cell| derived.note(cell, &[0; HOLD_CELL_BYTES], slots.column.get(cell)));
+        }
         Self { slots, derived }
     }
 
@@ -83,9 +95,12 @@ impl Holds {
     pub fn warm(&self, ids: &[Option<Digest>]) {
         let (index, ids) = (&self.derived.index, ids.iter().flatten().map(|id| &id.0));
         index.warm(ids.clone());
-        let cells = Vec::from_iter(
-            ids.filter_map(|id| index.candidates(id).next()).map(|cell| self.slots.column.get(cell)),
-        );
+        self.warm_cells(ids.filter_map(|id| index.candidates(id).next()));
+    }
+
+    fn warm_cells(&self, numbers: impl Iterator<Item = u32>) {
+        let mut cells = Vec::with_capacity(WARMED_MAX);
+        numbers.for_each(|number| cells.push(self.slots.column.get(number)));
         black_box(cells.iter().fold(0, |sum, [first, .., last]| sum ^ first ^ last));
     }
 
@@ -128,12 +143,19 @@ impl Holds {
         overdue
     }
 
-    /// Removes up to `count` of the ended records whose deadlines are before `time`.
-    pub fn take_ended(&mut self, time: Timestamp, count: usize) -> Vec<Found> {
-        let ended: Vec<_> = self.derived.ended.before(time).take(count).map(|cell| self.at(cell)).collect();
-        self.derived.index.warm(ended.iter().map(|found| &found.record.id.0));
-        ended.iter().for_each(|found| self.remove(found));
-        ended
+    /// Removes up to `count` of the ended records whose deadlines are before `time`, and shows each to `note`.
+    pub fn take_ended(&mut self, time: Timestamp, count: usize, mut note: impl FnMut(&HoldRecord)) {
+        let cells = Vec::from_iter(std::iter::from_fn(|| self.derived.ended.pop_before(time)).take(count));
+        for cells in cells.chunks(WARMED_MAX) {
+            self.warm_cells(cells.iter().copied());
+            self.derived.index.warm(cells.iter().map(|cell| id_in(self.slots.column.get(*cell))));
+            for &cell in cells {
+                let record = self.at(cell).record;
+                self.derived.remove_unqueued(cell, &record);
+                self.slots.remove(cell);
+                note(&record);
+            }
+        }
     }
 
     pub fn mark(&self) -> Mark {
