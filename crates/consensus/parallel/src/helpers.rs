@@ -1,9 +1,10 @@
 //! Threads that any other may borrow while they are idle.
 
 use std::io;
-use std::sync::OnceLock;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::mpsc::channel;
+use std::sync::{Arc, OnceLock};
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
@@ -21,20 +22,29 @@ pub fn start_helpers(name: &'static str, cores: usize, prepare: fn()) -> io::Res
 }
 
 /// Whether every part of the `items` passes the `test`. They are cut into `parts_max` at most, and only as far as other
-/// callers leave cores free. So no part waits for a thread, and under a full load nothing is lost by the cutting.
-pub fn all<Item: Sync>(items: &[Item], parts_max: usize, test: impl Fn(&[Item]) -> bool + Sync) -> bool {
-    let Some(helpers) = HELPERS.get().filter(|_| parts_max.min(items.len()) > 1) else { return test(items) };
+/// callers leave cores free. The caller takes each part that no helper has begun, so it never waits for one to wake.
+pub fn all<Item: Send + Sync + 'static>(
+    items: Vec<Item>,
+    parts_max: usize,
+    test: impl Fn(&[Item]) -> bool + Send + Sync + 'static,
+) -> bool {
+    let parts_max = parts_max.min(items.len());
+    let Some(helpers) = HELPERS.get().filter(|_| parts_max > 1) else { return test(&items) };
     let parts_beside =
         |busy: usize| (helpers.current_num_threads() + 1).saturating_sub(busy).clamp(1, parts_max);
     let (Ok(busy) | Err(busy)) = BUSY.fetch_update(Relaxed, Relaxed, |busy| Some(busy + parts_beside(busy)));
-    let (mut parts, passed) = (items.chunks(items.len().div_ceil(parts_beside(busy))), AtomicBool::new(true));
-    let (own, test) = (parts.next(), &|part| _ = passed.fetch_and(test(part), Relaxed));
-    helpers.in_place_scope(|scope| {
-        parts.for_each(|part| scope.spawn(move |_| test(part)));
-        own.into_iter().for_each(test);
+    let (parts, begun, (sender, verdicts)) = (parts_beside(busy), AtomicUsize::new(0), channel());
+    let work = Arc::new(move || {
+        for part in std::iter::repeat_with(|| begun.fetch_add(1, Relaxed)).take_while(|part| *part < parts) {
+            let start = |part: usize| part * items.len() / parts;
+            sender.send(test(&items[start(part)..start(part + 1)])).ok();
+        }
     });
-    BUSY.fetch_sub(parts_beside(busy), Relaxed);
-    passed.into_inner()
+    std::iter::repeat_n(work.clone(), parts - 1).for_each(|work| helpers.spawn(move || work()));
+    work();
+    let passed = (0..parts).all(|_| verdicts.recv() == Ok(true));
+    BUSY.fetch_sub(parts, Relaxed);
+    passed
 }
 
 #[cfg(test)]
@@ -47,7 +57,7 @@ mod tests {
         for (count, parts_max) in (0..12).flat_map(|count| (0..7).map(move |parts| (count, parts))) {
             let items = Vec::from_iter(0..count);
             for bad in 0..=count {
-                assert_eq!(all(&items, parts_max, |part| !part.contains(&bad)), bad == count);
+                assert_eq!(all(items.clone(), parts_max, move |part| !part.contains(&bad)), bad == count);
             }
         }
     }
