@@ -2,10 +2,12 @@
 
 mod movements_digest;
 mod refusal;
+mod short;
 mod testimony;
 
 tonic::include_proto!("switchyard.v1");
 
+pub use short::{Lengthener, Shortener};
 pub use testimony::Witness;
 pub use validator_client::ValidatorClient;
 
@@ -20,6 +22,8 @@ pub const REPLY_BYTES_MAX: usize = 64 << 20;
 pub const STREAM_FINALITIES_KEPT: usize = 256;
 /// The header of a stream of submissions that asks for [`Answers::pulse`].
 pub const PULSES_HEADER: &str = "switchyard-pulses";
+/// The header of a stream of submissions that asks for [`answer::Result::ShortInclusion`].
+pub const SHORT_INCLUSIONS_HEADER: &str = "switchyard-short-inclusions";
 /// The header of a read whose client checks for itself that the chain stands, so that the validator need not.
 pub const CHECKS_FRESHNESS_HEADER: &str = "switchyard-checks-freshness";
 /// The most handoffs in one reply.

@@ -52,7 +52,7 @@ pub(crate) struct Link {
 struct Outbox {
     queued: VecDeque<(Bytes, oneshot::Sender<Answer>)>,
     /// By number on the stream.
-    sent: HashMap<u64, oneshot::Sender<Answer>>,
+    sent: HashMap<u64, (Bytes, oneshot::Sender<Answer>)>,
     next_number: u64,
     /// When a copy was last added while there was none.
     debt_since: Option<Instant>,
@@ -148,8 +148,8 @@ impl Link {
         {
             if !answer.is_closed() {
                 bytes += submission.len() + FIELD_BYTES_MAX;
-                submissions.push(submission);
-                outbox.sent.insert(outbox.next_number, answer);
+                submissions.push(submission.clone());
+                outbox.sent.insert(outbox.next_number, (submission, answer));
                 outbox.next_number += 1;
             }
         }
@@ -165,11 +165,11 @@ impl Link {
         self.outbox.lock().next_number
     }
 
-    /// Hands over the answer to submission `number`, which is worked out only if somebody still waits.
-    pub fn deliver(&self, number: u64, answer: impl FnOnce() -> Answer) {
+    /// Hands over the answer to submission `number`, which is worked out from its bytes, and only if somebody still waits.
+    pub fn deliver(&self, number: u64, answer: impl FnOnce(&[u8]) -> Answer) {
         let waiting = self.outbox.lock().sent.remove(&number);
-        if let Some(waiting) = waiting.filter(|waiting| !waiting.is_closed()) {
-            let _ = waiting.send(answer());
+        if let Some((sent, waiting)) = waiting.filter(|(_, waiting)| !waiting.is_closed()) {
+            let _ = waiting.send(answer(&sent));
         }
     }
 
@@ -191,7 +191,7 @@ impl Link {
             }
             _ => Setback::Unreachable { reason: reason.clone(), sent },
         };
-        for waiting in ended.sent.into_values() {
+        for (_, waiting) in ended.sent.into_values() {
             let _ = waiting.send(Err(failure(true)));
         }
         for (_, waiting) in ended.queued {
@@ -211,7 +211,7 @@ impl Outbox {
     fn sweep(&mut self) {
         if self.queued.len() + self.sent.len() >= self.sweep_at_entries {
             self.queued.retain(|(_, answer)| !answer.is_closed());
-            self.sent.retain(|_, answer| !answer.is_closed());
+            self.sent.retain(|_, (_, answer)| !answer.is_closed());
             self.sweep_at_entries = SWEEP_ENTRIES_MIN.max(2 * (self.queued.len() + self.sent.len()));
         }
     }

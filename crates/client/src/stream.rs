@@ -5,7 +5,9 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use futures_util::Stream;
-use switchyard_api::{Answers, PULSES_HEADER, STREAM_FINALITIES_KEPT, Submissions, answer};
+use switchyard_api::{
+    Answers, Lengthener, PULSES_HEADER, SHORT_INCLUSIONS_HEADER, STREAM_FINALITIES_KEPT, Submissions, answer,
+};
 use tokio::time::Instant;
 use tonic::metadata::MetadataValue;
 use tonic::{Request, Streaming};
@@ -25,6 +27,7 @@ pub(crate) async fn run(
     requests: impl Stream<Item = Submissions> + Send + 'static,
 ) -> Result<Infallible, Setback> {
     let (opened_at, mut request) = (Instant::now(), Request::new(requests));
+    request.metadata_mut().insert(SHORT_INCLUSIONS_HEADER, MetadataValue::from_static("1"));
     if link.lookout.is_some() {
         request.metadata_mut().insert(PULSES_HEADER, MetadataValue::from_static("1"));
     }
@@ -52,11 +55,17 @@ pub(crate) async fn run(
             newest_first.push_front(link.chain.prove_for_receipts(decode(finality)?, &link.api).await?);
             newest_first.truncate(STREAM_FINALITIES_KEPT);
         }
+        let mut short = Lengthener::default();
+        let check = |inclusion: &[u8]| {
+            Confirmation::check(link.validator, decode(inclusion)?, newest_first.iter().flatten())
+        };
         for answer in reply.answers {
-            link.deliver(answer.number, || match answer.result {
-                Some(answer::Result::Inclusion(inclusion)) => {
-                    Confirmation::check(link.validator, decode(&inclusion)?, newest_first.iter().flatten())
-                }
+            if let Some(answer::Result::ShortInclusion(bytes)) = &answer.result {
+                short.take(bytes).ok_or_else(|| Setback::lie("its short inclusion is malformed"))?;
+            }
+            link.deliver(answer.number, |sent| match answer.result {
+                Some(answer::Result::Inclusion(inclusion)) => check(&inclusion),
+                Some(answer::Result::ShortInclusion(_)) => check(&short.inclusion(sent)),
                 Some(answer::Result::Refusal(refusal)) => Err(refusal.into()),
                 None => Err(Setback::lie("it is empty")),
             });

@@ -466,6 +466,7 @@ impl Validator for Service {
         let Answers { finalities, mut answers, .. } = answers?;
         match answers.remove(0).result.unwrap() {
             answer::Result::Refusal(refusal) => Err(refusal.into()),
+            answer::Result::ShortInclusion(_) => unreachable!("it writes inclusions whole"),
             answer::Result::Inclusion(inclusion) => {
                 let receipt =
                     [&encode(&Vec::<Handoff>::new())[..], &finalities[0], &inclusion].concat().into();

@@ -50,10 +50,11 @@ async fn serve(
     request: Request<Streaming<Submissions>>,
     outlet: Outlet<Answers>,
 ) -> Result<(), Status> {
+    let shortener = request.metadata().contains_key(SHORT_INCLUSIONS_HEADER).then(Shortener::default);
     let (has_pulses, mut requests) = (request.metadata().contains_key(PULSES_HEADER), request.into_inner());
     let (replies, mut received) = mpsc::unbounded_channel();
     let mut entrance = Some(Entrance::new(&context, &outlet.caller, replies));
-    let mut writer = Writer::new(&outlet);
+    let mut writer = Writer::new(&outlet, shortener);
     if has_pulses {
         writer.pulse().await?;
     }
@@ -119,7 +120,7 @@ impl<'a> Entrance<'a> {
                 Ok(ticket) => tickets.push(ticket),
                 Err(refusal) => {
                     let _held = self.caller.charge(REFUSAL_BYTES);
-                    self.replies.send(Reply { number, result: Err(refusal), _held }).ok();
+                    self.replies.send(Reply { number, result: Err(refusal), echoed_bytes: None, _held }).ok();
                 }
             }
         }
@@ -162,6 +163,8 @@ struct Writer<'a> {
     /// The last height of each finality that the client still keeps, oldest first.
     carried: VecDeque<Height>,
     message: Answers,
+    /// For that message, if the client has asked for short inclusions.
+    shortener: Option<Shortener>,
     bytes: usize,
     /// How many submissions have no answer yet.
     owed: usize,
@@ -169,9 +172,9 @@ struct Writer<'a> {
 }
 
 impl<'a> Writer<'a> {
-    fn new(outlet: &'a Outlet<Answers>) -> Self {
+    fn new(outlet: &'a Outlet<Answers>, shortener: Option<Shortener>) -> Self {
         let (carried, message) = Default::default();
-        Self { outlet, carried, message, bytes: 0, owed: 0, sent_at: Instant::now() }
+        Self { outlet, carried, message, shortener, bytes: 0, owed: 0, sent_at: Instant::now() }
     }
 
     async fn write(&mut self, reply: Reply) -> Result<(), Status> {
@@ -187,7 +190,12 @@ impl<'a> Writer<'a> {
                     self.message.finalities.push(proof.finality.bytes.clone());
                 }
                 self.bytes += proof.inclusion.len();
-                answer::Result::Inclusion(proof.inclusion)
+                match self.shortener.as_mut().zip(reply.echoed_bytes) {
+                    Some((shortener, bytes)) => {
+                        answer::Result::ShortInclusion(shortener.shorten(&proof.inclusion, bytes))
+                    }
+                    None => answer::Result::Inclusion(proof.inclusion),
+                }
             }
             Err(refusal) => {
                 self.bytes += size_of::<Answer>() + refusal.detail.len();
@@ -204,6 +212,7 @@ impl<'a> Writer<'a> {
             return Ok(());
         }
         self.bytes = 0;
+        self.shortener = self.shortener.as_ref().map(|_| Shortener::default());
         let message = std::mem::take(&mut self.message);
         self.send(message).await
     }

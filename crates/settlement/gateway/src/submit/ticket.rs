@@ -1,7 +1,7 @@
 //! A submission that is owed an answer.
 
 use bytes::Bytes;
-use switchyard_api::{Cause, Refusal};
+use switchyard_api::{Cause, Refusal, Shortener};
 use switchyard_door::{Charge, Queued, StreamId};
 use switchyard_types::{Height, Submission};
 use tokio::sync::mpsc::UnboundedSender;
@@ -23,6 +23,8 @@ pub struct Ticket {
 pub struct Reply {
     pub number: u64,
     pub result: Result<Proof, Refusal>,
+    /// The length of the submission, if the proof holds exactly its bytes.
+    pub echoed_bytes: Option<usize>,
     pub _held: Charge,
 }
 
@@ -34,8 +36,11 @@ impl Queued for Ticket {
 
 impl Ticket {
     pub fn answer(self, result: Result<Proof, Refusal>) {
+        let is_echoed =
+            result.as_ref().is_ok_and(|proof| Shortener::is_echo(&proof.inclusion, &self.submission));
+        let echoed_bytes = is_echoed.then_some(self.submission.len());
         // A client that has gone finds the outcome by sending the submission again.
-        self.replies.send(Reply { number: self.number, result, _held: self.held }).ok();
+        self.replies.send(Reply { number: self.number, result, echoed_bytes, _held: self.held }).ok();
     }
 
     pub fn refuse(self, mut refusal: Refusal) {

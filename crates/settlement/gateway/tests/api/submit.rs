@@ -62,6 +62,39 @@ async fn a_batch_cut_short_by_a_switch_is_answered_in_two_epochs() {
 }
 
 #[tokio::test]
+async fn short_inclusions_prove_their_submissions_in_a_quarter_of_the_bytes() {
+    let mut validator = Validator::new();
+    let mut stream = validator.stream_with_headers(&[SHORT_INCLUSIONS_HEADER]).await;
+    let own = Vec::from_iter((1..=500).map(|amount| validator.chain.pay(1, 2, amount)));
+    stream.send(&own);
+    let batch = validator.next_batch().await;
+    validator.commit(vec![vec![batch]]).await;
+
+    let (mut proved, mut short_bytes, mut whole_bytes) = (0, 0, 0);
+    while proved < own.len() {
+        let (message, mut reader) = (stream.replies.message().await.unwrap().unwrap(), Lengthener::default());
+        stream.finalities.extend(message.finalities.iter().map(|bytes| borsh::from_slice(bytes).unwrap()));
+        for Answer { number, result } in message.answers {
+            let Some(answer::Result::ShortInclusion(short)) = result else {
+                panic!("{result:?} is not short")
+            };
+            reader.take(&short).unwrap();
+            let (sent, whole) = (&own[number as usize], reader.inclusion(&encode(&own[number as usize])));
+            let inclusion: Inclusion = borsh::from_slice(&whole).unwrap();
+            let root =
+                MerkleTree::root_from(inclusion.entry.hash(), inclusion.position, 500, &inclusion.path);
+            assert_eq!(
+                (&inclusion.entry.submission, root),
+                (sent, Some(stream.finalities[0].headers[0].entries_root))
+            );
+            (proved, short_bytes, whole_bytes) =
+                (proved + 1, short_bytes + short.len(), whole_bytes + whole.len());
+        }
+    }
+    assert!(4 * short_bytes < whole_bytes, "{short_bytes} of {whole_bytes}");
+}
+
+#[tokio::test]
 async fn pulses_come_only_to_a_stream_that_asks_and_only_while_it_is_owed_an_answer() {
     let mut validator = Validator::new();
     let (mut plain, mut pulsed) =

@@ -218,6 +218,9 @@ impl Stream {
                 let result = match result.unwrap() {
                     answer::Result::Inclusion(bytes) => Ok(borsh::from_slice(&bytes).unwrap()),
                     answer::Result::Refusal(refusal) => Err(refusal.cause()),
+                    answer::Result::ShortInclusion(_) => {
+                        panic!("the stream did not ask for short inclusions")
+                    }
                 };
                 assert!(answers.insert(number, result).is_none(), "submission {number} has two answers");
             }
