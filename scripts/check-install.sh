@@ -19,6 +19,7 @@ cd "$elsewhere"
 for binary in archive/switchyard installed/bin/switchyard; do
   TMPDIR=$elsewhere/tmp "$binary" demo
   [[ -z $(ls -A tmp) ]] || { echo "$binary left files behind" >&2 && exit 1; }
+  if grep -q SWITCHYARD_TRIAL_RELEASE "$binary"; then echo "$binary can act as the trial release" >&2 && exit 1; fi
 done
 
 program='

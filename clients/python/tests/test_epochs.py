@@ -9,6 +9,7 @@ import pytest
 from nacl.signing import SigningKey
 from vectors import vectors
 
+import switchyard
 from switchyard.verifier import Epochs, Genesis, NewerFormat, ProofError, check_receipt
 from switchyard.verifier.chain import Era, Handoff
 from switchyard.verifier.crypto import Purpose, digest, signed_bytes
@@ -105,3 +106,15 @@ def test_a_handoff_keeps_its_generation_and_only_even_extensions_may_be_ignored(
         extend(bytes(32), 100)
     with pytest.raises(ProofError, match="not that of its keys"):
         extend(genesis.network_id, 2)
+
+
+def test_an_unknown_outcome_asks_for_an_upgrade_and_is_not_called_false() -> None:
+    fields = vectors("genesis")["test"]["genesis"]
+    receipt = bytes.fromhex(vectors("receipts")["good"][0]["receipt"])
+    submission = check_receipt(Genesis(fields), receipt).submission.encoding
+    outcome = receipt.index(submission) + len(submission) + 4 + 4
+    newer = receipt[:outcome] + b"\xff" + receipt[outcome + 1 :]
+    with pytest.raises(NewerFormat):
+        check_receipt(Genesis(fields), newer)
+    with pytest.raises(switchyard.Unanswered, match="upgrade this program"):
+        switchyard.check_receipt(switchyard.Genesis(fields), newer)

@@ -6,6 +6,8 @@ use switchyard_types::{Build, Genesis};
 pub const TRIAL_VARIABLE: &str = "SWITCHYARD_TRIAL_RELEASE";
 
 pub fn release(genesis: &Genesis) -> Build {
-    let is_wanted = |_: &Build| genesis.test.is_some() && std::env::var_os(TRIAL_VARIABLE).is_some();
-    Build::TRIAL.filter(is_wanted).unwrap_or(Build::THIS)
+    match Build::TRIAL {
+        Some(trial) if genesis.test.is_some() && std::env::var_os(TRIAL_VARIABLE).is_some() => trial,
+        _ => Build::THIS,
+    }
 }
