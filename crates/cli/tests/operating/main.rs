@@ -11,6 +11,7 @@ mod founding;
 mod given_up;
 mod losses;
 mod night;
+mod observers;
 mod old_jobs;
 mod recovery;
 mod relays;

@@ -61,11 +61,8 @@ fn finish_the_cut_job(folder: &Folder) -> u64 {
 fn a_job_that_was_unfinished_at_the_upgrade_is_paid_once_although_a_loss_undoes_its_rest() {
     let mut net = unpack("0.6.0", "jobs");
     net.start_all();
-    // Each validator submits its word on the old names until it has seen the import, and none may follow the kept payment.
+    // A new name waits for the import, so no step of that takes effect after the kept payment.
     net.folder.run("transfer --from 0 --to 1 --amount 1 --name imported").done();
-    (0..4).for_each(|validator| {
-        _ = net.folder.run(&format!("transfer --from 0 --to 1 --amount 1 --validator {validator}")).done()
-    });
     let mut doomed = Doomed::of(net);
     let before = finish_the_cut_job(&doomed.net.folder);
     doomed.recover(&ALL);
@@ -160,6 +157,12 @@ fn a_pruned_network_refuses_new_names_until_its_members_import_the_names_that_on
     folder.await_status(|status| !is_pending(status));
 
     assert_names_bind(folder);
+    folder.write("short.csv", "from,to,amount\n1,2,100\n3,777777,700\n");
+    assert_eq!(
+        folder.run("submit short.csv --name short --key firm.key --results results.csv").json["refused"],
+        1
+    );
+    folder.run("submit results.csv --only-refused --key firm.key").fails(4, "which is pruned");
     folder.run("transfer --from 0 --to 1 --amount 1 --name new").done();
     folder.run("verify --genesis genesis.json receipts/first").done();
 }

@@ -58,13 +58,15 @@ pub enum Input {
     /// Answers [`Output::Serve`] with encoded messages for the peer, perhaps none, and with how much was read
     /// from disk to make them.
     Served { peer: ValidatorId, frames: Vec<Bytes>, read_bytes: usize },
+    /// The process is about to stop, and will wait a moment for [`Engine::has_handed_over`](crate::Engine::has_handed_over).
+    Stopping,
     /// The download that [`Output::WantSnapshot`] began has gained a true piece.
     Downloading,
     /// The members have decided to end this epoch. Give it again until a quorum votes.
     Decision(Box<Verified<Decision>>),
-    /// A decision or its draft names this start. That only lets the validator catch up, and until then it may lack the
-    /// operator keys to check a decision by.
-    Summoned(StartId),
+    /// A decision names this start. That only lets a new machine catch up: from anybody if the members have approved the
+    /// decision, and otherwise only from validators in a standstill.
+    Summoned { start: StartId, is_approved: bool },
     /// The epochs that this validator had reached before this start, whatever its data holds now. It comes first.
     Remembered(Box<EpochChain>),
     /// A peer with which there is no link holds this chain, which has been checked, and gives this decision for its newest recovery.

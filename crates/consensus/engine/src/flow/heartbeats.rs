@@ -87,7 +87,7 @@ impl Core {
             self.heartbeats.tells(now, &overdue, &holdings, self.peers.linked().len(), &self.peers.line);
         let mut heartbeat = Heartbeat {
             position: self.chain.position(),
-            voting,
+            voting: voting && self.stopping_since.is_none(),
             cramped: self.chain.tree.is_cramped(),
             strain_us: self.peers[me].strain.as_micros() as u32,
             sync_us: sync_time.as_micros() as u32,
@@ -142,7 +142,12 @@ impl Core {
         let now = self.now;
         let heartbeat = Heartbeat {
             position: self.chain.position(),
-            lineage: self.lineages.lineage_for(peer, &self.chain.epochs, self.attests()),
+            lineage: self.lineages.lineage_for(
+                peer,
+                &self.chain.epochs,
+                self.attests(),
+                self.recovery.stands_still(),
+            ),
             mark: self.outbox.mark,
             wall_clock: self.peers.own_clock(now),
             trusted_time: self.peers.clock.trusted_time(now),
