@@ -18,8 +18,6 @@ use crate::monitor::Recorder;
 use crate::workers::Workers;
 
 const WALL_CLOCK_INTERVAL: Duration = Duration::from_secs(1);
-/// A validator that is told to stop goes on for at most this long, while the others take over.
-const HANDOVER_MAX: Duration = Duration::from_secs(1);
 const DISK_RETRY_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Why the engine ended, if not for a failure.
@@ -45,14 +43,9 @@ impl<R: Interposer> Consensus<'_, R> {
         let (mut letters, mut outputs) = (Vec::new(), Vec::new());
         let [mut next_wall_clock, mut next_deliveries] = [self.clock.now(); 2];
         let mut remembered = EpochNumber(0);
-        let mut stop_by = None;
-        while !self.engine.has_handed_over() && stop_by.is_none_or(|end| self.clock.now() < end) {
+        while !signalled.load(Relaxed) {
             self.hear_peers()?;
             let now = self.clock.now();
-            if stop_by.is_none() && signalled.load(Relaxed) {
-                stop_by = Some(now + HANDOVER_MAX);
-                self.engine.handle(now, Input::Stopping);
-            }
             self.mailbox.collect(&mut letters);
             for letter in letters.drain(..) {
                 match letter {

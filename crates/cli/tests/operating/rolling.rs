@@ -6,8 +6,9 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
+use switchyard_harness::ports::Host;
 use switchyard_harness::processes::{Exited, Processes};
-use switchyard_node::TRIAL_VARIABLE;
+use switchyard_node::{Listen, TRIAL_VARIABLE};
 use switchyard_types::*;
 
 use crate::fixture::*;
@@ -130,6 +131,9 @@ fn no_payment_fails_while_validators_are_upgraded_and_taken_back_and_the_version
     folder.run("verify --genesis genesis.json receipt.json").done();
     folder.run("statement --member 3 --since 2020-01-01 --until now --out rows.csv").done();
     folder.run("audit").fails(4, "upgrade this program");
+    let Listen { api, http, .. } = Host::free_on_loopback(1).unwrap()[0].listen();
+    let observer = format!("observer --dir observer --listen-api {api} --listen-http {http}");
+    folder.run(&observer).fails(2, "upgrade this program");
     let audit = folder.command("audit --json").env(TRIAL_VARIABLE, "1").stdout(Stdio::piped()).spawn();
     assert_eq!(Ran::of(audit.unwrap()).done()["valid"], true);
 

@@ -52,7 +52,6 @@ impl Engine {
             Input::Executed(execution) => core.on_executed(execution),
             Input::Durable { ticket } => core.on_durable(ticket),
             Input::Served { peer, frames, read_bytes } => core.on_served(peer, frames, read_bytes),
-            Input::Stopping => core.on_stopping(),
             Input::Downloading => core.on_downloading(),
             Input::Decision(decision) => core.on_decision(*decision),
             Input::Summoned { start, is_approved } => core.on_summons(start, is_approved),
@@ -96,11 +95,6 @@ impl Engine {
 
     pub fn status(&self, now: Time) -> EngineStatus {
         self.core.status(now, self.module.as_ref().map(|module| module.status()))
-    }
-
-    /// Whether a stop would now delay no payment. It is false until [`Input::Stopping`].
-    pub fn has_handed_over(&self) -> bool {
-        self.core.has_handed_over()
     }
 
     pub fn leader(&self) -> Option<ValidatorId> {

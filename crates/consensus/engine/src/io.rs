@@ -58,8 +58,6 @@ pub enum Input {
     /// Answers [`Output::Serve`] with encoded messages for the peer, perhaps none, and with how much was read
     /// from disk to make them.
     Served { peer: ValidatorId, frames: Vec<Bytes>, read_bytes: usize },
-    /// The process is about to stop, and will wait a moment for [`Engine::has_handed_over`](crate::Engine::has_handed_over).
-    Stopping,
     /// The download that [`Output::WantSnapshot`] began has gained a true piece.
     Downloading,
     /// The members have decided to end this epoch. Give it again until a quorum votes.

@@ -36,8 +36,7 @@ struct Args {
     /// Starts killed victims again at the end, and measures how long they take to vote.
     #[arg(long)]
     back: bool,
-    /// Stops and starts every validator in turn instead, and gives each turn so many seconds. The stops are planned,
-    /// unless the fault is `kill`.
+    /// Stops and starts every validator in turn instead, and gives each turn so many seconds.
     #[arg(long, value_name = "SECONDS")]
     roll: Option<u64>,
     /// Takes the leader so many times, and not each validator once.
@@ -174,7 +173,7 @@ fn main() {
     }
 }
 
-/// Each validator starts again a second after it is told to stop. Nobody pays through it during its turn.
+/// Each validator is down for a second. Nobody pays through it during its turn.
 fn roll(cluster: &mut Cluster, args: &Args, turn: Duration) {
     let mut all = Vec::new();
     for next in 0..args.leaders.unwrap_or(args.validators) {
@@ -184,14 +183,10 @@ fn roll(cluster: &mut Cluster, args: &Args, turn: Duration) {
             match (cluster.now() - began).as_millis() {
                 500 => {
                     has_led = cluster.leader() == Some(victim);
-                    match args.fault {
-                        Fault::Kill => cluster.pause(victim),
-                        _ => cluster.give(victim, switchyard_engine::Input::Stopping),
-                    }
+                    cluster.pause(victim);
                 }
-                // A closed link is noticed at once here, and the news should take about as long as a heartbeat.
-                540 if matches!(args.fault, Fault::Kill) => cluster.kill(victim),
-                elapsed if elapsed == 1499 || cluster.has_handed_over(victim) => cluster.kill(victim),
+                // Here a closed link is noticed at once, so this stands for the time that the news takes.
+                540 => cluster.kill(victim),
                 1500 => cluster.restart(victim),
                 _ => {}
             }

@@ -87,7 +87,7 @@ impl Core {
             self.heartbeats.tells(now, &overdue, &holdings, self.peers.linked().len(), &self.peers.line);
         let mut heartbeat = Heartbeat {
             position: self.chain.position(),
-            voting: voting && self.stopping_since.is_none(),
+            voting,
             cramped: self.chain.tree.is_cramped(),
             strain_us: self.peers[me].strain.as_micros() as u32,
             sync_us: sync_time.as_micros() as u32,

@@ -120,9 +120,6 @@ impl Core {
     }
 
     fn on_heartbeat(&mut self, from: ValidatorId, heartbeat: &Heartbeat) {
-        if self.leader == Some(from) && self.peers[from].voting && !heartbeat.voting {
-            self.timers.tick = self.now;
-        }
         self.peers.take_heartbeat(self.now, from, heartbeat, self.chain.position());
         self.peers.take_mark(from, heartbeat.mark);
         self.router.take_heartbeat(self.now, from, heartbeat);

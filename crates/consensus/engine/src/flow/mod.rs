@@ -20,7 +20,6 @@ mod standing;
 #[cfg(test)]
 mod standing_tests;
 mod status;
-mod stopping;
 mod upkeep;
 mod votes;
 mod watch;
@@ -134,8 +133,6 @@ pub struct Core {
     /// Set when there may be something new to propose. The module hears of it once the pace allows.
     work_stirred: bool,
     counters: Counters,
-    /// When it was told that its process is about to stop.
-    stopping_since: Option<Time>,
     pub halted: bool,
 }
 

@@ -87,7 +87,6 @@ impl Core {
             leader: None,
             work_stirred: false,
             counters: Counters::default(),
-            stopping_since: None,
             halted: false,
             chain: Chain::new(now, epochs, tip),
             config,

@@ -270,10 +270,6 @@ impl Cluster {
         self.status(machine).is_some_and(|status| status.phase == Phase::Voting)
     }
 
-    pub fn has_handed_over(&self, machine: MachineId) -> bool {
-        self.machines[machine].process.as_ref().is_some_and(|process| process.engine.has_handed_over())
-    }
-
     pub fn takes_submissions(&self, machine: MachineId) -> bool {
         self.machines[machine].process.as_ref().is_some_and(|process| process.engine.intake().is_ok())
     }
