@@ -149,3 +149,49 @@ async fn check(
     };
     Ok(Proved { verdict, above: proof.path, era: epochs.current().era() })
 }
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    const TEST: TestNetwork = TestNetwork::new(1, 4, 100);
+    const NONCE: Nonce = Nonce([1; 16]);
+    const ROOT: Digest = Digest([2; 32]);
+
+    /// What an observer at block 0 makes of a source that claims `height`, and whose signers have `sealed` these heights.
+    /// None while it waits.
+    fn is_taken(signed_for: Nonce, sealed: &[u64], height: u64, wants_latest: bool) -> Option<bool> {
+        let genesis = TEST.genesis(Committee::new(4), "pbft", FaultModel::Byzantine, Timestamp(1));
+        let (epochs, root) = (EpochChain::new(&genesis), Sibling::Left(signed_for.leaf()).parent_with(&ROOT));
+        let generation = epochs.generation();
+        let sign = |(signer, &sealed)| {
+            let key = TEST.key(TestKey::Validator(signer));
+            (signer, Attestation::sign(&genesis.id(), &key, root, generation, Some(Height(sealed))))
+        };
+        let signed = genesis.committee().validators().zip(sealed).map(sign).collect();
+        let proof =
+            FreshnessProof { path: Vec::new(), attestations: Attestations { root, generation, signed } };
+        let tip = Tip { header: genesis.header(), anchor: epochs.current().origin() };
+        let (reply, own) = (
+            FreshnessReply { proof: encode(&proof).into(), epoch: 1, height },
+            watch::Sender::new(Reached { epochs, tip }),
+        );
+        let checked =
+            check(reply, NONCE, ReadQuestion { token: 1, root: ROOT, wants_latest }, own.subscribe());
+        checked.now_or_never().map(|proved| proved.is_ok())
+    }
+
+    #[test]
+    fn a_source_cannot_pass_an_old_state_off_as_the_latest() {
+        assert_eq!(is_taken(NONCE, &[0, 0, 0], 0, true), Some(true));
+        assert_eq!(is_taken(NONCE, &[0, 0, 5], 5, true), None);
+        assert_eq!(is_taken(NONCE, &[0, 0, 5], 0, true), Some(false));
+        assert_eq!(is_taken(NONCE, &[0, 0, 5], 0, false), Some(true));
+        for wants_latest in [false, true] {
+            assert_eq!(is_taken(NONCE, &[0, 0], 0, wants_latest), Some(false));
+            assert_eq!(is_taken(Nonce([9; 16]), &[0, 0, 0], 0, wants_latest), Some(false));
+        }
+    }
+}

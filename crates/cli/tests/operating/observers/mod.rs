@@ -110,6 +110,15 @@ fn a_listed_observer_takes_reads_and_no_payment_and_validators_stand_in_for_it()
         assert!(past.proved && [past, latest].iter().all(|read| read.accounts[0].balance == 1005));
         assert_eq!(client.follow(Height(1)).next().await.unwrap()[0].0.block.header.height, Height(1));
     });
+    let crowd = Network { observers: vec![observer.api.to_string(); 3], ..walled_off(folder) };
+    with_client(crowd, async |client| {
+        let unused = Lookup::Name { label: "unused".into(), part: 0 };
+        let refusal = client.receipt(Scope::Account(payee[0]), &unused).await.map(drop);
+        let unproved = client.accounts(&payee, Some(Height(1)), Proofs::Witnessed).await.map(drop);
+        for word in [refusal, unproved] {
+            assert!(matches!(word, Err(Error::Unavailable { .. })), "observers are no witnesses: {word:?}");
+        }
+    });
     observer.kill();
     with_client(listed(), async |client| {
         assert_eq!(client.latest_accounts(&payee).await.unwrap().accounts[0].balance, 1005)
