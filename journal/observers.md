@@ -46,7 +46,7 @@ The noise is as large as the cost of these reads. The table shows that a chain a
 |---|---|
 | Cores of an observer; of a validator | 0.2; 0.4 |
 | The first observer's source is frozen, three times: failed reads at the third; the slowest | None of 233; 0.79 s |
-| A new observer is ready, from a snapshot with 128 or more pages of names: from validators; from an observer | 2.3 s; 3.3 s |
+| A new observer is ready, from a snapshot and its names: from validators; from an observer | 2.3 s; 3.3 s |
 | Ready after six kills in a row | Within 2.4 s of the last start. An earlier run, with a signature on each transfer and a load average of 66, took 15 s. |
 
 ## What failed
