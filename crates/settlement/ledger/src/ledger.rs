@@ -1,7 +1,8 @@
 //! Runs ahead of the decision, goes back, and makes blocks final.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::mpsc::Sender;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use switchyard_types::*;
@@ -11,6 +12,7 @@ use crate::cutter::Cutter;
 use crate::names::{Fetched, Shelf, Shelved};
 use crate::shares::Capacity;
 use crate::state::{Charter, State, Version};
+use crate::tables::BlockUndo;
 
 /// A height stays readable while it is this recent in block time,
 const READABLE_SPAN: Duration = Duration::from_secs(12);
@@ -33,10 +35,14 @@ pub struct Ledger {
     versions_bytes: usize,
     /// The newest block that was skimmed. Its version and all before it are of no use for reads.
     skimmed: Option<Height>,
+    /// No later block, executed or undone, has changed the key or the fence of an account that existed.
+    pub(crate) keys_changed: Height,
     /// The epoch whose proposals are being executed. It moves on only with a commit.
     epoch: EpochNumber,
     committed: Reached,
     uncommitted: VecDeque<Reached>,
+    /// Each snapshot that is being made hears what every committed block has overwritten.
+    pub(crate) snapshots: Mutex<Vec<Sender<Arc<BlockUndo>>>>,
 }
 
 /// Counts the governance and the quotas as if no version shared them.
@@ -65,8 +71,10 @@ impl Ledger {
             versions_bytes: bytes_of(&version),
             versions: [version].into(),
             skimmed: None,
+            keys_changed: height,
             committed: Reached { proposal, height },
             uncommitted: VecDeque::new(),
+            snapshots: Mutex::default(),
         }
     }
 
@@ -104,7 +112,7 @@ impl Ledger {
         self.cut(proposal, batches, names, &[])
     }
 
-    /// Executes a certified step again in about half the time, taking its state roots on trust. The root of the next
+    /// Executes a certified step again in about half the time, taking its roots on trust. The root of the next
     /// block that is executed in full shows whether they were true. Until that one is committed, nothing may be read
     /// or undone, and no snapshot taken.
     pub fn skim(&mut self, Step { proposal, batches, execution }: &Step, names: Fetched) -> Execution {
@@ -112,10 +120,17 @@ impl Ledger {
         self.cut(proposal, batches, names, &execution.headers)
     }
 
-    fn cut(&mut self, proposal: &Proposal, batches: &[Batch], names: Fetched, known: &[Header]) -> Execution {
+    fn cut(
+        &mut self,
+        proposal: &Proposal,
+        batches: &[Batch],
+        mut names: Fetched,
+        known: &[Header],
+    ) -> Execution {
         let named = proposal.batches.iter().map(|batch| batch.id);
         assert!(named.eq(batches.iter().map(Batch::id)), "the batches are not the proposal's");
         self.go_back_to(proposal.parent);
+        let windows = std::mem::take(&mut names.windows);
         self.state.book.supply(names);
 
         let epoch_ended = self.state.governance.epoch.number != self.epoch;
@@ -125,8 +140,11 @@ impl Ledger {
         let execution = if epoch_ended || batches.is_empty() && !wants_block {
             Execution::without_blocks(proposal)
         } else {
-            Cutter::new(&mut self.state, &mut self.versions, proposal, known).run(batches)
+            Cutter::new(&mut self.state, &mut self.versions, (proposal, batches), known).run(&windows)
         };
+        if windows.iter().any(|window| window.may_change_keys) {
+            self.keys_changed = self.keys_changed.max(self.newest().header.height);
+        }
         self.versions_bytes +=
             self.versions.iter().rev().take(execution.headers.len()).map(bytes_of).sum::<usize>();
         self.uncommitted.push_back(Reached { proposal: proposal.id(), height: self.newest().header.height });
@@ -151,6 +169,7 @@ impl Ledger {
 
     /// Makes final the commit's steps. Panics unless they are the oldest that are executed and uncommitted.
     pub fn commit(&mut self, commit: &Commit) {
+        let before = self.committed.height;
         for step in &commit.steps {
             let oldest = self.uncommitted.pop_front().filter(|oldest| oldest.proposal == step.proposal.id());
             self.committed = oldest.expect("a commit's steps are the oldest executed ones");
@@ -164,7 +183,15 @@ impl Ledger {
         let (ids, book) = (outline.ids, outline.added.book);
         self.state.ids.release(&ids);
         self.state.book.release(&book);
+        self.tell_snapshots(before);
         self.drop_old_versions();
+    }
+
+    /// Tells them of the committed blocks `after` a height.
+    fn tell_snapshots(&self, after: Height) {
+        let committed = self.versions_after(after).take((self.committed.height.0 - after.0) as usize);
+        let mut snapshots = self.snapshots.lock().expect("nothing panics under this lock");
+        snapshots.retain(|snapshot| committed.clone().all(|block| snapshot.send(block.undo.clone()).is_ok()));
     }
 
     fn drop_old_versions(&mut self) {
