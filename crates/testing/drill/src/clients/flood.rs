@@ -143,6 +143,7 @@ fn judge(result: Option<answer::Result>, blocks: &HashMap<Height, Digest>, id: S
             }
             Err(error) => Answer::Garbled(error.to_string()),
         },
+        Some(answer::Result::ShortInclusion(_)) => Answer::Garbled("nobody asked for a short one".into()),
         None => Answer::Garbled("the answer is empty".into()),
     }
 }
