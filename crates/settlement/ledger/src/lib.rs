@@ -1,7 +1,7 @@
 //! The replicated state machine: it cuts ordered proposals into blocks and applies them to the accounts.
 //!
 //! The [`Ledger`] runs ahead of the decision and can undo whatever is not committed. Reads and snapshots
-//! see committed state only. It has no threads or clock, reads a disk only through a [`Shelf`] of old names, and
+//! see committed state only. It starts no threads, has no clock, reads a disk only through a [`Shelf`] of old names, and
 //! every result is a function of the chain.
 
 mod account_orders;
@@ -11,6 +11,7 @@ mod application;
 mod column;
 mod currencies;
 mod cutter;
+mod entries;
 mod genesis;
 mod governance;
 mod holds;
@@ -24,6 +25,7 @@ mod lines;
 mod memo;
 mod names;
 mod pages;
+mod prepare;
 mod reads;
 mod register;
 mod replay;
@@ -47,7 +49,8 @@ pub use names::{
 pub use reads::{ReadError, Reading};
 pub use register::Key as NameKey;
 pub use replay::{FollowedAccounts, Replay};
-pub use restore::{PieceChecker, PieceError, Restorer, account_in_snapshot, fences_in_snapshot};
+pub use restore::{PieceError, Restorer, account_in_snapshot, fences_in_snapshot, piece_checker};
 pub use seats::{REJOINS, REKEYS, Ration, VALIDATOR_REST_MIN};
 pub use shares::{Allowance, Capacity};
-pub use snapshot::{PIECE_BYTES_MAX, Snapshot};
+pub use snapshot::PIECE_BYTES_MAX;
+pub use switchyard_application::{Restore, Snapshot};

@@ -39,6 +39,9 @@ struct Args {
     /// Stops and starts every validator in turn instead, and gives each turn so many seconds.
     #[arg(long, value_name = "SECONDS")]
     roll: Option<u64>,
+    /// Takes the leader so many times, and not each validator once.
+    #[arg(long, requires = "roll")]
+    leaders: Option<usize>,
     #[arg(long, default_value_t = 10)]
     seconds: u64,
     #[arg(long, default_value_t = 0)]
@@ -125,7 +128,7 @@ fn main() {
     load(&mut cluster, &everyone, 1, Duration::from_secs(args.warm_up));
 
     if let Some(turn) = args.roll {
-        return roll(&mut cluster, Duration::from_secs(turn));
+        return roll(&mut cluster, &args, Duration::from_secs(turn));
     }
     let most = cluster.genesis.committee().liars_max();
     let leader = cluster.leader().expect("the network has started");
@@ -171,21 +174,23 @@ fn main() {
 }
 
 /// Each validator is down for a second. Nobody pays through it during its turn.
-fn roll(cluster: &mut Cluster, turn: Duration) {
+fn roll(cluster: &mut Cluster, args: &Args, turn: Duration) {
     let mut all = Vec::new();
-    for victim in cluster.everyone() {
+    for next in 0..args.leaders.unwrap_or(args.validators) {
+        let victim = args.leaders.and(cluster.leader()).unwrap_or(next);
         let (began, mut has_led) = (cluster.now(), false);
-        let (mut waits, _) =
-            load_with(cluster, &cluster.others(&[victim]), 1, turn, |cluster| {
-                match (cluster.now() - began).as_millis() {
-                    500 => {
-                        has_led = cluster.leader() == Some(victim);
-                        cluster.kill(victim);
-                    }
-                    1500 => cluster.restart(victim),
-                    _ => {}
+        let (mut waits, _) = load_with(cluster, &cluster.others(&[victim]), 1, turn, |cluster| {
+            match (cluster.now() - began).as_millis() {
+                500 => {
+                    has_led = cluster.leader() == Some(victim);
+                    cluster.pause(victim);
                 }
-            });
+                // Here a closed link is noticed at once, so this stands for the time that the news takes.
+                540 => cluster.kill(victim),
+                1500 => cluster.restart(victim),
+                _ => {}
+            }
+        });
         println!("{victim}{}: {}", if has_led { ", the leader" } else { "" }, percentiles(&mut waits));
         all.append(&mut waits);
     }
