@@ -32,6 +32,8 @@ pub const READ_PROOFS_MAX: usize = 1_000;
 pub const READ_MEMBERSHIP_MAX: u32 = 1 << 18;
 /// The most ids in one read of holds: the largest deal, and each of its shares.
 pub const READ_HOLDS_MAX: usize = 1025;
+/// The most submissions in one read of outcomes.
+pub const READ_OUTCOMES_MAX: usize = 1024;
 /// The most names in one read.
 pub const READ_NAMES_MAX: usize = 4096;
 /// A [`NamesReply`] ends with the state that takes it to this size.

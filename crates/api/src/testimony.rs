@@ -37,6 +37,7 @@ impl Witness<'_> {
             Call::GetAccounts(call) => encoded(service.get_accounts(outer.map(|()| call)).await),
             Call::GetBlock(call) => encoded(service.get_block(outer.map(|()| call)).await),
             Call::GetReceipt(call) => encoded(service.get_receipt(outer.map(|()| call)).await),
+            Call::GetOutcomes(call) => encoded(service.get_outcomes(outer.map(|()| call)).await),
             Call::GetNames(call) => encoded(service.get_names(outer.map(|()| call)).await),
             Call::GetHolds(call) => encoded(service.get_holds(outer.map(|()| call)).await),
             Call::GetMemberAccounts(call) => encoded(service.get_member_accounts(outer.map(|()| call)).await),

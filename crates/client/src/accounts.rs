@@ -17,13 +17,14 @@ use crate::{Client, Error};
 
 pub(crate) const REQUESTS_AT_ONCE: usize = 4;
 /// With their proofs, this many make a long message.
-const BULK_ACCOUNTS_MIN: usize = 8;
+pub(crate) const BULK_ACCOUNTS_MIN: usize = 8;
 
-/// What a read of accounts rests on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What a read rests on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Proofs {
     /// A proof against a certified state root. A height too old for proofs is read as if `Witnessed`, and so
     /// is block 0 with a short genesis.
+    #[default]
     Checked,
     /// The same answer from more validators than can lie. Cheaper than proofs for many accounts.
     Witnessed,
@@ -47,7 +48,10 @@ impl Client {
         account: AccountId,
         height: Option<Height>,
     ) -> Result<(Height, Account), Error> {
-        let read = self.accounts(&[account], height, Proofs::Checked).await?;
+        if height.is_none() {
+            return self.latest_account(account, Proofs::Checked).await;
+        }
+        let read = Box::pin(self.accounts(&[account], height, Proofs::Checked)).await?;
         Ok((read.height, read.accounts[0]))
     }
 
@@ -141,6 +145,7 @@ async fn ask(
         accounts: ids.iter().map(|id| id.0).collect(),
         height: height.map(|height| height.0),
         without_proofs: proofs != Proofs::Checked,
+        joint_proof: true,
         ..AccountsRequest::default()
     };
     let (call, floor) = (Call::GetAccounts(request.clone()), client.height_seen());
@@ -159,12 +164,8 @@ async fn ask(
     if reply.accounts.len() != ids.len() || height.is_some_and(|asked| asked.0 != reply.height) {
         return Err(Setback::lie("it answers another question"));
     }
-    if height.is_none() && reply.height < floor.0 {
-        // The blocks that this client has seen may have been given up.
-        link.chain.keep_up(&link.api).await.ok();
-        if reply.height < floor.min(link.chain.highest()).0 {
-            return Err(Setback::older_than_seen(Height(reply.height), floor));
-        }
+    if height.is_none() {
+        require_seen(&link, Height(reply.height), floor).await?;
     }
     let (height, genesis) = (Height(reply.height), &client.network().genesis);
     let header = match height {
@@ -173,8 +174,7 @@ async fn ask(
         _ if reply.finality.is_empty() => None,
         _ => Some(link.chain.prove_at(height, &reply.finality, &link.api).await?.header().clone()),
     };
-    let proved =
-        header.map(|header| check_proofs(genesis, &header, &ids, &reply.accounts)).transpose()?.flatten();
+    let proved = header.map(|header| check_proofs(genesis, &header, &ids, &reply)).transpose()?.flatten();
     if proved.is_none() && proofs != Proofs::Skipped {
         link.require_validator()?;
     }
@@ -182,30 +182,45 @@ async fn ask(
     Ok(Accounts { height, accounts, proved: proved.is_some() })
 }
 
-/// What the proofs in `states` show of `ids` at the block of `header`. None at block 0 with a short genesis.
+/// Refuses a latest state at `height` that has no proof, if this client had seen the block at `floor` before it asked.
+pub(crate) async fn require_seen(link: &Link, height: Height, floor: Height) -> Result<(), Setback> {
+    if height < floor {
+        // The blocks that this client has seen may have been given up.
+        link.chain.keep_up(&link.api).await.ok();
+    }
+    if height < floor.min(link.chain.highest()) {
+        Err(Setback::older_than_seen(height, floor))
+    } else {
+        Ok(())
+    }
+}
+
+/// What the proof in `reply` shows of `ids` at the block of `header`. None at block 0 with a short genesis.
 pub(crate) fn check_proofs(
     genesis: &Genesis,
     header: &Header,
     ids: &[AccountId],
-    states: &[AccountState],
+    reply: &AccountsReply,
 ) -> Result<Option<Vec<Option<Account>>>, Setback> {
-    if states.len() != ids.len() {
+    let claimed = claimed(ids, reply)?;
+    let proved = match header.height {
+        Height(0) if genesis.omitted.is_some() => return Ok(None),
+        Height(0) => ids.iter().map(|id| genesis.account(*id)).collect(),
+        _ if ids.is_empty() => Vec::new(),
+        _ => decode::<AccountsProof>(&reply.proof)?.check(ids, header)?,
+    };
+    match proved == claimed {
+        true => Ok(Some(proved)),
+        false => Err(Setback::lie(format!("an account differs from its proof at block {}", header.height))),
+    }
+}
+
+/// What `reply` says of each of `ids`.
+pub(crate) fn claimed(ids: &[AccountId], reply: &AccountsReply) -> Result<Vec<Option<Account>>, Setback> {
+    if reply.accounts.len() != ids.len() {
         return Err(Setback::lie("it answers another question"));
     }
-    let check = |(&id, state): (_, &AccountState)| {
-        let proved = match header.height {
-            Height(0) => genesis.account(id),
-            _ => decode::<AccountProof>(&state.proof)?.check(id, header)?,
-        };
-        match proved == (!state.missing).then(|| stated(state)).transpose()? {
-            true => Ok(proved),
-            false => {
-                Err(Setback::lie(format!("an account differs from its proof at block {}", header.height)))
-            }
-        }
-    };
-    let can_be_proved = header.height > Height(0) || genesis.omitted.is_none();
-    can_be_proved.then(|| ids.iter().zip(states).map(check).collect()).transpose()
+    reply.accounts.iter().map(|state| (!state.missing).then(|| stated(state)).transpose()).collect()
 }
 
 fn stated(state: &AccountState) -> Result<Account, Setback> {

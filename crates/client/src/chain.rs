@@ -136,7 +136,11 @@ impl Chain {
 
     /// If it was proved lately.
     pub fn header(&self, height: Height) -> Option<Header> {
-        self.recent.read().by_height.get(&height).map(|sealed| sealed.header().clone())
+        self.sealed(height).map(|sealed| sealed.header().clone())
+    }
+
+    pub fn sealed(&self, height: Height) -> Option<Arc<Sealed>> {
+        self.recent.read().by_height.get(&height).cloned()
     }
 
     /// Proves the headers of an encoded [`Finality`], with handoffs from `source` if they are needed.

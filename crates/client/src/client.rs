@@ -17,14 +17,14 @@ use crate::backlog::Backlog;
 use crate::chain::Chain;
 use crate::first_look::FirstLook;
 use crate::health::Health;
-use crate::latest::Latest;
+use crate::latest::LatestReads;
 use crate::line::{Line, TRANSFER_MAX, TRICKLE_MAX};
 use crate::link::Link;
 use crate::observers::Route;
 use crate::overtime::{REVIEW_INTERVAL, first_review};
+use crate::payment_status::StatusReads;
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::Setback;
-use crate::sharing::Sharing;
 use crate::silence::Lookout;
 use crate::standing::Standing;
 use crate::submit::IN_FLIGHT_MAX;
@@ -76,7 +76,8 @@ pub(crate) struct Shared {
     pub backlog: Backlog,
     pub standing: Standing,
     pub first_look: FirstLook,
-    pub latest: Sharing<AccountId, Latest>,
+    pub latest: LatestReads,
+    pub statuses: StatusReads,
     pub unsent: Unsent,
     /// A proof is being fetched for [`Client::overtime_until`].
     pub is_reviewing: AtomicBool,
@@ -143,7 +144,8 @@ impl Client {
             backlog: Backlog::new(),
             standing: Standing::default(),
             first_look: FirstLook::default(),
-            latest: Sharing::default(),
+            latest: LatestReads::default(),
+            statuses: StatusReads::default(),
             unsent: Unsent::default(),
             is_reviewing: AtomicBool::new(false),
             timeout: options.timeout,

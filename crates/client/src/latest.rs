@@ -1,4 +1,4 @@
-//! Reading the latest state from one validator, which proves that it is the latest.
+//! Reading the latest state from one validator, which proves that it is the latest or is taken at its word.
 
 use std::sync::Arc;
 
@@ -8,14 +8,29 @@ use switchyard_api::{AccountsRequest, Cause, LatestBlock};
 use switchyard_types::*;
 use tokio::time::Instant;
 
-use crate::accounts::check_proofs;
+use crate::accounts::{BULK_ACCOUNTS_MIN, check_proofs, claimed, require_seen};
 use crate::link::Link;
 use crate::setback::{Setback, decode};
+use crate::sharing::Sharing;
 use crate::standing::Proved;
 use crate::{Accounts, Client, Error, Proofs};
 
-/// The answer that concurrent calls share.
-pub(crate) struct Latest {
+#[derive(Default)]
+pub(crate) struct LatestReads {
+    proved: Sharing<AccountId, Latest>,
+    unproved: Sharing<AccountId, Claimed>,
+}
+
+/// One validator's word on the accounts that concurrent calls have asked for.
+struct Claimed {
+    height: Height,
+    /// Ascending.
+    ids: Arc<[AccountId]>,
+    accounts: Vec<Option<Account>>,
+}
+
+/// The proved answer that concurrent calls share.
+struct Latest {
     header: Header,
     /// Ascending.
     ids: Arc<[AccountId]>,
@@ -26,19 +41,46 @@ pub(crate) struct Latest {
 impl Client {
     /// A header that is as fresh as [`Self::latest_accounts`].
     pub async fn latest_header(&self) -> Result<Header, Error> {
-        Ok(self.shared.latest.join(self, &[], request).await?.header.clone())
+        Ok(self.shared.latest.proved.join(self, self.first, &[], request).await?.header.clone())
+    }
+
+    /// An account's latest state, as [`Self::latest_accounts`] gives it. With [`Proofs::Skipped`] it takes the word of the
+    /// validator of the account's member, which costs both ends far less. Any that stands in for that one must give proofs.
+    pub async fn latest_account(&self, id: AccountId, proofs: Proofs) -> Result<(Height, Account), Error> {
+        if proofs == Proofs::Skipped {
+            let word = self
+                .shared
+                .latest
+                .unproved
+                .join(self, self.preferred_for(&[id]), &[id], request_word)
+                .await?;
+            if let Some(account) = word.accounts[word.ids.binary_search(&id).expect("it was asked for")] {
+                return Ok((word.height, account));
+            }
+        }
+        self.latest_accounts(&[id]).await.map(|read| (read.height, read.accounts[0]))
+    }
+
+    /// A caller that skips proofs trusts the validator that it has chosen or that holds the account, and its own observers.
+    pub(crate) fn takes_word_of(&self, source: ValidatorId, prefer: Option<ValidatorId>) -> bool {
+        self.only.or(prefer) == Some(source) || self.is_observer(source)
+    }
+
+    fn preferred_for(&self, ids: &[AccountId]) -> Option<ValidatorId> {
+        ids.first().and_then(|first| self.validator_for(Scope::Account(*first)))
     }
 
     /// Up to 1,000 accounts, in a state that is proved to be no older than any acknowledged to anyone before the call.
     /// Concurrent calls for a few accounts each share their requests.
     pub async fn latest_accounts(&self, ids: &[AccountId]) -> Result<Accounts, Error> {
-        let latest = match self.for_accounts(ids.len()) {
-            bulk @ Self { is_bulk: true, .. } => Arc::new(request(bulk, ids.to_vec()).await?),
-            _ => self.shared.latest.join(self, ids, request).await?,
+        // The rare paths are boxed, so that each of many thousand waiting calls stays small.
+        let latest = match self.is_bulk || ids.len() >= BULK_ACCOUNTS_MIN {
+            true => Arc::new(Box::pin(request(self.clone(), ids.to_vec())).await?),
+            false => self.shared.latest.proved.join(self, self.preferred_for(ids), ids, request).await?,
         };
         let height = latest.header.height;
         let Some(proved) = &latest.accounts else {
-            return self.page(ids, Some(height), Proofs::Witnessed).await;
+            return Box::pin(self.page(ids, Some(height), Proofs::Witnessed)).await;
         };
         let account = |id| {
             proved[latest.ids.binary_search(id).expect("it was asked for")].ok_or_else(|| Error::Refused {
@@ -50,11 +92,39 @@ impl Client {
     }
 }
 
-async fn request(client: Client, mut ids: Vec<AccountId>) -> Result<Latest, Error> {
-    let prefer = ids.first().and_then(|first| client.validator_for(Scope::Account(*first)));
+fn distinct(mut ids: Vec<AccountId>) -> Arc<[AccountId]> {
     ids.sort_unstable();
     ids.dedup();
-    let (client, ids) = (client.for_accounts(ids.len()), Arc::<[_]>::from(ids));
+    ids.into()
+}
+
+async fn request_word(client: Client, ids: Vec<AccountId>) -> Result<Claimed, Error> {
+    let (prefer, ids, floor) = (client.preferred_for(&ids), distinct(ids), client.height_seen());
+    let hear = |link: Arc<Link>| {
+        let (client, ids) = (client.clone(), ids.clone());
+        async move {
+            if !client.takes_word_of(link.validator, prefer) {
+                let Latest { header, ids, accounts } = Box::pin(ask(client, link, ids, floor)).await?;
+                let accounts = accounts.unwrap_or_else(|| vec![None; ids.len()]);
+                return Ok(Claimed { height: header.height, ids, accounts });
+            }
+            let request = AccountsRequest {
+                accounts: ids.iter().map(|id| id.0).collect(),
+                without_proofs: true,
+                with_missing: true,
+                ..AccountsRequest::default()
+            };
+            let reply = link.api.clone().get_accounts(request).await?.into_inner();
+            require_seen(&link, Height(reply.height), floor).await?;
+            Ok(Claimed { height: Height(reply.height), accounts: claimed(&ids, &reply)?, ids })
+        }
+    };
+    client.for_accounts(ids.len()).read(prefer, hear).await
+}
+
+async fn request(client: Client, ids: Vec<AccountId>) -> Result<Latest, Error> {
+    let (prefer, ids) = (client.preferred_for(&ids), distinct(ids));
+    let client = client.for_accounts(ids.len());
     loop {
         let (asking, floor) = (client.asking(), client.height_seen());
         let latest = client.read(prefer, |link| ask(client.clone(), link, ids.clone(), floor)).await;
@@ -74,15 +144,20 @@ async fn ask(
     let request = AccountsRequest {
         accounts: ids.iter().map(|id| id.0).collect(),
         nonce: challenge.nonce(),
+        joint_proof: true,
         with_missing: true,
         ..AccountsRequest::default()
     };
     let mut api = link.api.clone();
     let plain = api.get_accounts(request.clone());
     let reply = link.or_signed(plain, Call::GetAccounts(request)).await?;
-    let block = LatestBlock { height: reply.height, finality: reply.finality, freshness: reply.freshness };
+    let block = LatestBlock {
+        height: reply.height,
+        finality: reply.finality.clone(),
+        freshness: reply.freshness.clone(),
+    };
     let header = challenge.check(&client, &link, &block, floor).await?;
-    let accounts = check_proofs(&client.network().genesis, &header, &ids, &reply.accounts)?;
+    let accounts = check_proofs(&client.network().genesis, &header, &ids, &reply)?;
     Ok(Latest { header, ids, accounts })
 }
 

@@ -34,6 +34,7 @@ mod names;
 mod network;
 mod observers;
 mod overtime;
+mod payment_status;
 mod race;
 mod records;
 mod row;
@@ -74,6 +75,7 @@ pub use job::{
 pub use keys::{KeyRing, Keys};
 pub use names::FirstUses;
 pub use network::{Addresses, Credentials, Network};
+pub use payment_status::PaymentStatus;
 pub use records::{Answered, ProvedLine};
 pub use row::{Movement, Row};
 pub use statement::{Balance, HolderStatement, Position, StatementRow, Turnover};

@@ -73,10 +73,14 @@ fn printable(text: impl Display) -> String {
 }
 
 pub(crate) fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Setback> {
-    borsh::from_slice(bytes).map_err(|error| match NewerFormat::explains(&error) {
+    borsh::from_slice(bytes).map_err(undecodable)
+}
+
+pub(crate) fn undecodable(error: std::io::Error) -> Setback {
+    match NewerFormat::explains(&error) {
         true => Setback::Newer,
         false => Setback::lie(format!("it cannot be decoded: {error}")),
-    })
+    }
 }
 
 impl Display for Setback {

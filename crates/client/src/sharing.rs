@@ -1,10 +1,10 @@
 //! Lets concurrent calls share one request. A call joins only a request that has yet to leave, so whatever the answer proves
 //! held at some moment after the call began.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use switchyard_types::ValidatorId;
 use tokio::sync::watch;
@@ -19,11 +19,13 @@ const SPACING_MAX: Duration = Duration::from_millis(50);
 /// A request takes no further calls once it asks for this much.
 const ITEMS_AMPLE: usize = 256;
 
-/// The calls ask for items of type `Q`, and share an answer of type `A`. A client that is bound to one validator shares
-/// only with its like.
+/// The calls ask for items of type `Q`, and share an answer of type `A`. They share only if they prefer the same
+/// validator, and a client that is bound to one shares only with its like.
 pub(crate) struct Sharing<Q, A>(Arc<Mutex<Lanes<Q, A>>>);
 
-type Lanes<Q, A> = HashMap<Option<ValidatorId>, Lane<Q, A>>;
+type Lanes<Q, A> = HashMap<Key, Lane<Q, A>>;
+/// The only validator, and the preferred one.
+type Key = (Option<ValidatorId>, Option<ValidatorId>);
 
 struct Lane<Q, A> {
     open: Option<Arc<Request<Q, A>>>,
@@ -50,6 +52,7 @@ impl<Q: Clone + Send + 'static, A: Send + Sync + 'static> Sharing<Q, A> {
     pub async fn join<F>(
         &self,
         client: &Client,
+        prefer: Option<ValidatorId>,
         items: &[Q],
         ask: impl FnOnce(Client, Vec<Q>) -> F + Send + 'static,
     ) -> Result<Arc<A>, Error>
@@ -57,20 +60,26 @@ impl<Q: Clone + Send + 'static, A: Send + Sync + 'static> Sharing<Q, A> {
         F: Future<Output = Result<A, Error>> + Send + 'static,
     {
         let (request, mut answers) = {
-            let (lanes, now) = (&mut *self.0.lock(), Instant::now());
-            let lane = lanes.entry(client.only).or_insert(Lane {
+            let (lanes, key) = (&mut *self.0.lock(), (client.only, client.only.or(prefer)));
+            let lane = lanes.entry(key).or_insert_with(|| Lane {
                 open: None,
-                leaves_at: now,
+                leaves_at: Instant::now(),
                 spacing: Duration::ZERO,
             });
             let is_full = lane.open.take_if(|open| open.items.lock().len() >= ITEMS_AMPLE).is_some();
             if lane.open.is_none() && !is_full {
-                lane.leaves_at = now.max(lane.leaves_at + lane.spacing);
+                lane.leaves_at = Instant::now().max(lane.leaves_at + lane.spacing);
             }
             let request = lane.open.get_or_insert_with(|| {
                 let (items, timeout, answer) = Default::default();
                 let request = Arc::new(Request { items, timeout, answer });
-                tokio::spawn(Self(self.0.clone()).send(client.clone(), request.clone(), lane.leaves_at, ask));
+                tokio::spawn(Self(self.0.clone()).send(
+                    client.clone(),
+                    key,
+                    request.clone(),
+                    lane.leaves_at,
+                    ask,
+                ));
                 request
             });
             request.items.lock().extend_from_slice(items);
@@ -91,6 +100,7 @@ impl<Q: Clone + Send + 'static, A: Send + Sync + 'static> Sharing<Q, A> {
     async fn send<F: Future<Output = Result<A, Error>>>(
         self,
         client: Client,
+        key: Key,
         request: Arc<Request<Q, A>>,
         leaves_at: Instant,
         ask: impl FnOnce(Client, Vec<Q>) -> F,
@@ -98,20 +108,20 @@ impl<Q: Clone + Send + 'static, A: Send + Sync + 'static> Sharing<Q, A> {
         if leaves_at > Instant::now() {
             sleep_until(leaves_at).await;
         }
-        self.on_lane(&client, |lane| drop(lane.open.take_if(|open| Arc::ptr_eq(open, &request))));
+        self.on_lane(key, |lane| drop(lane.open.take_if(|open| Arc::ptr_eq(open, &request))));
         let (items, timeout) = (std::mem::take(&mut *request.items.lock()), *request.timeout.lock());
         tokio::select! {
             biased;
             () = request.answer.closed() => {}
             answer = ask(Client { is_bulk: false, timeout, ..client.clone() }, items) => {
                 let spacing = SPACING_MAX.min(leaves_at.elapsed() / REQUESTS_PER_ROUND_TRIP);
-                self.on_lane(&client, |lane| lane.spacing = spacing);
+                self.on_lane(key, |lane| lane.spacing = spacing);
                 request.answer.send_replace(Some(answer.map(Arc::new)));
             }
         }
     }
 
-    fn on_lane(&self, client: &Client, change: impl FnOnce(&mut Lane<Q, A>)) {
-        change(self.0.lock().get_mut(&client.only).expect("its first call has made it"));
+    fn on_lane(&self, key: Key, change: impl FnOnce(&mut Lane<Q, A>)) {
+        change(self.0.lock().get_mut(&key).expect("its first call has made it"));
     }
 }

@@ -139,7 +139,7 @@ impl Client {
                 );
                 match standing
                     .requests
-                    .join(&client, &[], move |client, _| request_proof(client, prefer))
+                    .join(&client, None, &[], move |client, _| request_proof(client, prefer))
                     .await
                 {
                     Ok(new) => proved = Some(*new),

@@ -85,9 +85,8 @@ impl Table {
         path: impl IntoIterator<Item = &'a Siblings>,
     ) -> Digest {
         for siblings in path {
-            let mut children = [siblings[0].0, siblings[1].0, siblings[2].0, node.0];
-            children[position % 4..].rotate_right(1);
-            (node, position) = (STATE_NODE.hash(children.as_flattened()), position / 4);
+            (node, position) =
+                (STATE_NODE.hash(family(node, position, siblings).as_flattened()), position / 4);
         }
         node
     }
@@ -95,6 +94,13 @@ impl Table {
 
 /// A node's three siblings, from left to right.
 pub type Siblings = [Digest; 3];
+
+/// The `node` at `position` in its level among its siblings, from left to right.
+pub(crate) fn family(node: Digest, position: usize, siblings: &Siblings) -> [[u8; 32]; 4] {
+    let mut children = [siblings[0].0, siblings[1].0, siblings[2].0, node.0];
+    children[position % 4..].rotate_right(1);
+    children
+}
 
 fn field<const BYTES: usize>(cell: &[u8], offset: usize) -> [u8; BYTES] {
     *cell[offset..].first_chunk().expect("the field lies within its cell")

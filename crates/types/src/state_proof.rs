@@ -11,7 +11,7 @@ use crate::*;
 
 /// Starts an account's proof where one of version 2 has its number of accounts.
 const VERSION_3: u32 = u32::MAX;
-const NO_SIBLINGS: Siblings = [Digest::ZERO; 3];
+pub(crate) const NO_SIBLINGS: Siblings = [Digest::ZERO; 3];
 
 /// One leaf of a table, with its path to the table's root.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -40,7 +40,7 @@ impl LeafProof {
 }
 
 /// `value` is what a proof shows of the state that has this `root`.
-fn against<T>(header: &Header, root: Digest, value: Option<T>) -> Result<T, ProofError> {
+pub(crate) fn against<T>(header: &Header, root: Digest, value: Option<T>) -> Result<T, ProofError> {
     value.filter(|_| root == header.state_root).ok_or(ProofError::WrongState { height: header.height })
 }
 

@@ -41,7 +41,7 @@ pub enum Conduct {
     Replays,
     /// Invents a block, under the signatures of all who can lie.
     Invents,
-    /// Leaves block 2 out of the movements.
+    /// Leaves block 2 out of the movements, and calls every submission pending.
     Omits,
     /// Sits at this validator's address, and says `expired` in its name under the key of validator 0.
     Impostor,
@@ -385,11 +385,7 @@ impl Validator for Service {
         let state = |account: &u32| {
             let reading = chain.ledger.read(AccountId(*account), Some(Height(height))).unwrap();
             if reading.account.is_none() {
-                return AccountState {
-                    missing: true,
-                    proof: bytes(&reading.proof),
-                    ..AccountState::default()
-                };
+                return AccountState { missing: true, ..AccountState::default() };
             }
             let Account { member, key, balance, frozen, .. } = reading.account.unwrap();
             let balance = balance + u64::from(matches!(conduct, Conduct::Alters | Conduct::MissedRecovery));
@@ -398,7 +394,6 @@ impl Validator for Service {
                 key: bytes(&key),
                 balance,
                 frozen,
-                proof: if request.without_proofs { Bytes::new() } else { bytes(&reading.proof) },
                 ..AccountState::default()
             }
         };
@@ -409,8 +404,13 @@ impl Validator for Service {
         } else {
             Bytes::new()
         };
+        let prove = |same: &[u32]| {
+            (AccountId(same[0]), chain.ledger.read(AccountId(same[0]), Some(Height(height))).unwrap().proof)
+        };
+        let proof = AccountsProof::join(request.accounts.chunk_by(u32::eq).map(prove));
         Ok(Response::new(AccountsReply {
             height,
+            proof: proof.filter(|_| !request.without_proofs).map(|proof| bytes(&proof)).unwrap_or_default(),
             accounts: request.accounts.chunk_by(u32::eq).flat_map(states).collect(),
             finality,
             freshness,
@@ -447,6 +447,33 @@ impl Validator for Service {
             }
         });
         Ok(Response::new(blocks.chain(stream::pending()).boxed()))
+    }
+
+    async fn get_outcomes(&self, request: Request<OutcomesRequest>) -> Reply<OutcomesReply> {
+        let (conduct, request) = (self.0.admit_read().await?, request.into_inner());
+        let (chain, mut reply) = (self.0.chain.lock(), OutcomesReply::default());
+        for (account, id) in request.accounts.iter().zip(request.ids.as_chunks().0) {
+            let height = match conduct {
+                Conduct::Omits => None,
+                Conduct::Replays => Some(Height(1)),
+                _ => chain.ledger.find_id(Scope::Account(AccountId(*account)), &SubmissionId(*id)),
+            };
+            let Some((finality, mut inclusion)) = height.map(|height| chain.receipt(height)) else {
+                reply.findings.push(Finding { pending: true, ..Finding::default() });
+                continue;
+            };
+            if conduct == Conduct::Alters {
+                inclusion.entry.outcomes[0] = Outcome::Frozen;
+            }
+            reply.finalities.extend(request.with_finalities.then(|| bytes(&finality)));
+            reply.findings.push(Finding {
+                height: inclusion.height.0,
+                outcomes: bytes(&inclusion.entry.outcomes[0]),
+                inclusion: bytes(&inclusion),
+                ..Finding::default()
+            });
+        }
+        Ok(Response::new(reply))
     }
 
     /// Finds block 1, whatever is asked.

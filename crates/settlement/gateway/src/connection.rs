@@ -8,14 +8,17 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::task::{Context, Poll, ready};
+use std::thread::{self, ThreadId};
 
 use hyper::server::conn::http2;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use rustls::pki_types::CertificateDer;
 use switchyard_trust::{Admission, Role, now};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
@@ -25,22 +28,54 @@ use crate::limits::*;
 use crate::room::Caller;
 use crate::{Tls, meter};
 
-pub async fn serve(
-    stream: TcpStream,
-    tls: Option<watch::Receiver<Tls>>,
-    routes: Routes,
-    caller: Arc<Caller>,
-) {
+/// Where a connection and its new calls run. While it [only reads](Caller::only_reads), all its work has a low priority,
+/// down to TLS and the socket.
+#[derive(Clone)]
+pub struct Home {
+    pub caller: Arc<Caller>,
+    pub payers: Handle,
+    pub readers: Handle,
+}
+
+impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Home {
+    fn execute(&self, call: F) {
+        if self.caller.only_reads() { &self.readers } else { &self.payers }.spawn(call);
+    }
+}
+
+pub async fn serve(stream: TcpStream, tls: Option<watch::Receiver<Tls>>, routes: Routes, home: Home) {
+    // If this task is aborted, the set takes the connection with it.
+    let (mut connection, mut away) =
+        (Box::pin(serve_socket(stream, tls, routes, home.clone())), JoinSet::new());
+    while let Some(reader) = run_until(connection, || home.caller.only_reads()).await {
+        let caller = home.caller.clone();
+        away.spawn_on(run_until(reader, move || !caller.only_reads()), &home.readers);
+        let Some(Ok(Some(payer))) = away.join_next().await else { return };
+        connection = payer;
+    }
+}
+
+/// Gives the connection back once it `must_move`, unless it ends first.
+async fn run_until<F: Future + Unpin>(mut connection: F, must_move: impl Fn() -> bool) -> Option<F> {
+    let is_open = poll_fn(|context| match Pin::new(&mut connection).poll(context) {
+        Poll::Pending if must_move() => Poll::Ready(true),
+        polled => polled.map(|_| false),
+    });
+    is_open.await.then_some(connection)
+}
+
+async fn serve_socket(stream: TcpStream, tls: Option<watch::Receiver<Tls>>, routes: Routes, home: Home) {
     let flow = Arc::new(Flow { clogged: false.into(), turn_bytes_left: usize::MAX.into() });
-    let socket = Socket { stream, caller: caller.clone(), flow: flow.clone() };
-    let Some(mut tls) = tls else { return serve_calls(socket, routes, Role::Writer, &caller, &flow).await };
+    let (stream, thread) = (Some(stream), thread::current().id());
+    let socket = Socket { stream, thread, caller: home.caller.clone(), flow: flow.clone() };
+    let Some(mut tls) = tls else { return serve_calls(socket, routes, Role::Writer, &home, &flow).await };
     let acceptor = tls.borrow().acceptor.clone();
     let Ok(Some(secured)) = timeout(HANDSHAKE_TIME_MAX, secure(socket, acceptor)).await else { return };
     let chain = secured.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
     let Some(admission) = tls.borrow_and_update().admit(&chain) else { return };
     let role = admission.role;
     tokio::select! {
-        () = serve_calls(secured, routes, role, &caller, &flow) => {}
+        () = serve_calls(secured, routes, role, &home, &flow) => {}
         () = lapse(admission, &chain, tls) => {
             tracing::info!(?role, "closed the connection of a client that is no longer admitted in its role");
         }
@@ -84,15 +119,16 @@ async fn serve_calls(
     io: impl AsyncRead + AsyncWrite + Unpin,
     routes: Routes,
     role: Role,
-    caller: &Arc<Caller>,
+    home: &Home,
     flow: &Flow,
 ) {
+    let caller = &home.caller;
     let service = hyper::service::service_fn(|mut request: hyper::Request<_>| {
         request.extensions_mut().insert(role);
         let response = meter::serve(routes.clone(), caller, request);
         async { Ok::<_, Infallible>(response.await) }
     });
-    let mut builder = http2::Builder::new(TokioExecutor::new());
+    let mut builder = http2::Builder::new(home.clone());
     builder
         .timer(TokioTimer::new())
         .auto_date_header(false)
@@ -119,7 +155,10 @@ async fn serve_calls(
 }
 
 struct Socket {
-    stream: TcpStream,
+    /// None if it was lost in a move.
+    stream: Option<TcpStream>,
+    /// The one whose runtime watches the stream.
+    thread: ThreadId,
     caller: Arc<Caller>,
     flow: Arc<Flow>,
 }
@@ -133,6 +172,16 @@ struct Flow {
 }
 
 impl Socket {
+    /// The stream follows its connection, or the old thread would still wake for each of its packets.
+    fn stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
+        let here = thread::current().id();
+        if std::mem::replace(&mut self.thread, here) != here {
+            self.stream =
+                self.stream.take().map(|stream| TcpStream::from_std(stream.into_std()?)).transpose()?;
+        }
+        self.stream.as_mut().map(Pin::new).ok_or_else(|| io::ErrorKind::NotConnected.into())
+    }
+
     fn wrote(&self, result: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
         self.flow.clogged.store(result.is_pending(), Relaxed);
         if let Poll::Ready(Ok(bytes)) = result {
@@ -151,7 +200,7 @@ impl AsyncRead for Socket {
             return Poll::Pending;
         }
         let before = buffer.filled().len();
-        ready!(Pin::new(&mut self.stream).poll_read(cx, buffer))?;
+        ready!(self.stream()?.poll_read(cx, buffer))?;
         let bytes = buffer.filled().len() - before;
         self.flow.turn_bytes_left.store(left.saturating_sub(bytes), Relaxed);
         self.caller.read_bytes.fetch_add(bytes, Relaxed);
@@ -165,7 +214,7 @@ impl AsyncRead for Socket {
 
 impl AsyncWrite for Socket {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        let result = Pin::new(&mut self.stream).poll_write(cx, bytes);
+        let result = self.stream()?.poll_write(cx, bytes);
         self.wrote(result)
     }
 
@@ -174,19 +223,19 @@ impl AsyncWrite for Socket {
         cx: &mut Context,
         slices: &[io::IoSlice],
     ) -> Poll<io::Result<usize>> {
-        let result = Pin::new(&mut self.stream).poll_write_vectored(cx, slices);
+        let result = self.stream()?.poll_write_vectored(cx, slices);
         self.wrote(result)
     }
 
     fn is_write_vectored(&self) -> bool {
-        self.stream.is_write_vectored()
+        self.stream.as_ref().is_some_and(TcpStream::is_write_vectored)
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(cx)
+        self.stream()?.poll_flush(cx)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(cx)
+        self.stream()?.poll_shutdown(cx)
     }
 }

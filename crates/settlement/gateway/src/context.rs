@@ -10,9 +10,10 @@ use switchyard_types::{EpochChain, NetworkId};
 use tokio::sync::Semaphore;
 
 use crate::limits::SUBMIT_STREAMS_MAX;
-use crate::read::{Freshness, Turns};
+use crate::read::{BlockCache, Freshness, Turns};
 use crate::room::Room;
 use crate::submit::{Pending, Ticket, Waiting};
+use crate::threads::Threads;
 use crate::view::View;
 use crate::{Config, Seat, Sources};
 
@@ -29,12 +30,14 @@ pub struct Context {
     pub waiting: Waiting,
     pub freshness: Freshness,
     pub turns: Turns,
+    pub threads: Threads,
+    pub blocks: BlockCache,
     /// The chain that clients have proved with their decisions to recover.
     pub shown_epochs: Mutex<Option<EpochChain>>,
 }
 
 impl Context {
-    pub fn new(config: Config, sources: Sources, freshness: Freshness) -> Self {
+    pub fn new(config: Config, sources: Sources, freshness: Freshness, threads: Threads) -> Self {
         let history = sources.reader.history();
         Self {
             network: sources.genesis.id(),
@@ -46,6 +49,8 @@ impl Context {
             pending: Pending::default(),
             waiting: Waiting::new(),
             turns: Turns::new(),
+            blocks: BlockCache::default(),
+            threads,
             shown_epochs: Mutex::default(),
             config,
             sources,

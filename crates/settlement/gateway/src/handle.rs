@@ -15,8 +15,8 @@ use tokio::sync::{mpsc, watch};
 
 use crate::context::Context;
 use crate::events::{Event, Events};
-use crate::limits::{DISK_READS_MAX, LEDGER_READS_MAX};
 use crate::submit::{Intake, Junk, Retries, Waiting};
+use crate::threads::Threads;
 use crate::{Tls, read, server};
 
 pub struct Config {
@@ -106,24 +106,23 @@ impl Gateway {
     /// Starts from the tip of `sources.reader`. It answers `behind` until [`Self::set_intake`] says otherwise.
     pub fn start(listener: TcpListener, config: Config, sources: Sources) -> Result<Self, StartError> {
         let (questions, asked) = read::freshness_channel();
-        let context = Arc::new(Context::new(config, sources, questions));
+        let (threads, readers) = Threads::start()?;
+        let context = Arc::new(Context::new(config, sources, questions, threads));
         let serve = server::prepare(listener, &context)?;
         let (events, received) = mpsc::unbounded_channel();
         let retries = Retries::start(&context)?;
         let (junk, answer_junk) = Junk::new(context.clone(), retries.clone());
         let handler = Events::new(context.clone(), retries);
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .thread_name("reads")
-            .max_blocking_threads(DISK_READS_MAX + LEDGER_READS_MAX)
-            .build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.spawn(serve);
         runtime.spawn(answer_junk);
         runtime.spawn(Waiting::run(context.clone()));
         runtime.spawn(read::keep_index(context.clone()));
+        context.threads.readers.spawn(read::sweep_cache(context.clone()));
         let server = thread::Builder::new().name("gateway".into()).spawn(move || {
             runtime.block_on(handler.run(received, asked));
             runtime.shutdown_background();
+            drop(readers);
         })?;
         let gateway = Self { context: context.clone(), events, server: Some(server) };
         thread::Builder::new().name("intake".into()).spawn(move || Intake::new(context, junk).run())?;

@@ -6,7 +6,9 @@
 //! | `gateway` | connections, and answers from commits; it never waits for a disk or for the ledger |
 //! | `intake` | checks signatures and cuts batches |
 //! | `retries`, `searches` | find first receipts on disk |
-//! | `reads` | read the ledger and the history |
+//! | `readers` | the connections that only read, at a low priority |
+//! | `reads` | read the history, at a low priority |
+//! | `ledger-reads` | reads the ledger |
 
 mod connection;
 mod context;
@@ -23,6 +25,7 @@ mod server;
 mod service;
 mod stored;
 mod submit;
+mod threads;
 mod tls;
 mod view;
 

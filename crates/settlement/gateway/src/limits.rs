@@ -78,6 +78,7 @@ pub const SEARCH_BYTES_MAX: usize = CLIENT_BYTES_MAX / 32;
 /// How long a thread works on retries before it rests.
 pub const RETRY_SHIFT: Duration = Duration::from_millis(5);
 
+/// For each kind of read.
 pub const READS_PER_SECOND_MAX: u32 = 20_000;
 pub const STATUS_READS_PER_SECOND_MAX: u32 = 500;
 /// Each costs a quorum of signature checks.
@@ -89,10 +90,23 @@ pub const FETCH_TURN_BYTES: usize = 96 << 10;
 /// A read that would wait longer than this for its turn is answered `busy`.
 pub const READ_WAIT_MAX: Duration = Duration::from_millis(500);
 pub const READS_OPEN_MAX: usize = 8192;
+/// How many threads read the disk for look-ups of receipts, for followers, and for all else.
+pub const LOOKUP_READS_MAX: usize = 2;
+pub const FOLLOWER_READS_MAX: usize = 2;
 pub const DISK_READS_MAX: usize = 2;
-pub const LEDGER_READS_MAX: usize = 1;
-/// Accounts read under one hold of the ledger's lock, for which execution waits.
-pub const ACCOUNTS_PER_LOCK_MAX: usize = 16;
+/// One thread reads the ledger. The other jobs wait at hand, so that it need not wait for whoever has the next.
+pub const LEDGER_READS_MAX: usize = 3;
+/// A connection has at most so many jobs of each kind in the threads' queues, so connections take turns there.
+pub const CONNECTION_JOBS_MAX: usize = 2;
+/// Execution waits for the ledger's lock, so a read of many items lets go of it after this long.
+pub const LEDGER_HOLD_MAX: Duration = Duration::from_micros(100);
+/// A connection that has been sent this much, and has submitted nothing, is served at a low priority.
+pub const READER_BYTES_MIN: usize = 256 << 10;
+/// The caches of blocks' outcomes, and of their entries with their trees. At 100,000 payments a second, they hold about 25 s and 12 s.
+pub const CACHED_OUTCOMES_BYTES_MAX: usize = 160 << 20;
+pub const CACHED_ENTRIES_BYTES_MAX: usize = 352 << 20;
+/// A block that nobody has asked for in this long leaves the cache.
+pub const CACHE_IDLE_MAX: Duration = Duration::from_secs(5);
 pub const FOLLOWERS_MAX: usize = 64;
 /// A follower of movements is told of progress at least this often while blocks pass.
 pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);

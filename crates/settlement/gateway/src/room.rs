@@ -7,8 +7,8 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use parking_lot::Mutex;
 use switchyard_door::{Allowance, Charge};
@@ -16,6 +16,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout};
 
 use crate::limits::*;
+use crate::read::Lanes;
 
 pub struct Room {
     pub allowance: Arc<Allowance>,
@@ -51,6 +52,9 @@ pub struct Caller {
     /// All that its socket has read and written.
     pub read_bytes: AtomicUsize,
     pub written_bytes: AtomicUsize,
+    pub has_submitted: AtomicBool,
+    pub has_followed: AtomicBool,
+    pub lanes: Lanes,
     _buffers: Charge,
 }
 
@@ -96,6 +100,9 @@ impl Room {
             hidden: Mutex::new(Hidden { unread_calls: 0, unread, open_calls: 0, ended_calls: 0, tables }),
             read_bytes: 0.into(),
             written_bytes: 0.into(),
+            has_submitted: false.into(),
+            has_followed: false.into(),
+            lanes: Lanes::default(),
             _buffers: all.charge(CONNECTION_OVERHEAD_BYTES),
         };
         places.push(Place { all, standing, task: Some(serve(Arc::new(caller))) });
@@ -161,6 +168,12 @@ impl Caller {
         }
         *self.standing.lock() = Standing::Calling;
         Ok(())
+    }
+
+    /// Whether it reads much, and has never submitted.
+    pub fn only_reads(&self) -> bool {
+        !self.has_submitted.load(Relaxed)
+            && (self.has_followed.load(Relaxed) || self.written_bytes.load(Relaxed) >= READER_BYTES_MIN)
     }
 
     /// Its last open call has ended.

@@ -7,16 +7,16 @@ use std::sync::Arc;
 use switchyard_api::DESCRIPTORS;
 use switchyard_api::validator_server::{SERVICE_NAME, ValidatorServer};
 use tokio::net::TcpStream;
-use tokio::sync::watch;
+use tokio::runtime::Handle;
 use tonic::service::Routes;
 use tonic_health::ServingStatus;
 use tonic_health::server::{HealthReporter, health_reporter};
 
+use crate::connection::Home;
 use crate::context::Context;
 use crate::limits::*;
-use crate::room::Room;
 use crate::service::Service;
-use crate::{StartError, Tls, connection};
+use crate::{StartError, connection};
 
 /// Packets to and from clients then have at most 1,280 bytes, so they pass a tunnel that silently drops larger ones.
 const SEGMENT_BYTES_MAX: u32 = 1_220;
@@ -37,7 +37,7 @@ pub fn prepare(
         socket2::SockRef::from(&listener).set_tcp_mss(SEGMENT_BYTES_MAX)?;
     }
     Ok(async move {
-        let accepting = accept(listener, context.config.tls.clone(), routes, context.room.clone());
+        let accepting = accept(listener, routes, &context);
         tokio::join!(biased; report_health(&context, reporter), accepting);
     })
 }
@@ -56,12 +56,15 @@ async fn report_health(context: &Context, reporter: HealthReporter) {
     }
 }
 
-async fn accept(listener: TcpListener, tls: Option<watch::Receiver<Tls>>, routes: Routes, room: Arc<Room>) {
+async fn accept(listener: TcpListener, routes: Routes, context: &Context) {
     let listener = tokio::net::TcpListener::from_std(listener).expect("a bound listener can be polled");
     loop {
         match listener.accept().await.and_then(|(socket, _)| configure(socket)) {
-            Ok(socket) => room.admit(|caller| {
-                tokio::spawn(connection::serve(socket, tls.clone(), routes.clone(), caller)).abort_handle()
+            Ok(socket) => context.room.admit(|caller| {
+                let home =
+                    Home { caller, payers: Handle::current(), readers: context.threads.readers.clone() };
+                tokio::spawn(connection::serve(socket, context.config.tls.clone(), routes.clone(), home))
+                    .abort_handle()
             }),
             Err(error) => {
                 tracing::warn!(%error, "a client's connection was not accepted");

@@ -25,7 +25,7 @@ fn reply<T>(result: Result<T, Refusal>) -> Reply<T> {
     Ok(Response::new(result?))
 }
 
-fn caller<T>(request: &Request<T>) -> Arc<Caller> {
+pub fn caller<T>(request: &Request<T>) -> Arc<Caller> {
     request.extensions().get::<Arc<Caller>>().expect("each call is metered").clone()
 }
 
@@ -77,7 +77,7 @@ impl Validator for Service {
 
     async fn get_block(&self, request: Request<BlockRequest>) -> Reply<BlockReply> {
         self.0.require_standing(Checker::of(&request)).await?;
-        reply(read::block(&self.0, request.into_inner()).await)
+        reply(read::block(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn get_receipt(&self, request: Request<ReceiptRequest>) -> Reply<ReceiptReply> {
@@ -85,9 +85,14 @@ impl Validator for Service {
         reply(read::receipt(&self.0, &caller(&request), request.into_inner()).await)
     }
 
+    async fn get_outcomes(&self, request: Request<OutcomesRequest>) -> Reply<OutcomesReply> {
+        let _held = read::lists::hold(&self.0, &caller(&request), request.get_ref())?;
+        reply(read::outcomes(&self.0, &caller(&request), Checker::of(&request), request.into_inner()).await)
+    }
+
     async fn get_names(&self, request: Request<NamesRequest>) -> Reply<NamesReply> {
         let _held = read::lists::hold(&self.0, &caller(&request), request.get_ref())?;
-        reply(read::names(&self.0, request.into_inner()).await)
+        reply(read::names(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn get_holds(&self, request: Request<HoldsRequest>) -> Reply<HoldsReply> {
@@ -95,7 +100,7 @@ impl Validator for Service {
     }
 
     async fn get_open_holds(&self, request: Request<OpenHoldsRequest>) -> Reply<OpenHoldsReply> {
-        reply(read::open_holds(&self.0, request.into_inner()).await)
+        reply(read::open_holds(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn get_member_accounts(
@@ -103,11 +108,11 @@ impl Validator for Service {
         request: Request<MemberAccountsRequest>,
     ) -> Reply<MemberAccountsReply> {
         self.0.require_standing(Checker::of(&request)).await?;
-        reply(read::member_accounts(&self.0, request.into_inner()).await)
+        reply(read::member_accounts(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn get_currencies(&self, request: Request<CurrenciesRequest>) -> Reply<CurrenciesReply> {
-        reply(read::currencies(&self.0, request.into_inner()).await)
+        reply(read::currencies(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn get_handoffs(&self, request: Request<HandoffsRequest>) -> Reply<HandoffsReply> {
@@ -119,7 +124,7 @@ impl Validator for Service {
             self.require_writer(&request)?;
         }
         self.0.require_standing(Checker::of(&request)).await?;
-        reply(read::height_at(&self.0, request.into_inner()).await)
+        reply(read::height_at(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn get_status(&self, _: Request<StatusRequest>) -> Reply<StatusReply> {

@@ -62,18 +62,17 @@ pub struct StoredBlock {
 
 /// Where each entry stands in a block.
 #[derive(Default)]
-struct Positions {
-    by_id: HashMap<(Scope, SubmissionId), usize>,
+pub struct Positions {
+    by_id: HashMap<(Scope, SubmissionId), u32>,
     /// For each actor, by the offset of its first line, or by the part of an earlier version.
-    by_name: BTreeMap<(Scope, String, u32), usize>,
+    by_name: BTreeMap<(Scope, String, u32), u32>,
 }
 
 impl Positions {
-    fn of(block: &Block) -> Self {
+    pub fn of(block: &Block) -> Self {
         let mut all = Self::default();
-        for (position, Entry { submission: Submission { content, .. }, .. }) in
-            block.entries.iter().enumerate()
-        {
+        all.by_id.reserve(block.entries.len());
+        for (position, Entry { submission: Submission { content, .. }, .. }) in (0..).zip(&block.entries) {
             all.by_id.insert((content.scope(), content.id), position);
             let Some(Name { label, cut, .. }) = &content.name else { continue };
             for (place, (actor, _)) in content.action.actors().into_iter().enumerate() {
@@ -87,6 +86,22 @@ impl Positions {
             }
         }
         all
+    }
+
+    /// The only entry that `lookup` can find. For a name, the caller must see whether it [does](Content::is_found_by).
+    pub fn candidate(&self, scope: Scope, lookup: &Lookup) -> Option<usize> {
+        Some(*match lookup {
+            Lookup::Id(id) => self.by_id.get(&(scope, *id))?,
+            Lookup::Name { label, part: start } | Lookup::Line { label, line: start } => {
+                self.by_name.range(..=(scope, label.clone(), *start)).next_back()?.1
+            }
+        } as usize)
+    }
+
+    pub fn bytes(&self) -> usize {
+        const NAME_OVERHEAD_BYTES: usize = 96;
+        let names: usize = self.by_name.keys().map(|(_, label, _)| label.len() + NAME_OVERHEAD_BYTES).sum();
+        self.by_id.capacity() * 8 / 7 * (size_of::<(Scope, SubmissionId, u32)>() + 1) + names
     }
 }
 
@@ -127,13 +142,7 @@ impl StoredBlock {
 
     /// The place of the entry with this id or name.
     pub fn find(&self, scope: Scope, lookup: &Lookup) -> Option<usize> {
-        let positions = self.positions.get_or_init(|| Positions::of(&self.block));
-        let position = *match lookup {
-            Lookup::Id(id) => positions.by_id.get(&(scope, *id))?,
-            Lookup::Name { label, part: start } | Lookup::Line { label, line: start } => {
-                positions.by_name.range(..=(scope, label.clone(), *start)).next_back()?.1
-            }
-        };
+        let position = self.positions.get_or_init(|| Positions::of(&self.block)).candidate(scope, lookup)?;
         self.block.entries[position].submission.content.is_found_by(scope, lookup).then_some(position)
     }
 

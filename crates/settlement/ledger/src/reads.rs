@@ -40,14 +40,22 @@ impl Ledger {
         self.account_at(id, self.certified().height).expect("the certified height is readable")
     }
 
+    /// The member of an account that exists at the certified height.
+    pub fn member_of(&self, id: AccountId) -> Option<ValidatorId> {
+        (id.0 < self.accounts()).then(|| self.newest_member(id.0))
+    }
+
+    /// No block changes an account's member, so the newest state serves for every height.
+    fn newest_member(&self, account: u32) -> ValidatorId {
+        HolderCell::read(self.state.accounts.holders.get(account)).member
+    }
+
     /// The runs of `member`'s accounts `among` these numbers, all of which must exist at the certified height.
     pub fn accounts_of(&self, member: ValidatorId, among: Range<u32>) -> Result<Vec<Range<u32>>, ReadError> {
         if among.end > self.accounts() {
             return Err(ReadError::Behind { certified: self.certified().height });
         }
-        // No block changes an account's member, so the newest state serves.
-        let is_own =
-            |number: &u32| HolderCell::read(self.state.accounts.holders.get(*number)).member == member;
+        let is_own = |number: &u32| self.newest_member(*number) == member;
         let mut runs = Vec::<Range<u32>>::new();
         for number in among.filter(is_own) {
             match runs.last_mut() {

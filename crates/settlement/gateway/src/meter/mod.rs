@@ -4,6 +4,7 @@
 mod request;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use http_body_util::BodyExt;
@@ -33,8 +34,8 @@ enum Kind {
 }
 
 impl Kind {
-    fn of(path: &str) -> Self {
-        match path.strip_prefix("/switchyard.v1.Validator/") {
+    fn of(method: Option<&str>) -> Self {
+        match method {
             Some(method) if method.starts_with("Get") => Self::Read,
             Some(method) if method == "SubmitStream" || method.starts_with("Follow") => Self::Stream,
             Some(_) => Self::Other,
@@ -53,7 +54,11 @@ pub fn serve(
     caller: &Arc<Caller>,
     mut request: Request<Incoming>,
 ) -> impl Future<Output = Response<Body>> + use<> {
-    let kind = Kind::of(request.uri().path());
+    let method = request.uri().path().strip_prefix("/switchyard.v1.Validator/");
+    for (prefix, has_called) in [("Submit", &caller.has_submitted), ("Follow", &caller.has_followed)] {
+        has_called.fetch_or(method.is_some_and(|method| method.starts_with(prefix)), Relaxed);
+    }
+    let kind = Kind::of(method);
     let place = caller.begin_call();
     let call = Call::open(caller, kind, &request);
     request.extensions_mut().insert(caller.clone());

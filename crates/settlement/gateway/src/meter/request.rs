@@ -35,6 +35,8 @@ enum Reader {
     /// It has read all that has come.
     Waiting(Waker),
     Behind,
+    /// As `Behind`, and more has come since it last began to read.
+    Rung,
     Gone,
 }
 
@@ -72,9 +74,15 @@ impl Body for RequestBody {
 
     fn poll_frame(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
         let bell = Waker::from(self.bell.clone());
+        self.bell.change(&mut self.bell.state.lock(), Reader::Behind);
         let polled = Pin::new(&mut self.body).poll_frame(&mut Context::from_waker(&bell));
-        let state = if polled.is_pending() { Reader::Waiting(cx.waker().clone()) } else { Reader::Behind };
-        self.bell.change(&mut self.bell.state.lock(), state);
+        if polled.is_pending() {
+            match &mut *self.bell.state.lock() {
+                // The connection may run on another thread.
+                Reader::Rung => cx.waker().wake_by_ref(),
+                state => drop(self.bell.change(state, Reader::Waiting(cx.waker().clone()))),
+            }
+        }
         polled.map(|frame| {
             Some(
                 frame?
@@ -95,8 +103,8 @@ impl Bell {
     /// Returns the old state.
     fn change(&self, state: &mut Reader, new: Reader) -> Reader {
         let hidden = &mut *self.caller.hidden.lock();
-        hidden.unread_calls += usize::from(matches!(new, Reader::Behind));
-        hidden.unread_calls -= usize::from(matches!(state, Reader::Behind));
+        hidden.unread_calls += usize::from(matches!(new, Reader::Behind | Reader::Rung));
+        hidden.unread_calls -= usize::from(matches!(state, Reader::Behind | Reader::Rung));
         if hidden.unread_calls == 0 {
             hidden.unread.set(0);
         }
@@ -105,11 +113,10 @@ impl Bell {
 }
 
 impl Wake for Bell {
-    /// It is rung only on the thread that reads, and so never between a poll and the change that follows it.
     fn wake(self: Arc<Self>) {
         let state = &mut *self.state.lock();
-        if matches!(state, Reader::Waiting(_))
-            && let Reader::Waiting(reader) = self.change(state, Reader::Behind)
+        if !matches!(state, Reader::Gone)
+            && let Reader::Waiting(reader) = self.change(state, Reader::Rung)
         {
             reader.wake();
         }

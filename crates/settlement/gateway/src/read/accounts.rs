@@ -8,9 +8,9 @@ use switchyard_api::*;
 use switchyard_ledger::ReadError;
 use switchyard_types::*;
 
+use super::quotas::{Quota, Turn};
 use super::turns::Source;
 use crate::context::Context;
-use crate::limits::ACCOUNTS_PER_LOCK_MAX;
 use crate::room::Caller;
 use crate::stored::{self, behind};
 
@@ -27,7 +27,8 @@ pub async fn accounts(
     let (count, proofs) = (request.accounts.len(), !request.without_proofs);
     let is_run = !proofs && request.accounts.is_sorted_by(|a, b| a.checked_add(1) == Some(*b));
     let per_turn = if is_run { RUN_PER_TURN } else { ACCOUNTS_PER_TURN };
-    let _turn = context.turns.reads.turn(context, 1 + count / per_turn).await?;
+    let quota = if proofs { Quota::ProvedBalances } else { Quota::Balances };
+    let turn = context.turn(caller, quota, 1 + count / per_turn).await?;
     let nonce = context.nonce_if_any(&request.nonce)?;
     let request = Arc::new(request);
     if let Some(height) = request.height.map(Height) {
@@ -35,37 +36,37 @@ pub async fn accounts(
             return Err(context.refusal(Cause::Malformed, "a nonce is for a read of the latest state"));
         }
         context.require(height)?;
-        return read(context, caller, request, Wanted::At(height)).await;
+        return read(&turn, request, Wanted::At(height)).await;
     }
-    let read = |height| read(context, caller, request.clone(), Wanted::AtLeast(height));
+    let read = |height| read(&turn, request.clone(), Wanted::AtLeast(height));
     let (reply, freshness) = context.read_latest(nonce, read).await?;
     Ok(AccountsReply { freshness, ..reply })
 }
 
 async fn read(
-    context: &Arc<Context>,
-    caller: &Caller,
+    turn: &Turn<'_>,
     request: Arc<AccountsRequest>,
     height: Wanted,
 ) -> Result<AccountsReply, Refusal> {
-    let (wanted, proofs) = (request.clone(), !request.without_proofs);
+    let (context, wanted, proofs) = (turn.context, request.clone(), !request.without_proofs);
     let is_latest = matches!(height, Wanted::AtLeast(_));
-    let (height, recent) =
-        context.read(Source::Ledger, move |context| recent(context, &wanted, height)).await?;
-    let _read =
-        caller.charge(recent.iter().flatten().map(|state| size_of_val(state) + state.encoded_len()).sum());
+    let (height, recent) = turn.read(Source::Ledger, move |context| recent(context, &wanted, height)).await?;
+    let recent = recent.map(|found| reply(&request, height, found)).transpose()?;
+    let _read = turn
+        .caller
+        .charge(recent.as_ref().map_or(0, |its| size_of_val(&its.accounts[..]) + its.encoded_len()));
     context.catch_up(height).await?;
-    let (accounts, finality) = match recent {
-        Some(accounts) if proofs => (accounts, finality(context, height).await?),
-        Some(accounts) => (accounts, Bytes::new()),
+    match recent {
+        Some(reply) if proofs => Ok(AccountsReply { finality: finality(context, height).await?, ..reply }),
+        Some(reply) => Ok(reply),
         // The latest state has no proofs until the block of the upgrade to version 3 is final.
-        None if proofs && is_latest && height > Height(0) => return Err(behind(height)),
+        None if proofs && is_latest && height > Height(0) => Err(behind(height)),
         None => {
             let _turn = context.turn_for_old_state().await?;
-            (context.read(Source::Disk, move |context| old(context, &request, height)).await?, Bytes::new())
+            let accounts = context.read(Source::Disk, move |context| old(context, &request, height)).await?;
+            Ok(AccountsReply { height: height.0, accounts, ..AccountsReply::default() })
         }
-    };
-    Ok(AccountsReply { height: height.0, accounts, finality, freshness: Bytes::new() })
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -74,12 +75,14 @@ enum Wanted {
     AtLeast(Height),
 }
 
+type Found = (Option<Account>, Option<Box<AccountProof>>);
+
 /// The height to read, with the accounts unless the ledger cannot prove that height.
 fn recent(
     context: &Context,
     request: &AccountsRequest,
     wanted: Wanted,
-) -> Result<(Height, Option<Vec<AccountState>>), Refusal> {
+) -> Result<(Height, Option<Vec<Found>>), Refusal> {
     let ledger = context.sources.reader.ledger();
     let height = match wanted {
         Wanted::At(height) => height,
@@ -88,22 +91,26 @@ fn recent(
     if height == Height(0) {
         return Ok((height, None));
     }
-    let mut accounts = Vec::with_capacity(request.accounts.len());
-    for ids in request.accounts.chunks(ACCOUNTS_PER_LOCK_MAX) {
-        let ledger = ledger.read();
-        for id in ids.iter().copied().map(AccountId) {
-            let reading = match request.without_proofs {
-                false => ledger.read(id, Some(height)).map(|read| (read.account, encode(&read.proof).into())),
-                true => ledger.account_at(id, height).map(|account| (account, Bytes::new())),
-            };
-            match reading {
-                Ok((account, proof)) => accounts.push(state(request, id, account, height, proof)?),
-                Err(ReadError::Behind { certified }) => return Err(behind(certified)),
-                Err(ReadError::Forgotten { .. }) => return Ok((height, None)),
-            }
-        }
+    let found = context.each_from_ledger(&request.accounts, |ledger, &id| match request.without_proofs {
+        false => ledger.read(AccountId(id), Some(height)).map(|read| (read.account, Some(read.proof.into()))),
+        true => ledger.account_at(AccountId(id), height).map(|account| (account, None)),
+    });
+    match found {
+        Ok(found) => Ok((height, Some(found))),
+        Err(ReadError::Behind { certified }) => Err(behind(certified)),
+        Err(ReadError::Forgotten { .. }) => Ok((height, None)),
     }
-    Ok((height, Some(accounts)))
+}
+
+fn reply(request: &AccountsRequest, height: Height, found: Vec<Found>) -> Result<AccountsReply, Refusal> {
+    let (mut accounts, mut to_join) = (Vec::with_capacity(found.len()), Vec::new());
+    for (&id, (account, mut proof)) in request.accounts.iter().zip(found) {
+        to_join.extend(proof.take_if(|_| request.joint_proof).map(|proof| (AccountId(id), *proof)));
+        let proof = proof.map(|proof| encode(&proof).into()).unwrap_or_default();
+        accounts.push(state(request, AccountId(id), account, height, proof)?);
+    }
+    let proof = AccountsProof::join(to_join).map(|proof| encode(&proof).into()).unwrap_or_default();
+    Ok(AccountsReply { height: height.0, accounts, proof, ..AccountsReply::default() })
 }
 
 fn old(context: &Context, request: &AccountsRequest, height: Height) -> Result<Vec<AccountState>, Refusal> {

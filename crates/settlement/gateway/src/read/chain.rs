@@ -7,6 +7,7 @@ use switchyard_api::*;
 use switchyard_types::*;
 
 use super::closing;
+use super::quotas::Quota;
 use super::turns::Source;
 use crate::context::Context;
 use crate::room::Caller;
@@ -15,8 +16,12 @@ use crate::stored::{self, StoredBlock, behind};
 /// A block counts as this many reads.
 const BLOCK_TURNS: usize = 16;
 
-pub async fn block(context: &Arc<Context>, request: BlockRequest) -> Result<BlockReply, Refusal> {
-    let _turn = context.turns.reads.turn(context, BLOCK_TURNS).await?;
+pub async fn block(
+    context: &Arc<Context>,
+    caller: &Caller,
+    request: BlockRequest,
+) -> Result<BlockReply, Refusal> {
+    let turn = context.turn(caller, Quota::Blocks, BLOCK_TURNS).await?;
     let height = Height(request.height);
     context.require(height)?;
     let read = move |context: &Context| match height {
@@ -26,7 +31,7 @@ pub async fn block(context: &Arc<Context>, request: BlockRequest) -> Result<Bloc
         }
         _ => Ok(block_reply(&StoredBlock::read(context, height)?)),
     };
-    context.read(Source::Disk, read).await
+    turn.read(Source::Disk, read).await
 }
 
 pub fn block_reply(stored: &StoredBlock) -> BlockReply {
@@ -79,8 +84,12 @@ pub async fn handoffs(
 }
 
 /// An answer that a later block could change is given only from a fresh state.
-pub async fn height_at(context: &Arc<Context>, request: HeightAtRequest) -> Result<HeightAtReply, Refusal> {
-    let _turn = context.turns.reads.turn(context, BLOCK_TURNS).await?;
+pub async fn height_at(
+    context: &Arc<Context>,
+    caller: &Caller,
+    request: HeightAtRequest,
+) -> Result<HeightAtReply, Refusal> {
+    let _turn = context.turn(caller, Quota::Blocks, BLOCK_TURNS).await?;
     let time = Timestamp(request.time_us);
     let mut reply = context.read(Source::Disk, move |context| last_before(context, time, Height(0))).await?;
     if !reply.closed {

@@ -5,14 +5,17 @@ use std::sync::Arc;
 use switchyard_api::*;
 use switchyard_types::*;
 
+use super::quotas::Quota;
 use super::turns::Source;
 use crate::context::Context;
+use crate::room::Caller;
 
 pub async fn currencies(
     context: &Arc<Context>,
+    caller: &Caller,
     request: CurrenciesRequest,
 ) -> Result<CurrenciesReply, Refusal> {
-    let _turn = context.turns.reads.turn(context, 1).await?;
+    let _turn = context.turn(caller, Quota::Other, 1).await?;
     let read = |needed| async move {
         let (height, proof) = context.read(Source::Ledger, move |context| prove(context, needed)).await?;
         Ok((context.latest_block(height).await?, encode(&proof).into()))

@@ -83,7 +83,7 @@ pub fn follow<T: Message + 'static>(
             }
             let read = read.clone();
             let (replies, last) =
-                context.read(Source::Disk, move |context| read(context, next..=until)).await?;
+                context.read(Source::Follower, move |context| read(context, next..=until)).await?;
             outlet.send(replies).await?;
             next = last.next();
         }

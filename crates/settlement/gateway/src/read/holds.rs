@@ -7,6 +7,7 @@ use switchyard_api::*;
 use switchyard_ledger::Names;
 use switchyard_types::*;
 
+use super::quotas::Quota;
 use super::turns::Source;
 use crate::context::Context;
 use crate::room::Caller;
@@ -28,7 +29,7 @@ pub async fn holds(
             context.refusal(Cause::Malformed, format!("give 1 to {READ_HOLDS_MAX} ids of 32 bytes each"))
         );
     }
-    let _turn = context.turns.reads.turn(context, 1 + ids.len() / IDS_PER_TURN).await?;
+    let _turn = context.turn(caller, Quota::Other, 1 + ids.len() / IDS_PER_TURN).await?;
     let ids: Arc<[_]> = ids.iter().copied().map(Digest).collect();
     let read = |needed| read(context, caller, ids.clone(), needed);
     let (reply, freshness) = context.read_latest(context.nonce_if_any(&request.nonce)?, read).await?;
@@ -69,9 +70,10 @@ fn recall(context: &Context, id: &Digest, needed: Height) -> Result<Bytes, Refus
 
 pub async fn open_holds(
     context: &Arc<Context>,
+    caller: &Caller,
     request: OpenHoldsRequest,
 ) -> Result<OpenHoldsReply, Refusal> {
-    let _turn = context.turns.reads.turn(context, PAGE_TURNS).await?;
+    let _turn = context.turn(caller, Quota::Other, PAGE_TURNS).await?;
     let (height, start, end) =
         (Height(request.height), request.start, request.start.saturating_add(PAGE_CELLS));
     let list = move |context: &Context| context.with_ledger(|ledger| ledger.open_holds(start..end, height));

@@ -10,6 +10,9 @@ use crate::room::Caller;
 /// The most that one name adds to a request as it is held, and to the list of a reply.
 const QUERY_BYTES: usize = 128 + NAME_BYTES_MAX;
 
+/// The same for one id, without its proof.
+const FINDING_BYTES: usize = 192;
+
 pub trait List {
     /// What the list takes while its call is served, or else the limit that it passes.
     fn bytes(&self) -> Result<usize, String>;
@@ -29,6 +32,15 @@ impl List for AccountsRequest {
             return Err(format!("this read takes up to {count_max} accounts, not {count}"));
         }
         Ok((self.accounts.capacity() + count) * size_of::<u32>())
+    }
+}
+
+impl List for OutcomesRequest {
+    fn bytes(&self) -> Result<usize, String> {
+        match self.accounts.len() {
+            count @ ..=READ_OUTCOMES_MAX => Ok(count * FINDING_BYTES),
+            count => Err(format!("this read takes up to {READ_OUTCOMES_MAX} ids, not {count}")),
+        }
     }
 }
 

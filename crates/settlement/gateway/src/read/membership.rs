@@ -5,14 +5,17 @@ use std::sync::Arc;
 use switchyard_api::*;
 use switchyard_types::ValidatorId;
 
+use super::quotas::Quota;
 use super::turns::Source;
 use crate::context::Context;
+use crate::room::Caller;
 
 /// This many account numbers count as one read.
 const ACCOUNTS_PER_TURN: u32 = 4096;
 
 pub async fn member_accounts(
     context: &Arc<Context>,
+    caller: &Caller,
     MemberAccountsRequest { member, first, end }: MemberAccountsRequest,
 ) -> Result<MemberAccountsReply, Refusal> {
     let Some(count @ ..=READ_MEMBERSHIP_MAX) = end.checked_sub(first) else {
@@ -22,7 +25,7 @@ pub async fn member_accounts(
     if member as usize >= context.sources.genesis.members.len() {
         return Err(context.refusal(Cause::NotFound, format!("there is no member {member}")));
     }
-    let _turn = context.turns.reads.turn(context, 1 + (count / ACCOUNTS_PER_TURN) as usize).await?;
+    let _turn = context.turn(caller, Quota::Balances, 1 + (count / ACCOUNTS_PER_TURN) as usize).await?;
     let member = ValidatorId(member as u16);
     let list = move |context: &Context| context.with_ledger(|ledger| ledger.accounts_of(member, first..end));
     let runs = context.read(Source::Ledger, list).await?;

@@ -3,6 +3,7 @@
 
 mod accounts;
 mod activity;
+mod cache;
 mod chain;
 mod closing;
 mod commits;
@@ -15,7 +16,9 @@ pub mod lists;
 mod membership;
 mod movements;
 mod names;
+mod outcomes;
 mod questions;
+mod quotas;
 mod receipt;
 mod resumption;
 mod status;
@@ -24,6 +27,7 @@ mod witness;
 
 pub use accounts::accounts;
 pub use activity::keep_index;
+pub use cache::{BlockCache, sweep_cache};
 pub use chain::{block, handoffs, height_at};
 pub use currencies::currencies;
 pub use fetch::fetch;
@@ -32,7 +36,9 @@ pub use holds::{holds, open_holds};
 pub use membership::member_accounts;
 pub use movements::{movements, movements_digest};
 pub use names::names;
+pub use outcomes::outcomes;
 pub use questions::{Freshness, Questions, channel as freshness_channel};
+pub use quotas::Lanes;
 pub use receipt::receipt;
 pub use status::status;
 pub use turns::{Source, Turns};

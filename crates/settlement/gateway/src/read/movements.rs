@@ -64,7 +64,7 @@ pub async fn movements_digest(
     };
     while next <= until {
         let read = move |context: &Context| read_on(context, holder, next..=until, places);
-        let (blocks, last) = context.read(Source::Disk, read).await?;
+        let (blocks, last) = context.read(Source::Follower, read).await?;
         for block in blocks {
             block.movements.iter().for_each(|movement| digest.add(block.height, movement.index));
         }
@@ -106,17 +106,24 @@ fn held(context: &Context, block: &Block, holder: Holder) -> Result<HashSet<Acco
         Holder::Member(member) => ValidatorId(member as u16),
     };
     let lines = block.entries.iter().flat_map(|entry| entry.submission.content.lines());
-    let named: Vec<_> = lines.flat_map(LineRef::accounts).collect();
-    let mut held = HashSet::default();
-    for ids in named.chunks(LOOKUPS_PER_LOCK_MAX) {
-        let ledger = context.sources.reader.ledger().read();
-        let ledger = ledger.live().map_err(|_| behind(ledger.certified().height))?;
-        if ledger.certified().height < block.header.height {
-            return Err(behind(ledger.certified().height));
+    let (mut held, mut opened) = (HashSet::default(), Vec::new());
+    for id in lines.flat_map(LineRef::accounts) {
+        match context.sources.genesis.member_of(id) {
+            Some(its) => held.extend((its == member).then_some(id)),
+            None => opened.push(id),
         }
-        held.extend(
-            ids.iter().filter(|&&id| ledger.account(id).is_some_and(|account| account.member == member)),
-        );
+    }
+    for ids in opened.chunks(LOOKUPS_PER_LOCK_MAX) {
+        let (ledger, mut ids, height) =
+            (context.sources.reader.ledger().clone(), ids.to_vec(), block.header.height);
+        let own = context.threads.on_ledger_thread(move || {
+            let ledger = ledger.read();
+            let certified = ledger.certified().height;
+            let ledger = ledger.live().ok().filter(|_| certified >= height).ok_or(certified)?;
+            ids.retain(|id| ledger.member_of(*id) == Some(member));
+            Ok(ids)
+        });
+        held.extend(own.blocking_recv().map_err(|_| context.stopping())?.map_err(behind)?);
     }
     Ok(held)
 }

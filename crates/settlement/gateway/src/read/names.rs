@@ -6,8 +6,10 @@ use switchyard_api::*;
 use switchyard_ledger::{NameReader, Names, Wanted};
 use switchyard_types::*;
 
+use super::quotas::Quota;
 use super::turns::Source;
 use crate::context::Context;
+use crate::room::Caller;
 use crate::stored::behind;
 
 /// This many names, or results of submissions, count as one read.
@@ -37,15 +39,19 @@ impl Context {
     }
 }
 
-pub async fn names(context: &Arc<Context>, request: NamesRequest) -> Result<NamesReply, Refusal> {
+pub async fn names(
+    context: &Arc<Context>,
+    caller: &Caller,
+    request: NamesRequest,
+) -> Result<NamesReply, Refusal> {
     let queries: Result<Vec<_>, _> = request.queries.into_iter().map(parse).collect();
     let queries = queries.and_then(|queries| if queries.is_empty() { Err(NO_QUERY) } else { Ok(queries) });
     let queries = queries.map_err(|detail| context.refusal(Cause::Malformed, detail))?;
-    let _turn = context.turns.reads.turn(context, 1 + queries.len() / RECORDS_PER_TURN).await?;
+    let _turn = context.turn(caller, Quota::Other, 1 + queries.len() / RECORDS_PER_TURN).await?;
     let needed = context.fresh_height().await?;
     let (reply, results) = context.read(Source::Disk, move |context| read(context, &queries, needed)).await?;
     // The work is done, so this only slows the reads that follow.
-    context.turns.reads.turn(context, results / RECORDS_PER_TURN).await.ok();
+    context.turns.quotas[Quota::Other as usize].charge(results / RECORDS_PER_TURN);
     Ok(reply)
 }
 

@@ -10,14 +10,16 @@ use switchyard_types::limits::ID_LATE_MAX;
 use switchyard_types::*;
 
 use super::names::member;
+use super::outcomes::{Trace, trace};
+use super::quotas::{Quota, Turn};
 use super::turns::Source;
 use crate::context::Context;
 use crate::room::Caller;
-use crate::stored::{self, StoredBlock, at_odds, behind, pruned};
+use crate::stored::{self, at_odds, behind, pruned};
 use crate::submit::HISTORY_UNKNOWN;
 
 /// A receipt counts as this many reads.
-const RECEIPT_TURNS: usize = 8;
+const RECEIPT_TURNS: usize = 2;
 
 /// Only a fresh state can show that there is none.
 pub async fn receipt(
@@ -27,15 +29,8 @@ pub async fn receipt(
 ) -> Result<ReceiptReply, Refusal> {
     let known = EpochNumber(request.known_epoch);
     let (scope, lookup) = parse(request).map_err(|detail| context.refusal(Cause::Malformed, detail))?;
-    let _turn = context.turns.reads.turn(context, RECEIPT_TURNS).await?;
-    let locate = |needed| {
-        let lookup = lookup.clone();
-        context.read(Source::Disk, move |context| match &lookup {
-            Lookup::Id(id) => locate_id(context, scope, *id, needed),
-            Lookup::Name { label, part } => locate_name(context, (scope, label), *part, 0, needed),
-            Lookup::Line { label, line } => locate_name(context, (scope, label), 0, *line, needed),
-        })
-    };
+    let turn = context.turn(caller, Quota::Receipts, RECEIPT_TURNS).await?;
+    let locate = |needed| locate(&turn, scope, lookup.clone(), needed);
     let height = match locate(Height(0)).await? {
         Some(height) => height,
         None => {
@@ -46,16 +41,37 @@ pub async fn receipt(
         }
     };
     context.catch_up(height).await?;
-    let prove = move |context: &Context| {
-        let stored = StoredBlock::read(context, height).map_err(|mut refusal| {
-            refusal.detail = format!("it is final in block {height}, but {}", refusal.detail);
-            refusal
-        })?;
-        stored.find(scope, &lookup).map(|position| stored.prove(position)).ok_or_else(|| at_odds(height))
-    };
-    let proof = context.read(Source::Disk, prove).await?;
+    let block = turn.block(height, true).await.map_err(|refusal| Refusal {
+        detail: format!("it is final in block {height}, but {}", refusal.detail),
+        ..refusal
+    })?;
+    let is_it = |position: &usize| block.entry(*position).submission.content.is_found_by(scope, &lookup);
+    let proof = block.prove(block.candidate(scope, &lookup).filter(is_it).ok_or_else(|| at_odds(height))?);
+    drop(block);
     let receipt = proof.receipt(&context.view, caller, known).await;
     receipt.ok_or_else(|| context.refusal(Cause::Busy, "this connection has no room for the receipt"))
+}
+
+/// The block that holds it, in a chain that reaches `needed`.
+async fn locate(
+    turn: &Turn<'_>,
+    scope: Scope,
+    lookup: Lookup,
+    needed: Height,
+) -> Result<Option<Height>, Refusal> {
+    if let Lookup::Id(id) = lookup {
+        match trace(turn, [(scope, id)].into(), needed).await?[0] {
+            Trace::Included(height) => return Ok(Some(height)),
+            Trace::Pending => return Ok(None),
+            Trace::Old => {}
+        }
+    }
+    let search = move |context: &Context| match &lookup {
+        Lookup::Id(id) => search_window(context, scope, *id, needed),
+        Lookup::Name { label, part } => locate_name(context, (scope, label), *part, 0, needed),
+        Lookup::Line { label, line } => locate_name(context, (scope, label), 0, *line, needed),
+    };
+    turn.read(Source::Disk, search).await
 }
 
 /// The block that holds a `line` of a job, or a `part` of an earlier version's, in a chain that reaches `needed`.
@@ -99,32 +115,16 @@ fn parse(request: ReceiptRequest) -> Result<(Scope, Lookup), &'static str> {
     Ok((scope, lookup))
 }
 
-/// The block that holds it, in a chain that reaches `needed`. Once the ledger may have forgotten the id, the
-/// blocks of its window are searched.
-fn locate_id(
+/// For an id that the ledger may have forgotten.
+fn search_window(
     context: &Context,
     scope: Scope,
     id: SubmissionId,
     needed: Height,
 ) -> Result<Option<Height>, Refusal> {
     let history = context.sources.reader.history();
-    let (found, height, time) = {
-        let ledger = context.sources.reader.ledger().read();
-        let ledger = ledger.live().map_err(|_| behind(ledger.certified().height))?;
-        (ledger.find_id(scope, &id), ledger.certified().height, ledger.certified().time)
-    };
-    if found.is_some() {
-        return Ok(found);
-    }
-    if height < needed {
-        return Err(behind(height));
-    }
-    let remembered_until = id.time() + ID_LATE_MAX;
-    if time < remembered_until {
-        return Ok(None);
-    }
     let tip = history.tip();
-    if tip.height < needed || tip.time < remembered_until {
+    if tip.height < needed || tip.time < id.time() + ID_LATE_MAX {
         return Err(behind(tip.height));
     }
     match history.find(scope, id).map_err(stored::refusal)? {

@@ -6,10 +6,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use switchyard_api::{Cause, Refusal};
 use switchyard_ledger::{Ledger, ReadError};
+use switchyard_replica::AnyLedger;
 use switchyard_types::Height;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::quotas::QUOTAS;
 use crate::context::Context;
 use crate::limits::*;
 use crate::stored::behind;
@@ -18,7 +20,7 @@ use crate::stored::behind;
 const BURST: Duration = Duration::from_millis(50);
 
 pub struct Turns {
-    pub(super) reads: Pace,
+    pub(super) quotas: [Pace; QUOTAS],
     pub(super) status: Pace,
     /// Apart from other reads, since receipts wait for them after a switch.
     pub(super) handoffs: Pace,
@@ -29,21 +31,29 @@ pub struct Turns {
     pub(super) closed_at: Mutex<Option<Instant>>,
     pub decisions: Pace,
     followers: Arc<Semaphore>,
-    disk: Arc<Semaphore>,
-    ledger: Arc<Semaphore>,
+    threads: [Arc<Semaphore>; Source::COUNT],
     old_state: Semaphore,
 }
 
+/// Each has threads of its own.
 #[derive(Clone, Copy)]
 pub enum Source {
-    Disk,
     Ledger,
+    /// A block for the [cache](super::cache).
+    Lookup,
+    /// The history, for a stream or its digest.
+    Follower,
+    Disk,
+}
+
+impl Source {
+    pub const COUNT: usize = Self::Disk as usize + 1;
 }
 
 impl Turns {
     pub fn new() -> Self {
         Self {
-            reads: Pace::new(READS_PER_SECOND_MAX),
+            quotas: std::array::from_fn(|_| Pace::new(READS_PER_SECOND_MAX)),
             status: Pace::new(STATUS_READS_PER_SECOND_MAX),
             handoffs: Pace::new(HANDOFF_READS_PER_SECOND_MAX),
             proofs: Pace::new(READS_PER_SECOND_MAX),
@@ -51,8 +61,8 @@ impl Turns {
             closed_at: Mutex::default(),
             decisions: Pace::new(DECISIONS_PER_SECOND_MAX),
             followers: Arc::new(Semaphore::new(FOLLOWERS_MAX)),
-            disk: Arc::new(Semaphore::new(DISK_READS_MAX)),
-            ledger: Arc::new(Semaphore::new(LEDGER_READS_MAX)),
+            threads: [LEDGER_READS_MAX, LOOKUP_READS_MAX, FOLLOWER_READS_MAX, DISK_READS_MAX]
+                .map(|count| Arc::new(Semaphore::new(count))),
             old_state: Semaphore::new(DISK_READS_MAX - 1),
         }
     }
@@ -75,7 +85,7 @@ impl Pace {
     /// Waits for `weight` turns. The read is open until the result is dropped.
     pub async fn turn(&self, context: &Context, weight: usize) -> Result<SemaphorePermit<'_>, Refusal> {
         let busy = || context.refusal(Cause::Busy, "too many reads are waiting");
-        let open = self.open.try_acquire_many(weight as u32).map_err(|_| busy())?;
+        let open = self.open.try_acquire().map_err(|_| busy())?;
         let now = Instant::now();
         let turn = self.book(now, weight as u32).ok_or_else(busy)?;
         if turn > now + BURST {
@@ -132,29 +142,66 @@ impl Context {
         })
     }
 
+    /// Reads each of `items`, and lets execution have the ledger in between. It belongs within [`Self::read`].
+    pub(super) fn each_from_ledger<I, T, E>(
+        &self,
+        items: &[I],
+        mut read: impl FnMut(&AnyLedger, &I) -> Result<T, E>,
+    ) -> Result<Vec<T>, E> {
+        let mut found = Vec::with_capacity(items.len());
+        while found.len() < items.len() {
+            let (ledger, since) = (self.sources.reader.ledger().read(), std::time::Instant::now());
+            for item in &items[found.len()..] {
+                found.push(read(&ledger, item)?);
+                if since.elapsed() >= LEDGER_HOLD_MAX {
+                    break;
+                }
+            }
+        }
+        Ok(found)
+    }
+
     /// Runs `read` on another thread, and again for a while if its source has not reached the view.
     pub(crate) async fn read<T: Send + 'static>(
         self: &Arc<Self>,
         source: Source,
         read: impl Fn(&Self) -> Result<T, Refusal> + Send + Sync + 'static,
     ) -> Result<T, Refusal> {
-        let threads = match source {
-            Source::Disk => &self.turns.disk,
-            Source::Ledger => &self.turns.ledger,
-        };
+        self.read_behind(None, source, read).await
+    }
+
+    /// The same, with a place in `queue` for each try.
+    pub(super) async fn read_behind<T: Send + 'static>(
+        self: &Arc<Self>,
+        queue: Option<&Semaphore>,
+        source: Source,
+        read: impl Fn(&Self) -> Result<T, Refusal> + Send + Sync + 'static,
+    ) -> Result<T, Refusal> {
         let (read, deadline) = (Arc::new(read), Instant::now() + LAG_WAIT_MAX);
         loop {
-            let thread = threads.clone().acquire_owned().await.expect("it is never closed");
+            let place = match queue {
+                Some(queue) => Some(self.queue_for(queue).await?),
+                None => None,
+            };
+            let thread = self.turns.threads[source as usize].clone().acquire_owned().await;
             let (context, read) = (self.clone(), read.clone());
-            let job = tokio::task::spawn_blocking(move || {
+            let job = move || {
                 let _thread = thread;
                 read(&context)
-            });
-            match job.await.map_err(|_| self.refusal(Cause::Behind, "this validator is stopping"))? {
-                Err(refusal) if refusal.cause() == Cause::Behind && Instant::now() < deadline => {}
+            };
+            let result = match source {
+                Source::Ledger => self.threads.on_ledger_thread(job).await.ok(),
+                _ => self.threads.readers.spawn_blocking(job).await.ok(),
+            };
+            match result.ok_or_else(|| self.stopping())? {
+                Err(refusal) if refusal.cause() == Cause::Behind && Instant::now() < deadline => drop(place),
                 result => return result,
             }
             sleep(LAG_POLL_INTERVAL).await;
         }
+    }
+
+    pub(super) fn stopping(&self) -> Refusal {
+        self.refusal(Cause::Behind, "this validator is stopping")
     }
 }

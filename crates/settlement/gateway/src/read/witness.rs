@@ -5,13 +5,14 @@ use switchyard_api::question::Call;
 use switchyard_api::{Cause, HeightAtRequest, Question, Testimony, Witness, WitnessRequest};
 use tonic::Request;
 
+use super::quotas::Quota;
 use crate::Seat;
-use crate::service::{OBSERVER_ONLY_READS, Service};
+use crate::service::{OBSERVER_ONLY_READS, Service, caller};
 
 /// Signing counts as one read, on top of the call whose answer is signed.
 pub async fn witness(service: &Service, request: Request<WitnessRequest>) -> tonic::Result<Testimony> {
     let Service(context) = service;
-    drop(context.turns.reads.turn(context, 1).await?);
+    drop(context.turn(&caller(&request), Quota::Other, 1).await?);
     let key = match &context.sources.seat {
         Seat::Validator(key) => key,
         // The validator sees the observer's certificate, which may allow more than the caller's.

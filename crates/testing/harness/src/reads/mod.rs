@@ -85,7 +85,6 @@ impl Reader {
         let (client, PlannedRead { due, account, kind }) = (self.client.clone(), read);
         let payment = kind.is_status.then(|| progress.paid.draw(rng)).flatten();
         let kind = ReadKind { is_status: payment.is_some(), ..kind };
-        // Each call has a task of its own size, since that of a proved read is far larger.
         match payment {
             None => {
                 let floor = progress.cited.begin_read();
@@ -97,16 +96,10 @@ impl Reader {
                     }
                 })
             }
-            Some(payment) if kind.is_proved => self.spawn(under_way, kind, due, move || async move {
-                Answer::Status {
-                    payment,
-                    read: calls::proved_status(&client, payment.actor, payment.id).await,
-                }
-            }),
             Some(payment) => self.spawn(under_way, kind, due, move || async move {
                 Answer::Status {
                     payment,
-                    read: calls::trusted_status(&client, payment.actor, payment.id).await,
+                    read: calls::status(&client, payment.actor, payment.id, kind.is_proved).await,
                 }
             }),
         }

@@ -80,6 +80,19 @@ impl Cheat {
         Ok(reply)
     }
 
+    pub fn spoil_finding(&self, finding: &mut Finding) {
+        if !self.lies_at(finding.height) {
+            return;
+        }
+        match borsh::from_slice::<Inclusion>(&finding.inclusion) {
+            Ok(mut inclusion) if rand::random() => {
+                reverse(&mut inclusion.entry);
+                finding.inclusion = encode(&inclusion).into();
+            }
+            _ => *finding = Finding { pending: true, ..Finding::default() },
+        }
+    }
+
     pub fn spoil_freshness(&self, mut reply: FreshnessReply) -> FreshnessReply {
         if self.lies_at(0) {
             std::mem::swap(&mut reply.proof, &mut self.previous_proof.lock());

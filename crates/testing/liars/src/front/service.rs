@@ -99,6 +99,12 @@ impl Validator for Front {
         Ok(self.cheat.spoil_receipt(truth)?.into())
     }
 
+    async fn get_outcomes(&self, request: Request<OutcomesRequest>) -> Reply<OutcomesReply> {
+        let mut reply = self.validator.clone().get_outcomes(request.into_inner()).await?;
+        reply.get_mut().findings.iter_mut().for_each(|finding| self.cheat.spoil_finding(finding));
+        Ok(reply)
+    }
+
     async fn get_holds(&self, request: Request<HoldsRequest>) -> Reply<HoldsReply> {
         self.validator.clone().get_holds(request.into_inner()).await
     }

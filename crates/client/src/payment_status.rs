@@ -1,0 +1,260 @@
+//! What has become of a submission, by its id. Concurrent calls share their requests.
+//!
+//! 1. One validator is asked first. What it finds is final, by its proof or on its word.
+//! 2. Nothing proves that a submission is pending, so that takes the word of more validators than can lie, unless the caller
+//!    skips proofs.
+//! 3. Whatever else the validators cannot tell from memory is looked up as a receipt.
+
+use std::sync::Arc;
+
+use borsh::BorshDeserialize;
+use switchyard_api::question::Call;
+use switchyard_api::{Cause, Finding, OutcomesReply, OutcomesRequest, checked_by_client};
+use switchyard_types::*;
+
+use crate::link::Link;
+use crate::race::{Kind, Plan, Verdict};
+use crate::setback::{Setback, decode, undecodable};
+use crate::sharing::Sharing;
+use crate::{Client, Error, Proofs};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum PaymentStatus {
+    /// A final block holds it. `index` is the place of its first line there. The `outcomes` say which lines have succeeded.
+    Final { height: Height, index: u32, outcomes: Vec<Outcome> },
+    /// No block held it when the call began. It may still settle, so this is no leave to pay again under another id.
+    Pending,
+    /// No block holds it, and its id is too old for any to take it. More validators than can lie say so.
+    Expired,
+}
+
+impl PaymentStatus {
+    fn of(height: Height, entry: &Entry) -> Self {
+        Self::Final { height, index: entry.index, outcomes: entry.outcomes.clone() }
+    }
+
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Final { .. } => "final",
+            Self::Pending => "pending",
+            Self::Expired => "expired",
+        }
+    }
+}
+
+type Query = (AccountId, SubmissionId);
+/// One for each query, where the validator could tell.
+type Statuses = Vec<Option<PaymentStatus>>;
+
+#[derive(Default)]
+pub(crate) struct StatusReads {
+    unproved: Sharing<Query, Found>,
+    proved: Sharing<Query, Found>,
+    witnessed: Sharing<Query, Found>,
+}
+
+/// The answer that concurrent calls share.
+struct Found {
+    /// Ascending.
+    queries: Arc<[Query]>,
+    statuses: Statuses,
+}
+
+impl Found {
+    fn of(&self, query: Query) -> Option<PaymentStatus> {
+        self.statuses[self.queries.binary_search(&query).expect("it was asked for")].clone()
+    }
+}
+
+impl Client {
+    /// The status of the submission with this `id`, whose first line has this `actor`: the payer, or the payee who answers a
+    /// hold. With [`Proofs::Skipped`] it takes the word of the validator of the actor's member, but never for
+    /// [`PaymentStatus::Expired`]. If the blocks that could hold it are pruned, the call fails.
+    pub async fn payment_status(
+        &self,
+        actor: AccountId,
+        id: SubmissionId,
+        proofs: Proofs,
+    ) -> Result<PaymentStatus, Error> {
+        let (reads, query, prefer) =
+            (&self.shared.statuses, (actor, id), self.validator_for(Scope::Account(actor)));
+        let first = match proofs {
+            Proofs::Skipped => reads.unproved.join(self, prefer, &[query], request_word).await?,
+            Proofs::Checked | Proofs::Witnessed => {
+                reads.proved.join(self, prefer, &[query], request_proofs).await?
+            }
+        };
+        if let Some(status) = first.of(query) {
+            return Ok(status);
+        }
+        match reads.witnessed.join(self, None, &[query], request_witnesses).await?.of(query) {
+            Some(status) => Ok(status),
+            None => Box::pin(self.status_by_receipt(query)).await,
+        }
+    }
+
+    async fn status_by_receipt(&self, (actor, id): Query) -> Result<PaymentStatus, Error> {
+        if let Some(found) = self.search(actor, id).await? {
+            return Ok(found);
+        }
+        // Only a search that begins once the window has closed covers all of it.
+        loop {
+            let asking = self.asking();
+            if self.latest_header().await?.time <= id.time() + limits::ID_LATE_MAX {
+                return Ok(PaymentStatus::Pending);
+            }
+            let found = self.unbound().search(actor, id).await?;
+            if !self.has_news(asking) {
+                return Ok(found.unwrap_or(PaymentStatus::Expired));
+            }
+        }
+    }
+
+    async fn search(&self, actor: AccountId, id: SubmissionId) -> Result<Option<PaymentStatus>, Error> {
+        match self.receipt(Scope::Account(actor), &Lookup::Id(id)).await {
+            Err(error) if error.is_refusal(Cause::NotFound) => Ok(None),
+            receipt => receipt.map(|receipt| Some(PaymentStatus::of(receipt.height(), receipt.entry()))),
+        }
+    }
+}
+
+/// The client for so many queries, the validator that they prefer, and each of them once.
+fn prepare(client: &Client, mut queries: Vec<Query>) -> (Client, Option<ValidatorId>, Arc<[Query]>) {
+    let prefer = client.validator_for(Scope::Account(queries[0].0));
+    queries.sort_unstable();
+    queries.dedup();
+    (client.for_accounts(queries.len()), prefer, queries.into())
+}
+
+fn request_for(queries: &[Query], with_proofs: bool, with_finalities: bool) -> OutcomesRequest {
+    let ids: Vec<_> = queries.iter().map(|(_, id)| id.0).collect();
+    let accounts = queries.iter().map(|(actor, _)| actor.0).collect();
+    OutcomesRequest { accounts, ids: ids.into_flattened().into(), with_proofs, with_finalities }
+}
+
+async fn request_word(client: Client, queries: Vec<Query>) -> Result<Found, Error> {
+    let (client, prefer, queries) = prepare(&client, queries);
+    let ask = |link: Arc<Link>| {
+        let (is_trusted, queries) = (client.takes_word_of(link.validator, prefer), queries.clone());
+        async move {
+            if !is_trusted {
+                return Ok((Box::pin(ask_for_proofs(link, queries)).await?, is_trusted));
+            }
+            let reply =
+                link.api.clone().get_outcomes(request_for(&queries, false, false)).await?.into_inner();
+            Ok((findings(&queries, &reply)?.iter().map(claimed).collect::<Result<_, _>>()?, is_trusted))
+        }
+    };
+    loop {
+        let asking = client.asking();
+        let (statuses, is_trusted) = client.read(prefer, ask).await?;
+        if is_trusted || client.stands(asking).await? {
+            return Ok(Found { queries, statuses });
+        }
+    }
+}
+
+async fn request_proofs(client: Client, queries: Vec<Query>) -> Result<Found, Error> {
+    let (client, prefer, queries) = prepare(&client, queries);
+    let statuses =
+        client.standing(prefer, || client.read(prefer, |link| ask_for_proofs(link, queries.clone()))).await?;
+    Ok(Found { queries, statuses })
+}
+
+async fn request_witnesses(client: Client, queries: Vec<Query>) -> Result<Found, Error> {
+    let ((client, prefer, queries), width) = (prepare(&client, queries), client.witnesses());
+    let ask = |validator| {
+        let (link, queries) = (client.link(validator).clone(), queries.clone());
+        async move {
+            let reply = link.witness(Call::GetOutcomes(request_for(&queries, true, true))).await?;
+            proved(&link, &queries, &reply).await
+        }
+    };
+    let race = || {
+        let (mut agreed, mut missing) = (vec![Some(PaymentStatus::Pending); queries.len()], width);
+        let judge = move |heard: Statuses| {
+            for (agreed, heard) in agreed.iter_mut().zip(heard) {
+                if !matches!(
+                    (&agreed, &heard),
+                    (Some(PaymentStatus::Final { .. }), _) | (_, Some(PaymentStatus::Pending))
+                ) {
+                    *agreed = heard;
+                }
+            }
+            missing -= 1;
+            if missing == 0 { Verdict::Done(std::mem::take(&mut agreed)) } else { Verdict::Needs(missing) }
+        };
+        client.run_race(Plan { kind: Kind::Read, prefer, width, queues: false }, ask, judge)
+    };
+    let statuses = client.standing(prefer, race).await?;
+    Ok(Found { queries, statuses })
+}
+
+/// Only what is proved. A certificate is several times as long as an inclusion, so they are fetched only for the blocks whose
+/// headers this client lacks.
+async fn ask_for_proofs(link: Arc<Link>, queries: Arc<[Query]>) -> Result<Statuses, Setback> {
+    let (mut api, mut statuses, mut unproved) = (link.api.clone(), vec![None; queries.len()], Vec::new());
+    let reply = api.get_outcomes(checked_by_client(request_for(&queries, true, false))).await?.into_inner();
+    for (place, finding) in findings(&queries, &reply)?.iter().enumerate().filter(|(_, its)| its.height > 0) {
+        let sealed = link.chain.sealed(Height(finding.height));
+        statuses[place] = sealed.and_then(|sealed| included(queries[place], finding, &sealed.finality).ok());
+        unproved.extend(statuses[place].is_none().then_some(place));
+    }
+    if !unproved.is_empty() {
+        let again: Vec<_> = unproved.iter().map(|place| queries[*place]).collect();
+        let reply = api.get_outcomes(checked_by_client(request_for(&again, true, true))).await?.into_inner();
+        for (place, status) in unproved.into_iter().zip(proved(&link, &again, &reply).await?) {
+            statuses[place] = status.filter(|status| *status != PaymentStatus::Pending);
+        }
+    }
+    Ok(statuses)
+}
+
+/// For a reply with proofs and finalities. That a submission is pending remains one validator's word.
+async fn proved(link: &Link, queries: &[Query], reply: &OutcomesReply) -> Result<Statuses, Setback> {
+    let (findings, mut headers) = (findings(queries, reply)?, foldhash::HashMap::default());
+    for finality in reply.finalities.iter().take(queries.len()) {
+        let sealed = link.chain.prove_for_receipts(decode(finality)?, &link.api).await?;
+        headers.extend(sealed.into_iter().map(|sealed| (sealed.header().height, sealed)));
+    }
+    let status = |(query, finding): (&Query, &Finding)| match (
+        Height(finding.height),
+        headers.get(&Height(finding.height)),
+    ) {
+        (Height(0), _) => Ok(finding.pending.then_some(PaymentStatus::Pending)),
+        (_, Some(sealed)) if sealed.is_before_checkpoint => Ok(None),
+        (_, Some(sealed)) => included(*query, finding, &sealed.finality).map(Some),
+        (height, None) => Err(ProofError::WrongBlock { height }.into()),
+    };
+    queries.iter().zip(findings).map(status).collect()
+}
+
+fn included(
+    (actor, id): Query,
+    finding: &Finding,
+    finality: &Verified<Finality>,
+) -> Result<PaymentStatus, Setback> {
+    let inclusion: Inclusion = decode(&finding.inclusion)?;
+    inclusion.check(finality)?;
+    match inclusion.entry.submission.content.is_found_by(Scope::Account(actor), &Lookup::Id(id)) {
+        true => Ok(PaymentStatus::of(inclusion.height, &inclusion.entry)),
+        false => Err(Setback::lie("the receipt is that of another submission")),
+    }
+}
+
+fn claimed(finding: &Finding) -> Result<Option<PaymentStatus>, Setback> {
+    if finding.height == 0 {
+        return Ok(finding.pending.then_some(PaymentStatus::Pending));
+    }
+    let (mut rest, mut outcomes) = (&finding.outcomes[..], Vec::new());
+    while outcomes.is_empty() || !rest.is_empty() {
+        outcomes.push(Outcome::deserialize(&mut rest).map_err(undecodable)?);
+    }
+    Ok(Some(PaymentStatus::Final { height: Height(finding.height), index: finding.index, outcomes }))
+}
+
+fn findings<'a>(queries: &[Query], reply: &'a OutcomesReply) -> Result<&'a [Finding], Setback> {
+    Some(&reply.findings[..])
+        .filter(|all| all.len() == queries.len())
+        .ok_or_else(|| Setback::lie("it answers another question"))
+}

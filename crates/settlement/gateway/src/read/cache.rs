@@ -1,0 +1,243 @@
+//! The blocks in which submissions have lately been looked up, in forms that answer with a hash probe and a copy.
+//!
+//! It fills on demand and empties when idle, so a validator that nobody asks holds nothing. When it is full the lowest block
+//! goes, so a search through old history cannot push out the blocks that most clients ask about.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use switchyard_api::Refusal;
+use switchyard_types::*;
+
+use super::quotas::Turn;
+use super::turns::Source;
+use crate::context::Context;
+use crate::limits::{CACHE_IDLE_MAX, CACHED_ENTRIES_BYTES_MAX, CACHED_OUTCOMES_BYTES_MAX};
+use crate::stored::{Positions, Proof, StoredBlock, at_odds};
+use crate::view::EncodedFinality;
+
+const LOADING_LOCKS: usize = 31;
+const INFALLIBLE: &str = "writing to memory cannot fail";
+
+#[derive(Default)]
+pub struct BlockCache {
+    outcomes: Mutex<Shelf<Outcomes, CACHED_OUTCOMES_BYTES_MAX>>,
+    entries: Mutex<Shelf<Entries, CACHED_ENTRIES_BYTES_MAX>>,
+    /// Many reads miss a new block at once. Its height picks a lock, so that only one of them loads it.
+    loading: [Mutex<()>; LOADING_LOCKS],
+}
+
+pub struct CachedBlock {
+    height: Height,
+    outcomes: Arc<Outcomes>,
+    /// Only proofs need them, and they take four times the memory.
+    entries: Option<Arc<Entries>>,
+}
+
+struct Outcomes {
+    positions: Positions,
+    /// That of each entry's first line.
+    indexes: Vec<u32>,
+    encoded: Slices,
+    finality: Arc<EncodedFinality>,
+}
+
+struct Entries {
+    encoded: Slices,
+    tree: MerkleTree,
+}
+
+/// Some bytes for each entry, end to end.
+struct Slices {
+    bytes: Box<[u8]>,
+    bounds: Vec<u32>,
+}
+
+impl Slices {
+    fn of(block: &Block, write: impl Fn(&mut Vec<u8>, &Entry) -> std::io::Result<()>) -> Self {
+        let mut bytes = Vec::new();
+        let end = |entry| write(&mut bytes, entry).map(|()| bytes.len() as u32).expect(INFALLIBLE);
+        let bounds = [0].into_iter().chain(block.entries.iter().map(end)).collect();
+        Self { bytes: bytes[..].into(), bounds }
+    }
+
+    fn get(&self, position: usize) -> &[u8] {
+        &self.bytes[self.bounds[position] as usize..self.bounds[position + 1] as usize]
+    }
+
+    fn bytes(&self) -> usize {
+        self.bytes.len() + size_of_val(&self.bounds[..])
+    }
+}
+
+impl Outcomes {
+    /// With the memory that they take.
+    fn of(StoredBlock { block, finality, .. }: &StoredBlock) -> (Self, usize) {
+        let (positions, indexes) =
+            (Positions::of(block), Vec::from_iter(block.entries.iter().map(|entry| entry.index)));
+        let encoded = Slices::of(block, |bytes, entry| {
+            entry.outcomes.iter().try_for_each(|outcome| borsh::to_writer(&mut *bytes, outcome))
+        });
+        let bytes = positions.bytes() + size_of_val(&indexes[..]) + encoded.bytes() + finality.bytes.len();
+        (Self { positions, indexes, encoded, finality: finality.clone() }, bytes)
+    }
+}
+
+impl Entries {
+    /// With the memory that they take.
+    fn of(StoredBlock { block, .. }: &StoredBlock) -> (Self, usize) {
+        let encoded = Slices::of(block, |bytes, entry| borsh::to_writer(bytes, entry));
+        let bytes = encoded.bytes() + 2 * block.entries.len() * size_of::<Digest>();
+        (Self { encoded, tree: block.tree() }, bytes)
+    }
+}
+
+impl CachedBlock {
+    pub fn finality(&self) -> &Arc<EncodedFinality> {
+        &self.outcomes.finality
+    }
+
+    /// As [`Positions::candidate`].
+    pub fn candidate(&self, scope: Scope, lookup: &Lookup) -> Option<usize> {
+        self.outcomes.positions.candidate(scope, lookup)
+    }
+
+    /// The index of an entry's first line, and its encoded outcomes.
+    pub fn outcomes(&self, position: usize) -> (u32, Bytes) {
+        (self.outcomes.indexes[position], Bytes::copy_from_slice(self.outcomes.encoded.get(position)))
+    }
+
+    /// This and [`Self::prove`] need a block that was asked for with proofs.
+    pub fn entry(&self, position: usize) -> Entry {
+        borsh::from_slice(self.entries().encoded.get(position)).expect("this cache has encoded it")
+    }
+
+    pub fn prove(&self, position: usize) -> Proof {
+        let (entry, path) = (self.entries().encoded.get(position), self.entries().tree.path(position as u32));
+        let inclusion = [&encode(&(self.height, position as u32)), entry, &encode(&path)].concat();
+        Proof { height: self.height, inclusion: inclusion.into(), finality: self.finality().clone() }
+    }
+
+    fn entries(&self) -> &Entries {
+        self.entries.as_ref().expect("the block was asked for with proofs")
+    }
+}
+
+impl Turn<'_> {
+    pub async fn block(&self, height: Height, with_proofs: bool) -> Result<CachedBlock, Refusal> {
+        match self.context.blocks.get(height, with_proofs) {
+            Some(block) => Ok(block),
+            None => {
+                self.read(Source::Lookup, move |context| context.blocks.load(context, height, with_proofs))
+                    .await
+            }
+        }
+    }
+}
+
+impl BlockCache {
+    fn get(&self, height: Height, with_proofs: bool) -> Option<CachedBlock> {
+        let outcomes = self.outcomes.lock().get(height)?;
+        let entries = if with_proofs { Some(self.entries.lock().get(height)?) } else { None };
+        Some(CachedBlock { height, outcomes, entries })
+    }
+
+    /// The blocks of one proposal are read together, so all are kept.
+    fn load(&self, context: &Context, height: Height, with_proofs: bool) -> Result<CachedBlock, Refusal> {
+        let _loading = self.loading[height.0 as usize % LOADING_LOCKS].lock();
+        if let Some(block) = self.get(height, with_proofs) {
+            return Ok(block);
+        }
+        let keep = |stored: &StoredBlock| CachedBlock {
+            height: stored.height(),
+            outcomes: Shelf::keep(&self.outcomes, stored, Outcomes::of),
+            entries: with_proofs.then(|| Shelf::keep(&self.entries, stored, Entries::of)),
+        };
+        let kept: Vec<_> = StoredBlock::read_step(context, height)?.iter().map(keep).collect();
+        kept.into_iter().find(|block| block.height == height).ok_or_else(|| at_odds(height))
+    }
+}
+
+pub async fn sweep_cache(context: Arc<Context>) {
+    loop {
+        tokio::time::sleep(CACHE_IDLE_MAX / 5).await;
+        let now = Instant::now();
+        let _outcomes = context.blocks.outcomes.lock().take_idle(now);
+        let _entries = context.blocks.entries.lock().take_idle(now);
+    }
+}
+
+/// What leaves it is returned, so that it is freed once the lock is.
+struct Shelf<T, const BYTES_MAX: usize> {
+    slots: BTreeMap<Height, Slot<T>>,
+    bytes: usize,
+}
+
+struct Slot<T> {
+    item: Arc<T>,
+    bytes: usize,
+    used_at: Instant,
+}
+
+impl<T, const BYTES_MAX: usize> Default for Shelf<T, BYTES_MAX> {
+    fn default() -> Self {
+        Self { slots: BTreeMap::new(), bytes: 0 }
+    }
+}
+
+impl<T, const BYTES_MAX: usize> Shelf<T, BYTES_MAX> {
+    fn get(&mut self, height: Height) -> Option<Arc<T>> {
+        let slot = self.slots.get_mut(&height)?;
+        slot.used_at = Instant::now();
+        Some(slot.item.clone())
+    }
+
+    fn keep(shelf: &Mutex<Self>, stored: &StoredBlock, make: fn(&StoredBlock) -> (T, usize)) -> Arc<T> {
+        let kept = shelf.lock().get(stored.height());
+        kept.unwrap_or_else(|| {
+            let (item, bytes) = make(stored);
+            let item = Arc::new(item);
+            let _gone = shelf.lock().insert(stored.height(), item.clone(), bytes + size_of::<T>());
+            item
+        })
+    }
+
+    fn insert(&mut self, height: Height, item: Arc<T>, bytes: usize) -> Vec<Slot<T>> {
+        let mut gone =
+            Vec::from_iter(self.slots.insert(height, Slot { item, bytes, used_at: Instant::now() }));
+        self.bytes = self.bytes + bytes - gone.first().map_or(0, |replaced| replaced.bytes);
+        while self.bytes > BYTES_MAX {
+            let (_, lowest) = self.slots.pop_first().expect("some slot holds those bytes");
+            self.bytes -= lowest.bytes;
+            gone.push(lowest);
+        }
+        gone
+    }
+
+    fn take_idle(&mut self, now: Instant) -> Vec<Slot<T>> {
+        let idle = self.slots.extract_if(.., |_, slot| slot.used_at + CACHE_IDLE_MAX < now);
+        idle.map(|(_, slot)| slot).inspect(|slot| self.bytes -= slot.bytes).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_shelf_keeps_its_highest_blocks_and_an_idle_one_keeps_none() {
+        let mut shelf = Shelf::<(), 100>::default();
+        for height in [7, 9, 9, 8, 1, 2] {
+            shelf.insert(Height(height), Arc::new(()), 40);
+        }
+        assert_eq!(
+            (Vec::from_iter(shelf.slots.keys().map(|height| height.0)), shelf.bytes),
+            (vec![8, 9], 80)
+        );
+        assert!(shelf.take_idle(shelf.slots[&Height(9)].used_at).is_empty());
+        assert_eq!((shelf.take_idle(Instant::now() + 2 * CACHE_IDLE_MAX).len(), shelf.bytes), (2, 0));
+    }
+}

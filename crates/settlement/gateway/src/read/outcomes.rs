@@ -1,0 +1,115 @@
+//! What has become of recent submissions. The ledger knows each one's block, and the [cache](super::cache) the rest.
+
+use std::sync::Arc;
+
+use prost::Message;
+use switchyard_api::{Cause, Finding, OutcomesReply, OutcomesRequest, Refusal};
+use switchyard_types::limits::ID_LATE_MAX;
+use switchyard_types::*;
+use tokio::time::Instant;
+
+use super::freshness::Checker;
+use super::quotas::{Quota, Turn};
+use super::turns::Source;
+use crate::context::Context;
+use crate::limits::LAG_WAIT_MAX;
+use crate::room::Caller;
+use crate::stored::{at_odds, behind};
+
+/// This many ids count as one read.
+const IDS_PER_TURN: usize = 16;
+/// One submission can have 2,000 lines, so a reply takes no further finding once it has this size.
+const REPLY_BYTES_AMPLE: usize = 1 << 20;
+
+/// What the ledger knows of an id.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Trace {
+    Included(Height),
+    /// No block holds it so far.
+    Pending,
+    /// Its window has passed, so the ledger may have forgotten it.
+    Old,
+}
+
+pub async fn outcomes(
+    context: &Arc<Context>,
+    caller: &Caller,
+    checker: Checker,
+    request: OutcomesRequest,
+) -> Result<OutcomesReply, Refusal> {
+    let (ids, rest) = request.ids.as_chunks();
+    if !rest.is_empty() || ids.len() != request.accounts.len() {
+        return Err(context.refusal(Cause::Malformed, "give an id of 16 bytes for each account"));
+    }
+    let turn = context.turn(caller, Quota::Outcomes, 1 + ids.len() / IDS_PER_TURN).await?;
+    let query = |(account, id): (&u32, &_)| (Scope::Account(AccountId(*account)), SubmissionId(*id));
+    let queries: Arc<[_]> = request.accounts.iter().zip(ids).map(query).collect();
+    let mut traces = trace(&turn, queries.clone(), Height(0)).await?;
+    // Only a fresh state shows that one is pending. In a stall there is none, but the others can still be found.
+    let fresh = if traces.contains(&Trace::Pending) { context.fresh_height().await.ok() } else { None };
+    match fresh {
+        Some(fresh) => traces = trace(&turn, queries.clone(), fresh).await?,
+        None => context.require_standing(checker).await?,
+    }
+    let unfound = |trace: &Trace| Finding {
+        pending: *trace == Trace::Pending && fresh.is_some(),
+        ..Finding::default()
+    };
+    let mut reply = OutcomesReply { findings: traces.iter().map(unfound).collect(), finalities: Vec::new() };
+
+    let included = |(place, trace): (usize, &Trace)| match trace {
+        Trace::Included(height) => Some((*height, place)),
+        _ => None,
+    };
+    let mut included: Vec<_> = traces.iter().enumerate().filter_map(included).collect();
+    included.sort_unstable();
+    context.catch_up(included.last().map_or(Height(0), |(height, _)| *height)).await?;
+    let (mut held, mut covered, deadline) =
+        (caller.calls.charge(0), Height(0), Instant::now() + LAG_WAIT_MAX);
+    for of_block in Vec::from_iter(included.chunk_by(|a, b| a.0 == b.0)) {
+        if Instant::now() > deadline || caller.is_greedy(0) {
+            return Err(context.refusal(Cause::Busy, "too many look-ups are open on this connection"));
+        }
+        let (height, mut bytes) = (of_block[0].0, held.bytes());
+        let block = match turn.block(height, request.with_proofs).await {
+            Err(refusal) if refusal.cause() == Cause::Pruned => continue,
+            block => block?,
+        };
+        if request.with_finalities && height > covered {
+            (covered, bytes) = (block.finality().last, bytes + block.finality().bytes.len());
+            reply.finalities.push(block.finality().bytes.clone());
+        }
+        for &(_, place) in of_block {
+            let ((scope, id), finding) = (queries[place], &mut reply.findings[place]);
+            let position = block.candidate(scope, &Lookup::Id(id)).ok_or_else(|| at_odds(height))?;
+            finding.height = height.0;
+            match request.with_proofs {
+                true => finding.inclusion = block.prove(position).inclusion,
+                false => (finding.index, finding.outcomes) = block.outcomes(position),
+            }
+            bytes += finding.encoded_len();
+            if bytes >= REPLY_BYTES_AMPLE {
+                return Ok(reply);
+            }
+        }
+        held.set(bytes);
+    }
+    Ok(reply)
+}
+
+/// Asks a ledger that has reached `needed`.
+pub async fn trace(
+    turn: &Turn<'_>,
+    queries: Arc<[(Scope, SubmissionId)]>,
+    needed: Height,
+) -> Result<Vec<Trace>, Refusal> {
+    let read = move |context: &Context| {
+        context.each_from_ledger(&queries, |ledger, (scope, id)| {
+            let &Header { height, time, .. } = ledger.certified();
+            let ledger = ledger.live().ok().filter(|_| height >= needed).ok_or_else(|| behind(height))?;
+            let missing = if time < id.time() + ID_LATE_MAX { Trace::Pending } else { Trace::Old };
+            Ok(ledger.find_id(*scope, id).map_or(missing, Trace::Included))
+        })
+    };
+    turn.read(Source::Ledger, read).await
+}

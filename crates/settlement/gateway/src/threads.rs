@@ -1,0 +1,85 @@
+//! The threads that serve reads. Payments go before them whenever cores are short.
+
+use std::sync::mpsc;
+use std::{io, thread};
+
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::oneshot;
+
+use crate::limits::{DISK_READS_MAX, FOLLOWER_READS_MAX, LOOKUP_READS_MAX};
+
+/// Beside a thread of normal priority, one of these gets a thirtieth of a core. So reads slow down, but never stop.
+#[cfg(target_os = "linux")]
+const READS_NICENESS: i32 = 15;
+
+type Job = Box<dyn FnOnce() + Send>;
+
+pub struct Threads {
+    /// It runs at a low priority, and so do its blocking threads.
+    pub readers: Handle,
+    /// Execution waits for whoever holds the ledger's lock, so that thread keeps the normal priority.
+    ledger: mpsc::Sender<Job>,
+}
+
+/// Dropping it ends the tasks of [`Threads::readers`].
+pub struct Running(Option<(oneshot::Sender<()>, thread::JoinHandle<()>)>);
+
+impl Threads {
+    pub fn start() -> io::Result<(Self, Running)> {
+        let give_way = way_giver();
+        let runtime = Builder::new_current_thread()
+            .enable_all()
+            .thread_name("reads")
+            .on_thread_start(give_way)
+            .max_blocking_threads(DISK_READS_MAX + FOLLOWER_READS_MAX + LOOKUP_READS_MAX)
+            .build()?;
+        let (readers, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
+        let thread = thread::Builder::new().name("readers".into()).spawn(move || {
+            give_way();
+            runtime.block_on(stopped).ok();
+            runtime.shutdown_background();
+        })?;
+        let (ledger, jobs) = mpsc::channel::<Job>();
+        thread::Builder::new()
+            .name("ledger-reads".into())
+            .spawn(move || jobs.iter().for_each(|job| job()))?;
+        Ok((Self { readers, ledger }, Running(Some((stop, thread)))))
+    }
+
+    pub fn on_ledger_thread<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> oneshot::Receiver<T> {
+        let (done, result) = oneshot::channel();
+        let job = move || {
+            if !done.is_closed() {
+                done.send(job()).ok();
+            }
+        };
+        self.ledger.send(Box::new(job)).ok();
+        result
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.0.take() {
+            drop(stop);
+            thread.join().ok();
+        }
+    }
+}
+
+/// A function that lowers its thread's priority below that of this one. A new thread inherits its maker's niceness, so the
+/// value is set and not added to.
+#[cfg(target_os = "linux")]
+fn way_giver() -> impl Fn() + Copy + Send + Sync {
+    let niceness = rustix::process::getpriority_process(None).unwrap_or(0) + READS_NICENESS;
+    move || _ = rustix::process::setpriority_process(None, niceness)
+}
+
+/// Other systems have one niceness for the whole process.
+#[cfg(not(target_os = "linux"))]
+fn way_giver() -> impl Fn() + Copy + Send + Sync {
+    || ()
+}
