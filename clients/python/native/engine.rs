@@ -119,6 +119,10 @@ impl Engine {
     }
 }
 
+fn proofs(proved: bool) -> Proofs {
+    if proved { Proofs::Checked } else { Proofs::Skipped }
+}
+
 #[pymethods]
 impl Engine {
     #[new]
@@ -280,13 +284,29 @@ impl Engine {
         self.call(move |session| paying::receipt(session, scope, lookup))
     }
 
+    /// What has become of the submission with this `id`, whose first line is `actor`'s. Unless `proved`, a status other than
+    /// `expired` is the word of the validator of that account's member.
+    #[pyo3(signature = (actor, id, *, proved=true))]
+    fn payment_status(&self, actor: &Object, id: &Object, proved: bool) -> PyResult<Call> {
+        let (actor, id) = (account(actor)?, SubmissionId(uuid(id)?));
+        self.meet(Scope::Account(actor));
+        self.call(move |session| async move {
+            let status = session.client.payment_status(actor, id, proofs(proved)).await?;
+            Ok(answer(move |py| values::payment_status(py, &status)))
+        })
+    }
+
     /// The account after the block at `height`, or else in a state that covers every receipt that anyone holds.
-    #[pyo3(signature = (number, height=None))]
-    fn account(&self, number: &Object, height: Option<&Object>) -> PyResult<Call> {
+    /// Unless `proved`, the latest state is the word of the validator of the account's member.
+    #[pyo3(signature = (number, height=None, *, proved=true))]
+    fn account(&self, number: &Object, height: Option<&Object>, proved: bool) -> PyResult<Call> {
         let (id, height) = (account(number)?, height.map(arguments::height).transpose()?);
         self.meet(Scope::Account(id));
         self.call(move |session| async move {
-            let (_, account) = session.client.account(id, height).await?;
+            let (_, account) = match height {
+                Some(_) => session.client.account(id, height).await?,
+                None => session.client.latest_account(id, proofs(proved)).await?,
+            };
             Ok(answer(move |py| values::account(py, account)))
         })
     }

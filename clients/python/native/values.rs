@@ -3,7 +3,7 @@
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyTuple};
-use switchyard_client::{Bookmark, LineResult};
+use switchyard_client::{Bookmark, LineResult, PaymentStatus};
 use switchyard_types::*;
 
 use crate::Object;
@@ -49,6 +49,16 @@ pub fn outcomes<'py>(py: Python<'py>, outcomes: &[Outcome]) -> PyResult<Bound<'p
 pub fn account(py: Python, account: Account) -> PyResult<Object> {
     let Account { member, key, balance, frozen, currency, held, fence } = account;
     class!(py, Account).call1((member.0, key.0, balance, frozen, currency.0, held, fence))
+}
+
+pub fn payment_status<'py>(py: Python<'py>, status: &PaymentStatus) -> PyResult<Object<'py>> {
+    let (place, lines) = match status {
+        PaymentStatus::Final { height, index, outcomes } => (Some((height.0, *index)), &outcomes[..]),
+        PaymentStatus::Pending | PaymentStatus::Expired => (None, &[][..]),
+    };
+    let ((height, index), is_success) =
+        (place.unzip(), place.is_some() && Outcome::overall(lines).is_success());
+    class!(py, PaymentStatus).call1((status.name(), is_success, outcomes(py, lines)?, height, index))
 }
 
 /// `hold` is the id of the hold that the line has placed.

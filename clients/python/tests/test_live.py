@@ -5,6 +5,7 @@ import subprocess
 import time
 from dataclasses import replace
 from pathlib import Path
+from uuid import UUID
 
 import pytest
 from networks import (
@@ -24,6 +25,7 @@ from switchyard import (
     Client,
     Epochs,
     Network,
+    PaymentStatus,
     ProofError,
     Refused,
     SecretKey,
@@ -58,6 +60,21 @@ def test_a_rerun_under_its_name_pays_once(network: Network, client: Client) -> N
     assert client.account(2).balance == OPENING_BALANCE - 100
     with pytest.raises(Refused, match="conflict"):
         client.submit(pay(client, network, Transfer(2, 3, 101), "rent"))
+
+
+@pytest.mark.parametrize("proved", [True, False])
+def test_a_status_tells_final_from_pending_and_expired(network: Network, client: Client, proved: bool) -> None:
+    payment = pay(client, network, Transfer(2, 3, OPENING_BALANCE + 1))
+    pending = client.payment_status(2, payment.content.id, proved=proved)
+    assert (pending.state, pending.outcomes, pending.height) == ("pending", (), None)
+    with pytest.raises(TypeError, match="neither paid nor unpaid"):
+        bool(pending)
+
+    receipt = client.submit(payment)
+    final = PaymentStatus("final", False, ("insufficient_funds",), receipt.height, receipt.index)
+    assert client.payment_status(2, payment.content.id, proved=proved) == final
+    assert client.payment_status(2, UUID(int=1), proved=proved).state == "expired"
+    assert client.account(2, proved=proved) == client.account(2, receipt.height)
 
 
 def test_a_client_that_reaches_only_its_own_validator_does_everything(network: Network) -> None:

@@ -66,6 +66,21 @@ class Payment:
 
 
 @dataclass(frozen=True, slots=True)
+class PaymentStatus:
+    """What has become of a submission. It has no truth value, since one that is `pending` may still settle."""
+
+    state: Literal["final", "pending", "expired"]
+    is_success: bool
+    """It is final, and all its lines have succeeded."""
+    outcomes: tuple[str, ...]
+    height: int | None
+    index: int | None
+
+    def __bool__(self) -> bool:
+        raise TypeError("a payment that is pending is neither paid nor unpaid: look at `state`")
+
+
+@dataclass(frozen=True, slots=True)
 class Answered:
     """The result of answering a hold or a deal. It is true if what was asked has happened, now or before."""
 

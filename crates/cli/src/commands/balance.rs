@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use serde_json::json;
-use switchyard_client::Proofs;
+use switchyard_client::{Accounts, Proofs};
 use switchyard_types::*;
 
 use crate::failure::Failure;
@@ -19,6 +19,9 @@ pub struct Args {
     /// The balance after this block, instead of the latest
     #[arg(long, value_name = "H")]
     height: Option<Height>,
+    /// Take the word of the validator of the account's member for the latest balance, and check no proof
+    #[arg(long, conflicts_with = "height")]
+    unproved: bool,
     #[command(flatten)]
     net: NetOptions,
 }
@@ -28,6 +31,10 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let read = async {
         match args.height {
             Some(height) => client.accounts(&[args.account], Some(height), Proofs::Checked).await,
+            None if args.unproved => {
+                let (height, account) = client.latest_account(args.account, Proofs::Skipped).await?;
+                Ok(Accounts { height, accounts: vec![account], proved: false })
+            }
             None => client.latest_accounts(&[args.account]).await,
         }
     };
@@ -53,7 +60,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     if frozen {
         text += ", frozen";
     }
-    if !read.proved && args.net.validator.is_some() {
+    if !read.proved && !args.unproved && args.net.validator.is_some() {
         text += " (too old for a proof: one validator's word)";
     }
     let json = json!({

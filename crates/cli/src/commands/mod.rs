@@ -22,6 +22,7 @@ mod observer;
 mod old_names;
 mod operator;
 mod order;
+mod outcome;
 mod receipt;
 mod recover;
 mod redeem;
@@ -58,6 +59,7 @@ pub enum Command {
     Issue(issue::Args),
     Redeem(redeem::Args),
     Fence(fence::Args),
+    Outcome(outcome::Args),
     Receipt(receipt::Args),
     Verify(verify::Args),
     Checkpoint(checkpoint::Args),
@@ -99,6 +101,7 @@ impl Command {
             Self::Issue(args) => block_on(issue::run(args)),
             Self::Redeem(args) => block_on(redeem::run(args)),
             Self::Fence(args) => block_on(fence::run(args)),
+            Self::Outcome(args) => block_on(outcome::run(args)),
             Self::Receipt(args) => block_on(receipt::run(args)),
             Self::Verify(args) => block_on(verify::run(args)),
             Self::Checkpoint(args) => block_on(checkpoint::run(args)),

@@ -15,6 +15,18 @@ fn a_transfer_is_found_again_in_receipts_blocks_and_balances() {
         let found = folder.run(&format!("receipt --from 1 {lookup} --validator 3")).done();
         assert_eq!((&found["height"], &found["transfers"]), (&paid["height"], &paid["transfers"]));
     }
+    let now = switchyard_client::now();
+    let [young, old] = [now, Timestamp(now.0 - 3_600_000_000)].map(|time| SubmissionId::new(time, &[7; 10]));
+    for trust in ["", "--unproved"] {
+        let found = folder.run(&format!("outcome --from 1 --id {id} {trust}")).done();
+        assert_eq!((&found["status"], &found["height"]), (&paid["status"], &paid["height"]));
+        for (unsent, status, exit) in [(young, "pending", 4), (old, "expired", 1)] {
+            let ran = folder.run(&format!("outcome --from 1 --id {unsent} {trust}"));
+            assert!(ran.json["status"] == status && ran.exit == exit, "{ran:?}");
+        }
+        let read = folder.run(&format!("balance 1 {trust}")).done();
+        assert!(read["balance"] == OPENING - 250 && read["proved"] == trust.is_empty(), "{read}");
+    }
     assert_eq!(folder.run(&format!("block {height}")).done()["transfers"], 1);
     assert_eq!((balance(folder, 1), balance(folder, 2)), (OPENING - 250, OPENING + 250));
     assert_eq!(folder.run(&format!("balance 1 --height {}", height - 1)).done()["balance"], OPENING);

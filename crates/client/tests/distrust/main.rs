@@ -8,5 +8,6 @@ mod names;
 mod newer;
 mod reads;
 mod standing;
+mod statuses;
 mod submissions;
 mod witnesses;

@@ -8,9 +8,9 @@ use tokio::sync::oneshot;
 
 use crate::limits::{DISK_READS_MAX, FOLLOWER_READS_MAX, LOOKUP_READS_MAX};
 
-/// Beside a thread of normal priority, one of these gets a thirtieth of a core. So reads slow down, but never stop.
+/// Beside a thread of normal priority, one of these gets a tenth of a core. So reads slow down, but never stop.
 #[cfg(target_os = "linux")]
-const READS_NICENESS: i32 = 15;
+const READS_NICENESS: i32 = 10;
 
 type Job = Box<dyn FnOnce() + Send>;
 

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -20,6 +20,7 @@ use crate::stored::{Positions, Proof, StoredBlock, at_odds};
 use crate::view::EncodedFinality;
 
 const LOADING_LOCKS: usize = 31;
+const LOADING_AHEAD_MAX: Duration = Duration::from_millis(20);
 const INFALLIBLE: &str = "writing to memory cannot fail";
 
 #[derive(Default)]
@@ -127,14 +128,26 @@ impl CachedBlock {
 }
 
 impl Turn<'_> {
-    pub async fn block(&self, height: Height, with_proofs: bool) -> Result<CachedBlock, Refusal> {
-        match self.context.blocks.get(height, with_proofs) {
-            Some(block) => Ok(block),
-            None => {
-                self.read(Source::Lookup, move |context| context.blocks.load(context, height, with_proofs))
-                    .await
-            }
+    /// If the block must be loaded, so are some of those that the caller wants `next`. That saves a switch of threads for each.
+    pub async fn block(
+        &self,
+        height: Height,
+        with_proofs: bool,
+        next: &[Height],
+    ) -> Result<CachedBlock, Refusal> {
+        if let Some(block) = self.context.blocks.get(height, with_proofs) {
+            return Ok(block);
         }
+        let next = next.to_vec();
+        let load = move |context: &Context| {
+            let (began, load) = (Instant::now(), |height| context.blocks.load(context, height, with_proofs));
+            let block = load(height)?;
+            next.iter()
+                .take_while(|_| began.elapsed() < LOADING_AHEAD_MAX)
+                .for_each(|height| drop(load(*height)));
+            Ok(block)
+        };
+        self.read(Source::Lookup, load).await
     }
 }
 

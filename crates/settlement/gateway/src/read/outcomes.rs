@@ -63,15 +63,17 @@ pub async fn outcomes(
     };
     let mut included: Vec<_> = traces.iter().enumerate().filter_map(included).collect();
     included.sort_unstable();
-    context.catch_up(included.last().map_or(Height(0), |(height, _)| *height)).await?;
+    let by_block: Vec<_> = included.chunk_by(|a, b| a.0 == b.0).collect();
+    let heights: Vec<_> = by_block.iter().map(|of_block| of_block[0].0).collect();
+    context.catch_up(heights.last().copied().unwrap_or_default()).await?;
     let (mut held, mut covered, deadline) =
         (caller.calls.charge(0), Height(0), Instant::now() + LAG_WAIT_MAX);
-    for of_block in Vec::from_iter(included.chunk_by(|a, b| a.0 == b.0)) {
+    for (number, of_block) in by_block.into_iter().enumerate() {
         if Instant::now() > deadline || caller.is_greedy(0) {
             return Err(context.refusal(Cause::Busy, "too many look-ups are open on this connection"));
         }
-        let (height, mut bytes) = (of_block[0].0, held.bytes());
-        let block = match turn.block(height, request.with_proofs).await {
+        let (height, mut bytes) = (heights[number], held.bytes());
+        let block = match turn.block(height, request.with_proofs, &heights[number + 1..]).await {
             Err(refusal) if refusal.cause() == Cause::Pruned => continue,
             block => block?,
         };

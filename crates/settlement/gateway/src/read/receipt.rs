@@ -41,7 +41,7 @@ pub async fn receipt(
         }
     };
     context.catch_up(height).await?;
-    let block = turn.block(height, true).await.map_err(|refusal| Refusal {
+    let block = turn.block(height, true, &[]).await.map_err(|refusal| Refusal {
         detail: format!("it is final in block {height}, but {}", refusal.detail),
         ..refusal
     })?;

@@ -8,6 +8,7 @@ mod freshness;
 mod guards;
 mod names;
 mod order;
+mod outcomes;
 mod pruning;
 mod reads;
 mod submit;

@@ -144,6 +144,37 @@ fn a_proof_with_any_byte_changed_proves_nothing() {
 }
 
 #[test]
+fn a_joint_proof_is_shorter_and_proves_nothing_with_any_byte_changed_or_for_other_accounts() {
+    let mut chain = Chain::new(600);
+    let payment = chain.pay(0, 140, 5);
+    let header = chain.settle(&[payment]).headers[0].clone();
+    let ids = [140, 1, 600, 2, 33, 599, 140].map(AccountId);
+    let singles = ids.map(|id| (id, chain.ledger.read(id, None).unwrap().proof));
+    let joint = AccountsProof::join(singles.clone()).unwrap();
+    assert_eq!(joint.check(&ids, &header), Ok(ids.map(|id| chain.ledger.account(id)).into()));
+    let bytes = encode(&joint);
+    assert!(2 * bytes.len() < encode(&singles).len());
+
+    for place in 0..bytes.len() {
+        let mut changed = bytes.clone();
+        changed[place] ^= 1;
+        let verdict = borsh::from_slice::<AccountsProof>(&changed).map(|proof| proof.check(&ids, &header));
+        assert!(!matches!(verdict, Ok(Ok(_))), "byte {place} is not covered");
+    }
+    for others in [
+        &[140, 1, 600, 2, 65, 599, 140][..],
+        &[140, 33, 600, 2, 1, 599],
+        &[140, 1],
+        &[140, 1, 2, 33, 599, 300],
+    ] {
+        assert!(
+            joint.check(&Vec::from_iter(others.iter().copied().map(AccountId)), &header).is_err(),
+            "{others:?}"
+        );
+    }
+}
+
+#[test]
 fn a_proof_serves_no_other_leaf_and_cannot_hide_an_account() {
     let mut chain = Chain::new(100);
     let payment = chain.pay(0, 1, 5);

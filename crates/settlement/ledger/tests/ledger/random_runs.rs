@@ -196,6 +196,11 @@ impl Run {
                 continue;
             }
             assert_eq!(reading.proof.check(id, header), Ok(expected));
+            let ids = [id.0, id.0 / 2, id.0.saturating_add(40), 0, id.0].map(AccountId);
+            let joint =
+                AccountsProof::join(ids.map(|id| (id, ledger.read(id, Some(header.height)).unwrap().proof)));
+            let all = ids.map(|id| bank.accounts.get(id.0 as usize).copied());
+            assert_eq!(joint.unwrap().check(&ids, header), Ok(all.into()));
             assert_eq!(ledger.currencies(header.height).unwrap().check(header), Ok(&bank.currencies[..]));
             for records in [&bank.records, &newest.bank.records, &newest.bank.forgotten] {
                 let Some(id) = records.keys().choose(&mut self.workload.random) else { continue };

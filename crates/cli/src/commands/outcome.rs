@@ -1,0 +1,44 @@
+use serde_json::json;
+use switchyard_client::{PaymentStatus, Proofs};
+use switchyard_types::*;
+
+use crate::failure::{Exit, Failure};
+use crate::options::NetOptions;
+use crate::report::Report;
+use crate::user::values;
+
+/// Say what has become of a submission: its outcome, or that it is pending or has expired
+#[derive(clap::Args)]
+pub struct Args {
+    /// The account that paid its first line
+    #[arg(long, value_name = "ACCOUNT", value_parser = values::account)]
+    from: AccountId,
+    /// The submission's id
+    #[arg(long)]
+    id: SubmissionId,
+    /// Take the word of the validator of the account's member, and check no proof
+    #[arg(long)]
+    unproved: bool,
+    #[command(flatten)]
+    net: NetOptions,
+}
+
+pub async fn run(Args { from, id, unproved, net }: Args) -> Result<Report, Failure> {
+    let proofs = if unproved { Proofs::Skipped } else { Proofs::Checked };
+    let status = net.connect()?.payment_status(from, id, proofs).await?;
+    let without_block = |meaning, exit| {
+        let text = format!("{}: no block holds a submission {id} of account {from}{meaning}", status.name());
+        Report::new(text, json!({"id": id.to_string(), "status": status.name()})).exit(exit)
+    };
+    Ok(match &status {
+        PaymentStatus::Pending => without_block(" so far. It may still settle", Exit::Unknown),
+        PaymentStatus::Expired => without_block(", and none ever will", Exit::Refused),
+        PaymentStatus::Final { height, index, outcomes } => {
+            let (overall, names) =
+                (Outcome::overall(outcomes), Vec::from_iter(outcomes.iter().map(|its| its.name())));
+            let json = json!({"id": id.to_string(), "status": overall.name(), "height": height, "index": index, "outcomes": names});
+            let exit = if overall.is_success() { Exit::Done } else { Exit::Refused };
+            Report::new(format!("{} in block {height}, at index {index}", overall.name()), json).exit(exit)
+        }
+    })
+}

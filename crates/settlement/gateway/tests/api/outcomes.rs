@@ -1,0 +1,113 @@
+//! Outcomes by id, and how reads share the validator with each other and with payments.
+
+use std::time::Duration;
+
+use switchyard_api::*;
+use switchyard_engine::ReadVerdict;
+use switchyard_types::*;
+use tokio::task::JoinSet;
+
+use crate::chain::*;
+use crate::reads::accounts;
+use crate::validator::*;
+
+fn about(payments: &[&Submission]) -> OutcomesRequest {
+    let ids = payments.iter().flat_map(|payment| payment.content.id.0).collect();
+    OutcomesRequest { accounts: vec![1; payments.len()], ids, ..OutcomesRequest::default() }
+}
+
+fn found(height: u64, index: u32, outcomes: &[Outcome]) -> Finding {
+    Finding { height, index, outcomes: outcomes.iter().flat_map(encode).collect(), ..Finding::default() }
+}
+
+#[tokio::test]
+async fn each_id_gets_its_own_outcome_and_only_a_young_one_is_called_pending() {
+    let mut validator = Validator::new();
+    let old = validator.chain.pay(1, 2, 1);
+    validator.commit(vec![vec![batch(std::slice::from_ref(&old))]]).await;
+    validator.chain.now = validator.chain.now + Duration::from_secs(600);
+    let list = validator.chain.pay_all(None, vec![transfer(1, 2, 1), transfer(1, 2, u64::MAX)]);
+    let [second, third, unsent] = [(); 3].map(|()| validator.chain.pay(1, 2, 5));
+    validator
+        .commit(vec![vec![batch(&[list.clone(), second.clone()])], vec![batch(std::slice::from_ref(&third))]])
+        .await;
+
+    let (mut api, request) = (validator.api(), about(&[&third, &unsent, &second, &old, &list]));
+    let reply = validator.run(api.get_outcomes(request.clone())).await.unwrap().into_inner();
+    let expected = [
+        found(3, 0, &[Outcome::Settled]),
+        Finding { pending: true, ..Finding::default() },
+        found(2, 2, &[Outcome::Settled]),
+        Finding::default(),
+        found(2, 0, &[Outcome::Settled, Outcome::InsufficientFunds]),
+    ];
+    assert_eq!(reply.findings, expected);
+
+    let proved = OutcomesRequest { with_proofs: true, with_finalities: true, ..request.clone() };
+    let reply = validator.run(api.get_outcomes(proved)).await.unwrap().into_inner();
+    let [finality] = &reply.finalities[..] else { panic!("one commit has one finality") };
+    let finality = borsh::from_slice::<Finality>(finality).unwrap().check(&validator.chain.epochs).unwrap();
+    for (place, payment) in [(0, third), (2, second), (4, list)] {
+        let inclusion: Inclusion = borsh::from_slice(&reply.findings[place].inclusion).unwrap();
+        assert_eq!((inclusion.check(&finality), inclusion.entry.submission), (Ok(()), payment));
+    }
+
+    assert_eq!(
+        cause(api.get_outcomes(OutcomesRequest { accounts: vec![1], ..request }).await),
+        Cause::Malformed
+    );
+    assert_eq!(cause(api.get_outcomes(about(&[&unsent; READ_OUTCOMES_MAX + 1])).await), Cause::TooLarge);
+}
+
+#[tokio::test]
+async fn pending_is_said_only_of_a_fresh_state_and_a_stall_hides_no_final_outcome() {
+    let mut validator = Validator::new();
+    let [late, unsent] = [(); 2].map(|()| validator.chain.pay(1, 2, 5));
+    let ask = |mut api: ValidatorClient<_>| {
+        let request = about(&[&late, &unsent]);
+        tokio::spawn(async move { api.get_outcomes(request).await.unwrap().into_inner().findings })
+    };
+    let (asked, token) = (ask(validator.api()), validator.next_read().await);
+    validator.commit(vec![vec![batch(std::slice::from_ref(&late))]]).await;
+    validator.gateway.read_settled(token, fresh_at(Height(1)));
+    let settled = found(1, 0, &[Outcome::Settled]);
+    assert_eq!(asked.await.unwrap(), [settled.clone(), Finding { pending: true, ..Finding::default() }]);
+
+    let (asked, token) = (ask(validator.api()), validator.next_read().await);
+    validator.gateway.read_settled(token, ReadVerdict::Behind);
+    assert_eq!(asked.await.unwrap(), [settled, Finding::default()]);
+}
+
+#[tokio::test]
+async fn a_flood_is_refused_only_on_its_own_connection_and_for_its_own_kind() {
+    let mut validator = Validator::new();
+    let payment = validator.chain.pay(1, 2, 5);
+    validator.submit(&payment).await.unwrap();
+    let (mut flooder, mut other, mut flood) = (validator.api(), validator.api(), JoinSet::new());
+    let heavy = AccountsRequest { without_proofs: true, ..accounts(&[1; 5_000], Some(1)) };
+    for _ in 0..60 {
+        let (mut api, heavy) = (flooder.clone(), heavy.clone());
+        flood.spawn(async move { api.get_accounts(heavy).await.map(drop) });
+    }
+    let mut refused = 0;
+    while let Some(ended) = flood.join_next().await {
+        refused += usize::from(ended.unwrap().is_err_and(|status| cause::<()>(Err(status)) == Cause::Busy));
+        other.get_accounts(AccountsRequest { accounts: vec![1], ..heavy.clone() }).await.unwrap();
+        flooder.get_outcomes(about(&[&payment])).await.unwrap();
+    }
+    assert!(refused > 0);
+}
+
+#[tokio::test]
+async fn a_connection_that_has_only_read_can_pay_while_its_stream_goes_on() {
+    let mut validator = Validator::new();
+    let mut api = validator.api();
+    let mut blocks = api.follow_blocks(Span::default()).await.unwrap().into_inner();
+    for height in 1..=2 {
+        api.get_accounts(accounts(&[1], Some(height - 1))).await.unwrap();
+        let request =
+            SubmitRequest { submission: encode(&validator.chain.pay(1, 2, 5)).into(), known_epoch: 0 };
+        assert_eq!(validator.run(api.submit(request)).await.unwrap().get_ref().height, height);
+        assert_eq!(blocks.message().await.unwrap().unwrap().height, height);
+    }
+}
