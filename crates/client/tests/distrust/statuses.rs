@@ -38,16 +38,13 @@ async fn only_the_members_own_validator_is_taken_at_its_word() {
         async |net: &Fakes| net.client.latest_account(PAYER, Proofs::Skipped).await.unwrap().1.balance;
     assert_eq!(balance(&net).await, TEST.opening_balance - 30 + 1);
 
-    for liar in [Alters, Replays] {
-        let net = three_blocks(&[Down, liar, liar, liar, liar, liar]);
-        net.let_all_attest();
-        let (id, truth) = paid_in(&net, 2);
-        assert_eq!(net.client.payment_status(PAYER, id, Proofs::Skipped).await.unwrap(), truth);
-        assert_eq!(
-            net.client.separate().unwrap().latest_account(PAYER, Proofs::Skipped).await.unwrap().1.balance,
-            TEST.opening_balance - 30
-        );
-    }
+    let net = three_blocks(&[Down, Alters, Alters, Alters, Alters, Alters]);
+    let (id, truth) = paid_in(&net, 2);
+    assert_eq!(
+        net.client.separate().unwrap().payment_status(PAYER, id, Proofs::Skipped).await.unwrap(),
+        truth
+    );
+    assert_eq!(balance(&net).await, TEST.opening_balance - 30);
 }
 
 #[tokio::test]

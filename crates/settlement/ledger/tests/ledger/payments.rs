@@ -162,7 +162,7 @@ fn a_joint_proof_is_shorter_and_proves_nothing_with_any_byte_changed_or_for_othe
         assert!(!matches!(verdict, Ok(Ok(_))), "byte {place} is not covered");
     }
     for others in [
-        &[140, 1, 600, 2, 65, 599, 140][..],
+        &[172, 1, 600, 2, 33, 599, 172][..],
         &[140, 33, 600, 2, 1, 599],
         &[140, 1],
         &[140, 1, 2, 33, 599, 300],
