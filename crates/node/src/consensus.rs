@@ -139,7 +139,7 @@ impl<R: Interposer> Consensus<'_, R> {
             }
             Output::Dropped { batch, reason, sent } => self.gateway.dropped(batch, reason, sent),
             Output::ReadSettled { token, verdict } => self.gateway.read_settled(token, verdict),
-            Output::WantSnapshot { peers } => self.workers.want_snapshot(peers),
+            Output::WantSnapshot { peers, is_needed } => self.workers.want_snapshot(peers, is_needed),
             Output::Behind => self.workers.note_behind(),
             Output::Stored { peer, bytes } => self.workers.take_snapshot_reply(peer, bytes),
             Output::Halt(halt) => return Err(halt.into()),

@@ -2,13 +2,13 @@
 
 use std::time::{Duration, Instant};
 
+use switchyard_replica::ASKS_PER_SOURCE_MAX;
 use switchyard_types::{Committee, ValidatorId, ValidatorSet};
 
 /// The engine repeats its wish for a snapshot more often than this.
 const WISH_LIFETIME: Duration = Duration::from_secs(15);
-const REPLIES_PER_PEER_MAX: usize = 24;
 /// Past this, a peer has room for one reply only, so liars cannot shut out an honest source.
-const SHARED_BYTES_MAX: usize = 4 << 20;
+const SHARED_BYTES_MAX: usize = 16 << 20;
 
 /// Open only while the validator is too far behind to vote, when its room for proposals stands empty, but for
 /// the replies that mend its history and its names.
@@ -39,7 +39,7 @@ impl ReplyRoom {
 
     pub fn enter(&mut self, peer: ValidatorId, bytes: usize) -> bool {
         let replies = &mut self.replies[peer.index()];
-        let fits = *replies == 0 || (*replies < REPLIES_PER_PEER_MAX && self.bytes < SHARED_BYTES_MAX);
+        let fits = *replies == 0 || (*replies < ASKS_PER_SOURCE_MAX && self.bytes < SHARED_BYTES_MAX);
         let is_open = self.wished.is_some_and(|wished| wished.elapsed() < WISH_LIFETIME);
         let admitted = (fits && is_open) || (*replies == 0 && self.awaited.contains(peer));
         if admitted {

@@ -116,9 +116,9 @@ impl Workers {
         self.history.send((peer, request)).ok();
     }
 
-    pub fn want_snapshot(&self, peers: Vec<ValidatorId>) {
+    pub fn want_snapshot(&self, peers: Vec<ValidatorId>, is_needed: bool) {
         self.replies.lock().open();
-        self.chores.send(DownloadInput::Wanted { peers }).ok();
+        self.chores.send(DownloadInput::want(peers, is_needed)).ok();
     }
 
     /// No later write counts as durable before this one. So whoever has voted in an epoch remembers it without its data.

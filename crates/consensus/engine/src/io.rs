@@ -98,10 +98,12 @@ pub enum Output {
         peer: ValidatorId,
         request: Request,
     },
-    /// These peers are too far ahead to follow by replay, or have pruned what is needed. Repeated every
+    /// These peers are far ahead, or have pruned what is needed. Repeated every
     /// few seconds while that holds.
     WantSnapshot {
         peers: Vec<ValidatorId>,
+        /// They have pruned, so blocks will not do.
+        is_needed: bool,
     },
     /// This validator is catching up, and work that can wait should. Repeated several times a second.
     Behind,

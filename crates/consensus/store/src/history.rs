@@ -51,6 +51,13 @@ impl History {
         self.gaps().iter().map(|gap| gap.end.height).max().unwrap_or_default().next()
     }
 
+    /// About how much the log's segments take.
+    pub fn log_bytes(&self) -> u64 {
+        let view = self.0.view.lock();
+        u64::from((view.current.number + 1).saturating_sub(view.first.number))
+            * u64::from(self.0.segment_bytes)
+    }
+
     /// How far the commits that a crash cannot take reach.
     pub fn durable(&self) -> Point {
         self.0.view.lock().durable_point

@@ -32,7 +32,7 @@ const ROUND_MIN: Duration = Duration::from_millis(500);
 /// Each has a thread, and holds one commit.
 const CHECKS_AT_ONCE_MAX: usize = 8;
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
-/// Further behind than this, a snapshot is quicker than a replay.
+/// Further behind than this, a snapshot may be quicker than a replay.
 const REPLAY_BLOCKS_MAX: u64 = 10_000;
 /// How often it asks for a snapshot, since the last download may have failed.
 const SNAPSHOT_REMINDER: Duration = Duration::from_secs(2);
@@ -198,7 +198,7 @@ impl<'a> Follower<'a> {
             || !self.pruned.is_empty() && self.failed.len() == sources.len();
         if now >= self.reminder_due && (is_pruned || progress.blocks_behind() > REPLAY_BLOCKS_MAX) {
             self.reminder_due = now + SNAPSHOT_REMINDER;
-            self.workers.want_snapshot(client.validators().take(sources.len()).collect());
+            self.workers.want_snapshot(client.validators().take(sources.len()).collect(), is_pruned);
         }
     }
 

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use switchyard_application::{Application, Fetcher, PieceError, Restore, Snapshot};
+use switchyard_application::{Application, Fetcher, PieceError, Restore, Snapshot, StateSize};
 use switchyard_ledger::{self as live, Inheritance, Ledger, NamePage, ReadError, Reading};
 use switchyard_legacy as legacy;
 use switchyard_types::*;
@@ -130,6 +130,11 @@ impl AnyLedger {
     /// As [`Ledger::accounts_executed`]. This release opens no account in an earlier version.
     pub fn accounts_executed(&self) -> u32 {
         self.live().map_or_else(|_| self.accounts(), Ledger::accounts_executed)
+    }
+
+    /// As [`Ledger::size`]. A ledger of an earlier version counts as empty.
+    pub(crate) fn size(&self) -> StateSize {
+        self.live().map(Ledger::size).unwrap_or_default()
     }
 
     /// As [`Ledger::account_at`].

@@ -59,12 +59,14 @@ impl Chores {
         self.upkeep.prepare_segment()?;
         self.keeper.step(&self.ledger)?;
         self.importer.step(now, &self.ledger)?;
+        self.catalog.pins.lock().now = now;
+        let settings = self.settings.for_state(self.ledger.read().size());
         if let Some(snapshot) =
-            self.taker.step(STEP_INTERVAL, &self.ledger, &self.history, &self.keeper.archive)?
+            self.taker.step(&settings, &self.ledger, &self.history, &self.keeper.archive)?
         {
             tracing::debug!(height = %snapshot.height, "wrote a snapshot");
             let retain = self.settings.retain.filter(|_| !self.importer.needs_blocks());
-            let settings = Settings { retain, ..self.settings };
+            let settings = Settings { retain, ..settings };
             if let Some(base) = self.catalog.add(snapshot, self.history.oldest(), &settings, &self.tenure)? {
                 self.upkeep.prune(base)?;
             }

@@ -49,7 +49,7 @@ impl Executor {
                 }
             },
             LedgerJob::Commit(commit) => {
-                let is_snapshot_due = self.trigger.count(&commit);
+                let is_snapshot_due = self.trigger.count(&commit, self.ledger.read().size());
                 self.commit(&commit, is_snapshot_due);
             }
         }
@@ -78,7 +78,7 @@ impl Executor {
     ///
     /// It takes the snapshot that a crash cut short, so that the next start has less to replay.
     pub(crate) fn replay(&mut self, commit: Commit, tip: Height) -> Result<(), ReplicaError> {
-        let is_snapshot_due = self.trigger.count(&commit);
+        let is_snapshot_due = self.trigger.count(&commit, self.ledger.read().size());
         for step in &commit.steps {
             let headers = &step.execution.headers;
             let is_old = headers.last().is_some_and(|last| last.height.0 + UNSKIMMED_BLOCKS <= tip.0);

@@ -1,6 +1,6 @@
 //! All that a validator does with its ledger and its disk, shared by the node and the simulator.
 //!
-//! [`open`] gives the parts. Each blocks, starts no thread and reads no clock, so the driver decides where and
+//! [`open`] uses all cores, and gives the parts. Each blocks, starts no thread and reads no clock, so the driver decides where and
 //! when it runs. An error from any of them must stop the validator.
 
 mod activity;
@@ -31,7 +31,7 @@ mod writer;
 pub use activity::Activity;
 pub use any_ledger::AnyLedger;
 pub use chores::Chores;
-pub use download::DownloadInput;
+pub use download::{ASKS_PER_SOURCE_MAX, DownloadInput};
 pub use executor::Executor;
 pub use founding::FoundingFile;
 pub use import::OldNameList;

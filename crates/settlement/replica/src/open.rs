@@ -3,9 +3,10 @@
 //! If that meets a hole, nothing is given up for it. The validator stands still, and serves its peers from all that
 //! it holds, until its chores have fetched what is missing and ask for a new start.
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::thread;
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use switchyard_ledger::Unreadable;
 use switchyard_store::{
     Base, Disks, History, Point, ReadError, Scan, Store, StoreError, follows, has_room, prune_before_start,
@@ -25,6 +26,7 @@ use crate::{Activity, AnyLedger, Chores, Executor, FoundingFile, Reader, Setting
 
 /// A replay that meets damaged names drops them and is tried again, and each try may meet more.
 const REPLAYS_MAX: usize = 16;
+const COMMITS_READ_AHEAD: usize = 8;
 
 pub struct Replica {
     pub recovered: Recovered,
@@ -99,11 +101,15 @@ fn start<Accounts: Iterator<Item = Account>>(
     };
     listed.retain(|snapshot| snapshot.height <= start.height);
 
+    tracing::info!(height = %start.height, "loaded the ledger");
     keeper.doubt_beyond(&ledger);
     let ledger = Arc::new(RwLock::new(ledger.with_shelf(archive.clone())));
     let trigger = Trigger::new(settings, handoffs, start.time, start.transfers);
     let mut executor = Executor::new(ledger.clone(), archive.clone(), trigger);
-    let standstill = replay(&history, &mut base, &mut executor, &mut keeper)?;
+    let standstill = thread::scope(|scope| {
+        let commits = read_ahead(scope, history.commits_after(Point::of(&base.tip)));
+        replay(&history, commits, &mut base, &mut executor, &mut keeper)
+    })?;
     tracing::info!(from = %start.height, to = %base.tip.header.height, "replayed the log");
     let blocked = standstill.is_some().then(|| base.tip.clone());
     let Base { epochs, tip } = base;
@@ -115,8 +121,7 @@ fn start<Accounts: Iterator<Item = Account>>(
         keeper.drop_doubted()?;
     }
 
-    let listed = Arc::new(Mutex::new(listed));
-    let catalog = Arc::new(Catalog { disk: disks.data.clone(), network: origins.network, listed });
+    let catalog = Arc::new(Catalog::new(disks.data.clone(), genesis, listed, &settings));
     let taker = executor.trigger.taker(catalog.clone());
     let founding = genesis.omitted.as_ref().map(|_| FoundingFile::require(&*disks.data)).transpose()?;
     let reader = Reader {
@@ -135,7 +140,7 @@ fn start<Accounts: Iterator<Item = Account>>(
         last_before_hole: blocked.as_ref().map(|tip| tip.anchor.id),
         catalog: catalog.clone(),
     };
-    let download = Download::new(&reader, recovered.epochs.clone(), settings.release);
+    let download = Download::new(&reader, recovered.epochs.clone(), settings);
     let bookmark = Bookmark::open(&disks.data, "scrubbed-names", &origins.network)?;
     let repair = Repair::new(
         archive,
@@ -170,15 +175,26 @@ fn start<Accounts: Iterator<Item = Account>>(
     Ok(Replica { recovered, executor, writer, reader, chores })
 }
 
-/// Executes the history from `base`, which follows it. Returns why that falls short of the log's end, if it does.
+/// Reads and checks the next few commits on another thread, while the last one is executed.
+fn read_ahead<'scope>(
+    scope: &'scope thread::Scope<'scope, '_>,
+    mut commits: impl Iterator<Item = Result<Commit, ReadError>> + Send + 'scope,
+) -> mpsc::Receiver<Result<Commit, ReadError>> {
+    let (sender, receiver) = mpsc::sync_channel(COMMITS_READ_AHEAD);
+    scope.spawn(move || commits.all(|commit| sender.send(commit).is_ok()));
+    receiver
+}
+
+/// Executes the `commits` after `base`, which follows them. Returns why that falls short of the log's end, if it does.
 fn replay(
     history: &History,
+    commits: mpsc::Receiver<Result<Commit, ReadError>>,
     Base { epochs, tip }: &mut Base,
     executor: &mut Executor,
     keeper: &mut Keeper,
 ) -> Result<Option<String>, ReplicaError> {
     let end = history.tip().height;
-    for commit in history.commits_after(Point::of(tip)) {
+    for commit in commits {
         let commit = match commit {
             Err(ReadError::Store(error)) if !error.is_damage() => return Err(error.into()),
             Err(hole) => {

@@ -5,7 +5,7 @@ use switchyard_types::*;
 
 use crate::AnyLedger;
 use crate::archive::Archive;
-use crate::snapshot::{Listed, Manifest, SnapshotFile};
+use crate::snapshot::{Listed, Manifest, RecentTables, SnapshotFile};
 
 pub(crate) struct Origin {
     pub base: Base,
@@ -66,7 +66,8 @@ impl Origins<'_> {
 
     fn open(&self, height: Height) -> Result<(SnapshotFile, Manifest), StoreError> {
         let damaged = || StoreError::Damaged { file: SnapshotFile::name(height), offset: 0 };
-        let file = SnapshotFile::open(&*self.disks.data, &self.network, height)?.ok_or_else(damaged)?;
+        let file = SnapshotFile::open(&*self.disks.data, &self.network, height, &RecentTables::default())?
+            .ok_or_else(damaged)?;
         let manifest = file.manifest()?;
         if manifest.proof.header.height == height { Ok((file, manifest)) } else { Err(damaged()) }
     }

@@ -71,6 +71,7 @@ impl Reader {
     }
 
     fn stretch(&self, after: Point, gap: Option<Sequence>) -> Result<Vec<Message>, ReadError> {
+        self.catalog.pins.lock().note_fetch(after);
         let (mut batch_bytes, mut own_bytes) = (0, 0);
         let stretch = self.history.stretch(after, |proposal| {
             batch_bytes += proposal.batch_bytes();

@@ -22,7 +22,7 @@ use crate::peers::Peers;
 use crate::tuning::SNAPSHOT_REMINDER;
 use crate::wire::Offer;
 
-/// Further behind than this, a snapshot is quicker than a replay.
+/// Further behind than this, a snapshot may be quicker than a replay. The download compares their bytes.
 const REPLAY_BLOCKS_MAX: u64 = 10_000;
 
 #[derive(Default)]
@@ -74,10 +74,11 @@ impl Skipping {
         let (are_many, all_pruned) = (ahead.len() > peers.liars_max, pruned > 0 && pruned == ahead.len());
         let rest = committee.validators().filter(|&its| peers.is_voter(now, its) && !ahead.contains(its));
         let is_stuck = all_pruned && rest.count() < chain.epochs.current().quorum();
-        let has_reason = match are_many {
-            true => is_far || all_pruned || pruned > committee.liars_max(),
+        let is_needed = match are_many {
+            true => all_pruned || pruned > committee.liars_max(),
             false => is_stuck,
         };
+        let has_reason = is_needed || are_many && is_far;
         let must_wait = !are_many || !(all_pruned || chain.sealed().is_empty());
         // A validator in a crash epoch needs rule 4 too, if the snapshot is of a later, Byzantine one.
         let needs_few = is_stuck && ahead.len() <= committee.liars_max();
@@ -89,7 +90,7 @@ impl Skipping {
         self.trusts_few = needs_few && has_waited;
         if is_wanted && now >= self.next_reminder {
             self.next_reminder = now + SNAPSHOT_REMINDER;
-            context.outbox.push(Output::WantSnapshot { peers: ahead.iter().collect() });
+            context.outbox.push(Output::WantSnapshot { peers: ahead.iter().collect(), is_needed });
         }
     }
 }

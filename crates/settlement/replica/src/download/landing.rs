@@ -1,16 +1,17 @@
-//! Checks and stores what a transfer brings, in order: the snapshot's pieces, and then the pages of names that
+//! Checks and stores what a transfer brings: the snapshot's pieces, and then the pages of names that
 //! it rests on and that this validator lacks, newest first. Both are numbered as pieces, in one sequence.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use switchyard_application::Restore;
+use switchyard_application::{Restore, StateSize};
 use switchyard_engine::wire::Request;
 use switchyard_ledger::{NamePage, Shelf};
 use switchyard_store::StoreError;
 use switchyard_types::*;
 
 use crate::archive::Archive;
-use crate::snapshot::{Manifest, SnapshotWriter};
+use crate::snapshot::{Manifest, SnapshotWriter, unpack};
 
 /// Pages are synced this often, so that the log's syncs never queue behind many.
 const UNSYNCED_PAGES_MAX: u32 = 8;
@@ -20,6 +21,8 @@ pub(super) struct Landing {
     checker: Box<dyn Restore>,
     writer: SnapshotWriter,
     archive: Arc<Archive>,
+    /// The snapshot's pieces that it has.
+    landed: BTreeSet<u32>,
     pages_taken: u32,
     /// Once the snapshot is whole: the pages still to come are those before this number, and the last of them has
     /// this digest.
@@ -33,11 +36,28 @@ impl Landing {
         writer: SnapshotWriter,
         archive: Arc<Archive>,
     ) -> Self {
-        Self { height, checker, writer, archive, pages_taken: 0, owed: None }
+        Self { height, checker, writer, archive, landed: BTreeSet::new(), pages_taken: 0, owed: None }
     }
 
     pub fn next_piece(&self) -> u32 {
         self.checker.next_piece() + self.pages_taken
+    }
+
+    pub fn pieces_taken(&self) -> u32 {
+        self.landed.len() as u32 + self.pages_taken
+    }
+
+    /// Zero until the first piece has come, and for a state from before the upgrade.
+    pub fn size(&self) -> StateSize {
+        self.checker.size().unwrap_or_default()
+    }
+
+    pub fn pieces_left(&self) -> u32 {
+        self.size().pieces.saturating_sub(self.pieces_taken())
+    }
+
+    pub fn lacks(&self, piece: u32) -> bool {
+        piece >= self.next_piece() && !self.landed.contains(&piece)
     }
 
     pub fn has_snapshot(&self) -> bool {
@@ -62,23 +82,26 @@ impl Landing {
         (self.owed?.0 + u64::from(self.next_piece())).checked_sub(page.checked_add(1)?)?.try_into().ok()
     }
 
-    /// False unless `bytes` are the next piece.
-    pub fn push(&mut self, bytes: Vec<u8>) -> Result<bool, StoreError> {
+    /// Takes the next piece, or a loose one that it lacks. Returns its unpacked length, unless `bytes` are wrong.
+    pub fn push(&mut self, number: u32, bytes: Vec<u8>) -> Result<Option<usize>, StoreError> {
         let Some((end, digest)) = self.owed else {
-            if self.checker.push(&bytes).is_err() {
-                return Ok(false);
-            }
+            let is_true = |piece: &Vec<u8>| match number == self.checker.next_piece() {
+                true => self.checker.push(piece).is_ok(),
+                false => self.checker.push_loose(number, piece).is_ok(),
+            };
+            let Some(piece) = unpack(&bytes).filter(is_true) else { return Ok(None) };
             self.owed = self.checker.closed_pages();
-            return self.writer.push(bytes).map(|()| true);
+            self.landed.insert(number);
+            return self.writer.put(number, bytes).map(|()| Some(piece.len()));
         };
         let page = borsh::from_slice::<NamePage>(&bytes).ok().filter(|page| page.digest() == digest);
-        let Some(page) = page else { return Ok(false) };
+        let Some(page) = page else { return Ok(None) };
         self.archive.store(end - 1, &page)?;
         (self.owed, self.pages_taken) = (Some((end - 1, page.before)), self.pages_taken + 1);
         if self.pages_taken.is_multiple_of(UNSYNCED_PAGES_MAX) {
             self.archive.sync()?;
         }
-        Ok(true)
+        Ok(Some(bytes.len()))
     }
 
     /// Takes the next page from this validator's own disk, if an earlier attempt has left it there.

@@ -5,6 +5,9 @@
 //!
 //! A liar can offer any real tip and then fail to deliver. So only the first attempt takes the newest offer,
 //! and later ones draw among the peers that have not failed yet.
+//!
+//! While the peers still hold the blocks, a snapshot is taken only if it takes fewer bytes than they do, and skips more than a
+//! download falls behind by anyway. So one download does not lead to the next.
 
 mod landing;
 mod serve;
@@ -23,17 +26,23 @@ pub(crate) use serve::{newest_snapshot, snapshot_piece};
 use survey::{Survey, learn};
 use switchyard_store::{History, StoreError};
 use switchyard_types::*;
+pub use transfer::ASKS_PER_SOURCE_MAX;
 use transfer::Transfer;
 pub(crate) use wire::Reply;
 
-use crate::AnyLedger;
 use crate::archive::Archive;
-use crate::snapshot::{Catalog, Manifest, SnapshotWriter, TipProof};
+use crate::snapshot::{Catalog, Manifest, PACKED_BYTES_USUAL, SnapshotWriter, TipProof};
+use crate::{AnyLedger, Settings};
 
 const DRAFT: &str = "download.draft";
 /// It doubles with every second failure, in case the link is slow and not the peers.
 const PATIENCE_MIN: Duration = Duration::from_secs(2);
 const PATIENCE_DOUBLINGS_MAX: u32 = 4;
+/// Another offer is tried if this one would take longer, so that liars cannot trickle. It doubles with every failure.
+const TIME_LEFT_MAX: Duration = Duration::from_secs(300);
+/// About what a block takes on the line, and each submission in it.
+const BLOCK_BYTES: u64 = 1 << 10;
+const SUBMISSION_BYTES: u64 = 200;
 
 /// Frames for the votes lane, each with its recipient.
 pub type Requests = Vec<(ValidatorId, Bytes)>;
@@ -41,12 +50,20 @@ pub type Requests = Vec<(ValidatorId, Bytes)>;
 /// What the engine outputs for a download, or for mending.
 #[derive(Debug)]
 pub enum DownloadInput {
-    /// From `Output::WantSnapshot`.
+    /// From `Output::WantSnapshot`, if the snapshot is needed.
     Wanted { peers: Vec<ValidatorId> },
+    /// From `Output::WantSnapshot`, if blocks would do too.
+    Far { peers: Vec<ValidatorId> },
     /// From `Output::Stored`.
     Reply { peer: ValidatorId, bytes: Vec<u8> },
     /// From `Output::Behind`.
     Behind,
+}
+
+impl DownloadInput {
+    pub fn want(peers: Vec<ValidatorId>, is_needed: bool) -> Self {
+        if is_needed { Self::Wanted { peers } } else { Self::Far { peers } }
+    }
 }
 
 enum Phase {
@@ -64,8 +81,13 @@ pub(crate) struct Download {
     /// In a standstill it falls short of the history.
     ledger: Arc<RwLock<AnyLedger>>,
     epochs: EpochChain,
-    release: Build,
+    settings: Settings,
     peers: ValidatorSet,
+    /// The peers have pruned the next block.
+    is_needed: bool,
+    /// The blocks up to here have turned out to take fewer bytes than a snapshot.
+    declined: Height,
+    reminder_due: Time,
     failures: u32,
     /// Those whose offer came to nothing.
     failed: ValidatorSet,
@@ -76,7 +98,7 @@ pub(crate) struct Download {
 }
 
 impl Download {
-    pub fn new(reader: &crate::Reader, epochs: EpochChain, release: Build) -> Self {
+    pub fn new(reader: &crate::Reader, epochs: EpochChain, settings: Settings) -> Self {
         Self {
             genesis: reader.genesis.clone(),
             archive: reader.archive.clone(),
@@ -84,7 +106,10 @@ impl Download {
             history: reader.history.clone(),
             ledger: reader.ledger.clone(),
             epochs,
-            release,
+            settings,
+            is_needed: false,
+            declined: Height(0),
+            reminder_due: Time(0),
             peers: ValidatorSet::default(),
             failures: 0,
             failed: ValidatorSet::default(),
@@ -103,8 +128,13 @@ impl Download {
     }
 
     pub fn take(&mut self, now: Time, input: DownloadInput) -> Result<(), StoreError> {
+        match input {
+            DownloadInput::Wanted { .. } => self.is_needed = true,
+            DownloadInput::Far { .. } => self.is_needed = false,
+            _ => {}
+        }
         match (input, &mut self.phase) {
-            (DownloadInput::Wanted { peers }, Phase::Idle) => {
+            (DownloadInput::Wanted { peers } | DownloadInput::Far { peers }, Phase::Idle) => {
                 self.peers = peers.into_iter().collect();
                 let (own, patience) = (self.history.handoffs(), self.patience() / 2);
                 if learn(&mut self.epochs, &own).is_err() {
@@ -129,6 +159,9 @@ impl Download {
                 let before = transfer.pieces_checked();
                 transfer.take(now, peer, reply)?;
                 self.has_gained |= transfer.pieces_checked() > before;
+                if !transfer.is_ready_to_ask() {
+                    return Ok(());
+                }
             }
             _ => return Ok(()),
         }
@@ -137,7 +170,8 @@ impl Download {
 
     pub fn step(&mut self, now: Time) -> Result<(), StoreError> {
         // Peers prove the eras before they offer a snapshot, whose pieces this release might take for false.
-        self.release.require(self.epochs.current().version)?;
+        self.settings.release.require(self.epochs.current().version)?;
+        let time_left_max = TIME_LEFT_MAX * 2_u32.saturating_pow(self.failures);
         self.phase = match std::mem::replace(&mut self.phase, Phase::Idle) {
             Phase::Survey(survey) if self.is_over(now, &survey) => {
                 let unheard = self.peers.iter().filter(|peer| survey.is_silent(*peer)).collect();
@@ -145,7 +179,14 @@ impl Download {
             }
             Phase::Transfer(transfer) if !self.is_ahead(&transfer.proof) => self.abandon()?,
             Phase::Transfer(transfer) if transfer.is_complete() => self.install(*transfer)?,
-            Phase::Transfer(transfer) if transfer.has_failed(now) => {
+            Phase::Transfer(transfer) if !self.is_needed && self.are_blocks_fewer_bytes(&transfer) => {
+                self.declined = transfer.proof.header.height;
+                tracing::info!(height = %self.declined, "fetching blocks instead, which take fewer bytes");
+                self.abandon()?
+            }
+            Phase::Transfer(transfer)
+                if transfer.has_failed(now) || transfer.time_left(now) > time_left_max =>
+            {
                 tracing::warn!(height = %transfer.proof.header.height, "the peers did not deliver a snapshot");
                 self.fail(transfer.offerers)?
             }
@@ -153,6 +194,10 @@ impl Download {
         };
         if let Phase::Transfer(transfer) = &mut self.phase {
             transfer.ask(now, &mut self.requests)?;
+            if now >= self.reminder_due {
+                self.reminder_due = now + self.settings.pin_lifetime() / 4;
+                transfer.remind(self.peers, &mut self.requests);
+            }
         }
         Ok(())
     }
@@ -170,6 +215,21 @@ impl Download {
         proof.header.height > self.ledger.read().certified().height
     }
 
+    /// An offer is up to a period old when its download begins, so the next one must skip clearly more.
+    fn skips_enough(&self, TipProof { header, .. }: &TipProof) -> bool {
+        let skipped = header.time - self.ledger.read().certified().time;
+        header.height > self.declined && skipped > 2 * self.settings.snapshot_period
+    }
+
+    /// The snapshot's first piece proves how many submissions it skips, and how many pieces follow.
+    fn are_blocks_fewer_bytes(&self, Transfer { proof, landing, .. }: &Transfer) -> bool {
+        let ledger = self.ledger.read();
+        let blocks = proof.header.height.0.saturating_sub(ledger.certified().height.0);
+        let submissions = landing.size().submissions.saturating_sub(ledger.size().submissions);
+        blocks * BLOCK_BYTES + submissions * SUBMISSION_BYTES
+            < u64::from(landing.pieces_left()) * PACKED_BYTES_USUAL
+    }
+
     fn begin_transfer(
         &mut self,
         now: Time,
@@ -177,7 +237,7 @@ impl Download {
         unheard: ValidatorSet,
     ) -> Result<Phase, StoreError> {
         self.failures += u32::from(offers.is_empty());
-        offers.retain(|(_, proof)| self.is_ahead(proof));
+        offers.retain(|(_, proof)| self.is_ahead(proof) && (self.is_needed || self.skips_enough(proof)));
         let Some(proof) = self.choose(now, &offers).cloned() else { return Ok(Phase::Idle) };
         let height = proof.header.height;
         let offerers =
@@ -188,13 +248,22 @@ impl Download {
         let landing = Landing::new(height, checker, writer, self.archive.clone());
         let heard = self.peers.iter().filter(|peer| !unheard.contains(*peer)).collect();
         let mut transfer = Transfer::new((now, self.patience()), (proof, offerers), heard, landing);
-        transfer.unheard = unheard;
+        (transfer.unheard, self.reminder_due) = (unheard, now);
         Ok(Phase::Transfer(Box::new(transfer)))
     }
 
     fn choose<'a>(&mut self, now: Time, offers: &'a [(ValidatorId, TipProof)]) -> Option<&'a TipProof> {
         if self.failed.is_empty() {
-            return offers.iter().map(|(_, proof)| proof).max_by_key(|proof| proof.header.height);
+            // Each source gives only its ration, so a newer snapshot is not worth having far fewer.
+            let proofs = offers.iter().map(|(_, proof)| proof);
+            let sources = |proof: &TipProof| {
+                proofs.clone().filter(|its| its.header.height == proof.header.height).count()
+            };
+            let most = proofs.clone().map(sources).max()?;
+            return proofs
+                .clone()
+                .filter(|proof| 2 * sources(proof) >= most)
+                .max_by_key(|proof| proof.header.height);
         }
         if offers.iter().all(|(peer, _)| self.failed.contains(*peer)) {
             self.failed = ValidatorSet::default();

@@ -26,6 +26,7 @@ pub(crate) fn newest_snapshot(catalog: &Catalog, chain: &Handoffs, known: EpochN
 }
 
 pub(crate) fn snapshot_piece(catalog: &Catalog, height: Height, number: u32) -> Reply {
+    catalog.pins.lock().note_download(height);
     or_else(piece(catalog, height, number), Reply::Missing { height })
 }
 
@@ -46,5 +47,5 @@ fn first_of(unknown: &[Handoff]) -> Reply {
 }
 
 fn piece(catalog: &Catalog, height: Height, number: u32) -> Result<Option<Reply>, StoreError> {
-    catalog.read(height, |file| Ok(Reply::Piece { height, number, bytes: file.piece(number)? }))
+    catalog.read(height, |file| Ok(Reply::Piece { height, number, bytes: file.packed_piece(number)? }))
 }

@@ -13,7 +13,7 @@ pub(crate) enum Reply {
     /// The sender is in a later era, and these lead towards it.
     Handoffs(Vec<Handoff>),
     Offer(Box<Offer>) = Offer::KIND,
-    /// Empty past the last piece.
+    /// Packed, or empty past the last piece.
     Piece {
         height: Height,
         number: u32,

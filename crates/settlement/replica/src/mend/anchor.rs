@@ -19,7 +19,7 @@ use super::{BYTES_PER_SECOND, BYTES_PER_SECOND_MIN, Mender, PATIENCE, QUIET_STAR
 use crate::AnyLedger;
 use crate::chores::STEP_INTERVAL;
 use crate::download::Requests;
-use crate::snapshot::{Catalog, Listed, Manifest, SnapshotWriter, TipProof};
+use crate::snapshot::{Catalog, Listed, Manifest, SnapshotWriter, TipProof, unpack};
 
 const DRAFT: &str = "anchor.draft";
 /// The pause between two surveys doubles so often.
@@ -256,13 +256,13 @@ impl Anchorer {
         if (peer, height, number) != (transfer.peer, transfer.height(), transfer.checker.next_piece()) {
             return Ok(());
         }
-        if transfer.checker.push(&bytes).is_err() {
+        let Some(piece) = unpack(&bytes).filter(|piece| transfer.checker.push(piece).is_ok()) else {
             tracing::warn!(%peer, number, "a peer sent a wrong piece of a snapshot");
             return self.abandon(now);
-        }
-        (transfer.bytes, transfer.asked) = (transfer.bytes + bytes.len(), None);
+        };
+        (transfer.bytes, transfer.asked) = (transfer.bytes + piece.len(), None);
         transfer.next_ask = transfer.began + time_for(transfer.bytes, BYTES_PER_SECOND);
-        transfer.writer.push(bytes)?;
+        transfer.writer.put(number, bytes)?;
         if transfer.checker.closed_pages().is_some()
             && let Phase::Transfer(transfer) = std::mem::replace(&mut self.phase, Phase::Idle)
         {

@@ -9,7 +9,10 @@ use super::{QUIET_START, time_for};
 use crate::bookmark::Bookmark;
 use crate::chores::STEP_INTERVAL;
 
-const BYTES_PER_SECOND: u64 = 8 << 20;
+/// A pass reads fast enough to take no longer than this, if a speed within these bounds allows.
+const PASS_MAX: Duration = Duration::from_secs(14 * 24 * 3600);
+const BYTES_PER_SECOND_MIN: u64 = 8 << 20;
+const BYTES_PER_SECOND_MAX: u64 = 128 << 20;
 /// What even an empty step counts for.
 const STEP_BYTES_MIN: usize = 4 << 10;
 /// Between the end of one pass and the next.
@@ -40,6 +43,7 @@ impl Scrub {
     /// Reads the share that falls to one step of the chores. The history itself notes the damage that is met.
     pub fn step(&mut self, now: Time) -> Result<(), StoreError> {
         self.due = self.due.max(now);
+        let speed = bytes_per_second(self.history.log_bytes());
         while self.due < now + STEP_INTERVAL {
             let mut place = self.bookmark.place;
             let Pass { passages, until, is_resumed } = self.pass.get_or_insert_with(|| Pass {
@@ -69,9 +73,13 @@ impl Scrub {
                     return self.bookmark.move_to(now, Point::default());
                 }
             };
-            self.due = self.due + time_for(bytes + STEP_BYTES_MIN, BYTES_PER_SECOND);
+            self.due = self.due + time_for(bytes + STEP_BYTES_MIN, speed);
             self.bookmark.move_to(now, place)?;
         }
         Ok(())
     }
+}
+
+fn bytes_per_second(log_bytes: u64) -> u64 {
+    (log_bytes / PASS_MAX.as_secs()).clamp(BYTES_PER_SECOND_MIN, BYTES_PER_SECOND_MAX)
 }

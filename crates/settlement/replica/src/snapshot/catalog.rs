@@ -6,14 +6,12 @@ use parking_lot::Mutex;
 use switchyard_store::{Disk, Point, StoreError};
 use switchyard_types::*;
 
-use super::{Manifest, SnapshotFile};
+use super::{Manifest, Pins, RecentTables, SnapshotFile};
 use crate::Settings;
 use crate::tenure::Tenure;
 
-/// The newest may turn out damaged, and a peer may still be downloading the one before.
+/// The newest may turn out damaged.
 const NEWEST_KEPT: usize = 2;
-/// Older ones only anchor reads of old heights, and are kept this many times further apart than taken.
-const THINNING: u64 = 20;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Listed {
@@ -74,9 +72,17 @@ pub(crate) struct Catalog {
     pub network: NetworkId,
     /// Oldest first. Never held across I/O.
     pub listed: Arc<Mutex<Vec<Listed>>>,
+    pub pins: Arc<Mutex<Pins>>,
+    pub tables: Arc<RecentTables>,
 }
 
 impl Catalog {
+    pub fn new(disk: Arc<dyn Disk>, genesis: &Genesis, listed: Vec<Listed>, settings: &Settings) -> Self {
+        let pins = Pins::new([Listed::genesis(genesis)].iter().chain(&listed).copied(), settings);
+        let (listed, pins) = (Arc::new(listed.into()), Arc::new(pins.into()));
+        Self { disk, network: genesis.id(), listed, pins, tables: Arc::default() }
+    }
+
     /// None if there is no sound snapshot at `height`. One that proves damaged is removed, and later reads
     /// start from the one before.
     pub fn read<T>(
@@ -84,7 +90,7 @@ impl Catalog {
         height: Height,
         read: impl FnOnce(SnapshotFile) -> Result<T, StoreError>,
     ) -> Result<Option<T>, StoreError> {
-        let file = SnapshotFile::open(&*self.disk, &self.network, height);
+        let file = SnapshotFile::open(&*self.disk, &self.network, height, &self.tables);
         match file.and_then(|file| file.map(read).transpose()) {
             Err(error) if error.is_damage() => {
                 tracing::warn!(%error, "removing a damaged snapshot");
@@ -135,7 +141,7 @@ impl Catalog {
             let is_anchor = downloaded
                 || earlier.next() < held_from
                 || oldest.is_some_and(|oldest| oldest.height == height);
-            if !is_anchor && transfers.saturating_sub(before) / THINNING < settings.snapshot_every_transfers {
+            if !is_anchor && transfers.saturating_sub(before) < settings.kept_span() {
                 listed.remove(third);
             }
         }
@@ -143,8 +149,13 @@ impl Catalog {
         drop(listed);
         // Those that a start has passed over go too, now that there is a newer one.
         let is_needless = |height: &Height| *height < new.height && kept.binary_search(height).is_err();
-        let mut needless = SnapshotFile::list(&*self.disk)?.into_iter().filter(is_needless);
-        needless.try_for_each(|height| self.disk.remove(&SnapshotFile::name(height)))?;
-        Ok(oldest.map(|oldest| oldest.point))
+        let mut needless = SnapshotFile::list(&*self.disk)?.into_iter().filter(is_needless).collect();
+        let mut pins = self.pins.lock();
+        pins.add(new, settings);
+        pins.spare(&mut needless);
+        let pinned = pins.blocks_from();
+        drop(pins);
+        needless.iter().try_for_each(|height| self.disk.remove(&SnapshotFile::name(*height)))?;
+        Ok(oldest.map(|oldest| oldest.point.min(pinned.unwrap_or(oldest.point))))
     }
 }

@@ -4,9 +4,13 @@
 mod catalog;
 mod file;
 mod manifest;
+mod packing;
+mod pins;
 mod taker;
 
 pub(crate) use catalog::{Catalog, Listed, take_expired};
-pub(crate) use file::{SnapshotFile, SnapshotWriter};
+pub(crate) use file::{RecentTables, SnapshotFile, SnapshotWriter};
 pub(crate) use manifest::{Manifest, TipProof};
+pub(crate) use packing::{PACKED_BYTES_USUAL, pack, unpack};
+pub(crate) use pins::Pins;
 pub(crate) use taker::{Taker, Trigger};

@@ -4,16 +4,16 @@
 //! those within it hold the same snapshot, so a download has many sources.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use switchyard_application::{Application, Snapshot};
+use switchyard_application::{Application, Snapshot, StateSize};
 use switchyard_ledger::Shelf;
 use switchyard_store::{History, StoreError};
 use switchyard_types::*;
 
-use super::{Catalog, Listed, Manifest, SnapshotWriter, TipProof};
+use super::{Catalog, Listed, Manifest, SnapshotWriter, TipProof, pack};
 use crate::archive::Archive;
+use crate::chores::STEP_INTERVAL;
 use crate::{AnyLedger, Settings};
 
 const GROUPS: u32 = 4;
@@ -21,6 +21,8 @@ const GROUPS: u32 = 4;
 const TRANSFER_BYTES: u64 = 512;
 /// An overdue snapshot is written this many times as fast, or frequent restarts could cut every one short.
 const HASTE: u32 = 10;
+/// More would keep the other chores waiting.
+const PIECES_PER_STEP_MAX: u32 = 1000;
 const DRAFT: &str = "snapshot.draft";
 
 /// Passes a snapshot from the executor's thread to that of the chores, one at a time.
@@ -41,7 +43,8 @@ pub(crate) struct Trigger {
     settings: Settings,
     baton: Arc<Mutex<Baton>>,
     handoffs: Handoffs,
-    turn: u64,
+    /// That of the newest block.
+    time: Timestamp,
     transfers: u64,
     transfers_at_last: u64,
 }
@@ -49,18 +52,18 @@ pub(crate) struct Trigger {
 impl Trigger {
     /// At the genesis or a snapshot, whose block has `time`.
     pub fn new(settings: Settings, handoffs: Handoffs, time: Timestamp, transfers: u64) -> Self {
-        let (baton, turn) = (Arc::default(), turn_at(&settings, time));
-        Self { settings, baton, handoffs, turn, transfers, transfers_at_last: transfers }
+        Self { settings, baton: Arc::default(), handoffs, time, transfers, transfers_at_last: transfers }
     }
 
-    /// Follows every commit, replayed or new. True if a snapshot is due after this one.
-    pub fn count(&mut self, commit: &Commit) -> bool {
+    /// Follows every commit, replayed or new, with the `size` of the state before it. True if a snapshot is due after this one.
+    pub fn count(&mut self, commit: &Commit, size: StateSize) -> bool {
         self.handoffs.extend(commit.handoff());
         self.transfers += weight(commit);
         let Some(newest) = commit.headers().next_back() else { return false };
-        let before = std::mem::replace(&mut self.turn, turn_at(&self.settings, newest.time));
-        self.turn != before
-            && self.transfers - self.transfers_at_last >= self.settings.snapshot_every_transfers
+        let (settings, before) =
+            (self.settings.for_state(size), std::mem::replace(&mut self.time, newest.time));
+        turn_at(&settings, newest.time) != turn_at(&settings, before)
+            && self.transfers - self.transfers_at_last >= settings.snapshot_every_transfers
     }
 
     /// Does nothing while the last one is still being written.
@@ -79,7 +82,7 @@ impl Trigger {
     }
 
     pub fn taker(&self, catalog: Arc<Catalog>) -> Taker {
-        Taker { span: self.settings.snapshot_period / GROUPS, baton: self.baton.clone(), catalog, job: None }
+        Taker { baton: self.baton.clone(), catalog, job: None }
     }
 }
 
@@ -97,8 +100,6 @@ fn turn_at(settings: &Settings, time: Timestamp) -> u64 {
 
 /// The chores' half.
 pub(crate) struct Taker {
-    /// How long a group's turn lasts.
-    span: Duration,
     baton: Arc<Mutex<Baton>>,
     catalog: Arc<Catalog>,
     job: Option<Job>,
@@ -113,19 +114,26 @@ struct Job {
 }
 
 impl Taker {
-    /// Writes the share of the pieces that falls to a step of this length. Returns a finished snapshot.
+    /// Writes the share of the pieces that falls to one step of the chores. Returns a finished snapshot.
     pub fn step(
         &mut self,
-        step: Duration,
+        settings: &Settings,
         ledger: &RwLock<AnyLedger>,
         history: &History,
         archive: &Archive,
     ) -> Result<Option<Listed>, StoreError> {
         let Some(job) = &mut self.job else { return self.begin().map(|()| None) };
-        let share = (f64::from(job.snapshot.piece_count) * step.div_duration_f64(self.span)).ceil() as u32;
-        let count = (share.clamp(1, job.snapshot.piece_count) * job.haste).min(job.pieces_left);
+        let span = settings.snapshot_period / GROUPS;
+        let share =
+            (f64::from(job.snapshot.piece_count) * STEP_INTERVAL.div_duration_f64(span)).ceil() as u32;
+        let count = (share.clamp(1, job.snapshot.piece_count) * job.haste)
+            .min(job.pieces_left)
+            .min(PIECES_PER_STEP_MAX);
+        let first = job.snapshot.piece_count - job.pieces_left;
         let pieces = std::iter::from_fn(|| job.snapshot.next_piece(&|read| read(&ledger.read())));
-        pieces.take(count as usize).try_for_each(|piece| job.writer.push(piece))?;
+        for (number, piece) in (first..).zip(pieces.take(count as usize)) {
+            job.writer.put(number, pack(&piece))?;
+        }
         job.pieces_left -= count;
         // A crash must not leave a snapshot that the log or the names do not reach.
         let is_done = |job: &mut Job| {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use switchyard_engine::wire::Message;
+use switchyard_engine::wire::{Message, Request};
 use switchyard_replica::*;
 use switchyard_types::*;
 
@@ -17,7 +17,6 @@ static CHAIN: LazyLock<Chain> = LazyLock::new(|| Chain::with_accounts(5, 120, 15
 const SERVER: Settings = Settings { snapshot_period: Duration::from_secs(4), ..SETTINGS };
 const LINE_BYTES_PER_SECOND: u64 = 250_000;
 const ROUND_TRIP: Duration = Duration::from_millis(100);
-/// The first byte of an ask for a piece.
 /// The first byte of an offer.
 const REPLY_OFFER: u8 = 1;
 
@@ -53,6 +52,7 @@ struct Peers {
     random: ChaCha8Rng,
     sent_bytes: u64,
     in_flight: Vec<(Time, ValidatorId, Vec<u8>)>,
+    have_pruned: bool,
 }
 
 impl Peers {
@@ -60,7 +60,13 @@ impl Peers {
     fn new(newer: &[Manner], older: &[Manner]) -> Self {
         let with = |reader: &'static Reader| move |manner: &Manner| (*manner, reader.clone());
         let peers = newer.iter().map(with(&READERS[0])).chain(older.iter().map(with(&READERS[1]))).collect();
-        Self { peers, random: ChaCha8Rng::seed_from_u64(0), sent_bytes: 0, in_flight: Vec::new() }
+        Self {
+            peers,
+            random: ChaCha8Rng::seed_from_u64(0),
+            sent_bytes: 0,
+            in_flight: Vec::new(),
+            have_pruned: true,
+        }
     }
 
     fn answer(&mut self, now: Time, peer: ValidatorId, frame: &[u8]) {
@@ -69,7 +75,7 @@ impl Peers {
         let Ok(Message::Stored(mut bytes)) = Message::decode(&reader.serve(&request).frames[0]) else {
             panic!("no reply")
         };
-        let is_piece = matches!(request, switchyard_engine::wire::Request::SnapshotPiece { .. });
+        let is_piece = matches!(request, Request::SnapshotPiece { .. });
         let (mut due, spoilt) = (now + ROUND_TRIP, self.random.random_range(..bytes.len()));
         match (manner, is_piece) {
             (Manner::Silent, _) | (Manner::Withholding, true) => return,
@@ -108,7 +114,7 @@ impl Peers {
         while process.now < end && !process.replica.chores.must_reopen() {
             let (now, chores) = (process.now, &mut process.replica.chores);
             if (now.0 - began.0).is_multiple_of(2_000_000) {
-                chores.download(now, DownloadInput::Wanted { peers: peers.validators().collect() })?;
+                chores.download(now, DownloadInput::want(peers.validators().collect(), self.have_pruned))?;
             }
             for (_, peer, bytes) in self.in_flight.extract_if(.., |(due, ..)| *due <= now) {
                 chores.download(now, DownloadInput::Reply { peer, bytes })?;
@@ -253,4 +259,95 @@ fn a_log_that_overtakes_a_downloaded_snapshot_keeps_its_whole_history() {
     machine.follow(&mut process, usize::MAX).unwrap();
     let process = machine.start().unwrap();
     assert_eq!((process.history().oldest(), process.history().tip()), (Height(1), CHAIN.tip.header.clone()));
+}
+
+/// Follows the chain for a second of its time.
+fn run_for_a_second(process: &mut Process) {
+    process.is_block_time_leaping = true;
+    for _ in 0..20 {
+        let time = process.chain.genesis.time + (process.now - Time(0));
+        while process.history().tip().time < time && process.next_turn < process.chain.turns.len() {
+            process.take_turn().unwrap();
+        }
+        process.do_chores().unwrap();
+    }
+}
+
+/// The download takes several times as long as the peers keep a snapshot or a block, and so does fetching the blocks after it.
+#[test]
+fn a_wiped_validator_on_a_slow_line_catches_up_by_one_download_while_its_peers_prune() {
+    let settings = |me| Settings { me: ValidatorId(me), retain: Some(Duration::from_secs(1)), ..SERVER };
+    let mut servers = [0, 2].map(|me| Machine::new(&CHAIN, settings(me)).start().unwrap());
+    (0..20).for_each(|_| servers.iter_mut().for_each(run_for_a_second));
+    assert!(servers.iter().all(|server| server.history().oldest() > Height(1)));
+    let throttled = servers.iter().map(|server| (Manner::Throttled, server.replica.reader.clone()));
+    let mut peers = Peers { peers: throttled.collect(), ..Peers::new(&[], &[]) };
+    let machine = Machine::new(&CHAIN, SERVER);
+    let mut wiped = machine.start().unwrap();
+    while !peers.serve(&mut wiped, 1).unwrap() {
+        assert!(wiped.now - Time(0) < Duration::from_secs(40), "no download ends");
+        servers.iter_mut().for_each(run_for_a_second);
+    }
+    assert!(wiped.now - Time(0) > 4 * SERVER.snapshot_period);
+    assert!(peers.sent_bytes < machine.data.used() as u64 / 10 * 11);
+
+    let landed_at = machine.recover().tip.header.height;
+    let missed = CHAIN.commits.iter().skip_while(|commit| commit.headers().all(|its| its.height < landed_at));
+    for (count, fetched) in missed.map(end_of).enumerate() {
+        for server in &mut servers {
+            let request = Request::Stretch { epoch: fetched.epoch, after: fetched.sequence, gap: None };
+            assert_ne!(server.replica.reader.serve(&request).frames, [Message::Pruned.encode()]);
+            if count % 2 == 0 {
+                run_for_a_second(server);
+            }
+        }
+    }
+    assert!(servers.iter().all(|server| server.history().oldest() > landed_at));
+}
+
+#[test]
+fn a_liar_that_asks_for_every_snapshot_for_ever_pins_only_a_few_and_a_bounded_log() {
+    let chain = Chain::new(4, 400);
+    let settings = Settings { retain: Some(Duration::from_secs(1)), ..SERVER };
+    let (machine, mut heights) = (Machine::new(&chain, settings), std::collections::BTreeSet::new());
+    let (mut process, mut most) = (machine.start().unwrap(), 0);
+    while process.next_turn < chain.turns.len() {
+        run_for_a_second(&mut process);
+        let files = machine.files(".snapshot");
+        heights.extend(files.iter().map(|name| Height(name.trim_end_matches(".snapshot").parse().unwrap())));
+        heights.iter().for_each(|&height| {
+            _ = process.replica.reader.serve(&Request::SnapshotPiece { height, number: 0 })
+        });
+        most = most.max(files.len());
+        let held = process.history().tip().height.0.saturating_sub(process.history().oldest().0);
+        assert!(held < chain.tip.header.height.0 / 3, "it holds {held} blocks");
+    }
+    assert_eq!(most, 2 + 3);
+}
+
+#[test]
+fn a_piece_costs_its_server_no_read_of_the_files_table() {
+    let chain = Chain::new(4, 30);
+    let (machine, process) = Machine::at_tip(&chain, SETTINGS);
+    let height = Height(machine.files(".snapshot")[0].trim_end_matches(".snapshot").parse().unwrap());
+    let [_, second] =
+        [0, 1].map(|number| process.replica.reader.serve(&Request::SnapshotPiece { height, number }));
+    assert!(second.read_bytes < second.frames[0].len() + 64);
+}
+
+#[test]
+fn a_laggard_whose_peers_hold_the_blocks_takes_a_snapshot_only_if_that_is_fewer_bytes() {
+    let long = Chain::new(4, 400);
+    for (chain, is_taken) in [(&*CHAIN, false), (&long, true)] {
+        let peers = vec![(Manner::Honest, Machine::at_tip(chain, SETTINGS).1.replica.reader)];
+        let mut peers = Peers { peers, have_pruned: false, ..Peers::new(&[], &[]) };
+        let mut process = Machine::new(chain, NO_SNAPSHOTS).start().unwrap();
+        assert_eq!(peers.serve(&mut process, 30).unwrap(), is_taken);
+        assert!(peers.sent_bytes < 200_000);
+
+        // A snapshot of this age is all that a download could have given it.
+        let snapshot_period = (chain.tip.header.time - chain.genesis.time) / 2;
+        let mut process = Machine::new(chain, Settings { snapshot_period, ..NO_SNAPSHOTS }).start().unwrap();
+        assert!(!peers.serve(&mut process, 30).unwrap());
+    }
 }

@@ -97,6 +97,16 @@ impl<'a> Machine<'a> {
         file.sync().unwrap();
     }
 
+    /// The offset of the middle of a piece, in a snapshot that this machine has taken itself.
+    pub fn middle_of(&self, snapshot: &str, piece: usize) -> u64 {
+        let file = self.data.open(snapshot).unwrap().unwrap();
+        let bytes = file.read(0, file.size().unwrap() as usize).unwrap();
+        let (bytes, length) = bytes.split_last_chunk().unwrap();
+        let mut table = &bytes[bytes.len() - u32::from_le_bytes(*length) as usize..];
+        let ends: Vec<u64> = borsh::BorshDeserialize::deserialize(&mut table).unwrap();
+        ends[piece].midpoint(ends[piece + 1])
+    }
+
     /// Puts the `backup`'s file in the place of its own.
     pub fn restore(&self, backup: &Machine, name: &str) {
         let file = backup.data.open(name).unwrap().unwrap();

@@ -10,6 +10,10 @@ use switchyard_types::*;
 use crate::chain::{Chain, PROTOCOLS};
 use crate::machine::*;
 
+/// The first two pieces of a snapshot.
+const OUTLINE: usize = 0;
+const BALANCES: usize = 1;
+
 #[test]
 fn a_start_replays_from_the_newest_snapshot_and_not_from_the_genesis() {
     let chain = Chain::new(4, 60);
@@ -51,11 +55,11 @@ fn a_validator_that_is_restarted_more_often_than_a_snapshot_takes_still_gets_new
 #[test]
 fn damaged_snapshots_cost_only_a_longer_replay() {
     let chain = Chain::new(4, 60);
-    for (harm, offset) in HARMS.into_iter().flat_map(|harm| [(harm, 100), (harm, 5000)]) {
+    for (harm, piece) in HARMS.into_iter().flat_map(|harm| [(harm, OUTLINE), (harm, BALANCES)]) {
         let (machine, _) = Machine::at_tip(&chain, SETTINGS);
         let snapshots = machine.files(".snapshot");
         for newest in snapshots.iter().rev() {
-            harm(&machine, newest, offset);
+            harm(&machine, newest, machine.middle_of(newest, piece));
             let recovered = machine.start_alone().unwrap().replica.recovered;
             assert_eq!((recovered.amnesia, &recovered.tip), (None, &chain.tip));
             assert_eq!(machine.files(".snapshot"), snapshots);
@@ -69,7 +73,7 @@ fn a_read_that_meets_a_damaged_snapshot_starts_from_the_one_before() {
     for harm in HARMS {
         let (machine, _) = Machine::at_tip(&chain, SETTINGS);
         let (process, damaged) = (machine.start().unwrap(), machine.files(".snapshot")[..2].to_vec());
-        damaged.iter().for_each(|name| harm(&machine, name, 5000));
+        damaged.iter().for_each(|name| harm(&machine, name, machine.middle_of(name, BALANCES)));
         (0..=chain.tip.header.height.0).for_each(|height| process.check_accounts(Height(height)).unwrap());
         assert!(machine.files(".snapshot").iter().all(|name| !damaged.contains(name)));
     }

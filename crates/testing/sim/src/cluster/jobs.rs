@@ -161,8 +161,8 @@ impl Cluster {
             Output::Committed(commit) => self.committed(machine, &commit),
             Output::Dropped { batch, reason, sent } => self.dropped(machine, batch, reason, sent),
             Output::ReadSettled { token, verdict } => self.settle_reads(machine, token, verdict),
-            Output::WantSnapshot { peers } => {
-                self.start_job(machine, Job::Download(DownloadInput::Wanted { peers }))
+            Output::WantSnapshot { peers, is_needed } => {
+                self.start_job(machine, Job::Download(DownloadInput::want(peers, is_needed)))
             }
             Output::Behind => self.start_job(machine, Job::Download(DownloadInput::Behind)),
             Output::Stored { peer, bytes } => {

@@ -1,0 +1,100 @@
+//! The form of a piece on disk and between validators.
+//!
+//! Most pieces are rows of 8-byte numbers whose high bytes seldom differ. So the first bytes of all the numbers are put
+//! together, then the second bytes, and so on, and zstd compresses the result.
+
+use std::cell::RefCell;
+
+use switchyard_ledger::PIECE_BYTES_MAX;
+use zstd::bulk::{Compressor, Decompressor};
+
+/// About what a piece of a large ledger takes once it is packed.
+pub(crate) const PACKED_BYTES_USUAL: u64 = 32 << 10;
+/// More than zstd adds to bytes that it cannot compress. A liar can thus not pad a true piece.
+const GROWTH_BYTES_MAX: usize = 32;
+const LEVEL: i32 = 1;
+
+thread_local! {
+    static COMPRESSOR: RefCell<Compressor<'static>> = Compressor::new(LEVEL).expect("the level is valid").into();
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+pub(crate) fn pack(piece: &[u8]) -> Vec<u8> {
+    let (mut planes, squares) = (piece.to_vec(), piece.as_chunks::<8>().0.as_chunks::<8>().0);
+    let words = planes.as_chunks_mut().0;
+    for (place, square) in squares.iter().enumerate() {
+        for (plane, word) in transposed(*square).into_iter().enumerate() {
+            words[plane * squares.len() + place] = word;
+        }
+    }
+    COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(&planes)).expect("the output has room")
+}
+
+/// None unless `packed` holds something that is short enough to be a piece.
+pub(crate) fn unpack(packed: &[u8]) -> Option<Vec<u8>> {
+    let planes =
+        DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(packed, PIECE_BYTES_MAX));
+    let planes = planes.ok().filter(|planes| packed.len() <= planes.len() + GROWTH_BYTES_MAX)?;
+    let (mut piece, words) = (planes.clone(), planes.as_chunks().0);
+    let count = words.len() / 8;
+    for (place, square) in piece.as_chunks_mut().0.as_chunks_mut().0.iter_mut().enumerate() {
+        *square = transposed(std::array::from_fn(|plane| words[plane * count + place]));
+    }
+    Some(piece)
+}
+
+/// Swaps the corners of ever larger squares, which takes a few operations for each eight bytes.
+#[inline]
+fn transposed(square: [[u8; 8]; 8]) -> [[u8; 8]; 8] {
+    let mut rows = square.map(u64::from_le_bytes);
+    let mut swap = |side: usize, mask: u64, upper_rows: [usize; 4]| {
+        for upper in upper_rows {
+            let difference = (rows[upper] >> (8 * side) ^ rows[upper + side]) & mask;
+            rows[upper] ^= difference << (8 * side);
+            rows[upper + side] ^= difference;
+        }
+    };
+    swap(1, 0x00ff_00ff_00ff_00ff, [0, 2, 4, 6]);
+    swap(2, 0x0000_ffff_0000_ffff, [0, 1, 4, 5]);
+    swap(4, 0x0000_0000_ffff_ffff, [0, 1, 2, 3]);
+    rows.map(u64::to_le_bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn any_piece_comes_back_and_no_damage_causes_a_panic() {
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        for length in (0..200).chain([66_504, PIECE_BYTES_MAX]) {
+            for mask in [0, 3, 255] {
+                let piece: Vec<u8> = (0..length).map(|_| random.random::<u8>() & mask).collect();
+                let mut packed = pack(&piece);
+                assert_eq!(unpack(&packed), Some(piece));
+                for _ in 0..20 {
+                    let place = random.random_range(..packed.len());
+                    packed[place] = random.random();
+                    assert!(unpack(&packed).is_none_or(|other| other.len() <= PIECE_BYTES_MAX));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn what_is_too_long_or_padded_is_refused() {
+        assert_eq!(unpack(&pack(&vec![0; PIECE_BYTES_MAX + 1])), None);
+        assert_eq!(unpack(&[pack(&[1; 100]), pack(&[]).repeat(20)].concat()), None);
+    }
+
+    #[test]
+    fn balances_of_all_magnitudes_up_to_a_billion_take_under_half_their_bytes() {
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        let balances = (0..8192).map(|_| 10_f64.powf(random.random_range(2.0..9.0)) as u64);
+        let packed = pack(&Vec::from_iter(balances.flat_map(u64::to_le_bytes)));
+        assert!(packed.len() < 8192 * 4, "{}", packed.len());
+    }
+}
