@@ -21,8 +21,10 @@ pub(super) struct Landing {
     checker: Box<dyn Restore>,
     writer: SnapshotWriter,
     archive: Arc<Archive>,
-    /// The snapshot's pieces that it has.
-    landed: BTreeSet<u32>,
+    /// The loose pieces that it lacks, each with its bits reversed. That order mixes the ledger's tables evenly, so the
+    /// pieces so far show how large the next will be.
+    loose: BTreeSet<u32>,
+    snapshot_pieces_taken: u32,
     pages_taken: u32,
     /// Once the snapshot is whole: the pages still to come are those before this number, and the last of them has
     /// this digest.
@@ -36,7 +38,16 @@ impl Landing {
         writer: SnapshotWriter,
         archive: Arc<Archive>,
     ) -> Self {
-        Self { height, checker, writer, archive, landed: BTreeSet::new(), pages_taken: 0, owed: None }
+        Self {
+            height,
+            checker,
+            writer,
+            archive,
+            loose: BTreeSet::new(),
+            snapshot_pieces_taken: 0,
+            pages_taken: 0,
+            owed: None,
+        }
     }
 
     pub fn next_piece(&self) -> u32 {
@@ -44,7 +55,7 @@ impl Landing {
     }
 
     pub fn pieces_taken(&self) -> u32 {
-        self.landed.len() as u32 + self.pages_taken
+        self.snapshot_pieces_taken + self.pages_taken
     }
 
     /// Zero until the first piece has come, and for a state from before the upgrade.
@@ -56,8 +67,12 @@ impl Landing {
         self.size().pieces.saturating_sub(self.pieces_taken())
     }
 
-    pub fn lacks(&self, piece: u32) -> bool {
-        piece >= self.next_piece() && !self.landed.contains(&piece)
+    pub fn lacks_loose(&self, piece: u32) -> bool {
+        self.loose.contains(&piece.reverse_bits())
+    }
+
+    pub fn lacking_loose(&self) -> impl Iterator<Item = u32> {
+        self.loose.iter().map(|reversed| reversed.reverse_bits())
     }
 
     pub fn has_snapshot(&self) -> bool {
@@ -91,7 +106,11 @@ impl Landing {
             };
             let Some(piece) = unpack(&bytes).filter(is_true) else { return Ok(None) };
             self.owed = self.checker.closed_pages();
-            self.landed.insert(number);
+            self.snapshot_pieces_taken += 1;
+            self.loose.remove(&number.reverse_bits());
+            if number == 0 {
+                self.loose = (1..=self.size().loose_pieces).map(u32::reverse_bits).collect();
+            }
             return self.writer.put(number, bytes).map(|()| Some(piece.len()));
         };
         let page = borsh::from_slice::<NamePage>(&bytes).ok().filter(|page| page.digest() == digest);

@@ -11,22 +11,18 @@ use switchyard_types::*;
 use super::Requests;
 use super::landing::Landing;
 use super::wire::Reply;
-use crate::archive::PAGE_SLOT_BYTES;
 use crate::snapshot::TipProof;
 
-/// How far beyond the next piece to check others are asked for.
+/// How far beyond the next piece to check others are asked for, unless they are loose.
 const WINDOW_PIECES: u32 = 64;
-/// Loose pieces take no memory while they wait, so their window can be as wide as all sources together can fill.
-const LOOSE_WINDOW_PIECES: u32 = 4096;
-/// What the next piece is expected to take, at first and at least. Pieces can suddenly grow, where a table ends.
-const PIECE_BYTES_FIRST: usize = 64 << 10;
-const PIECE_BYTES_MIN: usize = 16 << 10;
-/// Other pieces are checked in order, so those that come early wait.
+/// The size of most pieces, at most.
+const PIECE_BYTES_USUAL: usize = 64 << 10;
+/// Pieces that are not loose are checked in order, so those that come early wait.
 const WAITING_BYTES_MAX: usize = 4 << 20;
 /// A source's open asks rise by one with each prompt piece, and fall to the least with a late one.
 const ASKS_PER_SOURCE_MIN: usize = 4;
-const ASKED_BYTES_PER_SOURCE_MAX: usize = 1536 << 10;
-pub const ASKS_PER_SOURCE_MAX: usize = ASKED_BYTES_PER_SOURCE_MAX / PIECE_BYTES_MIN;
+pub const ASKS_PER_SOURCE_MAX: usize = 96;
+const ASKED_BYTES_PER_SOURCE_MAX: usize = 24 * PIECE_BYTES_USUAL;
 /// Choosing what to ask takes time by the open asks, so it waits until one in so many has been answered.
 const ASKS_PER_ANSWER: usize = 16;
 /// A transfer starts with its patience in hand, and earns as much again with so many unpacked bytes of true pieces. At first,
@@ -53,8 +49,8 @@ pub(super) struct Transfer {
     waiting: BTreeMap<u32, (ValidatorId, Vec<u8>)>,
     patience: Duration,
     line: Throughput,
-    /// The mean of the last few.
-    piece_bytes: usize,
+    /// The mean size of the last few loose pieces.
+    loose_bytes: usize,
     /// Since it last asked.
     answers: usize,
     began: Time,
@@ -65,6 +61,7 @@ struct Asked {
     peer: ValidatorId,
     number: u32,
     at: Time,
+    expected_bytes: usize,
     /// None for a source that is asked last. Its silence must not hold up the others.
     place: Option<QueuePlace>,
 }
@@ -73,6 +70,25 @@ impl Asked {
     /// How long it has waited, beyond what the line explains.
     fn wait(&self, now: Time, line: &Throughput) -> Duration {
         (now - self.at).saturating_sub(self.place.map_or(Duration::ZERO, |place| line.excuse(place)))
+    }
+}
+
+/// What a source has yet to send in good time.
+#[derive(Default)]
+struct Load {
+    asks: usize,
+    bytes: usize,
+    /// It also has an ask that is late.
+    is_late: bool,
+}
+
+impl Load {
+    fn add(&mut self, bytes: usize) {
+        (self.asks, self.bytes) = (self.asks + 1, self.bytes + bytes);
+    }
+
+    fn is_free(&self, allowance: usize) -> bool {
+        self.asks < allowance && self.bytes < ASKED_BYTES_PER_SOURCE_MAX && !self.is_late
     }
 }
 
@@ -94,7 +110,7 @@ impl Transfer {
             waiting: BTreeMap::new(),
             patience,
             line: Throughput::default(),
-            piece_bytes: PIECE_BYTES_FIRST,
+            loose_bytes: PIECE_BYTES_USUAL,
             answers: 0,
             began: now,
             fails_at: now + patience,
@@ -135,8 +151,7 @@ impl Transfer {
     }
 
     fn window(&self) -> std::ops::Range<u32> {
-        let (next, loose_end) = (self.landing.next_piece(), 1 + self.landing.size().loose_pieces);
-        next..loose_end.clamp(next + WINDOW_PIECES, next + LOOSE_WINDOW_PIECES)
+        self.landing.next_piece()..self.landing.next_piece() + WINDOW_PIECES
     }
 
     pub fn take(&mut self, now: Time, peer: ValidatorId, reply: Reply) -> Result<(), StoreError> {
@@ -176,16 +191,12 @@ impl Transfer {
         self.settle(now, peer, number);
         if bytes.len() > PIECE_BYTES_MAX {
             self.give_up_on(peer);
-            return Ok(());
-        }
-        if !(self.window().contains(&number) && self.wants(number)) {
-            return Ok(());
-        }
-        self.line.record(now, bytes.len().max(PIECE_BYTES_MIN));
-        self.piece_bytes = (7 * self.piece_bytes + bytes.len().max(PIECE_BYTES_MIN)) / 8;
-        if self.landing.size().is_loose(number) {
+        } else if self.landing.lacks_loose(number) {
+            self.line.record(now, bytes.len());
+            self.loose_bytes = (15 * self.loose_bytes + bytes.len()) / 16;
             self.land(now, peer, number, bytes)?;
-        } else {
+        } else if self.wants_in_order(number) {
+            self.line.record(now, bytes.len());
             self.waiting.insert(number, (peer, bytes));
         }
         self.check_waiting(now)
@@ -195,12 +206,13 @@ impl Transfer {
         self.patience / HEDGES_PER_PATIENCE
     }
 
-    /// Whether it lacks a piece of the window, and has room for it.
-    fn wants(&self, number: u32) -> bool {
-        let must_wait = || number != self.landing.next_piece() && !self.landing.size().is_loose(number);
-        self.landing.lacks(number)
+    /// Whether it lacks a piece that must wait for its turn, and has room for it.
+    fn wants_in_order(&self, number: u32) -> bool {
+        self.window().contains(&number)
+            && !self.landing.size().is_loose(number)
             && !self.waiting.contains_key(&number)
-            && !(must_wait() && self.buffered_bytes() + PIECE_BYTES_MAX > WAITING_BYTES_MAX)
+            && (number == self.landing.next_piece()
+                || self.buffered_bytes() + PIECE_BYTES_MAX <= WAITING_BYTES_MAX)
     }
 
     fn settle(&mut self, now: Time, peer: ValidatorId, number: u32) {
@@ -208,7 +220,7 @@ impl Transfer {
         let answered = self.asked.extract_if(.., |asked| (asked.peer, asked.number) == (peer, number)).last();
         if answered.is_some_and(|asked| asked.wait(now, &self.line) < self.hedge()) {
             let allowance = self.allowances.entry(peer).or_insert(ASKS_PER_SOURCE_MIN);
-            *allowance = (ASKED_BYTES_PER_SOURCE_MAX / self.piece_bytes).min(*allowance + 1);
+            *allowance = ASKS_PER_SOURCE_MAX.min(*allowance + 1);
         } else {
             self.allowances.remove(&peer);
         }
@@ -256,7 +268,7 @@ impl Transfer {
     pub fn ask(&mut self, now: Time, requests: &mut Requests) -> Result<(), StoreError> {
         self.answers = 0;
         let stored = self.window().take_while(|_| self.landing.take_stored()).count();
-        self.earn(now, stored * PAGE_SLOT_BYTES);
+        self.earn(now, stored * PIECE_BYTES_USUAL);
         self.waiting = self.waiting.split_off(&self.landing.next_piece());
         self.check_waiting(now)?;
         if stored == WINDOW_PIECES as usize {
@@ -265,37 +277,42 @@ impl Transfer {
         for expired in self.asked.extract_if(.., |asked| asked.wait(now, &self.line) >= self.patience / 2) {
             self.allowances.remove(&expired.peer);
         }
-        let (mut coming, mut open, mut late) = (BTreeSet::new(), BTreeMap::new(), ValidatorSet::default());
+        self.ask_free_sources(now, requests);
+        Ok(())
+    }
+
+    fn ask_free_sources(&mut self, now: Time, requests: &mut Requests) {
+        let (mut coming, mut loads) =
+            (BTreeSet::new(), BTreeMap::from_iter(self.sources.iter().map(|peer| (peer, Load::default()))));
         for asked in &self.asked {
+            let load = loads.entry(asked.peer).or_default();
             if asked.wait(now, &self.line) < self.hedge() {
                 coming.insert(asked.number);
-                *open.entry(asked.peer).or_insert(0) += 1;
+                load.add(asked.expected_bytes);
             } else {
-                late.insert(asked.peer);
+                load.is_late = true;
             }
         }
-        self.line.set_awaited(open.values().sum::<usize>() * self.piece_bytes);
-        for number in self.window() {
-            let Some(ask) = self.landing.ask_for(number) else { break };
-            if coming.contains(&number) || !self.wants(number) {
-                continue;
-            }
-            if !self.line.has_room() {
-                break;
-            }
-            let rank = |peer| {
-                let (count, allowance) =
-                    (*open.get(&peer).unwrap_or(&0), self.allowances.get(&peer).copied());
-                let is_free = count < allowance.unwrap_or(ASKS_PER_SOURCE_MIN) && !late.contains(peer);
-                is_free.then_some((allowance.is_none(), count, peer))
+        self.line.set_awaited(loads.values().map(|load| load.bytes).sum());
+        let in_order = Vec::from_iter(self.window().filter(|number| self.wants_in_order(*number)));
+        let in_order = in_order.into_iter().map(|number| (number, PIECE_BYTES_USUAL));
+        let wanted = self.landing.lacking_loose().map(|number| (number, self.loose_bytes)).chain(in_order);
+        for (number, expected_bytes) in wanted.filter(|(number, _)| !coming.contains(number)) {
+            let Some(ask) = self.landing.ask_for(number).filter(|_| self.line.has_room()) else { break };
+            let rank = |(&peer, load): (_, &Load)| {
+                let allowance = self.allowances.get(&peer).copied();
+                load.is_free(allowance.unwrap_or(ASKS_PER_SOURCE_MIN)).then_some((
+                    allowance.is_none(),
+                    load.asks,
+                    peer,
+                ))
             };
-            let Some((.., peer)) = self.sources.iter().filter_map(rank).min() else { break };
+            let Some((.., peer)) = loads.iter().filter_map(rank).min() else { break };
             let is_last = !self.allowances.is_empty() && !self.allowances.contains_key(&peer);
-            let place = Some(self.line.enqueue(now, self.piece_bytes)).filter(|_| !is_last);
-            self.asked.push(Asked { peer, number, at: now, place });
-            *open.entry(peer).or_insert(0) += 1;
+            let place = Some(self.line.enqueue(now, expected_bytes)).filter(|_| !is_last);
+            self.asked.push(Asked { peer, number, at: now, expected_bytes, place });
+            loads.entry(peer).or_default().add(expected_bytes);
             requests.push((peer, ask.frame()));
         }
-        Ok(())
     }
 }

@@ -117,7 +117,12 @@ impl Chain {
         let genesis = test.genesis(committee, "pbft", FaultModel::Byzantine, Timestamp(1 << 50));
         let genesis = Genesis { version: version.0.into(), ..genesis };
         let payers: Vec<_> = (0..PAYERS).filter_map(|id| genesis.account(AccountId(id))).collect();
-        let accounts: Vec<_> = payers.into_iter().cycle().take(count as usize).collect();
+        let mut accounts: Vec<_> = payers.into_iter().cycle().take(count as usize).collect();
+        // Further accounts only make snapshots large, so they must not be alike.
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        for account in accounts.iter_mut().skip(2 * PAYERS as usize) {
+            (account.key, account.balance) = (PublicKey(random.random()), random.random_range(..1 << 40));
+        }
         let ledger = AnyLedger::new(&genesis, accounts.iter().copied(), PROTOCOLS);
         let (Base { epochs, tip }, random) = (Base::genesis(&genesis), ChaCha8Rng::seed_from_u64(seed));
         let (turns, states, time) = (Vec::new(), Vec::new(), genesis.time);

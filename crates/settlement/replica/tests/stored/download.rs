@@ -293,7 +293,7 @@ fn a_wiped_validator_on_a_slow_line_catches_up_by_one_download_while_its_peers_p
 
     let landed_at = machine.recover().tip.header.height;
     let missed = CHAIN.commits.iter().skip_while(|commit| commit.headers().all(|its| its.height < landed_at));
-    for (count, fetched) in missed.map(end_of).enumerate() {
+    for (count, fetched) in missed.map(|commit| end_of(commit)).enumerate() {
         for server in &mut servers {
             let request = Request::Stretch { epoch: fetched.epoch, after: fetched.sequence, gap: None };
             assert_ne!(server.replica.reader.serve(&request).frames, [Message::Pruned.encode()]);
