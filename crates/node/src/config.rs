@@ -105,6 +105,10 @@ fn verifiers_default() -> NonZeroUsize {
 }
 
 impl Config {
+    pub(crate) fn cores(&self) -> usize {
+        self.cores.map_or_else(machine_cores, usize::from)
+    }
+
     /// The default settings, with the validator's own files beside `config.toml`.
     pub fn new(validator: ValidatorId, genesis: PathBuf, peers: Vec<String>, listen: Listen) -> Self {
         Self {

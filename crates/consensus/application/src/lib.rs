@@ -126,7 +126,7 @@ pub trait Restore: Send {
         Err(PieceError::Wrong { piece: number })
     }
 
-    /// Reads and takes the loose pieces on all cores. It may stop at one that is missing or wrong, which [`Self::push`]
+    /// Reads and takes the loose pieces side by side. It leaves out any that is missing or wrong, which [`Self::push`]
     /// then comes to.
     fn push_all_loose(&mut self, _read: &(dyn Fn(u32) -> Option<Vec<u8>> + Sync)) {}
 }

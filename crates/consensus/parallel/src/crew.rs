@@ -10,6 +10,16 @@ pub struct Crew {
 }
 
 impl Crew {
+    /// Has a crew of so many new `threads` do one piece of `work`, and waits for it.
+    pub fn run<Done: Send>(
+        name: &'static str,
+        threads: usize,
+        work: impl FnOnce() -> Done + Send,
+    ) -> io::Result<Done> {
+        let pool = ThreadPoolBuilder::new().num_threads(threads).thread_name(move |_| name.into()).build();
+        Ok(pool.map_err(io::Error::other)?.install(work))
+    }
+
     /// Makes the calling thread the first of so many `threads`. A thread can do this only once.
     pub fn lead(name: &'static str, threads: usize) -> io::Result<Self> {
         let builder = ThreadPoolBuilder::new().num_threads(threads).thread_name(move |_| name.into());

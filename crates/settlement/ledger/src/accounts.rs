@@ -3,20 +3,19 @@
 use std::convert::Infallible;
 use std::hint::black_box;
 
-use rayon::prelude::*;
+use switchyard_parallel as parallel;
 use switchyard_types::limits::CURRENCIES_MAX;
 use switchyard_types::*;
 
 use crate::column::Column;
 use crate::keys::Keys;
-use crate::pages::Page;
 use crate::slots::{self, Fill, Slots};
 
 /// Eight bytes for each account, in pages of 64 KiB.
 pub type Words = Column<{ Table::Balances.cell_bytes() }, { Table::Balances.leaf_bytes() }>;
 
-/// So many founding accounts are shared out among the cores at a time.
-const FOUNDING_ROUND: usize = 16 * Words::PAGE_CELLS;
+/// So many accounts are worth a thread of their own.
+const SUMMED_AT_ONCE: u32 = 1 << 20;
 
 /// In each currency, the balances and the held amounts add up to the supply, which fits 64 bits.
 pub struct Accounts {
@@ -38,52 +37,47 @@ fn changed(amount: u64, change: i128) -> u64 {
     (i128::from(amount) + change).try_into().expect("no amount is negative or exceeds the supply")
 }
 
-/// The page of balances and the page of holders of these `accounts`, whose keys have the numbers `links`.
-fn opening_pages(accounts: &[Account], links: &[Option<u32>]) -> (Page, Page) {
-    let holder = |(&Account { member, frozen, currency, .. }, link): (_, &Option<u32>)| {
-        let link = link.expect("every key has been numbered");
-        HolderCell { link, member, currency, frozen, has_reserve: false }.bytes()
-    };
-    let balances: Vec<_> = accounts.iter().map(|account| account.balance.to_le_bytes()).collect();
-    let holders: Vec<_> = accounts.iter().zip(links).map(holder).collect();
-    (Words::page_of(balances.into_flattened()), Words::page_of(holders.into_flattened()))
-}
-
 impl Accounts {
     /// Nothing of these `accounts` is held, and no fence is raised.
-    pub fn new(mut accounts: impl Iterator<Item = Account>) -> Self {
+    pub fn new(accounts: impl Iterator<Item = Account>) -> Self {
         let (mut keys, mut key_accounts) = (Keys::new(Fill::default(), Vec::new()), Vec::new());
-        let (mut pages, mut round, mut count) = ((Vec::new(), Vec::new()), Vec::new(), 0);
-        loop {
-            round.clear();
-            round.extend(accounts.by_ref().take(FOUNDING_ROUND));
-            count += round.len() as u32;
+        let (mut accounts, mut pages, mut count) = (accounts.peekable(), (Vec::new(), Vec::new()), 0);
+        while accounts.peek().is_some() {
+            let [mut balances, mut holders] = [(); 2].map(|()| Vec::with_capacity(Words::PAGE_CELLS));
+            for Account { member, key, balance, frozen, currency, .. } in
+                accounts.by_ref().take(Words::PAGE_CELLS)
+            {
+                let link = keys.found(key);
+                match key_accounts.get_mut(link as usize) {
+                    Some(accounts) => *accounts += 1,
+                    None => key_accounts.push(1),
+                }
+                balances.push(balance.to_le_bytes());
+                holders.push(HolderCell { link, member, currency, frozen, has_reserve: false }.bytes());
+            }
+            count += balances.len() as u32;
             assert!(count <= ACCOUNTS_MAX, "a ledger holds up to {ACCOUNTS_MAX} accounts");
-            let mut links: Vec<_> = round.par_iter().map(|account| keys.find(&account.key)).collect();
-            for (link, account) in links.iter_mut().zip(&round) {
-                let number = *link.get_or_insert_with(|| keys.found(account.key));
-                key_accounts.resize(keys.slots.fill.cells as usize, 0);
-                key_accounts[number as usize] += 1;
-            }
-            let by_page = round.par_chunks(Words::PAGE_CELLS).zip(links.par_chunks(Words::PAGE_CELLS));
-            pages.par_extend(by_page.map(|(accounts, links)| opening_pages(accounts, links)));
-            if round.len() < FOUNDING_ROUND {
-                break;
-            }
+            pages.extend([(balances.into_flattened(), holders.into_flattened())]);
         }
         keys.close_founding(&key_accounts);
-        let (balances, holders) = (Words::new(pages.0), Words::new(pages.1));
+        let [balances, holders] =
+            [pages.0, pages.1].map(|pages| Words::new(parallel::map(pages, Words::page_of)));
         Self { count, balances, holders, reserves: Slots::new(Fill::default(), Vec::new()), keys }
     }
 
     /// The sum of the balances in each currency.
     pub fn totals(&self) -> [u64; CURRENCIES_MAX] {
-        let mut totals = [0; CURRENCIES_MAX];
-        for number in 0..self.count {
-            let total = &mut totals[usize::from(HolderCell::read(self.holders.get(number)).currency.0)];
-            *total = changed(*total, self.balance(AccountId(number)).into());
-        }
-        totals
+        let parts = parallel::map((0..self.count).step_by(SUMMED_AT_ONCE as usize), |first| {
+            let mut totals = [0; CURRENCIES_MAX];
+            for number in first..self.count.min(first + SUMMED_AT_ONCE) {
+                let total = &mut totals[usize::from(HolderCell::read(self.holders.get(number)).currency.0)];
+                *total = changed(*total, self.balance(AccountId(number)).into());
+            }
+            totals
+        });
+        std::array::from_fn(|currency| {
+            parts.iter().fold(0, |total, part| changed(total, part[currency].into()))
+        })
     }
 
     #[inline]

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use rayon::prelude::*;
 pub use switchyard_application::PieceError;
 use switchyard_application::{Restore, StateSize};
+use switchyard_parallel as parallel;
 use switchyard_types::*;
 
 use crate::Ledger;
@@ -134,8 +134,11 @@ impl Restorer {
             self.assembly.filter(|_| is_complete).ok_or(missing)?;
         let mut pages = pages.into_values();
         let of_tables = Table::ALL.map(|table| pages.by_ref().take(outline.pages(table)).collect());
-        let ((accounts, holds), ids) =
-            rayon::join(|| tables::from_pages(outline.tables, of_tables), || Register::new(outline.ids, ids));
+        let ((accounts, holds), ids) = parallel::join(
+            true,
+            || tables::from_pages(outline.tables, of_tables),
+            || Register::new(outline.ids, ids),
+        );
         let state = State {
             charter: self.charter,
             accounts,
@@ -182,10 +185,10 @@ impl Restore for Restorer {
 
     fn push_all_loose(&mut self, read: &(dyn Fn(u32) -> Option<Vec<u8>> + Sync)) {
         let Some(assembly) = self.assembly.as_mut().filter(|_| self.keeps_pieces) else { return };
-        let numbers = (self.next_piece..1 + assembly.outline.size().loose_pieces).into_par_iter();
-        let checked = numbers.map(|number| Some((number, assembly.check_page(number, &read(number)?)?)));
-        let pages: Vec<_> = checked.while_some().collect();
-        assembly.pages.extend(pages);
+        let numbers = self.next_piece..=assembly.outline.size().loose_pieces;
+        let pages =
+            parallel::map(numbers, |number| Some((number, assembly.check_page(number, &read(number)?)?)));
+        assembly.pages.extend(pages.into_iter().flatten());
         self.pass_loose_pieces();
     }
 }

@@ -108,7 +108,7 @@ pub fn from_pages(outlines: PerTable<TableOutline>, pages: PerTable<Vec<Page>>) 
         reserves: Slots::new(fill(Table::Reserves), reserves),
         keys: Keys::new(fill(Table::Keys), keys),
     };
-    rayon::join(accounts, || Holds::new(fill(Table::Holds), holds))
+    switchyard_parallel::join(true, accounts, || Holds::new(fill(Table::Holds), holds))
 }
 
 impl State {

@@ -74,27 +74,45 @@ impl Executor {
         }
     }
 
-    /// Executes a stored commit again, which must give the same blocks. The log ends at `tip`.
+    /// Executes stored commits again, which must give the same blocks. The log ends at `tip`.
     ///
     /// It takes the snapshot that a crash cut short, so that the next start has less to replay.
-    pub(crate) fn replay(&mut self, commit: Commit, tip: Height) -> Result<(), ReplicaError> {
-        let is_snapshot_due = self.trigger.count(&commit, self.ledger.read().size());
-        for step in &commit.steps {
+    pub(crate) fn replay(&mut self, commits: &[Commit], tip: Height) -> Result<(), ReplicaError> {
+        let mut first = 0;
+        for (last, commit) in commits.iter().enumerate() {
+            let is_snapshot_due = self.trigger.count(commit, self.ledger.read().size());
+            if is_snapshot_due || commit.handoff().is_some() || last + 1 == commits.len() {
+                self.execute_again(&commits[first..=last], tip, is_snapshot_due)?;
+                commits[first..last].iter().for_each(|earlier| self.commit(earlier, false));
+                self.commit(commit, is_snapshot_due);
+                first = last + 1;
+            }
+        }
+        Ok(())
+    }
+
+    /// The `commits` are of one epoch. None is committed yet, so the fetches for all of them can be made side by side.
+    fn execute_again(
+        &mut self,
+        commits: &[Commit],
+        tip: Height,
+        needs_roots: bool,
+    ) -> Result<(), ReplicaError> {
+        let steps = commits.iter().flat_map(|commit| &commit.steps);
+        for (step, names) in switchyard_parallel::map(steps, |step| (step, self.fetch_names(&step.batches))) {
             let headers = &step.execution.headers;
             let is_old = headers.last().is_some_and(|last| last.height.0 + UNSKIMMED_BLOCKS <= tip.0);
-            let again = if is_old && !is_snapshot_due && self.skimmed_transfers < SKIMMED_TRANSFERS_MAX {
+            let again = if is_old && !needs_roots && self.skimmed_transfers < SKIMMED_TRANSFERS_MAX {
                 self.skimmed_transfers += headers.iter().map(|header| header.transfers).sum::<u32>();
-                let names = self.fetch_names(&step.batches)?;
-                self.ledger.write().skim(step, names)
+                self.ledger.write().skim(step, names?)
             } else {
                 self.skimmed_transfers *= u32::from(headers.is_empty());
-                self.execute(&step.proposal, &step.batches)?
+                self.ledger.write().execute(&step.proposal, &step.batches, names?)
             };
             if again.headers != *headers {
                 return Err(ReplicaError::Diverged { after: self.ledger.read().certified().height });
             }
         }
-        self.commit(&commit, is_snapshot_due);
         Ok(())
     }
 }

@@ -1,6 +1,6 @@
 //! All that a validator does with its ledger and its disk, shared by the node and the simulator.
 //!
-//! [`open`] uses all cores, and gives the parts. Each blocks, starts no thread and reads no clock, so the driver decides where and
+//! [`open`] gives the parts. Each blocks, starts no thread and reads no clock, so the driver decides where and
 //! when it runs. An error from any of them must stop the validator.
 
 mod activity;

@@ -3,8 +3,7 @@
 //! If that meets a hole, nothing is given up for it. The validator stands still, and serves its peers from all that
 //! it holds, until its chores have fetched what is missing and ask for a new start.
 
-use std::sync::{Arc, mpsc};
-use std::thread;
+use std::sync::Arc;
 
 use parking_lot::RwLock;
 use switchyard_ledger::Unreadable;
@@ -26,7 +25,9 @@ use crate::{Activity, AnyLedger, Chores, Executor, FoundingFile, Reader, Setting
 
 /// A replay that meets damaged names drops them and is tried again, and each try may meet more.
 const REPLAYS_MAX: usize = 16;
-const COMMITS_READ_AHEAD: usize = 8;
+/// A replay reads about this much of the log at a time. It is enough to share among the cores, and fits their caches.
+const ROUND_BYTES: usize = 2 << 20;
+const ROUND_COMMITS_MAX: usize = 64;
 
 pub struct Replica {
     pub recovered: Recovered,
@@ -106,10 +107,7 @@ fn start<Accounts: Iterator<Item = Account>>(
     let ledger = Arc::new(RwLock::new(ledger.with_shelf(archive.clone())));
     let trigger = Trigger::new(settings, handoffs, start.time, start.transfers);
     let mut executor = Executor::new(ledger.clone(), archive.clone(), trigger);
-    let standstill = thread::scope(|scope| {
-        let commits = read_ahead(scope, history.commits_after(Point::of(&base.tip)));
-        replay(&history, commits, &mut base, &mut executor, &mut keeper)
-    })?;
+    let standstill = replay(&history, &mut base, &mut executor, &mut keeper)?;
     tracing::info!(from = %start.height, to = %base.tip.header.height, "replayed the log");
     let blocked = standstill.is_some().then(|| base.tip.clone());
     let Base { epochs, tip } = base;
@@ -175,41 +173,59 @@ fn start<Accounts: Iterator<Item = Account>>(
     Ok(Replica { recovered, executor, writer, reader, chores })
 }
 
-/// Reads and checks the next few commits on another thread, while the last one is executed.
-fn read_ahead<'scope>(
-    scope: &'scope thread::Scope<'scope, '_>,
-    mut commits: impl Iterator<Item = Result<Commit, ReadError>> + Send + 'scope,
-) -> mpsc::Receiver<Result<Commit, ReadError>> {
-    let (sender, receiver) = mpsc::sync_channel(COMMITS_READ_AHEAD);
-    scope.spawn(move || commits.all(|commit| sender.send(commit).is_ok()));
-    receiver
+/// The next few commits, and the error that follows them.
+fn read_round(
+    commits: &mut impl Iterator<Item = Result<Commit, ReadError>>,
+) -> (Vec<Commit>, Option<ReadError>) {
+    let (mut round, mut bytes) = (Vec::new(), 0);
+    while bytes < ROUND_BYTES && round.len() < ROUND_COMMITS_MAX {
+        match commits.next() {
+            Some(Ok(commit)) => {
+                bytes += commit.steps.iter().map(|step| step.proposal.batch_bytes()).sum::<usize>();
+                round.push(commit);
+            }
+            end => return (round, end.and_then(Result::err)),
+        }
+    }
+    (round, None)
 }
 
-/// Executes the `commits` after `base`, which follows them. Returns why that falls short of the log's end, if it does.
+/// Executes the history from `base`, which follows it. Returns why that falls short of the log's end, if it does.
 fn replay(
     history: &History,
-    commits: mpsc::Receiver<Result<Commit, ReadError>>,
     Base { epochs, tip }: &mut Base,
     executor: &mut Executor,
     keeper: &mut Keeper,
 ) -> Result<Option<String>, ReplicaError> {
-    let end = history.tip().height;
-    for commit in commits {
-        let commit = match commit {
-            Err(ReadError::Store(error)) if !error.is_damage() => return Err(error.into()),
-            Err(hole) => {
-                return Ok(Some(format!("it must fetch what follows block {}: {hole}", tip.header.height)));
+    let (end, mut commits) = (history.tip().height, history.commits_after(Point::of(tip)));
+    let (mut round, mut error) = read_round(&mut commits);
+    while !round.is_empty() {
+        for commit in &round {
+            if !follows(tip, commit) {
+                return Err(ReplicaError::Diverged { after: tip.header.height });
             }
-            Ok(commit) if follows(tip, &commit) => commit,
-            Ok(_) => return Err(ReplicaError::Diverged { after: tip.header.height }),
-        };
-        commit.handoff().iter().try_for_each(|handoff| epochs.extend(handoff)).map_err(StoreError::from)?;
-        *tip = tip_after(tip.clone(), &commit);
-        if let Err(error) = executor.replay(commit, end) {
+            commit
+                .handoff()
+                .iter()
+                .try_for_each(|handoff| epochs.extend(handoff))
+                .map_err(StoreError::from)?;
+            *tip = tip_after(tip.clone(), commit);
+        }
+        let read_next = || if error.is_none() { read_round(&mut commits) } else { (Vec::new(), error) };
+        let (replayed, next) = switchyard_parallel::join(true, || executor.replay(&round, end), read_next);
+        if let Err(error) = replayed {
             keeper.archive.let_go_of_damaged()?;
             return Err(error);
         }
         keeper.confirm(&executor.ledger)?;
+        (round, error) = next;
+    }
+    match error {
+        Some(ReadError::Store(error)) if !error.is_damage() => return Err(error.into()),
+        Some(hole) => {
+            return Ok(Some(format!("it must fetch what follows block {}: {hole}", tip.header.height)));
+        }
+        None => {}
     }
     let is_whole = Point::of(tip) == history.end();
     if is_whole { Ok(None) } else { Err(ReplicaError::Diverged { after: tip.header.height }) }

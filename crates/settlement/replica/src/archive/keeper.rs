@@ -61,7 +61,7 @@ impl Keeper {
         index.doubted = index.pages - ledger.closed_name_page_count();
     }
 
-    /// Follows each commit of a replay.
+    /// Follows each round of a replay.
     pub fn confirm(&mut self, ledger: &RwLock<AnyLedger>) -> Result<(), ReplicaError> {
         for page in ledger.read().closed_name_pages(self.archive.pages()) {
             if self.archive.index.read().doubted == 0 {
@@ -73,8 +73,13 @@ impl Keeper {
                 self.drop_doubted()?;
             }
         }
-        let is_past_doubt = self.archive.index.read().doubted == 0;
-        if is_past_doubt { Ok(self.step(ledger)?) } else { Ok(()) }
+        if self.archive.index.read().doubted == 0 {
+            let closed = ledger.read().closed_name_page_count();
+            (self.archive.pages()..=closed)
+                .step_by(self.run_pages as usize)
+                .try_for_each(|_| self.step(ledger))?;
+        }
+        Ok(())
     }
 
     /// Ends a replay. The pages stay in the file, where a download takes those that it can prove.
