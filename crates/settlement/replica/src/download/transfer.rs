@@ -25,7 +25,7 @@ pub const ASKS_PER_SOURCE_MAX: usize = 96;
 const ASKED_BYTES_PER_SOURCE_MAX: usize = 24 * PIECE_BYTES_USUAL;
 /// Choosing what to ask takes time by the open asks, so it waits until one in so many has been answered.
 const ASKS_PER_ANSWER: usize = 16;
-/// A transfer starts with its patience in hand, and earns as much again with so many unpacked bytes of true pieces. At first,
+/// A transfer starts with its patience in hand, and earns as much again with so many bytes of true pieces. At first,
 /// a line of 2 Mbit/s earns enough.
 const BYTES_PER_PATIENCE: u32 = 448 << 10;
 /// What it has earned carries it over a bad spell, of at most this long.
@@ -236,9 +236,10 @@ impl Transfer {
     }
 
     fn land(&mut self, now: Time, peer: ValidatorId, number: u32, bytes: Vec<u8>) -> Result<(), StoreError> {
-        let had_snapshot = self.landing.has_snapshot();
+        let (had_snapshot, sent) = (self.landing.has_snapshot(), bytes.len());
         match self.landing.push(number, bytes)? {
-            Some(length) => self.earn(now, length),
+            // Small pieces are limited by the round trip, so one that packs well counts as a usual one.
+            Some(unpacked) => self.earn(now, unpacked.min(PIECE_BYTES_USUAL).max(sent)),
             None => {
                 tracing::warn!(%peer, number, "a peer sent a wrong piece of a snapshot");
                 self.give_up_on(peer);

@@ -1,7 +1,7 @@
 //! The form of a piece on disk and between validators.
 //!
-//! Most pieces are rows of 8-byte numbers whose high bytes seldom differ. So the first bytes of all the numbers are put
-//! together, then the second bytes, and so on, and zstd compresses the result.
+//! Most pieces are rows of cells, in which many bytes seldom differ, such as the high bytes of balances. So each column of
+//! bytes is put together, and zstd compresses the result.
 
 use std::cell::RefCell;
 
@@ -12,6 +12,9 @@ use zstd::bulk::{Compressor, Decompressor};
 pub(crate) const PACKED_BYTES_USUAL: u64 = 32 << 10;
 /// More than zstd adds to bytes that it cannot compress. A liar can thus not pad a true piece.
 const GROWTH_BYTES_MAX: usize = 32;
+/// Pieces this long are pages of keys or of holds, whose cells repeat after so many words of eight bytes.
+const WIDE_PAGE_BYTES: usize = 96 << 10;
+const WIDE_ROW_WORDS: usize = 12;
 const LEVEL: i32 = 1;
 
 thread_local! {
@@ -20,33 +23,51 @@ thread_local! {
 }
 
 pub(crate) fn pack(piece: &[u8]) -> Vec<u8> {
-    let (mut planes, squares) = (piece.to_vec(), piece.as_chunks::<8>().0.as_chunks::<8>().0);
-    let words = planes.as_chunks_mut().0;
-    for (place, square) in squares.iter().enumerate() {
-        for (plane, word) in transposed(*square).into_iter().enumerate() {
-            words[plane * squares.len() + place] = word;
-        }
-    }
-    COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(&planes)).expect("the output has room")
+    let mut columns = piece.to_vec();
+    for_each_square(piece.len(), |in_rows, in_columns| {
+        transpose((piece, in_rows), (&mut columns, in_columns))
+    });
+    COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(&columns)).expect("the output has room")
 }
 
 /// None unless `packed` holds something that is short enough to be a piece.
 pub(crate) fn unpack(packed: &[u8]) -> Option<Vec<u8>> {
-    let planes =
+    let columns =
         DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(packed, PIECE_BYTES_MAX));
-    let planes = planes.ok().filter(|planes| packed.len() <= planes.len() + GROWTH_BYTES_MAX)?;
-    let (mut piece, words) = (planes.clone(), planes.as_chunks().0);
-    let count = words.len() / 8;
-    for (place, square) in piece.as_chunks_mut().0.as_chunks_mut().0.iter_mut().enumerate() {
-        *square = transposed(std::array::from_fn(|plane| words[plane * count + place]));
-    }
+    let columns = columns.ok().filter(|columns| packed.len() <= columns.len() + GROWTH_BYTES_MAX)?;
+    let mut piece = columns.clone();
+    for_each_square(piece.len(), |in_rows, in_columns| {
+        transpose((&columns, in_columns), (&mut piece, in_rows))
+    });
     Some(piece)
+}
+
+/// Where eight words lie, counted in words.
+#[derive(Clone, Copy)]
+struct Square {
+    first: usize,
+    step: usize,
+}
+
+/// Gives the place of each square among the rows, and among the columns. The bytes that fill no square stay where they are.
+#[inline]
+fn for_each_square(bytes: usize, mut visit: impl FnMut(Square, Square)) {
+    let row_words = if bytes < WIDE_PAGE_BYTES { 1 } else { WIDE_ROW_WORDS };
+    let bands = bytes / 64 / row_words;
+    for word in 0..row_words {
+        for band in 0..bands {
+            let in_rows = Square { first: 8 * band * row_words + word, step: row_words };
+            visit(in_rows, Square { first: 8 * word * bands + band, step: bands });
+        }
+    }
 }
 
 /// Swaps the corners of ever larger squares, which takes a few operations for each eight bytes.
 #[inline]
-fn transposed(square: [[u8; 8]; 8]) -> [[u8; 8]; 8] {
-    let mut rows = square.map(u64::from_le_bytes);
+fn transpose((source, from): (&[u8], Square), (target, to): (&mut [u8], Square)) {
+    let (source, target) = (source.as_chunks().0, target.as_chunks_mut().0);
+    let mut rows: [u64; 8] =
+        std::array::from_fn(|row| u64::from_le_bytes(source[from.first + row * from.step]));
     let mut swap = |side: usize, mask: u64, upper_rows: [usize; 4]| {
         for upper in upper_rows {
             let difference = (rows[upper] >> (8 * side) ^ rows[upper + side]) & mask;
@@ -57,7 +78,7 @@ fn transposed(square: [[u8; 8]; 8]) -> [[u8; 8]; 8] {
     swap(1, 0x00ff_00ff_00ff_00ff, [0, 2, 4, 6]);
     swap(2, 0x0000_ffff_0000_ffff, [0, 1, 4, 5]);
     swap(4, 0x0000_0000_ffff_ffff, [0, 1, 2, 3]);
-    rows.map(u64::to_le_bytes)
+    (0..8).for_each(|row| target[to.first + row * to.step] = rows[row].to_le_bytes());
 }
 
 #[cfg(test)]
@@ -70,7 +91,7 @@ mod tests {
     #[test]
     fn any_piece_comes_back_and_no_damage_causes_a_panic() {
         let mut random = ChaCha8Rng::seed_from_u64(1);
-        for length in (0..200).chain([66_504, PIECE_BYTES_MAX]) {
+        for length in (0..200).chain([66_504, 99_272, PIECE_BYTES_MAX]) {
             for mask in [0, 3, 255] {
                 let piece: Vec<u8> = (0..length).map(|_| random.random::<u8>() & mask).collect();
                 let mut packed = pack(&piece);

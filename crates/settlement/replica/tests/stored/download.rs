@@ -276,7 +276,12 @@ fn run_for_a_second(process: &mut Process) {
 /// The download takes several times as long as the peers keep a snapshot or a block, and so does fetching the blocks after it.
 #[test]
 fn a_wiped_validator_on_a_slow_line_catches_up_by_one_download_while_its_peers_prune() {
-    let settings = |me| Settings { me: ValidatorId(me), retain: Some(Duration::from_secs(1)), ..SERVER };
+    let settings = |me| Settings {
+        me: ValidatorId(me),
+        snapshot_every_transfers: 15,
+        retain: Some(Duration::from_secs(1)),
+        ..SERVER
+    };
     let mut servers = [0, 2].map(|me| Machine::new(&CHAIN, settings(me)).start().unwrap());
     (0..20).for_each(|_| servers.iter_mut().for_each(run_for_a_second));
     assert!(servers.iter().all(|server| server.history().oldest() > Height(1)));
@@ -296,7 +301,11 @@ fn a_wiped_validator_on_a_slow_line_catches_up_by_one_download_while_its_peers_p
     for (count, fetched) in missed.map(|commit| end_of(commit)).enumerate() {
         for server in &mut servers {
             let request = Request::Stretch { epoch: fetched.epoch, after: fetched.sequence, gap: None };
-            assert_ne!(server.replica.reader.serve(&request).frames, [Message::Pruned.encode()]);
+            assert_ne!(
+                server.replica.reader.serve(&request).frames,
+                [Message::Pruned.encode()],
+                "commit {count}"
+            );
             if count % 2 == 0 {
                 run_for_a_second(server);
             }
