@@ -12,8 +12,8 @@ use zstd::bulk::{Compressor, Decompressor};
 
 /// Unpacking yields at most this many times the bytes that were sent, which bounds the work that a liar can cause.
 pub const EXPANSION_MAX: usize = 4;
-/// Fewer bytes share a packet anyway.
-const WORTHWHILE_BYTES_MIN: usize = 1 << 10;
+/// Fewer bytes gain too little, and share a packet anyway.
+pub const WORTHWHILE_BYTES_MIN: usize = 1 << 10;
 const LEVEL: i32 = 1;
 
 thread_local! {

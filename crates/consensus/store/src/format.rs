@@ -1,8 +1,10 @@
 //! What the frames of a segment hold.
 
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use switchyard_packing::{WORTHWHILE_BYTES_MIN, pack, unpack};
 use switchyard_types::*;
 
 use crate::bodies::Body;
@@ -68,11 +70,32 @@ pub(crate) enum Item {
         start: StoredCheckpoint,
         kept: u32,
     },
+    /// The rest of the frame is another item, packed.
+    Packed,
 }
 
 impl Item {
     pub fn decode(mut payload: &[u8]) -> Option<Self> {
-        Self::deserialize(&mut payload).ok().filter(|item| payload.is_empty() || matches!(item, Self::Bodies))
+        let item = match Self::deserialize(&mut payload).ok()? {
+            Self::Packed => borsh::from_slice(&unpack(&mut payload, usize::MAX).ok()?).ok()?,
+            item => item,
+        };
+        Some(item).filter(|item| payload.is_empty() || matches!(item, Self::Bodies))
+    }
+
+    /// The places of a proposal's batches, and an execution's fates and outcomes, are mostly alike. The other items are
+    /// mostly signatures, which no packing shortens.
+    pub fn write(&self, buffer: &mut Vec<u8>) -> io::Result<()> {
+        let start = buffer.len();
+        self.serialize(buffer)?;
+        if matches!(self, Self::Proposal(_) | Self::Execution(_))
+            && buffer.len() - start >= WORTHWHILE_BYTES_MIN
+        {
+            let plain = buffer.split_off(start);
+            Self::Packed.serialize(buffer)?;
+            pack(&plain, buffer)?;
+        }
+        Ok(())
     }
 }
 

@@ -3,7 +3,6 @@
 use std::io::ErrorKind;
 use std::sync::Arc;
 
-use borsh::BorshSerialize;
 use switchyard_types::*;
 
 use crate::bodies::{self, Body};
@@ -74,7 +73,7 @@ impl Tail {
     pub fn put(&mut self, item: &Item) -> Span {
         let start = self.end();
         Frame::write(&mut self.buffer, start, self.witness, |buffer| {
-            item.serialize(buffer).expect("writing to memory cannot fail");
+            item.write(buffer).expect("writing to memory cannot fail");
         })
     }
 

@@ -79,7 +79,12 @@ impl State {
                 self.carried.pending.retain(|pending| !ids.contains(&pending.stored.proposal.id()));
             }
             Item::Evidence(evidence) => self.carried.evidence.push(*evidence),
-            Item::Summary(_) | Item::Carried(_) | Item::Bodies | Item::Index(_) | Item::Extent(_) => {}
+            Item::Summary(_)
+            | Item::Carried(_)
+            | Item::Bodies
+            | Item::Packed
+            | Item::Index(_)
+            | Item::Extent(_) => {}
         }
     }
 
