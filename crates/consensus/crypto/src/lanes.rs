@@ -3,7 +3,7 @@
 use blake3::platform::{Platform, le_bytes_from_words_32, words_from_le_bytes_32};
 use blake3::{BLOCK_LEN, IncrementCounter};
 
-use crate::{Digest, HashDomain};
+use crate::{Digest, HashDomain, prefetch};
 
 // The flags of the BLAKE3 specification.
 const CHUNK_START: u8 = 1;
@@ -11,7 +11,8 @@ const CHUNK_END: u8 = 1 << 1;
 const ROOT: u8 = 1 << 3;
 const KEYED_HASH: u8 = 1 << 4;
 
-const GROUP_INPUTS: usize = 64;
+/// As many as the widest processors have lanes.
+const GROUP_INPUTS: usize = 16;
 
 /// Calls `emit(i, domain.hash(input(i)))` for each `i` below `count`, in order.
 pub fn hash_each<'a, const BYTES: usize>(
@@ -80,9 +81,19 @@ fn compress_each<'a, const BYTES: usize>(
     const { assert!(BYTES.is_multiple_of(BLOCK_LEN) && BYTES <= blake3::CHUNK_LEN) };
     let (platform, key) = (Platform::detect(), words_from_le_bytes_32(domain.key()));
     let mut digests = [[0; 32]; GROUP_INPUTS];
+    // Inputs may lie far apart, so each group is fetched while the one before it is hashed.
+    let fetch = |start: usize| {
+        let mut group = [&[0; BYTES]; GROUP_INPUTS];
+        for (slot, i) in group.iter_mut().zip(start..count) {
+            *slot = input(i);
+            prefetch(*slot);
+        }
+        group
+    };
+    let mut next = fetch(0);
     for start in (0..count).step_by(GROUP_INPUTS) {
         let length = GROUP_INPUTS.min(count - start);
-        let inputs: [_; GROUP_INPUTS] = std::array::from_fn(|i| input(start + i.min(length - 1)));
+        let inputs = std::mem::replace(&mut next, fetch(start + GROUP_INPUTS));
         platform.hash_many(
             &inputs[..length],
             &key,

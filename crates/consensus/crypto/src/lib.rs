@@ -6,6 +6,7 @@ mod hash;
 mod lanes;
 #[cfg(feature = "memo")]
 mod memo;
+mod prefetch;
 mod prefix;
 mod signature;
 
@@ -13,5 +14,6 @@ pub use hash::{Digest, HashDomain};
 pub use lanes::{hash_all, hash_each};
 #[cfg(feature = "memo")]
 pub use memo::remember_good_signatures;
+pub use prefetch::prefetch;
 pub use prefix::provable_prefix_bytes;
 pub use signature::{Context, PublicKey, Purpose, SecretKey, Signature, SignatureBatch};

@@ -1,8 +1,8 @@
 //! The accounts' four tables, and the changes that keep them consistent with each other.
 
 use std::convert::Infallible;
-use std::hint::black_box;
 
+use switchyard_crypto::prefetch;
 use switchyard_parallel as parallel;
 use switchyard_types::limits::CURRENCIES_MAX;
 use switchyard_types::*;
@@ -131,15 +131,12 @@ impl Accounts {
 
     /// Pulls the accounts into the cache, and the keys of the `actors`. These loads overlap, unlike those of the real work.
     pub fn warm(&self, actors: &[AccountId], others: &[AccountId]) {
-        // Finding the cells first leaves loops so short that the processor runs many turns of them at once.
-        let mut cells = Vec::with_capacity(actors.len() + others.len());
-        let known = actors.iter().chain(others).filter(|id| id.0 < self.count);
-        known.for_each(|id| cells.push((self.balances.get(id.0), self.holders.get(id.0))));
-        black_box(cells.iter().fold(0, |sum, (balance, holder)| sum ^ balance[0] ^ holder[0]));
+        for id in actors.iter().chain(others).filter(|id| id.0 < self.count) {
+            prefetch(self.holders.get(id.0));
+            prefetch(self.balances.get(id.0));
+        }
         let holders = actors.iter().filter_map(|actor| self.holder(*actor));
-        let keys: Vec<_> =
-            holders.map(|holder| self.keys.slots.column.get(self.reserve(holder).key)).collect();
-        black_box(keys.iter().fold(0, |sum, [first, .., last]| sum ^ first ^ last));
+        holders.for_each(|holder| prefetch(self.keys.slots.column.get(self.reserve(holder).key)));
     }
 
     /// No money moves in any other way.

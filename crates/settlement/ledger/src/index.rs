@@ -4,9 +4,9 @@
 //! which takes one line of memory for most operations, and a removal closes its gap, which leaves nothing to clean up.
 
 use std::hash::BuildHasher;
-use std::hint::black_box;
 
 use foldhash::quality::RandomState;
+use switchyard_crypto::prefetch;
 
 /// Each grows and shrinks alone, so one resizing covers about a thousandth of an index.
 const SHARDS: usize = 1024;
@@ -135,15 +135,12 @@ impl Index {
         })
     }
 
-    /// Pulls their places into the cache, with loads that overlap.
+    /// Starts to pull their places into the cache.
     pub fn warm<'a, const BYTES: usize>(&self, starts: impl Iterator<Item = &'a [u8; BYTES]>) {
-        let mut places = Vec::<&Entry>::with_capacity(2 * WARMED_MAX);
         for (shard, mark) in starts.map(|start| self.place(start)) {
             let from_home = &self.shards[shard].places[self.shards[shard].home(mark)..];
-            places.extend(from_home.first());
-            places.extend(from_home.get(4));
+            from_home.first().into_iter().chain(from_home.get(6)).for_each(prefetch);
         }
-        black_box(places.iter().fold(0, |sum, entry| sum ^ entry.cell));
     }
 
     #[inline]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use switchyard_crypto::hash_each;
+use switchyard_crypto::{hash_each, prefetch};
 use switchyard_types::*;
 
 pub const PAGE_DEPTH: usize = 4;
@@ -95,7 +95,11 @@ pub fn rehash_within<const LEAF: usize>(
 ) -> Vec<(usize, [u8; 32])> {
     dirty.dedup();
     let (page_of, mut digests) = (|leaf: usize| leaf / PAGE_LEAVES - first, Vec::with_capacity(dirty.len()));
-    let leaf = |i: usize| &pages[page_of(dirty[i])].bytes.as_chunks::<LEAF>().0[dirty[i] % PAGE_LEAVES];
+    let leaf = |i: usize| {
+        let page = &pages[page_of(dirty[i])];
+        (0..PAGE_DEPTH).for_each(|level| prefetch(page.family(level, dirty[i])));
+        &page.bytes.as_chunks::<LEAF>().0[dirty[i] % PAGE_LEAVES]
+    };
     hash_each(&STATE_LEAF, dirty.len(), leaf, |_, digest| digests.push(digest));
     for level in 0..PAGE_DEPTH {
         for (&leaf, digest) in dirty.iter().zip(digests.drain(..)) {

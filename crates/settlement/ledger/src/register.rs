@@ -102,6 +102,15 @@ struct Queue<const MEMO: usize> {
     /// The position of the first segment's first memo.
     start: u64,
     segments: VecDeque<Arc<Segment<MEMO>>>,
+    open: Option<OpenRun<MEMO>>,
+}
+
+/// The open block's newest memos. They join the last segment all at once, since each change to what a snapshot may share
+/// takes an atomic instruction, which waits for all the writes before it.
+struct OpenRun<const MEMO: usize> {
+    first: u64,
+    stamp: Stamp,
+    memos: Vec<[u8; MEMO]>,
 }
 
 impl<const MEMO: usize> Queue<MEMO> {
@@ -110,7 +119,14 @@ impl<const MEMO: usize> Queue<MEMO> {
     }
 
     fn memo(&self, position: u64) -> &[u8; MEMO] {
-        &self.segment(position).memos[(position % SEGMENT_MEMOS) as usize]
+        match self.open_at(position) {
+            Some(open) => &open.memos[(position - open.first) as usize],
+            None => &self.segment(position).memos[(position % SEGMENT_MEMOS) as usize],
+        }
+    }
+
+    fn open_at(&self, position: u64) -> Option<&OpenRun<MEMO>> {
+        self.open.as_ref().filter(|open| open.first <= position)
     }
 
     /// The position whose low bits the index holds.
@@ -127,8 +143,6 @@ pub struct Register<const MEMO: usize> {
     queue: Queue<MEMO>,
     /// As of the newest block, committed or not. Its chain lacks the open run.
     extent: Extent,
-    /// Where the open block's run starts in the last segment.
-    open_run: Option<usize>,
     /// Holds every position from `indexed_from` on, so that forgetting is free to undo.
     index: Index,
     indexed_from: u64,
@@ -137,8 +151,8 @@ pub struct Register<const MEMO: usize> {
 impl<const MEMO: usize> Register<MEMO> {
     pub fn new(extent: Extent, segments: VecDeque<Arc<Segment<MEMO>>>) -> Self {
         let start = extent.segments().start * SEGMENT_MEMOS;
-        let (queue, index) = (Queue { start, segments }, Index::default());
-        let mut register = Self { queue, extent, open_run: None, index, indexed_from: extent.first };
+        let (queue, index) = (Queue { start, segments, open: None }, Index::default());
+        let mut register = Self { queue, extent, index, indexed_from: extent.first };
         register.change_index(extent.first..extent.end, Index::insert);
         register
     }
@@ -162,7 +176,8 @@ impl<const MEMO: usize> Register<MEMO> {
     }
 
     pub fn stamp(&self, position: u64) -> Stamp {
-        self.queue.segment(position).run_of(position % SEGMENT_MEMOS).stamp
+        let closed = || self.queue.segment(position).run_of(position % SEGMENT_MEMOS).stamp;
+        self.queue.open_at(position).map_or_else(closed, |open| open.stamp)
     }
 
     /// The position of the newest memo under `key` within `extent`, which is no older than the last commit's.
@@ -185,22 +200,19 @@ impl<const MEMO: usize> Register<MEMO> {
             let segment = Segment { chain_before: self.extent.chain, runs: Vec::new(), memos };
             self.queue.segments.push_back(Arc::new(segment));
         }
-        let segment = Arc::make_mut(self.queue.segments.back_mut().expect("a segment has room"));
-        if self.open_run.is_some() {
-            segment.runs.pop();
-        }
-        self.open_run.get_or_insert(segment.memos.len());
-        segment.memos.push(memo);
-        segment.runs.push(Run { stamp, end: segment.memos.len() as u16 });
+        let open = || OpenRun { first: position, stamp, memos: Vec::with_capacity(WARMED_MAX) };
+        self.queue.open.get_or_insert_with(open).memos.push(memo);
         self.extent.end += 1;
         self.index.insert(self.queue.key(position), position as u32);
     }
 
     /// Must end each block.
     pub fn close_run(&mut self) {
-        if let (Some(start), Some(segment)) = (self.open_run.take(), self.queue.segments.back()) {
-            let stamp = segment.run_of(start as u64).stamp;
-            self.extent.chain = link(self.extent.chain, stamp, &segment.memos[start..]);
+        if let Some(OpenRun { stamp, memos, .. }) = self.queue.open.take() {
+            self.extent.chain = link(self.extent.chain, stamp, &memos);
+            let segment = Arc::make_mut(self.queue.segments.back_mut().expect("a segment has room"));
+            segment.memos.extend(memos);
+            segment.runs.push(Run { stamp, end: segment.memos.len() as u16 });
         }
     }
 

@@ -35,6 +35,21 @@ fn a_batch_with_any_byte_changed_added_or_missing_is_refused() {
 }
 
 #[test]
+fn a_check_that_cores_share_finds_one_forgery_in_any_part() {
+    switchyard_parallel::start_helpers("test", 4, || {}).unwrap();
+    let (id, content) = (network().genesis.id(), network().payment(1).content);
+    let sign =
+        |number: usize| Submission::sign(&id, &SecretKey::from_seed(&[number as u8; 32]), content.clone());
+    let good = Vec::from_iter((0..limits::BATCH_BYTES_MAX / encode(&sign(0)).len()).map(sign));
+    assert!(Batch::of(&good).unwrap().check(&id).is_some());
+    for place in (0..good.len()).step_by(17) {
+        let mut forged = good.clone();
+        forged[place].content.id.0[15] ^= 1;
+        assert_eq!(Batch::of(&forged).unwrap().check(&id), None, "submission {place} is not checked");
+    }
+}
+
+#[test]
 fn a_batch_of_another_network_is_refused() {
     assert_eq!(Batch::of(&[network().payment(1)]).unwrap().check(&Digest::ZERO), None);
 }

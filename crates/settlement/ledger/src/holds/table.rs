@@ -1,7 +1,6 @@
 //! The records of holds and deals, found by id or by deadline.
 
-use std::hint::black_box;
-
+use switchyard_crypto::prefetch;
 use switchyard_types::*;
 
 use super::queue::Queue;
@@ -99,9 +98,7 @@ impl Holds {
     }
 
     fn warm_cells(&self, numbers: impl Iterator<Item = u32>) {
-        let mut cells = Vec::with_capacity(WARMED_MAX);
-        numbers.for_each(|number| cells.push(self.slots.column.get(number)));
-        black_box(cells.iter().fold(0, |sum, [first, .., last]| sum ^ first ^ last));
+        numbers.for_each(|number| prefetch(self.slots.column.get(number)));
     }
 
     pub fn occupancy(&self) -> &Occupancy {

@@ -36,6 +36,29 @@ fn a_fence_stops_what_any_account_of_the_key_has_in_flight() {
 }
 
 #[test]
+fn junk_is_told_by_the_certified_keys_whatever_has_been_executed_since() {
+    let mut chain = Chain::new(4);
+    let payments = [(4, new_key(2)), (1, new_key(1)), (1, key(1))]
+        .map(|(payer, key)| chain.submission(key, Action::Transfers(vec![transfer(payer, 3, 5)])));
+    let orders = [
+        MemberOrder::OpenAccount { key: new_key(2) },
+        MemberOrder::RekeyAccount { account: AccountId(1), key: new_key(1) },
+    ];
+    for order in orders {
+        let order = chain.order(1, order);
+        chain.execute(&[&[order]]);
+        assert_eq!(
+            chain.ledger.junk_fates(&payments),
+            [Some(Fate::UnknownPayer), Some(Fate::Unauthorised), None]
+        );
+    }
+    chain.commit(1);
+    assert_eq!(chain.ledger.junk_fates(&payments), [None, Some(Fate::Unauthorised), None]);
+    chain.commit(1);
+    assert_eq!(chain.ledger.junk_fates(&payments), [None, None, Some(Fate::Unauthorised)]);
+}
+
+#[test]
 fn a_fence_outlives_the_last_account_of_its_key() {
     let mut chain = Chain::new(4);
     chain.account_order(1, AccountOrder::RaiseFence { number: 7 });
