@@ -141,10 +141,12 @@ pub fn share_id(mut deal: DealId, account: AccountId) -> Digest {
 
 impl HoldRecord {
     /// None for a free cell.
+    #[inline]
     pub fn read(mut cell: &[u8]) -> Option<Self> {
         if cell.starts_with(&Digest::ZERO.0) { None } else { Self::deserialize(&mut cell).ok() }
     }
 
+    #[inline]
     pub fn bytes(&self) -> [u8; CELL_BYTES] {
         let mut cell = [0; CELL_BYTES];
         borsh::to_writer(&mut cell[..], self).expect("every record fits its cell");

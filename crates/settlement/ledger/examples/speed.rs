@@ -234,13 +234,6 @@ impl Driver {
             times.iter().max().unwrap(),
             resident_mb(),
         );
-        if load.kind == Kind::AcceptedHolds {
-            let each = |first| {
-                timed[first..].iter().step_by(2).sum::<Duration>()
-                    / (timed.len() * load.per_proposal / 2) as u32
-            };
-            println!("    a hold takes {:?}, and an accept {:?}", each(0), each(1));
-        }
     }
 
     fn read(&mut self, name: &str, height: Height) {
@@ -276,26 +269,39 @@ impl Driver {
     }
 }
 
-/// Each kind of line beside plain ones, in proposals and submissions of the same size.
-fn compare_operations(driver: &mut Driver) {
+/// Each kind of line beside plain ones, in proposals and submissions of the same size. Two ledgers take turns of one second
+/// of block time, so that other programs disturb both alike.
+fn compare_operations(start: impl Fn() -> Driver) {
     use Kind::*;
-    let shapes: [(_, _, &[_]); 4] = [
-        (1, 500, &[Plain, AcceptedHolds, ExpiringHolds]),
-        (2, 500, &[Plain, Linked]),
-        (100, 2_000, &[Plain, Linked, ExpiringHolds]),
-        (100, 10_000, &[Plain, AcceptedHolds]),
+    let shape =
+        |name, kind, per_submission, per_proposal| Load { name, kind, per_submission, per_proposal, ..NIGHT };
+    let loads = [
+        shape("a hold and an accept", AcceptedHolds, 1, 1_250),
+        shape("a hold and an accept", AcceptedHolds, 100, 10_000),
+        shape("a linked line", Linked, 2, 1_250),
+        shape("a linked line", Linked, 100, 2_000),
+        Load { transfers_per_s: 25_000, ..shape("a hold with its release", ExpiringHolds, 1, 500) },
     ];
-    for (per_submission, per_proposal, kinds) in shapes {
-        for &kind in kinds {
-            let (name, transfers_per_s) = match kind {
-                Plain => ("plain", 50_000),
-                Linked => ("linked", 50_000),
-                Night => ("night", 50_000),
-                AcceptedHolds => ("holds and their accepts", 50_000),
-                ExpiringHolds => ("holds, each with its release", 25_000),
-            };
-            driver.run(&Load { name, kind, transfers_per_s, per_proposal, per_submission, seconds: 100 });
+    for load in loads {
+        let mut sides = [load.kind, Plain].map(|kind| (start(), Load { kind, ..load }, Vec::new()));
+        for _ in 0..load.seconds {
+            for (driver, load, times) in &mut sides {
+                times.extend((0..load.transfers_per_s / load.per_proposal).map(|_| driver.step(load)));
+            }
         }
+        // The even proposals and the odd ones, which are the holds and the accepts.
+        let [own, plain] = sides.map(|(_, _, times)| {
+            let timed = &times[times.len() * 4 / 5..];
+            let lines = (timed.len() * load.per_proposal / 2) as u32;
+            [0, 1].map(|first| timed[first..].iter().step_by(2).sum::<Duration>() / lines)
+        });
+        let (own, plain) =
+            (&own[..if load.kind == AcceptedHolds { 2 } else { 1 }], (plain[0] + plain[1]) / 2);
+        let ratios = Vec::from_iter(own.iter().map(|time| time.div_duration_f64(plain)));
+        println!(
+            "{}, {} to a submission: {own:?}, or {ratios:.2?} times a plain line's {plain:?}",
+            load.name, load.per_submission
+        );
     }
 }
 
@@ -308,13 +314,9 @@ fn main() {
         (number(2).unwrap_or(accounts), |part| std::env::args().nth(3).is_none_or(|its| its == part));
     let test = TestNetwork { account_keys: keys.try_into().ok(), ..TestNetwork::new(1, accounts, 1 << 32) };
     let genesis = test.genesis(Committee::new(49), "pbft", FaultModel::Byzantine, Timestamp(1 << 50));
-    let start = Instant::now();
-    let ledger = Ledger::new(&genesis, genesis.test_accounts((0..).map(key_of)));
-    println!("start with {accounts} accounts: {:.0?}, {} MB resident", start.elapsed(), resident_mb());
-
     let epochs = EpochChain::new(&genesis);
-    let mut driver = Driver {
-        ledger,
+    let start = || Driver {
+        ledger: Ledger::new(&genesis, genesis.test_accounts((0..).map(key_of))),
         terms: Terms::of(epochs.generation()),
         random: ChaCha8Rng::seed_from_u64(1),
         parent: epochs.current().origin(),
@@ -323,6 +325,8 @@ fn main() {
         keys,
         accepts: VecDeque::new(),
     };
+    let (began, mut driver) = (Instant::now(), start());
+    println!("start with {accounts} accounts: {:.0?}, {} MB resident", began.elapsed(), resident_mb());
     if runs("plain") {
         driver.run(&REFERENCE);
         let (newest, oldest) = (driver.ledger.certified().height, driver.ledger.oldest_readable());
@@ -334,9 +338,9 @@ fn main() {
     }
     if runs("night") {
         driver.run(&NIGHT);
-        driver.accepts.clear();
     }
     if runs("operations") {
-        compare_operations(&mut driver);
+        drop(driver);
+        compare_operations(start);
     }
 }

@@ -61,9 +61,10 @@ impl<'a> Cutter<'a> {
     pub fn run(mut self, windows: &'a [Window]) -> Execution {
         let since = newest(self.versions).time;
         for window in windows {
+            self.state.holds.warm_index(&window.records);
             self.state.accounts.warm(&window.actors, &window.others);
+            self.state.holds.warm_records(&window.answered);
             self.state.ids.warm(window.id_keys.iter());
-            self.state.holds.warm(&window.records);
             let mut records = &window.records[..];
             for candidate in &window.candidates {
                 let records = records.split_off(..candidate.operation_count()).unwrap_or_default();

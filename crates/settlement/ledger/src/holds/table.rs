@@ -82,19 +82,25 @@ impl Holds {
         Self { slots, derived }
     }
 
+    #[inline]
     fn at(&self, cell: u32) -> Found {
         Found { cell, record: HoldRecord::read(self.slots.column.get(cell)).expect("the cell is in use") }
     }
 
+    #[inline]
     pub fn find(&self, id: &Digest) -> Option<Found> {
-        self.derived.index.candidates(&id.0).map(|cell| self.at(cell)).find(|found| found.record.id == *id)
+        let has_id = |cell: &u32| *id_in(self.slots.column.get(*cell)) == id.0;
+        self.derived.index.candidates(&id.0).find(has_id).map(|cell| self.at(cell))
     }
 
-    /// Pulls the records with these ids into the cache, with loads that overlap.
-    pub fn warm(&self, ids: &[Option<Digest>]) {
-        let (index, ids) = (&self.derived.index, ids.iter().flatten().map(|id| &id.0));
-        index.warm(ids.clone());
-        self.warm_cells(ids.filter_map(|id| index.candidates(id).next()));
+    /// Starts to pull the places of these ids in the index into the cache.
+    pub fn warm_index(&self, ids: &[Option<Digest>]) {
+        self.derived.index.warm(ids.iter().flatten().map(|id| &id.0));
+    }
+
+    /// Then does the same for the records with these ids.
+    pub fn warm_records(&self, ids: &[Digest]) {
+        self.warm_cells(ids.iter().filter_map(|id| self.derived.index.candidates(&id.0).next()));
     }
 
     fn warm_cells(&self, numbers: impl Iterator<Item = u32>) {
@@ -105,6 +111,7 @@ impl Holds {
         &self.derived.occupancy
     }
 
+    #[inline]
     pub fn insert(&mut self, record: HoldRecord) -> Found {
         let cell = self.slots.insert(record.bytes());
         self.derived.add(cell, &record);
@@ -112,6 +119,7 @@ impl Holds {
     }
 
     /// The `new` record has the id and the room of the old one.
+    #[inline]
     pub fn replace(&mut self, Found { cell, record: old }: &Found, new: &HoldRecord) {
         self.derived.queue(old).remove(old.until, *cell);
         self.derived.queue(new).insert(new.until, *cell);
