@@ -10,12 +10,15 @@ use switchyard_types::*;
 use tokio::time::Instant;
 
 use crate::link::Link;
+use crate::observers::Route;
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::{Setback, decode};
 use crate::witness::Words;
 use crate::{Client, Error};
 
 pub(crate) const REQUESTS_AT_ONCE: usize = 4;
+/// One [carrier](crate::carriers) may have to hold the answers of all the witnesses at once.
+const CARRIED_ACCOUNTS_MAX: usize = 500;
 /// With their proofs, this many make a long message.
 pub(crate) const BULK_ACCOUNTS_MIN: usize = 8;
 
@@ -92,8 +95,17 @@ impl Client {
         height: Option<Height>,
         proofs: Proofs,
     ) -> Result<Accounts, Error> {
-        let mut pages =
-            accounts.chunks(if proofs == Proofs::Checked { READ_PROOFS_MAX } else { READ_ACCOUNTS_MAX });
+        let mut pages = accounts.chunks(match (proofs, &self.link(ValidatorId(0)).route) {
+            (Proofs::Checked, _) => READ_PROOFS_MAX,
+            (Proofs::Witnessed, Route::Validator(carriers))
+                if accounts.len() > CARRIED_ACCOUNTS_MAX
+                    && self.only.is_none()
+                    && carriers.are_needed().await =>
+            {
+                CARRIED_ACCOUNTS_MAX
+            }
+            _ => READ_ACCOUNTS_MAX,
+        });
         let mut all = self.page(pages.next().unwrap_or_default(), height, proofs).await?;
         let (height, turn) = (Some(all.height), &Mutex::new((self.first, Instant::now())));
         let read = |page| async move { self.in_turn(turn).page(page, height, proofs).await };

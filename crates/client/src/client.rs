@@ -14,6 +14,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
 use crate::backlog::Backlog;
+use crate::carriers::Carriers;
 use crate::chain::Chain;
 use crate::first_look::FirstLook;
 use crate::health::Health;
@@ -123,8 +124,11 @@ impl Client {
             let (apis, observers): (Arc<[_]>, Arc<[_]>) =
                 (apis[..committee.size()].into(), apis[committee.size()..].into());
             let lookout = || is_watched.then(|| Lookout::new(apis.clone(), submissions.clone()));
+            let carriers = Arc::new(Carriers::new(apis.clone()));
             let route = |source: ValidatorId| match source.index() < committee.size() {
-                true if network.reads_from_validators || observers.is_empty() => Route::Validator,
+                true if network.reads_from_validators || observers.is_empty() => {
+                    Route::Validator(carriers.clone())
+                }
                 true => Route::Through(observers.clone()),
                 false => Route::Observer,
             };

@@ -4,6 +4,7 @@
 mod accounts;
 mod backlog;
 mod bookmark;
+mod carriers;
 mod chain;
 mod channel;
 mod checkpoint;

@@ -3,10 +3,12 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use switchyard_api::{Cause, Testimony, WitnessRequest};
 use switchyard_types::ValidatorId;
 use tonic::Status;
 
+use crate::carriers::Carriers;
 use crate::channel::Api;
 use crate::link::Link;
 use crate::race::is_final;
@@ -14,10 +16,8 @@ use crate::setback::Setback;
 use crate::{Client, Error};
 
 /// Who is at the other end of a link, and how its signed word is had.
-#[derive(Clone, Default)]
 pub(crate) enum Route {
-    #[default]
-    Validator,
+    Validator(Arc<Carriers>),
     /// A validator that the client asks for testimony only through these observers.
     Through(Arc<[Api]>),
     Observer,
@@ -65,9 +65,9 @@ impl Client {
 
     /// The unchecked answer of the validator that `request` names.
     pub async fn pass_on(&self, request: WitnessRequest) -> tonic::Result<Testimony> {
-        let validator = self.validators().find(|validator| u32::from(validator.0) == request.validator);
+        let validator = self.validators().find(|validator| Some(validator.0.into()) == request.validator);
         let validator = validator.ok_or_else(|| Status::invalid_argument("there is no such validator"))?;
-        put(self.link(validator).ways(), request).await.map(|(testimony, _)| testimony)
+        self.link(validator).put(request.question, false).await.map(|(testimony, _)| testimony)
     }
 }
 
@@ -78,22 +78,27 @@ impl Link {
             Route::Observer => {
                 Err(Setback::Hearsay { refusal: "what only a validator can vouch for".into() })
             }
-            Route::Validator | Route::Through(_) => Ok(()),
+            Route::Validator(_) | Route::Through(_) => Ok(()),
         }
     }
 
-    /// The connections by which to ask this link's validator for testimony.
-    pub fn ways(&self) -> &[Api] {
-        if let Route::Through(observers) = &self.route { observers } else { std::slice::from_ref(&self.api) }
+    /// This link's validator's answer to `question`, and the connection that has brought it. No observer takes one that `submits`.
+    pub async fn put(&self, question: Bytes, submits: bool) -> tonic::Result<(Testimony, Api)> {
+        let request = WitnessRequest { question, validator: Some(self.validator.0.into()) };
+        match &self.route {
+            Route::Validator(carriers) => Box::pin(carriers.ask(self.validator, request)).await,
+            Route::Through(observers) if !submits => put(observers, request).await,
+            _ => put(std::slice::from_ref(&self.api), WitnessRequest { validator: None, ..request }).await,
+        }
     }
 }
 
 /// Tries each of the `ways` in turn, and says which has brought the answer.
-pub(crate) async fn put(ways: &[Api], request: WitnessRequest) -> tonic::Result<(Testimony, &Api)> {
+pub(crate) async fn put(ways: &[Api], request: WitnessRequest) -> tonic::Result<(Testimony, Api)> {
     let mut failure = None;
-    for way in ways.iter().cycle().skip(request.validator as usize % ways.len()).take(ways.len()) {
+    for way in ways.iter().cycle().skip(request.validator() as usize % ways.len()).take(ways.len()) {
         match way.clone().witness(switchyard_api::checked_by_client(request.clone())).await {
-            Ok(testimony) => return Ok((testimony.into_inner(), way)),
+            Ok(testimony) => return Ok((testimony.into_inner(), way.clone())),
             Err(status) => failure = Some(status),
         }
     }

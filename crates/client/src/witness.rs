@@ -6,11 +6,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prost::Message;
 use switchyard_api::question::Call;
-use switchyard_api::{Cause, HandoffsRequest, Question, Refusal, Testimony, WitnessRequest};
+use switchyard_api::{Cause, HandoffsRequest, Question, Refusal, Testimony};
 use switchyard_types::{EpochNumber, Height, ValidatorId};
 
 use crate::link::Link;
-use crate::observers::{Route, put};
+use crate::observers::Route;
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::{Setback, decode};
 use crate::{Client, Error};
@@ -110,11 +110,9 @@ impl Link {
     pub async fn testimony(&self, call: Call) -> Result<Testimony, Setback> {
         self.require_validator()?;
         let challenge = Bytes::copy_from_slice(&rand::random::<[u8; 16]>());
-        let ways =
-            if matches!(call, Call::Submit(_)) { std::slice::from_ref(&self.api) } else { self.ways() };
+        let submits = matches!(call, Call::Submit(_));
         let question = Bytes::from(Question { challenge, call: Some(call) }.encode_to_vec());
-        let request = WitnessRequest { question: question.clone(), validator: self.validator.0.into() };
-        let (testimony, way) = put(ways, request).await?;
+        let (testimony, ref way) = self.put(question.clone(), submits).await?;
         self.check_identity(testimony.validator)?;
         self.chain.learn_epoch(EpochNumber(testimony.epoch), way).await?;
         let is_signed = || {
@@ -152,7 +150,7 @@ impl Link {
     ) -> Result<Reply, Setback> {
         match self.route {
             Route::Observer => Ok(plain.await?.into_inner()),
-            Route::Validator | Route::Through(_) => self.witness(call).await,
+            Route::Validator(_) | Route::Through(_) => self.witness(call).await,
         }
     }
 

@@ -3,7 +3,6 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use switchyard_engine::wire::Lane;
 use switchyard_engine::{Engine, Input, Output, Phase, Recipient};
 use switchyard_gateway::Gateway;
 use switchyard_transport::{Event, Transport};
@@ -50,8 +49,8 @@ impl<R: Interposer> Consensus<'_, R> {
             for letter in letters.drain(..) {
                 match letter {
                     Letter::Input(input) => self.handle(now, input),
-                    Letter::Send(peer, frame) => {
-                        self.transport.send(Recipient::One(peer), Lane::Votes, &frame)
+                    Letter::Send(peer, lane, frame) => {
+                        self.transport.send(Recipient::One(peer), lane, &frame)
                     }
                     Letter::SnapshotInstalled => {
                         let was_voting = self.engine.status(now).phase == Phase::Voting;
@@ -103,7 +102,10 @@ impl<R: Interposer> Consensus<'_, R> {
                     self.engine.receive(self.clock.now(), from, &frame);
                 }
             }
-            Event::Link { peer, wire } => self.engine.handle(self.clock.now(), Input::Link { peer, wire }),
+            Event::Link { peer, wire } => {
+                self.gateway.set_link(peer, wire.is_some());
+                self.engine.handle(self.clock.now(), Input::Link { peer, wire });
+            }
         })?)
     }
 
@@ -142,6 +144,7 @@ impl<R: Interposer> Consensus<'_, R> {
             Output::WantSnapshot { peers } => self.workers.want_snapshot(peers),
             Output::Behind => self.workers.note_behind(),
             Output::Stored { peer, bytes } => self.workers.take_snapshot_reply(peer, bytes),
+            Output::Errand { peer, bytes } => self.gateway.take_errand(peer, &bytes),
             Output::Halt(halt) => return Err(halt.into()),
         }
         Ok(())

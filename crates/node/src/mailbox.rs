@@ -7,13 +7,14 @@ use parking_lot::Mutex;
 use switchyard_engine::Input;
 use switchyard_transport::Waker;
 use switchyard_types::ValidatorId;
+use switchyard_types::link::Lane;
 
 use crate::NodeError;
 
 pub enum Letter {
     Input(Input),
-    /// A request of the snapshot download's, for a peer.
-    Send(ValidatorId, Bytes),
+    /// A frame for a peer, from the download of a snapshot or from the gateway.
+    Send(ValidatorId, Lane, Bytes),
     SnapshotInstalled,
     Failed(NodeError),
 }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use switchyard_engine::budget::PINNED_OR_UNWRITTEN_BYTES_MAX;
-use switchyard_engine::wire::Request;
+use switchyard_engine::wire::{Lane, Request};
 use switchyard_engine::{Input, LedgerJob};
 use switchyard_parallel::{Crew, start_helpers};
 use switchyard_replica::{Chores, DownloadInput, Executor, Memory, Reader, Served, Writer};
@@ -311,7 +311,7 @@ impl Worker {
                 self.mailbox.post(Letter::Input(Input::Downloading));
             }
             for (peer, frame) in chores.take_frames() {
-                self.mailbox.post(Letter::Send(peer, frame));
+                self.mailbox.post(Letter::Send(peer, Lane::Votes, frame));
             }
         }
         self.mailbox.post(Letter::SnapshotInstalled);

@@ -24,6 +24,33 @@ fn one_validator_listed_at_every_address_is_one_witness() {
 }
 
 #[test]
+fn a_client_that_reaches_one_validator_hears_the_witnesses_through_it() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    let mut network = Network::load(&folder.path("")).unwrap();
+    // These ports are the test's own, and serve no client API.
+    network.validators[1..].iter_mut().for_each(|other| other.api = other.http.clone());
+    network.save(&folder.path("")).unwrap();
+
+    folder.write("pay.csv", "from,to,amount\n1,2,7\n3,2,7\n");
+    for _ in 0..2 {
+        folder.run("submit pay.csv --name wages").done();
+    }
+    assert_eq!(balance(folder, 2), OPENING + 14);
+    new_key(folder, "stranger.key");
+    for (line, error) in [
+        ("receipt --from 1 --name never", "not_found"),
+        ("balance 999 --height 1", "not_found"),
+        ("transfer --from 1 --to 2 --amount 1 --name wages", "conflict"),
+        ("transfer --from 1 --to 2 --amount 1 --key stranger.key", "unauthorised"),
+    ] {
+        let ran = folder.run(line);
+        assert!(ran.exit == 1 && ran.json["error"] == error, "{ran:?}");
+    }
+    folder.run("statement --member 2 --since 2020-01-01 --until now --out statement.csv").done();
+    assert_eq!(folder.read("statement.csv").matches(",pay,").count(), 2);
+}
+
+#[test]
 fn one_validator_cannot_say_which_keys_a_file_needs() {
     let (net, other) = (Net::start(OPENING), Net::start(OPENING));
     let key = new_key(&net.folder, "1.key");

@@ -542,8 +542,12 @@ impl Validator for Service {
         not_served()
     }
 
-    async fn get_currencies(&self, _: Request<CurrenciesRequest>) -> Reply<CurrenciesReply> {
-        not_served()
+    async fn get_currencies(&self, request: Request<CurrenciesRequest>) -> Reply<CurrenciesReply> {
+        self.0.admit_read().await?;
+        let (freshness, chain) = (self.0.gather(&request.get_ref().nonce), self.0.chain.lock());
+        let (height, finality) = (chain.blocks.len() as u64, bytes(&chain.blocks.last().unwrap().0));
+        let proof = bytes(&chain.ledger.currencies(Height(height)).unwrap());
+        Ok(Response::new(CurrenciesReply { block: Some(LatestBlock { height, finality, freshness }), proof }))
     }
 
     /// Every name is one of account 0.

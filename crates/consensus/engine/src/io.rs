@@ -110,6 +110,11 @@ pub enum Output {
         peer: ValidatorId,
         bytes: Vec<u8>,
     },
+    /// A peer's `Message::Errand`.
+    Errand {
+        peer: ValidatorId,
+        bytes: Vec<u8>,
+    },
     /// These blocks are final. The same commit has gone to the ledger and to the log just before.
     Committed(Arc<Commit>),
     /// This validator no longer tries to have its batch ordered. Unless `sent`, no peer has seen it.

@@ -115,6 +115,8 @@ pub enum Message {
         generation: Generation,
         attestation: Attestation,
     },
+    /// A piece of a client's question for the receiver, or of its answer. Only the gateways read it.
+    Errand(Vec<u8>),
 }
 
 /// Counts an origin's batches from 1, in each of its processes. The default is none. A leader sorts by it, so that few
@@ -337,6 +339,7 @@ impl Message {
             Self::Batch(..) | Self::Spread(..) => Lane::Batches,
             Self::Fetched(..) | Self::Proposals { .. } | Self::Pruned | Self::Stored(_) => Lane::Bulk,
             Self::Manifest(_) | Self::FetchedManifest { .. } | Self::Recovery(_) => Lane::Bulk,
+            Self::Errand(_) => Lane::Bulk,
             _ => Lane::Votes,
         }
     }

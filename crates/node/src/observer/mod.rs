@@ -218,7 +218,7 @@ impl Observer {
             seat: Seat::Observer(Box::new(move |request| {
                 let (client, rooms) = (client.clone(), rooms.clone());
                 Box::pin(async move {
-                    let _place = rooms[request.validator as usize % rooms.len()].acquire().await;
+                    let _place = rooms[request.validator() as usize % rooms.len()].acquire().await;
                     client.pass_on(request).await
                 })
             })),

@@ -52,7 +52,7 @@ impl Post {
                 match letter {
                     Letter::Input(Input::Executed(execution)) => _ = self.executed.send(execution),
                     Letter::Input(_) => {}
-                    Letter::Send(peer, frame) => fetches.push(fetch(observer, workers, peer, frame)),
+                    Letter::Send(peer, _, frame) => fetches.push(fetch(observer, workers, peer, frame)),
                     Letter::SnapshotInstalled => return Ok(Ending::SnapshotInstalled),
                     Letter::Failed(error) => return Err(error),
                 }

@@ -9,6 +9,7 @@ use switchyard_door::Door;
 use switchyard_types::{EpochChain, NetworkId};
 use tokio::sync::Semaphore;
 
+use crate::errands::Errands;
 use crate::limits::SUBMIT_STREAMS_MAX;
 use crate::read::{BlockCache, Freshness, Turns};
 use crate::room::Room;
@@ -30,6 +31,7 @@ pub struct Context {
     pub waiting: Waiting,
     pub freshness: Freshness,
     pub turns: Turns,
+    pub errands: Errands,
     pub threads: Threads,
     pub blocks: BlockCache,
     /// The chain that clients have proved with their decisions to recover.
@@ -39,10 +41,12 @@ pub struct Context {
 impl Context {
     pub fn new(config: Config, sources: Sources, freshness: Freshness, threads: Threads) -> Self {
         let history = sources.reader.history();
+        let room = Room::new(config.connections_bytes, config.sockets_max);
         Self {
             network: sources.genesis.id(),
             view: View::new(history.tip().height, history.handoffs()),
-            room: Room::new(config.connections_bytes, config.sockets_max),
+            errands: Errands::new(&room, sources.genesis.committee()),
+            room,
             submit_streams: Arc::new(Semaphore::new(SUBMIT_STREAMS_MAX)),
             door: Door::default(),
             batch_interval_us: AtomicU64::new(0),
@@ -65,7 +69,7 @@ impl Context {
     /// A refusal that carries the height that this validator has reached.
     pub fn refusal(&self, cause: Cause, detail: impl Into<String>) -> Refusal {
         let detail = match self.sources.seat {
-            Seat::Validator(_) => detail.into(),
+            Seat::Validator { .. } => detail.into(),
             Seat::Observer(_) => detail.into().replace("this validator", "this observer"),
         };
         Refusal::new(cause, self.view.height().0, detail)

@@ -8,6 +8,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use switchyard_api::{Testimony, WitnessRequest};
+use switchyard_engine::wire::Message;
 use switchyard_engine::{DropReason, EngineStatus, Input, ReadVerdict, Room};
 use switchyard_replica::{Memory, Reader};
 use switchyard_types::*;
@@ -17,7 +18,7 @@ use crate::context::Context;
 use crate::events::{Event, Events};
 use crate::submit::{Intake, Junk, Retries, Waiting};
 use crate::threads::Threads;
-use crate::{Tls, read, server};
+use crate::{Tls, errands, read, server};
 
 pub struct Config {
     pub me: ValidatorId,
@@ -46,8 +47,12 @@ pub struct Sources {
 }
 
 pub enum Seat {
-    /// The key signs nothing here but answers to `Witness`.
-    Validator(Box<SecretKey>),
+    Validator {
+        /// It signs nothing here but answers to `Witness`.
+        key: Box<SecretKey>,
+        /// Sends a peer a [`Message::Errand`].
+        send: Box<dyn Fn(ValidatorId, Message) + Send + Sync>,
+    },
     /// It takes no submissions, and its engine is given only [`Input::Read`]. The function has a validator testify.
     Observer(Box<dyn Fn(WitnessRequest) -> PassedOn + Send + Sync>),
 }
@@ -106,14 +111,14 @@ impl Gateway {
     /// Starts from the tip of `sources.reader`. It answers `behind` until [`Self::set_intake`] says otherwise.
     pub fn start(listener: TcpListener, config: Config, sources: Sources) -> Result<Self, StartError> {
         let (questions, asked) = read::freshness_channel();
-        let (threads, readers) = Threads::start()?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let (threads, readers) = Threads::start(runtime.handle().clone())?;
         let context = Arc::new(Context::new(config, sources, questions, threads));
         let serve = server::prepare(listener, &context)?;
         let (events, received) = mpsc::unbounded_channel();
         let retries = Retries::start(&context)?;
         let (junk, answer_junk) = Junk::new(context.clone(), retries.clone());
         let handler = Events::new(context.clone(), retries);
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.spawn(serve);
         runtime.spawn(answer_junk);
         runtime.spawn(Waiting::run(context.clone()));
@@ -144,6 +149,15 @@ impl Gateway {
     /// For an observer, whose attestations are of a larger tree. The path `above` leads from its question's root to theirs.
     pub fn read_settled_upstream(&self, token: u64, verdict: ReadVerdict, above: Vec<Sibling>) {
         self.tell(Event::ReadSettled { token, verdict, above });
+    }
+
+    pub fn take_errand(&self, peer: ValidatorId, bytes: &[u8]) {
+        errands::take(&self.context, peer, bytes);
+    }
+
+    /// Call it whenever the link to a peer comes up or goes down.
+    pub fn set_link(&self, peer: ValidatorId, is_up: bool) {
+        self.context.errands.set_link(peer, is_up);
     }
 
     /// Call it with the engine's `batch_interval()` after every flush.

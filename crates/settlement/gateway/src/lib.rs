@@ -13,6 +13,7 @@
 mod connection;
 mod context;
 mod decision;
+mod errands;
 mod events;
 mod framed;
 mod handle;

@@ -127,3 +127,16 @@ pub const FRESHNESS_WAIT_MAX: Duration = Duration::from_secs(2);
 pub const LAG_WAIT_MAX: Duration = Duration::from_secs(2);
 pub const LAG_POLL_INTERVAL: Duration = Duration::from_millis(1);
 pub const RECENT_FINALITIES_MAX: usize = 256;
+
+/// The peers' shares for errands come to one part in so many of the connections' room, and they can borrow as much again.
+pub const ERRAND_ROOM_PARTS: usize = 5;
+/// Further questions for one peer wait.
+pub const ERRANDS_PER_PEER_MAX: usize = 8;
+pub const ERRAND_PIECE_BYTES: usize = 32 << 10;
+/// Each part that has arrived counts as this much more, which also covers the task that it starts.
+pub const ERRAND_PART_OVERHEAD_BYTES: usize = 2 << 10;
+pub const ERRAND_ANSWER_BYTES_MAX: usize = 2 << 20;
+/// The room in which the replies for one peer are made. Once made, they count against its share.
+pub const ERRAND_REPLIES_BYTES_MAX: usize = 4 << 20;
+pub const ERRAND_PIECE_WAIT_MAX: Duration = Duration::from_secs(3);
+pub const ERRAND_TIME_MAX: Duration = Duration::from_secs(60);

@@ -90,21 +90,8 @@ impl Room {
             let oldest = places.iter_mut().find(|place| place.is_open() && place.is_newcomer());
             oldest.expect("only so many have places").close();
         }
-        let (all, standing) = (self.allowance.part(), Arc::new(Mutex::new(Standing::Newcomer)));
-        let (unread, tables) = (all.charge(0), all.charge(0));
-        let caller = Caller {
-            room: self.clone(),
-            all: all.clone(),
-            calls: all.part(),
-            standing: standing.clone(),
-            hidden: Mutex::new(Hidden { unread_calls: 0, unread, open_calls: 0, ended_calls: 0, tables }),
-            read_bytes: 0.into(),
-            written_bytes: 0.into(),
-            has_submitted: false.into(),
-            has_followed: false.into(),
-            lanes: Lanes::default(),
-            _buffers: all.charge(CONNECTION_OVERHEAD_BYTES),
-        };
+        let caller = Caller::new(self);
+        let (all, standing) = (caller.all.clone(), caller.standing.clone());
         places.push(Place { all, standing, task: Some(serve(Arc::new(caller))) });
     }
 
@@ -159,6 +146,24 @@ impl Place {
 }
 
 impl Caller {
+    pub fn new(room: &Arc<Room>) -> Self {
+        let (all, standing) = (room.allowance.part(), Arc::new(Mutex::new(Standing::Newcomer)));
+        let (unread, tables) = (all.charge(0), all.charge(0));
+        Self {
+            room: room.clone(),
+            all: all.clone(),
+            calls: all.part(),
+            standing,
+            hidden: Mutex::new(Hidden { unread_calls: 0, unread, open_calls: 0, ended_calls: 0, tables }),
+            read_bytes: 0.into(),
+            written_bytes: 0.into(),
+            has_submitted: false.into(),
+            has_followed: false.into(),
+            lanes: Lanes::default(),
+            _buffers: all.charge(CONNECTION_OVERHEAD_BYTES),
+        }
+    }
+
     /// Rule 4. A call comes only after the TLS handshake, so it shows that the client is authorised. The error is
     /// the number of places, when all are in use.
     pub fn begin_call(&self) -> Result<(), usize> {

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use switchyard_api::DESCRIPTORS;
 use switchyard_api::validator_server::{SERVICE_NAME, ValidatorServer};
 use tokio::net::TcpStream;
-use tokio::runtime::Handle;
 use tonic::service::Routes;
 use tonic_health::ServingStatus;
 use tonic_health::server::{HealthReporter, health_reporter};
@@ -61,8 +60,11 @@ async fn accept(listener: TcpListener, routes: Routes, context: &Context) {
     loop {
         match listener.accept().await.and_then(|(socket, _)| configure(socket)) {
             Ok(socket) => context.room.admit(|caller| {
-                let home =
-                    Home { caller, payers: Handle::current(), readers: context.threads.readers.clone() };
+                let home = Home {
+                    caller,
+                    payers: context.threads.payers.clone(),
+                    readers: context.threads.readers.clone(),
+                };
                 tokio::spawn(connection::serve(socket, context.config.tls.clone(), routes.clone(), home))
                     .abort_handle()
             }),

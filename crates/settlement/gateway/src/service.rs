@@ -14,8 +14,7 @@ use crate::read::Checker;
 use crate::room::Caller;
 use crate::{Seat, decision, read, submit};
 
-pub const OBSERVER_ONLY_READS: &str =
-    "this is an observer, which only serves reads: send this to a validator";
+const OBSERVER_ONLY_READS: &str = "this is an observer, which only serves reads: send this to a validator";
 
 pub struct Service(pub Arc<Context>);
 
@@ -31,7 +30,7 @@ pub fn caller<T>(request: &Request<T>) -> Arc<Caller> {
 
 impl Service {
     /// Every call that can change anything begins with this. `Witness` makes its calls through the same table.
-    fn require_writer<T>(&self, request: &Request<T>) -> Result<(), Refusal> {
+    pub fn require_writer<T>(&self, request: &Request<T>) -> Result<(), Refusal> {
         match request.extensions().get() {
             _ if matches!(self.0.sources.seat, Seat::Observer(_)) => {
                 Err(self.0.refusal(Cause::ReadOnly, OBSERVER_ONLY_READS))

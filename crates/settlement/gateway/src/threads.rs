@@ -15,6 +15,8 @@ const READS_NICENESS: i32 = 10;
 type Job = Box<dyn FnOnce() + Send>;
 
 pub struct Threads {
+    /// The gateway's own.
+    pub payers: Handle,
     /// It runs at a low priority, and so do its blocking threads.
     pub readers: Handle,
     /// Execution waits for whoever holds the ledger's lock, so that thread keeps the normal priority.
@@ -25,7 +27,7 @@ pub struct Threads {
 pub struct Running(Option<(oneshot::Sender<()>, thread::JoinHandle<()>)>);
 
 impl Threads {
-    pub fn start() -> io::Result<(Self, Running)> {
+    pub fn start(payers: Handle) -> io::Result<(Self, Running)> {
         let give_way = way_giver();
         let runtime = Builder::new_current_thread()
             .enable_all()
@@ -43,7 +45,7 @@ impl Threads {
         thread::Builder::new()
             .name("ledger-reads".into())
             .spawn(move || jobs.iter().for_each(|job| job()))?;
-        Ok((Self { readers, ledger }, Running(Some((stop, thread)))))
+        Ok((Self { payers, readers, ledger }, Running(Some((stop, thread)))))
     }
 
     pub fn on_ledger_thread<T: Send + 'static>(

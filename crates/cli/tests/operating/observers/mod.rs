@@ -97,7 +97,9 @@ fn a_listed_observer_takes_reads_and_no_payment_and_validators_stand_in_for_it()
             let question =
                 prost::Message::encode_to_vec(&Question { call: Some(call), ..Question::default() });
             refusals.push(
-                api.witness(WitnessRequest { question: question.into(), validator: 0 }).await.unwrap_err(),
+                api.witness(WitnessRequest { question: question.into(), validator: Some(0) })
+                    .await
+                    .unwrap_err(),
             );
         }
         assert!(

@@ -96,6 +96,7 @@ impl Core {
             Message::Attestation { root, generation, attestation } => {
                 self.on_attestation(from, root, generation, attestation)
             }
+            Message::Errand(bytes) => self.outbox.push(Output::Errand { peer: from, bytes }),
             Message::Stored(bytes) => self.on_stored(from, bytes),
         }
     }

@@ -68,6 +68,7 @@ impl Message {
             | Self::AskSealed { .. }
             | Self::Sealed { .. }
             | Self::Stored(_)
+            | Self::Errand(_)
             | Self::Pong { .. } => Ok(()),
         }
     }

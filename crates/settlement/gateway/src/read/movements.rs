@@ -15,6 +15,7 @@ use super::follow::{each_block, follow};
 use super::freshness::Checker;
 use super::turns::Source;
 use crate::context::Context;
+use crate::errands::Ration;
 use crate::limits::PROGRESS_INTERVAL;
 use crate::outlet::Replies;
 use crate::room::Caller;
@@ -47,7 +48,7 @@ pub fn movements(
     })
 }
 
-/// It takes a follower's place, and like a follower reads one commit at a time.
+/// Like a follower it reads one commit at a time. A client's takes a follower's place, and a peer's goes by its ration.
 pub async fn movements_digest(
     context: &Arc<Context>,
     request: MovementsRequest,
@@ -55,7 +56,8 @@ pub async fn movements_digest(
     let (holder, span) = (holder_of(context, &request)?, request.span.unwrap_or_default());
     let (mut next, until) = (Height(span.from_height.max(1)), Height(span.until_height.unwrap_or(u64::MAX)));
     context.require(until)?;
-    let (_place, mut digest) = (context.follower()?, MovementsDigest::default());
+    let (ration, mut digest) = (Ration::current(), MovementsDigest::default());
+    let _place = ration.is_none().then(|| context.follower()).transpose()?;
     // Of each submission that concerns the holder, only the place of its first transfer is filled in.
     let places = |stored: &StoredBlock, held: &HashSet<AccountId>| {
         let entries = stored.block.entries.iter().filter(|entry| concerns(entry, held));
@@ -63,6 +65,9 @@ pub async fn movements_digest(
         Some(Movements { height: stored.height().0, movements, ..Movements::default() })
     };
     while next <= until {
+        if let Some(ration) = &ration {
+            ration.await_credit().await;
+        }
         let read = move |context: &Context| read_on(context, holder, next..=until, places);
         let (blocks, last) = context.read(Source::Follower, read).await?;
         for block in blocks {

@@ -12,7 +12,7 @@ pub async fn status(context: &Context) -> Result<StatusReply, Refusal> {
     let _turn = context.turns.status.turn(context, 1).await?;
     let starting = || context.refusal(Cause::Behind, "this validator is starting");
     let (engine_json, buffers) = match context.sources.seat {
-        Seat::Validator(_) => {
+        Seat::Validator { .. } => {
             let NodeStatus { engine, buffers } = (context.sources.status)().ok_or_else(starting)?;
             (
                 serde_json::to_string(&engine).expect("a status is plain data"),

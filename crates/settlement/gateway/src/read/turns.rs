@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::quotas::QUOTAS;
 use crate::context::Context;
+use crate::errands::Ration;
 use crate::limits::*;
 use crate::stored::behind;
 
@@ -184,10 +185,11 @@ impl Context {
                 None => None,
             };
             let thread = self.turns.threads[source as usize].clone().acquire_owned().await;
-            let (context, read) = (self.clone(), read.clone());
+            let (context, read, ration) = (self.clone(), read.clone(), Ration::current());
             let job = move || {
-                let _thread = thread;
-                read(&context)
+                let (_thread, began, result) = (thread, Instant::now(), read(&context));
+                ration.inspect(|ration| ration.charge(began.elapsed()));
+                result
             };
             let result = match source {
                 Source::Ledger => self.threads.on_ledger_thread(job).await.ok(),

@@ -1,23 +1,31 @@
-//! Signed answers. A validator gives its own, and an observer passes the question on.
+//! Signed answers. A validator gives its own, and passes a question for another on, as an observer does.
 
 use prost::Message;
 use switchyard_api::question::Call;
-use switchyard_api::{Cause, HeightAtRequest, Question, Testimony, Witness, WitnessRequest};
+use switchyard_api::{HeightAtRequest, Question, Testimony, Witness, WitnessRequest};
 use tonic::Request;
 
 use super::quotas::Quota;
-use crate::Seat;
-use crate::service::{OBSERVER_ONLY_READS, Service, caller};
+use crate::service::{Service, caller};
+use crate::{Seat, errands};
 
 /// Signing counts as one read, on top of the call whose answer is signed.
 pub async fn witness(service: &Service, request: Request<WitnessRequest>) -> tonic::Result<Testimony> {
     let Service(context) = service;
     drop(context.turn(&caller(&request), Quota::Other, 1).await?);
-    let key = match &context.sources.seat {
-        Seat::Validator(key) => key,
-        // The validator sees the observer's certificate, which may allow more than the caller's.
-        Seat::Observer(pass_on) if is_read(request.get_ref()) => return pass_on(request.into_inner()).await,
-        Seat::Observer(_) => return Err(context.refusal(Cause::ReadOnly, OBSERVER_ONLY_READS).into()),
+    let other = request.get_ref().validator.filter(|named| *named != u32::from(context.config.me.0));
+    // The witness sees only who has passed the question on, and that one may be allowed more than the caller.
+    let require_role = || if is_read(request.get_ref()) { Ok(()) } else { service.require_writer(&request) };
+    let key = match (&context.sources.seat, other) {
+        (Seat::Validator { key, .. }, None) => key,
+        (Seat::Validator { .. }, Some(peer)) => {
+            require_role()?;
+            return errands::ask(context, peer, &request.get_ref().question).await;
+        }
+        (Seat::Observer(pass_on), _) => {
+            require_role()?;
+            return pass_on(request.into_inner()).await;
+        }
     };
     let handoffs = context.view.handoffs();
     let witness = Witness {

@@ -171,7 +171,7 @@ async fn requests_that_wait_for_their_answers_make_only_that_connection_busy() {
             Question { challenge: vec![0; 250_000].into(), call: Some(question::Call::Submit(submit)) };
         let (mut api, request) = (
             api.clone(),
-            WitnessRequest { question: prost::Message::encode_to_vec(&question).into(), validator: 0 },
+            WitnessRequest { question: prost::Message::encode_to_vec(&question).into(), validator: None },
         );
         calls.spawn(async move { api.witness(request).await });
         tokio::select! {

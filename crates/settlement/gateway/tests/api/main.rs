@@ -4,6 +4,7 @@ mod access;
 mod chain;
 mod crowds;
 mod epochs;
+mod errands;
 mod freshness;
 mod guards;
 mod names;

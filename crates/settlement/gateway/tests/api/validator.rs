@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use switchyard_api::*;
+use switchyard_engine::wire::Message;
 use switchyard_engine::{Input, ReadQuestion, ReadVerdict, Room};
 use switchyard_gateway::{Config, Gateway, Health, Seat, Sources, StartError, Tls};
 use switchyard_replica::{Disks, Memory, MemoryDisk};
@@ -25,6 +26,7 @@ pub struct Validator {
     pub gateway: Arc<Gateway>,
     pub address: SocketAddr,
     pub inputs: mpsc::UnboundedReceiver<Input>,
+    pub errands: mpsc::UnboundedReceiver<(ValidatorId, Message)>,
     is_unconfirmed: Arc<AtomicBool>,
 }
 
@@ -72,9 +74,13 @@ impl Validator {
         };
         let is_unconfirmed = Arc::new(AtomicBool::new(false));
         let (unconfirmed, (standing, mut questions)) = (is_unconfirmed.clone(), mpsc::unbounded_channel());
+        let (links, errands) = mpsc::unbounded_channel();
         let sources = Sources {
             genesis: chain.genesis.clone(),
-            seat: Seat::Validator(SecretKey::from_seed(&[7; 32]).into()),
+            seat: Seat::Validator {
+                key: SecretKey::from_seed(&[7; 32]).into(),
+                send: Box::new(move |peer, message| drop(links.send((peer, message)))),
+            },
             reader: chain.replica.reader.clone(),
             memory: Memory::open(&Disks::memory(&MemoryDisk::new(), &MemoryDisk::new()), &chain.genesis)
                 .into(),
@@ -96,7 +102,7 @@ impl Validator {
             }
         });
         gateway.set_intake(Ok(ROOM));
-        Ok(Self { chain, gateway, address, inputs, is_unconfirmed })
+        Ok(Self { chain, gateway, address, inputs, errands, is_unconfirmed })
     }
 
     /// The term of the buffer cap for clients' submissions.

@@ -58,7 +58,7 @@ impl Validator for Front {
         let truth = self
             .validator
             .clone()
-            .witness(WitnessRequest { question: truth.encode_to_vec().into(), validator: 0 })
+            .witness(WitnessRequest { question: truth.encode_to_vec().into(), validator: None })
             .await?;
         let Testimony { epoch, generation, .. } = truth.into_inner();
         let generation = borsh::from_slice(&generation).expect("its own validator encoded it");

@@ -168,6 +168,7 @@ impl Cluster {
             Output::Stored { peer, bytes } => {
                 self.start_job(machine, Job::Download(DownloadInput::Reply { peer, bytes }))
             }
+            Output::Errand { .. } => {}
             Output::Halt(halt) => {
                 if self.is_honest(machine) && !self.is_left_behind(machine, &halt.to_string()) {
                     self.enforce(machine, Err(Violation::Halted { reason: halt.to_string() }));

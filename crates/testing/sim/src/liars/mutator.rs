@@ -59,7 +59,7 @@ pub fn mutate(pen: &mut Pen, mut message: Message) -> Message {
         Message::Plan(plan) => mutate_plan(pen.dice, plan),
         Message::Lacking { label, .. } if pen.dice.percent(50) => nudge(pen.dice, &mut label.serial),
         Message::Lacking { held, .. } => held.resize(pen.dice.pick(&[0, 1, 5_000]), false),
-        Message::Stored(bytes) => mutate_bytes(pen.dice, bytes),
+        Message::Stored(bytes) | Message::Errand(bytes) => mutate_bytes(pen.dice, bytes),
         Message::Report(report) => mutate_position(pen.dice, &mut report.position),
         Message::Attestation { attestation: Attestation { sealed: Some(height), .. }, .. }
         | Message::Sealed { height, .. } => nudge(pen.dice, &mut height.0),

@@ -1,0 +1,99 @@
+//! Asks for testimony through the validators that a client can reach, if those are too few. A member's client is often
+//! admitted only by that member's own validator.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use switchyard_api::{StatusRequest, Testimony, WitnessRequest};
+use switchyard_types::{Committee, ValidatorId, ValidatorSet};
+use tokio::time::{Instant, sleep};
+
+use crate::channel::Api;
+use crate::observers::put;
+
+const SURVEY_WAIT_MAX: Duration = Duration::from_secs(1);
+const SURVEY_LIFE: Duration = Duration::from_secs(10);
+
+pub(crate) struct Carriers {
+    /// By validator.
+    apis: Arc<[Api]>,
+    /// Who answered, and when.
+    survey: parking_lot::Mutex<Option<(ValidatorSet, Instant)>>,
+    surveying: tokio::sync::Mutex<()>,
+}
+
+impl Carriers {
+    pub fn new(apis: Arc<[Api]>) -> Self {
+        Self { apis, survey: None.into(), surveying: ().into() }
+    }
+
+    /// The testimony of `validator`, and the connection that has brought it. If there is none, the error is its own.
+    pub async fn ask(
+        &self,
+        validator: ValidatorId,
+        request: WitnessRequest,
+    ) -> tonic::Result<(Testimony, Api)> {
+        let own = std::slice::from_ref(&self.apis[validator.index()]);
+        let mut direct = std::pin::pin!(put(own, WitnessRequest { validator: None, ..request.clone() }));
+        // Behind a firewall, an address is silent for seconds before it fails.
+        let is_doubtful =
+            self.last_survey().is_some_and(|(reached, _)| self.needs_carrier(validator, &reached));
+        let mut carried = std::pin::pin!(self.carry(validator, request));
+        tokio::select! {
+            answer = &mut direct => match answer {
+                Err(failure) => carried.await.ok_or(failure),
+                answer => answer,
+            },
+            answer = &mut carried, if is_doubtful => match answer {
+                Some(answer) => Ok(answer),
+                None => direct.await,
+            },
+        }
+    }
+
+    pub async fn are_needed(&self) -> bool {
+        self.are_too_few(&self.reached().await)
+    }
+
+    async fn carry(&self, validator: ValidatorId, request: WitnessRequest) -> Option<(Testimony, Api)> {
+        let reached = Some(self.reached().await).filter(|reached| self.needs_carrier(validator, reached))?;
+        put(&Vec::from_iter(reached.iter().map(|carrier| self.apis[carrier.index()].clone())), request)
+            .await
+            .ok()
+    }
+
+    fn needs_carrier(&self, validator: ValidatorId, reached: &ValidatorSet) -> bool {
+        self.are_too_few(reached) && !reached.contains(validator)
+    }
+
+    fn are_too_few(&self, reached: &ValidatorSet) -> bool {
+        (1..self.enough()).contains(&reached.len())
+    }
+
+    /// So many validators include all the honest witnesses that any answer takes.
+    fn enough(&self) -> usize {
+        2 * Committee::new(self.apis.len()).liars_max() + 1
+    }
+
+    fn last_survey(&self) -> Option<(ValidatorSet, Instant)> {
+        self.survey.lock().clone()
+    }
+
+    async fn reached(&self) -> ValidatorSet {
+        let _alone = self.surveying.lock().await;
+        if let Some((reached, _)) = self.last_survey().filter(|(_, at)| at.elapsed() < SURVEY_LIFE) {
+            return reached;
+        }
+        let call = |(validator, mut api): (_, Api)| async move {
+            api.get_status(StatusRequest {}).await.is_ok().then_some(ValidatorId(validator))
+        };
+        let calls: FuturesUnordered<_> = (0..).zip(self.apis.iter().cloned()).map(call).collect();
+        let answers =
+            calls.filter_map(std::future::ready).take(self.enough()).take_until(sleep(SURVEY_WAIT_MAX));
+        let reached = ValidatorSet::from_iter(answers.collect::<Vec<_>>().await);
+        *self.survey.lock() = (!reached.is_empty()).then(|| (reached.clone(), Instant::now()));
+        reached
+    }
+}

@@ -1,0 +1,82 @@
+//! Carries a client's question for another validator over the peers' links, and brings the testimony back. So a client that
+//! reaches one validator can hear all the witnesses that it needs. The carrier is not trusted, since a testimony is signed.
+//!
+//! A peer may make questions up, so each has its own [memory](exchange) and its own [ration](Ration) of time.
+
+mod exchange;
+mod ration;
+
+use std::sync::Arc;
+
+use prost::Message;
+use switchyard_api::{Cause, Testimony, WitnessRequest, checked_by_client};
+use switchyard_door::Allowance;
+use switchyard_trust::Role;
+use switchyard_types::{Committee, ValidatorId};
+use tokio::time::timeout;
+
+use self::exchange::{Exchange, Peer};
+pub use self::ration::Ration;
+use crate::context::Context;
+use crate::limits::{ERRAND_ROOM_PARTS, ERRAND_TIME_MAX};
+use crate::read;
+use crate::room::Room;
+use crate::service::Service;
+
+pub struct Errands {
+    peers: Vec<Peer>,
+    /// What peers can borrow for a long message, beyond their own shares.
+    spare: Arc<Allowance>,
+}
+
+impl Errands {
+    /// They take their memory from the empty `room` of the connections.
+    pub fn new(room: &Room, committee: Committee) -> Self {
+        let bytes = room.allowance.free_bytes() / ERRAND_ROOM_PARTS;
+        let peers = committee.validators().map(|_| Peer::new(bytes / committee.size(), committee)).collect();
+        Self { peers, spare: Allowance::new(bytes) }
+    }
+
+    pub fn set_link(&self, peer: ValidatorId, is_up: bool) {
+        self.peers.get(peer.index()).inspect(|peer| peer.set_link(is_up));
+    }
+}
+
+/// The unchecked answer of the validator with this `number`.
+pub async fn ask(context: &Arc<Context>, number: u32, question: &[u8]) -> tonic::Result<Testimony> {
+    let unknown = || context.refusal(Cause::Malformed, format!("there is no validator {number}"));
+    let peer = context.errands.peers.get(number as usize).ok_or_else(unknown)?;
+    let errand = async {
+        let _place = peer.asking.acquire().await;
+        let mut exchange = Exchange::begin(context, ValidatorId(number as u16))?;
+        exchange.send(question).await?;
+        Testimony::decode(exchange.receive().await?).ok()
+    };
+    let silent =
+        || context.refusal(Cause::Busy, format!("validator {number} does not answer this one")).into();
+    timeout(ERRAND_TIME_MAX, errand).await.ok().flatten().ok_or_else(silent)
+}
+
+/// Takes the contents of a peer's `Message::Errand`. It does not block.
+pub fn take(context: &Arc<Context>, peer: ValidatorId, bytes: &[u8]) {
+    if let Some(exchange) = Exchange::take(context, peer, bytes) {
+        let ration = exchange.peer().ration.clone();
+        context
+            .threads
+            .payers
+            .spawn(ration.govern(async { timeout(ERRAND_TIME_MAX, answer(exchange)).await }));
+    }
+}
+
+async fn answer(mut exchange: Exchange) -> Option<()> {
+    let (question, peer) = (exchange.receive().await?, exchange.peer());
+    peer.ration.admit(question.len()).await;
+    let mut request = checked_by_client(WitnessRequest { question, validator: None });
+    // A validator can have anything ordered anyway.
+    request.extensions_mut().insert(Role::Writer);
+    request.extensions_mut().insert(peer.caller.clone());
+    let testimony = read::witness(&Service(exchange.context.clone()), request).await.ok()?.encode_to_vec();
+    peer.ration.charge_bytes(testimony.len());
+    let _held = peer.hold(&exchange.context, testimony.len())?;
+    exchange.send(&testimony).await
+}
