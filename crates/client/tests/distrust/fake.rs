@@ -545,7 +545,11 @@ impl Validator for Service {
     async fn get_currencies(&self, request: Request<CurrenciesRequest>) -> Reply<CurrenciesReply> {
         self.0.admit_read().await?;
         let (freshness, chain) = (self.0.gather(&request.get_ref().nonce), self.0.chain.lock());
-        let (height, finality) = (chain.blocks.len() as u64, bytes(&chain.blocks.last().unwrap().0));
+        let newest = match chain.recovery.clone() {
+            Some(Handoff { header, certificate }) => Finality { headers: vec![header], certificate },
+            None => chain.blocks.last().unwrap().0.clone(),
+        };
+        let (height, finality) = (newest.headers[0].height.0, bytes(&newest));
         let proof = bytes(&chain.ledger.currencies(Height(height)).unwrap());
         Ok(Response::new(CurrenciesReply { block: Some(LatestBlock { height, finality, freshness }), proof }))
     }
