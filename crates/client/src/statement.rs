@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use futures_util::future::try_join;
 use switchyard_types::*;
 
 use crate::movements::{Pages, recovered};
@@ -89,12 +90,17 @@ impl Client {
     ) -> Result<HolderStatement, Error> {
         let (until, newest) = self.close(since, until).await?;
         let asking = self.asking();
-        let (first, last) =
-            (self.height_before(since, &newest).await?, self.height_before(until, &newest).await?);
-        let accounts = self.accounts_of(holder, last).await?;
-        let at_end = self.states(&accounts, last).await?;
+        let start = async {
+            let first = self.height_before(since, &newest).await?;
+            Ok((first, self.account_count(first).await?))
+        };
+        let end = async {
+            let last = self.height_before(until, &newest).await?;
+            let accounts = self.accounts_of(holder, last).await?;
+            Ok::<_, Error>((last, self.states(&accounts, last).await?, accounts))
+        };
+        let ((first, existing), (last, at_end, accounts)) = try_join(start, end).await?;
         // The others had not been opened, and count as empty.
-        let existing = self.account_count(first).await?;
         let at_start =
             self.states(&accounts[..accounts.partition_point(|id| id.0 < existing)], first).await?;
         let book = |(place, end): (usize, &Account)| {
