@@ -1,9 +1,9 @@
 //! Fetches one snapshot's pieces from all who hold them.
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use switchyard_engine::wire::Request;
 use switchyard_ledger::PIECE_BYTES_MAX;
 use switchyard_store::StoreError;
 use switchyard_types::*;
@@ -13,20 +13,25 @@ use super::landing::Landing;
 use super::wire::Reply;
 use crate::snapshot::TipProof;
 
-/// How far beyond the next piece to check others are asked for.
+/// How far beyond the next piece to check others are asked for, unless they are loose.
 const WINDOW_PIECES: u32 = 64;
 /// The size of most pieces, at most.
 const PIECE_BYTES_USUAL: usize = 64 << 10;
-/// Pieces are checked in order, so those that come early wait.
+/// Pieces that are not loose are checked in order, so those that come early wait.
 const WAITING_BYTES_MAX: usize = 4 << 20;
 /// A source's open asks rise by one with each prompt piece, and fall to the least with a late one.
 const ASKS_PER_SOURCE_MIN: usize = 4;
-const ASKS_PER_SOURCE_MAX: usize = 24;
+pub const ASKS_PER_SOURCE_MAX: usize = 96;
+const ASKED_BYTES_PER_SOURCE_MAX: usize = 24 * PIECE_BYTES_USUAL;
+/// Choosing what to ask takes time by the open asks, so it waits until one in so many has been answered.
+const ASKS_PER_ANSWER: usize = 16;
 /// A transfer starts with its patience in hand, and earns as much again with so many bytes of true pieces. At first,
 /// a line of 2 Mbit/s earns enough.
 const BYTES_PER_PATIENCE: u32 = 448 << 10;
 /// What it has earned carries it over a bad spell, of at most this long.
 const EARNED_MAX: Duration = Duration::from_secs(60);
+/// By then a transfer has reached the speed of its sources.
+const RUN_UP: Duration = Duration::from_secs(20);
 /// A piece is asked of another source after this part of the patience.
 const HEDGES_PER_PATIENCE: u32 = 4;
 
@@ -44,6 +49,11 @@ pub(super) struct Transfer {
     waiting: BTreeMap<u32, (ValidatorId, Vec<u8>)>,
     patience: Duration,
     line: Throughput,
+    /// The mean size of the last few loose pieces.
+    loose_bytes: usize,
+    /// Since it last asked.
+    answers: usize,
+    began: Time,
     fails_at: Time,
 }
 
@@ -51,6 +61,7 @@ struct Asked {
     peer: ValidatorId,
     number: u32,
     at: Time,
+    expected_bytes: usize,
     /// None for a source that is asked last. Its silence must not hold up the others.
     place: Option<QueuePlace>,
 }
@@ -59,6 +70,25 @@ impl Asked {
     /// How long it has waited, beyond what the line explains.
     fn wait(&self, now: Time, line: &Throughput) -> Duration {
         (now - self.at).saturating_sub(self.place.map_or(Duration::ZERO, |place| line.excuse(place)))
+    }
+}
+
+/// What a source has yet to send in good time.
+#[derive(Default)]
+struct Load {
+    asks: usize,
+    bytes: usize,
+    /// It also has an ask that is late.
+    is_late: bool,
+}
+
+impl Load {
+    fn add(&mut self, bytes: usize) {
+        (self.asks, self.bytes) = (self.asks + 1, self.bytes + bytes);
+    }
+
+    fn is_free(&self, allowance: usize) -> bool {
+        self.asks < allowance && self.bytes < ASKED_BYTES_PER_SOURCE_MAX && !self.is_late
     }
 }
 
@@ -80,6 +110,9 @@ impl Transfer {
             waiting: BTreeMap::new(),
             patience,
             line: Throughput::default(),
+            loose_bytes: PIECE_BYTES_USUAL,
+            answers: 0,
+            began: now,
             fails_at: now + patience,
         }
     }
@@ -89,11 +122,28 @@ impl Transfer {
     }
 
     pub fn pieces_checked(&self) -> u32 {
-        self.landing.next_piece()
+        self.landing.pieces_taken()
     }
 
     pub fn has_failed(&self, now: Time) -> bool {
         self.sources.is_empty() || now >= self.fails_at
+    }
+
+    /// At the speed so far, once that is known.
+    pub fn time_left(&self, now: Time) -> Duration {
+        let elapsed = Some(now - self.began).filter(|elapsed| *elapsed > RUN_UP).unwrap_or_default();
+        elapsed * self.landing.pieces_left() / self.pieces_checked().max(1)
+    }
+
+    /// Each request pins the blocks after the snapshot, so it makes one of every peer that has none open.
+    pub fn remind(&self, peers: ValidatorSet, requests: &mut Requests) {
+        let request = Request::SnapshotPiece { height: self.proof.header.height, number: u32::MAX }.frame();
+        let idle = peers.iter().filter(|peer| self.asked.iter().all(|asked| asked.peer != *peer));
+        requests.extend(idle.map(|peer| (peer, request.clone())));
+    }
+
+    pub fn is_ready_to_ask(&self) -> bool {
+        self.answers * ASKS_PER_ANSWER >= self.asked.len()
     }
 
     pub fn buffered_bytes(&self) -> usize {
@@ -114,6 +164,7 @@ impl Transfer {
                 }
             }
             _ if !self.sources.contains(peer) => {}
+            Reply::Piece { number: u32::MAX, .. } => {}
             Reply::Missing { height } if height == self.proof.header.height => self.give_up_on(peer),
             Reply::Piece { height, number, bytes }
                 if height == self.proof.header.height && !self.landing.has_snapshot() =>
@@ -140,25 +191,32 @@ impl Transfer {
         self.settle(now, peer, number);
         if bytes.len() > PIECE_BYTES_MAX {
             self.give_up_on(peer);
-        } else if self.window().contains(&number) && self.has_room_for(number) {
-            if let Entry::Vacant(place) = self.waiting.entry(number) {
-                self.line.record(now, bytes.len());
-                place.insert((peer, bytes));
-            }
-            self.check_waiting(now)?;
+        } else if self.landing.lacks_loose(number) {
+            self.line.record(now, bytes.len());
+            self.loose_bytes = (15 * self.loose_bytes + bytes.len()) / 16;
+            self.land(now, peer, number, bytes)?;
+        } else if self.wants_in_order(number) {
+            self.line.record(now, bytes.len());
+            self.waiting.insert(number, (peer, bytes));
         }
-        Ok(())
+        self.check_waiting(now)
     }
 
     fn hedge(&self) -> Duration {
         self.patience / HEDGES_PER_PATIENCE
     }
 
-    fn has_room_for(&self, number: u32) -> bool {
-        number == self.landing.next_piece() || self.buffered_bytes() + PIECE_BYTES_MAX <= WAITING_BYTES_MAX
+    /// Whether it lacks a piece that must wait for its turn, and has room for it.
+    fn wants_in_order(&self, number: u32) -> bool {
+        self.window().contains(&number)
+            && !self.landing.size().is_loose(number)
+            && !self.waiting.contains_key(&number)
+            && (number == self.landing.next_piece()
+                || self.buffered_bytes() + PIECE_BYTES_MAX <= WAITING_BYTES_MAX)
     }
 
     fn settle(&mut self, now: Time, peer: ValidatorId, number: u32) {
+        self.answers += 1;
         let answered = self.asked.extract_if(.., |asked| (asked.peer, asked.number) == (peer, number)).last();
         if answered.is_some_and(|asked| asked.wait(now, &self.line) < self.hedge()) {
             let allowance = self.allowances.entry(peer).or_insert(ASKS_PER_SOURCE_MIN);
@@ -172,19 +230,25 @@ impl Transfer {
         while !self.is_complete()
             && let Some((peer, bytes)) = self.waiting.remove(&self.landing.next_piece())
         {
-            let (number, had_snapshot) = (self.landing.next_piece(), self.landing.has_snapshot());
-            let length = bytes.len();
-            if !self.landing.push(bytes)? {
+            self.land(now, peer, self.landing.next_piece(), bytes)?;
+        }
+        Ok(())
+    }
+
+    fn land(&mut self, now: Time, peer: ValidatorId, number: u32, bytes: Vec<u8>) -> Result<(), StoreError> {
+        let (had_snapshot, sent) = (self.landing.has_snapshot(), bytes.len());
+        match self.landing.push(number, bytes)? {
+            // Small pieces are limited by the round trip, so one that packs well counts as a usual one.
+            Some(unpacked) => self.earn(now, unpacked.min(PIECE_BYTES_USUAL).max(sent)),
+            None => {
                 tracing::warn!(%peer, number, "a peer sent a wrong piece of a snapshot");
                 self.give_up_on(peer);
-                continue;
             }
-            self.earn(now, length);
-            if self.landing.has_snapshot() != had_snapshot {
-                // These numbers were past the snapshot's end, and now stand for pages of names.
-                self.waiting.clear();
-                self.asked.clear();
-            }
+        }
+        if self.landing.has_snapshot() != had_snapshot {
+            // These numbers were past the snapshot's end, and now stand for pages of names.
+            self.waiting.clear();
+            self.asked.clear();
         }
         Ok(())
     }
@@ -203,6 +267,7 @@ impl Transfer {
 
     /// Asks for each piece of the window that is neither here nor on its way in good time.
     pub fn ask(&mut self, now: Time, requests: &mut Requests) -> Result<(), StoreError> {
+        self.answers = 0;
         let stored = self.window().take_while(|_| self.landing.take_stored()).count();
         self.earn(now, stored * PIECE_BYTES_USUAL);
         self.waiting = self.waiting.split_off(&self.landing.next_piece());
@@ -213,30 +278,42 @@ impl Transfer {
         for expired in self.asked.extract_if(.., |asked| asked.wait(now, &self.line) >= self.patience / 2) {
             self.allowances.remove(&expired.peer);
         }
-        let (hedge, line) = (self.hedge(), self.line);
-        let is_timely = |asked: &Asked| asked.wait(now, &line) < hedge;
-        self.line.set_awaited(self.asked.iter().filter(|asked| is_timely(asked)).count() * PIECE_BYTES_USUAL);
-        for number in self.window().filter(|number| !self.waiting.contains_key(number)) {
-            let Some(ask) = self.landing.ask_for(number) else { break };
-            let is_coming = self.asked.iter().any(|asked| asked.number == number && is_timely(asked));
-            if is_coming || !self.has_room_for(number) {
-                continue;
+        self.ask_free_sources(now, requests);
+        Ok(())
+    }
+
+    fn ask_free_sources(&mut self, now: Time, requests: &mut Requests) {
+        let (mut coming, mut loads) =
+            (BTreeSet::new(), BTreeMap::from_iter(self.sources.iter().map(|peer| (peer, Load::default()))));
+        for asked in &self.asked {
+            let load = loads.entry(asked.peer).or_default();
+            if asked.wait(now, &self.line) < self.hedge() {
+                coming.insert(asked.number);
+                load.add(asked.expected_bytes);
+            } else {
+                load.is_late = true;
             }
-            if !self.line.has_room() {
-                break;
-            }
-            let rank = |peer| {
-                let mut its = self.asked.iter().filter(|asked| asked.peer == peer);
-                let (count, allowance) = (its.clone().count(), self.allowances.get(&peer).copied());
-                let is_free = count < allowance.unwrap_or(ASKS_PER_SOURCE_MIN) && its.all(is_timely);
-                is_free.then_some((allowance.is_none(), count, peer))
+        }
+        self.line.set_awaited(loads.values().map(|load| load.bytes).sum());
+        let in_order = Vec::from_iter(self.window().filter(|number| self.wants_in_order(*number)));
+        let in_order = in_order.into_iter().map(|number| (number, PIECE_BYTES_USUAL));
+        let wanted = self.landing.lacking_loose().map(|number| (number, self.loose_bytes)).chain(in_order);
+        for (number, expected_bytes) in wanted.filter(|(number, _)| !coming.contains(number)) {
+            let Some(ask) = self.landing.ask_for(number).filter(|_| self.line.has_room()) else { break };
+            let rank = |(&peer, load): (_, &Load)| {
+                let allowance = self.allowances.get(&peer).copied();
+                load.is_free(allowance.unwrap_or(ASKS_PER_SOURCE_MIN)).then_some((
+                    allowance.is_none(),
+                    load.asks,
+                    peer,
+                ))
             };
-            let Some((.., peer)) = self.sources.iter().filter_map(rank).min() else { break };
+            let Some((.., peer)) = loads.iter().filter_map(rank).min() else { break };
             let is_last = !self.allowances.is_empty() && !self.allowances.contains_key(&peer);
-            let place = Some(self.line.enqueue(now, PIECE_BYTES_USUAL)).filter(|_| !is_last);
-            self.asked.push(Asked { peer, number, at: now, place });
+            let place = Some(self.line.enqueue(now, expected_bytes)).filter(|_| !is_last);
+            self.asked.push(Asked { peer, number, at: now, expected_bytes, place });
+            loads.entry(peer).or_default().add(expected_bytes);
             requests.push((peer, ask.frame()));
         }
-        Ok(())
     }
 }
