@@ -94,6 +94,8 @@ struct Driver {
     uncommitted: Vec<Step>,
     keys: u32,
     accepts: VecDeque<Line>,
+    /// How long each execution took by the clock.
+    waits: Vec<Duration>,
 }
 
 impl Driver {
@@ -202,8 +204,9 @@ impl Driver {
                 .collect(),
         });
         self.parent = proposal.anchor();
-        let start = thread_time();
+        let (start, began) = (thread_time(), Instant::now());
         let execution = Arc::new(self.ledger.execute(&proposal, &batches));
+        self.waits.push(began.elapsed());
         assert!(execution.fates.iter().all(|fate| *fate == Fate::Included));
         self.uncommitted.push(Step { proposal, batches, execution });
         if self.uncommitted.len() > PIPELINE {
@@ -224,13 +227,16 @@ impl Driver {
         let steps = load.seconds * load.transfers_per_s / load.per_proposal;
         let times: Vec<_> = (0..steps).map(|_| self.step(load)).collect();
         let timed = &times[steps * 4 / 5..];
+        let mut waits = self.waits.split_off(self.waits.len() - timed.len());
+        waits.sort();
         let rate = (timed.len() * load.per_proposal) as f64 / timed.iter().sum::<Duration>().as_secs_f64();
         println!(
-            "{}, {} to a submission: {rate:.0} lines/s, {:.3} cores at {}/s, slowest proposal {:.1?}, {} MB resident",
+            "{}, {} to a submission: {rate:.0} lines/s, {:.3} cores at {}/s, median proposal {:.2?} by the clock, costliest {:.1?}, {} MB resident",
             load.name,
             load.per_submission,
             load.transfers_per_s as f64 / rate,
             load.transfers_per_s,
+            waits[waits.len() / 2],
             times.iter().max().unwrap(),
             resident_mb(),
         );
@@ -324,6 +330,7 @@ fn main() {
         uncommitted: Vec::new(),
         keys,
         accepts: VecDeque::new(),
+        waits: Vec::new(),
     };
     let (began, mut driver) = (Instant::now(), start());
     println!("start with {accounts} accounts: {:.0?}, {} MB resident", began.elapsed(), resident_mb());
