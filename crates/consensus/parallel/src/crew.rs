@@ -63,6 +63,13 @@ pub fn map<Part: Send, Done: Send>(
     slots.into_iter().filter_map(|(_, done)| done).collect()
 }
 
+/// Drops `garbage`, on another thread of the crew if that `is_worthwhile`.
+pub fn discard(is_worthwhile: bool, garbage: impl Send + 'static) {
+    if is_worthwhile && threads() > 1 {
+        rayon::spawn(move || drop(garbage));
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::Barrier;

@@ -7,5 +7,5 @@
 mod crew;
 mod helpers;
 
-pub use crew::{Crew, join, map, parts};
+pub use crew::{Crew, discard, join, map, parts};
 pub use helpers::{all, start_helpers};

@@ -66,7 +66,7 @@ impl<'a> Cutter<'a> {
             self.state.holds.warm_records(&window.answered);
             self.state.ids.warm(window.id_keys.iter());
             let mut records = &window.records[..];
-            for candidate in &window.candidates {
+            for candidate in window.warm_candidates() {
                 let records = records.split_off(..candidate.operation_count()).unwrap_or_default();
                 self.note_start(candidate.batch);
                 let Some(fate) = self.decide(candidate, records) else {

@@ -10,6 +10,7 @@ use switchyard_types::*;
 use crate::accounts::Accounts;
 use crate::cutter::Cutter;
 use crate::names::{Fetched, Shelf, Shelved};
+use crate::prepare;
 use crate::shares::Capacity;
 use crate::state::{Charter, State, Version};
 use crate::tables::BlockUndo;
@@ -145,6 +146,7 @@ impl Ledger {
         if windows.iter().any(|window| window.may_change_keys) {
             self.keys_changed = self.keys_changed.max(self.newest().header.height);
         }
+        prepare::discard(windows);
         self.versions_bytes +=
             self.versions.iter().rev().take(execution.headers.len()).map(bytes_of).sum::<usize>();
         self.uncommitted.push_back(Reached { proposal: proposal.id(), height: self.newest().header.height });

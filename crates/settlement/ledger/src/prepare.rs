@@ -3,6 +3,7 @@
 
 use std::ops::Range;
 
+use switchyard_crypto::prefetch;
 use switchyard_parallel as parallel;
 use switchyard_types::*;
 
@@ -74,13 +75,34 @@ pub fn windows(batches: &[Batch]) -> Vec<Window> {
     }
     ends.push(placed.len());
     let cuts = ends.windows(2).map(|ends| &placed[ends[0]..ends[1]]);
-    match parallel::parts(cuts.len() * WINDOW_TRANSFERS, PART_TRANSFERS_MIN) {
-        1 => cuts.map(Window::new).collect(),
-        _ => parallel::map(cuts, Window::new),
-    }
+    if are_shared(cuts.len()) { parallel::map(cuts, Window::new) } else { cuts.map(Window::new).collect() }
+}
+
+/// Freeing what other cores have allocated is slow, and the proposal's votes need not wait for it.
+pub fn discard(windows: Vec<Window>) {
+    parallel::discard(are_shared(windows.len()), windows);
+}
+
+fn are_shared(windows: usize) -> bool {
+    parallel::parts(windows * WINDOW_TRANSFERS, PART_TRANSFERS_MIN) > 1
 }
 
 impl Window {
+    /// Another core may have decoded the candidates, so each is pulled into this one's cache a little ahead of its turn.
+    pub fn warm_candidates(&self) -> impl Iterator<Item = &Candidate> {
+        const AHEAD: usize = 3;
+        self.candidates.iter().take(2 * AHEAD).for_each(prefetch);
+        self.candidates.iter().enumerate().map(|(place, candidate)| {
+            self.candidates.get(place + 2 * AHEAD).into_iter().for_each(prefetch);
+            match self.candidates.get(place + AHEAD).map(|next| &next.submission.content.action) {
+                Some(Action::Transfers(transfers)) => prefetch(&transfers[0]),
+                Some(Action::Lines(lines)) => prefetch(&lines[0]),
+                _ => {}
+            }
+            candidate
+        })
+    }
+
     fn new(placed: &[Placed]) -> Self {
         let id_keys = id_keys(placed.iter().map(|(glance, ..)| (glance.scope, glance.id)));
         let mut window = Self { candidates: Vec::with_capacity(placed.len()), id_keys, ..Self::default() };
