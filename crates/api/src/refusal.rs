@@ -30,6 +30,7 @@ impl Cause {
             | Self::UnknownPayer
             | Self::OutOfOrder
             | Self::HistoryUnknown
+            | Self::Paused
             | Self::NewerFormat => Code::FailedPrecondition,
             Self::Unauthorised | Self::ReadOnly => Code::PermissionDenied,
             Self::OutcomeUnknown | Self::Unspecified => Code::Unknown,

@@ -70,6 +70,7 @@ pub fn refusal_code(cause: Cause) -> &'static str {
         Cause::UnknownPayer => "unknown_payer",
         Cause::Unauthorised => "unauthorised",
         Cause::Used => "used",
+        Cause::Paused => "paused",
         Cause::OutOfNames => "out_of_names",
         _ => "refused",
     }

@@ -86,8 +86,6 @@ pub(crate) struct Shared {
     timeout: Duration,
     /// See [`Client::learn_generation`].
     pub asked_generation: std::sync::Once,
-    /// See [`Client::paused_currency`].
-    pub paused: tokio::sync::Mutex<Option<(Generation, Vec<CurrencyId>)>>,
     /// Held during [`Client::look_for_recovery`].
     pub recovery_look: Arc<tokio::sync::Mutex<()>>,
     /// By id, and so oldest first. See [`Error::refusal_for_now`].
@@ -154,7 +152,6 @@ impl Client {
             is_reviewing: AtomicBool::new(false),
             timeout: options.timeout,
             asked_generation: std::sync::Once::new(),
-            paused: tokio::sync::Mutex::default(),
             recovery_look: Arc::default(),
             refused_for_now: Mutex::default(),
             reads: Arc::new(

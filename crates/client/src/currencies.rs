@@ -20,37 +20,6 @@ impl Client {
         self.latest_or_agreed(ask).await
     }
 
-    /// The first currency of these `payers` that is paused. Only a loss pauses one, and that begins a generation. So a
-    /// currency that is running in `generation` need never be read again in it.
-    pub(crate) async fn paused_currency(
-        &self,
-        generation: Generation,
-        payers: &[AccountId],
-    ) -> Result<Option<CurrencyId>, Error> {
-        let read = async || {
-            let all = (0..=u8::MAX).map(CurrencyId).zip(self.currencies().await?);
-            Ok::<Vec<_>, Error>(all.filter(|(_, its)| its.paused).map(|(id, _)| id).collect())
-        };
-        let mut paused = match &mut *self.shared.paused.lock().await {
-            Some((read_in, paused)) if *read_in == generation => paused.clone(),
-            known => known.insert((generation, read().await?)).1.clone(),
-        };
-        for payer in payers {
-            if paused.is_empty() {
-                break;
-            }
-            let currency = self.account(*payer, None).await?.1.currency;
-            if paused.contains(&currency) {
-                paused = read().await?;
-                *self.shared.paused.lock().await = Some((generation, paused.clone()));
-                if paused.contains(&currency) {
-                    return Ok(Some(currency));
-                }
-            }
-        }
-        Ok(None)
-    }
-
     /// The codes of the currencies up to number `highest` at least. It asks the network only if the genesis lacks one.
     pub async fn currency_codes(&self, highest: CurrencyId) -> Result<Vec<String>, Error> {
         let founding = &self.network().genesis.currencies;

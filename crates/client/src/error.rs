@@ -98,7 +98,7 @@ pub enum Error {
 }
 
 impl Error {
-    /// [`Cause::Unauthorised`] or [`Cause::UnknownPayer`], if more validators say so than can lie. The error then comes
+    /// [`Cause::Unauthorised`], [`Cause::UnknownPayer`] or [`Cause::Paused`], if more validators say so than can lie. The error then comes
     /// at once. It is not final, since the submission can settle if that changes within its minute.
     pub fn refusal_for_now(&self) -> Option<Cause> {
         if let Self::Unknown { last, .. } = self { last.filter(|cause| is_for_now(*cause)) } else { None }

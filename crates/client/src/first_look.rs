@@ -52,7 +52,10 @@ impl Client {
         newest.take_if(|look| look.peek() == Some(&false));
         let start = || {
             let needed = self.epochs().current().attesters_needed();
-            let ask = |link: Arc<Link>| async move { link.chain.take_recovery(&link.api).await.ok() };
+            // An observer can show a recovery, but it seals none, so its lack of one counts for nothing.
+            let ask = |link: Arc<Link>| async move {
+                link.chain.take_recovery(&link.api).await.ok().and(link.require_validator().ok())
+            };
             let answers: FuturesUnordered<_> = self.shared.links.iter().cloned().map(ask).collect();
             let counted = tokio::spawn(timeout(self.timeout, answers.filter_map(ready).take(needed).count()));
             counted.map(move |count| matches!(count, Ok(Ok(count)) if count == needed)).boxed().shared()

@@ -44,6 +44,8 @@ pub enum Fate {
     Fenced,
     /// An earlier version may have used its name, and the members have not imported the old names yet.
     HistoryUnknown,
+    /// It has a name, and would move money in a currency that is paused. A refusal in a block would use that name up.
+    Paused,
 }
 
 /// The result of executing one proposal: a pure function of the chain up to it.

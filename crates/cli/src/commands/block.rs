@@ -47,7 +47,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         "epoch": epoch, "protocol": protocol, "model": model,
         "transfers": transfers, "submissions": entries.len(), "signatures": signers.len(), "signers": signers,
         "pending_switch": header.pending_switch, "next_protocol": header.next_epoch.map(|next| next.protocol),
-        "operations": operations,
+        "operations": operations.operations, "details": operations.details,
     });
     Ok(Report::new(text, json))
 }

@@ -12,6 +12,7 @@ use crate::user::destination::Destination;
 use crate::user::lines::show_reason;
 use crate::user::payment::{PaymentOptions, SignerOptions};
 use crate::user::sending::require_owner;
+use crate::user::sending::with_retry;
 use crate::user::values::{show_time, with_texts};
 use crate::user::{answers, values};
 
@@ -118,6 +119,9 @@ async fn place(Place { from: payer, to: payee, expires_in, payment }: Place) -> 
     if hold.state != HoldState::Open {
         summary.json["status"] = state_name(hold.state).into();
         summary.text.insert_str(0, "Before that it was ");
+    }
+    if let (HoldState::Expired, Some(name)) = (hold.state, payment.name_of_first_try()) {
+        summary = with_retry(&client, Scope::Account(payer), name, summary).await;
     }
     let exit = match hold.state {
         HoldState::Open | HoldState::Accepted { .. } => Exit::Done,

@@ -70,6 +70,11 @@ pub struct PaymentOptions {
 }
 
 impl PaymentOptions {
+    /// The payment's name, unless the command has followed that to its later tries.
+    pub fn name_of_first_try(&self) -> Option<&str> {
+        self.name.as_deref().filter(|_| !self.retry)
+    }
+
     pub async fn send(
         &self,
         client: &Client,

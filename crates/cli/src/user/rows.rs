@@ -7,7 +7,7 @@ use switchyard_types::*;
 use crate::user::values::{show_tag, show_time};
 
 /// The columns of [`Cells::details`], which end each row.
-pub const DETAIL_COLUMNS: [&str; 6] = ["account", "operation", "hold", "tag", "digest", "return"];
+pub const DETAIL_COLUMNS: [&str; 7] = ["account", "operation", "hold", "tag", "digest", "return", "linked"];
 
 /// A number as a JSON string. Only JSON has such fields, so a row of CSV does not pay for the text.
 pub struct Digits(pub u64);
@@ -38,6 +38,7 @@ pub struct Cells<'a> {
     digest: Option<Digest>,
     #[serde(rename = "return")]
     is_return: bool,
+    linked: bool,
 }
 
 impl<'a> Cells<'a> {
@@ -61,10 +62,18 @@ impl<'a> Cells<'a> {
             tag: line.detail.tag.as_ref().map(show_tag),
             digest: line.detail.digest,
             is_return: line.detail.is_return,
+            linked: line.detail.linked,
         }
     }
 
     pub fn details(&self) -> impl Serialize {
-        (self.account, self.operation, self.hold, &self.tag, self.digest, self.is_return.then_some(true))
+        (
+            self.account,
+            self.operation,
+            self.hold,
+            &self.tag,
+            self.digest,
+            [self.is_return, self.linked].map(|flag| flag.then_some(true)),
+        )
     }
 }

@@ -23,6 +23,20 @@ pub struct Manner {
     pub fence: Option<u64>,
 }
 
+impl Manner {
+    /// The network's time is known only after some waits, but the deadline has been running since the command `began`.
+    fn not_after(self, client: &Client, began: Instant) -> Option<Timestamp> {
+        let start = Timestamp(client.id_time().0.saturating_sub(began.elapsed().as_micros() as u64));
+        self.expires_in.map(|span| start + span)
+    }
+
+    /// Gives `job` the deadline and the fence.
+    pub fn impose(self, job: Job, client: &Client, began: Instant) -> Job {
+        let job = self.not_after(client, began).into_iter().fold(job, Job::not_after);
+        self.fence.into_iter().fold(job, Job::fence)
+    }
+}
+
 pub async fn send(
     client: &Client,
     key: &SecretKey,
@@ -44,10 +58,8 @@ pub async fn send_as(
     if let Some(refusal) = lack_of_authority(client, validator, scope, key.public_key()).await? {
         return unless_done(client, label.as_deref().filter(|_| !manner.is_retry), &action, refusal).await;
     }
-    // The network's time is known only now, but the deadline has been running during those waits.
-    let start = Timestamp(client.id_time().0.saturating_sub(began.elapsed().as_micros() as u64));
-    let not_after = manner.expires_in.map(|span| start + span);
     let Some(label) = label else {
+        let not_after = manner.not_after(client, began);
         let (terms, mut id) = (Terms { not_after, fence: manner.fence, ..client.terms() }, None);
         let note_id = |signing: &Submission| {
             id = Some(signing.content.id);
@@ -58,8 +70,7 @@ pub async fn send_as(
             (paid, _) => Ok(Summary::of(paid?).of_run(Run::First)),
         };
     };
-    let job = not_after.into_iter().fold(Job::of(label, action), Job::not_after);
-    let job = manner.fence.into_iter().fold(job, Job::fence);
+    let job = manner.impose(Job::of(label, action), client, began);
     let paid = if manner.is_retry { client.retry(key, &job).await } else { client.pay(key, &job).await };
     let is_old_refusal = paid.as_ref().is_ok_and(|paid| paid.is_repeat() && !paid.outcome().is_success());
     let summary = summarise(client, &job, paid).await?;

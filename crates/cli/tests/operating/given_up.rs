@@ -456,6 +456,13 @@ fn a_liar_cannot_show_a_new_client_what_a_recovery_has_undone() {
         let feed = format!("credits --account 1 --from-height 1 --until-height {}", undone["height"]);
         assert_eq!(doomed.run(&feed).done()["credits"].as_array().unwrap().len(), 1);
     }
+    // Now no address tells a new client of the recovery, so only the lack of a proof of freshness can stop it.
+    doomed.net.processes.kill_all();
+    let feed = format!("credits --account 1 --from-height 1 --until-height {height}");
+    let reads = [look_up, "balance 0", &format!("balance 0 --height {height}"), &feed];
+    for read in reads.map(|read| doomed.net.folder.spawn(&format!("{read} --timeout 3"))).map(Ran::of) {
+        assert_eq!(read.exit, 3, "{read:?}");
+    }
 }
 
 /// The old machines hold a quorum's keys, so each of them can gather a true proof of freshness for its chain.

@@ -137,33 +137,18 @@ fn new_machines_never_copy_a_given_up_chain() {
     forget(&doomed, &[2, 3]);
     start(&mut doomed, &[0, 2, 3]);
     await_answers(&doomed, &[0, 2, 3]);
-    // Not even a draft of a decision moves them.
-    doomed.run("recover propose draft.json --accept-loss --next-account 100").done();
-    let watched_until = Instant::now() + Duration::from_secs(90);
-    doomed.net.folder.await_status(|status| {
-        let rows = [2, 3].map(|validator| &status["validators"][validator]);
-        assert!(rows.iter().all(|row| row["height"].as_u64() <= Some(0)), "a new machine has copied it");
-        Instant::now() > watched_until && rows.iter().all(|row| row["answered"] == true && row["height"] == 0)
-    });
-}
-
-#[test]
-fn a_decision_without_approvals_has_no_new_machine_copy_a_given_up_chain() {
-    let (mut doomed, _) = after_a_second_disaster();
-    forget(&doomed, &[2, 3]);
-    start(&mut doomed, &[0, 2, 3]);
-    await_answers(&doomed, &[0, 2, 3]);
+    // Not even a draft of a decision moves them, although a client keeps sending it to validator 2 as if it were approved.
     doomed.run("recover propose draft.json --accept-loss --next-account 100").done();
     let draft: Value = serde_json::from_str(&doomed.net.folder.read("draft.json")).unwrap();
     let motion: Decision = serde_json::from_value(draft["motion"].clone()).unwrap();
     let (unsigned, runtime) = (Approved { motion, approvals: Vec::new() }, Runtime::new().unwrap());
-    let (client, deadline) = (doomed.client(&runtime), Instant::now() + PATIENCE / 2);
-    let has_copied = |status: &Value| status["validators"][2]["height"].as_u64() > Some(0);
-    let status = doomed.net.folder.await_status(|status| {
+    let (client, watched_until) = (doomed.client(&runtime), Instant::now() + Duration::from_secs(90));
+    doomed.net.folder.await_status(|status| {
         runtime.block_on(client.recover(ValidatorId(2), &unsigned)).unwrap_err();
-        has_copied(status) || Instant::now() > deadline
+        let rows = [2, 3].map(|validator| &status["validators"][validator]);
+        assert!(rows.iter().all(|row| row["height"].as_u64() <= Some(0)), "a new machine has copied it");
+        Instant::now() > watched_until && rows.iter().all(|row| row["answered"] == true && row["height"] == 0)
     });
-    assert!(!has_copied(&status), "one client's word made it copy");
 }
 
 /// Validator 3 stays away, so the new machines never hear enough to be sure of the chain.

@@ -13,6 +13,7 @@ use crate::upgrade::assert_keeps_its_receipts;
 
 /// Account 3 was only a further payer under this name.
 const FURTHER_PAYERS_NAME: &str = "transfer --from 3 --to 50 --amount 1 --name wages --key firm.key";
+const TAG: &str = "8a562c67-ca16-48ba-b074-65581be6f011";
 
 fn unpack(release: &str, sample: &str) -> Net {
     let net = Net::unpack_of(release, sample);
@@ -29,6 +30,12 @@ fn assert_names_bind(folder: &Folder) {
     folder.run(FURTHER_PAYERS_NAME).fails(1, "other contents");
     folder.write("wages.csv", "from,to,amount\n5,7,10\n6,7,20\n");
     assert_eq!(folder.run("submit wages.csv --name wages").done()["repeats"], 2);
+    // Those releases passed over a column `tag`, and over any other that they were told to ignore.
+    for (column, options) in [("tag", ""), ("uetr", ""), ("uetr", "--ignore-column uetr")] {
+        folder.write("wages.csv", &format!("from,to,amount,{column}\n5,7,10,{TAG}\n6,7,20,\n"));
+        assert_eq!(folder.run(&format!("submit wages.csv --name wages {options}")).done()["repeats"], 2);
+    }
+    folder.run("submit wages.csv --name wages --all-or-nothing").fails(1, "Do not pay them under a new name");
     assert_eq!(balances(), before);
     finish_the_cut_job(folder);
 }
@@ -44,8 +51,14 @@ fn lines_in_old_parts(folder: &Folder) -> u64 {
 
 /// Returns how many of its lines were paid before.
 fn finish_the_cut_job(folder: &Folder) -> u64 {
+    finish_the_cut_file(folder, "from,to,amount\n8,9,1\n")
+}
+
+/// `first_rows` are the header and one payment.
+fn finish_the_cut_file(folder: &Folder, first_rows: &str) -> u64 {
     let balance = || number(&folder.run("balance 9").done()["balance"]);
-    folder.write("cut.csv", &format!("from,to,amount\n{}", "8,9,1\n".repeat(100_000)));
+    let rest = "8,9,1\n".repeat(99_999);
+    folder.write("cut.csv", &format!("{first_rows}{rest}"));
     // The sample's load has moved the payee's balance too, so the ledger's old records must give the number.
     let (opening, before) = (balance(), lines_in_old_parts(folder));
     let gained = || balance() + before - opening;
@@ -64,7 +77,7 @@ fn a_job_that_was_unfinished_at_the_upgrade_is_paid_once_although_a_loss_undoes_
     // A new name waits for the import, so no step of that takes effect after the kept payment.
     net.folder.run("transfer --from 0 --to 1 --amount 1 --name imported").done();
     let mut doomed = Doomed::of(net);
-    let before = finish_the_cut_job(&doomed.net.folder);
+    let before = finish_the_cut_file(&doomed.net.folder, &format!("from,to,amount,tag\n8,9,1,{TAG}\n"));
     doomed.recover(&ALL);
     doomed.run("submit cut.csv --name cut --results results.csv --validator 0").fails(4, "ask them all");
     assert_eq!(finish_the_cut_job(&doomed.net.folder), before);

@@ -28,12 +28,13 @@ fn a_loss_lists_the_open_holds_and_pauses_the_currency_until_its_issuer_has_mend
     );
     let currency = || doomed.run("currency list").done()["currencies"][0].take();
     assert!(currency()["paused"] == true && currency()["supply"] == 100_000);
-    for line in
-        [&accept, &format!("transfer --from {issuer} --to 5 --amount 400"), "deal join deal --account 7"]
-    {
+    for line in [&accept, &format!("transfer --from {issuer} --to 5 --amount 400")] {
         assert_eq!(doomed.run(line).json["status"], "paused");
     }
-    undone.iter().for_each(|line| doomed.run(line).fails(3, "has been paused"));
+    // No block takes what has a name, as a join does too, but a copy could settle once the pause ends.
+    // The file has got no further than its claim.
+    undone.iter().zip([4, 3]).for_each(|(line, exit)| doomed.run(line).fails(exit, "has been paused"));
+    doomed.run("deal join deal --account 7").fails(4, "has been paused");
     let kept = doomed.run("hold place --from 2 --to 3 --amount 70 --expires-in 900 --name goods").done();
     assert_eq!(kept["repeat"], true);
     assert_eq!(doomed.run(redeem).done()["repeat"], false);
@@ -59,12 +60,18 @@ fn neither_the_retry_of_an_expired_hold_nor_an_undone_fence_pays_twice_after_a_l
     };
     let raise = |doomed: &Doomed| doomed.run("fence raise 4").done()["fence"].as_u64().unwrap();
     let pay = |fence| format!("transfer --from 4 --to 5 --amount 100 --name run-{fence} --fence {fence}");
+    let other = |options| doomed.run(&format!("hold place --from 2 --to 6 --name other {options}"));
+    other("--amount 7 --expires-in 3").done();
     doomed.run(&format!("{place} 3")).done();
     let old = raise(&doomed);
     doomed.net.folder.await_status(|_| doomed.run("balance 2").done()["held"] == 0);
     let rerun = doomed.run(&format!("{place} 900"));
     assert!(rerun.exit == 1 && rerun.json["status"] == "expired", "{rerun:?}");
     ["--retry"; 2].iter().for_each(|options| accept(&doomed, options));
+    assert_eq!(doomed.run(&format!("{place} 900")).json["retried_as"], "order+refused");
+    assert_eq!(other("--amount 8 --expires-in 900 --retry").done()["repeat"], false);
+    other("--amount 7 --expires-in 900 --retry").fails(1, "Do not pay that again");
+    assert_eq!(doomed.run("balance 2").done()["held"], 8);
 
     doomed.recover(&ALL);
     ["", "--retry"].iter().for_each(|options| accept(&doomed, options));

@@ -112,7 +112,7 @@ fn a_file_that_can_be_read_in_two_ways_sends_nothing() {
         ("from,to,amount,reference\n7,2,10,50\n", "line 2: the amount may be 10 or 10,50"),
         ("from,to,amount,reference\n1,2,5,x\n0,2,31", "line 3: the file may have been cut short"),
         ("from,to,amount,reference\n\"1\",\"2\",\"30", "line 2: a quotation mark"),
-        ("from,to,amount,tag\n1,2,5,eb6305c9-1f7f-49de-aed0-16487c27b42d\n", "--ignore-column \"tag\""),
+        ("from,to,amount,tag\n1,2,5,payroll\n", "--ignore-column tag"),
         ("from,to,amount,currency\n1,2,5,JPY\n", "--ignore-column \"currency\""),
     ] {
         folder.write("pay.csv", file);

@@ -1,14 +1,12 @@
 //! Sees the lines of one actor through, or those of several that share submissions.
 
-use std::collections::BTreeSet;
-
 use switchyard_api::Cause;
 use switchyard_types::*;
 use tokio::time::{Duration, Instant, sleep};
 
 use super::call::Signed;
 use super::rest::name_of_rest;
-use super::{Job, LineResult, Verdict, actor_at, line_at};
+use super::{Job, LineResult, Verdict, actor_at};
 use crate::keys::{describe, no_key};
 use crate::names::history_unknown;
 use crate::{Client, Confirmation, Error, Keys};
@@ -161,9 +159,6 @@ impl Lane {
         keys: &dyn Keys,
         mut confirmed: impl FnMut(Confirmation),
     ) -> Result<(), Error> {
-        if client.shared.chain.newest_recovery().is_some() {
-            Box::pin(self.require_running_currency((client, job, generation))).await?;
-        }
         loop {
             let (open, done, old_lines) = (self.open(job), self.done(), self.old_lines());
             if open.is_empty() {
@@ -218,28 +213,6 @@ impl Lane {
                 });
             }
         }
-    }
-
-    /// The ledger's `paused` is final, so it would use up the name of a payment that is run again too soon after a loss.
-    async fn require_running_currency(
-        &mut self,
-        (client, job, generation): (&Client, &Job, Generation),
-    ) -> Result<(), Error> {
-        let spends =
-            |line: &LineRef| matches!(line.detail.operation, Operation::Pay | Operation::Hold { .. });
-        let lines = self.open(job).into_iter().filter_map(|place| line_at(job.action(), place));
-        let payers = Vec::from_iter(BTreeSet::from_iter(lines.filter(spends).map(|line| line.actor())));
-        if payers.is_empty() {
-            return Ok(());
-        }
-        let Some(currency) = client.paused_currency(generation, &payers).await? else { return Ok(()) };
-        let detail = format!(
-            "currency {currency} has been paused since a loss, so nothing was sent. Pay under the same name once its issuer \
-             has resumed it"
-        );
-        let paused = Error::Unavailable { detail };
-        self.read_again((client, job, generation), &paused).await?;
-        self.open(job).is_empty().then_some(()).ok_or(paused)
     }
 
     fn note(&mut self, job: &Job, receipt: &Confirmation) {

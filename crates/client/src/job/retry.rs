@@ -136,8 +136,9 @@ impl Client {
         };
         let mut all = vec![None; job.action().weight()];
         for (actor, results) in job.list.actors.iter().zip(self.results_under(&job.label, job).await?) {
-            if let Some(LineResult { outcome, height, .. }) =
+            if let Some(success @ LineResult { outcome, height, .. }) =
                 results.iter().find(|line| line.outcome.is_success())
+                && !(results.len() == 1 && self.is_expired_hold(job, success).await?)
             {
                 let detail = format!(
                     "the try {:?} had other contents, and a payment of it is {} in block {height}. Nothing was sent now. \

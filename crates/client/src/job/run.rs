@@ -75,6 +75,11 @@ impl Run {
             .all(|actor| actor.verdicts.is_empty() && !matches!(actor.bar, Some(Bar::Closed { .. })))
     }
 
+    /// Whether version 1 or 2 has included some of its lines.
+    pub fn is_from_before_upgrade(&self) -> bool {
+        self.actors.iter().any(|actor| matches!(actor.bar, Some(Bar::Closed { .. })))
+    }
+
     /// The actors that have lines left, and whose keys the run therefore needs.
     pub fn owing(&self) -> impl Iterator<Item = Scope> {
         self.job

@@ -37,6 +37,7 @@ pub(crate) fn is_final(cause: Cause) -> bool {
             | Used
             | OutOfNames
             | Overtaken
+            | Paused
     )
 }
 
@@ -45,9 +46,9 @@ pub(super) fn rests_on_chain(cause: Cause) -> bool {
     !matches!(cause, Cause::Malformed | Cause::TooLarge | Cause::BadSignature)
 }
 
-/// Whether a copy that is held up, or held back, settles once the key or the account is there.
+/// Whether a copy that is held up, or held back, settles once the key or the account is there, or its currency is resumed.
 pub(crate) fn is_for_now(cause: Cause) -> bool {
-    matches!(cause, Cause::Unauthorised | Cause::UnknownPayer)
+    matches!(cause, Cause::Unauthorised | Cause::UnknownPayer | Cause::Paused)
 }
 
 impl Tally {

@@ -17,6 +17,11 @@ fn cast_doubt(net: &Fakes) {
     (LIARS_MAX..VALIDATORS).for_each(|honest| net.set(honest, Unsure));
 }
 
+/// A new client asks everybody about recoveries. After its first answer, only a proof of freshness tells it of one.
+async fn end_first_look(net: &Fakes) {
+    net.client.latest_header().await.unwrap();
+}
+
 #[tokio::test]
 async fn no_read_shows_a_block_that_only_liars_say_stands() {
     let net = three_blocks(&[]);
@@ -164,6 +169,7 @@ async fn a_streams_certificates_prove_nothing_once_a_recovery_has_given_their_bl
             job: [7; 16],
         })
     };
+    end_first_look(&net).await;
     let undone = net.payment(5, name());
     net.chain.lock().order(undone).unwrap();
     net.chain.lock().give_up_all();
@@ -236,6 +242,7 @@ async fn only_the_first_sending_by_its_signer_spares_a_submission_the_witnesses(
     conducts[0] = ReplaysOnce;
     let net = Fakes::start(&conducts);
     let other = Client::new(net.client.network().clone(), Options::default()).unwrap();
+    end_first_look(&net).await;
     let payment = net.payment(5, None);
     net.chain.lock().order(payment.clone()).unwrap();
     net.client.only(ValidatorId(0)).submit(&payment, None).await.unwrap();

@@ -70,6 +70,9 @@ impl State {
         }
         if content.name.is_some() {
             self.check_name_quota(content, now)?;
+            if self.meets_a_pause(content) {
+                return Err(Fate::Paused);
+            }
         }
         Ok(Admission { turn: self.admit_id(content, member, now)? })
     }

@@ -38,6 +38,16 @@ impl State {
         require(!self.currency(currency).paused, Outcome::Paused)
     }
 
+    /// Whether a line that a pause can stop names an account whose currency is paused.
+    pub fn meets_a_pause(&self, content: &Content) -> bool {
+        use Operation::*;
+        let can_stop =
+            |line: &LineRef| matches!(line.detail.operation, Pay | Hold { .. } | Accept { .. } | Join(_));
+        let is_paused = |id| self.accounts.holder(id).is_some_and(|its| self.currency(its.currency).paused);
+        self.currencies.iter().any(|currency| currency.paused)
+            && content.lines().filter(can_stop).flat_map(LineRef::accounts).any(is_paused)
+    }
+
     fn issued_by(&self, account: AccountId) -> Result<CurrencyId, Outcome> {
         let currency = self.accounts.holder(account).map(|holder| holder.currency);
         currency.filter(|id| self.currency(*id).issuer == Some(account)).ok_or(Outcome::NotIssuer)

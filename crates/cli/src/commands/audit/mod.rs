@@ -46,6 +46,7 @@ pub struct Audit {
     epochs: EpochNumber,
     #[serde(flatten)]
     pub totals: Totals,
+    #[serde(flatten)]
     operations: Operations,
     currencies: Vec<Money>,
     /// Those that have signed for the block that was the newest when the audit began.

@@ -2,9 +2,11 @@ mod again;
 mod payees;
 mod refusals;
 mod results;
+mod without_details;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
@@ -12,11 +14,12 @@ use switchyard_client::{Cause, Client, Error, Job, Keys, Run, key_file, now};
 use switchyard_types::*;
 
 use crate::failure::Failure;
-use crate::options::NetOptions;
+use crate::options::{NetOptions, seconds};
 use crate::report::Report;
 use crate::user::destination::Destination;
 use crate::user::money_file::{self, Checks, Records};
 use crate::user::payment_file::PaymentFile;
+use crate::user::sending::Manner;
 use crate::user::signing::test_keys;
 use crate::user::values;
 
@@ -26,7 +29,7 @@ const THREADS_MAX: usize = 4;
 /// Pay every line of a CSV file, each exactly once
 #[derive(clap::Args)]
 pub struct Args {
-    /// The columns from, to and amount, and optionally reference
+    /// The columns from, to and amount, and optionally reference, tag (or uetr), digest, return and linked_group
     file: PathBuf,
     /// Your name for this job. Running it again under this name, at any time, pays only what is unpaid
     #[arg(long, value_parser = values::name)]
@@ -47,6 +50,12 @@ pub struct Args {
     /// Settle every line or none. The file must fit one submission: up to 2,000 lines, whose payers have one key
     #[arg(long)]
     all_or_nothing: bool,
+    /// No block that is dated later than this from now can include a line
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    expires_in: Option<Duration>,
+    /// The number from `fence raise`. No block can include a line once its payer's key has another
+    #[arg(long, value_name = "N")]
+    fence: Option<u64>,
     #[command(flatten)]
     checks: Checks,
     #[command(flatten)]
@@ -59,7 +68,7 @@ pub fn threads() -> usize {
 }
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
-    let mut layout = PaymentFile::new(args.only_refused);
+    let (mut layout, began) = (PaymentFile::new(args.only_refused), Instant::now());
     // An earlier release may have begun a file that is now refused. Mended, that would be another job.
     let (Records { records: transfers, lines, total }, unless_begun) =
         match money_file::read(&args.file, &mut layout, &args.checks) {
@@ -81,7 +90,8 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let destination = args.results.as_deref().map(|path| reserve_results(path, &args.file)).transpose()?;
     let held = held_keys(&client, &args.key)?;
     client.ready(client.validator_for(Scope::Account(transfers[0].from))).await?;
-    let records = into_lines(transfers, args.all_or_nothing);
+    let has_details = !layout.details.is_empty();
+    let records = std::mem::take(&mut layout.details).into_lines(transfers, args.all_or_nothing);
     let (job, unless_begun) = match args.only_refused {
         true => {
             job_of_refused(
@@ -96,14 +106,20 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         }
         false => (Job::new(label, records), unless_begun),
     };
-    let mut run = client.begin(&job).await?;
+    let manner = Manner { expires_in: args.expires_in, fence: args.fence, ..Manner::default() };
+    if manner.expires_in.is_some() {
+        // Block time may be ahead of this machine's clock.
+        client.latest_header().await?;
+    }
+    let (job, mut run) =
+        without_details::begin(&client, job, |job| manner.impose(job, &client, began)).await?;
     if run.is_new() {
         unless_begun.map_or(Ok(()), Err)?;
         check_new_name(job.label(), args.only_refused)?;
     }
     let keys = held.for_payers(&client, &run).await?;
     if let Some(obstacle) = obstacle(&run, &*keys, args.dry_run)? {
-        return Ok(results::report(&job, &lines, run.results(Some(obstacle)), destination));
+        return Ok(results::report(&job, (&lines, has_details), run.results(Some(obstacle)), destination));
     }
 
     let (count, label) = (lines.len(), job.label());
@@ -124,13 +140,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let progress = bar.clone();
     let results = run.pay(&keys, move |lines| progress.inc(lines as u64)).await;
     bar.finish_and_clear();
-    Ok(results::report(&job, &lines, results?, destination))
-}
-
-fn into_lines(transfers: Vec<Transfer>, is_one_group: bool) -> impl Iterator<Item = Line> {
-    let last = transfers.len() - 1;
-    let detail = move |place| LineDetail { linked: is_one_group && place < last, ..LineDetail::default() };
-    transfers.into_iter().enumerate().map(move |(place, transfer)| Line { transfer, detail: detail(place) })
+    Ok(results::report(&job, (&lines, has_details), results?, destination))
 }
 
 /// The job for the refused `records` of `first_job`, and the failure that stops it unless it has been begun.
@@ -173,7 +183,7 @@ fn obstacle(run: &Run, keys: &dyn Keys, is_dry: bool) -> Result<Option<Error>, F
             (Error::Refused { cause: Cause::Unauthorised, detail }, Some(payer))
         }
         (Err(Error::Signing { detail }), _) => {
-            return Err(Failure::input("usage", format!("--all-or-nothing: {detail}. Nothing was sent")));
+            return Err(Failure::input("usage", format!("all or nothing: {detail}. Nothing was sent")));
         }
         (Err(error), _) => (error, None),
     };

@@ -44,12 +44,14 @@ pub async fn check(
         }
         error => error.into(),
     })?;
-    let was_linked = refusals.iter().position(|refusal| refusal.outcome == Outcome::LinkedFailed);
-    if let Some(record) = was_linked.filter(|_| !is_one_group) {
-        return Err(bad_line(
-            lines[record],
-            "its job was to settle all or nothing, so give --all-or-nothing again",
-        ));
+    let is_alone =
+        |record: usize| !records[record.saturating_sub(1)..=record].iter().any(|line| line.detail.linked);
+    let has_lost_link =
+        |record: &usize| refusals[*record].outcome == Outcome::LinkedFailed && is_alone(*record);
+    if let Some(record) = (0..refusals.len()).find(has_lost_link).filter(|_| !is_one_group) {
+        let cause = "it was to settle only together with other lines, so keep them in its linked_group, or give \
+                     --all-or-nothing again";
+        return Err(bad_line(lines[record], cause));
     }
     let mut doubtful = BTreeMap::<_, Vec<_>>::new();
     for (record, &LineResult { scope, id, position, .. }) in refusals.iter().enumerate() {

@@ -9,6 +9,7 @@ use crate::connect::{UNFINISHED_AT_UPGRADE, refusal_code};
 use crate::failure::{Exit, Failure};
 use crate::report::Report;
 use crate::user::destination::Destination;
+use crate::user::payment_file::{RESULT_COLUMNS, details};
 use crate::user::receipts::{LAPSED, LAPSED_ADVICE};
 use crate::user::table::{Table, Untrusted};
 use crate::user::values;
@@ -149,7 +150,13 @@ fn transfers(job: &Job) -> impl Iterator<Item = &Transfer> {
     job.action().lines().map(|line| line.transfer)
 }
 
-pub fn report(job: &Job, lines: &[usize], results: Results, destination: Option<Destination>) -> Report {
+/// `lines` says where the payments stand in their file, and `has_details` whether that has tags, digests or links.
+pub fn report(
+    job: &Job,
+    (lines, has_details): (&[usize], bool),
+    results: Results,
+    destination: Option<Destination>,
+) -> Report {
     let Results { verdicts, had_lapsed, .. } = &results;
     let totals = Totals::of(transfers(job), verdicts);
     let Totals { settled, refused, used, unknown, not_sent, total, repeats, .. } = totals;
@@ -173,7 +180,7 @@ pub fn report(job: &Job, lines: &[usize], results: Results, destination: Option<
     note!("{message}");
     let lines: Vec<_> =
         lines.iter().zip(verdicts).map(|(line, verdict)| Line::new(*line, *verdict)).collect();
-    let table = table(job, &lines);
+    let table = table(job, &lines, has_details);
     let saved = destination.map(|destination| save(destination, &table, used.lines));
     if matches!(saved, Some(Ok(()))) {
         return Report::new("", json).exit(exit);
@@ -193,8 +200,11 @@ fn save(destination: Destination, table: &str, used: usize) -> Result<(), Failur
     destination.write(table)
 }
 
-fn table(job: &Job, lines: &[Line]) -> String {
-    let mut table = Table::new(&crate::user::payment_file::RESULT_COLUMNS);
+fn table(job: &Job, lines: &[Line], has_details: bool) -> String {
+    let width = if has_details { details::WRITTEN.len() } else { 0 };
+    let mut table = Table::new(&[&RESULT_COLUMNS[..], &details::WRITTEN[..width]].concat());
+    let mut details =
+        details::cells(job.action().lines().map(|line| line.detail), lines.iter().map(|its| its.line));
     for (Transfer { from, to, amount, reference }, Line { line, status, height, index, id }) in
         transfers(job).zip(lines)
     {
@@ -209,6 +219,7 @@ fn table(job: &Job, lines: &[Line]) -> String {
             index,
             id,
             Untrusted(job.label()),
+            &details.next().expect("each line has some")[..width],
         ));
     }
     table.into_text()

@@ -16,16 +16,20 @@ pub struct Columns<'a> {
 impl<'a> Columns<'a> {
     pub(super) fn of<L: Layout>(header: Row<'a>, layout: &mut L, ignored: &[String]) -> Result<Self, String> {
         header.check_quotations(L::resembles_a_row)?;
-        let place = |&name| match header.places(name).count() {
-            0 | 1 => Ok((name, header.places(name).next())),
-            _ => Err(format!("more than one column is named {name}")),
-        };
-        let names = L::REQUIRED.iter().chain(layout.take_header(&header)?);
-        let read: Vec<_> = names.map(place).collect::<Result<_, _>>()?;
         let is_ignored = |place: usize| {
             let names = [header.cell(place).to_lowercase(), (place + 1).to_string()];
             ignored.iter().any(|name| names.contains(&name.trim().to_lowercase()))
         };
+        let place = |&name| {
+            let mut places =
+                header.places(name).filter(|place| !(L::IGNORABLE.contains(&name) && is_ignored(*place)));
+            match (places.next(), places.next()) {
+                (first, None) => Ok((name, first)),
+                _ => Err(format!("more than one column is named {name}")),
+            }
+        };
+        let names = L::REQUIRED.iter().chain(layout.take_header(&header)?).chain(L::IGNORABLE);
+        let read: Vec<_> = names.map(place).collect::<Result<_, _>>()?;
         let unread = (0..header.cells.len())
             .filter(|place| !read.iter().any(|(_, its)| *its == Some(*place)) && !is_ignored(*place))
             .map(|place| (place, Harmless::under(header.cell(place), place == 0, L::IS_NUMBERED)))

@@ -41,6 +41,8 @@ pub trait Layout {
 
     /// The columns that every row fills. The last holds the amount.
     const REQUIRED: &[&str];
+    /// Further columns that it reads only unless the user says to ignore them.
+    const IGNORABLE: &[&str] = &[];
     /// Whether a record's place in the file gives it a number, which no column can then choose.
     const IS_NUMBERED: bool;
 

@@ -1,5 +1,6 @@
 //! A list of payments as a file, or the results of one whose refused lines are to be paid.
 
+pub mod details;
 #[cfg(test)]
 mod tests;
 
@@ -7,6 +8,7 @@ use std::collections::BTreeMap;
 
 use switchyard_types::{AccountId, SubmissionId, Transfer};
 
+use self::details::Details;
 use crate::user::money_file::{Columns, Layout, Row};
 use crate::user::table::undefused;
 use crate::user::values;
@@ -14,7 +16,7 @@ use crate::user::values;
 /// No run of its job can pay a line with one of these results, so it is safe to send under another name.
 const REFUSED_FOR_GOOD: [&str; 6] =
     ["insufficient_funds", "unknown_account", "frozen", "wrong_currency", "paused", "linked_failed"];
-/// The header of a job's results.
+/// The header of a job's results. [`details::WRITTEN`] follow if its file had any details.
 pub const RESULT_COLUMNS: [&str; 10] =
     ["line", "from", "to", "amount", "reference", "status", "height", "index", "id", "name"];
 /// Those that a payment file does not need.
@@ -34,6 +36,7 @@ pub struct PaymentFile {
     /// The name of the job whose results the file holds.
     pub first_job: Option<String>,
     pub refused: Refused,
+    pub details: Details,
     records: usize,
     /// Its columns among those that only results need.
     result_columns: Vec<&'static str>,
@@ -103,6 +106,7 @@ impl Layout for PaymentFile {
     type Record = Transfer;
 
     const REQUIRED: &[&str] = &["from", "to", "amount"];
+    const IGNORABLE: &[&str] = details::READ;
     const IS_NUMBERED: bool = false;
 
     fn records(&self) -> &'static str {
@@ -120,11 +124,12 @@ impl Layout for PaymentFile {
 
     fn take_header(&mut self, header: &Row) -> Result<&'static [&'static str], String> {
         let has = |name| header.places(name).next().is_some();
+        self.details = Details::default();
         self.result_columns = RESULTS_OWN_COLUMNS.into_iter().filter(|name| has(name)).collect();
         let named = (0..header.cells.len()).filter(|place| !header.cell(*place).is_empty());
         self.may_be_trimmed_results = !self.only_refused
             && !self.result_columns.is_empty()
-            && RESULT_COLUMNS.iter().flat_map(|name| header.places(name)).eq(named);
+            && RESULT_COLUMNS.iter().chain(&details::WRITTEN).flat_map(|name| header.places(name)).eq(named);
         self.has_places = has("line") || has("height") || has("index");
         match self.only_refused {
             false if has("height") && (has("status") || has("index")) => Err(RESULTS.into()),
@@ -174,9 +179,8 @@ impl Layout for PaymentFile {
         };
         let to = columns.get(row, "to", values::account)?;
         let amount = columns.get(row, "amount", values::amount)?;
-        Ok(Some((
-            Transfer { from, to, amount, reference: columns.get(row, "reference", reference)? },
-            amount,
-        )))
+        let reference = columns.get(row, "reference", reference)?;
+        self.details.take_row(columns, row)?;
+        Ok(Some((Transfer { from, to, amount, reference }, amount)))
     }
 }

@@ -387,3 +387,42 @@ fn of_a_jobs_results_only_lines_refused_for_good_are_read() {
     );
     assert!(only_refused(&file.replace(",name\n", "\n")).unwrap_err().contains("Run that job again"));
 }
+
+#[test]
+fn details_that_are_malformed_or_unclear_are_refused_unless_they_are_ignored() {
+    for (columns, rows, line, cause) in [
+        ("tag", "1,2,3,payroll".to_owned(), 2, "a tag is a UUID"),
+        ("digest", "1,2,3,abc".into(), 2, "64 hexadecimal digits"),
+        ("return", "1,2,3,true".into(), 2, "needs the tag"),
+        ("return,tag", format!("1,2,3,maybe,{ID}"), 2, "true, false or nothing"),
+        ("uetr,tag", format!("1,2,3,{ID},{}", "f".repeat(32)), 2, "only one of them"),
+        ("tag,tag", "1,2,3,,".into(), 1, "more than one column"),
+        ("linked_group", "1,2,3,a\n1,2,3,\n1,2,3,a".into(), 4, "next to each other"),
+    ] {
+        let file = format!("from,to,amount,{columns}\n{rows}\n");
+        assert_refused(&file, &Checks::default(), line, cause);
+        let ignored = columns.split(',').take(1).map(Into::into).collect();
+        assert_eq!(amounts(&file, &Checks { ignored, ..Checks::default() })[0], 3);
+    }
+    let trimmed_results = format!("from,to,amount,name,tag\n1,2,3,wages,{ID}\n");
+    assert_refused(trimmed_results, &Checks::default(), 1, "some columns deleted");
+}
+
+#[test]
+fn results_give_back_the_details_of_their_file() {
+    let read = |rows: &str| {
+        let (file, mut layout) =
+            (format!("from,to,amount,tag,digest,return,linked_group\n{rows}"), PaymentFile::new(false));
+        let records = money_file::parse(file.as_bytes(), &mut layout, &Checks::default()).unwrap().records;
+        Vec::from_iter(layout.details.into_lines(records, false).map(|line| line.detail))
+    };
+    let digest = "ab".repeat(32);
+    let first = read(&format!(
+        "1,2,3,{ID},{digest},TRUE,a\n1,2,3,,,,a\n1,2,3,,,,b\n1,2,3,{ID},,,b\n1,2,3,,,,b\n1,2,3,,,,c\n1,2,3\n"
+    ));
+    assert!(first.iter().map(|detail| detail.linked).eq([true, false, true, true, false, false, false]));
+    assert!(first[0].is_return && first[0].digest.is_some() && first[3].tag.is_some());
+    let rows = details::cells(first.iter(), 2..)
+        .map(|cells| format!("1,2,3,{}\n", cells.map(Option::unwrap_or_default).join(",")));
+    assert_eq!(read(&rows.collect::<String>()), first);
+}

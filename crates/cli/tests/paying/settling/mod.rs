@@ -2,6 +2,7 @@
 
 mod currencies;
 mod deals;
+mod files;
 mod holds;
 mod library;
 mod manual;

@@ -91,6 +91,9 @@ pub(super) fn answer_excluded(
             "other submissions hold lines of this job: read the name's results, and send only the rest",
         ),
         Fate::HistoryUnknown => refusal(Cause::HistoryUnknown, HISTORY_UNKNOWN),
+        Fate::Paused => {
+            refusal(Cause::Paused, "its currency has been paused since a loss, until the issuer resumes it")
+        }
         Fate::Full => refusal(Cause::Full, "there is no room for its id or its name just now"),
         Fate::Crowded => refusal(Cause::Conflict, "another member's validator is getting a new key"),
         Fate::OutOfNames => {

@@ -75,6 +75,22 @@ fn money_whose_redemption_a_loss_undid_waits_for_the_issuer() {
 }
 
 #[test]
+fn a_pause_uses_up_no_name() {
+    let mut chain = Chain::of(genesis_with_currencies(8));
+    chain.accept_loss(0);
+    let until = chain.in_seconds(30);
+    let parties = [(1, -5), (2, 5), (5, -1), (6, 1)].map(|(id, net)| Party { account: AccountId(id), net });
+    let deal = Deal { nonce: [0; 16], until, parties: parties.into() };
+    let all = [("pay", transfer(1, 2, 5).into()), ("hold", hold(1, 2, 5, until)), ("join", join(&deal, 1))]
+        .map(|(label, line)| named(chain.lines(&[line]), label, 0, 0));
+    assert_eq!(chain.settle(&all).fates, [Fate::Paused; 3]);
+    assert_eq!(chain.account_order(0, AccountOrder::ResumeCurrency), Settled);
+    assert_eq!(chain.settle(&all).outcomes, [Settled, Held]);
+    assert_eq!(chain.account_order(4, AccountOrder::ResumeCurrency), Settled);
+    assert_eq!(chain.outcome(&all[2]), Held);
+}
+
+#[test]
 fn a_loss_pauses_no_currency_that_nobody_could_resume_and_retires_a_whole_bulk_of_numbers() {
     let mut chain = Chain::new(4);
     let bulk =

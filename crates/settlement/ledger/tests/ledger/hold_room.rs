@@ -76,8 +76,7 @@ fn cancelling_new_deals_takes_no_more_room_than_holding() {
 
 /// The busiest night has 50,000 holds a second. At worst two members each place 20,000 of them from one account. The
 /// rates and the default room are both divided by `SCALE` here.
-#[test]
-fn the_busiest_night_fits_the_default_room_with_two_fifths_to_spare() {
+fn place_the_busiest_nights_holds_and_two_fifths_more(are_accepted: bool) {
     const SCALE: u32 = 500;
     let Allowance { own, pool } = Capacity::default().short_holds;
     let short_holds = Allowance { own: own / 49 * u32::from(MEMBERS) / SCALE, pool: pool / SCALE };
@@ -94,11 +93,23 @@ fn the_busiest_night_fits_the_default_room_with_two_fifths_to_spare() {
             for _ in 0..thousands {
                 let holds = chain.lines(&vec![hold(payer, payee, 1, until); (1_000 / SCALE) as usize]);
                 let accepts = Vec::from_iter(holds.content.record_ids().into_iter().flatten().map(accept));
-                let accepts = chain.lines(&accepts);
-                let outcomes = chain.settle(&[holds, accepts]).outcomes.clone();
-                assert_eq!(outcomes.iter().find(|outcome| !outcome.is_success()), None);
+                let all =
+                    Vec::from_iter([holds].into_iter().chain(are_accepted.then(|| chain.lines(&accepts))));
+                let successes =
+                    chain.settle(&all).outcomes.iter().filter(|outcome| outcome.is_success()).count();
+                assert_eq!(successes, all.len() * accepts.len());
             }
         }
         chain.wait(Duration::from_secs(1));
     }
+}
+
+#[test]
+fn the_busiest_night_fits_the_default_room_with_two_fifths_to_spare() {
+    place_the_busiest_nights_holds_and_two_fifths_more(true);
+}
+
+#[test]
+fn the_busiest_night_fits_although_no_payee_answers() {
+    place_the_busiest_nights_holds_and_two_fifths_more(false);
 }

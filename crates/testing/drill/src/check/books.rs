@@ -139,6 +139,7 @@ impl<'a> Books<'a> {
         }
         if let Some(name) = &content.name {
             require(self.use_name(name, &content.action), "out of its turn in its name's job");
+            require(!entry.outcomes.contains(&Outcome::Paused), "where a pause has used up its name");
         }
         let first = self.entries.entry(key_of(&entry.submission)).or_insert((height, entry));
         let describe = || format!("{id} is in blocks {} and {height}", first.0);

@@ -65,7 +65,10 @@ fn loss() -> (Height, Time) {
 #[test]
 fn a_kill_a_loss_and_a_partition_break_no_promise() {
     assert_eq!(report(&TRUE_RECORD).broken(), []);
-    breaks(Promise::Complete, "no hold was held", |record| record.blocks.clear());
+    breaks(Promise::Complete, "no hold was held", |record| {
+        let blocks = record.blocks.iter_mut().map(|sighting| &mut sighting.block.entries);
+        blocks.for_each(|entries| entries.retain(|entry| !entry.outcomes.contains(&Outcome::Held)));
+    });
 }
 
 #[test]

@@ -343,9 +343,18 @@ impl Model {
             _ if content.name.is_some() && content.action.actors().into_iter().any(lacks_names) => {
                 Err(if last / DAY == now / DAY { Fate::OutOfNames } else { Fate::Full })
             }
+            _ if content.name.is_some() && content.lines().any(|line| self.is_paused(line)) => {
+                Err(Fate::Paused)
+            }
             _ if self.is_crowded() && !self.has_turn(content, member) => Err(Fate::Full),
             _ => Ok(member),
         }
+    }
+
+    fn is_paused(&self, line: LineRef) -> bool {
+        let mut named = line.accounts().filter_map(|id| self.account(Scope::Account(id)));
+        ["pay", "hold", "accept", "join"].contains(&line.detail.operation.name())
+            && named.any(|account| self.bank.currencies[usize::from(account.currency.0)].paused)
     }
 
     fn is_crowded(&self) -> bool {
