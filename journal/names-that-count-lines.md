@@ -27,3 +27,17 @@ invites a new name, which would pay the first actor's lines again. For the same 
 
 **Tests.** `cuts.rs` runs the real ledger through all 4,908 histories of lists of up to four lines and two payers, with any number of senders. At
 each step it offers every possible cut and every replay, and compares the fates with those that the lines alone call for.
+
+**Lines before and after.** These leave out tests, and compare 234868e with the end of this work.
+
+| | Before | After |
+|---|---|---|
+| The Rust client's `parts`, `repeats` and `whole_list` | 472 | 0 |
+| Python's copies of them | 388 | 0 |
+| The command's `job/recoveries.rs` | 141 | 0 |
+| The client's `job/lane.rs`, which sends a job by its offsets | 0 | 254 |
+| The client's `job/closed.rs` and `job/rest.rs`, which read and finish the parts of earlier versions | 0 | 246 |
+| The ledger's `names/` | 739 | 1,045 |
+| In all | 1,740 | 1,545 |
+
+Further payers were kept in the side files, which [the upgrade's entry](upgrade-to-version-3.md) counts. `legacy` keeps the old rules for parts, to replay old blocks.

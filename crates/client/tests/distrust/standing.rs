@@ -17,9 +17,13 @@ fn cast_doubt(net: &Fakes) {
     (LIARS_MAX..VALIDATORS).for_each(|honest| net.set(honest, Unsure));
 }
 
-/// A new client asks everybody about recoveries. After its first answer, only a proof of freshness tells it of one.
-async fn end_first_look(net: &Fakes) {
+/// The client has had its first answer, before which it asks everybody about recoveries. Now only a proof tells it of one.
+async fn one_replays_and_the_rest_refuse() -> Fakes {
+    let net = Fakes::start(&[]);
     net.client.latest_header().await.unwrap();
+    net.set(0, ReplaysOnce);
+    (1..VALIDATORS).for_each(|validator| net.set(validator, Refuses(Cause::Expired)));
+    net
 }
 
 #[tokio::test]
@@ -159,9 +163,7 @@ async fn the_receipt_of_an_earlier_run_needs_the_witnesses_although_its_block_lo
 
 #[tokio::test]
 async fn a_streams_certificates_prove_nothing_once_a_recovery_has_given_their_blocks_up() {
-    let mut conducts = [Refuses(Cause::Expired); VALIDATORS];
-    conducts[0] = ReplaysOnce;
-    let net = Fakes::start(&conducts);
+    let net = one_replays_and_the_rest_refuse().await;
     let name = || {
         Some(Name {
             label: "rent".into(),
@@ -169,7 +171,6 @@ async fn a_streams_certificates_prove_nothing_once_a_recovery_has_given_their_bl
             job: [7; 16],
         })
     };
-    end_first_look(&net).await;
     let undone = net.payment(5, name());
     net.chain.lock().order(undone).unwrap();
     net.chain.lock().give_up_all();
@@ -238,11 +239,8 @@ async fn no_call_rests_on_what_the_witnesses_said_before_it_began() {
 
 #[tokio::test]
 async fn only_the_first_sending_by_its_signer_spares_a_submission_the_witnesses() {
-    let mut conducts = [Refuses(Cause::Expired); VALIDATORS];
-    conducts[0] = ReplaysOnce;
-    let net = Fakes::start(&conducts);
+    let net = one_replays_and_the_rest_refuse().await;
     let other = Client::new(net.client.network().clone(), Options::default()).unwrap();
-    end_first_look(&net).await;
     let payment = net.payment(5, None);
     net.chain.lock().order(payment.clone()).unwrap();
     net.client.only(ValidatorId(0)).submit(&payment, None).await.unwrap();

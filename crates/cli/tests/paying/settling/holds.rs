@@ -81,7 +81,7 @@ fn an_instant_payment_is_accepted_rejected_or_left_to_expire() {
     );
     assert!(
         fields(&banks.statement("--account 1"), "csv")
-            .contains(&format!("settled,,999950,0,EUR,1,pay,,{UETR},,true\n"))
+            .contains(&format!("settled,,999950,0,EUR,1,pay,,{UETR},,true,\n"))
     );
     let operations = json!({"hold": 3, "accept": 1, "reject": 1, "release": 1, "pay": 1, "refused": 1});
     assert_eq!(banks.audit()["operations"], operations);

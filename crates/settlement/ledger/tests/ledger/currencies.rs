@@ -79,14 +79,14 @@ fn a_pause_uses_up_no_name() {
     let mut chain = Chain::of(genesis_with_currencies(8));
     chain.accept_loss(0);
     let until = chain.in_seconds(30);
-    let parties = [(1, -5), (2, 5), (5, -1), (6, 1)].map(|(id, net)| Party { account: AccountId(id), net });
+    let parties = [(1, -5), (2, 5), (6, -1), (7, 1)].map(|(id, net)| Party { account: AccountId(id), net });
     let deal = Deal { nonce: [0; 16], until, parties: parties.into() };
     let all = [("pay", transfer(1, 2, 5).into()), ("hold", hold(1, 2, 5, until)), ("join", join(&deal, 1))]
         .map(|(label, line)| named(chain.lines(&[line]), label, 0, 0));
     assert_eq!(chain.settle(&all).fates, [Fate::Paused; 3]);
     assert_eq!(chain.account_order(0, AccountOrder::ResumeCurrency), Settled);
     assert_eq!(chain.settle(&all).outcomes, [Settled, Held]);
-    assert_eq!(chain.account_order(4, AccountOrder::ResumeCurrency), Settled);
+    assert_eq!(chain.account_order(6, AccountOrder::ResumeCurrency), Settled);
     assert_eq!(chain.outcome(&all[2]), Held);
 }
 

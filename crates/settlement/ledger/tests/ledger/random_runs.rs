@@ -267,7 +267,7 @@ fn the_ledger_agrees_with_the_model() {
         (0..120).for_each(|_| run.step());
         seen.append(&mut run.seen);
     }
-    // There are 13 fates without `Crowded` and `HistoryUnknown`, 32 names of outcomes without `ledger_full` and
+    // There are 14 fates without `Crowded` and `HistoryUnknown`, 32 names of outcomes without `ledger_full` and
     // `duplicate_hold`, and 5 operations that end a hold or a deal.
-    assert!(seeds != "0..15" || seen.len() == 50, "the workload reaches only {seen:?}");
+    assert!(seeds != "0..15" || seen.len() == 51, "the workload reaches only {seen:?}");
 }
