@@ -44,6 +44,10 @@ before its read, so the replay goes no further than that height of the oldest re
 A run of 40,000 writes a second on 300 million accounts stayed between 2.1 and 2.9 GB from its first minute to its fourth. That includes 0.5 GB signed ahead, and the holds and ids of
 90 s. It then ended unchecked, because the shared disk was full, to which its unpruned validator had added much. A run of 600,000 writes on the same size was checked to its end.
 
+Half an hour at 3,000 writes and 500 reads a second, on one pruning validator with 2 million accounts, had no wrong answer among 5.4 million writes. Its saved file took 5.8 MB.
+Memory was not quite flat: it rose from 800 MB in the sixth minute to 887 MB in the 26th. That matches the two hashes kept for each block, since a lone validator made 1.1 million blocks.
+At 80 blocks a second they would come to about 20 MB, so we left them.
+
 ## Threads: a wrong guess
 
 We expected one thread for each client, with no waking between threads, to halve the cost of a write. It gained nothing. For 100,000 reference transfers, taken in turn,
