@@ -1,5 +1,6 @@
 //! Times the ledger: `cargo run --release -p switchyard-ledger --example speed [ACCOUNTS [KEYS [PART [THREADS]]]]`.
-//! `PART` is `plain`, `night` or `operations`, and without it all run.
+//! `PART` is `plain`, `night` or `operations`, and without it all run. The loads are timed by the first thread's processor
+//! time, which other programs disturb less than the clock. With further `THREADS`, it leaves out their share.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -7,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rustix::time::{ClockId, clock_gettime};
 use switchyard_ledger::{Ledger, Restore, Restorer};
 use switchyard_types::*;
 
@@ -70,6 +72,10 @@ const NIGHT: Load =
 /// The ledger checks no signature and takes no key apart, so any bytes will do.
 fn key_of(number: u32) -> PublicKey {
     PublicKey(std::array::from_fn(|i| number.to_le_bytes()[i % 4]))
+}
+
+fn thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
 }
 
 fn resident_mb() -> u64 {
@@ -173,14 +179,16 @@ impl Driver {
         submissions
     }
 
-    /// Returns the time spent in the ledger.
+    /// Returns the processor time that this thread spent in the ledger.
     fn step(&mut self, load: &Load) -> Duration {
         self.time =
             self.time + Duration::from_secs_f64(load.per_proposal as f64 / load.transfers_per_s as f64);
         let count = load.per_proposal / load.per_submission;
         let submissions = self.submissions(load, count);
-        let batches: Vec<_> =
-            submissions.chunks(count.div_ceil(49)).map(|part| Batch::of(part).unwrap()).collect();
+        let batches: Vec<_> = submissions
+            .chunks(count.div_ceil(49))
+            .map(|part| Batch::new(Vec::from_iter(part.iter().map(encode)).concat().into()).unwrap())
+            .collect();
         let proposal = Proposal::new(ProposalContent {
             parent: self.parent.id,
             sequence: self.parent.sequence.next(),
@@ -194,7 +202,7 @@ impl Driver {
                 .collect(),
         });
         self.parent = proposal.anchor();
-        let start = Instant::now();
+        let start = thread_time();
         let execution = Arc::new(self.ledger.execute(&proposal, &batches));
         assert!(execution.fates.iter().all(|fate| *fate == Fate::Included));
         self.uncommitted.push(Step { proposal, batches, execution });
@@ -205,7 +213,7 @@ impl Driver {
             let certificate = Certificate { statement, signatures: Vec::new() };
             self.ledger.commit(&Commit { epoch: EpochNumber(1), steps, certificate });
         }
-        let elapsed = start.elapsed();
+        let elapsed = thread_time() - start;
         assert!(
             self.uncommitted.last().unwrap().execution.outcomes.iter().all(|outcome| outcome.is_success())
         );
@@ -261,26 +269,39 @@ impl Driver {
     }
 }
 
-/// Each kind of line beside plain ones, in proposals and submissions of the same size.
-fn compare_operations(driver: &mut Driver) {
+/// Each kind of line beside plain ones, in proposals and submissions of the same size. Two ledgers take turns of one second
+/// of block time, so that other programs disturb both alike.
+fn compare_operations(start: impl Fn() -> Driver) {
     use Kind::*;
-    let shapes: [(_, _, &[_]); 4] = [
-        (1, 500, &[Plain, AcceptedHolds, ExpiringHolds]),
-        (2, 500, &[Plain, Linked]),
-        (100, 2_000, &[Plain, Linked, ExpiringHolds]),
-        (100, 10_000, &[Plain, AcceptedHolds]),
+    let shape =
+        |name, kind, per_submission, per_proposal| Load { name, kind, per_submission, per_proposal, ..NIGHT };
+    let loads = [
+        shape("a hold and an accept", AcceptedHolds, 1, 1_250),
+        shape("a hold and an accept", AcceptedHolds, 100, 10_000),
+        shape("a linked line", Linked, 2, 1_250),
+        shape("a linked line", Linked, 100, 2_000),
+        Load { transfers_per_s: 25_000, ..shape("a hold with its release", ExpiringHolds, 1, 500) },
     ];
-    for (per_submission, per_proposal, kinds) in shapes {
-        for &kind in kinds {
-            let (name, transfers_per_s) = match kind {
-                Plain => ("plain", 50_000),
-                Linked => ("linked", 50_000),
-                Night => ("night", 50_000),
-                AcceptedHolds => ("holds and their accepts", 50_000),
-                ExpiringHolds => ("holds, each with its release", 25_000),
-            };
-            driver.run(&Load { name, kind, transfers_per_s, per_proposal, per_submission, seconds: 100 });
+    for load in loads {
+        let mut sides = [load.kind, Plain].map(|kind| (start(), Load { kind, ..load }, Vec::new()));
+        for _ in 0..load.seconds {
+            for (driver, load, times) in &mut sides {
+                times.extend((0..load.transfers_per_s / load.per_proposal).map(|_| driver.step(load)));
+            }
         }
+        // The even proposals and the odd ones, which are the holds and the accepts.
+        let [own, plain] = sides.map(|(_, _, times)| {
+            let timed = &times[times.len() * 4 / 5..];
+            let lines = (timed.len() * load.per_proposal / 2) as u32;
+            [0, 1].map(|first| timed[first..].iter().step_by(2).sum::<Duration>() / lines)
+        });
+        let (own, plain) =
+            (&own[..if load.kind == AcceptedHolds { 2 } else { 1 }], (plain[0] + plain[1]) / 2);
+        let ratios = Vec::from_iter(own.iter().map(|time| time.div_duration_f64(plain)));
+        println!(
+            "{}, {} to a submission: {own:?}, or {ratios:.2?} times a plain line's {plain:?}",
+            load.name, load.per_submission
+        );
     }
 }
 
@@ -293,13 +314,9 @@ fn main() {
         (number(2).unwrap_or(accounts), |part| std::env::args().nth(3).is_none_or(|its| its == part));
     let test = TestNetwork { account_keys: keys.try_into().ok(), ..TestNetwork::new(1, accounts, 1 << 32) };
     let genesis = test.genesis(Committee::new(49), "pbft", FaultModel::Byzantine, Timestamp(1 << 50));
-    let start = Instant::now();
-    let ledger = Ledger::new(&genesis, genesis.test_accounts((0..).map(key_of)));
-    println!("start with {accounts} accounts: {:.0?}, {} MB resident", start.elapsed(), resident_mb());
-
     let epochs = EpochChain::new(&genesis);
-    let mut driver = Driver {
-        ledger,
+    let start = || Driver {
+        ledger: Ledger::new(&genesis, genesis.test_accounts((0..).map(key_of))),
         terms: Terms::of(epochs.generation()),
         random: ChaCha8Rng::seed_from_u64(1),
         parent: epochs.current().origin(),
@@ -308,6 +325,8 @@ fn main() {
         keys,
         accepts: VecDeque::new(),
     };
+    let (began, mut driver) = (Instant::now(), start());
+    println!("start with {accounts} accounts: {:.0?}, {} MB resident", began.elapsed(), resident_mb());
     if runs("plain") {
         driver.run(&REFERENCE);
         let (newest, oldest) = (driver.ledger.certified().height, driver.ledger.oldest_readable());
@@ -319,9 +338,9 @@ fn main() {
     }
     if runs("night") {
         driver.run(&NIGHT);
-        driver.accepts.clear();
     }
     if runs("operations") {
-        compare_operations(&mut driver);
+        drop(driver);
+        compare_operations(start);
     }
 }

@@ -1,13 +1,12 @@
 //! The records of holds and deals, found by id or by deadline.
 
-use std::hint::black_box;
-
+use switchyard_crypto::prefetch;
 use switchyard_types::*;
 
 use super::queue::Queue;
 use super::room::Occupancy;
 use crate::column::Undo;
-use crate::index::Index;
+use crate::index::{Index, WARMED_MAX};
 use crate::pages::Page;
 use crate::slots::{Fill, Mark, Slots};
 
@@ -41,8 +40,12 @@ impl Derived {
     }
 
     fn remove(&mut self, cell: u32, record: &HoldRecord) {
-        self.index.remove(&record.id.0, cell);
         self.queue(record).remove(record.until, cell);
+        self.remove_unqueued(cell, record);
+    }
+
+    fn remove_unqueued(&mut self, cell: u32, record: &HoldRecord) {
+        self.index.remove(&record.id.0, cell);
         self.occupancy.change(record.room, -1);
     }
 
@@ -50,6 +53,10 @@ impl Derived {
         HoldRecord::read(old).inspect(|old| self.remove(cell, old));
         HoldRecord::read(new).inspect(|new| self.add(cell, new));
     }
+}
+
+fn id_in(cell: &[u8; HOLD_CELL_BYTES]) -> &[u8; 32] {
+    cell.first_chunk().expect("a record starts with its id")
 }
 
 /// A record, and the number of its cell.
@@ -67,32 +74,44 @@ pub struct Holds {
 impl Holds {
     pub fn new(fill: Fill, pages: Vec<Page>) -> Self {
         let (slots, mut derived) = (Slots::new(fill, pages), Derived::default());
-        (0..fill.cells).for_each(|cell| derived.note(cell, &[0; HOLD_CELL_BYTES], slots.column.get(cell)));
+        for first in (0..fill.cells).step_by(WARMED_MAX) {
+            let cells = first..fill.cells.min(first + WARMED_MAX as u32);
+            derived.index.warm(cells.clone().map(|cell| id_in(slots.column.get(cell))));
+            cells.for_each(|cell| derived.note(cell, &[0; HOLD_CELL_BYTES], slots.column.get(cell)));
+        }
         Self { slots, derived }
     }
 
+    #[inline]
     fn at(&self, cell: u32) -> Found {
         Found { cell, record: HoldRecord::read(self.slots.column.get(cell)).expect("the cell is in use") }
     }
 
+    #[inline]
     pub fn find(&self, id: &Digest) -> Option<Found> {
-        self.derived.index.candidates(&id.0).map(|cell| self.at(cell)).find(|found| found.record.id == *id)
+        let has_id = |cell: &u32| *id_in(self.slots.column.get(*cell)) == id.0;
+        self.derived.index.candidates(&id.0).find(has_id).map(|cell| self.at(cell))
     }
 
-    /// Pulls the records with these ids into the cache, with loads that overlap.
-    pub fn warm(&self, ids: &[Option<Digest>]) {
-        let (index, ids) = (&self.derived.index, ids.iter().flatten().map(|id| &id.0));
-        index.warm(ids.clone());
-        let cells = Vec::from_iter(
-            ids.filter_map(|id| index.candidates(id).next()).map(|cell| self.slots.column.get(cell)),
-        );
-        black_box(cells.iter().fold(0, |sum, [first, .., last]| sum ^ first ^ last));
+    /// Starts to pull the places of these ids in the index into the cache.
+    pub fn warm_index(&self, ids: &[Option<Digest>]) {
+        self.derived.index.warm(ids.iter().flatten().map(|id| &id.0));
+    }
+
+    /// Then does the same for the records with these ids.
+    pub fn warm_records(&self, ids: &[Digest]) {
+        self.warm_cells(ids.iter().filter_map(|id| self.derived.index.candidates(&id.0).next()));
+    }
+
+    fn warm_cells(&self, numbers: impl Iterator<Item = u32>) {
+        numbers.for_each(|number| prefetch(self.slots.column.get(number)));
     }
 
     pub fn occupancy(&self) -> &Occupancy {
         &self.derived.occupancy
     }
 
+    #[inline]
     pub fn insert(&mut self, record: HoldRecord) -> Found {
         let cell = self.slots.insert(record.bytes());
         self.derived.add(cell, &record);
@@ -100,6 +119,7 @@ impl Holds {
     }
 
     /// The `new` record has the id and the room of the old one.
+    #[inline]
     pub fn replace(&mut self, Found { cell, record: old }: &Found, new: &HoldRecord) {
         self.derived.queue(old).remove(old.until, *cell);
         self.derived.queue(new).insert(new.until, *cell);
@@ -128,12 +148,19 @@ impl Holds {
         overdue
     }
 
-    /// Removes up to `count` of the ended records whose deadlines are before `time`.
-    pub fn take_ended(&mut self, time: Timestamp, count: usize) -> Vec<Found> {
-        let ended: Vec<_> = self.derived.ended.before(time).take(count).map(|cell| self.at(cell)).collect();
-        self.derived.index.warm(ended.iter().map(|found| &found.record.id.0));
-        ended.iter().for_each(|found| self.remove(found));
-        ended
+    /// Removes up to `count` of the ended records whose deadlines are before `time`, and shows each to `note`.
+    pub fn take_ended(&mut self, time: Timestamp, count: usize, mut note: impl FnMut(&HoldRecord)) {
+        let cells = Vec::from_iter(std::iter::from_fn(|| self.derived.ended.pop_before(time)).take(count));
+        for cells in cells.chunks(WARMED_MAX) {
+            self.warm_cells(cells.iter().copied());
+            self.derived.index.warm(cells.iter().map(|cell| id_in(self.slots.column.get(*cell))));
+            for &cell in cells {
+                let record = self.at(cell).record;
+                self.derived.remove_unqueued(cell, &record);
+                self.slots.remove(cell);
+                note(&record);
+            }
+        }
     }
 
     pub fn mark(&self) -> Mark {
