@@ -1,5 +1,7 @@
 //! Work that must stay off the commit path: the mark, the next segment's file, and pruning.
 
+use std::ops::Range;
+
 use switchyard_types::NetworkId;
 
 use crate::mark::MarkFile;
@@ -9,6 +11,8 @@ use crate::{Disks, File, History, Point, Reach, StoreError};
 
 /// The most zeros written in one step.
 const FILL_BYTES_MAX: u32 = 512 << 10;
+/// Removing a segment takes some milliseconds, and hundreds can be pruned at once.
+const REMOVED_PER_STEP_MAX: u32 = 8;
 
 /// The segment that a start begins, the spare, and room to go on until the next snapshot.
 const ROOM_SEGMENTS: u64 = 4;
@@ -54,11 +58,13 @@ pub struct Upkeep {
     mark: MarkFile,
     /// The spare, and how much of it is filled.
     filling: Option<(Box<dyn File>, u32)>,
+    /// The segments that have been pruned, and whose files are still to be removed.
+    pruned: Range<u32>,
 }
 
 impl Upkeep {
     pub(crate) fn new(history: History, mark: MarkFile) -> Self {
-        Self { history, mark, filling: None }
+        Self { history, mark, filling: None, pruned: 0..0 }
     }
 
     /// Brings the mark file up to the newest durable checkpoint.
@@ -93,7 +99,7 @@ impl Upkeep {
         Ok(())
     }
 
-    /// Removes the segments that a replay from `base` does not need. The caller must durably hold the ledger's
+    /// Gives up the segments that a replay from `base` does not need. The caller must durably hold the ledger's
     /// state and the handoffs at `base`. Evidence and the newest checkpoint are in every segment.
     pub fn prune(&mut self, base: Point) -> Result<(), StoreError> {
         let (shared, reader) = (&self.history.0, &mut Reader::new(&self.history.0.disk));
@@ -107,8 +113,18 @@ impl Upkeep {
             drop(view);
             let patches = shared.patches.lock().prune(point);
             patches.iter().try_for_each(|patch| shared.disk.remove(patch))?;
-            remove_segments(&*shared.disk, |number| number < kept.summary.needs)?;
+            let start = if self.pruned.is_empty() { first.summary.needs } else { self.pruned.start };
+            self.pruned = start..kept.summary.needs;
         }
         Ok(())
+    }
+
+    /// Takes one step in removing the files of what has been pruned, oldest first.
+    pub fn remove_pruned(&mut self) -> Result<(), StoreError> {
+        if self.pruned.is_empty() {
+            return Ok(());
+        }
+        self.pruned.start = self.pruned.end.min(self.pruned.start + REMOVED_PER_STEP_MAX);
+        remove_segments(&*self.history.0.disk, |number| number < self.pruned.start)
     }
 }

@@ -9,11 +9,14 @@ use switchyard_types::*;
 
 use crate::column::Column;
 use crate::keys::Keys;
+use crate::pages::{Page, SLAB_PAGES, put_in_one_slab};
 use crate::slots::{self, Fill, Slots};
 
 /// Eight bytes for each account, in pages of 64 KiB.
 pub type Words = Column<{ Table::Balances.cell_bytes() }, { Table::Balances.leaf_bytes() }>;
 
+/// So many founding accounts are read before the cores share the hashing of them.
+const FOUNDED_AT_ONCE: usize = 8 * SLAB_PAGES * Words::PAGE_CELLS;
 /// So many accounts are worth a thread of their own.
 const SUMMED_AT_ONCE: u32 = 1 << 20;
 
@@ -37,15 +40,26 @@ fn changed(amount: u64, change: i128) -> u64 {
     (i128::from(amount) + change).try_into().expect("no amount is negative or exceeds the supply")
 }
 
+fn drain_into_pages(cells: &mut Vec<[u8; 8]>) -> impl Iterator<Item = Page> + use<> {
+    let slabs = parallel::map(cells.as_flattened().chunks(SLAB_PAGES * Words::PAGE_BYTES), |bytes| {
+        let mut pages =
+            Vec::from_iter(bytes.chunks(Words::PAGE_BYTES).map(|page| Words::page_of(page.to_vec())));
+        put_in_one_slab(&mut pages);
+        pages
+    });
+    cells.clear();
+    slabs.into_iter().flatten()
+}
+
 impl Accounts {
     /// Nothing of these `accounts` is held, and no fence is raised.
     pub fn new(accounts: impl Iterator<Item = Account>) -> Self {
         let (mut keys, mut key_accounts) = (Keys::new(Fill::default(), Vec::new()), Vec::new());
         let (mut accounts, mut pages, mut count) = (accounts.peekable(), (Vec::new(), Vec::new()), 0);
+        let (mut balances, mut holders) = (Vec::new(), Vec::new());
         while accounts.peek().is_some() {
-            let [mut balances, mut holders] = [(); 2].map(|()| Vec::with_capacity(Words::PAGE_CELLS));
             for Account { member, key, balance, frozen, currency, .. } in
-                accounts.by_ref().take(Words::PAGE_CELLS)
+                accounts.by_ref().take(FOUNDED_AT_ONCE)
             {
                 let link = keys.found(key);
                 match key_accounts.get_mut(link as usize) {
@@ -57,11 +71,11 @@ impl Accounts {
             }
             count += balances.len() as u32;
             assert!(count <= ACCOUNTS_MAX, "a ledger holds up to {ACCOUNTS_MAX} accounts");
-            pages.extend([(balances.into_flattened(), holders.into_flattened())]);
+            pages.0.extend(drain_into_pages(&mut balances));
+            pages.1.extend(drain_into_pages(&mut holders));
         }
         keys.close_founding(&key_accounts);
-        let [balances, holders] =
-            [pages.0, pages.1].map(|pages| Words::new(parallel::map(pages, Words::page_of)));
+        let (balances, holders) = (Words::new(pages.0), Words::new(pages.1));
         Self { count, balances, holders, reserves: Slots::new(Fill::default(), Vec::new()), keys }
     }
 

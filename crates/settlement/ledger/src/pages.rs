@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::{Bytes, BytesMut};
 use switchyard_crypto::hash_each;
 use switchyard_types::*;
 
@@ -9,6 +10,8 @@ pub const PAGE_DEPTH: usize = 4;
 pub const PAGE_LEAVES: usize = 1 << (2 * PAGE_DEPTH);
 /// Where each level begins among a page's families, from the leaves' hashes up, and where the last one ends.
 const LEVEL_STARTS: [usize; PAGE_DEPTH + 1] = [0, 64, 80, 84, 85];
+/// So many pages of 64 KiB, and the allocator's own record of them, fill two huge pages of the processor.
+pub const SLAB_PAGES: usize = 63;
 
 /// Four siblings, in two cache lines.
 #[derive(Clone, Copy, Default)]
@@ -28,7 +31,7 @@ impl Family {
 /// The default is *blank*: it stands for a page of zeros, and takes no memory.
 #[derive(Clone, Default)]
 pub struct Page {
-    pub bytes: Box<[u8]>,
+    pub bytes: BytesMut,
     /// All the nodes below the page's root.
     families: Box<[Family]>,
 }
@@ -36,7 +39,10 @@ pub struct Page {
 impl Page {
     /// A page whose leaves have yet to be hashed.
     pub fn unhashed(bytes: Vec<u8>) -> Self {
-        Self { bytes: bytes.into(), families: vec![Family::default(); LEVEL_STARTS[PAGE_DEPTH]].into() }
+        Self {
+            bytes: Bytes::from(bytes).into(),
+            families: vec![Family::default(); LEVEL_STARTS[PAGE_DEPTH]].into(),
+        }
     }
 
     pub fn hashed<const LEAF: usize>(bytes: Vec<u8>) -> Self {
@@ -78,6 +84,16 @@ impl Page {
 
     fn family(&self, level: usize, leaf: usize) -> &Family {
         &self.families[family_above(level, leaf)]
+    }
+}
+
+/// Moves the pages' bytes into one allocation. The allocator wastes a seventh as much again on pages that lie alone.
+pub fn put_in_one_slab<'a>(pages: impl IntoIterator<Item = &'a mut Page>) {
+    let pages = Vec::from_iter(pages);
+    let mut slab = BytesMut::with_capacity(pages.iter().map(|page| page.bytes.len()).sum());
+    for page in pages {
+        slab.extend_from_slice(&page.bytes);
+        page.bytes = slab.split();
     }
 }
 

@@ -13,7 +13,7 @@ use crate::Ledger;
 use crate::accounts::Words;
 use crate::memo::ID_MEMO_BYTES;
 use crate::names::{Book, NamePage, Quota};
-use crate::pages::Page;
+use crate::pages::{Page, SLAB_PAGES, put_in_one_slab};
 use crate::register::{Extent, Register, Segment};
 use crate::snapshot::{PIECE_BYTES_MAX, PagePiece, Part};
 use crate::state::{Charter, Outline, State};
@@ -185,9 +185,13 @@ impl Restore for Restorer {
 
     fn push_all_loose(&mut self, read: &(dyn Fn(u32) -> Option<Vec<u8>> + Sync)) {
         let Some(assembly) = self.assembly.as_mut().filter(|_| self.keeps_pieces) else { return };
-        let numbers = self.next_piece..=assembly.outline.size().loose_pieces;
-        let pages =
-            parallel::map(numbers, |number| Some((number, assembly.check_page(number, &read(number)?)?)));
+        let numbers = Vec::from_iter(self.next_piece..=assembly.outline.size().loose_pieces);
+        let pages = parallel::map(numbers.chunks(SLAB_PAGES), |numbers| {
+            let check = |&number| Some((number, assembly.check_page(number, &read(number)?)?));
+            let mut pages: Vec<_> = numbers.iter().filter_map(check).collect();
+            put_in_one_slab(pages.iter_mut().map(|(_, page)| page));
+            pages
+        });
         assembly.pages.extend(pages.into_iter().flatten());
         self.pass_loose_pieces();
     }

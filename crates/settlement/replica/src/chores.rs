@@ -71,6 +71,7 @@ impl Chores {
                 self.upkeep.prune(base)?;
             }
         }
+        self.upkeep.remove_pruned()?;
         self.anchorer.step(now, &mut self.mender, &mut self.download.requests)?;
         self.scrub.step(now)
     }

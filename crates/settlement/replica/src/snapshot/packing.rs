@@ -63,22 +63,29 @@ fn for_each_square(bytes: usize, mut visit: impl FnMut(Square, Square)) {
 }
 
 /// Swaps the corners of ever larger squares, which takes a few operations for each eight bytes.
-#[inline]
+#[inline(always)]
 fn transpose((source, from): (&[u8], Square), (target, to): (&mut [u8], Square)) {
-    let (source, target) = (source.as_chunks().0, target.as_chunks_mut().0);
-    let mut rows: [u64; 8] =
-        std::array::from_fn(|row| u64::from_le_bytes(source[from.first + row * from.step]));
-    let mut swap = |side: usize, mask: u64, upper_rows: [usize; 4]| {
-        for upper in upper_rows {
-            let difference = (rows[upper] >> (8 * side) ^ rows[upper + side]) & mask;
-            rows[upper] ^= difference << (8 * side);
-            rows[upper + side] ^= difference;
-        }
-    };
-    swap(1, 0x00ff_00ff_00ff_00ff, [0, 2, 4, 6]);
-    swap(2, 0x0000_ffff_0000_ffff, [0, 1, 4, 5]);
-    swap(4, 0x0000_0000_ffff_ffff, [0, 1, 2, 3]);
-    (0..8).for_each(|row| target[to.first + row * to.step] = rows[row].to_le_bytes());
+    let (source, target, mut rows) = (source.as_chunks().0, target.as_chunks_mut().0, [0; 8]);
+    for (place, row) in rows.iter_mut().enumerate() {
+        *row = u64::from_le_bytes(source[from.first + place * from.step]);
+    }
+    swap_corners::<1>(&mut rows, 0x00ff_00ff_00ff_00ff);
+    swap_corners::<2>(&mut rows, 0x0000_ffff_0000_ffff);
+    swap_corners::<4>(&mut rows, 0x0000_0000_ffff_ffff);
+    for (place, row) in rows.iter().enumerate() {
+        target[to.first + place * to.step] = row.to_le_bytes();
+    }
+}
+
+/// Each corner is `SIDE` bytes wide and high. The `mask` covers the left ones.
+#[inline(always)]
+fn swap_corners<const SIDE: usize>(rows: &mut [u64; 8], mask: u64) {
+    for pair in 0..4 {
+        let upper = pair / SIDE * 2 * SIDE + pair % SIDE;
+        let difference = (rows[upper] >> (8 * SIDE) ^ rows[upper + SIDE]) & mask;
+        rows[upper] ^= difference << (8 * SIDE);
+        rows[upper + SIDE] ^= difference;
+    }
 }
 
 #[cfg(test)]
