@@ -543,8 +543,16 @@ impl Validator for Service {
         not_served()
     }
 
-    async fn get_currencies(&self, _: Request<CurrenciesRequest>) -> Reply<CurrenciesReply> {
-        not_served()
+    async fn get_currencies(&self, request: Request<CurrenciesRequest>) -> Reply<CurrenciesReply> {
+        self.0.admit_read().await?;
+        let (freshness, chain) = (self.0.gather(&request.get_ref().nonce), self.0.chain.lock());
+        let newest = match chain.recovery.clone() {
+            Some(Handoff { header, certificate }) => Finality { headers: vec![header], certificate },
+            None => chain.blocks.last().unwrap().0.clone(),
+        };
+        let (height, finality) = (newest.headers[0].height.0, bytes(&newest));
+        let proof = bytes(&chain.ledger.currencies(Height(height)).unwrap());
+        Ok(Response::new(CurrenciesReply { block: Some(LatestBlock { height, finality, freshness }), proof }))
     }
 
     /// Every name is one of account 0.
