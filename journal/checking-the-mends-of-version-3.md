@@ -5,7 +5,8 @@ of that read the changes from 317f7ed6 to 245e2e74, and ran the finder's scripts
 
 ## The nine finds
 
-Eight no longer show. The script of the sixth still pays 200 for 100, because it repays an expired hold under a name of its own, as the manual
+Seven no longer show. The script of the ninth did not reach its case this time, but a test in `old_jobs.rs` does, and passes.
+The script of the sixth still pays 200 for 100, because it repays an expired hold under a name of its own, as the manual
 used to advise. No ledger can connect two such names. The manual now gives `hold place --retry`, and a test takes that through a loss.
 
 Reading the mends showed no new way to pay twice. It showed these faults:
