@@ -13,6 +13,7 @@ mod losses;
 mod night;
 mod observers;
 mod old_jobs;
+mod overload;
 mod recovery;
 mod relays;
 mod rolling;

@@ -1,6 +1,5 @@
 //! Where submissions wait for their batch: a short queue for each stream.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,18 +11,13 @@ use switchyard_engine::budget::CLIENT_BYTES_MAX;
 use switchyard_engine::{DropReason, Room};
 use switchyard_types::limits::BATCH_BYTES_MAX;
 
+use crate::backlog::{BACKLOG_BYTES_MAX, Backlog};
 use crate::{Allowance, Charge};
 
 /// What an answer adds to its submission, with the longest path. Set aside at the door.
 pub const ANSWER_OVERHEAD_BYTES: usize = 384;
-/// One stream's submissions that wait for a batch.
-const BACKLOG_BYTES_MAX: usize = CLIENT_BYTES_MAX / 4;
-/// How long a submission waits for room in the engine before it is answered `busy`. A burst takes about this long
-/// to widen the window.
-const ROOM_WAIT_MAX: Duration = Duration::from_millis(400);
-/// Submissions of this size, such as the parts of a file, may wait this long instead.
-const LARGE_SUBMISSION_BYTES: usize = 16 << 10;
-const TURN_WAIT_MAX: Duration = Duration::from_secs(3);
+/// A client may hold so many times the memory that is free. However many flood, some is left for those that hold little.
+const HELD_PER_FREE_BYTE: usize = 8;
 /// The pause after a cut that found no room.
 pub const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -54,9 +48,32 @@ struct Queues<T> {
     closed: bool,
 }
 
-struct Backlog<T> {
-    waiting: VecDeque<(Instant, T)>,
-    bytes: usize,
+/// One client's account, which covers all its streams.
+pub struct Visitor {
+    held: Arc<Allowance>,
+    /// For the submissions that come on no stream. Each would otherwise pass for a light client.
+    pub calls: StreamId,
+}
+
+/// What one message of a stream may bring in.
+pub struct Admission<'a> {
+    whole: &'a Allowance,
+    visitor: &'a Visitor,
+    room_bytes: usize,
+}
+
+impl Admission<'_> {
+    /// Sets memory aside for a submission of so many `bytes` and its answer. Without it, the submission is refused as busy.
+    pub fn reserve(&mut self, bytes: usize) -> Option<Charge> {
+        let cost = bytes + ANSWER_OVERHEAD_BYTES;
+        if self.room_bytes == 0
+            || self.visitor.held.held_bytes() > self.whole.free_bytes() * HELD_PER_FREE_BYTE
+        {
+            return None;
+        }
+        self.room_bytes = self.room_bytes.saturating_sub(bytes);
+        Some(self.visitor.held.charge(cost)).filter(|_| self.whole.excess_bytes() == 0)
+    }
 }
 
 /// At most one batch's worth.
@@ -103,9 +120,23 @@ impl<T: Queued> Door<T> {
         };
     }
 
-    /// Sets memory aside for a submission of so many `bytes` and its answer. Without it, the submission is refused as busy.
-    pub fn reserve(&self, bytes: usize) -> Option<Charge> {
-        self.allowance.take(bytes + ANSWER_OVERHEAD_BYTES)
+    pub fn new_visitor(&self) -> Visitor {
+        Visitor { held: self.allowance.part(), calls: self.new_stream() }
+    }
+
+    /// For a message with so many `bytes` of submissions. Those that it lets in go to [`Self::push`].
+    pub fn admit<'a>(
+        &'a self,
+        now: Instant,
+        visitor: &'a Visitor,
+        stream: StreamId,
+        bytes: usize,
+    ) -> Admission<'a> {
+        let free_bytes = self.room().map_or(0, |room| room.window_bytes.min(room.bytes).min(room.line_bytes));
+        let backlogs = &mut self.queues.lock().backlogs;
+        let room_bytes =
+            backlogs.get_mut(&stream).map_or(bytes, |backlog| backlog.admit(now, bytes, free_bytes));
+        Admission { whole: &self.allowance, visitor, room_bytes }
     }
 
     pub fn reserved_bytes(&self) -> usize {
@@ -113,7 +144,7 @@ impl<T: Queued> Door<T> {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.queues.lock().backlogs.is_empty()
+        self.queues.lock().bytes == 0
     }
 
     /// Whether the next cut need not wait for its time.
@@ -143,11 +174,7 @@ impl<T: Queued> Door<T> {
         if tickets.is_empty() || backlog.map_or(0, |backlog| backlog.bytes) + bytes > BACKLOG_BYTES_MAX {
             return tickets;
         }
-        queues
-            .backlogs
-            .entry(stream)
-            .or_insert_with(|| Backlog { waiting: VecDeque::new(), bytes: 0 })
-            .extend(now, tickets);
+        queues.backlogs.entry(stream).or_insert_with(|| Backlog::new(now)).extend(now, tickets);
         queues.bytes += bytes;
         let wake = std::mem::take(&mut queues.is_idle) || queues.has_full_batch();
         drop(queues);
@@ -165,8 +192,8 @@ impl<T: Queued> Door<T> {
             let has_space = |queues: &mut Queues<T>| !queues.closed && !queues.has_full_batch();
             self.changed.wait_while_until(&mut queues, has_space, due);
         }
-        queues.is_idle = queues.backlogs.is_empty();
-        self.changed.wait_while(&mut queues, |queues| !queues.closed && queues.backlogs.is_empty());
+        queues.is_idle = queues.bytes == 0;
+        self.changed.wait_while(&mut queues, |queues| !queues.closed && queues.bytes == 0);
         !queues.closed
     }
 
@@ -181,60 +208,45 @@ impl<T: Queued> Queues<T> {
         self.bytes >= BATCH_BYTES_MAX
     }
 
-    /// The smallest backlogs go first, so that a large file does not delay single transfers.
+    /// Light streams go first, so that a file or a flood does not delay single transfers. Of the others, the one that has
+    /// lately had the least goes first, so they get equal shares however much they offer.
     fn cut(&mut self, room: Room, now: Instant) -> Cut<T> {
-        let mut backlogs: Vec<_> = self.backlogs.iter_mut().collect();
-        backlogs.sort_unstable_by_key(|(stream, backlog)| (backlog.bytes, **stream));
+        self.backlogs.values_mut().for_each(|backlog| backlog.pass_time(now));
+        let most_bytes = self.backlogs.values().map(Backlog::wanted_bytes).max().unwrap_or(0);
+        let mut backlogs: Vec<_> =
+            self.backlogs.iter_mut().filter(|(_, backlog)| backlog.bytes > 0).collect();
+        backlogs
+            .sort_unstable_by_key(|(stream, its)| (!its.is_light(most_bytes), its.served_bytes(), **stream));
         let (mut cut, mut taken) = (Cut { runs: Vec::new(), first_arrival: None, overdue: Vec::new() }, 0);
         for (_, backlog) in backlogs {
-            let (window_bytes, room_bytes) = match backlog.bytes > Room::RESERVED_BYTES {
-                true => (room.window_bytes, room.bytes.saturating_sub(Room::RESERVED_BYTES)),
-                false => (room.bytes, room.bytes),
+            let (window_bytes, room_bytes) = match backlog.is_light(most_bytes) {
+                true => (room.bytes, room.bytes),
+                false => (room.window_bytes, room.bytes.saturating_sub(Room::RESERVED_BYTES)),
             };
             let (window_bytes, bytes_max) =
                 (window_bytes.min(room.line_bytes), room_bytes.min(BATCH_BYTES_MAX));
             let mut run = Vec::new();
             while let Some((arrival, ticket)) =
-                backlog.pop_if(|_, bytes| taken < window_bytes && taken + bytes <= bytes_max)
+                backlog.serve_if(|bytes| taken < window_bytes && taken + bytes <= bytes_max)
             {
                 taken += ticket.bytes();
                 cut.first_arrival = Some(cut.first_arrival.map_or(arrival, |first| first.min(arrival)));
                 run.push(ticket);
             }
             cut.runs.extend(Some(run).filter(|run| !run.is_empty()));
-            let wait_max = if backlog.starts_large() { TURN_WAIT_MAX } else { ROOM_WAIT_MAX };
-            while let Some((_, ticket)) = backlog.pop_if(|arrival, _| now > arrival + wait_max) {
-                cut.overdue.push(ticket);
-            }
+            backlog.leave_unused(window_bytes.saturating_sub(taken));
+            backlog.shed(now, &mut cut.overdue);
         }
-        self.backlogs.retain(|_, backlog| !backlog.waiting.is_empty());
+        self.backlogs.retain(|_, backlog| !backlog.is_spent());
         self.bytes = self.backlogs.values().map(|backlog| backlog.bytes).sum();
         cut
-    }
-}
-
-impl<T: Queued> Backlog<T> {
-    fn extend(&mut self, now: Instant, tickets: impl IntoIterator<Item = T>) {
-        for ticket in tickets {
-            self.bytes += ticket.bytes();
-            self.waiting.push_back((now, ticket));
-        }
-    }
-
-    fn starts_large(&self) -> bool {
-        self.waiting.front().is_some_and(|(_, ticket)| ticket.bytes() >= LARGE_SUBMISSION_BYTES)
-    }
-
-    fn pop_if(&mut self, wanted: impl FnOnce(Instant, usize) -> bool) -> Option<(Instant, T)> {
-        let first = self.waiting.pop_front_if(|(arrival, ticket)| wanted(*arrival, ticket.bytes()))?;
-        self.bytes -= first.1.bytes();
-        Some(first)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::backlog::{ROOM_WAIT_MAX, TURN_WAIT_MAX};
 
     struct Ticket {
         number: u64,
@@ -297,5 +309,53 @@ mod tests {
         door.push(start, door.new_stream(), tickets(10..11, 150));
         assert_eq!(cut(0), [[10]]);
         assert_eq!(cut(50_001), [[1, 2]]);
+    }
+
+    const STEP: Duration = Duration::from_millis(10);
+
+    /// Each client offers so many submissions in every step, and the engine takes 100. Returns how many of each one's were
+    /// served in the second second, how many were refused as they came, and how many after a wait.
+    fn flood<const N: usize>(offers: [usize; N]) -> [[usize; 3]; N] {
+        let (door, start, mut counts) = (Door::default(), Instant::now(), [[0; 3]; N]);
+        let visitors = offers.map(|_| door.new_visitor());
+        for step in 0..200 {
+            let (now, counted) = (start + STEP * step, usize::from(step >= 100));
+            door.set_intake(Err(DropReason::Busy));
+            for (client, (visitor, offered)) in visitors.iter().zip(offers).enumerate() {
+                let mut admission = door.admit(now, visitor, visitor.calls, offered * 150);
+                let admitted = (0..offered).filter_map(|_| admission.reserve(150));
+                let admitted: Vec<_> =
+                    admitted.map(|_| Ticket { number: client as u64, bytes: 150 }).collect();
+                counts[client][1] += counted * (offered - admitted.len());
+                assert!(door.push(now, visitor.calls, admitted).is_empty());
+            }
+            door.set_intake(Ok(Room { bytes: 1 << 20, window_bytes: 100 * 150, line_bytes: usize::MAX }));
+            let Cut { runs, overdue, first_arrival } = door.cut(now);
+            assert!(counted == 0 || now - first_arrival.unwrap() < ROOM_WAIT_MAX / 2);
+            runs.iter().flatten().for_each(|ticket| counts[ticket.number as usize][0] += counted);
+            overdue.iter().for_each(|ticket| counts[ticket.number as usize][2] += counted);
+        }
+        counts
+    }
+
+    #[test]
+    fn floods_get_equal_shares_beside_a_light_client_and_the_rest_is_refused_at_once() {
+        let [large, small, light] = flood([1_000, 150, 2]);
+        assert_eq!(light, [200, 0, 0]);
+        for [served, _, refused_late] in [large, small] {
+            assert!((4_700..5_100).contains(&served) && refused_late == 0, "{large:?}, {small:?}");
+        }
+    }
+
+    #[test]
+    fn clients_that_hold_all_they_can_leave_memory_for_one_that_holds_little() {
+        for hoarders in [1, 8, 100] {
+            let (door, now) = (Door::<Ticket>::default(), Instant::now());
+            let reserve = |visitor: &Visitor| door.admit(now, visitor, visitor.calls, 150).reserve(150);
+            let visitors: Vec<_> = (0..hoarders).map(|_| door.new_visitor()).collect();
+            let _held: Vec<_> = visitors.iter().cycle().take(100_000).filter_map(reserve).collect();
+            assert!((CLIENT_BYTES_MAX * 7 / 8..CLIENT_BYTES_MAX).contains(&door.reserved_bytes()));
+            assert!(reserve(&visitors[0]).is_none() && reserve(&door.new_visitor()).is_some());
+        }
     }
 }

@@ -4,7 +4,8 @@
 //! the time as an argument.
 
 mod allowance;
+mod backlog;
 mod door;
 
 pub use allowance::{Allowance, Charge};
-pub use door::{ANSWER_OVERHEAD_BYTES, Cut, Door, Queued, ROOM_POLL_INTERVAL, StreamId};
+pub use door::{ANSWER_OVERHEAD_BYTES, Admission, Cut, Door, Queued, ROOM_POLL_INTERVAL, StreamId, Visitor};

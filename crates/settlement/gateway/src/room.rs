@@ -56,6 +56,8 @@ pub struct Caller {
     pub has_followed: AtomicBool,
     pub lanes: Lanes,
     _buffers: Charge,
+    /// Set by its first submission.
+    pub visitor: std::sync::OnceLock<switchyard_door::Visitor>,
 }
 
 /// What lies inside the HTTP/2 library, as far as it can be told from outside.
@@ -161,6 +163,7 @@ impl Caller {
             has_followed: false.into(),
             lanes: Lanes::default(),
             _buffers: all.charge(CONNECTION_OVERHEAD_BYTES),
+            visitor: Default::default(),
         }
     }
 

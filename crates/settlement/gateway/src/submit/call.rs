@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use switchyard_api::*;
-use switchyard_door::StreamId;
+use switchyard_door::{Admission, StreamId, Visitor};
 use switchyard_types::limits::BATCH_BYTES_MAX;
 use switchyard_types::{EpochNumber, Height};
 use tokio::sync::mpsc::{self, UnboundedSender};
@@ -26,7 +26,7 @@ pub async fn one(
     request: SubmitRequest,
 ) -> Result<ReceiptReply, Refusal> {
     let (replies, mut received) = mpsc::unbounded_channel();
-    Entrance::new(context, caller, replies).admit(vec![request.submission]);
+    Entrance::new(context, caller, None, replies).admit(vec![request.submission]);
     let stopping = || context.refusal(Cause::OutcomeUnknown, "this validator is stopping");
     let reply = received.recv().await.ok_or_else(stopping)?;
     let receipt = reply.result?.receipt(&context.view, caller, EpochNumber(request.known_epoch)).await;
@@ -53,7 +53,8 @@ async fn serve(
     let shortener = request.metadata().contains_key(SHORT_INCLUSIONS_HEADER).then(Shortener::default);
     let (has_pulses, mut requests) = (request.metadata().contains_key(PULSES_HEADER), request.into_inner());
     let (replies, mut received) = mpsc::unbounded_channel();
-    let mut entrance = Some(Entrance::new(&context, &outlet.caller, replies));
+    let mut entrance =
+        Some(Entrance::new(&context, &outlet.caller, Some(context.door.new_stream()), replies));
     let mut writer = Writer::new(&outlet, shortener);
     if has_pulses {
         writer.pulse().await?;
@@ -100,23 +101,32 @@ async fn serve(
 struct Entrance<'a> {
     context: &'a Context,
     caller: &'a Caller,
+    visitor: &'a Visitor,
     stream: StreamId,
     next_number: u64,
     replies: UnboundedSender<Reply>,
 }
 
 impl<'a> Entrance<'a> {
-    fn new(context: &'a Context, caller: &'a Caller, replies: UnboundedSender<Reply>) -> Self {
-        Self { context, caller, stream: context.door.new_stream(), next_number: 0, replies }
+    fn new(
+        context: &'a Context,
+        caller: &'a Caller,
+        stream: Option<StreamId>,
+        replies: UnboundedSender<Reply>,
+    ) -> Self {
+        let visitor = caller.visitor.get_or_init(|| context.door.new_visitor());
+        Self { context, caller, visitor, stream: stream.unwrap_or(visitor.calls), next_number: 0, replies }
     }
 
     fn admit(&mut self, submissions: Vec<Bytes>) {
-        let behind = self.context.door.room().is_none();
+        let (door, now) = (&self.context.door, std::time::Instant::now());
+        let bytes = submissions.iter().map(Bytes::len).sum();
+        let mut admission = door.room().map(|_| door.admit(now, self.visitor, self.stream, bytes));
         let mut tickets = Vec::with_capacity(submissions.len());
         for submission in submissions {
             let number = self.next_number;
             self.next_number += 1;
-            match self.ticket(number, submission, behind) {
+            match self.ticket(number, submission, admission.as_mut()) {
                 Ok(ticket) => tickets.push(ticket),
                 Err(refusal) => {
                     let _held = self.caller.charge(REFUSAL_BYTES);
@@ -124,12 +134,18 @@ impl<'a> Entrance<'a> {
                 }
             }
         }
-        for ticket in self.context.door.push(std::time::Instant::now(), self.stream, tickets) {
+        for ticket in door.push(now, self.stream, tickets) {
             ticket.refuse(self.context.refusal(Cause::Busy, BUSY));
         }
     }
 
-    fn ticket(&self, number: u64, submission: Bytes, behind: bool) -> Result<Ticket, Refusal> {
+    /// There is no `admission` while the validator is behind.
+    fn ticket(
+        &self,
+        number: u64,
+        submission: Bytes,
+        admission: Option<&mut Admission>,
+    ) -> Result<Ticket, Refusal> {
         let (context, bytes) = (self.context, submission.len());
         if bytes > BATCH_BYTES_MAX {
             let detail = format!("a submission holds up to {BATCH_BYTES_MAX} bytes, not {bytes}");
@@ -140,10 +156,8 @@ impl<'a> Entrance<'a> {
                 context.refusal(Cause::Malformed, format!("{bytes} bytes are too few for a submission"))
             );
         }
-        if behind {
-            return Err(context.refusal(Cause::Behind, BEHIND));
-        }
-        let held = context.door.reserve(bytes).ok_or_else(|| context.refusal(Cause::Busy, BUSY))?;
+        let admission = admission.ok_or_else(|| context.refusal(Cause::Behind, BEHIND))?;
+        let held = admission.reserve(bytes).ok_or_else(|| context.refusal(Cause::Busy, BUSY))?;
         // A slice of the request would keep all of it alive, whatever else it holds.
         let submission = Bytes::copy_from_slice(&submission);
         Ok(Ticket {

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
-use switchyard_door::{Charge, Cut, Door, Queued, ROOM_POLL_INTERVAL, StreamId};
+use switchyard_door::{Charge, Cut, Door, Queued, ROOM_POLL_INTERVAL, Visitor};
 use switchyard_engine::{DropReason, Input, Room};
 use switchyard_types::*;
 
@@ -20,7 +20,7 @@ pub(super) struct Gateway {
     pub door: Door<Ticket>,
     /// Stands for time zero. The door only compares times, so its value changes nothing.
     origin: Instant,
-    streams: BTreeMap<Option<(CrowdId, usize)>, StreamId>,
+    streams: BTreeMap<Option<(CrowdId, usize)>, Visitor>,
     /// No batch leaves before this unless it is full.
     due: Time,
     /// The last cut found no room.
@@ -112,14 +112,17 @@ impl Cluster {
         let gateway = &mut self.process(machine).gateway;
         let (mut tickets, mut refused) = (Vec::new(), Vec::new());
         let is_behind = gateway.door.room().is_none();
+        let now = gateway.instant(now);
+        let visitor = &*gateway.streams.entry(stream).or_insert_with(|| gateway.door.new_visitor());
+        let mut admission =
+            gateway.door.admit(now, visitor, visitor.calls, message.iter().map(Sent::bytes).sum());
         for sent in message {
-            match gateway.door.reserve(sent.bytes()).filter(|_| !is_behind) {
+            match admission.reserve(sent.bytes()).filter(|_| !is_behind) {
                 None if is_limited => refused.push(sent),
                 _held => tickets.push(Ticket { sent, _held }),
             }
         }
-        let stream = *gateway.streams.entry(stream).or_insert_with(|| gateway.door.new_stream());
-        let unplaced = gateway.door.push(gateway.instant(now), stream, tickets);
+        let unplaced = gateway.door.push(now, visitor.calls, tickets);
         refused.iter().chain(unplaced.iter().map(|ticket| &ticket.sent)).for_each(|sent| self.refuse(sent));
     }
 

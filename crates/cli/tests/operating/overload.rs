@@ -1,0 +1,58 @@
+//! A flood at one validator. Two others are paused meanwhile, so it is an overload on a machine of any speed.
+
+use futures_util::StreamExt;
+use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use switchyard_client::{Cause, Client, Confirmation, Error, Network, Options};
+use switchyard_types::*;
+use tokio::runtime::Runtime;
+
+use crate::fixture::*;
+
+/// Several times what an idle validator's window holds.
+const FLOOD: usize = 5_000;
+
+fn is_busy(answer: &Result<Confirmation, Error>) -> bool {
+    matches!(answer, Err(Error::Unknown { last: Some(Cause::Busy), .. }))
+}
+
+#[test]
+fn a_flood_is_refused_unchecked_and_without_effect_while_a_light_client_passes() {
+    let net = Net::start(1 << 40);
+    let network = Network::load(&net.folder.path("")).unwrap();
+    let test = network.genesis.test.unwrap();
+    let balance = |account: u64| number(&net.folder.run(&format!("balance {account}")).done()["balance"]);
+    let (home, paused) = (ValidatorId(0), [2, 3].map(ValidatorId));
+    let taken = Runtime::new().unwrap().block_on(async {
+        let flooder = Client::new(network, Options::default()).unwrap().with_timeout(PATIENCE);
+        let light = flooder.separate().unwrap();
+        let pay = |to| {
+            let transfer =
+                Transfer { from: AccountId(0), to: AccountId(to), amount: 1, reference: String::new() };
+            flooder.sign(&test.key(TestKey::Account(AccountId(0))), None, Action::Transfers(vec![transfer]))
+        };
+        let (flood, lone) = (Vec::from_iter((0..FLOOD).map(|_| pay(1))), pay(2));
+        let forged = vec![Submission { signature: lone.signature, ..pay(1) }; FLOOD];
+
+        paused.into_iter().for_each(|validator| net.processes.pause(validator));
+        let mut open = FuturesUnordered::from_iter(flood.iter().map(|payment| flooder.offer(payment, home)));
+        assert!(is_busy(&open.next().await.unwrap()));
+        let probe = async {
+            let answers = join_all(forged.iter().map(|payment| flooder.offer(payment, home))).await;
+            // After a lull, the first few of a stream can pass for a light client's.
+            let checked = Vec::from_iter(answers.iter().filter(|answer| !is_busy(answer)));
+            assert!(checked.len() < FLOOD / 10, "{} were checked: {:?}", checked.len(), checked[0]);
+            let resume = async {
+                // It outlasts the wait at the door, so a receipt shows that the light client passed the flood.
+                tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+                paused.into_iter().for_each(|validator| net.processes.resume(validator));
+            };
+            tokio::join!(light.offer(&lone, home), resume).0.unwrap();
+        };
+        let (answers, ()): (Vec<_>, _) = tokio::join!(open.collect(), probe);
+        assert!(answers.iter().all(|answer| answer.is_ok() || is_busy(answer)));
+        answers.iter().flatten().count() as u64
+    });
+    assert!(taken > 0);
+    assert_eq!([balance(1), balance(2)], [(1 << 40) + taken, (1 << 40) + 1]);
+}

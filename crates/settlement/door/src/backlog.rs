@@ -1,0 +1,126 @@
+//! One stream's submissions that wait for a batch, and how many more it may add.
+//!
+//! A burst looks like a flood until it has lasted. So a stream may queue freely, until one of its submissions has waited
+//! too long. It is then *flooding*, and may queue only what it has lately been served. The rest would wait in vain, and
+//! is refused as it arrives.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use switchyard_engine::Room;
+use switchyard_engine::budget::CLIENT_BYTES_MAX;
+
+use crate::Queued;
+
+pub const BACKLOG_BYTES_MAX: usize = CLIENT_BYTES_MAX / 4;
+/// How long a submission waits for room in the engine before it is answered `busy`. A burst takes about this long
+/// to widen the window. A stream floods until it has had no refusal for as long.
+pub const ROOM_WAIT_MAX: Duration = Duration::from_millis(400);
+/// Submissions of this size, such as the parts of a file, may wait this long instead.
+const LARGE_SUBMISSION_BYTES: usize = 16 << 10;
+pub const TURN_WAIT_MAX: Duration = Duration::from_secs(3);
+/// What counts as lately. It is how long a flood's submissions wait here.
+const SERVED_MEMORY: Duration = Duration::from_millis(100);
+/// A stream that wants no more than this is light in any company.
+const SLIGHT_BYTES: usize = 2 << 10;
+
+pub struct Backlog<T> {
+    waiting: VecDeque<(Instant, T)>,
+    pub bytes: usize,
+    /// What has lately gone into batches, and the room that was left when it had no more. Room may come in lumps, and a
+    /// stream that queued only what it had been served could then never grow into it.
+    served: f64,
+    unused: f64,
+    /// The time up to which those two have faded.
+    faded: Instant,
+    /// While it is flooding: when it was last refused anything.
+    refused: Option<Instant>,
+}
+
+impl<T: Queued> Backlog<T> {
+    pub fn new(now: Instant) -> Self {
+        Self { waiting: VecDeque::new(), bytes: 0, served: 0.0, unused: 0.0, faded: now, refused: None }
+    }
+
+    pub fn pass_time(&mut self, now: Instant) {
+        let kept = (-(now - self.faded).div_duration_f64(SERVED_MEMORY)).exp();
+        (self.served, self.unused, self.faded) =
+            (self.served * kept, self.unused * kept, now.max(self.faded));
+        self.refused.take_if(|last| now > *last + ROOM_WAIT_MAX);
+    }
+
+    pub fn served_bytes(&self) -> usize {
+        self.served as usize
+    }
+
+    pub fn wanted_bytes(&self) -> usize {
+        self.served_bytes() + self.bytes
+    }
+
+    /// Whether others have filled the window, so that it may pass them. The greediest stream wants `most_bytes`.
+    pub fn is_light(&self, most_bytes: usize) -> bool {
+        self.refused.is_none()
+            && self.bytes <= Room::RESERVED_BYTES
+            && self.wanted_bytes() <= SLIGHT_BYTES.max(most_bytes / 2)
+    }
+
+    /// Whether a new one would do as well.
+    pub fn is_spent(&self) -> bool {
+        self.bytes == 0 && self.refused.is_none() && self.served_bytes() < SLIGHT_BYTES / 64
+    }
+
+    /// How many of the `offered_bytes` may join it, while the engine's window has so many `free_bytes`.
+    pub fn admit(&mut self, now: Instant, offered_bytes: usize, free_bytes: usize) -> usize {
+        self.pass_time(now);
+        let room_bytes =
+            free_bytes.saturating_add(1 + (self.served + self.unused) as usize).saturating_sub(self.bytes);
+        match self.refused.as_mut().filter(|_| offered_bytes > room_bytes) {
+            Some(last) => {
+                *last = now;
+                room_bytes
+            }
+            None => offered_bytes,
+        }
+    }
+
+    pub fn extend(&mut self, now: Instant, tickets: impl IntoIterator<Item = T>) {
+        for ticket in tickets {
+            self.bytes += ticket.bytes();
+            self.waiting.push_back((now, ticket));
+        }
+    }
+
+    /// The first, with its arrival, if so many bytes are `wanted` for a batch.
+    pub fn serve_if(&mut self, wanted: impl FnOnce(usize) -> bool) -> Option<(Instant, T)> {
+        let first = self.waiting.pop_front_if(|(_, ticket)| wanted(ticket.bytes()))?;
+        self.bytes -= first.1.bytes();
+        self.served += first.1.bytes() as f64;
+        Some(first)
+    }
+
+    pub fn leave_unused(&mut self, room_bytes: usize) {
+        if self.bytes == 0 {
+            self.unused = self.unused.max(room_bytes.min(BACKLOG_BYTES_MAX) as f64);
+        }
+    }
+
+    /// Moves to `overdue` those that have waited too long, and those that are now known to be waiting in vain.
+    pub fn shed(&mut self, now: Instant, overdue: &mut Vec<T>) {
+        let is_file =
+            self.waiting.front().is_some_and(|(_, ticket)| ticket.bytes() >= LARGE_SUBMISSION_BYTES);
+        let (wait_max, before) = (if is_file { TURN_WAIT_MAX } else { ROOM_WAIT_MAX }, overdue.len());
+        while let Some((_, ticket)) = self.waiting.pop_front_if(|(arrival, _)| now > *arrival + wait_max) {
+            self.bytes -= ticket.bytes();
+            overdue.push(ticket);
+        }
+        if overdue.len() > before && !is_file && self.wanted_bytes() > SLIGHT_BYTES {
+            self.refused = Some(now);
+            while self.bytes > self.served_bytes()
+                && let Some((_, ticket)) = self.waiting.pop_front()
+            {
+                self.bytes -= ticket.bytes();
+                overdue.push(ticket);
+            }
+        }
+    }
+}
