@@ -1,69 +1,112 @@
-//! The order in which submissions go again once the network has turned many of them away.
+//! How many submissions this client has under way once validators say `busy`, and the order in which the rest go.
 //!
-//! If all of them tried at once, chance would decide who gets in, and some would lose for ever. So only those
-//! with a place try. The rest queue for one, and new submissions queue behind them, whenever they began to.
+//! If all of them tried at once, refusing them would take the validators' processors, and some would lose for ever. So only
+//! those with a *place* are sent. The rest wait here at no cost to the network, and the oldest gets the next place.
+//!
+//! The places are a congestion window. Each `busy` leaves one fewer than were in use, and every few submissions that end
+//! add one. A liar can say `busy` at will, so they never fall below what has ended in about a usual wait.
 
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tokio::sync::{Semaphore, SemaphorePermit};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-/// Few enough for a small network to take them all.
-const PLACES_MIN: usize = 25_000;
-/// Validators say `busy` once they hold about this much work.
-const PROMPT: Duration = Duration::from_secs(1);
-/// One in so many prompt submissions adds a place, and each slow one takes one away.
-const PROMPT_PER_PLACE: u32 = 4;
-/// So many new submissions can be ahead of one that has been turned away. The rest wait in a queue of their own.
-const NEWCOMERS_AHEAD_MAX: usize = 256;
+use crate::submit::IN_FLIGHT_MAX;
 
-pub(crate) struct Backlog {
-    places: Semaphore,
-    newcomers: Semaphore,
-    extra_places: AtomicUsize,
+/// A client with fewer under way is never held back.
+const PLACES_MIN: usize = 1_000;
+/// Until so many are open, a new submission has its first attempt at once, since its validator may well have room.
+const OPEN_FREELY_MAX: usize = 25_000;
+/// So under a lasting overload, about one in so many submissions is told `busy`.
+const ENDS_PER_PLACE: usize = 8;
+const ENDS_MEMORY: Duration = Duration::from_millis(250);
+
+pub(crate) struct Backlog(Mutex<State>);
+
+/// When the submission began, and a number that tells those of one moment apart.
+type Turn = (Instant, u64);
+
+struct State {
+    /// In parts of a place, of which each end adds one.
+    credit: usize,
+    used: usize,
+    /// How many have lately ended, and when the last did.
+    ends: (f64, Instant),
+    queue: BTreeMap<Turn, oneshot::Sender<()>>,
+    turns: u64,
 }
 
+/// It is in use, unless its turn is still in the queue.
 pub(crate) struct Place<'a> {
     backlog: &'a Backlog,
-    permit: Option<SemaphorePermit<'a>>,
-    since: Instant,
+    turn: Option<Turn>,
+    has_ended: bool,
 }
 
 impl Backlog {
     pub fn new() -> Self {
-        let (places, newcomers) = (Semaphore::new(PLACES_MIN), Semaphore::new(NEWCOMERS_AHEAD_MAX));
-        Self { places, newcomers, extra_places: AtomicUsize::new(0) }
+        let (credit, ends) = (IN_FLIGHT_MAX * ENDS_PER_PLACE, (0.0, Instant::now()));
+        Self(Mutex::new(State { credit, used: 0, ends, queue: BTreeMap::new(), turns: 0 }))
     }
 
+    /// Whether submissions wait for a place.
     pub fn is_full(&self) -> bool {
-        self.places.available_permits() == 0 || self.newcomers.available_permits() == 0
+        !self.0.lock().queue.is_empty()
     }
 
-    /// First come, first served.
-    pub async fn place(&self) -> Place<'_> {
-        Place { backlog: self, permit: self.places.acquire().await.ok(), since: Instant::now() }
-    }
-
-    /// For a submission that has not been sent yet.
-    pub async fn place_for_newcomer(&self) -> Place<'_> {
-        let _turn = self.newcomers.acquire().await;
-        self.place().await
+    /// For a submission that `began` then.
+    pub async fn place(&self, began: Instant, is_new: bool) -> Place<'_> {
+        let (turn, given) = {
+            let state = &mut *self.0.lock();
+            if state.has_free_place() || is_new && state.used + state.queue.len() < OPEN_FREELY_MAX {
+                state.used += 1;
+                return Place { backlog: self, turn: None, has_ended: true };
+            }
+            let (turn, (give, given)) = ((began, state.turns), oneshot::channel());
+            state.turns += 1;
+            state.queue.insert(turn, give);
+            (turn, given)
+        };
+        let mut place = Place { backlog: self, turn: Some(turn), has_ended: false };
+        given.await.expect("a turn leaves the queue only with its place");
+        (place.turn, place.has_ended) = (None, true);
+        place
     }
 }
 
-/// The places follow what the network carries, or a queue would never end under a high load.
+impl State {
+    fn has_free_place(&self) -> bool {
+        self.used < self.credit / ENDS_PER_PLACE
+    }
+}
+
+impl Place<'_> {
+    /// Gives it up, since its submission has been told `busy`.
+    pub fn withdraw(mut self) {
+        self.has_ended = false;
+        let state = &mut *self.backlog.0.lock();
+        state.credit = state.credit.min(state.used * ENDS_PER_PLACE) - ENDS_PER_PLACE;
+    }
+}
+
 impl Drop for Place<'_> {
     fn drop(&mut self) {
-        let Backlog { places, extra_places, .. } = self.backlog;
-        if self.backlog.is_full() && self.since.elapsed() < PROMPT {
-            if rand::random_ratio(1, PROMPT_PER_PLACE) {
-                extra_places.fetch_add(1, Relaxed);
-                places.add_permits(1);
-            }
-        } else if extra_places.fetch_update(Relaxed, Relaxed, |extra| extra.checked_sub(1)).is_ok() {
-            self.permit.take().into_iter().for_each(SemaphorePermit::forget);
+        let (now, state) = (Instant::now(), &mut *self.backlog.0.lock());
+        if self.turn.is_some_and(|turn| state.queue.remove(&turn).is_some()) {
+            return;
+        }
+        let (ends, last) = state.ends;
+        let ends = ends * (-(now - last).div_duration_f64(ENDS_MEMORY)).exp() + f64::from(self.has_ended);
+        (state.used, state.ends) = (state.used - 1, (ends, now.max(last)));
+        let credit = state.credit.saturating_add(self.has_ended.into());
+        state.credit = credit.max((PLACES_MIN + ends as usize) * ENDS_PER_PLACE);
+        while state.has_free_place()
+            && let Some((_, give)) = state.queue.pop_first()
+        {
+            state.used += 1;
+            give.send(()).ok();
         }
     }
 }
@@ -74,34 +117,52 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn one_that_was_turned_away_passes_a_long_queue_of_new_submissions() {
-        let backlog = Backlog::new();
-        let mut held: Vec<_> = std::iter::from_fn(|| backlog.place().now_or_never()).collect();
-        let mut newcomers: Vec<_> = (0..5_000).map(|_| backlog.place_for_newcomer().boxed()).collect();
-        assert!(newcomers.iter_mut().all(|newcomer| newcomer.now_or_never().is_none()));
-        let mut older = backlog.place().boxed();
-        assert!((&mut older).now_or_never().is_none());
-        held.truncate(PLACES_MIN - NEWCOMERS_AHEAD_MAX - 1);
-        assert!(older.now_or_never().is_some() && backlog.is_full());
+    fn free_places(backlog: &Backlog) -> impl Iterator<Item = Place<'_>> {
+        std::iter::from_fn(|| backlog.place(Instant::now(), false).now_or_never())
     }
 
-    #[test]
-    fn places_grow_while_all_are_used_promptly_and_shrink_when_slow_or_spare() {
+    /// The places that are left once validators have taken so many submissions, and refused one more.
+    fn fill(backlog: &Backlog, taken: usize) -> Vec<Place<'_>> {
+        let mut held: Vec<_> = free_places(backlog).take(taken + 1).collect();
+        held.pop().unwrap().withdraw();
+        held
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_that_was_turned_away_passes_a_long_queue_of_new_submissions() {
+        let (backlog, began) = (Backlog::new(), Instant::now());
+        let mut held = fill(&backlog, 25_000);
+        let mut newcomers: Vec<_> =
+            (0..5_000).map(|_| backlog.place(began + ENDS_MEMORY, true).boxed()).collect();
+        assert!(newcomers.iter_mut().all(|newcomer| newcomer.now_or_never().is_none()));
+        let mut older = tokio::task::unconstrained(backlog.place(began, false)).boxed();
+        assert!((&mut older).now_or_never().is_none());
+        held.pop();
+        assert!(older.now_or_never().is_some() && backlog.is_full());
+        drop((held, newcomers));
+        assert_eq!((backlog.is_full(), backlog.0.lock().used), (false, 0), "those that gave up kept a place");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn places_fall_to_what_validators_take_and_grow_as_submissions_end() {
         let backlog = Backlog::new();
-        let free = || std::iter::from_fn(|| backlog.place().now_or_never());
-        let mut held: Vec<_> = free().collect();
-        let mut turn_over = |took| {
-            for _ in 0..1000 {
-                held.pop().unwrap().since = Instant::now() - took;
-                held.extend(free());
-            }
-            held.len()
-        };
-        assert!(turn_over(Duration::ZERO) > PLACES_MIN + 100);
-        assert_eq!(turn_over(PROMPT), PLACES_MIN);
-        assert!(turn_over(Duration::ZERO) > PLACES_MIN + 100);
-        drop(held);
-        assert_eq!(backlog.places.available_permits(), PLACES_MIN);
+        let mut held = fill(&backlog, 10_000);
+        assert_eq!(free_places(&backlog).count(), 0);
+        held.truncate(10_000 - 100 * ENDS_PER_PLACE);
+        held.extend(free_places(&backlog));
+        assert_eq!(held.len(), 10_100);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_liar_that_says_busy_to_everything_does_not_throttle_the_client() {
+        let (backlog, wait) = (Backlog::new(), Duration::from_millis(200));
+        let mut held = fill(&backlog, 0);
+        for _ in 0..10 {
+            held.clear();
+            free_places(&backlog).take(100_000).for_each(Place::withdraw);
+            held.extend(free_places(&backlog));
+            tokio::time::advance(wait).await;
+        }
+        assert!(held.len() as f64 / wait.as_secs_f64() > 100_000.0);
     }
 }

@@ -209,11 +209,6 @@ impl Health {
         self.hedges.lock().take(now, now, self.answers.load(Relaxed))
     }
 
-    /// For an attempt that a new submission has left to the older ones.
-    pub fn give_retry(&self) {
-        self.retries.lock().tokens += 1.0;
-    }
-
     /// For a request that `began` then.
     pub fn take_retry(&self, now: Instant, began: Instant) -> bool {
         self.retries.lock().take(now, began, self.answers.load(Relaxed))

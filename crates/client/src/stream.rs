@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use futures_util::Stream;
 use switchyard_api::{
-    Answers, Lengthener, PULSES_HEADER, SHORT_INCLUSIONS_HEADER, STREAM_FINALITIES_KEPT, Submissions, answer,
+    Lengthener, PULSES_HEADER, SHORT_INCLUSIONS_HEADER, STREAM_FINALITIES_KEPT, Submissions, answer,
 };
 use tokio::time::Instant;
+use tonic::Request;
 use tonic::metadata::MetadataValue;
-use tonic::{Request, Streaming};
 
 use crate::Confirmation;
 use crate::link::Link;
@@ -20,6 +20,9 @@ use crate::setback::{Setback, decode};
 const IDLE_MESSAGE_GAP_MIN: Duration = Duration::from_millis(5);
 /// The pulses of a long pause may arrive together.
 const IDLE_BURST_MAX: Duration = Duration::from_secs(10);
+
+/// It stands for the round trip until a stream's first message, and outlasts the longest on earth.
+const ROUND_TRIP_ASSUMED: Duration = Duration::from_millis(500);
 
 /// Runs until the stream breaks, falls silent, floods or brings a false certificate.
 pub(crate) async fn run(
@@ -31,11 +34,12 @@ pub(crate) async fn run(
     if link.lookout.is_some() {
         request.metadata_mut().insert(PULSES_HEADER, MetadataValue::from_static("1"));
     }
-    let mut replies = link.api.clone().submit_stream(request).await?.into_inner();
+    let (mut api, mut assumed) = (link.api.clone(), Some(ROUND_TRIP_ASSUMED));
+    let mut replies = unless_silent(link, api.submit_stream(request), assumed).await?.into_inner();
     // The shortest wait for a first sign of life. There is none until the validator has shown that it sends pulses.
     let mut round_trip: Option<Duration> = None;
     let (mut newest_first, mut answered, mut idle_until) = (VecDeque::new(), 0, opened_at);
-    while let Some(reply) = next(link, &mut replies, round_trip).await? {
+    while let Some(reply) = unless_silent(link, replies.message(), round_trip.or(assumed.take())).await? {
         round_trip = round_trip.or(reply.pulse.then(|| opened_at.elapsed()));
         if let (Some(shortest), Some(since)) = (&mut round_trip, link.debt_since()) {
             *shortest = since.elapsed().min(*shortest);
@@ -74,17 +78,17 @@ pub(crate) async fn run(
     Err(Setback::unreachable("it ended the stream"))
 }
 
-async fn next(
+async fn unless_silent<T>(
     link: &Link,
-    replies: &mut Streaming<Answers>,
+    reply: impl Future<Output = tonic::Result<T>>,
     round_trip: Option<Duration>,
-) -> Result<Option<Answers>, Setback> {
+) -> Result<T, Setback> {
     let (Some(lookout), Some(round_trip)) = (&link.lookout, round_trip) else {
-        return Ok(replies.message().await?);
+        return Ok(reply.await?);
     };
     tokio::select! {
         biased;
-        reply = replies.message() => Ok(reply?),
+        reply = reply => Ok(reply?),
         () = lookout.await_silence(link, round_trip) => Err(Setback::unreachable("it has fallen silent")),
     }
 }

@@ -5,15 +5,16 @@
 //! 3. After `busy`, and before turning to a suspect, the request pauses and needs a retry token. The
 //!    oldest requests get those first. After `busy` it chooses among the sound validators by chance.
 //! 4. An attempt that outlasts the client's patience is joined by another. That needs a hedge token,
-//!    unless it waits on suspects only: an overloaded network is slow everywhere, and must get no copies.
+//!    unless it waits on suspects only: an overloaded network is slow everywhere, and must get no copies. A validator
+//!    that is working through this client's older requests has a queue. Even if it is a suspect, copies of what is in that
+//!    queue need tokens, and there are none while other submissions wait for a place.
 //! 5. A validator that a later attempt overtakes by a clear margin becomes a suspect, and other requests
 //!    that wait on it do not wait out their patience. So does one that leaves a submission lying while more validators
 //!    than can lie answer later ones.
 //! 6. A suspect gets an occasional copy that nobody waits for. A prompt answer clears it.
 //! 7. A refusal stands only when more validators sign it than can lie, in a generation that stands. A receipt outranks `used`, so
 //!    that stands only once the others have been asked too. `pruned` stands only once all have answered.
-//! 8. A submission that the network has turned away needs a place in the backlog to try again, and keeps it.
-//!    While none is free, new submissions queue for one too.
+//! 8. A submission needs a [place](crate::backlog) to be sent, and a new one after `busy`.
 //! 9. An attempt whose bytes are [still arriving](crate::line) is not overdue if it is a bulk one, and outlasts the
 //!    timeout unless it is a single payment, or [no quorum is live](crate::overtime). A short message is
 //!    cheap to ask for again, so a liar cannot delay it.
@@ -47,6 +48,8 @@ const PAUSE_MAX: Duration = Duration::from_secs(1);
 const LOOK_SHARE: f64 = 0.625;
 /// A stall stretches the patience just when validators are being exposed.
 const LOOK_MAX: Duration = Duration::from_millis(750);
+/// An honest validator refuses what would queue for longer.
+const QUEUE_MAX: Duration = Duration::from_secs(2);
 const HEDGE_RECHECK_MIN: Duration = Duration::from_millis(25);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -117,22 +120,14 @@ impl Client {
     {
         let mut race = Race::new(self, &plan, ask);
         let mut deadline = race.began + self.timeout;
-        if race.queues && self.shared.backlog.is_full() {
-            race.health.give_retry();
-            let place = timeout_at(deadline, self.shared.backlog.place_for_newcomer()).await;
-            race.hold(place.map_err(|_| Error::Unavailable {
-                detail: "busy: this client's older submissions still wait for the network".into(),
-            })?);
+        if race.queues && !race.take_place(deadline).await {
+            let detail = "busy: this client's older submissions still wait for the network".into();
+            return Err(Error::Unavailable { detail });
         }
         race.start(&plan);
         loop {
-            if race.queues && race.running.is_empty() {
-                let must_wait = self.shared.backlog.is_full();
-                let Ok(place) = timeout_at(deadline, self.shared.backlog.place()).await else { break };
-                race.hold(place);
-                if must_wait {
-                    race.start_again(&plan);
-                }
+            if race.queues && race.place.is_none() && !race.take_place(deadline).await {
+                break;
             }
             let wake_at = race.wake_at(deadline);
             tokio::select! {
@@ -203,7 +198,7 @@ struct Race<'a, T, A> {
     /// The last look found that others had passed the newest attempt.
     is_passed: bool,
     tally: Tally,
-    /// It has yet to take a place, should it be turned away.
+    /// Whether rule 8 applies.
     queues: bool,
     place: Option<Place<'a>>,
 }
@@ -242,15 +237,13 @@ where
         }
     }
 
-    /// Rule 8.
-    fn hold(&mut self, place: Place<'a>) {
-        (self.place, self.queues) = (Some(place), false);
-    }
-
-    /// After a wait for a place, which has paced it as a pause and a token would.
-    fn start_again(&mut self, plan: &Plan) {
-        (self.asked, self.owed, self.pauses, self.retry_at) = Default::default();
-        self.start(plan);
+    /// Rule 8. False if none is free before the `deadline`.
+    async fn take_place(&mut self, deadline: Instant) -> bool {
+        self.place =
+            timeout_at(deadline, self.client.shared.backlog.place(self.began, self.asked.is_empty()))
+                .await
+                .ok();
+        self.place.is_some()
     }
 
     /// Rules 1 and 6.
@@ -345,6 +338,8 @@ where
                 // The others are this submission's own trouble, for which nothing else should wait.
                 if cause != Some(Cause::Busy) {
                     (self.queues, self.place) = (false, None);
+                } else if let Some(place) = self.place.take_if(|_| self.running.is_empty()) {
+                    place.withdraw();
                 }
                 self.want = Want::Room;
                 self.pause();
@@ -407,6 +402,13 @@ where
         }
     }
 
+    /// Rule 4.
+    fn is_queued(&self, Attempt { validator, started, .. }: Attempt, now: Instant) -> bool {
+        self.kind == Kind::Submit
+            && now - started < QUEUE_MAX
+            && self.health.is_on_its_way(validator, started, now - self.health.patience() / 4)
+    }
+
     fn waits_on_suspects(&self) -> bool {
         self.running.validators().all(|validator| self.health.is_suspected(validator))
     }
@@ -451,7 +453,11 @@ where
     /// Rule 4. Each overdue attempt gets one companion, so a run of frozen validators is soon passed.
     fn hedge(&mut self, now: Instant) {
         self.hedge_at = now + HEDGE_RECHECK_MIN.max((now - self.began) / 8);
-        let on_suspects = self.waits_on_suspects();
+        let is_queued = self.running.iter().any(|attempt| self.is_queued(attempt, now));
+        if is_queued && self.client.shared.backlog.is_full() {
+            return;
+        }
+        let on_suspects = self.waits_on_suspects() && !is_queued;
         // A liar must leave the next validator time to answer.
         let longest = TRICKLE_MAX.min(self.client.timeout / 2);
         let is_arriving = |attempt: &Attempt| self.client.is_bulk && self.excuse(*attempt, longest) > now;

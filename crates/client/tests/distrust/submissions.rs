@@ -134,8 +134,7 @@ async fn all_that_wait_on_a_silent_validator_move_although_an_outage_has_left_th
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "some have not moved")]
-async fn known_bug_all_leave_a_validator_that_is_frozen_before_its_first_pulse() {
+async fn all_leave_a_validator_that_is_frozen_before_its_first_pulse() {
     tick_while_idle();
     assert_all_leave_a_silent_validator(&Fakes::start(&[]), Frozen).await;
 }
