@@ -117,6 +117,8 @@ pub enum Message {
     },
     /// A piece of a client's question for the receiver, or of its answer. Only the gateways read it.
     Errand(Vec<u8>),
+    /// Stands for a `Batch` of each id. A receiver that lacks one answers with [`Request::Shown`].
+    Shown(Vec<(BatchId, BatchNumber)>),
 }
 
 /// Counts an origin's batches from 1, in each of its processes. The default is none. A leader sorts by it, so that few
@@ -183,6 +185,10 @@ pub enum Request {
     /// The proof of the snapshot from which the receiver reads the accounts of the time `since`.
     Anchor {
         since: Timestamp,
+    },
+    /// Batches of the receiver's own, of which it has shown the ids. Each is answered with a [`Message::Batch`].
+    Shown {
+        batches: Vec<BatchId>,
     },
 }
 
@@ -335,6 +341,8 @@ impl Message {
         match self {
             Self::Vote { .. } | Self::Quorum { .. } | Self::Pong { .. } => Lane::Signals,
             Self::Heartbeat(heartbeat) if !heartbeat.has_reports() => Lane::Signals,
+            // It follows the batches that it names, so nobody asks for one that is on its way.
+            Self::Shown(_) => Lane::Batches,
             Self::Piece(_) => Lane::Pieces,
             Self::Batch(..) | Self::Spread(..) => Lane::Batches,
             Self::Fetched(..) | Self::Proposals { .. } | Self::Pruned | Self::Stored(_) => Lane::Bulk,

@@ -84,6 +84,8 @@ fn samples() -> Vec<Message> {
         Message::Request(Request::Recovery { era }),
         Message::Recovery(Vec::new()),
         Message::Request(Request::Anchor { since: Timestamp(15) }),
+        Message::Shown(vec![(batch.id(), BatchNumber(38))]),
+        Message::Request(Request::Shown { batches: vec![batch.id()] }),
     ]
 }
 

@@ -258,6 +258,11 @@ pub trait Host {
     /// Present while work that any honest leader could order has long been uncertified. No proposal, round or epoch
     /// hides such work. It is how long an honest leader may need to take over and certify it: see [`backstop`].
     fn overdue(&self) -> Option<Duration>;
+
+    /// Whether the network is offered more than it commits. Whoever has a task is late then, as anybody else would be.
+    fn is_congested(&self) -> bool {
+        false
+    }
 }
 
 /// A round trip between two validators.

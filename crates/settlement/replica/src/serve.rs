@@ -37,7 +37,10 @@ impl Reader {
                 self.batches(Point { epoch, sequence }, batches)
             }
             // These are answered from memory, or not at all.
-            Request::Proposal { .. } | Request::Manifest { .. } | Request::Recovery { .. } => Ok(Vec::new()),
+            Request::Proposal { .. }
+            | Request::Manifest { .. }
+            | Request::Recovery { .. }
+            | Request::Shown { .. } => Ok(Vec::new()),
             Request::NewestSnapshot { epoch } => {
                 stored(newest_snapshot(&self.catalog, &self.history.handoffs(), epoch))
             }

@@ -17,7 +17,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Lets the validators measure their distances, and settle on a leader and a panel.
 const WARM_UP: Duration = Duration::from_secs(8);
 const WARM_UP_RATE: u64 = 200;
-const STEP_SECONDS: u64 = 20;
+const STEP: Duration = Duration::from_secs(20);
 const HEADING: &str = "until s  offered/s  committed/s  refused/s   p50 ms   p99 ms  bytes each  in batches  views  dropped  cores";
 
 #[derive(Parser)]
@@ -58,17 +58,17 @@ struct Args {
     seed: u64,
 }
 
-/// Rates, each with its seconds.
+/// Rates, each with its length.
 #[derive(Clone)]
-struct Run(Vec<(u64, u64)>);
+struct Run(Vec<(u64, Duration)>);
 
 impl FromStr for Run {
-    type Err = std::num::ParseIntError;
+    type Err = Box<dyn std::error::Error + Send + Sync>;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let step = |step: &str| match step.split_once('x') {
-            Some((rate, seconds)) => Ok((rate.parse()?, seconds.parse()?)),
-            None => Ok((step.parse()?, STEP_SECONDS)),
+            Some((rate, seconds)) => Ok((rate.parse()?, Duration::try_from_secs_f64(seconds.parse()?)?)),
+            None => Ok((step.parse()?, STEP)),
         };
         text.split(',').map(step).collect::<Result<_, _>>().map(Self)
     }
@@ -100,27 +100,28 @@ fn start(args: &Args) -> Cluster {
 }
 
 fn run(args: &Args, Run(steps): &Run) -> String {
-    let (mut cluster, mut rows, mut elapsed) = (start(args), String::new(), 0);
+    let (mut cluster, mut rows, mut elapsed) = (start(args), String::new(), Duration::ZERO);
     let origins = Vec::from_iter(cluster.everyone().into_iter().take(args.origins.unwrap_or(usize::MAX)));
     let crowd = cluster.add_crowd(
         Crowd { transfers_per_payment: args.transfers.get(), ..Crowd::at(&origins) },
         WARM_UP_RATE,
     );
     cluster.run_for(WARM_UP);
-    for &(rate, seconds) in steps {
+    for &(rate, length) in steps {
         cluster.set_rate(crowd, rate);
-        let end = elapsed + seconds;
+        let end = elapsed + length;
         while elapsed < end {
-            let seconds = args.every.get().min(end - elapsed);
-            elapsed += seconds;
-            let figures = cluster.measure(Duration::from_secs(seconds));
+            let span = Duration::from_secs(args.every.get()).min(end - elapsed);
+            elapsed += span;
+            let figures = cluster.measure(span);
             let tally = figures.of(crowd);
             let wait = |percent| tally.wait(percent).map_or("-".into(), |wait| wait.as_millis().to_string());
             writeln!(
                 rows,
-                "{elapsed:>7} {rate:>10} {:>12} {:>10} {:>8} {:>8} {:>11} {:>11} {:>6} {:>8} {:>6.2}",
+                "{:>7.1} {rate:>10} {:>12} {:>10} {:>8} {:>8} {:>11} {:>11} {:>6} {:>8} {:>6.2}",
+                elapsed.as_secs_f64(),
                 figures.committed_per_second(),
-                tally.refused / seconds,
+                (tally.refused as f64 / span.as_secs_f64()) as u64,
                 wait(50),
                 wait(99),
                 figures.bytes_per_transfer(&Lane::ALL),

@@ -38,6 +38,7 @@ impl Topic {
             Message::Note { .. } => Self::Note,
             Message::Batch(..) | Message::Spread(..) | Message::Fetched(..) => Self::Batch,
             Message::Manifest(_) | Message::FetchedManifest { .. } => Self::Batch,
+            Message::Shown(_) => Self::Batch,
             Message::Heartbeat(_) => Self::Heartbeat,
             _ => Self::Other,
         }

@@ -111,11 +111,17 @@ impl Host for Core {
     }
 
     fn distance(&self, one: ValidatorId, other: ValidatorId) -> Option<Distance> {
-        self.peers.distances.with_least(one, other)
+        let distance = self.peers.distances.with_least(one, other)?;
+        // Under overload, pings queue at the leader for seconds on end, as they would at any successor.
+        Some(if self.is_congested() { Distance { now: distance.least, ..distance } } else { distance })
     }
 
     fn round_trip(&self) -> Duration {
         self.peers.round_trip()
+    }
+
+    fn is_congested(&self) -> bool {
+        self.mempool.is_congested(self.now)
     }
 
     fn overdue(&self) -> Option<Duration> {

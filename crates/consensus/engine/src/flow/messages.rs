@@ -72,6 +72,7 @@ impl Core {
             Message::Fetched(batch, number) => self.on_fetched(from, batch, number),
             Message::Manifest(batches) => self.mempool.take_manifest(from, batches, Some(self.now)),
             Message::FetchedManifest { origin, batches } => self.mempool.take_manifest(origin, batches, None),
+            Message::Shown(batches) => self.on_shown(from, batches),
             Message::Evidence(evidence) => self.on_evidence(from, &evidence),
             Message::Heartbeat(mut heartbeat) => {
                 self.compare_chains(from, &mut heartbeat);

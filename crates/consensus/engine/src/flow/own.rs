@@ -12,8 +12,6 @@ use crate::peers::heartbeat_interval;
 use crate::tuning::{REPORT_AFTER, RESEND_FIRST};
 use crate::wire::BatchNumber;
 
-/// An origin that gets its share of a heavy load shows no younger batch.
-const SERVED_PATIENCE: Duration = Duration::from_secs(3);
 /// A leader that has had no link for so long has not died, or it would have been replaced. It must fetch this
 /// validator's batches from the others.
 const CUT_OFF_PATIENCE: Duration = Duration::from_secs(1);
@@ -48,8 +46,7 @@ pub struct OwnBatches {
     pub last_carried: Option<Time>,
     /// The leader, if there is no link to it, and since when.
     cut_off: Option<(ValidatorId, Time)>,
-    /// When a batch that had waited long was first committed, since a manifest was last considered.
-    served_late: Option<Time>,
+    showing: showing::Showing,
     /// The manifest and when to send it again, until all its batches have gone.
     manifest: Option<(Vec<BatchId>, Time)>,
 }
@@ -98,8 +95,8 @@ impl OwnBatches {
     }
 
     pub fn commit(&mut self, now: Time, id: BatchId) {
-        if self.remove(id).is_some_and(|own| now - own.submitted > SERVED_PATIENCE) {
-            self.served_late.get_or_insert(now);
+        if let Some(own) = self.remove(id) {
+            self.showing.note_commit(now, own.submitted);
         }
     }
 

@@ -67,6 +67,12 @@ impl Checker {
         self.waiting_bytes + running_bytes >= JOB_BYTES_AMPLE
     }
 
+    /// The first turn in its backlog, if it has one.
+    pub fn backlog_turn(&self) -> Option<u64> {
+        let turns = self.waiting.iter().map(|batch| batch.turn).filter(|turn| *turn > 0);
+        (self.waiting_bytes >= JOB_BYTES_AMPLE).then(|| turns.min()).flatten()
+    }
+
     /// When the next job can start, if jobs are to be `spacing` apart.
     pub fn due(&self, spacing: Duration) -> Option<Time> {
         let at_once = self.urgent || self.waiting_bytes >= JOB_BYTES_AMPLE;

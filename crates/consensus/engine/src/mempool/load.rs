@@ -12,6 +12,12 @@ use crate::peers::crowd;
 use crate::peers::debt::Debt;
 
 const MEMORY: Duration = Duration::from_secs(1);
+/// The peak is remembered for about a minute, so a spell of slow commits does not lower the windows that rest on it.
+const PEAK_FADING: f64 = 1.0 / 64.0;
+const CHANCE_BYTES: f64 = 1500.0;
+const NEAR_PEAK: f64 = 0.6;
+/// About 2,000 transfers a second.
+const CAPACITY_BYTES_PER_SECOND_MIN: f64 = 300e3;
 /// About 45,000 transfers a second.
 const HEAVY_BYTES_PER_SECOND: f64 = 6.5e6;
 /// A quieter origin's batches would leave their packets half empty.
@@ -28,6 +34,7 @@ pub struct Load {
     last_commit: Time,
     all: f64,
     own: f64,
+    peak: f64,
     spread: Debt,
 }
 
@@ -36,15 +43,32 @@ impl Load {
         let fading = self.fading(now);
         let add = |rate: f64, bytes: usize| rate * fading + bytes as f64 / MEMORY.as_secs_f64();
         (self.last_commit, self.all, self.own) = (now, add(self.all, all_bytes), add(self.own, own_bytes));
+        self.peak = self.all.max(self.peak * fading.powf(PEAK_FADING));
     }
 
     fn fading(&self, now: Time) -> f64 {
         (-(now - self.last_commit).div_duration_f64(MEMORY)).exp()
     }
 
+    /// What the network commits in this `time`, if it may be at its capacity. One that commits much less than it lately has
+    /// is slow for another reason, and would only commit less still if it took in less.
+    pub fn capacity_bytes(&self, time: Duration) -> Option<usize> {
+        let peak = self.peak.max(CAPACITY_BYTES_PER_SECOND_MIN);
+        (self.all > peak * NEAR_PEAK).then_some((peak * time.as_secs_f64()) as usize)
+    }
+
+    /// Whether so many bytes of this validator's own in this `time` are over twice its usual rate, and no mere chance.
+    pub fn is_surge(&self, own_bytes: usize, time: Duration) -> bool {
+        own_bytes as f64 > 2.0 * self.own * time.as_secs_f64() + CHANCE_BYTES
+    }
+
+    pub fn bytes_per_second(&self, now: Time) -> f64 {
+        self.all * self.fading(now)
+    }
+
     /// The load as a multiple of a heavy one.
     pub fn weight(&self, now: Time) -> f64 {
-        self.all * self.fading(now) / HEAVY_BYTES_PER_SECOND
+        self.bytes_per_second(now) / HEAVY_BYTES_PER_SECOND
     }
 
     /// Whether a change of leader would cost little, as there is little to send again, and to few.
@@ -65,12 +89,6 @@ impl Load {
         let copies_bytes = (batch_bytes * (committee.size() - 1)) as f64;
         let price = Duration::from_secs_f64(copies_bytes / (self.all * SPREAD_SHARE_MAX));
         self.spread.try_charge(now, price, SPREAD_BURST)
-    }
-
-    /// Whether this validator gets at least half of an equal share of a heavy load. If its batches are late even so,
-    /// the network is probably full, and the leader is not passing them over.
-    pub fn is_served(&self, now: Time, committee: Committee) -> bool {
-        self.allows_spreading(now) && self.own * 2.0 * committee.size() as f64 > self.all
     }
 
     /// Whether a leader should believe that a batch was spread. At any usual load it carries the batch anyway, so
@@ -103,16 +121,5 @@ mod tests {
         assert_eq!(spread_percent(140_000, 2_800), 100);
         assert!((24..=26).contains(&spread_percent(144_000, 12_000)));
         assert_eq!([spread_percent(28_000, 600), spread_percent(140_000, 100)], [0, 0]);
-    }
-
-    #[test]
-    fn an_origin_counts_as_served_only_with_its_share_of_a_heavy_load() {
-        let is_served = |(all_bytes, own_bytes)| {
-            let mut load = Load::default();
-            load.commit(Time(0), all_bytes, own_bytes);
-            load.is_served(Time(0), Committee::new(49))
-        };
-        let loads = [(14_000_000, 150_000), (14_000_000, 140_000), (2_800_000, 600_000)];
-        assert_eq!(loads.map(is_served), [true, false, false]);
     }
 }

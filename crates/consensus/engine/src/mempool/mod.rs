@@ -26,20 +26,22 @@ use self::deadline::{Deadline, Excuse, Pending, Work};
 use self::junk::Rations;
 use self::load::Load;
 use self::manifests::Manifests;
-use self::pool::{Arrival, Pool, Queued};
+use self::pool::{Arrival, Pool, Pooled, Queued};
 use self::quarantine::Quarantine;
 use self::reports::Reports;
 use self::window::Window;
 use crate::budget::PIPELINE_BYTES_MAX;
-use crate::tuning::{LATE_BATCH_INTERVAL_MAX, QUEUEING_MAX, REPORT_AFTER};
+use crate::tuning::{BURST_MEMORY, LATE_BATCH_INTERVAL_MAX, QUEUEING_MAX, REPORT_AFTER};
 use crate::wire::{BatchNumber, Heartbeat, Holdings, Overdue, Request};
 use crate::{Room, Set};
 
 const PIPELINE_BYTES_MIN: usize = 1 << 20;
 /// About 130,000 transfers a second. Four cores check that many with some to spare, and a dealer's link carries them.
 const DEALING_BYTES_PER_SECOND_MIN: f64 = 18e6;
-/// Small, since every validator takes this much at once when a flood begins.
-const OWN_BYTES_MIN: usize = 64 << 10;
+/// Every origin takes its spare bytes at once when a flood begins. So they are an even part of half an idle network's pipeline,
+/// or what the network commits in this part of a second, which has room for the clients of a validator that has failed.
+const OWN_SPARE_PARTS: f64 = 32.0;
+const OWN_SPARE_BYTES_MIN: usize = 16 << 10;
 /// Eight full batches are an origin's whole share of the pool. So even a leader that proposes only reported
 /// batches cannot throttle the origin.
 const REPORTS_PER_ORIGIN_MAX: usize = 8;
@@ -91,12 +93,16 @@ pub struct Mempool {
     reports: Reports,
     /// For the batches in uncertified proposals.
     pipeline: Window,
-    /// For this validator's unproposed batches. Only its own backlog narrows it, so liars cannot.
+    /// For this validator's uncommitted batches. Only their wait for a proposal narrows it, so liars cannot.
     own_window: Window,
     /// How much longer they take if the leader must fetch them. That is no queue, and must not narrow the window.
     pub detour: Duration,
+    /// When this validator's clients last sent far more than usual, in more than one batch.
+    surged: Option<Time>,
     rations: Rations,
     pub load: Load,
+    /// How many other origins report a batch of their own, as of the last review.
+    pub others_waiting: usize,
 }
 
 impl Mempool {
@@ -110,17 +116,23 @@ impl Mempool {
             arrears: Arrears::new(committee),
             quarantine: Quarantine::new(committee),
             reports: Reports::new(committee),
-            pipeline: Window::new(PIPELINE_BYTES_MIN),
-            own_window: Window::new(OWN_BYTES_MIN),
+            pipeline: Window::default(),
+            own_window: Window::default(),
             detour: Duration::ZERO,
+            surged: None,
             rations: Rations::new(committee),
             load: Load::default(),
+            others_waiting: 0,
         }
     }
 
     /// What more this validator should take from its clients.
-    pub fn room(&self) -> Room {
-        let (window, used) = (self.own_window.bytes(), self.pool.own_loose_bytes());
+    pub fn room(&self, now: Time) -> Room {
+        let spare = (self.load.bytes_per_second(now) / OWN_SPARE_PARTS) as usize;
+        let spare = spare.max(PIPELINE_BYTES_MIN / 2 / self.committee.size());
+        let brief = self.load.capacity_bytes(QUEUEING_MAX).map(|bytes| bytes / (1 + self.others_waiting));
+        let window = self.own_window.bytes(spare.clamp(OWN_SPARE_BYTES_MIN, BATCH_BYTES_MAX), brief);
+        let used = self.pool.queue(self.me).map(|queued| queued.id.bytes as usize).sum();
         let bytes = (window + BATCH_BYTES_MAX + Room::RESERVED_BYTES).saturating_sub(used);
         Room {
             bytes: bytes.min(self.pool.own_room_bytes()),
@@ -142,14 +154,26 @@ impl Mempool {
         (wait.max(self.detour) / REPORTS_PER_ORIGIN_MAX as u32).min(LATE_BATCH_INTERVAL_MAX)
     }
 
-    fn pipeline_bytes(&self) -> usize {
-        self.pipeline.bytes().min(PIPELINE_BYTES_MAX)
+    /// Whether the network has lately been offered more than it commits.
+    pub fn is_congested(&self, now: Time) -> bool {
+        self.pipeline.is_congested(now)
+            || self.own_window.is_congested(now)
+            || self.others_waiting > self.committee.liars_max()
+    }
+
+    pub fn pipeline_bytes(&self) -> usize {
+        let brief = self.load.capacity_bytes(QUEUEING_MAX);
+        self.pipeline.bytes(PIPELINE_BYTES_MIN, brief).min(PIPELINE_BYTES_MAX)
     }
 
     /// How fast a leader may deal. A backlog thus leaves in small proposals that follow each other through the wires,
     /// the checks and the ledger, where one large one would pass each stage whole, and overflow the queues.
     pub fn dealing_bytes_per_second(&self) -> f64 {
         DEALING_BYTES_PER_SECOND_MIN + self.pipeline.easy_bytes_per_second()
+    }
+
+    pub fn own_batch(&self, id: BatchId) -> Option<&Pooled> {
+        self.pool.get(id).filter(|held| held.checked && held.origins.contains(self.me))
     }
 
     pub fn is_rationed(&self, now: Time, origin: ValidatorId) -> bool {
@@ -205,8 +229,11 @@ impl Mempool {
     pub fn select(&self, taken: Set<BatchId>, pinned_bytes: usize, dealing: Option<usize>) -> Vec<BatchRef> {
         let room_bytes = self.pipeline_bytes().saturating_sub(pinned_bytes).min(PROPOSAL_BYTES_MAX);
         let room_bytes = dealing.map_or(room_bytes, |bytes| room_bytes.min(bytes + BATCH_BYTES_MAX));
+        // The leader's own batches need no check here, and would take the whole processor from those that wait for one.
+        let own_turn_max = self.checker.backlog_turn().unwrap_or(u64::MAX);
         let mut selected = self.pool.select(taken, room_bytes, |origin, queued| {
-            !self.quarantine.applies(origin, queued.id, queued.since) || queued.available || dealing.is_some()
+            let is_kept_out = self.quarantine.applies(origin, queued.id, queued.since) && !queued.available;
+            (!is_kept_out || dealing.is_some()) && (origin != self.me || queued.turn <= own_turn_max)
         });
         let mut left_bytes = dealing.unwrap_or(usize::MAX).max(1);
         selected.retain(|batch| {
@@ -230,6 +257,12 @@ impl Mempool {
 
     /// Drops the batches that `step` has used, and returns those that had to be fetched. It was proposed `age` ago.
     pub fn commit(&mut self, outlook: &Outlook, step: &Step, age: Duration, after: Height) -> Vec<BatchRef> {
+        let newest =
+            self.pool.queue(self.me).rev().take_while(|queued| outlook.now - queued.since < QUEUEING_MAX);
+        let newest_bytes = newest.skip(1).map(|queued| queued.id.bytes as usize).sum();
+        if self.load.is_surge(newest_bytes, QUEUEING_MAX) {
+            self.surged = Some(outlook.now);
+        }
         self.rations.charge(outlook.now, step, |batch| self.pool.is_queued(batch));
         let (used, unused) = step.proposal.batches.split_at(step.execution.batches_used as usize);
         let is_own = |batch: &&BatchRef| self.pool.is_queued(BatchRef { source: self.me, ..**batch });
@@ -237,13 +270,12 @@ impl Mempool {
         self.load.commit(outlook.now, step.proposal.batch_bytes(), own_bytes);
         let unproposed = self.pool.queue(self.me).find(|queued| !self.pool.is_pinned(queued.id));
         let own_wait = unproposed.map_or(Duration::ZERO, |oldest| outlook.now - oldest.since);
-        self.own_window.commit(outlook.now, own_bytes, own_wait, outlook.trip + self.detour + QUEUEING_MAX);
-        self.pipeline.commit(
-            outlook.now,
-            step.proposal.batch_bytes(),
-            age,
-            2 * outlook.round_trip + QUEUEING_MAX,
-        );
+        let (own_wait_max, age_max) =
+            (outlook.trip + self.detour + QUEUEING_MAX, 2 * outlook.round_trip + QUEUEING_MAX);
+        // The proposal's way to this validator is a part of both times.
+        let stay_max = own_wait_max + age.saturating_sub(outlook.trip / 2);
+        self.own_window.commit(outlook.now, own_bytes, stay_max, own_wait > own_wait_max);
+        self.pipeline.commit(outlook.now, step.proposal.batch_bytes(), age_max, age > age_max);
         self.deadline.note_commit();
         unused.iter().for_each(|batch| self.pool.unpin(batch.id));
         self.reports.forget(used);
@@ -263,6 +295,8 @@ impl Mempool {
         self.quarantine.take_names(self.me, self.quarantine.named(outlook.now));
         self.quarantine.review(outlook.now, live, &self.pool);
         self.reports.count(live, |id| self.pool.committed_after(id));
+        self.others_waiting =
+            self.reports.waiting_origins().iter().filter(|&origin| origin != self.me).count();
         self.pool.mark_available(|batch| self.reports.is_available(batch, outlook))
     }
 
@@ -380,9 +414,12 @@ impl Mempool {
         // A want of processor time does not explain why a few origins wait while the others are served.
         let is_singling_out = self.load.is_slight(now, self.committee) && !self.are_many_waiting();
         let is_starved = progress.is_strained && !is_singling_out;
+        // The windows let a surge bring a second's work at once, and any leader needs the time to work that off.
+        let is_surging =
+            progress.ready_bytes > 0 && self.surged.is_some_and(|at| now - at < 2 * BURST_MEMORY);
         let excuse = if is_starved || progress.ready_bytes > PIPELINE_BYTES_MIN {
             Excuse::Overload
-        } else if is_full || progress.is_held_up || self.checker.is_busy() {
+        } else if is_full || is_surging || progress.is_held_up || self.checker.is_busy() {
             Excuse::Busy
         } else if progress.awaited.iter().any(is_kept_back) {
             Excuse::None

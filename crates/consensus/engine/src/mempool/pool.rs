@@ -45,7 +45,7 @@ pub struct Queued {
     pub available: bool,
     number: BatchNumber,
     /// Lower turns are checked and proposed first.
-    turn: u64,
+    pub turn: u64,
 }
 
 #[derive(Clone, Default)]

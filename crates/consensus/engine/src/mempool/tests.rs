@@ -301,19 +301,33 @@ fn a_validator_whose_own_ticks_are_late_allows_its_leader_more() {
 
 #[test]
 fn a_window_holds_a_burst_until_batches_queue_and_an_outage_does_not_close_it() {
-    let (mut window, mut now) = (Window::new(1000), Time(0));
-    let mut commit_at_a_megabyte_a_second = |span_ms: u32, wait| {
+    let (mut window, mut now) = (Window::default(), Time(0));
+    let mut commit_at_a_megabyte_a_second = |span_ms: u32, is_queued| {
         for _ in 0..span_ms / 10 {
             now = now + ms(10);
-            window.commit(now, 10_000, wait, ms(300));
+            window.commit(now, 10_000, ms(300), is_queued);
         }
-        window.bytes() / 100_000
+        window.bytes(0, None) / 100_000
     };
-    assert_eq!(commit_at_a_megabyte_a_second(20_000, ms(200)), 20);
-    assert_eq!(commit_at_a_megabyte_a_second(1500, ms(400)), 3);
-    assert_eq!(commit_at_a_megabyte_a_second(500, ms(200)), 6);
-    window.commit(now + ms(600), 0, ms(100), ms(300));
-    assert_eq!(window.bytes() / 100_000, 5);
+    assert_eq!(commit_at_a_megabyte_a_second(20_000, false), 10);
+    assert_eq!(commit_at_a_megabyte_a_second(1500, true), 3);
+    assert_eq!(commit_at_a_megabyte_a_second(500, false), 5);
+    window.commit(now + ms(600), 0, ms(300), false);
+    assert_eq!(window.bytes(0, None) / 100_000, 3);
+}
+
+#[test]
+fn a_window_loses_its_spare_bytes_only_while_a_queue_lasts() {
+    let (mut window, mut now) = (Window::default(), Time(0) + ms(5000));
+    let mut spare_after = |span_ms: u32, is_queued| {
+        for _ in 0..span_ms / 10 {
+            now = now + ms(10);
+            window.commit(now, 0, ms(300), is_queued);
+        }
+        window.bytes(1000, Some(10))
+    };
+    assert_eq!([spare_after(200, true), spare_after(100, true)], [1000, 10]);
+    assert_eq!([spare_after(900, false), spare_after(100, false)], [10, 1000]);
 }
 
 /// Otherwise this validator would never report it, and the leader would never owe it.

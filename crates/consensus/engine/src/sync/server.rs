@@ -18,7 +18,7 @@ const ANSWER_BYTES_MIN: usize = 8 << 10;
 
 fn bytes_of(request: &Request) -> usize {
     let listed = match request {
-        Request::Batches { batches, .. } => size_of_val(&batches[..]),
+        Request::Batches { batches, .. } | Request::Shown { batches } => size_of_val(&batches[..]),
         _ => 0,
     };
     size_of::<Request>() + listed
@@ -44,6 +44,10 @@ pub fn answer_from_memory(request: &Request, chain: &Chain, mempool: &Mempool) -
                     .map(|held| Message::Fetched(held.batch.clone(), held.number))
                     .collect(),
             )
+        }
+        Request::Shown { ref batches } => {
+            let own = batches.iter().filter_map(|&id| mempool.own_batch(id));
+            Some(own.map(|held| Message::Batch(held.batch.clone(), held.number)).collect())
         }
         Request::Manifest { origin, digest } => {
             let held = mempool.manifests().get(origin, digest).cloned();

@@ -51,7 +51,7 @@ impl Message {
                 plan.is_sound().then_some(()).ok_or(Unsound::Plan)
             }
             Self::Request(Request::Manifest { origin, .. }) => members(committee, [*origin]),
-            Self::Request(Request::Batches { batches, .. }) => {
+            Self::Request(Request::Batches { batches, .. } | Request::Shown { batches }) => {
                 let asked_bytes: usize = batches.iter().map(|id| id.bytes as usize).sum();
                 (asked_bytes <= FETCH_BYTES_MAX).then_some(()).ok_or(Unsound::LongRequest)
             }
@@ -61,6 +61,7 @@ impl Message {
             | Self::Fetched(..)
             | Self::Manifest(_)
             | Self::Pruned
+            | Self::Shown(_)
             | Self::Hello { .. }
             | Self::Report(_)
             | Self::Probe { .. }

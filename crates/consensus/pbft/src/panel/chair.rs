@@ -88,7 +88,7 @@ impl Replica {
         let furthest =
             quorum.signatures.iter().map(|(signer, _)| distance(*signer)).max().unwrap_or_default();
         for (member, overtaken) in self.committee.validators().zip(&mut self.chair.overtaken) {
-            if signers.contains(member) || !members.contains(member) {
+            if signers.contains(member) || !members.contains(member) || host.is_congested() {
                 *overtaken = None;
             } else if distance(member) + OVERTAKING < furthest {
                 let (since, count) = overtaken.get_or_insert((now, 0));

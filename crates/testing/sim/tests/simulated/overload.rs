@@ -2,6 +2,7 @@
 
 use std::sync::LazyLock;
 
+use switchyard_engine::wire::Message;
 use switchyard_types::link::Lane;
 
 use crate::fixture::*;
@@ -50,27 +51,79 @@ fn control_the_network_carries_its_capacity_before_the_rush() {
     assert!(RUSH.before.of(RUSH.crowd).wait(50).unwrap() < seconds(1));
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "overload lowers the rate")]
 fn a_network_under_overload_still_commits_its_capacity() {
     assert!(RUSH.during.committed_per_second() > CAPACITY * 95 / 100, "overload lowers the rate");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "overload multiplies the bytes")]
 fn a_transfer_takes_no_more_bytes_under_overload() {
     let [before, during] = [&RUSH.before, &RUSH.during].map(|figures| figures.bytes_per_transfer(&Lane::ALL));
     assert!(during < before * 5 / 4, "overload multiplies the bytes");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "waits outlast the overload")]
 fn waits_are_short_again_ten_seconds_after_an_overload() {
     let median = RUSH.after.of(RUSH.crowd).wait(50);
     assert!(median.is_some_and(|wait| wait < seconds(1)), "waits outlast the overload");
+}
+
+/// The same network at half its capacity, and its crowd.
+fn half_loaded() -> (Cluster, CrowdId) {
+    let mut cluster = start(Hardware::new(0.1, 1_000.0), 16);
+    let crowd = cluster.add_crowd(Crowd::at(&cluster.everyone()), 200);
+    cluster.run_for(seconds(3));
+    cluster.set_rate(crowd, CAPACITY / 2);
+    cluster.run_for(seconds(1));
+    (cluster, crowd)
+}
+
+fn ride_out(times_capacity: u64) {
+    let (mut cluster, crowd) = half_loaded();
+    let light = cluster.add_crowd(Crowd::at(&cluster.everyone()), 50);
+    let usual = cluster.measure(seconds(1)).of(crowd).wait(99).unwrap();
+    cluster.set_rate(crowd, times_capacity * CAPACITY);
+    let during = cluster.measure(seconds(8));
+    cluster.set_rate(crowd, CAPACITY / 2);
+    cluster.run_for(seconds(2));
+    let after = cluster.measure(seconds(1)).of(crowd).wait(90).unwrap();
+    let (committed, Tally { offered, refused, .. }) = (during.committed_per_second(), during.of(light));
+    println!(
+        "{committed} a second, {refused} of {offered} refused, {after:?} afterwards and {usual:?} before"
+    );
+    assert!(committed >= CAPACITY * 98 / 100);
+    assert!(after < usual * 3 / 2, "waits are not normal after two seconds");
+    assert_eq!((*refused, during.view_changes), (0, 0));
+}
+
+#[test]
+fn twice_the_capacity_costs_no_rate_no_view_and_no_light_client() {
+    ride_out(2);
+}
+
+#[test]
+fn ten_times_the_capacity_costs_no_rate_no_view_and_no_light_client() {
+    ride_out(10);
+}
+
+/// The leader takes none of one member's batches and fetches none, while it serves all the others as fast as it can.
+#[test]
+fn a_leader_that_leaves_out_one_member_of_an_overloaded_network_is_replaced() {
+    let (mut cluster, crowd) = half_loaded();
+    cluster.set_rate(crowd, 5 * CAPACITY);
+    assert_eq!(
+        cluster.measure(seconds(3)).view_changes,
+        0,
+        "a new leader might be moved for its place alone"
+    );
+    let leader = cluster.leader().unwrap();
+    let victim = cluster.others(&[leader])[0];
+    cluster.impose(Rule::one_way(&[victim], &[leader], Effect::Lose).only(&[Topic::Batch]));
+    lie_with(&mut cluster, leader, |_, message| matches!(message, Message::Request(_)).then(Vec::new));
+    let (payment, began) = (cluster.pay(victim), cluster.now());
+    cluster.expect("it settles", seconds(15), |cluster| cluster.is_final(&payment));
+    println!("it took {:?}", cluster.now() - began);
+    assert_ne!(cluster.leader(), Some(leader));
 }
 
 /// The percentage of a light client's payments that a validator refuses, while others send it so many a second.
@@ -90,9 +143,7 @@ fn a_light_client_passes_a_flood_that_fits_the_door() {
     assert_eq!(refused_beside(50_000), 0);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the flood shuts the light client out")]
 fn a_light_client_passes_a_flood_that_fills_the_door() {
     assert!(refused_beside(400_000) < 5, "the flood shuts the light client out");
 }
@@ -106,9 +157,7 @@ fn fill_lines(offered: u64) -> (Cluster, CrowdId, Figures) {
     (cluster, crowd, full)
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "some payments still wait for seconds")]
 fn waits_are_short_soon_after_load_has_filled_the_lines() {
     let (_, crowd, full) = fill_lines(4_000);
     assert!(full.of(crowd).wait(99).unwrap() < seconds(3), "some payments still wait for seconds");
