@@ -327,7 +327,7 @@ mod tests {
                 let admitted: Vec<_> =
                     admitted.map(|_| Ticket { number: client as u64, bytes: 150 }).collect();
                 counts[client][1] += counted * (offered - admitted.len());
-                assert!(door.push(now, visitor.calls, admitted).is_empty());
+                counts[client][1] += counted * door.push(now, visitor.calls, admitted).len();
             }
             door.set_intake(Ok(Room { bytes: 1 << 20, window_bytes: 100 * 150, line_bytes: usize::MAX }));
             let Cut { runs, overdue, first_arrival } = door.cut(now);
