@@ -19,7 +19,7 @@ use crate::tables::BlockUndo;
 const READABLE_SPAN: Duration = Duration::from_secs(12);
 /// or among this many newest,
 const READABLE_BLOCKS_MIN: u64 = 256;
-/// unless the versions since then take more memory than this, which is about 7 s at 100,000 submissions a second.
+/// unless the versions since then take more memory than this, which is about 9 s at 100,000 submissions a second.
 const VERSIONS_BYTES_MAX: usize = 256 << 20;
 
 /// An executed proposal, and the height once it is done.
