@@ -58,8 +58,8 @@ The files of the old mechanisms had 614 lines. The new ones have about 1,060, wh
   its chain. So a new client still [asks every address once](one-outdated-address.md).
 - Junk from the only validator within reach can keep a long call open for five minutes, since that validator can also bring true proofs.
 
-## Not done: gathered witnesses
+## Not done then: gathered witnesses
 
 Refusals, names' states, old balances and digests of movements still take 17 connections. A peer's engine can attest from memory, but these answers come from its gateway's disk
 and ledger. Gathering them needs a way to carry a question and its testimony between gateways over the peers' links, with a ration of reads and buffers for each peer.
-The client's side needs little, since a testimony is already signed and names its generation.
+The client's side needs little, since a testimony is already signed and names its generation. [They came later](witnesses-through-one-validator.md).

@@ -63,7 +63,9 @@ def test_a_rerun_under_its_name_pays_once(network: Network, client: Client) -> N
 
 
 @pytest.mark.parametrize("proved", [True, False])
-def test_a_status_tells_final_from_pending_and_expired(network: Network, client: Client, proved: bool) -> None:
+def test_a_status_tells_final_from_pending_and_expired(
+    network: Network, client: Client, proved: bool
+) -> None:
     payment = pay(client, network, Transfer(2, 3, OPENING_BALANCE + 1))
     pending = client.payment_status(2, payment.content.id, proved=proved)
     assert (pending.state, pending.outcomes, pending.height) == ("pending", (), None)

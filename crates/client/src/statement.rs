@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use foldhash::HashMap;
 use futures_util::future::try_join;
 use switchyard_types::*;
 
@@ -18,10 +19,7 @@ pub struct HolderStatement {
     client: Client,
     asking: Asking,
     pages: Pages,
-    /// Ascending.
-    accounts: Vec<AccountId>,
-    /// One for each account.
-    books: Vec<Book>,
+    books: HashMap<AccountId, Book>,
 }
 
 /// The holder's money after the last block before a moment.
@@ -105,9 +103,9 @@ impl Client {
             self.states(&accounts[..accounts.partition_point(|id| id.0 < existing)], first).await?;
         let book = |(place, end): (usize, &Account)| {
             let running = at_start.get(place).map(Balance::of).unwrap_or_default();
-            Book { currency: end.currency, running, closing: Balance::of(end) }
+            (accounts[place], Book { currency: end.currency, running, closing: Balance::of(end) })
         };
-        let books: Vec<_> = at_end.iter().enumerate().map(book).collect();
+        let books: HashMap<_, _> = at_end.iter().enumerate().map(book).collect();
         let opening = Position { time: since, height: first, balances: sums(&books, |book| book.running) };
         let closing = Position { time: until, height: last, balances: sums(&books, |book| book.closing) };
         let codes = self.currency_codes(closing.balances.keys().copied().max().unwrap_or_default()).await?;
@@ -119,16 +117,7 @@ impl Client {
         };
         let (turnover, pages) =
             (opening.balances.iter().map(start).collect(), Pages::new(self, holder, first.next()..=last));
-        Ok(HolderStatement {
-            opening,
-            closing,
-            turnover,
-            client: self.clone(),
-            asking,
-            pages,
-            accounts,
-            books,
-        })
+        Ok(HolderStatement { opening, closing, turnover, client: self.clone(), asking, pages, books })
     }
 
     /// The period's end, and a header after which no block can fall within the period.
@@ -155,9 +144,9 @@ impl Client {
 }
 
 /// A member without accounts has nothing in the first currency.
-fn sums(books: &[Book], part: impl Fn(&Book) -> Balance) -> BTreeMap<CurrencyId, Balance> {
+fn sums(books: &HashMap<AccountId, Book>, part: impl Fn(&Book) -> Balance) -> BTreeMap<CurrencyId, Balance> {
     let mut sums = BTreeMap::from_iter(books.is_empty().then(<(CurrencyId, Balance)>::default));
-    for book in books {
+    for book in books.values() {
         sums.entry(book.currency).or_default().add(part(book).balance, part(book).held);
     }
     sums
@@ -175,14 +164,14 @@ impl HolderStatement {
             let detail = "the movements that validators list do not add up to the balances".into();
             return self
                 .books
-                .iter()
+                .values()
                 .all(|book| book.running == book.closing)
                 .then_some(None)
                 .ok_or(Error::Wrong { detail });
         };
         let (mut rows, mut own) = (Vec::new(), Vec::new());
         for movement in entries.iter().flat_map(|one| Movement::all_in(one.entry(), one.header())) {
-            own.extend(movement.rows(|account| self.accounts.binary_search(&account).is_ok()));
+            own.extend(movement.rows(|account| self.books.contains_key(&account)));
             rows.extend(own.drain(..).map(|row| self.enter(row)));
         }
         Ok(Some(rows))
@@ -190,7 +179,7 @@ impl HolderStatement {
 
     fn enter(&mut self, row: Row) -> StatementRow {
         let LineEffect { kind, amount, posting: Posting { account, balance, held } } = row.effect;
-        let book = &mut self.books[self.accounts.binary_search(&account).expect("the row is the holder's")];
+        let book = self.books.get_mut(&account).expect("the row is the holder's");
         let sums = self.turnover.get_mut(&book.currency).expect("it has each account's currency");
         book.running.add(balance, held);
         sums.running.add(balance, held);

@@ -67,7 +67,7 @@ class Payment:
 
 @dataclass(frozen=True, slots=True)
 class PaymentStatus:
-    """What has become of a submission. It has no truth value, since one that is `pending` may still settle."""
+    """What has become of a submission. It has no truth value, since a `pending` one may still settle."""
 
     state: Literal["final", "pending", "expired"]
     is_success: bool

@@ -45,10 +45,8 @@ fn a_payment_from_before_the_checkpoint_is_found_on_the_word_of_enough_validator
     }
     assert_eq!(folder.run(job).json["lines"], lines);
 
-    // Validator 0 answers only while it hears a peer, so validator 1 runs on, out of the client's reach.
-    (2..4).for_each(|validator| processes.kill(switchyard_types::ValidatorId(validator)));
-    let addresses = switchyard_client::Network::load(&folder.path("")).unwrap().validators;
-    folder.write("network.toml", &folder.read("network.toml").replace(&addresses[1].api, &addresses[2].api));
+    // Validator 0 would carry the question to any other that runs.
+    (1..4).for_each(|validator| processes.kill(switchyard_types::ValidatorId(validator)));
     folder.run(&format!("{by_id} --timeout 2")).fails(3, "it takes the word of 2");
 }
 
