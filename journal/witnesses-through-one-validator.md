@@ -24,7 +24,7 @@ are on their way to one peer. So a long answer takes a round trip for each piece
 
 ## What it costs
 
-- About 480 lines, and one message on the wire.
+- About 440 lines, and one message on the wire.
 - Each peer is sure of about 70 KiB for what is being carried. Liars can hold the room that longer messages borrow, and a client that reaches only
   one validator then cannot hear long answers, such as the results of a job of millions of lines. Its pages of old balances are cut to fit.
 - A client learns that it needs a carrier only when a direct call has failed. Behind a firewall that drops packets, its first such question waits 5 s.
