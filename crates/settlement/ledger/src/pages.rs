@@ -2,13 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use switchyard_crypto::hash_each;
+use bytes::{Bytes, BytesMut};
+use switchyard_crypto::{hash_each, prefetch};
 use switchyard_types::*;
 
 pub const PAGE_DEPTH: usize = 4;
 pub const PAGE_LEAVES: usize = 1 << (2 * PAGE_DEPTH);
 /// Where each level begins among a page's families, from the leaves' hashes up, and where the last one ends.
 const LEVEL_STARTS: [usize; PAGE_DEPTH + 1] = [0, 64, 80, 84, 85];
+/// So many pages of 64 KiB, and the allocator's own record of them, fill two huge pages of the processor.
+pub const SLAB_PAGES: usize = 63;
 
 /// Four siblings, in two cache lines.
 #[derive(Clone, Copy, Default)]
@@ -28,7 +31,7 @@ impl Family {
 /// The default is *blank*: it stands for a page of zeros, and takes no memory.
 #[derive(Clone, Default)]
 pub struct Page {
-    pub bytes: Box<[u8]>,
+    pub bytes: BytesMut,
     /// All the nodes below the page's root.
     families: Box<[Family]>,
 }
@@ -36,7 +39,10 @@ pub struct Page {
 impl Page {
     /// A page whose leaves have yet to be hashed.
     pub fn unhashed(bytes: Vec<u8>) -> Self {
-        Self { bytes: bytes.into(), families: vec![Family::default(); LEVEL_STARTS[PAGE_DEPTH]].into() }
+        Self {
+            bytes: Bytes::from(bytes).into(),
+            families: vec![Family::default(); LEVEL_STARTS[PAGE_DEPTH]].into(),
+        }
     }
 
     pub fn hashed<const LEAF: usize>(bytes: Vec<u8>) -> Self {
@@ -81,6 +87,16 @@ impl Page {
     }
 }
 
+/// Moves the pages' bytes into one allocation. The allocator wastes a seventh as much again on pages that lie alone.
+pub fn put_in_one_slab<'a>(pages: impl IntoIterator<Item = &'a mut Page>) {
+    let pages = Vec::from_iter(pages);
+    let mut slab = BytesMut::with_capacity(pages.iter().map(|page| page.bytes.len()).sum());
+    for page in pages {
+        slab.extend_from_slice(&page.bytes);
+        page.bytes = slab.split();
+    }
+}
+
 /// The place of the family at this `level` on the path from a `leaf`.
 fn family_above(level: usize, leaf: usize) -> usize {
     LEVEL_STARTS[level] + ((leaf % PAGE_LEAVES) >> (2 * level + 2))
@@ -95,7 +111,11 @@ pub fn rehash_within<const LEAF: usize>(
 ) -> Vec<(usize, [u8; 32])> {
     dirty.dedup();
     let (page_of, mut digests) = (|leaf: usize| leaf / PAGE_LEAVES - first, Vec::with_capacity(dirty.len()));
-    let leaf = |i: usize| &pages[page_of(dirty[i])].bytes.as_chunks::<LEAF>().0[dirty[i] % PAGE_LEAVES];
+    let leaf = |i: usize| {
+        let page = &pages[page_of(dirty[i])];
+        (0..PAGE_DEPTH).for_each(|level| prefetch(page.family(level, dirty[i])));
+        &page.bytes.as_chunks::<LEAF>().0[dirty[i] % PAGE_LEAVES]
+    };
     hash_each(&STATE_LEAF, dirty.len(), leaf, |_, digest| digests.push(digest));
     for level in 0..PAGE_DEPTH {
         for (&leaf, digest) in dirty.iter().zip(digests.drain(..)) {
