@@ -82,3 +82,6 @@ it is below the signature checks at 5, and leaves reads a tenth of a contended c
   thread would add a wake-up for each. The 3,500 small frames a second may cost more than that where datagrams are dear.
 - **The holder's half of a proof stays.** It shows the held amount, the currency and whether the account is frozen. Only a table that puts the holder
   beside the balance would save it.
+- **A member's `credits` and `statement` remain slower than in 0.6.0.** For 250,000 rows, a build without link-time optimisation took 0.23 to 0.36 s of
+  processor time for `credits`, against the release's 0.11 to 0.14, and 0.38 to 0.43 s for `statement`, against 0.24 to 0.26. Finding a statement's accounts
+  by hash then saved 7% in four alternating runs. The rest of both profiles is flat: new memory, copies of rows, and CSV.

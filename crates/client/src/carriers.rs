@@ -78,7 +78,7 @@ impl Carriers {
     }
 
     fn last_survey(&self) -> Option<(ValidatorSet, Instant)> {
-        self.survey.lock().clone()
+        *self.survey.lock()
     }
 
     async fn reached(&self) -> ValidatorSet {
@@ -93,7 +93,7 @@ impl Carriers {
         let answers =
             calls.filter_map(std::future::ready).take(self.enough()).take_until(sleep(SURVEY_WAIT_MAX));
         let reached = ValidatorSet::from_iter(answers.collect::<Vec<_>>().await);
-        *self.survey.lock() = (!reached.is_empty()).then(|| (reached.clone(), Instant::now()));
+        *self.survey.lock() = (!reached.is_empty()).then(|| (reached, Instant::now()));
         reached
     }
 }
