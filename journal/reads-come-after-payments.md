@@ -46,6 +46,10 @@ Of the last row's 4.6 µs, the connections' thread takes 2.7, the ledger's 1.3 a
 items in the profile are switches of threads, and then cache misses in the hash tables. Larger requests cost less: on one core, beside 25,000 writes a
 second, a validator served 180,000 to 199,000 reads a second in the four best of nine runs, and 33,000 in the worst.
 
+With 300 million accounts, one validator on two cores served 80,000 reads a second for 14 s beside 20,000 writes, at a p99 of 199 ms. A read cost it 6.1 µs,
+and the client 7.9. Seven validators on three cores with `wan5.toml` served 39,000 a second, at a median of 264 ms and a p99 of 791, but the client itself
+was up to 233 ms late. So the night's p99 is not measured.
+
 A request costs the client far more than a read does. With 5,000 reads a second spread over 25 validators, it spent 50 µs on each.
 
 **What a flood adds to the writes' p99 is not known.** Those nine runs were to show it. The table gives the writes' p99 in ms before the flood and during it.
