@@ -21,6 +21,9 @@ The plan was to take a snapshot when the log since the last is as large as one. 
 So the restart decides: a replay of 50 s of blocks takes 7.5 s, which leaves the rest of the 20 s for loading and for catching up. The period stays
 at 40 s, and the snapshot had to become cheap instead.
 
+In the simulator, one of 10 validators on `wan5.toml` made up for 3 s at 100,000 plain transfers a second within 2 s. So the worst restart, at the end of a period, is
+estimated at 12 s to open and 8 s to catch up, which leaves no margin. A period of 20 s would save about 6 s of that, for twice the writes. Raising `PIECES_PER_TURN_MAX` to 200,000 gives it.
+
 ## What each change gained
 
 | Change | Before | After |
@@ -38,7 +41,7 @@ at 40 s, and the snapshot had to become cheap instead.
 billion take 3.1 bytes each. With about 2 bytes for a holder and 0.3 GB of ids and holds, a real ledger of this size would take about 1.9 GB. That is 48 MB/s on average, three times the log,
 and 190 MB/s during a validator's turn.
 
-The ledger alone, at the full rate for 200 s of block time, ended at 7.2 GB. [The manual](../docs/ledger.md#memory-at-full-size) has the parts. Its slowest proposal took 17 ms, against a mean of 7 ms in that
+The ledger alone, at the full rate, took 7,192 MB after 200 s of block time and 7,196 MB after 400 s. [The manual](../docs/ledger.md#memory-at-full-size) has the parts. Its slowest proposal took 20 ms, against a mean of 6 to 7 ms in that
 barely optimised build, so no table stalled a block as it grew.
 
 ## What was not built
@@ -52,4 +55,4 @@ turn over within two periods. Only keys would be spared, and the full size has f
 
 - Slabs were expected to save 0.7 GB, since seven pages of 64 KiB seemed to take the room of eight. They saved 0.2 GB.
 - Looking up founding keys on all cores gained nothing: 18 s, against 14 s with one thread. Most of a fresh start is the kernel clearing memory, and 4.5 s is that look-up.
-- Reading the log ahead on one more thread left the replay at 4.2 µs a submission. Decoding and hashing had to leave the leading thread too.
+- Reading the log ahead on one more thread left the replay at 4.2 µs a submission. It fell to 2 µs once decoding and hashing had left the leading thread too. That gain is shared with changes to the executor, and was not measured apart.
