@@ -48,6 +48,15 @@ struct Args {
     /// Sends all the load through so many validators.
     #[arg(long)]
     origins: Option<usize>,
+    /// These validators take 80% of the load between them.
+    #[arg(long, value_delimiter = ',')]
+    busy: Vec<usize>,
+    /// Gives each transfer a tag and a digest, which makes a singly signed one about 200 bytes long.
+    #[arg(long)]
+    tagged: bool,
+    /// The consensus thread's time for each packet that is sent or received.
+    #[arg(long, default_value_t = Costs::default().packet.as_micros() as u64)]
+    packet_us: u64,
     /// The seconds that one row covers.
     #[arg(long, default_value = "10")]
     every: std::num::NonZeroU64,
@@ -89,6 +98,7 @@ fn start(args: &Args) -> Cluster {
         wan.as_deref().unwrap_or(include_str!("../../../../wan5.toml")).parse().expect("the map is TOML");
     let mut hardware = Hardware::new(args.cores, args.mbit);
     hardware.costs.byte = Duration::from_nanos(args.byte_ns);
+    hardware.costs.packet = Duration::from_micros(args.packet_us);
     let setup = Setup {
         seed: args.seed,
         map: Some(Map::new(wan["round_trip_ms"].clone().try_into().expect("the map has round trips"))),
@@ -99,11 +109,18 @@ fn start(args: &Args) -> Cluster {
     cluster
 }
 
+/// Each is listed as often as its share of the load requires.
+fn origins(args: &Args) -> Vec<usize> {
+    let all = (0..args.validators).take(args.origins.unwrap_or(usize::MAX));
+    let quiet = Vec::from_iter(all.filter(|origin| !args.busy.contains(origin)));
+    [quiet.repeat(args.busy.len().max(1)), args.busy.repeat(4 * quiet.len().max(1))].concat()
+}
+
 fn run(args: &Args, Run(steps): &Run) -> String {
     let (mut cluster, mut rows, mut elapsed) = (start(args), String::new(), 0);
-    let origins = Vec::from_iter(cluster.everyone().into_iter().take(args.origins.unwrap_or(usize::MAX)));
+    let origins = origins(args);
     let crowd = cluster.add_crowd(
-        Crowd { transfers_per_payment: args.transfers.get(), ..Crowd::at(&origins) },
+        Crowd { transfers_per_payment: args.transfers.get(), is_tagged: args.tagged, ..Crowd::at(&origins) },
         WARM_UP_RATE,
     );
     cluster.run_for(WARM_UP);

@@ -136,7 +136,26 @@ impl Cluster {
         self.payment_with_reference(SUBMISSION_TRANSFERS_MAX, &"r".repeat(REFERENCE_BYTES_MAX))
     }
 
+    /// Each of its transfers has a random tag and digest, so it cannot be compressed much.
+    pub fn tagged_payment(&mut self, transfers: usize) -> Submission {
+        let (key, transfers) = self.transfers(transfers, "");
+        let line = |transfer| {
+            let mut line = Line::from(transfer);
+            (line.detail.tag, line.detail.digest) =
+                (Some(self.dice.bytes()), Some(Digest(self.dice.bytes())));
+            line
+        };
+        let action = Action::Lines(transfers.into_iter().map(line).collect());
+        self.sign(&key, action)
+    }
+
     fn payment_with_reference(&mut self, transfers: usize, reference: &str) -> Submission {
+        let (key, transfers) = self.transfers(transfers, reference);
+        self.sign(&key, Action::Transfers(transfers))
+    }
+
+    /// They have one payer, whose key comes with them.
+    fn transfers(&mut self, count: usize, reference: &str) -> (SecretKey, Vec<Transfer>) {
         let from = self.dice.below(ACCOUNTS as usize);
         let transfer = |_| Transfer {
             from: AccountId(from as u32),
@@ -144,8 +163,7 @@ impl Cluster {
             amount: self.dice.below(OPENING_BALANCE as usize / 2) as u64,
             reference: reference.into(),
         };
-        let action = Action::Transfers((0..transfers).map(transfer).collect());
-        self.sign(&self.clients.account_keys[from].clone(), action)
+        (self.clients.account_keys[from].clone(), (0..count).map(transfer).collect())
     }
 
     /// Signs the motion to switch protocol `blocks` after the newest block, with every member's approval.

@@ -19,12 +19,19 @@ pub struct Crowd {
     pub machines: Vec<MachineId>,
     pub streams_per_machine: usize,
     pub transfers_per_payment: usize,
+    /// Each transfer has a tag and a digest.
+    pub is_tagged: bool,
 }
 
 impl Crowd {
     /// One stream of singly signed transfers at each of the machines.
     pub fn at(machines: &[MachineId]) -> Self {
-        Self { machines: machines.to_vec(), streams_per_machine: 1, transfers_per_payment: 1 }
+        Self {
+            machines: machines.to_vec(),
+            streams_per_machine: 1,
+            transfers_per_payment: 1,
+            is_tagged: false,
+        }
     }
 }
 
@@ -117,7 +124,7 @@ impl Figures {
 impl Cluster {
     pub fn add_crowd(&mut self, crowd: Crowd, transfers_per_second: u64) -> CrowdId {
         let (id, now) = (CrowdId(self.crowds.len()), self.now());
-        let payment_bytes = encode(&self.payment(crowd.transfers_per_payment)).len();
+        let payment_bytes = encode(&self.payment_of(crowd.transfers_per_payment, crowd.is_tagged)).len();
         let tally = Tally::default();
         self.crowds.push(Paying {
             crowd,
@@ -155,7 +162,12 @@ impl Cluster {
     }
 
     pub(super) fn crowd_payment(&mut self, crowd: CrowdId) -> Submission {
-        self.payment(self.crowds[crowd.0].crowd.transfers_per_payment)
+        let Crowd { transfers_per_payment, is_tagged, .. } = self.crowds[crowd.0].crowd;
+        self.payment_of(transfers_per_payment, is_tagged)
+    }
+
+    fn payment_of(&mut self, transfers: usize, is_tagged: bool) -> Submission {
+        if is_tagged { self.tagged_payment(transfers) } else { self.payment(transfers) }
     }
 
     pub(super) fn run_crowd(&mut self, id: CrowdId) {
