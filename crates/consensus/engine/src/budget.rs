@@ -51,9 +51,13 @@ pub const COMMIT_RELEASES_BYTES_MAX: usize =
     SEQUENCE_WINDOW as usize * PROPOSAL_EXPIRIES_MAX * size_of::<Release>();
 /// The uncertified proposals themselves.
 pub const PROPOSALS_BYTES_MAX: usize = 8 << 20;
-/// The leader's newest parcels, whole or half built.
+/// One author's newest parcels, whole or half built. The leader is sure of this room.
 pub const PIECES_BYTES_MAX: usize = 12 << 20;
-/// Pieces that have overtaken their leader's plan.
+/// The same for all authors together.
+pub const ALL_PIECES_BYTES_MAX: usize = 16 << 20;
+/// What busy origins' unproposed batches may take beyond their shares of the pool.
+pub const LENT_BYTES_MAX: usize = 8 << 20;
+/// Pieces that have overtaken their author's plan.
 pub const PIECES_EARLY_BYTES_MAX: usize = 512 << 10;
 /// Replies being read from disk for peers.
 pub const SERVING_BYTES_MAX: usize = 8 << 20;
@@ -78,7 +82,8 @@ const SIGNATURE_BYTES: usize = size_of::<(ValidatorId, Signature)>();
 
 const SHARED_BYTES: usize = PINNED_OR_UNWRITTEN_BYTES_MAX
     + PROPOSALS_BYTES_MAX
-    + PIECES_BYTES_MAX
+    + ALL_PIECES_BYTES_MAX
+    + LENT_BYTES_MAX
     + PIECES_EARLY_BYTES_MAX
     + SERVING_BYTES_MAX
     + CLIENT_BYTES_MAX;

@@ -148,7 +148,7 @@ pub enum ReadVerdict {
     Behind,
 }
 
-/// A leader's parcel, on its way to the dealers.
+/// This validator's parcel, on its way to the dealers.
 #[derive(Clone, Debug)]
 pub struct Deal {
     pub label: Label,

@@ -99,24 +99,9 @@ impl Pace {
     }
 
     /// Between one validator's batches, unless they are full. Slow rounds gain nothing from many small ones.
-    pub fn batch(&self, route: Route, cadence: &Cadence) -> Duration {
-        match route {
-            Route::Leader => self.intake,
-            Route::Spread => self.proposal * 3 / 2,
-            Route::Everybody => (self.proposal.max(self.direct) / 2).max(cadence.mean_gap / 4),
-        }
+    pub fn batch(&self, is_carried: bool, cadence: &Cadence) -> Duration {
+        if is_carried { self.intake } else { (self.proposal.max(self.direct) / 2).max(cadence.mean_gap / 4) }
     }
-}
-
-/// Where a validator's new batches go.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Route {
-    /// To a leader that carries them, at the cost of one packet.
-    Leader,
-    /// To everybody, under a load that leaves no processor time for half-empty packets.
-    Spread,
-    /// To everybody, since no leader carries them.
-    Everybody,
 }
 
 /// How often proposals come.

@@ -88,14 +88,12 @@ pub enum Message {
         label: Label,
         held: Vec<bool>,
     },
-    /// From a leader.
+    /// From a leader, or from an origin that deals its batches.
     Plan(Box<Plan>),
     /// Answers a heartbeat's [`Ping`] at once.
     Pong {
         nonce: u64,
     },
-    /// As `Batch`, to a leader that need not carry it, since everybody is sent it.
-    Spread(#[borsh(serialize_with = "pack_batch", deserialize_with = "unpack_batch")] Batch, BatchNumber),
     /// The sender's own batches that have long been waiting, all of which it has sent to everybody.
     Manifest(Vec<BatchId>),
     /// Answers [`Request::Manifest`].
@@ -334,7 +332,7 @@ impl Message {
             Self::Vote { .. } | Self::Quorum { .. } | Self::Pong { .. } => Lane::Signals,
             Self::Heartbeat(heartbeat) if !heartbeat.has_reports() => Lane::Signals,
             Self::Piece(_) => Lane::Pieces,
-            Self::Batch(..) | Self::Spread(..) => Lane::Batches,
+            Self::Batch(..) => Lane::Batches,
             Self::Fetched(..) | Self::Proposals { .. } | Self::Pruned | Self::Stored(_) => Lane::Bulk,
             Self::Manifest(_) | Self::FetchedManifest { .. } | Self::Recovery(_) => Lane::Bulk,
             _ => Lane::Votes,

@@ -76,7 +76,6 @@ fn samples() -> Vec<Message> {
             circles,
         })),
         Message::Pong { nonce: 22 },
-        Message::Spread(batch.clone(), BatchNumber::default()),
         Message::Manifest(vec![batch.id()]),
         Message::Request(Request::Manifest { origin: signer, digest: subject }),
         Message::FetchedManifest { origin: signer, batches: vec![batch.id()] },

@@ -1,11 +1,11 @@
-//! Lets a lie that knows nothing of pieces see what is in a leader's parcels, and change what is in the liar's own.
+//! Lets a lie that knows nothing of pieces see what is in parcels, and change what is in the liar's own.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
 use switchyard_engine::Deal;
-use switchyard_engine::wire::{Label, Message, Parcel, Piece, Shape};
+use switchyard_engine::wire::{Label, LadenNote, Message, Parcel, Piece, Shape};
 use switchyard_types::*;
 
 const PARCELS_WATCHED: usize = 32;
@@ -17,25 +17,31 @@ pub type Version = (ValidatorId, Duration, Vec<Message>);
 /// Relays can only bring everybody the same, so versions that differ go directly.
 pub fn redeal(deal: &Deal, network: &NetworkId, key: &SecretKey, versions: Vec<Version>) -> Vec<Version> {
     let Some((_, delay, messages)) = versions.first() else { return versions };
-    let Some((Message::Note { note, mark, .. }, rest)) = messages.split_last() else { return versions };
-    let batch =
-        |message: &Message| if let Message::Batch(batch, _) = message { Some(batch.clone()) } else { None };
     let is_shared = versions.iter().all(|(_, its_delay, its)| (its_delay, its) == (delay, messages));
-    let batches =
-        rest.iter().map(batch).collect::<Option<_>>().filter(|_| is_shared && !note.proposals.is_empty());
-    let named = |mut batches: Vec<Batch>| {
-        let take =
-            |named: &BatchRef| Some(batches.remove(batches.iter().position(|its| its.id() == named.id)?));
-        note.proposals[0].batches.iter().filter_map(take).collect()
-    };
-    let contents =
-        batches.map(named).map(|batches| encode(&Parcel { note: note.clone(), mark: *mark, batches }));
+    let contents = parcel_like(&deal.parcel, messages).filter(|_| is_shared).map(|parcel| encode(&parcel));
     let Some(contents) = contents.filter(|contents| Shape::of(contents.len()).is_some()) else {
         return versions;
     };
     let deal = Deal { pieces: Piece::cut(network, key, deal.label, contents), ..deal.clone() };
     let decode = |frame: &Bytes| Message::decode(frame).expect("it has just been encoded");
     deal.sends().map(|(dealer, frame)| (dealer, *delay, vec![decode(frame)])).collect()
+}
+
+/// The parcel that holds `messages`, if they make one of the same kind as `truth`.
+fn parcel_like(truth: &Parcel, messages: &[Message]) -> Option<Parcel> {
+    let (note, mark, rest) = match (truth, messages) {
+        (Parcel::Batch(..), [Message::Batch(batch, number)]) => {
+            return Some(Parcel::Batch(batch.clone(), *number));
+        }
+        (Parcel::Note(_), [rest @ .., Message::Note { note, mark, .. }]) => (note.clone(), *mark, rest),
+        _ => return None,
+    };
+    let batch =
+        |message: &Message| if let Message::Batch(batch, _) = message { Some(batch.clone()) } else { None };
+    let mut batches: Vec<_> = rest.iter().map(batch).collect::<Option<_>>()?;
+    let take = |named: &BatchRef| Some(batches.remove(batches.iter().position(|its| its.id() == named.id)?));
+    let batches = note.proposals.first()?.batches.iter().filter_map(take).collect();
+    Some(Parcel::Note(LadenNote { note, mark, batches }))
 }
 
 pub struct Watched {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::*;
 use crate::mempool::pool::Arrival;
 use crate::tuning::{LINK_SETTLED, WITHHELD_SLACK};
-use crate::wire::BatchNumber;
+use crate::wire::{BatchNumber, DEALT_BYTES_MIN};
 
 /// Further behind its peers than this, a validator sends its clients elsewhere.
 const BEHIND_BLOCKS: u64 = 200;
@@ -79,12 +79,14 @@ impl Core {
         let id = batch.id();
         self.on_batch(source, batch, Some(source));
         self.mempool.pool.sort_in(BatchRef { id, source }, number);
+        // An origin sends a dealt batch again only if some may lack it.
+        self.mempool.pool.get_mut(id).and_then(|held| held.dealt_by.take_if(|origin| *origin == source));
     }
 
-    pub(super) fn on_spread(&mut self, from: ValidatorId, batch: Batch, number: BatchNumber) {
+    pub(super) fn on_dealt(&mut self, from: ValidatorId, batch: Batch, number: BatchNumber) {
         let id = batch.id();
         self.on_origins_batch(from, batch, number);
-        self.mempool.pool.get_mut(id).into_iter().for_each(|held| held.spread_by = Some(from));
+        self.mempool.pool.get_mut(id).into_iter().for_each(|held| held.dealt_by = Some(from));
     }
 
     pub(super) fn check_spacing(&self) -> Duration {
@@ -113,6 +115,7 @@ impl Core {
     pub(super) fn commit_batches(&mut self, step: &Step, before: Height) {
         let used = &step.proposal.batches[..step.execution.batches_used as usize];
         used.iter().for_each(|batch| self.own_batches.commit(self.now, batch.id));
+        used.iter().for_each(|&batch| self.mempool.pool.credit.note_commit(batch));
         let age = self.peers.network_time(self.now) - step.proposal.time;
         let fetched = self.mempool.commit(&self.outlook(), step, age, before);
         // A carried batch has no origin here either.
@@ -134,16 +137,16 @@ impl Core {
     }
 
     /// A batch that has committed comes with the `age` of its proposal, which may be older than the link.
-    pub(super) fn name_withholder(&mut self, BatchRef { source, .. }: BatchRef, age: Option<Duration>) {
+    pub(super) fn name_withholder(&mut self, BatchRef { id, source }: BatchRef, age: Option<Duration>) {
         let settled = |since: Time| self.now - since > LINK_SETTLED + age.unwrap_or_default();
         let was_linked = self.peers.is_peer(source) && self.peers[source].linked_since.is_some_and(settled);
-        let should_have_spread = if self.is_carrying() {
-            self.mempool.load.allows_spreading(self.now)
+        let should_have_sent = if self.is_carrying() {
+            id.bytes as usize >= DEALT_BYTES_MIN
         } else {
             self.own_batches.last_carried.is_none_or(settled)
         };
         if was_linked
-            && should_have_spread
+            && should_have_sent
             && !self.is_behind()
             && !(age.is_some() && self.mempool.quarantine.excuses(self.now, source))
             && self.mempool.quarantine.name(self.now, source)

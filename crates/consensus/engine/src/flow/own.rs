@@ -7,10 +7,9 @@ use std::time::Duration;
 use switchyard_protocol::Recipient;
 
 use super::*;
-use crate::pace::Route;
 use crate::peers::heartbeat_interval;
-use crate::tuning::{REPORT_AFTER, RESEND_FIRST};
-use crate::wire::BatchNumber;
+use crate::tuning::{REPORT_AFTER, RESEND_FIRST, RESEND_MAX};
+use crate::wire::{BatchNumber, DEALT_BYTES_MIN, Parcel};
 
 /// An origin that gets its share of a heavy load shows no younger batch.
 const SERVED_PATIENCE: Duration = Duration::from_secs(3);
@@ -34,8 +33,8 @@ enum Reach {
     Nobody,
     Leader(ValidatorId),
     Everybody,
-    /// Everybody, to spare a leader that would carry it.
-    Spread,
+    /// Everybody, but through relays, which may have lost it.
+    Dealt,
 }
 
 /// This validator's uncommitted batches, which it sends until they are ordered.
@@ -56,7 +55,7 @@ pub struct OwnBatches {
 
 impl Reach {
     fn is_everybody(self) -> bool {
-        matches!(self, Self::Everybody | Self::Spread)
+        self == Self::Everybody
     }
 }
 
@@ -68,8 +67,7 @@ impl Own {
                 outbox.send_to(leader, &Message::Batch(batch, self.number))
             }
             Reach::Everybody => outbox.send(Recipient::Others, &Message::Batch(batch, self.number)),
-            Reach::Spread => outbox.send(Recipient::Others, &Message::Spread(batch, self.number)),
-            Reach::Leader(_) | Reach::Nobody => {}
+            Reach::Leader(_) | Reach::Dealt | Reach::Nobody => {}
         }
     }
 }
@@ -135,17 +133,24 @@ impl Core {
         if self.is_carrying() { self.mempool.load.bytes_per_own_byte().clamp(1, others) } else { others }
     }
 
-    pub fn batch_route(&self) -> Route {
-        let spreads = self.mempool.load.calls_for_spreading(self.now);
-        match self.is_carrying() {
-            true if spreads && self.leader != Some(self.me()) => Route::Spread,
-            true => Route::Leader,
-            false => Route::Everybody,
+    /// Deals out the large batches that have gone nowhere yet, if there are relays for that.
+    fn deal_own_batches(&mut self) {
+        let (now, me, epoch) = (self.now, self.me(), self.epoch_number());
+        let is_due =
+            |own: &&mut Own| own.reach == Reach::Nobody && own.batch.bytes().len() >= DEALT_BYTES_MIN;
+        for own in self.own_batches.by_age.values_mut().filter(is_due) {
+            if !self.router.prepare_batch(now, epoch, &mut self.outbox) {
+                return;
+            }
+            let cut = |label, contents| self.guard.cut_parcel(label, contents);
+            self.router.deal(now, Parcel::Batch(own.batch.clone(), own.number), cut, &mut self.outbox);
+            self.mempool.pool.get_mut(own.batch.id()).into_iter().for_each(|held| held.dealt_by = Some(me));
+            own.reach = Reach::Dealt;
         }
     }
 
-    /// Sends each batch where it has yet to go: to a leader that carries batches, and otherwise to everybody. A new
-    /// leader gets the proposed ones too, since its predecessor's proposals may be lost.
+    /// Sends each batch where it has yet to go. Unless it is dealt, that is to a leader that carries batches, and otherwise
+    /// to everybody. A new leader gets the proposed ones too, since its predecessor's proposals may be lost.
     pub fn route_own_batches(&mut self) {
         if self.is_carrying() {
             self.own_batches.last_carried = Some(self.now);
@@ -160,22 +165,24 @@ impl Core {
         let reporting =
             REPORT_AFTER + 3 * (heartbeat_interval(self.peers.committee()) + self.peers.round_trip());
         self.mempool.detour = if is_cut_off { reporting } else { Duration::ZERO };
+        // A leader that doubts this validator carries its batches anyway, and a key that is not listed signs no piece.
+        let is_doubted = self.is_carrying() && !self.mempool.trusts_dealing(self.now, self.me());
+        if !is_doubted && self.may_sign() {
+            self.deal_own_batches();
+        }
         let reach = match (self.is_carrying() && !is_cut_off, self.leader) {
             (true, None) => return,
             (true, Some(leader)) => Reach::Leader(leader),
             (false, _) => Reach::Everybody,
         };
-        let spreads = self.batch_route() == Route::Spread;
         for own in self.own_batches.by_age.values_mut() {
-            if own.reach != reach && !own.reach.is_everybody() {
-                let is_spread = spreads
-                    && own.reach == Reach::Nobody
-                    && self.mempool.load.afford_spreading(
-                        self.now,
-                        own.batch.bytes().len(),
-                        self.peers.committee(),
-                    );
-                own.reach = if is_spread { Reach::Spread } else { reach };
+            if own.reach == Reach::Dealt && (!is_doubted || self.mempool.pool.is_pinned(own.batch.id())) {
+                // From then on it is resent like any other, before the pools drop it.
+                if self.now - own.submitted > RESEND_MAX {
+                    own.reach = reach;
+                }
+            } else if own.reach != reach && !own.reach.is_everybody() {
+                own.reach = reach;
                 own.send(self.config.me, &mut self.outbox);
             }
         }

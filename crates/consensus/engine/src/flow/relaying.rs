@@ -4,7 +4,7 @@ use switchyard_protocol::{Host, Recipient, Standing};
 
 use super::*;
 use crate::routing::{Company, Offence};
-use crate::wire::{Label, Parcel, Piece, Plan};
+use crate::wire::{Label, LadenNote, Parcel, Piece, Plan};
 
 /// A leader deals out any note whose copies for everybody would come to more than this, such as a large network's
 /// proof that a view may start.
@@ -15,8 +15,8 @@ impl Core {
         self.protocol().is_some_and(|protocol| protocol.steady_leader)
     }
 
-    /// Whether batches go to the leader alone, which sends them on with its proposals. That needs a steady leader.
-    pub(super) fn is_carrying(&self) -> bool {
+    /// Whether small batches go to the leader alone, which sends them on with its proposals. That needs a steady leader.
+    pub fn is_carrying(&self) -> bool {
         self.has_steady_leader() && self.router.carries()
     }
 
@@ -27,6 +27,8 @@ impl Core {
         let at_least = |standing| live.iter().filter(|&its| self.standing(its) <= standing).collect();
         let company = Company { live, voters: at_least(Standing::Doubtful), sound: at_least(Standing::Fit) };
         self.router.is_line_narrow = peers.line.is_narrow();
+        self.router.busy =
+            peers.committee().validators().filter(|&its| self.mempool.pool.credit.is_busy(its)).collect();
         self.router.review(now, company, |one, other| peers.distances.between(one, other));
         self.router
             .review_roughly(now, peers.usual_strain(now), |one, other| peers.distances.between(one, other));
@@ -44,7 +46,7 @@ impl Core {
         };
         let batches = self.mempool.to_carry(now, proposal);
         let cut = |label, contents| self.guard.cut_parcel(label, contents);
-        self.router.deal(now, Parcel { note, mark, batches }, cut, &mut self.outbox);
+        self.router.deal(now, Parcel::Note(LadenNote { note, mark, batches }), cut, &mut self.outbox);
     }
 
     /// While work is overdue it goes directly whatever its size, since progress must rest on no relay.
@@ -58,7 +60,12 @@ impl Core {
             && encode(&note).len() * self.peers.committee().size() > COPIES_BYTES_MAX;
         if may_deal && round.is_some_and(|round| self.router.open(now, epoch, round, &mut self.outbox)) {
             let cut = |label, contents| self.guard.cut_parcel(label, contents);
-            self.router.deal(now, Parcel { note, mark, batches: Vec::new() }, cut, &mut self.outbox);
+            self.router.deal(
+                now,
+                Parcel::Note(LadenNote { note, mark, batches: Vec::new() }),
+                cut,
+                &mut self.outbox,
+            );
         } else {
             self.outbox.send(Recipient::Others, &Message::Note { epoch, note, mark });
         }
@@ -71,10 +78,9 @@ impl Core {
 
     /// A validator that may not vote has no module to say who leads, and goes by the newest commit.
     pub fn follow_leader(&mut self) {
-        if let Some(leader) = self.leader.or(self.epoch.last_proposer).filter(|_| self.has_steady_leader()) {
-            for (from, frame) in self.router.follow(leader, self.epoch_number()) {
-                self.on_frame(from, &frame);
-            }
+        let leader = self.leader.or(self.epoch.last_proposer).filter(|_| self.has_steady_leader());
+        for (from, frame) in self.router.follow(leader, self.epoch_number()) {
+            self.on_frame(from, &frame);
         }
     }
 
@@ -84,7 +90,8 @@ impl Core {
         }
         match self.router.take_piece(self.now, (from, piece, frame), &self.chain.epochs, &mut self.outbox) {
             Ok(None) => {}
-            Ok(Some(Parcel { note, mark, .. })) => {
+            Ok(Some(Parcel::Batch(batch, number))) => self.on_dealt(piece.label.author, batch, number),
+            Ok(Some(Parcel::Note(LadenNote { note, mark, .. }))) => {
                 let (author, epoch) = (piece.label.author, piece.label.epoch);
                 self.peers.hear(self.now, author);
                 self.chain.stirred = true;

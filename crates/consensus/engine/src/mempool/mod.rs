@@ -3,6 +3,7 @@
 
 pub mod arrears;
 pub mod checker;
+mod credit;
 pub mod deadline;
 mod junk;
 mod load;
@@ -217,14 +218,18 @@ impl Mempool {
         selected
     }
 
-    /// The batches that must go with a leader's `proposal`: all but those that a trusted origin has spread.
+    /// Whether a batch that `origin` deals can be taken to reach everybody. A withholder may have accomplices, so while
+    /// one is known only the busy origins are believed, whose batches would be too much for the leader.
+    pub fn trusts_dealing(&self, now: Time, origin: ValidatorId) -> bool {
+        !self.quarantine.holds(now, origin)
+            && (!self.quarantine.holds_anybody(now) || self.pool.credit.is_busy(origin))
+    }
+
+    /// The batches that must go with a leader's `proposal`: all but those that a trusted origin has dealt.
     pub fn to_carry(&self, now: Time, proposal: &Proposal) -> Vec<Batch> {
-        let is_trusted = |BatchRef { id, source }| {
-            self.load.allows_spreading(now) && !self.quarantine.applies(source, id, now)
-        };
-        let held = proposal.batches.iter().filter_map(|&named| Some((named, self.pool.get(named.id)?)));
+        let held = proposal.batches.iter().filter_map(|named| Some((named.source, self.pool.get(named.id)?)));
         let carried =
-            held.filter(|&(named, held)| held.spread_by != Some(named.source) || !is_trusted(named));
+            held.filter(|&(source, held)| held.dealt_by != Some(source) || !self.trusts_dealing(now, source));
         carried.map(|(_, held)| held.batch.clone()).collect()
     }
 

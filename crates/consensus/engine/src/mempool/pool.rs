@@ -10,7 +10,9 @@ use std::collections::{BTreeSet, VecDeque};
 use switchyard_types::limits::PROPOSAL_BATCHES_MAX;
 use switchyard_types::*;
 
+use super::credit::Credit;
 use super::manifests;
+use crate::budget::LENT_BYTES_MAX;
 use crate::tuning::LOOSE_LIFETIME;
 use crate::wire::BatchNumber;
 use crate::{Map, Set};
@@ -29,8 +31,8 @@ pub struct Pooled {
     pub checked: bool,
     /// Whose queues it is in. A liar that copies a batch cannot keep it out of its true origin's queue.
     pub origins: ValidatorSet,
-    /// An origin that says it has sent the batch to everybody.
-    pub spread_by: Option<ValidatorId>,
+    /// An origin that has dealt the batch, so that everybody should have it.
+    pub dealt_by: Option<ValidatorId>,
     /// The last that a sender gave it, for a leader that fetches it.
     pub number: BatchNumber,
     refreshed: Time,
@@ -78,6 +80,7 @@ pub struct Pool {
     /// The pinned batches that need no check, should they come.
     vouched: Set<BatchId>,
     shares: Vec<Share>,
+    pub credit: Credit,
     committed: Map<BatchId, Committed>,
     committed_order: VecDeque<(BatchId, Height)>,
     /// The highest turn that has been committed.
@@ -102,6 +105,7 @@ impl Pool {
             pins: Map::default(),
             vouched: Set::default(),
             shares: vec![Share::default(); committee.size()],
+            credit: Credit::new(committee),
             committed: Map::default(),
             committed_order: VecDeque::new(),
             turn_served: 0,
@@ -143,11 +147,17 @@ impl Pool {
 
     /// What more this validator may send. It leaves slack, as peers see proposals at other times.
     pub fn own_room_bytes(&self) -> usize {
-        (self.share_bytes * 3 / 4).saturating_sub(self.own_loose_bytes())
+        ((self.share_bytes + self.credit.bytes_of(self.me)) * 3 / 4).saturating_sub(self.own_loose_bytes())
     }
 
     fn fits(&self, origin: ValidatorId, id: BatchId) -> bool {
-        origin == self.me || self.shares[origin.index()].loose_bytes + cost(id) <= self.share_bytes
+        let bytes = self.shares[origin.index()].loose_bytes + cost(id);
+        let lent =
+            || self.shares.iter().map(|its| its.loose_bytes.saturating_sub(self.share_bytes)).sum::<usize>();
+        let may_borrow = || {
+            bytes <= self.share_bytes + self.credit.bytes_of(origin) && lent() + cost(id) <= LENT_BYTES_MAX
+        };
+        origin == self.me || bytes <= self.share_bytes || may_borrow()
     }
 
     /// A batch without an `origin` is kept only if it is pinned.
@@ -174,7 +184,7 @@ impl Pool {
             batch,
             checked: self.vouched.contains(&id),
             origins: ValidatorSet::default(),
-            spread_by: None,
+            dealt_by: None,
             number: BatchNumber::default(),
             refreshed: now,
         };

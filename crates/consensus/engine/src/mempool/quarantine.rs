@@ -70,8 +70,15 @@ impl Quarantine {
     }
 
     pub fn applies(&self, origin: ValidatorId, id: BatchId, arrived: Time) -> bool {
-        arrived < self.senders[origin.index()].quarantined_until
-            || (arrived < self.anybody_until && id.bytes > LARGE_BATCH_BYTES)
+        self.holds(arrived, origin) || (self.holds_anybody(arrived) && id.bytes > LARGE_BATCH_BYTES)
+    }
+
+    pub fn holds(&self, now: Time, origin: ValidatorId) -> bool {
+        now < self.senders[origin.index()].quarantined_until
+    }
+
+    pub fn holds_anybody(&self, now: Time) -> bool {
+        now < self.anybody_until
     }
 
     /// Quarantines the senders that more than f of the `live` name, and at most f of them. A quarantine goes on

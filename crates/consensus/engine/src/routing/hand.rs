@@ -1,4 +1,4 @@
-//! The pieces of one leader's parcels: checking them, passing them on, rebuilding parcels and asking for what is lacking.
+//! The pieces of one author's parcels: checking them, passing them on, rebuilding parcels and asking for what is lacking.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -8,21 +8,16 @@ use bytes::Bytes;
 use switchyard_types::*;
 
 use super::blame::Misses;
-use crate::budget::{PIECES_BYTES_MAX, PINNED_BYTES_MAX};
-use crate::peers::debt::Debt;
+use super::ration::{PARCEL_COST_BYTES, Ration};
+use crate::budget::PIECES_BYTES_MAX;
 use crate::tuning::{PIECE_GRACE, PIECE_LIFETIME, PIECE_PATIENCE, RELAY_PATIENCE};
 use crate::voting::outbox::Outbox;
-use crate::wire::{Label, Lane, Message, Node, Parcel, Piece, Plan, Shape, proposal_bytes};
+use crate::wire::{Circle, Label, Lane, Message, Node, Parcel, Piece, Plan, Shape};
 
 /// Votes and pieces that are under way may still go by an earlier plan.
 const PLANS_KEPT: usize = 8;
 /// A longer gap is an outage, which catching up mends.
 const GAP_MAX: u64 = 64;
-/// An author may deal this much a second beyond what commits, and two full pipelines at once.
-const IDLE_BYTES_PER_SECOND: f64 = 1e6;
-const IDLE_BYTES_MAX: usize = 2 * PINNED_BYTES_MAX;
-/// What a parcel counts for beside its bytes, there and in memory.
-const PARCEL_COST_BYTES: usize = 4 << 10;
 
 /// What no honest validator does.
 #[derive(Debug, PartialEq, Eq)]
@@ -39,13 +34,14 @@ struct Held {
     /// The author has signed another parcel for this serial, so no further signature is worth checking.
     has_rival: bool,
     since: Time,
+    /// Once the parcel is rebuilt, they are empty unless this validator may be asked for them.
     frames: Vec<Option<Bytes>>,
     count: usize,
     /// Those whose request for it has been answered.
     served: ValidatorSet,
     /// Once it is rebuilt, and until the proposal has room for them.
     batches: Option<(ProposalId, Vec<Batch>)>,
-    /// What it counts for, which is all that it can come to hold.
+    /// What it counts for, which includes the pieces that have yet to come.
     bytes: usize,
 }
 
@@ -69,12 +65,8 @@ pub struct Hand {
     newest: u64,
     later: Later,
     wants: BTreeMap<u64, Want>,
-    /// For the parcels that have not led to a commit. It passes to the same author's next hand.
-    pub idle: Debt,
-}
-
-fn price(bytes: usize) -> Duration {
-    Duration::from_secs_f64((bytes + PARCEL_COST_BYTES) as f64 / IDLE_BYTES_PER_SECOND)
+    /// It passes to the same author's next hand.
+    pub ration: Ration,
 }
 
 /// The newest parcels of which a piece has come, and that have been rebuilt.
@@ -99,8 +91,7 @@ impl Want {
 
 impl Held {
     fn new(now: Time, label: Label, shape: Shape, root: Node, signature: Signature) -> Self {
-        let bytes =
-            PARCEL_COST_BYTES + shape.pieces * Lane::Pieces.frame_bytes_max() + shape.batch_bytes_max();
+        let bytes = PARCEL_COST_BYTES + shape.pieces * (size_of::<Bytes>() + Lane::Pieces.frame_bytes_max());
         let frames = vec![None; shape.pieces];
         Self {
             label,
@@ -119,7 +110,7 @@ impl Held {
 }
 
 impl Hand {
-    pub fn new(me: ValidatorId, author: ValidatorId, plan: Plan, idle: Debt) -> Self {
+    pub fn new(me: ValidatorId, author: ValidatorId, plan: Plan, ration: Ration) -> Self {
         let (plans, parcels, wants) = Default::default();
         let (floor, newest) = (plan.dealt, plan.dealt);
         let mut hand = Self {
@@ -132,14 +123,15 @@ impl Hand {
             newest,
             later: Later::default(),
             wants,
-            idle,
+            ration,
         };
         hand.add_plan(plan);
         hand
     }
 
-    pub fn is_of(&self, author: ValidatorId, start: u64, epoch: EpochNumber) -> bool {
-        (self.author, self.newest_plan().start, self.newest_plan().epoch) == (author, start, epoch)
+    /// Whether it is for that process of its author's.
+    pub fn is_of(&self, start: u64) -> bool {
+        self.newest_plan().start == start
     }
 
     pub fn add_plan(&mut self, plan: Plan) {
@@ -163,25 +155,48 @@ impl Hand {
     }
 
     fn plan_of(&self, label: &Label) -> Option<(Arc<Plan>, Option<usize>)> {
-        self.plans.iter().rfind(|(plan, _)| plan.number == label.plan && plan.carries()).cloned()
+        let is_its = |plan: &Plan| (plan.epoch, plan.number) == (label.epoch, label.plan) && plan.carries();
+        self.plans.iter().rfind(|(plan, _)| is_its(plan)).cloned()
     }
 
     pub fn has_plan_of(&self, label: &Label) -> bool {
-        self.is_of(label.author, label.start, label.epoch) && self.plan_of(label).is_some()
+        self.is_of(label.start) && self.plan_of(label).is_some()
     }
 
     pub fn keep_own(&mut self, now: Time, label: Label, parcel_bytes: usize, pieces: &[Bytes]) {
         let shape = Shape::of(parcel_bytes).expect("it has been cut");
         let mut held = Held::new(now, label, shape, Node::default(), Signature([0; 64]));
         (held.frames, held.count) = (pieces.iter().cloned().map(Some).collect(), pieces.len());
-        held.bytes -= shape.batch_bytes_max();
+        self.ration.charge_serials(now, 1);
+        self.ration.charge(now, parcel_bytes);
         self.keep(held);
     }
 
     fn keep(&mut self, held: Held) {
         self.bytes += held.bytes;
         self.parcels.insert(held.label.serial, held);
+        self.trim();
+    }
+
+    fn trim(&mut self) {
         while self.bytes > PIECES_BYTES_MAX {
+            self.forget_oldest();
+        }
+    }
+
+    /// What [`Self::shed`] can free: the parcels, and all plans but the newest.
+    pub fn sheddable_bytes(&self) -> usize {
+        let circles = self.plans.iter().rev().skip(1).flat_map(|(plan, _)| &plan.circles);
+        let bytes =
+            |its: &Circle| size_of::<Circle>() + size_of_val(&its.relays[..]) + size_of_val(&its.rest[..]);
+        self.bytes + circles.map(bytes).sum::<usize>()
+    }
+
+    /// Forgets the oldest parcel, or else the oldest plan. There must be sheddable bytes.
+    pub fn shed(&mut self) {
+        if self.parcels.is_empty() {
+            self.plans.pop_front();
+        } else {
             self.forget_oldest();
         }
     }
@@ -224,8 +239,10 @@ impl Hand {
             let unasked = self.wants.range_mut(serial..).filter(|(_, want)| want.neighbours_time.is_none());
             unasked.for_each(|(_, want)| want.since = now);
         }
+        let is_mender = self.is_mender(&piece.label);
         let held = self.parcels.get_mut(&serial).expect("it was admitted");
-        (held.frames[index], held.count) = (Some(frame), held.count + 1);
+        let kept = if is_mender || held.count < held.shape.needed { frame } else { Bytes::new() };
+        (held.frames[index], held.count) = (Some(kept), held.count + 1);
         if held.count != held.shape.needed {
             return Ok(None);
         }
@@ -233,8 +250,19 @@ impl Hand {
         self.later.rebuilt = self.later.rebuilt.max(serial);
         let garbled = Offence { by: self.author, what: "its pieces make no parcel" };
         let Ok(mut parcel) = Parcel::rebuild(held.shape, &held.frames) else { return Err(garbled) };
-        held.batches =
-            parcel.note.proposals.first().map(|its| (its.id(), std::mem::take(&mut parcel.batches)));
+        self.bytes -= held.bytes;
+        if !is_mender {
+            held.frames.iter_mut().flatten().for_each(|frame| *frame = Bytes::new());
+            held.bytes -= held.shape.pieces * Lane::Pieces.frame_bytes_max();
+        }
+        if let Parcel::Note(laden) = &mut parcel
+            && let Some(proposal) = laden.note.proposals.first()
+        {
+            held.batches = Some((proposal.id(), std::mem::take(&mut laden.batches)));
+            held.bytes += held.shape.batch_bytes_max();
+        }
+        self.bytes += held.bytes;
+        self.trim();
         Ok(Some(parcel))
     }
 
@@ -264,11 +292,11 @@ impl Hand {
                 held.has_rival = true;
                 Err(Offence { by: self.author, what: "it signed two parcels for one serial" })
             }
-            None if self.idle.owed(now) > price(IDLE_BYTES_MAX) => Ok(false),
+            None if self.ration.is_used_up(now) => Ok(false),
             None => {
                 check()?;
-                self.idle.charge(now, price(shape.parcel_bytes));
                 self.expect(now, label.serial);
+                self.ration.charge(now, shape.parcel_bytes);
                 self.keep(Held::new(now, *label, shape, root, *signature));
                 Ok(self.parcels.contains_key(&label.serial))
             }
@@ -289,7 +317,11 @@ impl Hand {
 
     /// Notes that the parcels up to `serial` have been dealt.
     pub fn expect(&mut self, now: Time, serial: u64) {
+        if self.ration.is_used_up(now) {
+            return;
+        }
         let unseen = self.newest.max(self.floor).max(serial.saturating_sub(GAP_MAX))..serial;
+        self.ration.charge_serials(now, unseen.clone().count() as u32);
         self.wants.extend(unseen.map(|before| (before + 1, Want { since: now, neighbours_time: None })));
         self.newest = self.newest.max(serial);
         while self.wants.len() > GAP_MAX as usize {
@@ -305,16 +337,17 @@ impl Hand {
         held.batches.take().map(|(_, batches)| batches)
     }
 
-    /// A parcel also holds its note, and perhaps a quorum, so a commit pays for twice its own size.
-    pub fn note_commit(&mut self, proposal: &Proposal) {
-        self.idle.forgive(price(proposal.batch_bytes() + proposal_bytes(proposal)) * 2);
-    }
-
     /// Asks a neighbour for each overdue parcel, and afterwards the author. Returns how many were newly overdue.
     ///
     /// A whole circle usually lacks the same pieces. So its mender asks the author first, and passes on what comes.
     /// The others allow for that `trip` before they ask for copies of their own.
-    pub fn ask(&mut self, now: Time, trip: Duration, misses: &mut Misses, outbox: &mut Outbox) -> u64 {
+    pub fn ask(
+        &mut self,
+        now: Time,
+        trip: Duration,
+        mut misses: Option<&mut Misses>,
+        outbox: &mut Outbox,
+    ) -> u64 {
         let overdue: Vec<_> =
             self.wants.extract_if(.., |&serial, want| want.due(serial, self.later) <= now).collect();
         let mut missed = 0;
@@ -328,7 +361,7 @@ impl Hand {
             let mut asked = author;
             if want.neighbours_time.is_none() {
                 missed += 1;
-                if let Some((plan, Some(own))) = self.plan_of(&label) {
+                if let (Some((plan, Some(own))), Some(misses)) = (self.plan_of(&label), &mut misses) {
                     misses.note(&plan, own, serial, &held);
                 }
                 if let Some(mender) = self.mender_for(self.me, &label).filter(|&mender| mender != self.me) {
@@ -339,6 +372,10 @@ impl Hand {
             outbox.send_to(asked, &Message::Lacking { label, held });
         }
         missed
+    }
+
+    fn is_mender(&self, label: &Label) -> bool {
+        matches!(self.plan_of(label), Some((plan, Some(own))) if plan.circles[own].mender(label.serial) == self.me)
     }
 
     fn mender_for(&self, asker: ValidatorId, label: &Label) -> Option<ValidatorId> {
@@ -354,7 +391,7 @@ impl Hand {
         label: Label,
         held: &[bool],
     ) -> impl Iterator<Item = &Bytes> {
-        let is_due = self.is_of(label.author, label.start, label.epoch)
+        let is_due = self.is_of(label.start)
             && (self.author == self.me || self.mender_for(asker, &label) == Some(self.me));
         let parcel = self.parcels.get_mut(&label.serial).filter(|_| is_due);
         let parcel = parcel.and_then(|parcel| parcel.served.insert(asker).then_some(&*parcel));
@@ -362,6 +399,7 @@ impl Hand {
             let short = parcel.shape.needed.saturating_sub(held.iter().filter(|is_held| **is_held).count());
             let lacking =
                 parcel.frames.iter().enumerate().filter(move |(index, _)| held.get(*index) != Some(&true));
+            let lacking = lacking.filter(|(_, frame)| frame.as_ref().is_some_and(|its| !its.is_empty()));
             lacking.filter_map(|(_, frame)| frame.as_ref()).take(short)
         })
     }

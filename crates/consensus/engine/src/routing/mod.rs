@@ -1,25 +1,28 @@
-//! How a steady leader's proposals and everybody's votes travel, at a cost that does not rise when things go wrong.
+//! How proposals, large batches and votes travel, at a cost that does not rise when things go wrong.
 //!
-//! The leader groups the validators into *circles* of neighbours, and tells everybody in a [`Plan`].
+//! An *author* is a steady leader, or the origin of a large batch. It groups the validators into *circles* of
+//! neighbours, and tells everybody in a [`Plan`]. Each author has its own, so a change of leader stops no origin.
 //!
-//! - A proposal and its batches are one [`Parcel`], which the leader cuts into coded pieces. It deals them out among
-//!   its own neighbours. Each of those passes its pieces to the others at home, and to one relay in every other
-//!   circle, which passes them on there. A lost packet or a dead relay costs nothing, since parity makes up for it.
-//! - A vote goes to one relay in each circle, which changes with every proposal and hands on the whole quorum.
+//! - A large batch is one [`Parcel`], and so is a proposal with its other batches. The author cuts it into coded
+//!   pieces, and deals them out among its own neighbours. Each of those passes its pieces to the others at home, and to
+//!   one relay in every other circle, which passes them on there. A lost packet or a dead relay costs nothing, since
+//!   parity makes up for it.
+//! - A vote goes to one relay in each of the leader's circles, which changes with every proposal and hands on the whole quorum.
 //!   If one fails, the next proposal's quorum serves as well.
 //!
-//! Parity is for luck, and not for liars. A validator that is left short asks a neighbour and then the leader, over
-//! a reliable lane, and blames the relays whose pieces did not come. The leader benches those that many blame.
+//! Parity is for luck, and not for liars. A validator that is left short asks a neighbour and then the author, over
+//! a reliable lane, and blames the relays whose pieces did not come. Authors bench those that many blame.
 //! None of this is needed for progress: the modules repeat their notes directly, and the fetcher gets the batches.
 
 mod blame;
 mod early;
 mod hand;
+mod ration;
 mod sites;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,11 +34,12 @@ use self::early::Early;
 use self::hand::Hand;
 pub use self::hand::Offence;
 use self::sites::Sites;
+use crate::budget::ALL_PIECES_BYTES_MAX;
 use crate::peers::crowd;
 use crate::peers::debt::Debt;
-use crate::tuning::{PING_STRAIN_WEIGHT, STRAIN_IGNORED};
+use crate::tuning::{PING_STRAIN_WEIGHT, STRAIN_IGNORED, TICK};
 use crate::voting::outbox::Outbox;
-use crate::wire::{Circle, Heartbeat, Label, Lane, Message, Parcel, Piece, Plan};
+use crate::wire::{Circle, Heartbeat, Label, Lane, Message, Parcel, Piece, Plan, proposal_bytes};
 use crate::{Deal, Output};
 
 /// What an author may send one peer in answer to its requests for pieces. That makes up for two more relays than parity
@@ -75,18 +79,23 @@ pub struct Router {
     /// Relays save packets, but parity adds bytes, and a relay sends a piece to its whole circle at once.
     /// A crowd cannot do without them even so.
     pub is_line_narrow: bool,
-    /// The plans and pieces of the leader, which may be this validator. It stays until a successor has sent a plan.
-    hand: Option<Hand>,
-    /// Each peer's newest plan, until that peer is found to lead.
-    offered: Vec<Option<Plan>>,
+    /// The origins of a large part of what commits. Only their parcels and the leader's count against relays, or any
+    /// liar could have honest ones benched by dealing them nothing.
+    pub busy: ValidatorSet,
+    /// The plans and pieces of each author, this validator included.
+    hands: BTreeMap<ValidatorId, Hand>,
+    /// Whose plans route the votes. It stays until a successor has sent a plan.
+    leader: Option<ValidatorId>,
+    /// Each peer's newest plan, until its epoch begins.
+    offered: BTreeMap<ValidatorId, Plan>,
     early: Early,
     mending: Vec<Debt>,
-    /// What this validator has sent as a leader.
+    /// What this validator has sent as an author.
     plans_made: u32,
     next_revision: Time,
     dealt: u64,
     proposed: Option<(EpochNumber, Round, Sequence)>,
-    /// Parcels for which parity was not enough, and when the last was asked for.
+    /// Parcels for which parity was not enough, and when the last of the leader's was asked for.
     pub parcels_missed: u64,
     pub last_missed: Option<Time>,
 }
@@ -103,8 +112,10 @@ impl Router {
             bench: Bench::new(committee),
             company: Company::default(),
             is_line_narrow: false,
-            hand: None,
-            offered: vec![None; committee.size()],
+            busy: ValidatorSet::default(),
+            hands: BTreeMap::new(),
+            leader: None,
+            offered: BTreeMap::new(),
             early: Early::default(),
             mending: vec![Debt::default(); committee.size()],
             plans_made: 0,
@@ -116,11 +127,15 @@ impl Router {
         }
     }
 
-    fn plan(&self) -> Option<&Arc<Plan>> {
-        self.hand.as_ref().map(Hand::newest_plan)
+    fn leaders_hand(&self) -> Option<&Hand> {
+        self.hands.get(&self.leader?)
     }
 
-    /// Whether batches go to the leader alone. A new leader is expected to do as the last one did.
+    fn plan(&self) -> Option<&Arc<Plan>> {
+        self.leaders_hand().map(Hand::newest_plan)
+    }
+
+    /// Whether small batches go to the leader alone. A new leader is expected to do as the last one did.
     pub fn carries(&self) -> bool {
         self.plan().is_some_and(|plan| plan.carries())
     }
@@ -132,14 +147,14 @@ impl Router {
 
     /// Where a vote goes, unless to everybody.
     pub fn vote_relays(&self, epoch: EpochNumber, slot: Slot) -> Option<ValidatorSet> {
-        let (plan, _) = self.hand.as_ref()?.plan_for(epoch, slot)?;
+        let (plan, _) = self.leaders_hand()?.plan_for(epoch, slot)?;
         let relays = plan.circles.iter().map(|circle| circle.vote_relay(slot.sequence));
         Some(relays.filter(|&relay| relay != self.me).collect())
     }
 
     /// Who waits for this validator to hand on the quorum.
     pub fn served(&self, epoch: EpochNumber, slot: Slot) -> ValidatorSet {
-        let plan = self.hand.as_ref().and_then(|hand| hand.plan_for(epoch, slot));
+        let plan = self.leaders_hand().and_then(|hand| hand.plan_for(epoch, slot));
         let circle = plan.and_then(|(plan, own)| Some(&plan.circles[own?]));
         let circle = circle.filter(|circle| circle.vote_relay(slot.sequence) == self.me);
         circle.into_iter().flat_map(Circle::members).filter(|&member| member != self.me).collect()
@@ -154,8 +169,10 @@ impl Router {
     ) {
         self.company = company;
         self.sites.review(now, distance);
-        if let Some(hand) = &mut self.hand {
-            self.bench.review(now, hand.newest_plan(), self.misses.blamed());
+        for hand in self.hands.values_mut() {
+            if self.leader == Some(hand.author) || hand.author == self.me {
+                self.bench.review(now, hand.newest_plan(), self.misses.blamed());
+            }
             hand.forget_old(now);
         }
     }
@@ -178,13 +195,18 @@ impl Router {
 
     /// For a leader: tells everybody if the circles have changed since its last plan.
     pub fn revise_plan(&mut self, now: Time, epoch: EpochNumber, outbox: &mut Outbox) {
-        let is_current =
-            |place: &(_, _, _)| self.own_plan().is_some_and(|plan| (epoch, plan.round) == (place.0, place.1));
+        let is_current = |place: &(_, _, _)| {
+            self.leading_plan().is_some_and(|plan| (epoch, plan.round) == (place.0, place.1))
+        };
         let Some(place) = self.proposed.filter(is_current).filter(|_| now >= self.next_revision) else {
             return;
         };
+        self.revise(now, place, outbox);
+    }
+
+    fn revise(&mut self, now: Time, place: (EpochNumber, Round, Sequence), outbox: &mut Outbox) {
         let circles = self.draw(now);
-        if self.own_plan().is_some_and(|plan| plan.circles != circles) {
+        if self.own_plan().is_none_or(|plan| plan.epoch != place.0 || plan.circles != circles) {
             let crowd = self.committee.size().saturating_sub(REVISION_GAP_FROM) as u32;
             self.next_revision = now + REVISION_GAP_PER_VALIDATOR * crowd;
             self.announce(place, circles, outbox);
@@ -192,7 +214,11 @@ impl Router {
     }
 
     fn own_plan(&self) -> Option<&Arc<Plan>> {
-        self.hand.as_ref().filter(|hand| hand.author == self.me).map(Hand::newest_plan)
+        self.hands.get(&self.me).map(Hand::newest_plan)
+    }
+
+    fn leading_plan(&self) -> Option<&Arc<Plan>> {
+        self.own_plan().filter(|plan| self.leader == Some(self.me) && plan.routes_votes())
     }
 
     fn draw(&self, now: Time) -> Vec<Circle> {
@@ -200,8 +226,11 @@ impl Router {
             return Vec::new();
         }
         let Company { live, voters, sound } = self.company;
-        let demerit =
-            |member| (!voters.contains(member), self.bench.remaining(now, member), !sound.contains(member));
+        // Everybody waits for the leader, so an origin spares it.
+        let demerit = |member| {
+            let is_spared = !sound.contains(member) || self.leader == Some(member);
+            (!voters.contains(member), self.bench.remaining(now, member), is_spared)
+        };
         let mut choices = std::iter::once(&self.sites)
             .chain(&self.rough_sites)
             .map(|sites| sites.circles(self.me, live, demerit));
@@ -218,14 +247,50 @@ impl Router {
     }
 
     fn adopt(&mut self, author: ValidatorId, plan: Plan) {
-        self.misses.keep_relays_of(&plan);
-        match &mut self.hand {
-            Some(hand) if hand.is_of(author, plan.start, plan.epoch) => hand.add_plan(plan),
-            hand => {
-                let owed = hand.take().filter(|old| old.author == author).map(|old| old.idle);
-                *hand = Some(Hand::new(self.me, author, plan, owed.unwrap_or_default()));
+        if self.leader == Some(author) || self.busy.contains(author) {
+            self.misses.keep_relays_of(&plan);
+        }
+        match self.hands.get_mut(&author) {
+            Some(hand) if hand.is_of(plan.start) => hand.add_plan(plan),
+            old => {
+                let ration = old.map(|old| old.ration).unwrap_or_default();
+                self.hands.insert(author, Hand::new(self.me, author, plan, ration));
             }
         }
+        self.make_room();
+    }
+
+    /// Has the votes go by the plans of `leader`, once it has sent one for them.
+    fn seat(&mut self, leader: ValidatorId, epoch: EpochNumber) {
+        let hand = self.hands.get(&leader).filter(|hand| !hand.ration.is_leaders);
+        if let Some(plan) = hand.map(Hand::newest_plan).filter(|its| its.epoch == epoch && its.routes_votes())
+        {
+            self.misses.keep_relays_of(plan);
+            self.leader = Some(leader);
+            self.hands.values_mut().for_each(|hand| hand.ration.is_leaders = hand.author == leader);
+        }
+    }
+
+    /// Of the authors that do not lead, whoever holds the most makes room.
+    fn make_room(&mut self) {
+        while self.hands.values().map(Hand::sheddable_bytes).sum::<usize>() > ALL_PIECES_BYTES_MAX {
+            let rank = |hand: &&mut Hand| {
+                let bytes = hand.sheddable_bytes();
+                (bytes > 0 && self.leader != Some(hand.author), bytes)
+            };
+            self.hands.values_mut().max_by_key(rank).expect("some hand holds those bytes").shed();
+        }
+    }
+
+    /// For the origin of a large batch: true if it should [deal](Self::deal) it.
+    pub fn prepare_batch(&mut self, now: Time, epoch: EpochNumber, outbox: &mut Outbox) -> bool {
+        let is_current = self.own_plan().is_some_and(|plan| plan.epoch == epoch);
+        if !is_current || (self.leading_plan().is_none() && now >= self.next_revision) {
+            self.revise(now, (epoch, Round(0), Plan::NO_VOTES), outbox);
+            self.next_revision = self.next_revision.max(now + TICK);
+        }
+        let hand = &self.hands[&self.me];
+        hand.newest_plan().carries() && hand.ration.is_ample(now)
     }
 
     /// For a leader that is about to send its proposal: true if it should [deal](Self::deal) it.
@@ -249,8 +314,10 @@ impl Router {
 
     /// Makes the first plan of a `round` that this validator leads, unless it has one. True if the plan lets it deal.
     pub fn open(&mut self, now: Time, epoch: EpochNumber, round: Round, outbox: &mut Outbox) -> bool {
-        if self.own_plan().is_none_or(|plan| (plan.epoch, plan.round) < (epoch, round)) {
+        if self.leading_plan().is_none_or(|plan| (plan.epoch, plan.round) < (epoch, round)) {
+            self.leader = Some(self.me);
             self.announce((epoch, round, Sequence(0)), self.draw(now), outbox);
+            self.seat(self.me, epoch);
         }
         self.carries()
     }
@@ -263,7 +330,7 @@ impl Router {
         cut: impl FnOnce(Label, Vec<u8>) -> Vec<Bytes>,
         outbox: &mut Outbox,
     ) {
-        let hand = self.hand.as_mut().expect("preparing made a plan");
+        let hand = self.hands.get_mut(&self.me).expect("preparing made a plan");
         let plan = hand.newest_plan().clone();
         self.dealt += 1;
         let label = Label {
@@ -276,24 +343,28 @@ impl Router {
         let contents = encode(&parcel);
         let (parcel_bytes, pieces) = (contents.len(), cut(label, contents));
         hand.keep_own(now, label, parcel_bytes, &pieces);
+        self.make_room();
         outbox.push(Output::Deal(Box::new(Deal { label, parcel, plan, pieces })));
     }
 
     pub fn take_plan(&mut self, from: ValidatorId, plan: Plan) {
-        self.offered[from.index()] = Some(plan);
+        self.offered.insert(from, plan);
     }
 
-    /// Takes up the plan of `leader`, if it has sent a new one. Returns the frames that should then be tried again.
-    pub fn follow(&mut self, leader: ValidatorId, epoch: EpochNumber) -> VecDeque<(ValidatorId, Bytes)> {
-        let Some(plan) = self.offered[leader.index()].take_if(|plan| plan.epoch == epoch) else {
-            return VecDeque::new();
-        };
-        self.adopt(leader, plan);
-        std::mem::take(&mut self.early).frames
+    /// Takes up the plans that have come for `epoch`. Returns the frames that should then be tried again.
+    pub fn follow(&mut self, leader: Option<ValidatorId>, epoch: EpochNumber) -> Vec<(ValidatorId, Bytes)> {
+        let (due, mut frames) =
+            (Vec::from_iter(self.offered.extract_if(.., |_, plan| plan.epoch <= epoch)), Vec::new());
+        for (author, plan) in due.into_iter().filter(|(_, plan)| plan.epoch == epoch) {
+            self.adopt(author, plan);
+            frames.extend(self.early.take(author));
+        }
+        leader.into_iter().for_each(|leader| self.seat(leader, epoch));
+        frames
     }
 
-    /// Checks a piece, passes it on if that is this validator's turn, and returns the parcel that it completes,
-    /// without the batches. Those wait for [`Self::take_batches`].
+    /// Checks a piece, passes it on if that is this validator's turn, and returns the parcel that it completes.
+    /// A proposal's batches are left out, and wait for [`Self::take_batches`].
     pub fn take_piece(
         &mut self,
         now: Time,
@@ -301,38 +372,57 @@ impl Router {
         epochs: &EpochChain,
         outbox: &mut Outbox,
     ) -> Result<Option<Parcel>, Offence> {
-        let epoch = epochs.current().config.number;
-        if piece.label.epoch < epoch || piece.label.author == self.me {
+        let Label { author, epoch, .. } = piece.label;
+        // A batch outlasts the epoch in which it was dealt, but a key that has been replaced speaks for nobody.
+        let is_past = epoch < epochs.current().config.number;
+        let key = |signers: &Signers| signers.keys.get(author.index()).copied();
+        let has_same_key = || epochs.signers(epoch).is_ok_and(|then| key(&then) == key(epochs.current()));
+        if author == self.me || (is_past && !has_same_key()) {
             return Ok(None);
         }
-        if let Some(hand) = self.hand.as_mut().filter(|hand| hand.has_plan_of(&piece.label)) {
-            return hand.take_piece(now, (from, piece, frame), epochs, outbox);
+        let Some(hand) = self.hands.get_mut(&author).filter(|hand| hand.has_plan_of(&piece.label)) else {
+            if !is_past {
+                self.early.keep(from, author, frame);
+            }
+            return Ok(None);
+        };
+        let bytes = hand.bytes();
+        let taken = hand.take_piece(now, (from, piece, frame), epochs, outbox);
+        if hand.bytes() > bytes {
+            self.make_room();
         }
-        self.early.keep(from, frame);
-        Ok(None)
+        taken
     }
 
     /// The batches that came with `proposal`, and who answers for them.
     pub fn take_batches(&mut self, proposal: ProposalId) -> Option<(ValidatorId, Vec<Batch>)> {
-        let hand = self.hand.as_mut()?;
+        let hand = self.hands.get_mut(&self.leader?)?;
         Some((hand.author, hand.take_batches(proposal)?))
     }
 
     pub fn note_commit(&mut self, proposal: &Proposal) {
-        self.hand.iter_mut().for_each(|hand| hand.note_commit(proposal));
+        let leaders = self.leader.map(|leader| (leader, proposal.batch_bytes() + proposal_bytes(proposal)));
+        let origins = proposal.batches.iter().map(|batch| (batch.source, batch.id.bytes as usize));
+        for (author, bytes) in origins.filter(|(origin, _)| self.leader != Some(*origin)).chain(leaders) {
+            self.hands.entry(author).and_modify(|hand| hand.ration.note_commit(bytes));
+        }
     }
 
     /// Asks for the parcels that have stayed short of pieces.
     pub fn mend(&mut self, now: Time, trip_to: impl Fn(ValidatorId) -> Duration, outbox: &mut Outbox) {
-        let ask = |hand: &mut Hand| hand.ask(now, trip_to(hand.author), &mut self.misses, outbox);
-        let missed = self.hand.as_mut().map_or(0, ask);
-        self.parcels_missed += missed;
-        self.last_missed = (missed > 0).then_some(now).or(self.last_missed);
+        for hand in self.hands.values_mut().filter(|hand| hand.due().is_some_and(|due| due <= now)) {
+            let is_leaders = self.leader == Some(hand.author);
+            let misses = (is_leaders || self.busy.contains(hand.author)).then_some(&mut self.misses);
+            let missed = hand.ask(now, trip_to(hand.author), misses, outbox);
+            self.parcels_missed += missed;
+            self.last_missed = (is_leaders && missed > 0).then_some(now).or(self.last_missed);
+        }
     }
 
     /// Answers with as many pieces as `from` is short of, and only with ones that were received as they are.
     pub fn serve(&mut self, now: Time, from: ValidatorId, label: Label, held: &[bool], outbox: &mut Outbox) {
-        let pieces = self.hand.iter_mut().flat_map(|hand| hand.answer(from, label, held));
+        let pieces =
+            self.hands.get_mut(&label.author).into_iter().flat_map(|hand| hand.answer(from, label, held));
         let rate = AUTHOR_BYTES_PER_SECOND.min(AUTHOR_TOTAL_BYTES_PER_SECOND / self.committee.size() as f64);
         for frame in pieces {
             let price = Duration::from_secs_f64(frame.len() as f64 / rate);
@@ -351,13 +441,13 @@ impl Router {
 
     pub fn take_heartbeat(&mut self, now: Time, from: ValidatorId, heartbeat: &Heartbeat) {
         self.bench.take_blame(from, heartbeat.blamed);
-        if let Some(hand) = self.hand.as_mut().filter(|hand| hand.author == from) {
+        if let Some(hand) = self.hands.get_mut(&from) {
             hand.expect(now, heartbeat.dealt);
         }
     }
 
     pub fn on_link(&mut self, peer: ValidatorId, up: bool, outbox: &mut Outbox) {
-        self.offered[peer.index()] = None;
+        self.offered.remove(&peer);
         self.bench.take_blame(peer, ValidatorSet::default());
         if let Some(plan) = self.own_plan().filter(|_| up) {
             outbox.send_to(peer, &Message::Plan(Box::new(Plan { dealt: self.dealt, ..(**plan).clone() })));
@@ -365,10 +455,15 @@ impl Router {
     }
 
     pub fn due(&self) -> Option<Time> {
-        self.hand.as_ref()?.due()
+        self.hands.values().filter_map(Hand::due).min()
+    }
+
+    /// Whether pieces of the leader's are expected.
+    pub fn awaits_leader(&self) -> bool {
+        self.leaders_hand().and_then(Hand::due).is_some()
     }
 
     pub fn bytes(&self) -> usize {
-        self.early.bytes() + self.hand.as_ref().map_or(0, Hand::bytes)
+        self.early.bytes() + self.hands.values().map(Hand::bytes).sum::<usize>()
     }
 }

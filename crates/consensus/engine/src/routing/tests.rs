@@ -1,13 +1,16 @@
 //! Routers alone, joined by wires that take no time.
 
+use std::collections::VecDeque;
+
 use super::*;
 use crate::tuning::{PIECE_PATIENCE, RELAY_PATIENCE};
-use crate::wire::{Shape, WireNote};
+use crate::wire::{BatchNumber, LadenNote, Shape, WireNote};
 use crate::{Recipient, ms};
 
 const VALIDATORS: usize = 49;
 const SITES: u16 = 5;
 const LEADER: ValidatorId = ValidatorId(7);
+const ORIGIN: ValidatorId = ValidatorId(3);
 
 struct Network {
     now: Time,
@@ -24,13 +27,17 @@ fn site(validator: ValidatorId) -> u16 {
     validator.0 % SITES
 }
 
+fn key_of(validator: ValidatorId) -> SecretKey {
+    TestNetwork::new(1, 1, 0).key(TestKey::Validator(validator))
+}
+
 impl Network {
     fn new() -> Self {
         let (committee, keys) = (Committee::new(VALIDATORS), TestNetwork::new(1, 1, 0));
         let mut network = Self {
             now: Time(0),
             epochs: EpochChain::new(&keys.genesis(committee, "pbft", FaultModel::Byzantine, Timestamp(0))),
-            key: keys.key(TestKey::Validator(LEADER)),
+            key: key_of(LEADER),
             routers: committee.validators().map(|me| Router::new(me, committee, 1)).collect(),
             sent_bytes: vec![0; VALIDATORS],
             withholders: ValidatorSet::default(),
@@ -84,13 +91,29 @@ impl Network {
         assert!(router.prepare(self.now, epoch, &proposal, &mut outbox));
         let note = WireNote { proposals: vec![proposal.clone()], ..WireNote::default() };
         let cut = |label, contents| Piece::cut(self.epochs.network(), &self.key, label, contents);
-        router.deal(self.now, Parcel { note, mark: None, batches: vec![batch.clone()] }, cut, &mut outbox);
+        router.deal(
+            self.now,
+            Parcel::Note(LadenNote { note, mark: None, batches: vec![batch.clone()] }),
+            cut,
+            &mut outbox,
+        );
         let rebuilt = self.carry(LEADER, outbox);
         for member in rebuilt.iter() {
             let carried = self.routers[member.index()].take_batches(proposal.id());
             assert_eq!(carried, Some((LEADER, vec![batch.clone()])));
         }
         rebuilt
+    }
+
+    /// As [`Self::deal`], for an origin's batch that cannot be compressed.
+    fn deal_batch(&mut self, origin: ValidatorId, bytes: usize) -> ValidatorSet {
+        let (mut outbox, epoch, mut noise) = (Outbox::default(), self.epoch(), vec![0; bytes]);
+        switchyard_crypto::HashDomain::new("noise").expand(&[], &mut noise);
+        let (router, batch) = (&mut self.routers[origin.index()], Batch::new(noise.into()).unwrap());
+        assert!(router.prepare_batch(self.now, epoch, &mut outbox));
+        let cut = |label, contents| Piece::cut(self.epochs.network(), &key_of(origin), label, contents);
+        router.deal(self.now, Parcel::Batch(batch, BatchNumber(1)), cut, &mut outbox);
+        self.carry(origin, outbox)
     }
 
     /// Lets everybody ask a neighbour and then the leader. Returns who has rebuilt a parcel by that.
@@ -117,7 +140,7 @@ impl Network {
                 match Message::decode(&frame).unwrap() {
                     Message::Plan(plan) => {
                         router.take_plan(from, *plan);
-                        router.follow(from, epoch);
+                        router.follow(Some(from), epoch);
                     }
                     Message::Piece(_) if self.withholders.contains(from) => {}
                     Message::Piece(piece) => {
@@ -176,7 +199,7 @@ fn a_large_note_that_opens_a_round_reaches_everybody_for_little_more_than_one_co
     assert!(router.open(network.now, epoch, Round(3), &mut outbox));
     let note = WireNote { body: vec![1; 90_000], ..WireNote::default() };
     let cut = |label, contents| Piece::cut(network.epochs.network(), &network.key, label, contents);
-    router.deal(network.now, Parcel { note, ..Parcel::default() }, cut, &mut outbox);
+    router.deal(network.now, Parcel::Note(LadenNote { note, ..LadenNote::default() }), cut, &mut outbox);
     assert_eq!(network.carry(LEADER, outbox).len(), VALIDATORS - 1);
     assert!(network.sent_bytes[LEADER.index()] < 2 * 90_000);
 }
@@ -199,6 +222,71 @@ fn a_parcel_reaches_everybody_and_nobody_sends_much_more_than_twice_its_bytes() 
     (0..20).for_each(|_| assert_eq!(network.deal(28_000).len(), VALIDATORS - 1));
     let busiest = network.sent_bytes.iter().max().unwrap() / 20;
     assert!(busiest < 28_000 * 23 / 10, "{busiest} bytes");
+}
+
+#[test]
+fn an_origins_batch_reaches_everybody_for_under_twice_its_bytes_and_the_leader_sends_none_of_it() {
+    let mut network = Network::new();
+    network.deal(1);
+    let leaders_plan = network.routers[0].plan().cloned();
+    network.sent_bytes.fill(0);
+    (0..20).for_each(|_| assert_eq!(network.deal_batch(ORIGIN, 60_000).len(), VALIDATORS - 1));
+    assert!(network.sent_bytes[ORIGIN.index()] < 20 * 60_000 * 3 / 2, "{:?}", network.sent_bytes);
+    assert_eq!(network.sent_bytes[LEADER.index()], 0);
+    assert_eq!(network.routers[0].plan().cloned(), leaders_plan);
+}
+
+#[test]
+fn an_origins_lost_pieces_are_mended_but_count_against_relays_only_if_it_is_busy() {
+    for is_busy in [false, true] {
+        let mut network = Network::new();
+        network.withholders = (10..26).map(ValidatorId).collect();
+        network.routers[0].busy = is_busy.then_some(ORIGIN).into_iter().collect();
+        for _ in 0..12 {
+            let unaided = network.deal_batch(ORIGIN, 28_000).len();
+            // Pieces that are mended for the origin's own circle go abroad too, and put off the asking there.
+            assert_eq!(unaided + network.mend().len() + network.mend().len(), VALIDATORS - 1);
+        }
+        assert_eq!(network.routers[0].misses.blamed().is_empty(), !is_busy);
+    }
+}
+
+#[test]
+fn origins_that_finish_no_parcel_stay_within_the_room_and_push_out_nothing_of_the_leaders_or_a_modest_origins()
+ {
+    let mut network = Network::new();
+    network.deal(1);
+    network.deal_batch(ORIGIN, 60_000);
+    let plan = Plan::clone(network.routers[ORIGIN.index()].own_plan().unwrap());
+    let begin = |network: &mut Network, author, serial, bytes| {
+        let label = Label { author, start: plan.start, epoch: plan.epoch, plan: plan.number, serial };
+        let pieces = Piece::cut(network.epochs.network(), &key_of(author), label, vec![0; bytes]);
+        assert_eq!(network.offer(&pieces[0]), Ok(None));
+    };
+    (2..6).for_each(|serial| begin(&mut network, LEADER, serial, 1 << 20));
+    begin(&mut network, ORIGIN, 2, 100_000);
+    let honest = |network: &Network| [LEADER, ORIGIN].map(|author| network.routers[0].hands[&author].bytes());
+    let before = honest(&network);
+    for liar in (10..26).map(ValidatorId) {
+        network.routers[0].take_plan(liar, plan.clone());
+        network.routers[0].follow(Some(LEADER), plan.epoch);
+        (1..5).for_each(|serial| begin(&mut network, liar, serial, 300_000));
+    }
+    assert!((ALL_PIECES_BYTES_MAX * 9 / 10..=ALL_PIECES_BYTES_MAX).contains(&network.routers[0].bytes()));
+    assert_eq!(honest(&network), before);
+}
+
+#[test]
+fn an_origin_that_speaks_of_parcels_that_it_never_dealt_soon_causes_no_more_asking() {
+    let mut network = Network::new();
+    network.deal_batch(ORIGIN, 20_000);
+    let router = &mut network.routers[0];
+    for beat in 1..=100 {
+        let now = Time(0) + ms(100 * beat);
+        router.mend(now, |_| ms(70), &mut Outbox::default());
+        router.take_heartbeat(now, ORIGIN, &Heartbeat { dealt: 64 * beat, ..Heartbeat::default() });
+    }
+    assert!((64..1_000).contains(&router.parcels_missed), "{}", router.parcels_missed);
 }
 
 #[test]
@@ -320,7 +408,7 @@ fn relays_are_still_blamed_under_the_next_leader() {
     let (epoch, successor, router) = (network.epoch(), ValidatorId(2), &mut network.routers[0]);
     let blamed = router.misses.blamed();
     router.take_plan(successor, Plan { start: 2, ..(**router.plan().unwrap()).clone() });
-    router.follow(successor, epoch);
+    router.follow(Some(successor), epoch);
     assert!(!blamed.is_empty() && router.misses.blamed() == blamed);
 }
 
@@ -359,13 +447,13 @@ fn a_damaged_piece_is_never_kept_and_never_blamed_on_its_author() {
     network.deal(1);
     let frames = network.cut(2, vec![3; 1_400]);
     for has_true_piece in [false, true] {
-        let bytes = network.routers[0].hand.as_ref().unwrap().bytes();
+        let bytes = network.routers[0].hands[&LEADER].bytes();
         for place in 0..frames[1].len() {
             let mut damaged = frames[1].to_vec();
             damaged[place] ^= 1 << (place % 8);
             // Were it kept, it would complete the parcel, which is no parcel, and so convict the author.
             assert!(network.offer(&damaged).map_or_else(|offence| offence.by != LEADER, |its| its.is_none()));
-            assert_eq!(network.routers[0].hand.as_ref().unwrap().bytes(), bytes);
+            assert_eq!(network.routers[0].hands[&LEADER].bytes(), bytes);
         }
         assert_eq!(network.offer(&frames[usize::from(has_true_piece)]).is_err(), has_true_piece);
     }
@@ -397,7 +485,7 @@ fn a_leader_that_says_it_has_restarted_gets_no_new_ration_for_parcels_that_commi
     let (plan, mut taken) = (Plan::clone(network.routers[0].plan().unwrap()), 0);
     for start in 2..30 {
         network.routers[0].take_plan(LEADER, Plan { start, ..plan.clone() });
-        network.routers[0].follow(LEADER, plan.epoch);
+        network.routers[0].follow(Some(LEADER), plan.epoch);
         let label = Label { author: LEADER, start, epoch: plan.epoch, plan: plan.number, serial: 9 };
         let pieces = Piece::cut(network.epochs.network(), &network.key, label, vec![0; 2 << 20]);
         assert_eq!(network.offer(&pieces[0]), Ok(None));
@@ -419,7 +507,7 @@ fn a_flood_of_pieces_with_no_plan_pushes_out_only_its_senders() {
         router.take_piece(Time(0), (from, &piece, &frame), &network.epochs, &mut Outbox::default()).unwrap();
     }
     router.take_plan(LEADER, plan);
-    let kept = router.follow(LEADER, label.epoch);
+    let kept = router.follow(Some(LEADER), label.epoch);
     assert!(kept[0].0 == LEADER && kept.len() * frame.len() <= crate::budget::PIECES_EARLY_BYTES_MAX);
 }
 

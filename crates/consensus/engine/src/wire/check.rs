@@ -57,7 +57,6 @@ impl Message {
             }
             Self::Request(_)
             | Self::Batch(..)
-            | Self::Spread(..)
             | Self::Fetched(..)
             | Self::Manifest(_)
             | Self::Pruned

@@ -1,4 +1,4 @@
-//! A leader's proposal with its batches, cut into pieces that each fit a packet.
+//! A leader's proposal with its small batches, or an origin's large batch, cut into pieces that each fit a packet.
 //!
 //! The first pieces are the parcel's bytes and the rest are Reed-Solomon parity, so any [`Shape::needed`] of them
 //! rebuild it. The author signs a Merkle root of the pieces, and each piece carries that signature and its own path.
@@ -13,7 +13,7 @@ use switchyard_types::limits::{PROPOSAL_BATCHES_MAX, PROPOSAL_BYTES_MAX};
 use switchyard_types::link::PIECE_FRAME_BYTES;
 use switchyard_types::*;
 
-use super::packing::{EXPANSION_MAX, pack, unpack};
+use super::packing::{EXPANSION_MAX, pack, pack_batch, unpack, unpack_batch};
 use super::{BatchNumber, Message, SignedMark, WireNote};
 
 const LEAF: HashDomain = HashDomain::new("switchyard 3 piece");
@@ -40,9 +40,20 @@ pub type Node = [u8; 16];
 /// Stands in a packed proposal for the id of the parcel's next batch. No batch is empty.
 const CARRIED: BatchId = BatchId { digest: Digest::ZERO, bytes: 0 };
 
-/// Its encoding is packed, and leaves out the ids that follow from its batches.
+/// An origin deals a batch of this size or more itself. A smaller one would not give each relay a full packet, and would
+/// need far more parity alone than in the leader's parcel.
+pub const DEALT_BYTES_MIN: usize = 16 << 10;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Parcel {
+    Note(LadenNote),
+    /// The author's own.
+    Batch(#[borsh(serialize_with = "pack_batch", deserialize_with = "unpack_batch")] Batch, BatchNumber),
+}
+
+/// A note with the batches that it carries. Its encoding is packed, and leaves out the ids that follow from its batches.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Parcel {
+pub struct LadenNote {
     pub note: WireNote,
     pub mark: Option<SignedMark>,
     /// Some of those that the note's proposal names, in that order.
@@ -185,7 +196,7 @@ fn rename(note: &mut WireNote, batches: &[Batch], old: fn(&Batch) -> BatchId, ne
     }
 }
 
-impl BorshSerialize for Parcel {
+impl BorshSerialize for LadenNote {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let mut note = self.note.clone();
         rename(&mut note, &self.batches, Batch::id, |_| CARRIED);
@@ -193,7 +204,7 @@ impl BorshSerialize for Parcel {
     }
 }
 
-impl BorshDeserialize for Parcel {
+impl BorshDeserialize for LadenNote {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let mut contents = &unpack(reader, PARCEL_BYTES_MAX)?[..];
         let mut head = io::Read::take(&mut contents, NOTE_BYTES_MAX as u64);
@@ -240,7 +251,13 @@ impl Parcel {
 
     /// The same, as its author would send it directly. The batches come first.
     pub fn messages(&self, epoch: EpochNumber) -> impl Iterator<Item = Message> {
-        let note = Message::Note { epoch, note: self.note.clone(), mark: self.mark };
-        self.batches.iter().cloned().map(|batch| Message::Batch(batch, BatchNumber::default())).chain([note])
+        let (batches, number, note) = match self {
+            Self::Note(LadenNote { note, mark, batches }) => {
+                let note = Message::Note { epoch, note: note.clone(), mark: *mark };
+                (&batches[..], BatchNumber::default(), Some(note))
+            }
+            Self::Batch(batch, number) => (std::slice::from_ref(batch), *number, None),
+        };
+        batches.iter().map(move |batch| Message::Batch(batch.clone(), number)).chain(note)
     }
 }

@@ -1,4 +1,4 @@
-//! A leader's word on who passes what to whom.
+//! An author's word on who passes its pieces to whom. A leader's plan routes the votes too.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_types::*;
@@ -47,7 +47,14 @@ impl Circle {
 }
 
 impl Plan {
-    /// Whether it names each validator once at most, and has at least half of each circle serve. A lying leader
+    /// The `after` of a plan whose author does not lead, so that it holds for no votes.
+    pub const NO_VOTES: Sequence = Sequence(u64::MAX);
+
+    pub fn routes_votes(&self) -> bool {
+        self.after != Self::NO_VOTES
+    }
+
+    /// Whether it names each validator once at most, and has at least half of each circle serve. A lying author
     /// thus cannot load one validator with more than a few copies of its parcels.
     pub(super) fn is_sound(&self) -> bool {
         let mut named = ValidatorSet::default();
@@ -56,7 +63,7 @@ impl Plan {
             && self.circles.iter().all(|its| its.relays.len() >= its.rest.len().max(1))
     }
 
-    /// Whether the author sends the batches on with its proposals. With few neighbours that would be too much for it.
+    /// Whether the author can deal parcels. With few neighbours that would be too much for them.
     pub fn carries(&self) -> bool {
         self.circles.split_first().is_some_and(|(home, abroad)| {
             home.relays.len() >= DEALERS_MIN && abroad.len() <= home.relays.len() * CIRCLES_PER_DEALER_MAX

@@ -1,11 +1,11 @@
-//! Lies about the pieces in which a leader deals out its proposals. Relays that alter them are in `relay.rs`.
+//! Lies about the pieces in which a leader or an origin deals out its parcels. Relays that alter them are in `relay.rs`.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
 use switchyard_engine::Deal;
-use switchyard_engine::wire::{Circle, Label, Lane, Message, Piece, Plan, Shape};
+use switchyard_engine::wire::{Circle, Label, Lane, Message, Parcel, Piece, Plan, Shape};
 use switchyard_types::*;
 
 use super::{Lie, Metronome};
@@ -15,7 +15,7 @@ const PIECES_KEPT: usize = 512;
 const ECHOES_PER_TICK: usize = 4;
 const PLAN_GAP: Duration = Duration::from_millis(100);
 
-fn hand_out<'a>(pen: &mut Pen, pieces: impl Iterator<Item = (ValidatorId, &'a Bytes)>) {
+pub(super) fn hand_out<'a>(pen: &mut Pen, pieces: impl Iterator<Item = (ValidatorId, &'a Bytes)>) {
     for (dealer, frame) in pieces {
         pen.post(Duration::ZERO, Letter { to: vec![dealer], lane: Lane::Pieces, frame: frame.clone() });
     }
@@ -97,9 +97,18 @@ pub struct Misdeal;
 impl Lie for Misdeal {
     fn deal(&mut self, pen: &mut Pen, deal: &Deal) -> bool {
         let mut rival = deal.parcel.clone();
-        let truth = &deal.parcel.note.proposals[0];
-        let time = Timestamp(truth.time.0 + 1);
-        rival.note.proposals[0] = Proposal::new(ProposalContent { time, ..(**truth).clone() });
+        match &mut rival {
+            Parcel::Note(laden) => {
+                let proposal = &mut laden.note.proposals[0];
+                let time = Timestamp(proposal.time.0 + 1);
+                *proposal = Proposal::new(ProposalContent { time, ..(**proposal).clone() });
+            }
+            Parcel::Batch(batch, _) => {
+                let mut bytes = batch.bytes().to_vec();
+                bytes[0] ^= 1;
+                *batch = Batch::new(bytes.into()).expect("it is as long as the true one");
+            }
+        }
         let shape = Shape::of(encode(&deal.parcel).len()).expect("it has been cut");
         let mut contents = encode(&rival);
         contents.resize(shape.parcel_bytes, 0);

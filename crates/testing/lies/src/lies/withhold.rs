@@ -1,9 +1,11 @@
 //! Keeps its clients' batches from some validators, and answers no request for any batch.
 
-use switchyard_engine::wire::Message;
+use switchyard_engine::Deal;
+use switchyard_engine::wire::{Message, Parcel};
 use switchyard_types::*;
 
 use super::Lie;
+use super::pieces::hand_out;
 use crate::pen::Pen;
 
 #[derive(PartialEq)]
@@ -24,5 +26,16 @@ impl Lie for Withhold {
             Message::Fetched(..) => {}
             _ => pen.send(to, &message),
         }
+    }
+
+    /// A leader that gets the pieces of a batch takes it that everybody does.
+    fn deal(&mut self, pen: &mut Pen, deal: &Deal) -> bool {
+        let (Self::FromFollowers, Parcel::Batch(..), Some(leader)) = (self, &deal.parcel, pen.leader) else {
+            return false;
+        };
+        if leader != pen.cast.me {
+            hand_out(pen, deal.pieces.iter().map(|frame| (leader, frame)));
+        }
+        true
     }
 }

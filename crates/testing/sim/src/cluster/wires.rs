@@ -52,6 +52,7 @@ impl Cluster {
     /// The checks and the lies see a parcel as the messages that it holds.
     pub(super) fn deal(&mut self, machine: MachineId, deal: &Deal) {
         let (validator, messages) = (deal.label.author, || deal.parcel.messages(deal.label.epoch));
+        self.overheard.saw_dealt(&deal.parcel);
         let mut lies = false;
         for message in messages() {
             let verdict = self.witness.saw_sent(validator, &self.machines[machine].saved, &message);

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use switchyard_engine::wire::Message;
+use switchyard_engine::wire::{Message, Parcel};
 use switchyard_protocol::backstop::DEMAND;
 use switchyard_types::*;
 
@@ -24,6 +24,9 @@ pub struct Overheard {
     pub narrow_votes: u64,
     pub pieces_relayed: u64,
     pub quorums_relayed: u64,
+    /// In parcels of their origins, and of leaders.
+    pub batches_dealt: u64,
+    pub batches_carried: u64,
     /// Notes that call on the backstop.
     pub demands: u64,
     pub manifests: u64,
@@ -54,6 +57,13 @@ impl Overheard {
             self.leader = (*epoch, proposal.round, sender);
         }
         self.keep(Topic::of(message), message);
+    }
+
+    pub(crate) fn saw_dealt(&mut self, parcel: &Parcel) {
+        match parcel {
+            Parcel::Note(laden) => self.batches_carried += laden.batches.len() as u64,
+            Parcel::Batch(..) => self.batches_dealt += 1,
+        }
     }
 
     fn keep(&mut self, topic: Topic, message: &Message) {

@@ -31,7 +31,7 @@ impl Plot {
             let reports = reports.clone();
             lie_with(&mut cluster, liar, move |_, mut message| {
                 match &mut message {
-                    Message::Batch(..) | Message::Spread(..) | Message::Fetched(..) => {
+                    Message::Batch(..) | Message::Fetched(..) => {
                         return Some(Vec::new());
                     }
                     Message::Heartbeat(its) => {

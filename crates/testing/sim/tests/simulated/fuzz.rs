@@ -1,6 +1,6 @@
 //! One validator sends the others arbitrary bytes, and real frames with bytes or fields changed.
 
-use switchyard_engine::wire::{BatchNumber, Circle, Label, Message, Parcel, Piece, Plan, Request};
+use switchyard_engine::wire::{BatchNumber, Circle, Label, LadenNote, Message, Parcel, Piece, Plan, Request};
 
 use crate::fixture::*;
 use crate::relays::among_relays;
@@ -103,7 +103,10 @@ fn damaged_deal(cluster: &mut Cluster, liar: MachineId) -> Vec<Message> {
     let (start, round, serial) =
         (pen.dice.number(), note.proposals[0].round, pen.dice.pick(&[1, 100, u64::MAX]));
     let plan = Plan { start, epoch, number: 0, dealt: 0, round, after: Sequence(0), circles };
-    let parcel = Parcel { note, mark, batches: vec![batch; pen.dice.below(3)] };
+    let parcel = match pen.dice.below(4) {
+        3 => Parcel::Batch(batch, BatchNumber(pen.dice.number())),
+        count => Parcel::Note(LadenNote { note, mark, batches: vec![batch; count] }),
+    };
     let contents = [liars::garble(pen.dice, encode(&parcel)), vec![0; pen.dice.below(2)]].concat();
     let label = Label { author: pen.me, start, epoch, plan: 0, serial };
     let frames =

@@ -1,0 +1,147 @@
+//! Origins deal their large batches themselves, and the leader does not carry those.
+
+use std::time::Duration;
+
+use crate::fixture::*;
+
+const SITES: usize = 3;
+const VALIDATORS: usize = 16;
+/// A payment takes about 150 ms here, so this leaves no room for a change of leader.
+const PROMPTLY: Duration = millis(500);
+/// About 24 KB, which no compression shrinks by much.
+const TRANSFERS: usize = 320;
+
+fn in_sites(models: &[FaultModel], scenario: impl Fn(&mut Cluster)) {
+    for protocol in switchyard_modules::all().into_iter().filter(|its| models.contains(&its.model)) {
+        let map = Some(Map::new(vec![vec![1, 20, 70], vec![20, 1, 60], vec![70, 60, 1]]));
+        run(
+            Setup { seed: seed(), map, segment_bytes: 16 << 20, ..lean(protocol.name, VALIDATORS) },
+            |cluster| {
+                cluster.serve(&cluster.everyone(), seconds(3), SOON);
+                scenario(cluster);
+            },
+        );
+    }
+}
+
+fn has_steady_leader(cluster: &Cluster) -> bool {
+    protocol(&cluster.epoch().config.protocol).steady_leader
+}
+
+/// One at each site but the leader's.
+fn far_origins(cluster: &Cluster) -> [MachineId; 2] {
+    [1, 2].map(|step| (cluster.leader().unwrap() + step) % SITES + SITES)
+}
+
+fn offer(cluster: &mut Cluster, origins: &[MachineId], count: usize) -> Vec<Submission> {
+    let pay = |&origin: &MachineId| {
+        let payment = cluster.tagged_payment(TRANSFERS);
+        cluster.submit(origin, &payment);
+        cluster.run_for(millis(20));
+        payment
+    };
+    origins.iter().cycle().take(count).map(pay).collect()
+}
+
+fn settle(cluster: &mut Cluster, payments: &[Submission], within: Duration) {
+    cluster.expect("all settle", within, |cluster| payments.iter().all(|payment| cluster.is_final(payment)));
+}
+
+fn load(cluster: &mut Cluster, origins: &[MachineId], within: Duration) {
+    let payments = offer(cluster, origins, 30);
+    settle(cluster, &payments, within);
+}
+
+fn fetched(cluster: &Cluster, machines: &[MachineId]) -> u64 {
+    machines.iter().map(|&machine| cluster.status(machine).unwrap().counters.batches_fetched).sum()
+}
+
+#[test]
+fn large_batches_pass_the_leader_by_and_small_ones_do_not() {
+    in_sites(&[FaultModel::Crash, FaultModel::Byzantine], |cluster| {
+        let (everyone, leader, carried) =
+            (cluster.everyone(), cluster.leader(), cluster.overheard.batches_carried);
+        load(cluster, &everyone, PROMPTLY);
+        assert_eq!((cluster.overheard.batches_dealt, cluster.overheard.batches_carried), (30, carried));
+        assert_eq!(fetched(cluster, &everyone), 0);
+        cluster.serve(&everyone, seconds(1), SOON);
+        assert_eq!(cluster.overheard.batches_dealt, 30);
+        if has_steady_leader(cluster) {
+            assert!(cluster.overheard.batches_carried > carried && cluster.leader() == leader);
+        }
+    });
+}
+
+#[test]
+fn an_origin_that_deals_to_the_leader_alone_soon_has_its_batches_carried() {
+    in_sites(&[FaultModel::Byzantine], |cluster| {
+        let (leader, origins) = (cluster.leader(), far_origins(cluster));
+        cluster.conspire(&origins[..1], &[Kind::WithholdFromFollowers]);
+        let honest = cluster.honest();
+        offer(cluster, &origins, 60);
+        let at_first = fetched(cluster, &honest);
+        let payments = offer(cluster, &origins, 30);
+        if has_steady_leader(cluster) {
+            settle(cluster, &payments, PROMPTLY);
+            assert!(at_first > 0 && fetched(cluster, &honest) == at_first);
+            assert_eq!(cluster.leader(), leader);
+        } else {
+            settle(cluster, &Vec::from_iter(payments.into_iter().skip(1).step_by(2)), PROMPTLY);
+        }
+    });
+}
+
+/// The cluster fails the test if a relay is blamed for passing such pieces on.
+#[test]
+fn an_origin_whose_pieces_rebuild_differently_is_convicted_and_holds_nobody_up_for_long() {
+    in_sites(&[FaultModel::Byzantine], |cluster| {
+        let origins @ [liar, _] = far_origins(cluster);
+        cluster.conspire(&[liar], &[Kind::Misdeal]);
+        let payments = offer(cluster, &origins, 60);
+        settle(cluster, &Vec::from_iter(payments.into_iter().skip(1).step_by(2)), PROMPTLY);
+        assert!(
+            cluster.honest().iter().any(|&judge| cluster.status(judge).unwrap().peers[liar].offences > 0)
+        );
+    });
+}
+
+/// The cluster fails the test if an origin is convicted of a forgery.
+#[test]
+fn relays_that_drop_or_forge_an_origins_pieces_delay_it_only_at_first() {
+    for kind in [Kind::DeadRelay, Kind::ForgingRelay] {
+        in_sites(&[FaultModel::Byzantine], |cluster| {
+            let origins = far_origins(cluster);
+            let relays = cluster.others(&[origins[0], origins[1], cluster.leader().unwrap()]);
+            cluster.conspire(&relays[relays.len() - 5..], &[kind]);
+            load(cluster, &origins, SOON);
+            load(cluster, &origins, PROMPTLY);
+        });
+    }
+}
+
+#[test]
+fn dealt_batches_outlast_their_leader_and_are_not_sent_again() {
+    in_sites(&[FaultModel::Crash, FaultModel::Byzantine], |cluster| {
+        let (origins, carried) = (far_origins(cluster), cluster.overheard.batches_carried);
+        let leader = cluster.leader().unwrap();
+        let mut payments = offer(cluster, &origins, 10);
+        cluster.kill(leader);
+        payments.extend(offer(cluster, &origins, 20));
+        settle(cluster, &payments, seconds(1));
+        assert_eq!(cluster.overheard.batches_dealt, 30);
+        assert!(cluster.overheard.batches_carried < carried + 10);
+    });
+}
+
+#[test]
+fn dealing_goes_on_through_the_end_of_an_epoch() {
+    in_sites(&[FaultModel::Byzantine], |cluster| {
+        let (origins, epoch, member) = (far_origins(cluster), cluster.epoch().config.number, VALIDATORS - 1);
+        let key = SecretKey::from_seed(&[9; 32]);
+        let order =
+            cluster.order(member, MemberOrder::rekey_validator(&cluster.genesis.id(), id(member), &key));
+        cluster.submit(origins[0], &order);
+        load(cluster, &origins, seconds(1));
+        assert_eq!((cluster.epoch().config.number, cluster.overheard.batches_dealt), (epoch.next(), 30));
+    });
+}
