@@ -16,11 +16,11 @@ pub fn check_buffers(
 ) -> Result<(), Violation> {
     for (owner, bytes) in buffered {
         let cap_bytes = match owner.as_str() {
-            "pool" => validators * budget.pool_bytes_per_peer,
+            "pool" => validators * budget.pool_bytes_per_peer + LENT_BYTES_MAX,
             "manifests" => manifests_bytes_max(switchyard_types::Committee::new(validators)),
             "pinned" => PINNED_OR_UNWRITTEN_BYTES_MAX,
             "proposals" => PROPOSALS_BYTES_MAX,
-            "pieces" => PIECES_BYTES_MAX + PIECES_EARLY_BYTES_MAX,
+            "pieces" => ALL_PIECES_BYTES_MAX + PIECES_EARLY_BYTES_MAX,
             "serving" => SERVING_BYTES_MAX + validators * REQUESTS_BYTES_PER_PEER_MAX,
             _ => validators * PEER_MESSAGES_BYTES_MAX,
         };
