@@ -2,6 +2,7 @@
 
 mod check;
 pub(crate) mod dialect;
+mod erasure;
 mod offer;
 mod packing;
 mod parcel;

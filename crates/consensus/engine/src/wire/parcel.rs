@@ -14,7 +14,7 @@ use switchyard_types::link::PIECE_FRAME_BYTES;
 use switchyard_types::*;
 
 use super::packing::{EXPANSION_MAX, pack, pack_batch, unpack, unpack_batch};
-use super::{BatchNumber, Message, SignedMark, WireNote};
+use super::{BatchNumber, Message, SignedMark, WireNote, erasure};
 
 const LEAF: HashDomain = HashDomain::new("switchyard 3 piece");
 const BRANCH: HashDomain = HashDomain::new("switchyard 3 pieces");
@@ -129,17 +129,10 @@ fn signed_bytes(label: Label, parcel_bytes: u32, root: Node) -> Vec<u8> {
 
 impl Piece {
     /// Cuts `contents`, which must have a [`Shape`], and returns the frames of its pieces.
-    pub fn cut(network: &NetworkId, key: &SecretKey, label: Label, mut contents: Vec<u8>) -> Vec<Bytes> {
+    pub fn cut(network: &NetworkId, key: &SecretKey, label: Label, contents: Vec<u8>) -> Vec<Bytes> {
         let shape = Shape::of(contents.len()).expect("a proposal and its batches fit a parcel");
-        contents.resize(shape.needed * shape.data_bytes, 0);
-        let contents = Bytes::from(contents);
-        let mut data: Vec<_> = contents.chunks(shape.data_bytes).map(|its| contents.slice_ref(its)).collect();
-        if shape.needed == 1 {
-            data.resize(shape.pieces, contents);
-        } else {
-            let parity = reed_solomon_simd::encode(shape.needed, shape.pieces - shape.needed, &data);
-            data.extend(parity.expect("the shape suits the code").into_iter().map(Bytes::from));
-        }
+        let coded = Bytes::from(erasure::encode(shape, contents).expect("the shape suits the code"));
+        let data = coded.chunks(shape.data_bytes).map(|its| coded.slice_ref(its)).collect();
         Self::sign_all(network, key, label, shape, data)
     }
 
@@ -230,23 +223,7 @@ impl Parcel {
     /// `frames` has a place for each piece. If those that are there were checked, an error is the author's fault.
     pub fn rebuild(shape: Shape, frames: &[Option<Bytes>]) -> io::Result<Self> {
         let data = |index: usize| frames[index].as_ref().map(|its| &its[its.len() - shape.data_bytes..]);
-        let held = |indices: std::ops::Range<usize>| {
-            indices.enumerate().filter_map(|(place, index)| Some((place, data(index)?)))
-        };
-        let mut contents = Vec::with_capacity(shape.needed * shape.data_bytes);
-        if shape.needed == 1 {
-            contents.extend_from_slice(held(0..shape.pieces).next().unwrap_or_default().1);
-        } else {
-            let (originals, parity) = (held(0..shape.needed), held(shape.needed..shape.pieces));
-            let restored =
-                reed_solomon_simd::decode(shape.needed, shape.pieces - shape.needed, originals, parity)
-                    .map_err(io::Error::other)?;
-            for index in 0..shape.needed {
-                contents.extend_from_slice(data(index).unwrap_or_else(|| &restored[&index]));
-            }
-        }
-        contents.truncate(shape.parcel_bytes);
-        borsh::from_slice(&contents)
+        borsh::from_slice(&erasure::decode(shape, data).map_err(io::Error::other)?)
     }
 
     /// The same, as its author would send it directly. The batches come first.
