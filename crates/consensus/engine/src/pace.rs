@@ -8,7 +8,7 @@ use switchyard_types::limits::PROPOSAL_BATCHES_MAX;
 use switchyard_types::{Committee, Time};
 
 use crate::peers::crowd;
-use crate::tuning::{PROPOSAL_PER_RELAY, PROPOSAL_PER_VALIDATOR, STRAIN_IGNORED};
+use crate::tuning::{PROPOSAL_INTERVAL_MIN, PROPOSAL_PER_RELAY, PROPOSAL_PER_VALIDATOR, STRAIN_IGNORED};
 
 /// Beyond so many relays their part of the interval grows with the square, since
 /// each peer's packets cost more among many.
@@ -19,7 +19,7 @@ const CROWD_STRAIN_WEIGHT: u32 = 8;
 const SLOWDOWN_KEPT_PERCENT: u32 = 98;
 const SLOWDOWN_KEPT_MAX: Duration = Duration::from_millis(32);
 const SLOWDOWN_MAX: u32 = 4;
-/// Past a heavy load, the interval grows with the load, up to so many times (journal/heavy-loads.md).
+/// Past a heavy load, the interval grows with the root of the load, up to so many times (journal/origins-that-deal.md).
 const LOAD_WEIGHT_MAX: f64 = 3.0;
 /// The interval between one origin's batches, in hundredths of a proposal's. Each batch costs the leader a packet, so
 /// each of a crowd adds one. At the most, the leader takes about 3,200 batches a second, and a proposal has room for all.
@@ -74,8 +74,8 @@ impl Pace {
             + PROPOSAL_PER_RELAY * relays * relays.max(RELAYS_LINEAR_MAX) / RELAYS_LINEAR_MAX;
         // A crowd's batches are small, and its leader saves time by checking more of them at once.
         let leader_checks = if crowd > 0 { 4 } else { 16 };
-        let loaded = unhindered.mul_f64(load.clamp(1.0, LOAD_WEIGHT_MAX));
-        let proposal = (loaded + slowdown).min(direct * SLOWDOWN_MAX);
+        let loaded = unhindered.mul_f64(load.sqrt().clamp(1.0, LOAD_WEIGHT_MAX));
+        let proposal = (loaded + slowdown).min(direct * SLOWDOWN_MAX).max(PROPOSAL_INTERVAL_MIN);
         Self {
             direct,
             intake: proposal * (INTAKE_PERCENT_MIN + crowd).min(INTAKE_PERCENT_MAX) / 100,
@@ -127,7 +127,7 @@ mod tests {
     fn only_a_heavy_load_slows_the_pace_and_only_so_far() {
         let proposal =
             |load| Pace::new(Committee::new(49), Some(5), Duration::ZERO, load).proposal.as_millis();
-        assert_eq!([0.0, 0.45, 1.0, 2.0, 30.0].map(proposal), [9, 9, 9, 19, 29]);
+        assert_eq!([0.0, 0.45, 1.0, 4.0, 30.0].map(proposal), [9, 9, 9, 19, 29]);
     }
 
     #[test]
