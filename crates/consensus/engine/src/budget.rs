@@ -7,7 +7,7 @@ use switchyard_protocol::CHAIN_DEPTH_MAX;
 use switchyard_types::limits::{
     BATCH_BYTES_MAX, MEMO_BYTES_MAX, PROPOSAL_BATCHES_MAX, PROPOSAL_EXPIRIES_MAX,
 };
-use switchyard_types::link::{Lane, handshake_bytes_max, held_bytes_max};
+use switchyard_types::link::{Lane, SEALED_BYTES_MAX, handshake_bytes_max, held_bytes_max};
 use switchyard_types::{BatchRef, Committee, Release, Signature, ValidatorId};
 
 pub const CAP_BYTES_DEFAULT: usize = 256 << 20;
@@ -85,6 +85,7 @@ const SHARED_BYTES: usize = PINNED_OR_UNWRITTEN_BYTES_MAX
     + ALL_PIECES_BYTES_MAX
     + LENT_BYTES_MAX
     + PIECES_EARLY_BYTES_MAX
+    + SEALED_BYTES_MAX
     + SERVING_BYTES_MAX
     + CLIENT_BYTES_MAX;
 const ELASTIC_BYTES_PER_PEER_MAX: usize = 16 << 20;

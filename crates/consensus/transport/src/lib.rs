@@ -21,6 +21,7 @@ mod kernel;
 mod link;
 mod lobby;
 mod notice;
+mod outlet;
 mod route;
 mod send_queue;
 mod stalls;

@@ -14,8 +14,9 @@ use tokio::sync::oneshot;
 use crate::clamp::{self, Clamp, PAYLOAD_BYTES_MIN};
 use crate::envelope::{self, ENVELOPE_BYTES, Opener, Sealer};
 use crate::flow::{Class, DATAGRAM_BYTES_MAX, DATAGRAM_BYTES_MIN, Flow, Message, Packet, padding};
+use crate::outlet::{Porter, Train};
 use crate::stream::{Stream, TURN_BYTES};
-use crate::udp::{SLOT_BYTES, Train, Udp};
+use crate::udp::{SLOT_BYTES, Udp};
 use crate::wan::Path;
 use crate::{Counters, Link, LinkError};
 
@@ -64,6 +65,7 @@ pub(crate) struct OpenLink {
     /// The two ends of that socket, and when it last could not be opened.
     udp_ends: Option<(SocketAddr, SocketAddr)>,
     udp_failed: Option<Instant>,
+    porter: Porter,
     sealer: Sealer,
     opener: Opener,
     pub flow: Flow,
@@ -83,6 +85,7 @@ impl OpenLink {
         path: Path,
         clamp: Clamp,
         committee: Committee,
+        porter: Porter,
     ) -> Result<Self, LinkError> {
         let Link { key, votes, bulk, lease, .. } = link;
         let at =
@@ -95,6 +98,7 @@ impl OpenLink {
             udp: None,
             udp_ends: at(local, me).zip(at(remote, peer)),
             udp_failed: None,
+            porter,
             sealer: Sealer::new(&envelope::secret(&votes.tls, me.0)?),
             opener: Opener::new(&envelope::secret(&votes.tls, peer.0)?),
             streams: [(votes, Lane::Votes), (bulk, Lane::Bulk)].map(|(connection, lane)| {
@@ -128,8 +132,8 @@ impl OpenLink {
         }
         let open = || -> io::Result<Udp> {
             let (local, remote) = self.udp_ends.ok_or(io::ErrorKind::AddrNotAvailable)?;
-            let mut udp = Udp::open(local, remote, self.path)?;
-            registry.register(&mut udp.socket, token(peer, SOCKETS - 1), Interest::READABLE).map(|()| udp)
+            let udp = Udp::open(local, remote, self.path, self.porter.clone())?;
+            udp.watch(registry, token(peer, SOCKETS - 1)).map(|()| udp)
         };
         match open() {
             Ok(udp) => self.udp = Some(udp),
@@ -175,7 +179,7 @@ impl OpenLink {
         {
             let Some(udp) = &mut self.udp else { continue };
             let seal = |out: &mut Vec<u8>| self.sealer.seal(number, &packet.bytes, out);
-            udp.send(now, train, packet.bytes.len() + ENVELOPE_BYTES, seal);
+            udp.send(now, train, class, packet.bytes.len() + ENVELOPE_BYTES, seal);
             // The kernel refuses a whole train for one datagram that is too large for the interface.
             if self.flow.has_probed() {
                 udp.flush(now, train);
@@ -368,7 +372,16 @@ mod tests {
                 bulk,
                 lease: oneshot::channel().0,
             };
-            OpenLink::new(Instant::now(), link, ends, Path::default(), Clamp::Off, Committee::new(2)).unwrap()
+            OpenLink::new(
+                Instant::now(),
+                link,
+                ends,
+                Path::default(),
+                Clamp::Off,
+                Committee::new(2),
+                Porter::start().unwrap(),
+            )
+            .unwrap()
         })
     }
 

@@ -18,6 +18,7 @@ use crate::alarm::Alarm;
 use crate::clamp::Clamp;
 use crate::flow::Class;
 use crate::link::{OpenLink, SOCKETS};
+use crate::outlet::Porter;
 use crate::wan::Path;
 use crate::{Connector, Link, LinkError, Options, Wan};
 
@@ -77,6 +78,7 @@ pub struct Transport {
     links: Links,
     receiving: Receiving,
     sending: Sending,
+    porter: Porter,
     next_inspection: Instant,
     next_inspected: usize,
     woke: Instant,
@@ -144,6 +146,7 @@ impl Transport {
             links: Links::new(committee),
             receiving: Receiving::new(now, committee),
             sending: Sending::new(now, outbound_bytes_per_peer, committee),
+            porter: Porter::start()?,
             next_inspection: now,
             next_inspected: 0,
             woke: now,
@@ -280,9 +283,16 @@ impl Transport {
         self.links.report_lost(deliver);
         let path = self.wan.as_ref().map_or_else(Path::default, |wan| wan.path(self.me, peer));
         let ends = [(self.me, Some(self.port)), (peer, self.connector.port(peer))];
-        let watched =
-            OpenLink::new(self.woke, link, ends, path, self.links.clamps[peer.index()], self.links.committee)
-                .and_then(|mut link| Ok(link.watch(self.poll.registry(), peer).map(|()| link)?));
+        let watched = OpenLink::new(
+            self.woke,
+            link,
+            ends,
+            path,
+            self.links.clamps[peer.index()],
+            self.links.committee,
+            self.porter.clone(),
+        )
+        .and_then(|mut link| Ok(link.watch(self.poll.registry(), peer).map(|()| link)?));
         match watched {
             Ok(link) => self.links.open[peer.index()] = Some(link),
             Err(error) => return tracing::warn!(%peer, %error, "cannot use a new link"),

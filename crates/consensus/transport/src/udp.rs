@@ -4,12 +4,17 @@
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSliceMut};
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use mio::net::UdpSocket;
-use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
+use mio::unix::SourceFd;
+use mio::{Interest, Registry, Token};
+use quinn_udp::{RecvMeta, UdpSocketState};
 use socket2::{Domain, Socket, Type};
 
+use crate::flow::Class;
+use crate::outlet::{Outlet, Porter, Train};
 use crate::wan::Path;
 
 /// One read fills up to so many slots, each with the datagrams that the kernel has joined.
@@ -20,25 +25,16 @@ const TRAIN_BYTES_MAX: usize = 65_000;
 /// The kernel's settings may allow less.
 const SOCKET_BYTES: usize = 1 << 20;
 
-/// Datagrams that leave in one system call. Only the last may be shorter than the first.
-#[derive(Default)]
-pub(crate) struct Train {
-    bytes: Vec<u8>,
-    stride: usize,
-}
-
 pub(crate) struct Udp {
-    pub socket: UdpSocket,
-    state: UdpSocketState,
-    remote: SocketAddr,
+    outlet: Arc<Outlet>,
     path: Path,
     /// Datagrams on their way across the emulated network.
-    crossing: VecDeque<(Instant, Vec<u8>)>,
+    crossing: VecDeque<(Instant, Class, Vec<u8>)>,
     pub readable: bool,
 }
 
 impl Udp {
-    pub fn open(local: SocketAddr, remote: SocketAddr, path: Path) -> io::Result<Self> {
+    pub fn open(local: SocketAddr, remote: SocketAddr, path: Path, porter: Porter) -> io::Result<Self> {
         let socket = Socket::new(Domain::for_address(local), Type::DGRAM, None)?;
         socket.set_reuse_port(true)?;
         socket.set_recv_buffer_size(SOCKET_BYTES)?;
@@ -46,31 +42,43 @@ impl Udp {
         let state = UdpSocketState::new((&socket).into())?;
         socket.bind(&local.into())?;
         socket.connect(&remote.into())?;
-        let socket = UdpSocket::from_std(socket.into());
-        Ok(Self { socket, state, remote, path, crossing: VecDeque::new(), readable: true })
+        socket.set_nonblocking(true)?;
+        let outlet = Outlet::new(socket.into(), state, remote, porter);
+        Ok(Self { outlet, path, crossing: VecDeque::new(), readable: true })
+    }
+
+    pub fn watch(&self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.register(&mut SourceFd(&self.outlet.socket.as_raw_fd()), token, Interest::READABLE)
     }
 
     /// `write` appends a datagram of `bytes` bytes. It leaves with the next [`Self::flush`] at the latest.
-    pub fn send(&mut self, now: Instant, train: &mut Train, bytes: usize, write: impl FnOnce(&mut Vec<u8>)) {
+    pub fn send(
+        &mut self,
+        now: Instant,
+        train: &mut Train,
+        class: Class,
+        bytes: usize,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) {
         if !self.path.is_emulated() {
-            write(self.board(train, bytes));
+            write(self.board(train, class, bytes));
         } else if !self.path.loses(bytes) {
             let mut datagram = Vec::with_capacity(bytes);
             write(&mut datagram);
-            self.crossing.push_back((now + self.path.delay(), datagram));
+            self.crossing.push_back((now + self.path.delay(), class, datagram));
         }
     }
 
     /// Sends the train, with the delayed datagrams that are due `by`.
     pub fn flush(&mut self, by: Instant, train: &mut Train) {
-        while let Some((_, datagram)) = self.crossing.pop_front_if(|(due, _)| *due <= by) {
-            self.board(train, datagram.len()).extend_from_slice(&datagram);
+        while let Some((_, class, datagram)) = self.crossing.pop_front_if(|(due, ..)| *due <= by) {
+            self.board(train, class, datagram.len()).extend_from_slice(&datagram);
         }
         self.depart(train);
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.crossing.front().map(|(due, _)| *due)
+        self.crossing.front().map(|(due, ..)| *due)
     }
 
     /// Reads once into `slots`, and returns each datagram with the time that it lay unread, if the kernel tells that.
@@ -81,7 +89,11 @@ impl Udp {
         let (wanted, mut metas) = (slots.len() / SLOT_BYTES, [RecvMeta::default(); SLOTS]);
         let mut chunks = slots.chunks_mut(SLOT_BYTES);
         let mut buffers = [(); SLOTS].map(|()| IoSliceMut::new(chunks.next().unwrap_or_default()));
-        let read = self.state.recv((&self.socket).into(), &mut buffers[..wanted], &mut metas[..wanted]);
+        let read = self.outlet.state.recv(
+            (&self.outlet.socket).into(),
+            &mut buffers[..wanted],
+            &mut metas[..wanted],
+        );
         self.readable = match &read {
             Ok(filled) => *filled == wanted.min(quinn_udp::BATCH_SIZE),
             // Any other error is the news that an earlier datagram was refused.
@@ -95,27 +107,24 @@ impl Udp {
         })
     }
 
-    fn board<'a>(&self, train: &'a mut Train, bytes: usize) -> &'a mut Vec<u8> {
+    fn board<'a>(&self, train: &'a mut Train, class: Class, bytes: usize) -> &'a mut Vec<u8> {
         let length = train.bytes.len();
         let fits = bytes <= train.stride
             && length.is_multiple_of(train.stride)
-            && length + bytes <= TRAIN_BYTES_MAX.min(train.stride * self.state.max_gso_segments());
+            && length + bytes <= TRAIN_BYTES_MAX.min(train.stride * self.outlet.state.max_gso_segments());
         if length == 0 || !fits {
             self.depart(train);
             train.stride = bytes;
         }
+        train.is_urgent |= class == Class::Urgent;
         &mut train.bytes
     }
 
-    /// A full buffer or a closed port is one more way to lose datagrams.
     fn depart(&self, train: &mut Train) {
-        if train.bytes.len() > train.stride {
-            let (destination, contents, segment_size) = (self.remote, &train.bytes[..], Some(train.stride));
-            let transmit = Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
-            self.state.try_send((&self.socket).into(), &transmit).ok();
-        } else if !train.bytes.is_empty() {
-            self.socket.send(&train.bytes).ok();
+        if !train.bytes.is_empty() {
+            self.outlet.send(train);
         }
+        train.is_urgent = false;
         train.bytes.clear();
     }
 }
@@ -124,17 +133,40 @@ impl Udp {
 mod tests {
     use super::*;
 
+    fn pair() -> (Udp, std::net::UdpSocket) {
+        let peer = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let (local, remote) = (([127, 0, 0, 1], 0).into(), peer.local_addr().unwrap());
+        (Udp::open(local, remote, Path::default(), Porter::start().unwrap()).unwrap(), peer)
+    }
+
+    #[test]
+    fn datagrams_keep_their_order_whichever_thread_sends_them() {
+        for period in (1..=41).cycle().take(200) {
+            let ((mut udp, peer), mut train, now) = (pair(), Train::default(), Instant::now());
+            peer.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+            for number in 1..=40u8 {
+                let class = if number % period == 0 { Class::Urgent } else { Class::Heavy };
+                udp.send(now, &mut train, class, 100, |bytes| bytes.extend([number; 100]));
+                if number % 4 == 0 {
+                    udp.flush(now, &mut train);
+                }
+            }
+            for number in 1..=40 {
+                let mut datagram = [0; 200];
+                assert_eq!((peer.recv(&mut datagram).unwrap(), datagram[0]), (100, number));
+            }
+        }
+    }
+
     #[test]
     fn a_datagram_comes_with_the_time_that_it_lay_unread() {
         const WAIT: Duration = Duration::from_millis(20);
-        let peer = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
-        let mut udp =
-            Udp::open(([127, 0, 0, 1], 0).into(), peer.local_addr().unwrap(), Path::default()).unwrap();
+        let (mut udp, peer) = pair();
         let mut slots = vec![0; SLOT_BYTES];
         // The kernel starts to stamp a moment after the first socket asks for it.
         assert!((0..500).any(|_| {
             let start = Instant::now();
-            peer.send_to(b"vote", udp.socket.local_addr().unwrap()).unwrap();
+            peer.send_to(b"vote", udp.outlet.socket.local_addr().unwrap()).unwrap();
             std::thread::sleep(WAIT);
             udp.receive(&mut slots).any(|(_, unread)| (WAIT..start.elapsed()).contains(&unread))
         }));
