@@ -103,7 +103,7 @@ impl Core {
         }
         for proposal in ready {
             let batches = proposal.batches.iter().filter_map(|batch| self.mempool.pool.checked(batch.id));
-            let ids = batches.flat_map(Batch::submissions).map(|(submission, _)| submission.content.id);
+            let ids = batches.flat_map(Batch::glances).map(|glance| glance.id);
             self.peers.clock.review(self.now, proposal.time, ids);
             self.cadence.record(self.now, self.peers.round_trip());
             self.mempool.deadline.note_proposal(&proposal);

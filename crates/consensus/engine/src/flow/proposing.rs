@@ -25,8 +25,8 @@ impl Core {
     pub(super) fn date(&mut self, parent: ProposalId, batches: &[BatchRef]) -> Timestamp {
         let parent = self.chain.tree.get(parent).map_or(self.chain.tip.time, |node| node.proposal.time);
         let pooled = batches.iter().filter_map(|batch| self.mempool.pool.get(batch.id));
-        let submissions = pooled.flat_map(|pooled| pooled.batch.submissions());
-        self.peers.clock.date(self.now, parent, submissions.map(|(submission, _)| submission.content.id))
+        let ids = pooled.flat_map(|pooled| pooled.batch.glances()).map(|glance| glance.id);
+        self.peers.clock.date(self.now, parent, ids)
     }
 
     /// Whether earlier leaders' forks may leave a follower no room for a proposal of `round`. An empty one needs
