@@ -75,7 +75,9 @@ impl Pace {
         // A crowd's batches are small, and its leader saves time by checking more of them at once.
         let leader_checks = if crowd > 0 { 4 } else { 16 };
         let loaded = unhindered.mul_f64(load.sqrt().clamp(1.0, LOAD_WEIGHT_MAX));
-        let proposal = (loaded + slowdown).min(direct * SLOWDOWN_MAX).max(PROPOSAL_INTERVAL_MIN);
+        // The heavier the load, the less a block's own cost counts beside that of its transfers.
+        let floor = PROPOSAL_INTERVAL_MIN.div_f64(1.0 + load);
+        let proposal = (loaded + slowdown).min(direct * SLOWDOWN_MAX).max(floor);
         Self {
             direct,
             intake: proposal * (INTAKE_PERCENT_MIN + crowd).min(INTAKE_PERCENT_MAX) / 100,
@@ -124,10 +126,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_heavy_load_slows_the_pace_and_only_so_far() {
+    fn a_light_or_a_heavy_load_slows_the_pace_but_only_so_far() {
         let proposal =
             |load| Pace::new(Committee::new(49), Some(5), Duration::ZERO, load).proposal.as_millis();
-        assert_eq!([0.0, 0.45, 1.0, 4.0, 30.0].map(proposal), [9, 9, 9, 19, 29]);
+        assert_eq!([0.0, 0.45, 1.0, 4.0, 30.0].map(proposal), [12, 9, 9, 19, 29]);
     }
 
     #[test]
