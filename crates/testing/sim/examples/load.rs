@@ -57,6 +57,11 @@ struct Args {
     /// The consensus thread's time for each packet that is sent or received.
     #[arg(long, default_value_t = Costs::default().packet.as_micros() as u64)]
     packet_us: u64,
+    /// They are killed when the last step begins, unless they are to lie from then on.
+    #[arg(long, value_delimiter = ',')]
+    victims: Vec<usize>,
+    #[arg(long, value_delimiter = ',')]
+    lies: Vec<Kind>,
     /// The seconds that one row covers.
     #[arg(long, default_value = "10")]
     every: std::num::NonZeroU64,
@@ -124,7 +129,12 @@ fn run(args: &Args, Run(steps): &Run) -> String {
         WARM_UP_RATE,
     );
     cluster.run_for(WARM_UP);
-    for &(rate, seconds) in steps {
+    for (step, &(rate, seconds)) in (1..).zip(steps) {
+        match (step == steps.len(), args.lies.is_empty()) {
+            (true, true) => args.victims.iter().for_each(|&victim| cluster.kill(victim)),
+            (true, false) => cluster.conspire(&args.victims, &args.lies),
+            (false, _) => {}
+        }
         cluster.set_rate(crowd, rate);
         let end = elapsed + seconds;
         while elapsed < end {
