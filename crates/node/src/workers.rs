@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use switchyard_engine::budget::PINNED_OR_UNWRITTEN_BYTES_MAX;
-use switchyard_engine::wire::Request;
+use switchyard_engine::wire::{Lane, Request};
 use switchyard_engine::{Input, LedgerJob};
 use switchyard_parallel::{Crew, start_helpers};
 use switchyard_replica::{Chores, DownloadInput, Executor, Memory, Reader, Served, Writer};
@@ -130,9 +130,9 @@ impl Workers {
         self.history.send((peer, request)).ok();
     }
 
-    pub fn want_snapshot(&self, peers: Vec<ValidatorId>) {
+    pub fn want_snapshot(&self, peers: Vec<ValidatorId>, is_needed: bool) {
         self.replies.lock().open();
-        self.chores.send(DownloadInput::Wanted { peers }).ok();
+        self.chores.send(DownloadInput::want(peers, is_needed)).ok();
     }
 
     /// No later write counts as durable before this one. So whoever has voted in an epoch remembers it without its data.
@@ -311,7 +311,7 @@ impl Worker {
                 self.mailbox.post(Letter::Input(Input::Downloading));
             }
             for (peer, frame) in chores.take_frames() {
-                self.mailbox.post(Letter::Send(peer, frame));
+                self.mailbox.post(Letter::Send(peer, Lane::Votes, frame));
             }
         }
         self.mailbox.post(Letter::SnapshotInstalled);

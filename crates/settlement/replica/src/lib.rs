@@ -31,7 +31,7 @@ mod writer;
 pub use activity::Activity;
 pub use any_ledger::AnyLedger;
 pub use chores::Chores;
-pub use download::DownloadInput;
+pub use download::{ASKS_PER_SOURCE_MAX, DownloadInput};
 pub use executor::Executor;
 pub use founding::FoundingFile;
 pub use import::OldNameList;

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use switchyard_ledger::Unreadable;
 use switchyard_store::{
     Base, Disks, History, Point, ReadError, Scan, Store, StoreError, follows, has_room, prune_before_start,
@@ -25,6 +25,9 @@ use crate::{Activity, AnyLedger, Chores, Executor, FoundingFile, Reader, Setting
 
 /// A replay that meets damaged names drops them and is tried again, and each try may meet more.
 const REPLAYS_MAX: usize = 16;
+/// A replay reads about this much of the log at a time. It is enough to share among the cores, and fits their caches.
+const ROUND_BYTES: usize = 2 << 20;
+const ROUND_COMMITS_MAX: usize = 64;
 
 pub struct Replica {
     pub recovered: Recovered,
@@ -99,6 +102,7 @@ fn start<Accounts: Iterator<Item = Account>>(
     };
     listed.retain(|snapshot| snapshot.height <= start.height);
 
+    tracing::info!(height = %start.height, "loaded the ledger");
     keeper.doubt_beyond(&ledger);
     let ledger = Arc::new(RwLock::new(ledger.with_shelf(archive.clone())));
     let trigger = Trigger::new(settings, handoffs, start.time, start.transfers);
@@ -115,8 +119,7 @@ fn start<Accounts: Iterator<Item = Account>>(
         keeper.drop_doubted()?;
     }
 
-    let listed = Arc::new(Mutex::new(listed));
-    let catalog = Arc::new(Catalog { disk: disks.data.clone(), network: origins.network, listed });
+    let catalog = Arc::new(Catalog::new(disks.data.clone(), genesis, listed, &settings));
     let taker = executor.trigger.taker(catalog.clone());
     let founding = genesis.omitted.as_ref().map(|_| FoundingFile::require(&*disks.data)).transpose()?;
     let reader = Reader {
@@ -135,7 +138,7 @@ fn start<Accounts: Iterator<Item = Account>>(
         last_before_hole: blocked.as_ref().map(|tip| tip.anchor.id),
         catalog: catalog.clone(),
     };
-    let download = Download::new(&reader, recovered.epochs.clone(), settings.release);
+    let download = Download::new(&reader, recovered.epochs.clone(), settings);
     let bookmark = Bookmark::open(&disks.data, "scrubbed-names", &origins.network)?;
     let repair = Repair::new(
         archive,
@@ -170,6 +173,23 @@ fn start<Accounts: Iterator<Item = Account>>(
     Ok(Replica { recovered, executor, writer, reader, chores })
 }
 
+/// The next few commits, and the error that follows them.
+fn read_round(
+    commits: &mut impl Iterator<Item = Result<Commit, ReadError>>,
+) -> (Vec<Commit>, Option<ReadError>) {
+    let (mut round, mut bytes) = (Vec::new(), 0);
+    while bytes < ROUND_BYTES && round.len() < ROUND_COMMITS_MAX {
+        match commits.next() {
+            Some(Ok(commit)) => {
+                bytes += commit.steps.iter().map(|step| step.proposal.batch_bytes()).sum::<usize>();
+                round.push(commit);
+            }
+            end => return (round, end.and_then(Result::err)),
+        }
+    }
+    (round, None)
+}
+
 /// Executes the history from `base`, which follows it. Returns why that falls short of the log's end, if it does.
 fn replay(
     history: &History,
@@ -177,23 +197,35 @@ fn replay(
     executor: &mut Executor,
     keeper: &mut Keeper,
 ) -> Result<Option<String>, ReplicaError> {
-    let end = history.tip().height;
-    for commit in history.commits_after(Point::of(tip)) {
-        let commit = match commit {
-            Err(ReadError::Store(error)) if !error.is_damage() => return Err(error.into()),
-            Err(hole) => {
-                return Ok(Some(format!("it must fetch what follows block {}: {hole}", tip.header.height)));
+    let (end, mut commits) = (history.tip().height, history.commits_after(Point::of(tip)));
+    let (mut round, mut error) = read_round(&mut commits);
+    while !round.is_empty() {
+        for commit in &round {
+            if !follows(tip, commit) {
+                return Err(ReplicaError::Diverged { after: tip.header.height });
             }
-            Ok(commit) if follows(tip, &commit) => commit,
-            Ok(_) => return Err(ReplicaError::Diverged { after: tip.header.height }),
-        };
-        commit.handoff().iter().try_for_each(|handoff| epochs.extend(handoff)).map_err(StoreError::from)?;
-        *tip = tip_after(tip.clone(), &commit);
-        if let Err(error) = executor.replay(commit, end) {
+            commit
+                .handoff()
+                .iter()
+                .try_for_each(|handoff| epochs.extend(handoff))
+                .map_err(StoreError::from)?;
+            *tip = tip_after(tip.clone(), commit);
+        }
+        let read_next = || if error.is_none() { read_round(&mut commits) } else { (Vec::new(), error) };
+        let (replayed, next) = switchyard_parallel::join(true, || executor.replay(&round, end), read_next);
+        if let Err(error) = replayed {
             keeper.archive.let_go_of_damaged()?;
             return Err(error);
         }
         keeper.confirm(&executor.ledger)?;
+        (round, error) = next;
+    }
+    match error {
+        Some(ReadError::Store(error)) if !error.is_damage() => return Err(error.into()),
+        Some(hole) => {
+            return Ok(Some(format!("it must fetch what follows block {}: {hole}", tip.header.height)));
+        }
+        None => {}
     }
     let is_whole = Point::of(tip) == history.end();
     if is_whole { Ok(None) } else { Err(ReplicaError::Diverged { after: tip.header.height }) }
