@@ -140,6 +140,7 @@ impl Engine {
     /// The least time to leave between two batches that are not full.
     pub fn batch_interval(&self) -> std::time::Duration {
         let pace = self.core.pace.batch(self.core.is_carrying(), &self.core.cadence);
+        let pace = pace.max(self.core.own_batches.rest);
         pace.max(self.core.mempool.batch_interval_min(self.core.now, self.core.peers.round_trip()))
     }
 

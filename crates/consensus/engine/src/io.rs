@@ -18,6 +18,8 @@ pub struct Config {
     pub budget: Budget,
     /// The least time between two proposals, for operators who prefer full blocks to quick ones.
     pub proposal_interval_min: std::time::Duration,
+    /// [`crate::PACE_FLOOR`], unless a test needs a leader that makes blocks as fast as a liar could.
+    pub pace_floor: std::time::Duration,
     /// How many [`Output::Check`] jobs may run at once.
     pub verifiers: usize,
     /// Unpredictable, and new at each start.

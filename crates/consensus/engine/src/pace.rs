@@ -8,7 +8,8 @@ use switchyard_types::limits::PROPOSAL_BATCHES_MAX;
 use switchyard_types::{Committee, Time};
 
 use crate::peers::crowd;
-use crate::tuning::{PROPOSAL_INTERVAL_MIN, PROPOSAL_PER_RELAY, PROPOSAL_PER_VALIDATOR, STRAIN_IGNORED};
+use crate::peers::debt::Debt;
+use crate::tuning::{PROPOSAL_PER_RELAY, PROPOSAL_PER_VALIDATOR, STRAIN_IGNORED};
 
 /// Beyond so many relays their part of the interval grows with the square, since
 /// each peer's packets cost more among many.
@@ -27,6 +28,8 @@ const INTAKE_PERCENT_MIN: u32 = 40;
 const INTAKE_PERCENT_MAX: u32 = 110;
 /// Each of a crowd also adds a hundredth to a proposal's interval, up to this, which leaves the leader time to spare.
 const CROWD_SLOWDOWN_PERCENT_MAX: u32 = 50;
+/// So many proposals or batches may follow each other before the floor holds them back.
+const FLOOR_BURST: u32 = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
@@ -75,9 +78,7 @@ impl Pace {
         // A crowd's batches are small, and its leader saves time by checking more of them at once.
         let leader_checks = if crowd > 0 { 4 } else { 16 };
         let loaded = unhindered.mul_f64(load.sqrt().clamp(1.0, LOAD_WEIGHT_MAX));
-        // The heavier the load, the less a block's own cost counts beside that of its transfers.
-        let floor = PROPOSAL_INTERVAL_MIN.div_f64(1.0 + load);
-        let proposal = (loaded + slowdown).min(direct * SLOWDOWN_MAX).max(floor);
+        let proposal = (loaded + slowdown).min(direct * SLOWDOWN_MAX);
         Self {
             direct,
             intake: proposal * (INTAKE_PERCENT_MIN + crowd).min(INTAKE_PERCENT_MAX) / 100,
@@ -106,6 +107,21 @@ impl Pace {
     }
 }
 
+/// Keeps a steady trickle of payments from making a block or a batch of each. Payments that come now and then never
+/// wait for it.
+#[derive(Default)]
+pub struct Floor(Debt);
+
+impl Floor {
+    /// Counts one more, and says how long the next must wait if they are to be `interval` apart on average. The heavier
+    /// the `load`, the less their own cost counts beside that of their transfers.
+    pub fn count(&mut self, now: Time, interval: Duration, load: f64) -> Duration {
+        let interval = interval.div_f64(1.0 + load);
+        self.0.charge(now, interval);
+        self.0.owed(now).saturating_sub(interval * FLOOR_BURST)
+    }
+}
+
 /// How often proposals come.
 #[derive(Default)]
 pub struct Cadence {
@@ -126,10 +142,23 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_light_or_a_heavy_load_slows_the_pace_but_only_so_far() {
+    fn only_a_heavy_load_slows_the_pace_and_only_so_far() {
         let proposal =
             |load| Pace::new(Committee::new(49), Some(5), Duration::ZERO, load).proposal.as_millis();
-        assert_eq!([0.0, 0.45, 1.0, 4.0, 30.0].map(proposal), [12, 9, 9, 19, 29]);
+        assert_eq!([0.0, 0.45, 1.0, 4.0, 30.0].map(proposal), [9, 9, 9, 19, 29]);
+    }
+
+    #[test]
+    fn the_floor_lets_a_burst_pass_and_spaces_out_a_trickle() {
+        let (mut floor, mut now) = (Floor::default(), Time(0));
+        let mut wait_after = |pause_ms| {
+            now = now + crate::ms(pause_ms);
+            let wait = floor.count(now, crate::ms(14), 0.0);
+            now = now + wait;
+            wait.as_millis()
+        };
+        assert_eq!([0; 11].map(&mut wait_after), [0, 0, 0, 0, 0, 0, 0, 0, 14, 14, 14]);
+        assert_eq!([200, 0].map(&mut wait_after), [0, 0]);
     }
 
     #[test]

@@ -110,9 +110,9 @@ pub const RELAY_BENCH_MAX: Duration = ms(2_560_000);
 /// (journal/relays.md).
 pub const PROPOSAL_PER_VALIDATOR: Duration = Duration::from_micros(190);
 pub const PROPOSAL_PER_RELAY: Duration = Duration::from_micros(90);
-/// The least time between two proposals under a light load. A block costs each validator about a millisecond however
-/// little it holds, and nobody notices a wait of half this (journal/a-floor-for-the-pace.md).
-pub const PROPOSAL_INTERVAL_MIN: Duration = ms(12);
+/// The least mean time between two proposals under a light load. A block costs each validator about a millisecond
+/// however little it holds, and nobody notices a wait of half this (journal/a-floor-for-the-pace.md).
+pub const PACE_FLOOR: Duration = ms(14);
 
 /// Timers are this late on machines with cores to spare, so that much does not slow the pace.
 pub const STRAIN_IGNORED: Duration = ms(1);

@@ -22,6 +22,7 @@ pub(super) fn laggard(height: Height) -> Core {
         protocols: vec![Protocol { name, model, votes: &[], panel_votes: &[], steady_leader: true, start }],
         budget: Budget::new(CAP_BYTES_DEFAULT, committee).unwrap(),
         proposal_interval_min: ms(0),
+        pace_floor: crate::PACE_FLOOR,
         verifiers: 1,
         nonce: 1,
         earlier_start: None,

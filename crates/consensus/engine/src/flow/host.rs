@@ -67,9 +67,16 @@ impl Host for Core {
         });
         let dealt_bytes = if self.is_carrying() { proposal.batch_bytes() } else { 0 };
         let dealing = Duration::from_secs_f64(dealt_bytes as f64 / self.dealing_bytes_per_second());
+        let load = self.mempool.load.weight(self.now);
+        let floor = self.timers.proposal_floor.count(self.now, self.config.pace_floor, load);
         // The last term keeps a long round trip from filling the pipeline's depth.
-        self.timers.proposal =
-            self.now + self.pace.after(proposal.batches.len()).max(dealing).max(self.peers.round_trip() / 24);
+        self.timers.proposal = self.now
+            + self
+                .pace
+                .after(proposal.batches.len())
+                .max(floor)
+                .max(dealing)
+                .max(self.peers.round_trip() / 24);
         self.counters.proposals_made += 1;
         self.work_stirred = true;
         self.accept_proposal(proposal.clone());

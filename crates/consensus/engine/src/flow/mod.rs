@@ -34,7 +34,7 @@ use switchyard_types::*;
 
 use crate::chain::Chain;
 use crate::mempool::Mempool;
-use crate::pace::{Cadence, Pace};
+use crate::pace::{Cadence, Floor, Pace};
 use crate::peers::Peers;
 use crate::routing::Router;
 use crate::stagger::Stagger;
@@ -98,6 +98,7 @@ struct Timers {
     announcement: Time,
     sweep: Time,
     proposal: Time,
+    proposal_floor: Floor,
     vote_repeat: Time,
 }
 
@@ -123,7 +124,7 @@ pub struct Core {
     probers: Probers,
     recovery: Recovery,
     lineages: Lineages,
-    own_batches: own::OwnBatches,
+    pub own_batches: own::OwnBatches,
     /// Each peer's votes and notes for the next epoch, and their size.
     early: Vec<(Vec<Message>, usize)>,
     evidence: Vec<Equivocation>,

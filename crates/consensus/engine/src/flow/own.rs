@@ -43,6 +43,9 @@ pub struct OwnBatches {
     by_age: BTreeMap<u64, Own>,
     numbers: Map<BatchId, u64>,
     last_number: u64,
+    /// It allows five batches for two proposals, and this is how long it has the next one wait.
+    floor: Floor,
+    pub rest: Duration,
     /// When batches last went to the leader alone. For a while after that, others lack them through nobody's fault.
     pub last_carried: Option<Time>,
     /// The leader, if there is no link to it, and since when.
@@ -118,6 +121,9 @@ impl Core {
                     self.peers.line.charge(self.now, [batch.bytes().len(), packed.len()], self.copies());
                 }
                 self.own_batches.add(self.now, (*batch).clone());
+                let load = self.mempool.load.weight(self.now);
+                self.own_batches.rest =
+                    self.own_batches.floor.count(self.now, self.config.pace_floor * 2 / 5, load);
                 let own = BatchRef { id: batch.id(), source: self.me() };
                 self.add_checked(batch, Some(self.me()));
                 self.mempool.pool.sort_in(own, BatchNumber(self.own_batches.numbers[&own.id]));

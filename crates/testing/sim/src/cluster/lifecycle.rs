@@ -184,6 +184,7 @@ impl Cluster {
             },
             budget: self.setup.budget(),
             proposal_interval_min: Duration::ZERO,
+            pace_floor: self.setup.pace_floor,
             verifiers: (1 + self.dice.below(3))
                 .max(self.setup.hardware.map_or(0, |its| its.cores as usize / 2)),
             nonce: u128::from_le_bytes(self.dice.bytes()),

@@ -57,6 +57,8 @@ pub struct Setup {
     pub retain: Option<Duration>,
     /// Gives the validators the smallest cap on buffers that they accept, in place of the default.
     pub is_cramped: bool,
+    /// A liar runs the true engine, and so keeps to this too.
+    pub pace_floor: Duration,
     /// No Byzantine module hears that its leader is late, so the backstop must do the deadline's work.
     pub is_gullible: bool,
     /// Limits every machine's processor and line, and has its door refuse what the engine has no room for.
@@ -78,6 +80,7 @@ impl Setup {
             retain: None,
             map: None,
             is_cramped: false,
+            pace_floor: switchyard_engine::PACE_FLOOR,
             is_gullible: false,
             hardware: None,
         }
