@@ -29,7 +29,7 @@ const INTAKE_PERCENT_MAX: u32 = 110;
 /// Each of a crowd also adds a hundredth to a proposal's interval, up to this, which leaves the leader time to spare.
 const CROWD_SLOWDOWN_PERCENT_MAX: u32 = 50;
 /// So many proposals or batches may follow each other before the floor holds them back.
-const FLOOR_BURST: u32 = 8;
+const FLOOR_BURST: u32 = 32;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
@@ -157,8 +157,8 @@ mod tests {
             now = now + wait;
             wait.as_millis()
         };
-        assert_eq!([0; 11].map(&mut wait_after), [0, 0, 0, 0, 0, 0, 0, 0, 14, 14, 14]);
-        assert_eq!([200, 0].map(&mut wait_after), [0, 0]);
+        assert_eq!([0; 35].map(&mut wait_after)[30..], [0, 0, 14, 14, 14]);
+        assert_eq!([500, 0].map(&mut wait_after), [0, 0]);
     }
 
     #[test]
