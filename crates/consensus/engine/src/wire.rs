@@ -1,5 +1,6 @@
 //! The messages between validators. A frame is one Borsh-encoded [`Message`].
 
+mod abridging;
 mod check;
 pub(crate) mod dialect;
 mod erasure;
@@ -8,6 +9,7 @@ mod packing;
 mod parcel;
 mod plan;
 
+pub use abridging::{Abridged, Abridger, ToldKeys};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 pub use check::Unsound;

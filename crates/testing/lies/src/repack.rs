@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use switchyard_engine::Deal;
-use switchyard_engine::wire::{Label, LadenNote, Message, Parcel, Piece, Shape};
+use switchyard_engine::wire::{Abridger, Label, LadenNote, Message, Parcel, Piece, Shape, ToldKeys};
 use switchyard_types::*;
 
 const PARCELS_WATCHED: usize = 32;
@@ -18,7 +18,9 @@ pub type Version = (ValidatorId, Duration, Vec<Message>);
 pub fn redeal(deal: &Deal, network: &NetworkId, key: &SecretKey, versions: Vec<Version>) -> Vec<Version> {
     let Some((_, delay, messages)) = versions.first() else { return versions };
     let is_shared = versions.iter().all(|(_, its_delay, its)| (its_delay, its) == (delay, messages));
-    let contents = parcel_like(&deal.parcel, messages).filter(|_| is_shared).map(|parcel| encode(&parcel));
+    let contents = parcel_like(&deal.parcel, messages)
+        .filter(|_| is_shared)
+        .map(|parcel| parcel.contents(Time(0), &mut Abridger::default()));
     let Some(contents) = contents.filter(|contents| Shape::of(contents.len()).is_some()) else {
         return versions;
     };
@@ -52,7 +54,7 @@ pub struct Watched {
     pub is_unwanted: bool,
 }
 
-/// Rebuilds the parcels of others, and checks no signature.
+/// Rebuilds the parcels of others, and checks no signature. It remembers no keys, and so misses some dealt batches.
 #[derive(Default)]
 pub struct Opener(VecDeque<Watched>);
 
@@ -69,7 +71,9 @@ impl Opener {
         let is_new =
             watched.frames[usize::from(piece.index)].replace(Bytes::copy_from_slice(frame)).is_none();
         let is_whole = is_new && watched.frames.iter().flatten().count() == shape.needed;
-        let parcel = is_whole.then(|| Parcel::rebuild(shape, &watched.frames).ok()).flatten();
+        let parcel = is_whole
+            .then(|| Parcel::rebuild(shape, &watched.frames).ok()?.restore(&mut ToldKeys::default()))
+            .flatten();
         Some((watched, parcel.iter().flat_map(|parcel| parcel.messages(label.epoch)).collect()))
     }
 }

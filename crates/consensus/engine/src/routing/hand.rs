@@ -12,7 +12,7 @@ use super::ration::{PARCEL_COST_BYTES, Ration};
 use crate::budget::PIECES_BYTES_MAX;
 use crate::tuning::{PIECE_GRACE, PIECE_LIFETIME, PIECE_PATIENCE, RELAY_PATIENCE};
 use crate::voting::outbox::Outbox;
-use crate::wire::{Circle, Label, Lane, Message, Node, Parcel, Piece, Plan, Shape};
+use crate::wire::{Circle, Label, Lane, Message, Node, Parcel, Piece, Plan, Shape, ToldKeys};
 
 /// Votes and pieces that are under way may still go by an earlier plan.
 const PLANS_KEPT: usize = 8;
@@ -65,6 +65,7 @@ pub struct Hand {
     newest: u64,
     later: Later,
     wants: BTreeMap<u64, Want>,
+    keys: ToldKeys,
     /// It passes to the same author's next hand.
     pub ration: Ration,
 }
@@ -123,6 +124,7 @@ impl Hand {
             newest,
             later: Later::default(),
             wants,
+            keys: ToldKeys::default(),
             ration,
         };
         hand.add_plan(plan);
@@ -184,20 +186,22 @@ impl Hand {
         }
     }
 
-    /// What [`Self::shed`] can free: the parcels, and all plans but the newest.
+    /// What [`Self::shed`] can free: the parcels, the keys, and all plans but the newest.
     pub fn sheddable_bytes(&self) -> usize {
         let circles = self.plans.iter().rev().skip(1).flat_map(|(plan, _)| &plan.circles);
         let bytes =
             |its: &Circle| size_of::<Circle>() + size_of_val(&its.relays[..]) + size_of_val(&its.rest[..]);
-        self.bytes + circles.map(bytes).sum::<usize>()
+        self.bytes() + circles.map(bytes).sum::<usize>()
     }
 
-    /// Forgets the oldest parcel, or else the oldest plan. There must be sheddable bytes.
+    /// Forgets the oldest parcel, or else the oldest plan, or else the keys. There must be sheddable bytes.
     pub fn shed(&mut self) {
-        if self.parcels.is_empty() {
+        if !self.parcels.is_empty() {
+            self.forget_oldest();
+        } else if self.plans.len() > 1 {
             self.plans.pop_front();
         } else {
-            self.forget_oldest();
+            self.keys = ToldKeys::default();
         }
     }
 
@@ -249,13 +253,14 @@ impl Hand {
         self.wants.remove(&serial);
         self.later.rebuilt = self.later.rebuilt.max(serial);
         let garbled = Offence { by: self.author, what: "its pieces make no parcel" };
-        let Ok(mut parcel) = Parcel::rebuild(held.shape, &held.frames) else { return Err(garbled) };
+        let Ok(parcel) = Parcel::rebuild(held.shape, &held.frames) else { return Err(garbled) };
+        let mut parcel = parcel.restore(&mut self.keys);
         self.bytes -= held.bytes;
         if !is_mender {
             held.frames.iter_mut().flatten().for_each(|frame| *frame = Bytes::new());
             held.bytes -= held.shape.pieces * Lane::Pieces.frame_bytes_max();
         }
-        if let Parcel::Note(laden) = &mut parcel
+        if let Some(Parcel::Note(laden)) = &mut parcel
             && let Some(proposal) = laden.note.proposals.first()
         {
             held.batches = Some((proposal.id(), std::mem::take(&mut laden.batches)));
@@ -263,7 +268,7 @@ impl Hand {
         }
         self.bytes += held.bytes;
         self.trim();
-        Ok(Some(parcel))
+        Ok(parcel)
     }
 
     /// True if the piece belongs to the one parcel that is held for its serial. Each root's signature is checked once.
@@ -409,6 +414,6 @@ impl Hand {
     }
 
     pub fn bytes(&self) -> usize {
-        self.bytes
+        self.bytes + self.keys.bytes()
     }
 }

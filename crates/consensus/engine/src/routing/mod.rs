@@ -39,7 +39,7 @@ use crate::peers::crowd;
 use crate::peers::debt::Debt;
 use crate::tuning::{PING_STRAIN_WEIGHT, STRAIN_IGNORED, TICK};
 use crate::voting::outbox::Outbox;
-use crate::wire::{Circle, Heartbeat, Label, Lane, Message, Parcel, Piece, Plan, proposal_bytes};
+use crate::wire::{Abridger, Circle, Heartbeat, Label, Lane, Message, Parcel, Piece, Plan, proposal_bytes};
 use crate::{Deal, Output};
 
 /// What an author may send one peer in answer to its requests for pieces. That makes up for two more relays than parity
@@ -94,6 +94,7 @@ pub struct Router {
     plans_made: u32,
     next_revision: Time,
     dealt: u64,
+    abridger: Abridger,
     proposed: Option<(EpochNumber, Round, Sequence)>,
     /// Parcels for which parity was not enough, and when the last of the leader's was asked for.
     pub parcels_missed: u64,
@@ -121,6 +122,7 @@ impl Router {
             plans_made: 0,
             next_revision: Time(0),
             dealt: 0,
+            abridger: Abridger::default(),
             proposed: None,
             parcels_missed: 0,
             last_missed: None,
@@ -340,7 +342,7 @@ impl Router {
             plan: plan.number,
             serial: self.dealt,
         };
-        let contents = encode(&parcel);
+        let contents = parcel.contents(now, &mut self.abridger);
         let (parcel_bytes, pieces) = (contents.len(), cut(label, contents));
         hand.keep_own(now, label, parcel_bytes, &pieces);
         self.make_room();

@@ -13,8 +13,8 @@ use switchyard_types::limits::{PROPOSAL_BATCHES_MAX, PROPOSAL_BYTES_MAX};
 use switchyard_types::link::PIECE_FRAME_BYTES;
 use switchyard_types::*;
 
-use super::packing::{EXPANSION_MAX, pack, pack_batch, unpack, unpack_batch};
-use super::{BatchNumber, Message, SignedMark, WireNote, erasure};
+use super::packing::{EXPANSION_MAX, pack, unpack};
+use super::{Abridged, Abridger, BatchNumber, Message, SignedMark, ToldKeys, WireNote, erasure};
 
 const LEAF: HashDomain = HashDomain::new("switchyard 3 piece");
 const BRANCH: HashDomain = HashDomain::new("switchyard 3 pieces");
@@ -44,11 +44,12 @@ const CARRIED: BatchId = BatchId { digest: Digest::ZERO, bytes: 0 };
 /// need far more parity alone than in the leader's parcel.
 pub const DEALT_BYTES_MIN: usize = 16 << 10;
 
+/// It travels as a `Parcel<Abridged>`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Parcel {
+pub enum Parcel<B = Batch> {
     Note(LadenNote),
     /// The author's own.
-    Batch(#[borsh(serialize_with = "pack_batch", deserialize_with = "unpack_batch")] Batch, BatchNumber),
+    Batch(B, BatchNumber),
 }
 
 /// A note with the batches that it carries. Its encoding is packed, and leaves out the ids that follow from its batches.
@@ -219,11 +220,29 @@ impl BorshDeserialize for LadenNote {
     }
 }
 
-impl Parcel {
+impl Parcel<Abridged> {
     /// `frames` has a place for each piece. If those that are there were checked, an error is the author's fault.
     pub fn rebuild(shape: Shape, frames: &[Option<Bytes>]) -> io::Result<Self> {
         let data = |index: usize| frames[index].as_ref().map(|its| &its[its.len() - shape.data_bytes..]);
         borsh::from_slice(&erasure::decode(shape, data).map_err(io::Error::other)?)
+    }
+
+    /// None if it needs a key that has not been told.
+    pub fn restore(self, keys: &mut ToldKeys) -> Option<Parcel> {
+        Some(match self {
+            Self::Note(note) => Parcel::Note(note),
+            Self::Batch(abridged, number) => Parcel::Batch(keys.restore(&abridged)?, number),
+        })
+    }
+}
+
+impl Parcel {
+    /// The bytes that are cut into pieces.
+    pub fn contents(&self, now: Time, abridger: &mut Abridger) -> Vec<u8> {
+        encode(&match self {
+            Self::Note(note) => Parcel::Note(note.clone()),
+            Self::Batch(batch, number) => Parcel::Batch(abridger.abridge(now, batch), *number),
+        })
     }
 
     /// The same, as its author would send it directly. The batches come first.

@@ -107,7 +107,11 @@ fn damaged_deal(cluster: &mut Cluster, liar: MachineId) -> Vec<Message> {
         3 => Parcel::Batch(batch, BatchNumber(pen.dice.number())),
         count => Parcel::Note(LadenNote { note, mark, batches: vec![batch; count] }),
     };
-    let contents = [liars::garble(pen.dice, encode(&parcel)), vec![0; pen.dice.below(2)]].concat();
+    let contents = [
+        liars::garble(pen.dice, parcel.contents(Time(0), &mut Default::default())),
+        vec![0; pen.dice.below(2)],
+    ]
+    .concat();
     let label = Label { author: pen.me, start, epoch, plan: 0, serial };
     let frames =
         if contents.is_empty() { Vec::new() } else { Piece::cut(&network, pen.key, label, contents) };
