@@ -106,9 +106,7 @@ fn fill_lines(offered: u64) -> (Cluster, CrowdId, Figures) {
     (cluster, crowd, full)
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "some payments still wait for seconds")]
 fn waits_are_short_soon_after_load_has_filled_the_lines() {
     let (_, crowd, full) = fill_lines(4_000);
     assert!(full.of(crowd).wait(99).unwrap() < seconds(3), "some payments still wait for seconds");
