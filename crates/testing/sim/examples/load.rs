@@ -17,7 +17,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Lets the validators measure their distances, and settle on a leader and a panel.
 const WARM_UP: Duration = Duration::from_secs(8);
 const WARM_UP_RATE: u64 = 200;
-const STEP_SECONDS: u64 = 20;
+const STEP: Duration = Duration::from_secs(20);
 const HEADING: &str = "until s  offered/s  committed/s  refused/s   p50 ms   p99 ms  bytes each  in batches  views  dropped  cores";
 
 #[derive(Parser)]
@@ -60,6 +60,9 @@ struct Args {
     /// They are killed when the last step begins, unless they are to lie from then on.
     #[arg(long, value_delimiter = ',')]
     victims: Vec<usize>,
+    /// Makes the leader a victim too.
+    #[arg(long)]
+    leader: bool,
     #[arg(long, value_delimiter = ',')]
     lies: Vec<Kind>,
     /// The seconds that one row covers.
@@ -72,17 +75,17 @@ struct Args {
     seed: u64,
 }
 
-/// Rates, each with its seconds.
+/// Rates, each with its length.
 #[derive(Clone)]
-struct Run(Vec<(u64, u64)>);
+struct Run(Vec<(u64, Duration)>);
 
 impl FromStr for Run {
-    type Err = std::num::ParseIntError;
+    type Err = Box<dyn std::error::Error + Send + Sync>;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let step = |step: &str| match step.split_once('x') {
-            Some((rate, seconds)) => Ok((rate.parse()?, seconds.parse()?)),
-            None => Ok((step.parse()?, STEP_SECONDS)),
+            Some((rate, seconds)) => Ok((rate.parse()?, Duration::try_from_secs_f64(seconds.parse()?)?)),
+            None => Ok((step.parse()?, STEP)),
         };
         text.split(',').map(step).collect::<Result<_, _>>().map(Self)
     }
@@ -121,33 +124,42 @@ fn origins(args: &Args) -> Vec<usize> {
     [quiet.repeat(args.busy.len().max(1)), args.busy.repeat(4 * quiet.len().max(1))].concat()
 }
 
+fn harm(args: &Args, cluster: &mut Cluster) {
+    let victims =
+        Vec::from_iter(args.victims.iter().copied().chain(cluster.leader().filter(|_| args.leader)));
+    if args.lies.is_empty() {
+        victims.into_iter().for_each(|victim| cluster.kill(victim));
+    } else {
+        cluster.conspire(&victims, &args.lies);
+    }
+}
+
 fn run(args: &Args, Run(steps): &Run) -> String {
-    let (mut cluster, mut rows, mut elapsed) = (start(args), String::new(), 0);
+    let (mut cluster, mut rows, mut elapsed) = (start(args), String::new(), Duration::ZERO);
     let origins = origins(args);
     let crowd = cluster.add_crowd(
         Crowd { transfers_per_payment: args.transfers.get(), is_tagged: args.tagged, ..Crowd::at(&origins) },
         WARM_UP_RATE,
     );
     cluster.run_for(WARM_UP);
-    for (step, &(rate, seconds)) in (1..).zip(steps) {
-        match (step == steps.len(), args.lies.is_empty()) {
-            (true, true) => args.victims.iter().for_each(|&victim| cluster.kill(victim)),
-            (true, false) => cluster.conspire(&args.victims, &args.lies),
-            (false, _) => {}
+    for (step, &(rate, length)) in (1..).zip(steps) {
+        if step == steps.len() {
+            harm(args, &mut cluster);
         }
         cluster.set_rate(crowd, rate);
-        let end = elapsed + seconds;
+        let end = elapsed + length;
         while elapsed < end {
-            let seconds = args.every.get().min(end - elapsed);
-            elapsed += seconds;
-            let figures = cluster.measure(Duration::from_secs(seconds));
+            let span = Duration::from_secs(args.every.get()).min(end - elapsed);
+            elapsed += span;
+            let figures = cluster.measure(span);
             let tally = figures.of(crowd);
             let wait = |percent| tally.wait(percent).map_or("-".into(), |wait| wait.as_millis().to_string());
             writeln!(
                 rows,
-                "{elapsed:>7} {rate:>10} {:>12} {:>10} {:>8} {:>8} {:>11} {:>11} {:>6} {:>8} {:>6.2}",
+                "{:>7.1} {rate:>10} {:>12} {:>10} {:>8} {:>8} {:>11} {:>11} {:>6} {:>8} {:>6.2}",
+                elapsed.as_secs_f64(),
                 figures.committed_per_second(),
-                tally.refused / seconds,
+                (tally.refused as f64 / span.as_secs_f64()) as u64,
                 wait(50),
                 wait(99),
                 figures.bytes_per_transfer(&Lane::ALL),
