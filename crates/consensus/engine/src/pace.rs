@@ -30,6 +30,8 @@ const INTAKE_PERCENT_MAX: u32 = 110;
 const CROWD_SLOWDOWN_PERCENT_MAX: u32 = 50;
 /// So many proposals or batches may follow each other before the floor holds them back.
 const FLOOR_BURST: u32 = 32;
+/// A larger one is worth its cost, and a backlog must not wait for the floor.
+const FLOOR_BYTES_MAX: usize = 16 << 10;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
@@ -113,9 +115,12 @@ impl Pace {
 pub struct Floor(Debt);
 
 impl Floor {
-    /// Counts one more, and says how long the next must wait if they are to be `interval` apart on average. The heavier
-    /// the `load`, the less their own cost counts beside that of their transfers.
-    pub fn count(&mut self, now: Time, interval: Duration, load: f64) -> Duration {
+    /// Counts one more of so many `bytes`, and says how long the next must wait if they are to be `interval` apart on
+    /// average. The heavier the `load`, the less their own cost counts beside that of their transfers.
+    pub fn count(&mut self, now: Time, bytes: usize, interval: Duration, load: f64) -> Duration {
+        if bytes > FLOOR_BYTES_MAX {
+            return Duration::ZERO;
+        }
         let interval = interval.div_f64(1.0 + load);
         self.0.charge(now, interval);
         self.0.owed(now).saturating_sub(interval * FLOOR_BURST)
@@ -153,7 +158,7 @@ mod tests {
         let (mut floor, mut now) = (Floor::default(), Time(0));
         let mut wait_after = |pause_ms| {
             now = now + crate::ms(pause_ms);
-            let wait = floor.count(now, crate::ms(14), 0.0);
+            let wait = floor.count(now, 200, crate::ms(14), 0.0);
             now = now + wait;
             wait.as_millis()
         };

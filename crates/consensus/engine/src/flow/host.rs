@@ -68,7 +68,8 @@ impl Host for Core {
         let dealt_bytes = if self.is_carrying() { proposal.batch_bytes() } else { 0 };
         let dealing = Duration::from_secs_f64(dealt_bytes as f64 / self.dealing_bytes_per_second());
         let load = self.mempool.load.weight(self.now);
-        let floor = self.timers.proposal_floor.count(self.now, self.config.pace_floor, load);
+        let floor =
+            self.timers.proposal_floor.count(self.now, proposal.batch_bytes(), self.config.pace_floor, load);
         // The last term keeps a long round trip from filling the pipeline's depth.
         self.timers.proposal = self.now
             + self

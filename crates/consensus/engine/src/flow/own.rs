@@ -119,8 +119,12 @@ impl Core {
                 }
                 self.own_batches.add(self.now, (*batch).clone());
                 let load = self.mempool.load.weight(self.now);
-                self.own_batches.rest =
-                    self.own_batches.floor.count(self.now, self.config.pace_floor * 2 / 5, load);
+                self.own_batches.rest = self.own_batches.floor.count(
+                    self.now,
+                    batch.bytes().len(),
+                    self.config.pace_floor * 2 / 5,
+                    load,
+                );
                 let own = BatchRef { id: batch.id(), source: self.me() };
                 self.add_checked(batch, Some(self.me()));
                 self.mempool.pool.sort_in(own, BatchNumber(self.own_batches.numbers[&own.id]));
