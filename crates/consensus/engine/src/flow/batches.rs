@@ -145,10 +145,12 @@ impl Core {
         } else {
             self.own_batches.last_carried.is_none_or(settled)
         };
+        let has_alibi = self.router.busy.contains(source) && self.router.has_blamed_lately(self.now);
         if was_linked
             && should_have_sent
             && !self.is_behind()
             && !(age.is_some() && self.mempool.quarantine.excuses(self.now, source))
+            && !(has_alibi && self.mempool.quarantine.excuses_for_relays(self.now, source))
             && self.mempool.quarantine.name(self.now, source)
         {
             // The next leader should hear of it before it proposes.

@@ -12,7 +12,7 @@ impl Core {
     pub(super) fn fetch_missing(&mut self) {
         let (is_behind, has_just_started) = (self.is_behind(), self.recovery.is_asking());
         let guides = self.guides();
-        let patience = if self.router.awaits_leader() && !is_behind { tuning::PIECES_FIRST } else { ms(0) };
+        let patience = if self.router.awaits_pieces() && !is_behind { tuning::PIECES_FIRST } else { ms(0) };
         let patience = patience.max(self.peers.line.delay());
         let Self { now, chain, mempool: Mempool { pool, arrears, .. }, peers, outbox, .. } = self;
         self.fetcher.run(&mut Fetching {

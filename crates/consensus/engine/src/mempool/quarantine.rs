@@ -4,18 +4,25 @@
 //! in quarantine: its batches are proposed only once they are available. A lying leader can bring that on an
 //! honest sender, at the cost of a few heartbeats for each of its batches.
 
+use std::time::Duration;
+
 use switchyard_protocol::Probation;
 use switchyard_types::*;
 
 use super::pool::{Pool, Queued};
+use crate::peers::debt::Debt;
 use crate::peers::heartbeat_interval;
 use crate::tuning::{
-    LINK_SETTLED, LOOSE_LIFETIME, UNAVAILABLE_AGE, WITHHOLDER_MEMORY_FIRST, WITHHOLDER_MEMORY_MAX,
+    LINK_SETTLED, LOOSE_LIFETIME, TICK, UNAVAILABLE_AGE, WITHHOLDER_MEMORY_FIRST, WITHHOLDER_MEMORY_MAX,
 };
 
 /// While anybody is in quarantine, so are everybody's batches beyond this size: it may have accomplices, and a
 /// proposal full of batches that only its leader holds takes seconds to fetch.
 const LARGE_BATCH_BYTES: u32 = 64 << 10;
+/// Failing relays excuse a sender for long enough to bench them, and for one part in so many of all time. Its
+/// accomplices could otherwise cover for it for ever.
+const RELAYS_EXCUSE_MAX: Duration = Duration::from_secs(3);
+const RELAYS_EXCUSE_RARITY: u32 = 100;
 
 #[derive(Clone, Default)]
 struct Sender {
@@ -26,6 +33,8 @@ struct Sender {
     absent: Option<Time>,
     /// The last commit of a batch that it had not sent here.
     missed: Option<Time>,
+    /// For the time in which relays have excused it, and when that ends.
+    excused: (Debt, Time),
     /// Holds while this validator names it.
     named: Probation,
     /// The quarantine applies to the sender's batches that arrived before then.
@@ -50,6 +59,16 @@ impl Quarantine {
         let is_recent = |then: Time| now - then < LOOSE_LIFETIME + LINK_SETTLED;
         let is_relapse = sender.missed.replace(now).is_some_and(|last| last < now && is_recent(last));
         sender.absent.is_some_and(is_recent) && !is_relapse
+    }
+
+    /// Whether to overlook that a batch of `origin`'s is missing while relays fail.
+    pub fn excuses_for_relays(&mut self, now: Time, origin: ValidatorId) -> bool {
+        let (debt, until) = &mut self.senders[origin.index()].excused;
+        let [price, burst] = [TICK, RELAYS_EXCUSE_MAX].map(|time| time * RELAYS_EXCUSE_RARITY);
+        if now >= *until && debt.try_charge(now, price, burst) {
+            *until = now + TICK;
+        }
+        now < *until
     }
 
     /// Names `origin` as a withholder. True unless this validator was naming it already.

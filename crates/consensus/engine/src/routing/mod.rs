@@ -37,7 +37,7 @@ use self::sites::Sites;
 use crate::budget::ALL_PIECES_BYTES_MAX;
 use crate::peers::crowd;
 use crate::peers::debt::Debt;
-use crate::tuning::{PING_STRAIN_WEIGHT, STRAIN_IGNORED, TICK};
+use crate::tuning::{PIECE_LIFETIME, PING_STRAIN_WEIGHT, STRAIN_IGNORED, TICK};
 use crate::voting::outbox::Outbox;
 use crate::wire::{Abridger, Circle, Heartbeat, Label, Lane, Message, Parcel, Piece, Plan, proposal_bytes};
 use crate::{Deal, Output};
@@ -99,6 +99,8 @@ pub struct Router {
     /// Parcels for which parity was not enough, and when the last of the leader's was asked for.
     pub parcels_missed: u64,
     pub last_missed: Option<Time>,
+    /// When a parcel was last asked for while a relay was blamed.
+    last_blamed: Option<Time>,
 }
 
 impl Router {
@@ -126,6 +128,7 @@ impl Router {
             proposed: None,
             parcels_missed: 0,
             last_missed: None,
+            last_blamed: None,
         }
     }
 
@@ -414,9 +417,13 @@ impl Router {
     pub fn mend(&mut self, now: Time, trip_to: impl Fn(ValidatorId) -> Duration, outbox: &mut Outbox) {
         for hand in self.hands.values_mut().filter(|hand| hand.due().is_some_and(|due| due <= now)) {
             let is_leaders = self.leader == Some(hand.author);
-            let misses = (is_leaders || self.busy.contains(hand.author)).then_some(&mut self.misses);
+            let counts = is_leaders || self.busy.contains(hand.author);
+            let misses = counts.then_some(&mut self.misses);
             let missed = hand.ask(now, trip_to(hand.author), misses, outbox);
             self.parcels_missed += missed;
+            if counts && !self.misses.blamed().is_empty() {
+                self.last_blamed = Some(now);
+            }
             self.last_missed = (is_leaders && missed > 0).then_some(now).or(self.last_missed);
         }
     }
@@ -460,9 +467,14 @@ impl Router {
         self.hands.values().filter_map(Hand::due).min()
     }
 
-    /// Whether pieces of the leader's are expected.
-    pub fn awaits_leader(&self) -> bool {
-        self.leaders_hand().and_then(Hand::due).is_some()
+    /// Whether pieces of the leader's or a busy origin's are expected.
+    pub fn awaits_pieces(&self) -> bool {
+        let mut hands = self.busy.iter().chain(self.leader).filter_map(|author| self.hands.get(&author));
+        hands.any(|hand| hand.due().is_some())
+    }
+
+    pub fn has_blamed_lately(&self, now: Time) -> bool {
+        self.last_blamed.is_some_and(|then| now - then < PIECE_LIFETIME)
     }
 
     pub fn bytes(&self) -> usize {

@@ -112,9 +112,12 @@ fn relays_that_drop_or_forge_an_origins_pieces_delay_it_only_at_first() {
         in_sites(&[FaultModel::Byzantine], |cluster| {
             let origins = far_origins(cluster);
             let relays = cluster.others(&[origins[0], origins[1], cluster.leader().unwrap()]);
+            // That makes both origins busy.
+            offer(cluster, &origins, 100);
             cluster.conspire(&relays[relays.len() - 5..], &[kind]);
             load(cluster, &origins, SOON);
             load(cluster, &origins, PROMPTLY);
+            assert_eq!(cluster.overheard.batches_dealt, 160, "an origin was taken for a withholder");
         });
     }
 }
