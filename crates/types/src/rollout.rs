@@ -1,14 +1,20 @@
 //! How a running network moves to its next version: validators announce that they can run it, and the members' motion
 //! activates it once enough have.
 
+use std::io;
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use switchyard_crypto::Purpose;
 
+use crate::optional::{read_if, write_if};
 use crate::*;
 
 /// The header's extension that holds a [`Rollout`].
 const ROLLOUT: u16 = 6;
+/// An older announcement activates no version, since its validator may have stopped or been taken back.
+pub const ANNOUNCEMENT_AGE_MAX: Duration = Duration::from_secs(10);
 
 /// How many validators must be ready. The others stop at the activation, and count as failed until they are upgraded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -58,18 +64,53 @@ impl Activation {
 }
 
 /// How far the version after the active one has come.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Rollout {
     /// Those whose last word is that they can run it.
     pub ready: ValidatorSet,
     /// Present once a motion to activate it has been carried.
     pub threshold: Option<Threshold>,
+    /// None of the `ready` has given its word before then. It is absent, and has no bytes, while nobody is ready.
+    since: Option<Timestamp>,
 }
 
 impl Rollout {
+    /// Takes a validator's word, and says whether that was news.
+    pub fn hear(&mut self, validator: ValidatorId, is_ready: bool, now: Timestamp) -> bool {
+        let was_ready = self.ready.contains(validator);
+        if is_ready {
+            self.ready.insert(validator);
+        } else {
+            self.ready.remove(validator);
+        }
+        self.since = (!self.ready.is_empty()).then(|| self.since.unwrap_or(now));
+        is_ready != was_ready
+    }
+
+    /// Forgets all announcements if any may be too old. The validators that still run then repeat theirs.
+    pub fn call_roll(&mut self, now: Timestamp) {
+        if self.since.take_if(|since| now > *since + ANNOUNCEMENT_AGE_MAX).is_some() {
+            self.ready = ValidatorSet::default();
+        }
+    }
+
     /// Whether the next epoch is to have that version.
     pub fn is_due(&self, committee: Committee) -> bool {
         self.threshold.is_some_and(|threshold| self.ready.len() >= threshold.among(committee))
+    }
+}
+
+impl BorshSerialize for Rollout {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&(self.ready, self.threshold), writer)?;
+        write_if(&self.since, writer)
+    }
+}
+
+impl BorshDeserialize for Rollout {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (ready, threshold) = <(ValidatorSet, _)>::deserialize_reader(reader)?;
+        Ok(Self { ready, threshold, since: read_if(!ready.is_empty(), reader)? })
     }
 }
 

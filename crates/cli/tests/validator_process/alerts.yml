@@ -23,6 +23,7 @@ tests:
       - { series: 'switchyard_cloned_peers', values: 1+0x60 }
       - { series: 'switchyard_certificate_valid_seconds', values: 0+0x60 }
       - { series: 'switchyard_protocol_missing', values: 1+0x60 }
+      - { series: 'switchyard_version_missing', values: 1+0x60 }
     promql_expr_test:
       - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
         eval_time: 10m
@@ -31,6 +32,7 @@ tests:
           - { labels: '{alertname="SwitchyardClone", severity="page"}', value: 1 }
           - { labels: '{alertname="SwitchyardCertificateInvalid", severity="page"}', value: 1 }
           - { labels: '{alertname="SwitchyardProtocolMissing", severity="page"}', value: 1 }
+          - { labels: '{alertname="SwitchyardVersionMissing", severity="page"}', value: 1 }
 
   - name: no quorum
     interval: 1m

@@ -166,7 +166,9 @@ impl<'a> Cutter<'a> {
                 self.execution.outcomes.push(self.state.take_import_step(*member, step))
             }
             Action::Upgrade { validator, version } => {
-                self.execution.outcomes.push(self.state.governance_mut().announce(*validator, *version))
+                let outcome =
+                    self.state.governance_mut().announce(*validator, *version, self.block.stamp.time);
+                self.execution.outcomes.push(outcome);
             }
         }
         let (index, outcomes) = (self.block.entries.transfers() as u32, &self.execution.outcomes[start..]);
@@ -203,7 +205,7 @@ impl<'a> Cutter<'a> {
             MemberOrder::Activate(ref approved) => {
                 let weighed = state.governance.weigh_activation(&approved.motion);
                 self.vote_on(member, approved, weighed, |state, motion| {
-                    state.governance_mut().carry_activation(motion)
+                    state.governance_mut().carry_activation(motion, stamp.time)
                 })
             }
             MemberOrder::ImportNames(ref approved) => {
@@ -224,7 +226,7 @@ impl<'a> Cutter<'a> {
         sender: ValidatorId,
         approved: &Approved<M>,
         weighed: Outcome,
-        carry: fn(&mut State, &M),
+        carry: impl FnOnce(&mut State, &M),
     ) -> Outcome {
         if !weighed.is_success() {
             return weighed;

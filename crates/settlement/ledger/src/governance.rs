@@ -126,14 +126,19 @@ impl Governance {
     }
 
     /// Takes a validator's word that it `runs` the versions up to this one. It has lapsed if that changes nothing.
-    pub fn announce(&mut self, validator: ValidatorId, runs: FormatVersion) -> Outcome {
-        let before = self.rollout.ready;
-        if runs > self.epoch.version {
-            self.rollout.ready.insert(validator);
-        } else {
-            self.rollout.ready.remove(validator);
+    pub fn announce(&mut self, validator: ValidatorId, runs: FormatVersion, now: Timestamp) -> Outcome {
+        let mut rollout = self.rollout;
+        let is_news = rollout.hear(validator, runs > self.epoch.version, now);
+        self.set_rollout(rollout, now);
+        if is_news { Outcome::Settled } else { Outcome::Lapsed }
+    }
+
+    /// An activation stops all who are not ready, so it falls due only on the word of validators that are running.
+    fn set_rollout(&mut self, mut rollout: Rollout, now: Timestamp) {
+        if rollout.is_due(self.committee()) && !self.rollout.is_due(self.committee()) {
+            rollout.call_roll(now);
         }
-        if self.rollout.ready == before { Outcome::Lapsed } else { Outcome::Settled }
+        self.rollout = rollout;
     }
 
     /// The outcome that the motion would have with enough approvals.
@@ -144,8 +149,10 @@ impl Governance {
     }
 
     /// Applies a motion that a quorum has approved, and that [`Self::weigh_activation`] has passed.
-    pub fn carry_activation(&mut self, activation: &Activation) {
-        self.rollout.threshold = activation.threshold;
+    pub fn carry_activation(&mut self, activation: &Activation, now: Timestamp) {
+        let mut rollout = self.rollout;
+        rollout.threshold = activation.threshold;
+        self.set_rollout(rollout, now);
         self.motions += 1;
     }
 

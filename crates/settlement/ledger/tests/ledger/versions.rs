@@ -72,6 +72,20 @@ fn only_the_members_activate_a_version_and_only_the_next() {
 }
 
 #[test]
+fn old_announcements_must_be_repeated_whether_the_motion_or_a_validator_comes_last() {
+    let mut chain = aged_chain();
+    assert_eq!([0, 1, 2].map(|its| announce(&mut chain, its, NEXT)), [Settled; 3]);
+    chain.wait(2 * ANNOUNCEMENT_AGE_MAX);
+    assert_eq!((move_for(&mut chain, NEXT, Some(Threshold::Quorum), 3), begun(&chain)), (Settled, None));
+    assert_eq!([0, 1].map(|its| announce(&mut chain, its, NEXT)), [Settled; 2]);
+    chain.wait(2 * ANNOUNCEMENT_AGE_MAX);
+    for validator in [3, 3, 0] {
+        assert_eq!((announce(&mut chain, validator, NEXT), begun(&chain)), (Settled, None));
+    }
+    assert_eq!((announce(&mut chain, 1, NEXT), begun(&chain)), (Settled, Some(NEXT)));
+}
+
+#[test]
 fn a_cancelled_activation_does_not_come() {
     let mut chain = aged_chain();
     let outcomes = [None, Some(Threshold::Quorum), None].map(|its| move_for(&mut chain, NEXT, its, 3));

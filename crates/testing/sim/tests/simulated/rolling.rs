@@ -74,6 +74,26 @@ fn validators_go_forth_and_back_and_the_last_is_left_behind_until_it_is_upgraded
 }
 
 #[test]
+fn a_validator_that_has_announced_and_then_stopped_does_not_count_towards_an_activation() {
+    on_every_protocol(4, |cluster| {
+        upgrade(cluster, &[2, 3]);
+        expect_ready(cluster, &[2, 3]);
+        carry(cluster, Threshold::Quorum);
+        cluster.kill(3);
+        cluster.run_for(ANNOUNCEMENT_AGE_MAX);
+        upgrade(cluster, &[1]);
+        expect_ready(cluster, &[1, 2]);
+        all_settle(cluster, &[0, 1, 2]);
+        assert_eq!(cluster.epoch().version, OLD.version);
+
+        cluster.run_for(ANNOUNCEMENT_AGE_MAX);
+        upgrade(cluster, &[0]);
+        expect_activation(cluster);
+        all_settle(cluster, &[0, 1, 2]);
+    });
+}
+
+#[test]
 fn an_old_release_stops_whether_it_catches_up_by_blocks_or_by_a_snapshot_or_finds_newer_data() {
     for protocol in switchyard_modules::all() {
         for retain in [None, Some(seconds(1))] {
