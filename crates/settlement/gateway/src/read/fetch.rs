@@ -6,6 +6,7 @@ use bytes::Bytes;
 use switchyard_api::{Cause, FetchReply, FetchRequest, Refusal};
 use switchyard_engine::wire::Message;
 
+use super::quotas::Quota;
 use super::turns::Source;
 use crate::context::Context;
 use crate::limits::FETCH_TURN_BYTES;
@@ -19,10 +20,9 @@ pub async fn fetch(
     let Ok(Message::Request(request)) = Message::decode(&request.frame) else {
         return Err(context.refusal(Cause::Malformed, "the frame holds no request that this release knows"));
     };
-    let _turn = context.turns.fetches.turn(context, 1).await?;
-    let served =
-        context.read(Source::Disk, move |context| Ok(context.sources.reader.serve(&request))).await?;
-    context.turns.fetches.charge(served.read_bytes / FETCH_TURN_BYTES);
+    let turn = context.turn(caller, Quota::Fetches, 1).await?;
+    let served = turn.read(Source::Disk, move |context| Ok(context.sources.reader.serve(&request))).await?;
+    context.turns.quotas[Quota::Fetches as usize].charge(served.read_bytes / FETCH_TURN_BYTES);
     let contents = |frame: Bytes| match Message::decode(&frame) {
         Ok(Message::Stored(bytes)) => Some(Bytes::from(bytes)),
         _ => None,

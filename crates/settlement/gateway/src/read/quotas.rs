@@ -23,6 +23,8 @@ pub enum Quota {
     Outcomes,
     Receipts,
     Blocks,
+    /// Observers' downloads.
+    Fetches,
     /// Names, holds, currencies and signatures, for which payments may be waiting.
     Other,
 }

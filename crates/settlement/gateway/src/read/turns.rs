@@ -11,7 +11,7 @@ use switchyard_types::Height;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::quotas::QUOTAS;
+use super::quotas::{QUOTAS, Quota};
 use crate::context::Context;
 use crate::errands::Ration;
 use crate::limits::*;
@@ -27,7 +27,6 @@ pub struct Turns {
     pub(super) handoffs: Pace,
     /// Apart from other reads, since one proof of freshness may be what thousands of a client's calls wait for.
     pub(super) proofs: Pace,
-    pub(super) fetches: Pace,
     /// When a block was last asked for, to close a period.
     pub(super) closed_at: Mutex<Option<Instant>>,
     pub decisions: Pace,
@@ -53,12 +52,13 @@ impl Source {
 
 impl Turns {
     pub fn new() -> Self {
+        let mut quotas = std::array::from_fn(|_| Pace::new(READS_PER_SECOND_MAX));
+        quotas[Quota::Fetches as usize] = Pace::new(FETCHES_PER_SECOND_MAX);
         Self {
-            quotas: std::array::from_fn(|_| Pace::new(READS_PER_SECOND_MAX)),
+            quotas,
             status: Pace::new(STATUS_READS_PER_SECOND_MAX),
             handoffs: Pace::new(HANDOFF_READS_PER_SECOND_MAX),
             proofs: Pace::new(READS_PER_SECOND_MAX),
-            fetches: Pace::new(FETCHES_PER_SECOND_MAX),
             closed_at: Mutex::default(),
             decisions: Pace::new(DECISIONS_PER_SECOND_MAX),
             followers: Arc::new(Semaphore::new(FOLLOWERS_MAX)),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use switchyard_api::*;
-use switchyard_engine::ReadVerdict;
+use switchyard_engine::{ReadVerdict, wire};
 use switchyard_types::*;
 use tokio::task::JoinSet;
 
@@ -96,6 +96,29 @@ async fn a_flood_is_refused_only_on_its_own_connection_and_for_its_own_kind() {
         flooder.get_outcomes(about(&[&payment])).await.unwrap();
     }
     assert!(refused > 0);
+}
+
+#[tokio::test]
+async fn one_observers_download_leaves_turns_for_anothers() {
+    let validator = Validator::new();
+    let (flooder, other, mut flood) = (validator.api(), validator.api(), JoinSet::new());
+    let frame = wire::Message::Request(wire::Request::Names { number: 0 }).encode();
+    for _ in 0..700 {
+        let (mut api, frame) = (flooder.clone(), frame.clone());
+        flood.spawn(async move {
+            loop {
+                api.fetch(FetchRequest { frame: frame.clone() }).await.ok();
+            }
+        });
+    }
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    for _ in 0..10 {
+        let fetch = |_| {
+            let (mut api, frame) = (other.clone(), frame.clone());
+            async move { api.fetch(FetchRequest { frame }).await.unwrap() }
+        };
+        JoinSet::from_iter((0..2).map(fetch)).join_all().await;
+    }
 }
 
 #[tokio::test]
