@@ -1,7 +1,8 @@
 //! Following the chain, block by block, with no gaps.
 //!
 //! A liar may send true blocks as slowly as it likes. So a validator that sends old blocks has only a turn, and the
-//! next is drawn by chance.
+//! next is drawn by chance. Observers come before that draw, so one whose turn has ended is passed over until a validator has
+//! had a turn, or the network is proved idle.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -46,6 +47,8 @@ pub struct Follower {
     /// Asked first, and then never preferred again.
     prefer: Option<ValidatorId>,
     source: Option<Source>,
+    /// The observers that have had their turn.
+    passed: ValidatorSet,
     trail: Trail,
 }
 
@@ -144,7 +147,15 @@ impl Client {
 
     pub(crate) fn follow_after(&self, from: Height, last: Last) -> Follower {
         let (next_height, trail) = (from.max(Height(1)), Trail::new(last));
-        Follower { client: self.for_bulk(), next_height, until: None, prefer: None, source: None, trail }
+        Follower {
+            client: self.for_bulk(),
+            next_height,
+            until: None,
+            prefer: None,
+            source: None,
+            passed: ValidatorSet::default(),
+            trail,
+        }
     }
 
     /// Blocks that exist already, from `prefer` unless it fails. Calls may run side by side.
@@ -250,8 +261,11 @@ impl Follower {
     async fn open(&mut self, must_exist: bool) -> Result<Option<Served>, Error> {
         // With an end, a stream is not held to the validator's own check of the last block.
         let (height, until_height) = (self.next_height, Some(self.until.map_or(u64::MAX, |until| until.0)));
-        let first =
-            self.prefer.take().unwrap_or_else(|| self.client.draw_validator(&ValidatorSet::default()));
+        if !self.passed.is_empty() && self.client.proved_height().await.is_some_and(|latest| latest < height)
+        {
+            self.passed = ValidatorSet::default();
+        }
+        let first = self.prefer.take().unwrap_or_else(|| self.client.draw_validator(&self.passed));
         let open = |link: Arc<Link>| async move {
             let blocks = link
                 .api
@@ -266,6 +280,11 @@ impl Follower {
             Ok(Source { link, blocks: blocks.into_inner(), arrived, waited, idled })
         };
         let mut source = self.client.read(Some(first), open).await?;
+        if self.client.is_observer(source.link.validator) {
+            self.passed.insert(source.link.validator);
+        } else {
+            self.passed = ValidatorSet::default();
+        }
         match source.receive(&self.client, height).await {
             Some(Ok(block)) => Ok(Some((Some(source), block))),
             None if !must_exist => Ok(None),

@@ -2,10 +2,11 @@
 //! But an observer is never a witness: it gives only what has a proof, and passes other questions on.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use switchyard_api::{Cause, Testimony, WitnessRequest};
-use switchyard_types::ValidatorId;
+use switchyard_types::{Height, ValidatorId};
 use tonic::Status;
 
 use crate::carriers::Carriers;
@@ -14,6 +15,9 @@ use crate::link::Link;
 use crate::race::is_final;
 use crate::setback::Setback;
 use crate::{Client, Error};
+
+/// A feed goes on without a proof of the latest height that takes longer.
+const HEIGHT_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// Who is at the other end of a link, and how its signed word is had.
 pub(crate) enum Route {
@@ -43,16 +47,31 @@ impl Client {
         self.observers().cycle().skip(validator.index() % count.max(1)).take(count)
     }
 
-    /// The first success of `ask`, which is given one source after another as a read is. It must check the answer itself.
-    pub async fn first_answer<T: Send + 'static, F>(&self, mut ask: impl FnMut(Api) -> F) -> Result<T, Error>
+    /// How far the chain is proved to reach. Only this tells an observer that keeps blocks back from an idle network.
+    pub(crate) async fn proved_height(&self) -> Option<Height> {
+        let header =
+            tokio::time::timeout(HEIGHT_WAIT_MAX, Self { is_bulk: false, ..self.clone() }.latest_header())
+                .await;
+        Some(header.ok()?.ok()?.height)
+    }
+
+    /// The first success of `ask` and its source. It starts at the source `first`, and goes on as a read does. `ask` must
+    /// check the answer itself.
+    pub async fn first_answer<T: Send + 'static, F>(
+        &self,
+        first: Option<ValidatorId>,
+        mut ask: impl FnMut(Api) -> F,
+    ) -> Result<(ValidatorId, T), Error>
     where
         F: Future<Output = tonic::Result<T>> + Send + 'static,
     {
         let ask = |link: Arc<Link>| {
             let answer = ask(link.api.clone());
-            async move { Ok(answer.await?) }
+            async move { Ok((link.validator, answer.await?)) }
         };
-        self.read(None, ask).await
+        // A read starts at the observer that stands in for the validator which it prefers.
+        let validators = self.network().validators.len() as u16;
+        self.read(first.map(|first| first.0.checked_sub(validators).map_or(first, ValidatorId)), ask).await
     }
 
     /// Adds the epochs and the recoveries that a validator or an observer can prove to [`Self::epochs`].

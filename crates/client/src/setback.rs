@@ -11,7 +11,7 @@ use crate::race::is_final;
 /// A validator's text is cut to this length.
 const DETAIL_CHARS_MAX: usize = 300;
 /// The libraries' words, which are all that reaches us, and what they mean.
-const TLS_FAILURES: [(&str, &str); 10] = [
+const TLS_FAILURES: [(&str, &str); 11] = [
     ("certificate expired", "its certificate, or an authority's above it, has expired"),
     ("certificate not valid yet", "its certificate, or an authority's above it, is not valid yet"),
     ("certificate: Revoked", "its certificate, or an authority's above it, is revoked"),
@@ -24,6 +24,7 @@ const TLS_FAILURES: [(&str, &str); 10] = [
     ("CertificateRevoked", "this client's certificate, or an authority's above it, is revoked"),
     ("alert: UnknownCA", "it does not admit this client: its member must add client.pem to its clients.pem"),
     ("received fatal alert", "it does not admit this client, whose certificate it cannot use"),
+    ("InvalidContentType", "it does not serve TLS, which this client uses since its folder holds api-ca.pem"),
     ("frame with invalid size", "it may want TLS, which needs api-ca.pem, client.pem and client.key"),
 ];
 

@@ -42,7 +42,7 @@ pub enum NodeError {
     Listen { setting: &'static str, address: SocketAddr, cause: io::Error },
     #[error(transparent)]
     Gateway(#[from] StartError),
-    #[error("the validator's storage failed: {0}")]
+    #[error("its storage failed: {0}")]
     Storage(#[source] ReplicaError),
     #[error("the validator halted: {0}")]
     Halted(#[from] Halt),

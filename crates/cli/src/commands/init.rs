@@ -17,7 +17,7 @@ use crate::report::Report;
 
 /// Within the validator's folder: a `--net` folder for the member's own clients.
 pub const CLIENT_FOLDER: &str = "client";
-const READERS_FILE: &str = "readers.pem";
+pub const READERS_FILE: &str = "readers.pem";
 
 /// Set up a member's validator from a genesis that every member has signed
 #[derive(clap::Args)]

@@ -8,7 +8,7 @@ use switchyard_node::observer::tls_files;
 use switchyard_node::{ApiTls, CONFIG_FILE, Config};
 use switchyard_types::ValidatorId;
 
-use super::init::CLIENT_FOLDER;
+use super::init::{CLIENT_FOLDER, READERS_FILE};
 use crate::failure::Failure;
 use crate::report::Report;
 
@@ -77,6 +77,11 @@ fn write_observer_identity(home: &Path, hosts: &[String]) -> Result<Report, Fail
         ValidatorId::OBSERVER,
         &Vec::from_iter(hosts.iter().map(String::as_str)),
     )?;
+    // An observer follows only the lists that are there when it starts.
+    for list in [&files.client_authority, &home.join(READERS_FILE)].into_iter().filter(|list| !list.exists())
+    {
+        write_file(list, "# Append the certificates of clients that may read.\n", Placement::Replace)?;
+    }
     let (certificate, clients) = (files.certificate.display().to_string(), files.client_authority.display());
     let text =
         format!("give {certificate} to the observer's clients, and append their certificates to {clients}");

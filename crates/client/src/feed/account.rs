@@ -1,7 +1,7 @@
 //! The feed of one account, whose cost follows that account and not the network.
 //!
 //! It reads one stretch of blocks after another. A validator drawn by chance says how far the next stretch can reach. A
-//! liar can only delay the feed by that, until another is drawn.
+//! liar can only delay the feed by that, until another is drawn. An observer would be asked every time, so its word is checked.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -85,16 +85,20 @@ impl Stretch {
         let request = MovementsRequest { with_proofs: false, ..request(holder, place.next, awaited) };
         let open = |link: Arc<Link>| {
             let request = checked_by_client(request.clone());
-            async move { Ok(link.api.clone().follow_movements(request).await?.into_inner()) }
+            async move { Ok((link.validator, link.api.clone().follow_movements(request).await?.into_inner())) }
         };
-        let mut stream = client.read(Some(client.draw_validator(&ValidatorSet::default())), open).await?;
-        let newest = match tokio::time::timeout(SILENCE_MAX, stream.message()).await {
-            Err(_) => return Ok(None),
-            Ok(Ok(Some(reply))) => Height(reply.newest_height).clamp(place.next, place.until),
+        let (source, mut stream) =
+            client.read(Some(client.draw_validator(&ValidatorSet::default())), open).await?;
+        let said = match tokio::time::timeout(SILENCE_MAX, stream.message()).await {
+            Err(_) => None,
+            Ok(Ok(Some(reply))) => Some(Height(reply.newest_height).max(place.next)),
             // The read of the header asks the others, and tells a pruned block from one validator's failure.
-            Ok(_) => place.next,
+            Ok(_) => Some(place.next),
         };
         drop(stream);
+        let proved = if client.is_observer(source) { client.proved_height().await } else { None };
+        let Some(newest) = proved.filter(|proved| *proved >= place.next).or(said) else { return Ok(None) };
+        let newest = newest.min(place.until);
         let asking = client.asking();
         let ((first, _), (end, _)) = match try_join(client.header(place.next), client.header(newest)).await {
             Err(Error::Behind { .. }) => {

@@ -57,8 +57,10 @@ pub enum Conduct {
     RepeatsProof,
     /// Does all that its peers ask, and is out of the client's reach.
     Distant,
-    /// Streams a true block every 0.4 s.
+    /// Streams a true block, or its movements, every 0.4 s.
     Drips,
+    /// Opens streams of blocks and of movements, and sends nothing on them.
+    FeignsIdleness,
     /// Streams one true block, and the rest as soon as it is given another conduct.
     Lingers,
     /// Has pruned this block, and holds the others.
@@ -399,7 +401,7 @@ impl Validator for Service {
         };
         // A test of many pages asks for one account many times, which is read only once.
         let states = |same: &[u32]| std::iter::repeat_n(state(&same[0]), same.len());
-        let finality = if request.height.is_none() && height > 0 {
+        let finality = if (request.height.is_none() || request.accounts.is_empty()) && height > 0 {
             bytes(&chain.blocks[height as usize - 1].0)
         } else {
             Bytes::new()
@@ -430,6 +432,9 @@ impl Validator for Service {
         let conduct = self.0.admit_read().await?;
         if conduct == Conduct::Withholds {
             return Ok(Response::new(stream::once(async { Ok(BlockReply::default()) }).boxed()));
+        }
+        if conduct == Conduct::FeignsIdleness {
+            return Ok(Response::new(stream::pending().boxed()));
         }
         let skipped = u64::from(conduct == Conduct::Replays);
         let heights = request.get_ref().from_height + skipped..;
@@ -630,7 +635,7 @@ impl Validator for Service {
 
     async fn follow_movements(&self, request: Request<MovementsRequest>) -> Reply<Replies<Movements>> {
         let (request, conduct) = (request.into_inner(), self.0.admit_read().await?);
-        if conduct == Conduct::Withholds {
+        if matches!(conduct, Conduct::Withholds | Conduct::FeignsIdleness) {
             return Ok(Response::new(stream::pending().boxed()));
         }
         let reply = |height| {
@@ -643,6 +648,10 @@ impl Validator for Service {
             }
         };
         let replies: Vec<_> = self.0.movement_heights(request, conduct).map(reply).map(Ok).collect();
+        if conduct == Conduct::Drips {
+            let late = |reply| tokio::time::sleep(Duration::from_millis(400)).map(|()| reply);
+            return Ok(Response::new(stream::iter(replies).then(late).boxed()));
+        }
         Ok(Response::new(stream::iter(replies).boxed()))
     }
 }

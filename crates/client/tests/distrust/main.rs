@@ -6,6 +6,7 @@ mod ledger;
 mod lines;
 mod names;
 mod newer;
+mod observers;
 mod reads;
 mod standing;
 mod statuses;

@@ -3,6 +3,7 @@
 //! The gateway's root over its readers' nonces becomes one leaf of a source's tree. So the source's work does not grow
 //! with the readers, and each reader's path simply leads on to the root that the validators have signed.
 
+use std::cell::Cell;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
@@ -46,7 +47,7 @@ pub(super) async fn run(
         }
         Some((newest, (questions, Instant::now() + SPACING)))
     });
-    let relay = Relay { observer, gateway, reached };
+    let relay = Relay { observer, gateway, reached, source: Cell::default() };
     spaced.for_each_concurrent(None, |question| relay.answer(question)).await;
     unreachable!("the gateway outlasts the relay")
 }
@@ -55,6 +56,8 @@ struct Relay<'a> {
     observer: &'a Observer,
     gateway: &'a Gateway,
     reached: &'a watch::Sender<Reached>,
+    /// It is asked first, until another overtakes it. So observers that ask each other soon keep to a source outside their circle.
+    source: Cell<Option<ValidatorId>>,
 }
 
 impl Relay<'_> {
@@ -89,15 +92,18 @@ impl Relay<'_> {
         };
         let prove = async {
             for _ in 0..TRIES {
-                let proved = self.observer.client.first_answer(|mut api| {
+                let first = self.source.get();
+                let proved = self.observer.client.first_answer(first, |mut api| {
                     let (request, reached) = (request.clone(), self.reached.subscribe());
                     async move {
                         check(api.get_freshness(request).await?.into_inner(), nonce, question, reached).await
                     }
                 });
-                if let Ok(proved) = proved.await
-                    && proved.era == self.reached.borrow().epochs.current().era()
-                {
+                let Ok((source, proved)) = proved.await else { continue };
+                if self.source.get() == first {
+                    self.source.set(Some(source));
+                }
+                if proved.era == self.reached.borrow().epochs.current().era() {
                     return Some(proved);
                 }
             }

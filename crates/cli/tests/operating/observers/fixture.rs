@@ -42,6 +42,11 @@ impl Observer {
         self.child = Some(folder.spawn(&self.line));
     }
 
+    pub fn restart_with(&mut self, folder: &Folder, more_options: &str) {
+        self.line += more_options;
+        self.restart(folder);
+    }
+
     pub fn process(&self) -> &Child {
         self.child.as_ref().unwrap()
     }
@@ -108,7 +113,7 @@ pub fn api_of(folder: &Folder, validator: usize) -> String {
 }
 
 #[track_caller]
-fn await_that(what: &str, mut holds: impl FnMut() -> bool) {
+pub fn await_that(what: &str, mut holds: impl FnMut() -> bool) {
     let deadline = Instant::now() + PATIENCE;
     while !holds() {
         assert!(Instant::now() < deadline, "it has waited in vain: {what}");

@@ -3,6 +3,7 @@
 mod fixture;
 
 use std::fs;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use rustix::process::Signal;
@@ -197,6 +198,30 @@ fn sources_that_forge_or_drip_give_it_nothing_false_and_do_not_hold_it_back() {
 }
 
 #[test]
+fn observers_that_name_each_other_as_sources_keep_no_request_going_round() {
+    static ANSWERS: AtomicUsize = AtomicUsize::new(0);
+    let Net { folder, processes: _running } = &Net::start(1000);
+    let mut pair = ["one", "other"].map(|name| Observer::start(folder, &format!("--dir {name}")));
+    let partners =
+        [1, 0].map(|its| meddler(pair[its].api.to_string(), |_| _ = ANSWERS.fetch_add(1, Relaxed)));
+    let outside = meddler(api_of(folder, 0), |_| _ = ANSWERS.fetch_add(1, Relaxed));
+    for (observer, partner) in pair.iter_mut().zip(partners) {
+        // Among four validators, a client starts at one of its first four observers.
+        let sources = [partner, partner, partner, partner, outside];
+        observer.restart_with(folder, &sources.map(|source| format!(" --source {source}")).concat());
+    }
+    folder.run(PAY).done();
+    for observer in &pair {
+        await_that("it serves reads", || observer.read(folder, "balance 1").json["balance"] == 1001);
+    }
+    await_that("they fall quiet", || {
+        ANSWERS.store(0, Relaxed);
+        std::thread::sleep(Duration::from_secs(1));
+        ANSWERS.load(Relaxed) < 60
+    });
+}
+
+#[test]
 fn it_halts_if_a_recovery_gives_up_its_blocks_and_otherwise_goes_on() {
     let mut doomed = Doomed::start();
     let mut early = Observer::ready(&doomed.net.folder, "--dir early");
@@ -258,6 +283,11 @@ fn on_a_founded_network_it_fetches_the_founding_accounts_and_admits_only_listed_
         .for_each(|file| fs::remove_file(folder.path("walled").join(file)).unwrap());
     folder.run("keygen --client-tls walled").done();
     assert_eq!(observer.read(folder, "balance 1").json["error"], "unavailable");
+    folder.write("observer/readers.pem", &folder.read("walled/client.pem"));
+    await_that("it admits a reader", || observer.read(folder, "balance 1").json["balance"] == 102);
+    folder
+        .run(&format!("balance 1 --net walled --observer {}", api_of(folder, 0)))
+        .fails(3, "does not serve TLS");
 }
 
 #[test]
