@@ -200,19 +200,19 @@ fn sources_that_forge_or_drip_give_it_nothing_false_and_do_not_hold_it_back() {
 #[test]
 fn observers_that_name_each_other_as_sources_keep_no_request_going_round() {
     static ANSWERS: AtomicUsize = AtomicUsize::new(0);
-    let Net { folder, processes: _running } = &Net::start(1000);
+    // With one validator, a client always starts at its first observer.
+    let Net { folder, processes: _running } = &Net::of(1, 1000);
     let mut pair = ["one", "other"].map(|name| Observer::start(folder, &format!("--dir {name}")));
     let partners =
         [1, 0].map(|its| meddler(pair[its].api.to_string(), |_| _ = ANSWERS.fetch_add(1, Relaxed)));
     let outside = meddler(api_of(folder, 0), |_| _ = ANSWERS.fetch_add(1, Relaxed));
     for (observer, partner) in pair.iter_mut().zip(partners) {
-        // Among four validators, a client starts at one of its first four observers.
-        let sources = [partner, partner, partner, partner, outside];
-        observer.restart_with(folder, &sources.map(|source| format!(" --source {source}")).concat());
+        observer.restart_with(folder, &format!(" --source {partner} --source {outside}"));
     }
     folder.run(PAY).done();
     for observer in &pair {
-        await_that("it serves reads", || observer.read(folder, "balance 1").json["balance"] == 1001);
+        let read = format!("balance 1 --observer {}", observer.api);
+        await_that("it serves reads", || folder.run(&read).json["balance"] == 1001);
     }
     await_that("they fall quiet", || {
         ANSWERS.store(0, Relaxed);
