@@ -11,12 +11,14 @@ networks, which no page said. That guard stays, so the upgrade ran on a test net
 | Found | Before | The mend | After |
 |---|---|---|---|
 | A validator announced, and was then down. It still counted, so the activation stopped a running old validator in its place. | Four validators with `--quorum` stalled under `panel` and `raft`. Under `raft`, upgrading one more ended that. The `panel` run had ended by then. | Announcements that may be over 10 s old are forgotten when the activation would fall due. | Payments went on, and the version came once a third running validator was ready. |
-| Two observers named each other, and a third, as sources. Each read began a request that went round for ever. | Reads took 270 ms. With no readers, each of the three used 15% to 17% of a core. | An observer asks first whichever source last overtook its favourite. | 30 ms, and 2% at most |
+| Two observers named each other, and a third, as sources. Requests kept going round after their reads had ended. | Reads took 270 ms. With no readers, each of the three used 15% to 17% of a core. | An observer asks first whichever source last overtook its favourite. | 30 ms, and 2% at most |
 | One connection with 1,500 open `Fetch` calls filled the queue of the disk's threads. | Another client's `Fetch` waited 180 to 430 ms, and `GetHeightAt` 20 to 200 ms. A payment was not slowed. | `Fetch` takes turns by connection, as other reads do. | About 10 ms at most |
 | A listed observer could hold up a feed. This was known. Reading showed three ways: silence, dripping, and a false newest height. | Not staged on real processes | A feed checks an observer's silence or word against a proved height, and passes over one whose turn has ended. | A test with a silent and a dripping source passes. |
 | An observer's `readers.pem` had no effect unless it existed at the start. Without `clients.pem` it did not start. | The client stayed locked out, with no warning. | `keygen` writes both lists. | It is admitted without a restart. |
 | A client with TLS met an observer on loopback without it. | `received corrupt message of type InvalidContentType` | The error and the page name the cause. | |
 | The page's `upgrade` commands lacked `--net`. | A usage error | The page | |
+
+The first two tests of the circle passed on the old binary too, since it falls quiet for a second now and then. The test now counts over five seconds, with reads in between.
 
 ## Why announcements are repeated
 

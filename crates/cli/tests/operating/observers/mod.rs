@@ -210,15 +210,20 @@ fn observers_that_name_each_other_as_sources_keep_no_request_going_round() {
         observer.restart_with(folder, &format!(" --source {partner} --source {outside}"));
     }
     folder.run(PAY).done();
-    for observer in &pair {
-        let read = format!("balance 1 --observer {}", observer.api);
-        await_that("it serves reads", || folder.run(&read).json["balance"] == 1001);
-    }
-    await_that("they fall quiet", || {
+    let read = |observer: &Observer| {
+        let line = format!("balance 1 --observer {}", observer.api);
+        await_that("it serves reads", || folder.run(&line).json["balance"] == 1001);
+    };
+    pair.iter().for_each(read);
+    let after_reads = |()| {
+        pair.iter().for_each(read);
         ANSWERS.store(0, Relaxed);
         std::thread::sleep(Duration::from_secs(1));
-        ANSWERS.load(Relaxed) < 60
-    });
+        ANSWERS.load(Relaxed)
+    };
+    // Their own looks at the chain take about ten answers a second.
+    let answers = [(); 5].map(after_reads);
+    assert!(answers.iter().sum::<usize>() < 150, "{answers:?}");
 }
 
 #[test]
