@@ -1,12 +1,15 @@
 //! The messages between validators. A frame is one Borsh-encoded [`Message`].
 
+mod abridging;
 mod check;
 pub(crate) mod dialect;
+mod erasure;
 mod offer;
 mod packing;
 mod parcel;
 mod plan;
 
+pub use abridging::{Abridged, Abridger, ToldKeys};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 pub use check::Unsound;
@@ -88,14 +91,12 @@ pub enum Message {
         label: Label,
         held: Vec<bool>,
     },
-    /// From a leader.
+    /// From a leader, or from an origin that deals its batches.
     Plan(Box<Plan>),
     /// Answers a heartbeat's [`Ping`] at once.
     Pong {
         nonce: u64,
     },
-    /// As `Batch`, to a leader that need not carry it, since everybody is sent it.
-    Spread(#[borsh(serialize_with = "pack_batch", deserialize_with = "unpack_batch")] Batch, BatchNumber),
     /// The sender's own batches that have long been waiting, all of which it has sent to everybody.
     Manifest(Vec<BatchId>),
     /// Answers [`Request::Manifest`].
@@ -344,7 +345,7 @@ impl Message {
             // It follows the batches that it names, so nobody asks for one that is on its way.
             Self::Shown(_) => Lane::Batches,
             Self::Piece(_) => Lane::Pieces,
-            Self::Batch(..) | Self::Spread(..) => Lane::Batches,
+            Self::Batch(..) => Lane::Batches,
             Self::Fetched(..) | Self::Proposals { .. } | Self::Pruned | Self::Stored(_) => Lane::Bulk,
             Self::Manifest(_) | Self::FetchedManifest { .. } | Self::Recovery(_) => Lane::Bulk,
             Self::Errand(_) => Lane::Bulk,

@@ -1,4 +1,4 @@
-//! A leader's proposal with its batches, cut into pieces that each fit a packet.
+//! A leader's proposal with its small batches, or an origin's large batch, cut into pieces that each fit a packet.
 //!
 //! The first pieces are the parcel's bytes and the rest are Reed-Solomon parity, so any [`Shape::needed`] of them
 //! rebuild it. The author signs a Merkle root of the pieces, and each piece carries that signature and its own path.
@@ -14,7 +14,7 @@ use switchyard_types::link::PIECE_FRAME_BYTES;
 use switchyard_types::*;
 
 use super::packing::{EXPANSION_MAX, pack, unpack};
-use super::{BatchNumber, Message, SignedMark, WireNote};
+use super::{Abridged, Abridger, BatchNumber, Message, SignedMark, ToldKeys, WireNote, erasure};
 
 const LEAF: HashDomain = HashDomain::new("switchyard 3 piece");
 const BRANCH: HashDomain = HashDomain::new("switchyard 3 pieces");
@@ -40,9 +40,21 @@ pub type Node = [u8; 16];
 /// Stands in a packed proposal for the id of the parcel's next batch. No batch is empty.
 const CARRIED: BatchId = BatchId { digest: Digest::ZERO, bytes: 0 };
 
-/// Its encoding is packed, and leaves out the ids that follow from its batches.
+/// An origin deals a batch of this size or more itself. A smaller one would not give each relay a full packet, and would
+/// need far more parity alone than in the leader's parcel.
+pub const DEALT_BYTES_MIN: usize = 16 << 10;
+
+/// It travels as a `Parcel<Abridged>`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Parcel<B = Batch> {
+    Note(LadenNote),
+    /// The author's own.
+    Batch(B, BatchNumber),
+}
+
+/// A note with the batches that it carries. Its encoding is packed, and leaves out the ids that follow from its batches.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Parcel {
+pub struct LadenNote {
     pub note: WireNote,
     pub mark: Option<SignedMark>,
     /// Some of those that the note's proposal names, in that order.
@@ -118,17 +130,10 @@ fn signed_bytes(label: Label, parcel_bytes: u32, root: Node) -> Vec<u8> {
 
 impl Piece {
     /// Cuts `contents`, which must have a [`Shape`], and returns the frames of its pieces.
-    pub fn cut(network: &NetworkId, key: &SecretKey, label: Label, mut contents: Vec<u8>) -> Vec<Bytes> {
+    pub fn cut(network: &NetworkId, key: &SecretKey, label: Label, contents: Vec<u8>) -> Vec<Bytes> {
         let shape = Shape::of(contents.len()).expect("a proposal and its batches fit a parcel");
-        contents.resize(shape.needed * shape.data_bytes, 0);
-        let contents = Bytes::from(contents);
-        let mut data: Vec<_> = contents.chunks(shape.data_bytes).map(|its| contents.slice_ref(its)).collect();
-        if shape.needed == 1 {
-            data.resize(shape.pieces, contents);
-        } else {
-            let parity = reed_solomon_simd::encode(shape.needed, shape.pieces - shape.needed, &data);
-            data.extend(parity.expect("the shape suits the code").into_iter().map(Bytes::from));
-        }
+        let coded = Bytes::from(erasure::encode(shape, contents).expect("the shape suits the code"));
+        let data = coded.chunks(shape.data_bytes).map(|its| coded.slice_ref(its)).collect();
         Self::sign_all(network, key, label, shape, data)
     }
 
@@ -185,7 +190,7 @@ fn rename(note: &mut WireNote, batches: &[Batch], old: fn(&Batch) -> BatchId, ne
     }
 }
 
-impl BorshSerialize for Parcel {
+impl BorshSerialize for LadenNote {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let mut note = self.note.clone();
         rename(&mut note, &self.batches, Batch::id, |_| CARRIED);
@@ -193,7 +198,7 @@ impl BorshSerialize for Parcel {
     }
 }
 
-impl BorshDeserialize for Parcel {
+impl BorshDeserialize for LadenNote {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let mut contents = &unpack(reader, PARCEL_BYTES_MAX)?[..];
         let mut head = io::Read::take(&mut contents, NOTE_BYTES_MAX as u64);
@@ -215,32 +220,40 @@ impl BorshDeserialize for Parcel {
     }
 }
 
-impl Parcel {
+impl Parcel<Abridged> {
     /// `frames` has a place for each piece. If those that are there were checked, an error is the author's fault.
     pub fn rebuild(shape: Shape, frames: &[Option<Bytes>]) -> io::Result<Self> {
         let data = |index: usize| frames[index].as_ref().map(|its| &its[its.len() - shape.data_bytes..]);
-        let held = |indices: std::ops::Range<usize>| {
-            indices.enumerate().filter_map(|(place, index)| Some((place, data(index)?)))
-        };
-        let mut contents = Vec::with_capacity(shape.needed * shape.data_bytes);
-        if shape.needed == 1 {
-            contents.extend_from_slice(held(0..shape.pieces).next().unwrap_or_default().1);
-        } else {
-            let (originals, parity) = (held(0..shape.needed), held(shape.needed..shape.pieces));
-            let restored =
-                reed_solomon_simd::decode(shape.needed, shape.pieces - shape.needed, originals, parity)
-                    .map_err(io::Error::other)?;
-            for index in 0..shape.needed {
-                contents.extend_from_slice(data(index).unwrap_or_else(|| &restored[&index]));
-            }
-        }
-        contents.truncate(shape.parcel_bytes);
-        borsh::from_slice(&contents)
+        borsh::from_slice(&erasure::decode(shape, data).map_err(io::Error::other)?)
+    }
+
+    /// None if it needs a key that has not been told.
+    pub fn restore(self, keys: &mut ToldKeys) -> Option<Parcel> {
+        Some(match self {
+            Self::Note(note) => Parcel::Note(note),
+            Self::Batch(abridged, number) => Parcel::Batch(keys.restore(&abridged)?, number),
+        })
+    }
+}
+
+impl Parcel {
+    /// The bytes that are cut into pieces.
+    pub fn contents(&self, now: Time, abridger: &mut Abridger) -> Vec<u8> {
+        encode(&match self {
+            Self::Note(note) => Parcel::Note(note.clone()),
+            Self::Batch(batch, number) => Parcel::Batch(abridger.abridge(now, batch), *number),
+        })
     }
 
     /// The same, as its author would send it directly. The batches come first.
     pub fn messages(&self, epoch: EpochNumber) -> impl Iterator<Item = Message> {
-        let note = Message::Note { epoch, note: self.note.clone(), mark: self.mark };
-        self.batches.iter().cloned().map(|batch| Message::Batch(batch, BatchNumber::default())).chain([note])
+        let (batches, number, note) = match self {
+            Self::Note(LadenNote { note, mark, batches }) => {
+                let note = Message::Note { epoch, note: note.clone(), mark: *mark };
+                (&batches[..], BatchNumber::default(), Some(note))
+            }
+            Self::Batch(batch, number) => (std::slice::from_ref(batch), *number, None),
+        };
+        batches.iter().map(move |batch| Message::Batch(batch.clone(), number)).chain(note)
     }
 }
