@@ -97,14 +97,15 @@ impl<'a> Machine<'a> {
         file.sync().unwrap();
     }
 
-    /// The offset of the middle of a piece, in a snapshot that this machine has taken itself.
-    pub fn middle_of(&self, snapshot: &str, piece: usize) -> u64 {
+    /// An offset in each piece, in the manifest and in the table of a snapshot that this machine has taken itself.
+    pub fn middles_of_chunks(&self, snapshot: &str) -> Vec<u64> {
         let file = self.data.open(snapshot).unwrap().unwrap();
         let bytes = file.read(0, file.size().unwrap() as usize).unwrap();
         let (bytes, length) = bytes.split_last_chunk().unwrap();
         let mut table = &bytes[bytes.len() - u32::from_le_bytes(*length) as usize..];
-        let ends: Vec<u64> = borsh::BorshDeserialize::deserialize(&mut table).unwrap();
-        ends[piece].midpoint(ends[piece + 1])
+        let mut ends: Vec<u64> = borsh::BorshDeserialize::deserialize(&mut table).unwrap();
+        ends.push(bytes.len() as u64);
+        ends.windows(2).map(|ends| ends[0].midpoint(ends[1])).collect()
     }
 
     /// Puts the `backup`'s file in the place of its own.

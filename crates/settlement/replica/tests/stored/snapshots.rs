@@ -10,9 +10,10 @@ use switchyard_types::*;
 use crate::chain::{Chain, PROTOCOLS};
 use crate::machine::*;
 
-/// The first two pieces of a snapshot.
-const OUTLINE: usize = 0;
+/// The second piece of a snapshot.
 const BALANCES: usize = 1;
+/// With so many, the middle of that piece shares no sector with another chunk, or with the file's preamble.
+const ACCOUNTS: u32 = 500;
 
 #[test]
 fn a_start_replays_from_the_newest_snapshot_and_not_from_the_genesis() {
@@ -54,12 +55,15 @@ fn a_validator_that_is_restarted_more_often_than_a_snapshot_takes_still_gets_new
 
 #[test]
 fn damaged_snapshots_cost_only_a_longer_replay() {
-    let chain = Chain::new(4, 60);
-    for (harm, piece) in HARMS.into_iter().flat_map(|harm| [(harm, OUTLINE), (harm, BALANCES)]) {
-        let (machine, _) = Machine::at_tip(&chain, SETTINGS);
-        let snapshots = machine.files(".snapshot");
+    let chain = Chain::with_accounts(4, 60, ACCOUNTS);
+    let (sound, _) = Machine::at_tip(&chain, SETTINGS);
+    let snapshots = sound.files(".snapshot");
+    let chunks = snapshots.iter().map(|name| sound.middles_of_chunks(name).len()).max().unwrap();
+    for (harm, chunk) in HARMS.into_iter().flat_map(|harm| (0..chunks).map(move |chunk| (harm, chunk))) {
+        let machine = sound.backup();
         for newest in snapshots.iter().rev() {
-            harm(&machine, newest, machine.middle_of(newest, piece));
+            let middles = sound.middles_of_chunks(newest);
+            harm(&machine, newest, middles[chunk % middles.len()]);
             let recovered = machine.start_alone().unwrap().replica.recovered;
             assert_eq!((recovered.amnesia, &recovered.tip), (None, &chain.tip));
             assert_eq!(machine.files(".snapshot"), snapshots);
@@ -69,11 +73,11 @@ fn damaged_snapshots_cost_only_a_longer_replay() {
 
 #[test]
 fn a_read_that_meets_a_damaged_snapshot_starts_from_the_one_before() {
-    let chain = Chain::new(4, 200);
+    let chain = Chain::with_accounts(4, 200, ACCOUNTS);
     for harm in HARMS {
         let (machine, _) = Machine::at_tip(&chain, SETTINGS);
         let (process, damaged) = (machine.start().unwrap(), machine.files(".snapshot")[..2].to_vec());
-        damaged.iter().for_each(|name| harm(&machine, name, machine.middle_of(name, BALANCES)));
+        damaged.iter().for_each(|name| harm(&machine, name, machine.middles_of_chunks(name)[BALANCES]));
         (0..=chain.tip.header.height.0).for_each(|height| process.check_accounts(Height(height)).unwrap());
         assert!(machine.files(".snapshot").iter().all(|name| !damaged.contains(name)));
     }
