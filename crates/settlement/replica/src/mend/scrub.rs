@@ -83,3 +83,17 @@ impl Scrub {
 fn bytes_per_second(log_bytes: u64) -> u64 {
     (log_bytes / PASS_MAX.as_secs()).clamp(BYTES_PER_SECOND_MIN, BYTES_PER_SECOND_MAX)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pass_speeds_up_to_end_within_two_weeks_until_it_would_crowd_out_other_work() {
+        let days = |terabytes: u64| {
+            let bytes = terabytes * 1_000_000_000_000;
+            bytes / bytes_per_second(bytes) / (24 * 3600)
+        };
+        assert_eq!([0, 1, 5, 11, 115, 160, 1000].map(days), [0, 1, 6, 14, 14, 14, 86]);
+    }
+}

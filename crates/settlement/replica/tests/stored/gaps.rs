@@ -191,3 +191,16 @@ fn the_scrub_comes_to_new_damage_although_every_process_ends_before_a_pass_would
     };
     assert!((0..6).position(is_found).unwrap() > 0);
 }
+
+#[test]
+fn the_size_by_which_the_scrub_sets_its_pace_follows_the_log_as_it_grows_and_is_pruned() {
+    let chain = Chain::new(4, 120);
+    let [whole, pruned] = [SETTINGS, PRUNING].map(|settings| {
+        let (machine, process) = Machine::at_tip(&chain, settings);
+        let segments = process.history().log_bytes() / u64::from(settings.segment_bytes);
+        // The oldest segment may rest on batches in the one before, which is then kept too.
+        assert!((segments..=segments + 1).contains(&(machine.files(".log").len() as u64)));
+        segments
+    });
+    assert!(whole > 2 * pruned);
+}
