@@ -74,7 +74,7 @@ impl Settings {
         self.snapshot_period
     }
 
-    /// The transfers between two old snapshots that are kept. It also bounds the history that peers can pin.
+    /// The transfers between two old snapshots that are kept.
     pub(crate) fn kept_span(&self) -> u64 {
         self.snapshot_every_transfers.saturating_mul(THINNING)
     }

@@ -151,7 +151,7 @@ impl Catalog {
         let is_needless = |height: &Height| *height < new.height && kept.binary_search(height).is_err();
         let mut needless = SnapshotFile::list(&*self.disk)?.into_iter().filter(is_needless).collect();
         let mut pins = self.pins.lock();
-        pins.add(new, settings);
+        pins.add(new);
         pins.spare(&mut needless);
         let pinned = pins.blocks_from();
         drop(pins);

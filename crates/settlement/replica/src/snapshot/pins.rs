@@ -1,7 +1,7 @@
 //! Keeps a snapshot while a peer downloads it, and the blocks after it until that peer has fetched them too.
 //!
-//! A request pins for a while, and the next one renews that. Liars can ask for ever, so nothing stays pinned once the chain
-//! has grown by [`Settings::kept_span`], and only a few snapshots stay beyond their time.
+//! A request pins for a while, and the next one renews that. Liars can ask for ever, so a pin ends after some number of later
+//! snapshots, or sooner if the log since would take too much room. Only a few snapshots stay beyond their time.
 
 use std::time::Duration;
 
@@ -13,6 +13,10 @@ use crate::Settings;
 
 /// The newest stay, so even if liars pin every snapshot, each lasts this many periods longer.
 const SNAPSHOTS_MAX: usize = 3;
+/// A pin outlasts at most so many later snapshots.
+const LATER_SNAPSHOTS_MAX: usize = 20;
+/// And at most so many transfers, which take about 5 GB of log if each has its own signature.
+const LATER_TRANSFERS_MAX: u64 = 30_000_000;
 
 /// The genesis or a snapshot, which may have been removed since.
 struct Place {
@@ -32,12 +36,13 @@ pub(crate) struct Pins {
 impl Pins {
     pub fn new(places: impl Iterator<Item = Listed>, settings: &Settings) -> Self {
         let mut pins = Self { places: Vec::new(), lifetime: settings.pin_lifetime(), now: Time(0) };
-        places.for_each(|listed| pins.add(listed, settings));
+        places.for_each(|listed| pins.add(listed));
         pins
     }
 
-    pub fn add(&mut self, new: Listed, settings: &Settings) {
-        self.places.retain(|old| new.transfers.saturating_sub(old.listed.transfers) <= settings.kept_span());
+    pub fn add(&mut self, new: Listed) {
+        self.places.drain(..self.places.len().saturating_sub(LATER_SNAPSHOTS_MAX));
+        self.places.retain(|old| new.transfers.saturating_sub(old.listed.transfers) <= LATER_TRANSFERS_MAX);
         self.places.push(Place { listed: new, snapshot_until: Time(0), blocks_until: Time(0) });
     }
 
@@ -70,5 +75,25 @@ impl Pins {
         let endangered = pinned.map(|place| place.listed.height).filter(|height| removed.contains(height));
         let spared: Vec<_> = endangered.take(SNAPSHOTS_MAX).collect();
         removed.retain(|height| !spared.contains(height));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pin_outlasts_twenty_snapshots_unless_their_log_would_fill_the_disk() {
+        let outlasted = |transfers_between: u64| {
+            let nth = |n| Listed { height: Height(n), transfers: n * transfers_between, ..Listed::default() };
+            let mut pins = Pins::new([nth(1)].into_iter(), &Settings::default());
+            pins.note_download(Height(1));
+            let holds_after = |n: &u64| {
+                pins.add(nth(*n));
+                pins.blocks_from().is_some()
+            };
+            (2..100).take_while(holds_after).count()
+        };
+        assert_eq!([250_000, 1_000_000, 4_000_000, 10_000_000].map(outlasted), [20, 20, 7, 3]);
     }
 }
