@@ -38,8 +38,6 @@ const DRAFT: &str = "download.draft";
 /// It doubles with every second failure, in case the link is slow and not the peers.
 const PATIENCE_MIN: Duration = Duration::from_secs(2);
 const PATIENCE_DOUBLINGS_MAX: u32 = 4;
-/// Another offer is tried if this one would take longer, so that liars cannot trickle. It doubles with every failure.
-const TIME_LEFT_MAX: Duration = Duration::from_secs(300);
 /// About what a block takes on the line, and each submission in it.
 const BLOCK_BYTES: u64 = 1 << 10;
 const SUBMISSION_BYTES: u64 = 200;
@@ -89,6 +87,8 @@ pub(crate) struct Download {
     declined: Height,
     reminder_due: Time,
     failures: u32,
+    /// How many of those were transfers that went on, but too slowly.
+    cut_offs: u32,
     /// Those whose offer came to nothing.
     failed: ValidatorSet,
     phase: Phase,
@@ -112,6 +112,7 @@ impl Download {
             reminder_due: Time(0),
             peers: ValidatorSet::default(),
             failures: 0,
+            cut_offs: 0,
             failed: ValidatorSet::default(),
             phase: Phase::Idle,
             requests: Vec::new(),
@@ -171,7 +172,6 @@ impl Download {
     pub fn step(&mut self, now: Time) -> Result<(), StoreError> {
         // Peers prove the eras before they offer a snapshot, whose pieces this release might take for false.
         self.settings.release.require(self.epochs.current().version)?;
-        let time_left_max = TIME_LEFT_MAX * 2_u32.saturating_pow(self.failures);
         self.phase = match std::mem::replace(&mut self.phase, Phase::Idle) {
             Phase::Survey(survey) if self.is_over(now, &survey) => {
                 let unheard = self.peers.iter().filter(|peer| survey.is_silent(*peer)).collect();
@@ -184,10 +184,13 @@ impl Download {
                 tracing::info!(height = %self.declined, "fetching blocks instead, which take fewer bytes");
                 self.abandon()?
             }
-            Phase::Transfer(transfer)
-                if transfer.has_failed(now) || transfer.time_left(now) > time_left_max =>
-            {
+            Phase::Transfer(transfer) if transfer.has_failed(now) => {
                 tracing::warn!(height = %transfer.proof.header.height, "the peers did not deliver a snapshot");
+                self.fail(transfer.offerers)?
+            }
+            Phase::Transfer(transfer) if transfer.is_too_slow(now, self.peers, self.cut_offs) => {
+                tracing::warn!(height = %transfer.proof.header.height, "a snapshot comes slowly, so trying other peers");
+                self.cut_offs += 1;
                 self.fail(transfer.offerers)?
             }
             phase => phase,

@@ -32,6 +32,8 @@ const BYTES_PER_PATIENCE: u32 = 448 << 10;
 const EARNED_MAX: Duration = Duration::from_secs(60);
 /// By then a transfer has reached the speed of its sources.
 const RUN_UP: Duration = Duration::from_secs(20);
+/// At first a snapshot may take two run-ups and this for each piece, which is 200 s for 300 million accounts.
+const TIME_PER_PIECE: Duration = Duration::from_millis(2);
 /// A piece is asked of another source after this part of the patience.
 const HEDGES_PER_PATIENCE: u32 = 4;
 
@@ -43,6 +45,8 @@ pub(super) struct Transfer {
     pub landing: Landing,
     /// Those that have neither denied holding the snapshot nor sent a wrong piece.
     sources: ValidatorSet,
+    /// Those that have denied it. They become sources again for the names, which all hold.
+    lacking: ValidatorSet,
     /// How many asks each may have open. One that is not listed has the least, and is asked last.
     allowances: BTreeMap<ValidatorId, usize>,
     asked: Vec<Asked>,
@@ -105,6 +109,7 @@ impl Transfer {
             unheard: ValidatorSet::default(),
             landing,
             sources,
+            lacking: ValidatorSet::default(),
             allowances: offerers.iter().map(|peer| (peer, ASKS_PER_SOURCE_MIN)).collect(),
             asked: Vec::new(),
             waiting: BTreeMap::new(),
@@ -129,10 +134,14 @@ impl Transfer {
         self.sources.is_empty() || now >= self.fails_at
     }
 
-    /// At the speed so far, once that is known.
-    pub fn time_left(&self, now: Time) -> Duration {
-        let elapsed = Some(now - self.began).filter(|elapsed| *elapsed > RUN_UP).unwrap_or_default();
-        elapsed * self.landing.pieces_left() / self.pieces_checked().max(1)
+    /// Whether to try those `peers` that are no sources, since the whole snapshot takes too long at the speed so far. The time
+    /// that has passed counts too, so a liar gains nothing by beginning well. The limit doubles with each of the `cut_offs`,
+    /// in case the line is slow.
+    pub fn is_too_slow(&self, now: Time, peers: ValidatorSet, cut_offs: u32) -> bool {
+        let (elapsed, pieces) = (now - self.began, self.landing.size().pieces);
+        let limit = (2 * RUN_UP + TIME_PER_PIECE * pieces) * 2_u32.saturating_pow(cut_offs);
+        let has_rivals = self.sources != peers && !self.landing.has_snapshot();
+        has_rivals && elapsed > RUN_UP && elapsed * pieces / self.pieces_checked().max(1) > limit
     }
 
     /// Each request pins the blocks after the snapshot, so it makes one of every peer that has none open.
@@ -165,7 +174,12 @@ impl Transfer {
             }
             _ if !self.sources.contains(peer) => {}
             Reply::Piece { number: u32::MAX, .. } => {}
-            Reply::Missing { height } if height == self.proof.header.height => self.give_up_on(peer),
+            Reply::Missing { height }
+                if height == self.proof.header.height && !self.landing.has_snapshot() =>
+            {
+                self.lacking.insert(peer);
+                self.give_up_on(peer);
+            }
             Reply::Piece { height, number, bytes }
                 if height == self.proof.header.height && !self.landing.has_snapshot() =>
             {
@@ -249,6 +263,10 @@ impl Transfer {
             // These numbers were past the snapshot's end, and now stand for pages of names.
             self.waiting.clear();
             self.asked.clear();
+            for peer in self.lacking.iter() {
+                self.sources.insert(peer);
+                self.allowances.insert(peer, ASKS_PER_SOURCE_MIN);
+            }
         }
         Ok(())
     }

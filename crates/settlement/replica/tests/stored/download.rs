@@ -36,8 +36,12 @@ enum Manner {
     Forging,
     /// Offers truly, and sends no piece.
     Withholding,
+    /// Sends the whole snapshot, and no page of names.
+    Nameless,
     /// Sends one piece a second.
     Trickling,
+    /// Sends its first so many pieces promptly, and then five a second, which is enough to pass for a slow line.
+    Dripping(usize),
     /// Honest, behind a line of [`LINE_BYTES_PER_SECOND`] that all such peers share.
     Throttled,
 }
@@ -51,6 +55,7 @@ struct Peers {
     peers: Vec<(Manner, Reader)>,
     random: ChaCha8Rng,
     sent_bytes: u64,
+    sent_pieces: usize,
     in_flight: Vec<(Time, ValidatorId, Vec<u8>)>,
     have_pruned: bool,
 }
@@ -64,6 +69,7 @@ impl Peers {
             peers,
             random: ChaCha8Rng::seed_from_u64(0),
             sent_bytes: 0,
+            sent_pieces: 0,
             in_flight: Vec::new(),
             have_pruned: true,
         }
@@ -79,6 +85,7 @@ impl Peers {
         let (mut due, spoilt) = (now + ROUND_TRIP, self.random.random_range(..bytes.len()));
         match (manner, is_piece) {
             (Manner::Silent, _) | (Manner::Withholding, true) => return,
+            (Manner::Nameless, _) if matches!(request, Request::Names { .. }) => return,
             (Manner::Lossy, _) if self.random.random_ratio(1, 20) => return,
             (Manner::Garbling, _) | (Manner::Forging, true) => bytes[spoilt] ^= 1,
             (Manner::Uncertified, false) if bytes[0] == REPLY_OFFER => *bytes.last_mut().unwrap() ^= 1,
@@ -93,9 +100,12 @@ impl Peers {
                     proposal.with_content(ProposalContent { round: Round(9), ..(*proposal).clone() });
                 bytes = encode(&(kind, header, proposal, certificate));
             }
-            (Manner::Trickling, true) => {
+            (Manner::Dripping(prompt), true) if self.sent_pieces < *prompt => {}
+            (Manner::Trickling | Manner::Dripping(_), true) => {
                 let queued = self.in_flight.iter().filter(|(_, sender, _)| *sender == peer);
-                due = queued.map(|(due, ..)| *due).fold(now, Time::max) + Duration::from_secs(1);
+                let pause =
+                    Duration::from_millis(if matches!(manner, Manner::Trickling) { 1000 } else { 200 });
+                due = queued.map(|(due, ..)| *due).fold(now, Time::max) + pause;
             }
             (Manner::Throttled, _) => {
                 let free = self.in_flight.iter().map(|(due, ..)| *due).fold(due, Time::max);
@@ -104,6 +114,7 @@ impl Peers {
             _ => {}
         }
         self.sent_bytes += bytes.len() as u64;
+        self.sent_pieces += usize::from(is_piece);
         self.in_flight.push((due, peer, bytes));
     }
 
@@ -185,6 +196,34 @@ fn one_honest_source_is_enough_among_any_liars() {
 }
 
 #[test]
+fn a_liar_that_drips_the_newest_snapshot_is_left_within_a_minute_however_well_it_begins() {
+    let chain = Chain::with_accounts(5, 30, 1_100_000);
+    let [newer, older] = [chain.turns.len(), chain.turns.len() / 3].map(|turn| {
+        let mut process = Machine::new(&chain, SERVER).run_to(turn);
+        (0..20).for_each(|_| process.do_chores().unwrap());
+        process.replica.reader
+    });
+    for prompt in [0, 150] {
+        let peers = vec![(Manner::Dripping(prompt), newer.clone()), (Manner::Honest, older.clone())];
+        let mut process = Machine::new(&chain, NO_SNAPSHOTS).start().unwrap();
+        assert!(Peers { peers, ..Peers::new(&[], &[]) }.serve(&mut process, 300).unwrap());
+        let taken = (process.now - Time(0)).as_secs();
+        assert!((20..60).contains(&taken), "it took {taken} s, with {prompt} prompt pieces");
+    }
+}
+
+#[test]
+fn the_names_come_from_any_peer_so_the_snapshots_only_holder_cannot_hold_them_up() {
+    let chain = &*crate::names::CHAIN;
+    let peers = [(Manner::Nameless, SERVER), (Manner::Honest, NO_SNAPSHOTS)]
+        .map(|(manner, settings)| (manner, Machine::at_tip(chain, settings).1.replica.reader));
+    let machine = Machine::new(chain, NO_SNAPSHOTS);
+    let mut peers = Peers { peers: peers.into(), ..Peers::new(&[], &[]) };
+    assert!(peers.serve(&mut machine.start().unwrap(), 5).unwrap());
+    assert!(machine.recover().tip.header.height > Height(0));
+}
+
+#[test]
 fn a_silent_peer_is_not_waited_for_while_the_others_offers_grow_stale() {
     let (_machine, mut process) = laggard();
     Peers::new(&[Manner::Silent, Manner::Honest, Manner::Honest], &[]).serve(&mut process, 1).unwrap();
@@ -239,17 +278,18 @@ fn a_snapshot_that_is_not_ahead_is_left_alone() {
 #[test]
 fn a_crash_during_a_download_or_its_installation_loses_nothing() {
     let (original, _) = laggard();
-    for changes in (0..130).step_by(3) {
+    let survives = |changes| {
         let machine = original.backup();
         let mut process = machine.start().unwrap();
         machine.data.fail_after(Some(changes));
-        if Peers::new(&[Manner::Honest; 3], &[]).serve(&mut process, 5).is_ok() {
-            _ = machine.start();
-        }
+        let is_installed = Peers::new(&[Manner::Honest; 3], &[]).serve(&mut process, 5).is_ok()
+            && machine.start().is_ok_and(|process| process.history().tip().height > Height(100));
         machine.crash(Some(changes));
         let recovered = machine.recover();
         assert!(recovered.amnesia.is_none() && machine.is_whole(&recovered));
-    }
+        is_installed
+    };
+    assert!((0..600).step_by(3).any(survives), "the crashes never came as late as the installation");
 }
 
 #[test]
@@ -278,7 +318,7 @@ fn run_for_a_second(process: &mut Process) {
 fn a_wiped_validator_on_a_slow_line_catches_up_by_one_download_while_its_peers_prune() {
     let settings = |me| Settings {
         me: ValidatorId(me),
-        snapshot_every_transfers: 15,
+        snapshot_every_transfers: 5,
         retain: Some(Duration::from_secs(1)),
         ..SERVER
     };

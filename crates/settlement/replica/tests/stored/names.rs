@@ -23,7 +23,7 @@ const KEEPING: Settings = Settings { segment_bytes: 256 << 10, ..SETTINGS };
 const FORGETTING: Settings = Settings { segment_bytes: 256 << 10, ..PRUNING };
 
 /// About eighteen pages.
-static CHAIN: LazyLock<Chain> = LazyLock::new(|| Chain::with_names(9, 80, 100));
+pub static CHAIN: LazyLock<Chain> = LazyLock::new(|| Chain::with_names(9, 80, 100));
 static USES: LazyLock<Vec<(Scope, String, Height)>> = LazyLock::new(|| {
     let named = |Block { header, entries }| {
         let contents = entries.into_iter().map(|entry: Entry| entry.submission.content);
