@@ -3,11 +3,7 @@
 use std::time::Duration;
 
 use super::*;
-use crate::tuning::{EMPTY_BLOCK_INTERVAL, QUEUEING_MAX};
-
-/// A leader may fill its window so many times as fast as commits free it, and with no more than sixteen proposals.
-const PACE_GAIN: f64 = 1.5;
-const WINDOW_PART_MIN: f64 = 1.0 / 16.0;
+use crate::tuning::EMPTY_BLOCK_INTERVAL;
 
 impl Core {
     pub(super) fn select_batches(&self, parent: ProposalId) -> Vec<BatchRef> {
@@ -18,10 +14,6 @@ impl Core {
         let taken =
             tree.ancestry(parent).flat_map(|node| &node.proposal.batches).map(|batch| batch.id).collect();
         let dealing = self.pace.proposal.as_secs_f64() * self.dealing_bytes_per_second();
-        // Slow machines cannot take that rate, so a proposal also keeps to its part of the window.
-        let part =
-            self.pace.proposal.div_duration_f64(2 * self.peers.round_trip() + QUEUEING_MAX) * PACE_GAIN;
-        let dealing = dealing.min(self.mempool.pipeline_bytes() as f64 * part.max(WINDOW_PART_MIN));
         self.mempool.select(taken, tree.pinned_bytes(), self.is_carrying().then_some(dealing as usize))
     }
 

@@ -161,7 +161,7 @@ impl Mempool {
             || self.others_waiting > self.committee.liars_max()
     }
 
-    pub fn pipeline_bytes(&self) -> usize {
+    fn pipeline_bytes(&self) -> usize {
         let brief = self.load.capacity_bytes(QUEUEING_MAX);
         self.pipeline.bytes(PIPELINE_BYTES_MIN, brief).min(PIPELINE_BYTES_MAX)
     }
