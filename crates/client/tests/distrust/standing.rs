@@ -17,6 +17,15 @@ fn cast_doubt(net: &Fakes) {
     (LIARS_MAX..VALIDATORS).for_each(|honest| net.set(honest, Unsure));
 }
 
+/// The client has had its first answer, before which it asks everybody about recoveries. Now only a proof tells it of one.
+async fn one_replays_and_the_rest_refuse() -> Fakes {
+    let net = Fakes::start(&[]);
+    net.client.latest_header().await.unwrap();
+    net.set(0, ReplaysOnce);
+    (1..VALIDATORS).for_each(|validator| net.set(validator, Refuses(Cause::Expired)));
+    net
+}
+
 #[tokio::test]
 async fn no_read_shows_a_block_that_only_liars_say_stands() {
     let net = three_blocks(&[]);
@@ -154,9 +163,7 @@ async fn the_receipt_of_an_earlier_run_needs_the_witnesses_although_its_block_lo
 
 #[tokio::test]
 async fn a_streams_certificates_prove_nothing_once_a_recovery_has_given_their_blocks_up() {
-    let mut conducts = [Refuses(Cause::Expired); VALIDATORS];
-    conducts[0] = ReplaysOnce;
-    let net = Fakes::start(&conducts);
+    let net = one_replays_and_the_rest_refuse().await;
     let name = || {
         Some(Name {
             label: "rent".into(),
@@ -232,9 +239,7 @@ async fn no_call_rests_on_what_the_witnesses_said_before_it_began() {
 
 #[tokio::test]
 async fn only_the_first_sending_by_its_signer_spares_a_submission_the_witnesses() {
-    let mut conducts = [Refuses(Cause::Expired); VALIDATORS];
-    conducts[0] = ReplaysOnce;
-    let net = Fakes::start(&conducts);
+    let net = one_replays_and_the_rest_refuse().await;
     let other = Client::new(net.client.network().clone(), Options::default()).unwrap();
     let payment = net.payment(5, None);
     net.chain.lock().order(payment.clone()).unwrap();
