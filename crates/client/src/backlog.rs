@@ -60,7 +60,7 @@ impl Backlog {
     pub async fn place(&self, began: Instant, is_new: bool) -> Place<'_> {
         let (turn, given) = {
             let state = &mut *self.0.lock();
-            if state.has_free_place() || is_new && state.used + state.queue.len() < OPEN_FREELY_MAX {
+            if state.has_free_place() || is_new && state.is_passable() {
                 state.used += 1;
                 return Place { backlog: self, turn: None, has_ended: true };
             }
@@ -77,6 +77,10 @@ impl Backlog {
 }
 
 impl State {
+    fn is_passable(&self) -> bool {
+        self.used + self.queue.len() < OPEN_FREELY_MAX
+    }
+
     fn has_free_place(&self) -> bool {
         self.used < self.credit / ENDS_PER_PLACE
     }
@@ -102,7 +106,9 @@ impl Drop for Place<'_> {
         (state.used, state.ends) = (state.used - 1, (ends, now.max(last)));
         let credit = state.credit.saturating_add(self.has_ended.into());
         state.credit = credit.max((PLACES_MIN + ends as usize) * ENDS_PER_PLACE);
-        while state.has_free_place()
+        // New submissions that pass the queue would otherwise use every place that becomes free.
+        let mut is_owed = self.has_ended && state.is_passable();
+        while (std::mem::take(&mut is_owed) || state.has_free_place())
             && let Some((_, give)) = state.queue.pop_first()
         {
             state.used += 1;
@@ -141,6 +147,17 @@ mod tests {
         assert!(older.now_or_never().is_some() && backlog.is_full());
         drop((held, newcomers));
         assert_eq!((backlog.is_full(), backlog.0.lock().used), (false, 0), "those that gave up kept a place");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn new_submissions_that_pass_a_short_queue_do_not_starve_it() {
+        let (backlog, now) = (Backlog::new(), Instant::now());
+        let mut held = fill(&backlog, PLACES_MIN);
+        let mut older = backlog.place(now, false).boxed();
+        assert!((&mut older).now_or_never().is_none());
+        held.extend((0..PLACES_MIN).map(|_| backlog.place(now, true).now_or_never().unwrap()));
+        held.pop();
+        assert!(older.now_or_never().is_some());
     }
 
     #[tokio::test(start_paused = true)]
