@@ -12,9 +12,11 @@ use futures_util::future::select_ok;
 use futures_util::stream;
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
-use switchyard_api::Submissions;
+use switchyard_api::{PULSES_HEADER, Submissions};
 use switchyard_types::ValidatorId;
 use tokio::time::{Instant, sleep_until, timeout};
+use tonic::Request;
+use tonic::metadata::MetadataValue;
 
 use crate::channel::Api;
 use crate::health::Health;
@@ -22,12 +24,19 @@ use crate::link::Link;
 
 /// Beyond a round trip. In this time TCP mends the loss of two or three pulses.
 const SILENCE_MIN: Duration = Duration::from_millis(120);
+/// It outlasts the longest on earth.
+const ROUND_TRIP_ASSUMED: Duration = Duration::from_millis(500);
 /// Each alarm doubles the silence that a link is allowed, so a bad line causes few.
 const ALARMS_MAX: u32 = 5;
 /// One alarm is forgotten in each such time without another.
 const ALARM_MEMORY: Duration = Duration::from_secs(15);
 /// With a third of the validators frozen, fewer than one call in 700 finds no other.
 const CALLED_MAX: usize = 6;
+
+pub(crate) fn with_pulses<T>(mut request: Request<T>) -> Request<T> {
+    request.metadata_mut().insert(PULSES_HEADER, MetadataValue::from_static("1"));
+    request
+}
 
 /// Watches one link.
 pub(crate) struct Lookout {
@@ -44,12 +53,13 @@ impl Lookout {
     }
 
     /// Returns once the link's validator is found silent, and is a suspect. Drop it when a message comes.
-    pub async fn await_silence(&self, link: &Link, round_trip: Duration) {
+    /// The `round_trip` is unknown before the stream's first message.
+    pub async fn await_silence(&self, link: &Link, round_trip: Option<Duration>) {
         let mut listening_since = Instant::now();
         loop {
             let quiet_since = listening_since.max(link.await_debt().await);
             let quiet_since = link.line.heard_since(quiet_since).unwrap_or(quiet_since);
-            let allowed = (SILENCE_MIN + round_trip) * (1 << self.alarms());
+            let allowed = (SILENCE_MIN + round_trip.unwrap_or(ROUND_TRIP_ASSUMED)) * (1 << self.alarms());
             sleep_until(quiet_since + allowed).await;
             let is_quiet = || link.line.heard_since(quiet_since).is_none();
             if !is_quiet() || link.debt_since().is_none_or(|since| since > quiet_since) {
@@ -62,7 +72,8 @@ impl Lookout {
             let alarms = ALARMS_MAX.min(self.alarms() + 1);
             *self.alarms.lock() = (alarms, Instant::now());
             listening_since = Instant::now();
-            if let Ok(Some(stand_in)) = timeout(2 * allowed, self.call_others(link.validator)).await
+            if let Ok(Some(stand_in)) =
+                timeout(2 * allowed, self.call_others(link.validator, round_trip.is_none())).await
                 && is_quiet()
             {
                 return self.health.replace(link.validator, quiet_since + SILENCE_MIN / 2, stand_in);
@@ -75,8 +86,9 @@ impl Lookout {
         alarms.saturating_sub(last.elapsed().div_duration_f64(ALARM_MEMORY) as u32)
     }
 
-    /// The first to accept an empty stream, which is likely to be a near one.
-    async fn call_others(&self, silent: ValidatorId) -> Option<ValidatorId> {
+    /// The first to accept an empty stream, which is likely to be a near one. To replace a validator whose first pulse is
+    /// missing, it must also send its own.
+    async fn call_others(&self, silent: ValidatorId, needs_pulse: bool) -> Option<ValidatorId> {
         let others = (0..).map(ValidatorId).zip(self.apis.iter());
         let others = others.filter(|(other, _)| *other != silent);
         let (suspects, sound): (Vec<_>, _) = others.partition(|(other, _)| self.health.is_suspected(*other));
@@ -84,7 +96,13 @@ impl Lookout {
         let others = if sound.is_empty() { suspects } else { sound }.into_iter();
         let call = |(other, api): (ValidatorId, &Api)| {
             let mut api = api.clone();
-            Box::pin(async move { api.submit_stream(stream::empty::<Submissions>()).await.map(|_| other) })
+            Box::pin(async move {
+                let request = with_pulses(Request::new(stream::empty::<Submissions>()));
+                let mut replies = api.submit_stream(request).await.map_err(drop)?.into_inner();
+                let is_alive =
+                    !needs_pulse || matches!(replies.message().await, Ok(Some(reply)) if reply.pulse);
+                is_alive.then_some(other).ok_or(())
+            })
         };
         let calls: Vec<_> = others.sample(&mut rand::rng(), CALLED_MAX).into_iter().map(call).collect();
         if calls.is_empty() { None } else { select_ok(calls).await.ok().map(|(first, _)| first) }

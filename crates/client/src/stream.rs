@@ -5,9 +5,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use futures_util::Stream;
-use switchyard_api::{
-    Lengthener, PULSES_HEADER, SHORT_INCLUSIONS_HEADER, STREAM_FINALITIES_KEPT, Submissions, answer,
-};
+use switchyard_api::{Lengthener, SHORT_INCLUSIONS_HEADER, STREAM_FINALITIES_KEPT, Submissions, answer};
 use tokio::time::Instant;
 use tonic::Request;
 use tonic::metadata::MetadataValue;
@@ -15,14 +13,12 @@ use tonic::metadata::MetadataValue;
 use crate::Confirmation;
 use crate::link::Link;
 use crate::setback::{Setback, decode};
+use crate::silence::{Lookout, with_pulses};
 
 /// An honest validator's pulses lie five times further apart.
 const IDLE_MESSAGE_GAP_MIN: Duration = Duration::from_millis(5);
 /// The pulses of a long pause may arrive together.
 const IDLE_BURST_MAX: Duration = Duration::from_secs(10);
-
-/// It stands for the round trip until a stream's first message, and outlasts the longest on earth.
-const ROUND_TRIP_ASSUMED: Duration = Duration::from_millis(500);
 
 /// Runs until the stream breaks, falls silent, floods or brings a false certificate.
 pub(crate) async fn run(
@@ -32,15 +28,16 @@ pub(crate) async fn run(
     let (opened_at, mut request) = (Instant::now(), Request::new(requests));
     request.metadata_mut().insert(SHORT_INCLUSIONS_HEADER, MetadataValue::from_static("1"));
     if link.lookout.is_some() {
-        request.metadata_mut().insert(PULSES_HEADER, MetadataValue::from_static("1"));
+        request = with_pulses(request);
     }
-    let (mut api, mut assumed) = (link.api.clone(), Some(ROUND_TRIP_ASSUMED));
-    let mut replies = unless_silent(link, api.submit_stream(request), assumed).await?.into_inner();
+    let (mut api, mut lookout) = (link.api.clone(), link.lookout.as_ref());
+    let mut replies = unless_silent(link, lookout, None, api.submit_stream(request)).await?.into_inner();
     // The shortest wait for a first sign of life. There is none until the validator has shown that it sends pulses.
     let mut round_trip: Option<Duration> = None;
     let (mut newest_first, mut answered, mut idle_until) = (VecDeque::new(), 0, opened_at);
-    while let Some(reply) = unless_silent(link, replies.message(), round_trip.or(assumed.take())).await? {
+    while let Some(reply) = unless_silent(link, lookout, round_trip, replies.message()).await? {
         round_trip = round_trip.or(reply.pulse.then(|| opened_at.elapsed()));
+        lookout = link.lookout.as_ref().filter(|_| round_trip.is_some());
         if let (Some(shortest), Some(since)) = (&mut round_trip, link.debt_since()) {
             *shortest = since.elapsed().min(*shortest);
         }
@@ -80,10 +77,11 @@ pub(crate) async fn run(
 
 async fn unless_silent<T>(
     link: &Link,
-    reply: impl Future<Output = tonic::Result<T>>,
+    lookout: Option<&Lookout>,
     round_trip: Option<Duration>,
+    reply: impl Future<Output = tonic::Result<T>>,
 ) -> Result<T, Setback> {
-    let (Some(lookout), Some(round_trip)) = (&link.lookout, round_trip) else {
+    let Some(lookout) = lookout else {
         return Ok(reply.await?);
     };
     tokio::select! {
