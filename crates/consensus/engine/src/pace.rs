@@ -8,6 +8,7 @@ use switchyard_types::limits::PROPOSAL_BATCHES_MAX;
 use switchyard_types::{Committee, Time};
 
 use crate::peers::crowd;
+use crate::peers::debt::Debt;
 use crate::tuning::{PROPOSAL_PER_RELAY, PROPOSAL_PER_VALIDATOR, STRAIN_IGNORED};
 
 /// Beyond so many relays their part of the interval grows with the square, since
@@ -19,7 +20,7 @@ const CROWD_STRAIN_WEIGHT: u32 = 8;
 const SLOWDOWN_KEPT_PERCENT: u32 = 98;
 const SLOWDOWN_KEPT_MAX: Duration = Duration::from_millis(32);
 const SLOWDOWN_MAX: u32 = 4;
-/// Past a heavy load, the interval grows with the load, up to so many times (journal/heavy-loads.md).
+/// Past a heavy load, the interval grows with the root of the load, up to so many times (journal/origins-that-deal.md).
 const LOAD_WEIGHT_MAX: f64 = 3.0;
 /// The interval between one origin's batches, in hundredths of a proposal's. Each batch costs the leader a packet, so
 /// each of a crowd adds one. At the most, the leader takes about 3,200 batches a second, and a proposal has room for all.
@@ -27,6 +28,10 @@ const INTAKE_PERCENT_MIN: u32 = 40;
 const INTAKE_PERCENT_MAX: u32 = 110;
 /// Each of a crowd also adds a hundredth to a proposal's interval, up to this, which leaves the leader time to spare.
 const CROWD_SLOWDOWN_PERCENT_MAX: u32 = 50;
+/// So many proposals or batches may follow each other before the floor holds them back.
+const FLOOR_BURST: u32 = 32;
+/// A larger one is worth its cost, and a backlog must not wait for the floor.
+const FLOOR_BYTES_MAX: usize = 16 << 10;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
@@ -74,7 +79,7 @@ impl Pace {
             + PROPOSAL_PER_RELAY * relays * relays.max(RELAYS_LINEAR_MAX) / RELAYS_LINEAR_MAX;
         // A crowd's batches are small, and its leader saves time by checking more of them at once.
         let leader_checks = if crowd > 0 { 4 } else { 16 };
-        let loaded = unhindered.mul_f64(load.clamp(1.0, LOAD_WEIGHT_MAX));
+        let loaded = unhindered.mul_f64(load.sqrt().clamp(1.0, LOAD_WEIGHT_MAX));
         let proposal = (loaded + slowdown).min(direct * SLOWDOWN_MAX);
         Self {
             direct,
@@ -99,24 +104,27 @@ impl Pace {
     }
 
     /// Between one validator's batches, unless they are full. Slow rounds gain nothing from many small ones.
-    pub fn batch(&self, route: Route, cadence: &Cadence) -> Duration {
-        match route {
-            Route::Leader => self.intake,
-            Route::Spread => self.proposal * 3 / 2,
-            Route::Everybody => (self.proposal.max(self.direct) / 2).max(cadence.mean_gap / 4),
-        }
+    pub fn batch(&self, is_carried: bool, cadence: &Cadence) -> Duration {
+        if is_carried { self.intake } else { (self.proposal.max(self.direct) / 2).max(cadence.mean_gap / 4) }
     }
 }
 
-/// Where a validator's new batches go.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Route {
-    /// To a leader that carries them, at the cost of one packet.
-    Leader,
-    /// To everybody, under a load that leaves no processor time for half-empty packets.
-    Spread,
-    /// To everybody, since no leader carries them.
-    Everybody,
+/// Keeps a steady trickle of payments from making a block or a batch of each. Payments that come now and then never
+/// wait for it.
+#[derive(Default)]
+pub struct Floor(Debt);
+
+impl Floor {
+    /// Counts one more of so many `bytes`, and says how long the next must wait if they are to be `interval` apart on
+    /// average. The heavier the `load`, the less their own cost counts beside that of their transfers.
+    pub fn count(&mut self, now: Time, bytes: usize, interval: Duration, load: f64) -> Duration {
+        if bytes > FLOOR_BYTES_MAX {
+            return Duration::ZERO;
+        }
+        let interval = interval.div_f64(1.0 + load);
+        self.0.charge(now, interval);
+        self.0.owed(now).saturating_sub(interval * FLOOR_BURST)
+    }
 }
 
 /// How often proposals come.
@@ -142,7 +150,20 @@ mod tests {
     fn only_a_heavy_load_slows_the_pace_and_only_so_far() {
         let proposal =
             |load| Pace::new(Committee::new(49), Some(5), Duration::ZERO, load).proposal.as_millis();
-        assert_eq!([0.0, 0.45, 1.0, 2.0, 30.0].map(proposal), [9, 9, 9, 19, 29]);
+        assert_eq!([0.0, 0.45, 1.0, 4.0, 30.0].map(proposal), [9, 9, 9, 19, 29]);
+    }
+
+    #[test]
+    fn the_floor_lets_a_burst_pass_and_spaces_out_a_trickle() {
+        let (mut floor, mut now) = (Floor::default(), Time(0));
+        let mut wait_after = |pause_ms| {
+            now = now + crate::ms(pause_ms);
+            let wait = floor.count(now, 200, crate::ms(14), 0.0);
+            now = now + wait;
+            wait.as_millis()
+        };
+        assert_eq!([0; 35].map(&mut wait_after)[30..], [0, 0, 14, 14, 14]);
+        assert_eq!([500, 0].map(&mut wait_after), [0, 0]);
     }
 
     #[test]

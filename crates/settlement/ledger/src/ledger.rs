@@ -10,6 +10,7 @@ use switchyard_types::*;
 use crate::accounts::Accounts;
 use crate::cutter::Cutter;
 use crate::names::{Fetched, Shelf, Shelved};
+use crate::prepare;
 use crate::shares::Capacity;
 use crate::state::{Charter, State, Version};
 use crate::tables::BlockUndo;
@@ -18,7 +19,7 @@ use crate::tables::BlockUndo;
 const READABLE_SPAN: Duration = Duration::from_secs(12);
 /// or among this many newest,
 const READABLE_BLOCKS_MIN: u64 = 256;
-/// unless the versions since then take more memory than this, which is about 7 s at 100,000 submissions a second.
+/// unless the versions since then take more memory than this, which is about 9 s at 100,000 submissions a second.
 const VERSIONS_BYTES_MAX: usize = 256 << 20;
 
 /// An executed proposal, and the height once it is done.
@@ -145,6 +146,7 @@ impl Ledger {
         if windows.iter().any(|window| window.may_change_keys) {
             self.keys_changed = self.keys_changed.max(self.newest().header.height);
         }
+        prepare::discard(windows);
         self.versions_bytes +=
             self.versions.iter().rev().take(execution.headers.len()).map(bytes_of).sum::<usize>();
         self.uncommitted.push_back(Reached { proposal: proposal.id(), height: self.newest().header.height });
