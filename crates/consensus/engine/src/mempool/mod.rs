@@ -39,8 +39,9 @@ use crate::{Room, Set};
 const PIPELINE_BYTES_MIN: usize = 1 << 20;
 /// About 130,000 transfers a second. Four cores check that many with some to spare, and a dealer's link carries them.
 const DEALING_BYTES_PER_SECOND_MIN: f64 = 18e6;
-/// Every origin takes its spare bytes at once when a flood begins. So they are an even part of half an idle network's pipeline,
-/// or what the network commits in this part of a second, which has room for the clients of a validator that has failed.
+/// Every origin takes its spare bytes at once when a flood begins. So they are its part of half an idle network's pipeline:
+/// an even one, or as large as its part of the load. They are at least what the network commits in this part of a second,
+/// which has room for the clients of a validator that has failed.
 const OWN_SPARE_PARTS: f64 = 32.0;
 const OWN_SPARE_BYTES_MIN: usize = 16 << 10;
 /// Eight full batches are an origin's whole share of the pool. So even a leader that proposes only reported
@@ -130,9 +131,10 @@ impl Mempool {
     /// What more this validator should take from its clients.
     pub fn room(&self, now: Time) -> Room {
         let spare = (self.load.bytes_per_second(now) / OWN_SPARE_PARTS) as usize;
-        let spare = spare.max(PIPELINE_BYTES_MIN / 2 / self.committee.size());
+        let parts = self.load.bytes_per_own_byte().clamp(1, self.committee.size());
+        let spare = spare.max(PIPELINE_BYTES_MIN / 2 / parts);
         let brief = self.load.capacity_bytes(QUEUEING_MAX).map(|bytes| bytes / (1 + self.others_waiting));
-        let window = self.own_window.bytes(spare.clamp(OWN_SPARE_BYTES_MIN, BATCH_BYTES_MAX), brief);
+        let window = self.own_window.bytes(spare.clamp(OWN_SPARE_BYTES_MIN, 2 * BATCH_BYTES_MAX), brief);
         let used = self.pool.queue(self.me).map(|queued| queued.id.bytes as usize).sum();
         let bytes = (window + BATCH_BYTES_MAX + Room::RESERVED_BYTES).saturating_sub(used);
         Room {
