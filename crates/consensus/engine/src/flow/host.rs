@@ -6,7 +6,7 @@ use switchyard_protocol::{Distance, Host, Note, PIPELINE_DEPTH_MAX, Recipient, R
 use switchyard_types::limits::MEMO_BYTES_MAX;
 
 use super::*;
-use crate::tuning::{FREEZE_SLACK, TIME_BEHIND_MAX};
+use crate::tuning::{FREEZE_SLACK, QUEUEING_MAX, STRAIN_IGNORED, TIME_BEHIND_MAX};
 use crate::voting::outbox::Outgoing;
 
 impl Host for Core {
@@ -124,8 +124,12 @@ impl Host for Core {
         Some(if self.is_congested() { Distance { now: distance.least, ..distance } } else { distance })
     }
 
+    /// On machines that an overload has starved, a vote also waits behind a queue of work which pings pass. Liars can
+    /// make proposals queue, but cannot make most machines seem starved.
     fn round_trip(&self) -> Duration {
-        self.peers.round_trip()
+        let is_starved =
+            self.mempool.do_proposals_queue(self.now) && self.peers.usual_strain(self.now) > STRAIN_IGNORED;
+        self.peers.round_trip() + if is_starved { 2 * QUEUEING_MAX } else { Duration::ZERO }
     }
 
     fn is_congested(&self) -> bool {

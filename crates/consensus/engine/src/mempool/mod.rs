@@ -159,9 +159,13 @@ impl Mempool {
 
     /// Whether the network has lately been offered more than it commits.
     pub fn is_congested(&self, now: Time) -> bool {
-        self.pipeline.is_congested(now)
+        self.do_proposals_queue(now)
             || self.own_window.is_congested(now)
             || self.others_waiting > self.committee.liars_max()
+    }
+
+    pub fn do_proposals_queue(&self, now: Time) -> bool {
+        self.pipeline.is_congested(now)
     }
 
     fn pipeline_bytes(&self) -> usize {
