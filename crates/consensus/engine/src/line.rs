@@ -52,8 +52,7 @@ const NARROW_BYTES_PER_SECOND: f64 = 1e6;
 /// What one proposal and its votes come to, for each validator that they are sent to.
 const PROPOSAL_BYTES_PER_PEER: usize = 2 << 10;
 const PROPOSAL_INTERVAL_MAX: Duration = ms(250);
-const RESENDING_AHEAD: Duration = ms(500);
-/// How long a batch may wait for a leader that carries it, and any message on a narrow line.
+/// How long a batch may wait for a leader that carries it, a copy for its share of the line, and any message on a narrow line.
 const WAITING_MAX: Duration = ms(500);
 /// The most that one message holds up the next of its kind, since the line may be wide again by then.
 const MESSAGE_TIME_MAX: Duration = ms(3000);
@@ -190,7 +189,7 @@ impl Line {
     /// Whether a batch may be sent once more, which is then charged. In a backlog, its last copy is still there.
     pub fn afford_resending(&mut self, now: Time, bytes: usize) -> bool {
         let is_affordable =
-            !self.is_full() || !self.is_backlogged() && self.resending.owed(now) < RESENDING_AHEAD;
+            !self.is_full() || !self.is_backlogged() && self.resending.owed(now) < WAITING_MAX;
         if is_affordable {
             self.resending.charge(now, self.time_for(Share::Copies, bytes).min(MESSAGE_TIME_MAX));
         }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use switchyard_types::{Committee, Time};
 
 use crate::peers::crowd;
+use crate::tuning::BURST_MEMORY;
 
-const MEMORY: Duration = Duration::from_secs(1);
 /// The peak is remembered for about a minute, so a spell of slow commits does not lower the windows that rest on it.
 const PEAK_FADING: f64 = 1.0 / 64.0;
 const CHANCE_BYTES: f64 = 1500.0;
@@ -28,13 +28,13 @@ pub struct Load {
 impl Load {
     pub fn commit(&mut self, now: Time, all_bytes: usize, own_bytes: usize) {
         let fading = self.fading(now);
-        let add = |rate: f64, bytes: usize| rate * fading + bytes as f64 / MEMORY.as_secs_f64();
+        let add = |rate: f64, bytes: usize| rate * fading + bytes as f64 / BURST_MEMORY.as_secs_f64();
         (self.last_commit, self.all, self.own) = (now, add(self.all, all_bytes), add(self.own, own_bytes));
         self.peak = self.all.max(self.peak * fading.powf(PEAK_FADING));
     }
 
     fn fading(&self, now: Time) -> f64 {
-        (-(now - self.last_commit).div_duration_f64(MEMORY)).exp()
+        (-(now - self.last_commit).div_duration_f64(BURST_MEMORY)).exp()
     }
 
     /// What the network commits in this `time`, if it may be at its capacity. One that commits much less than it lately has
