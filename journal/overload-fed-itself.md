@@ -66,7 +66,17 @@ Sixteen validators on three cores and `wan5.toml` carried 4,000 a second, and we
 | p99 in the first 4 s from a cold start, s | 1.0; 0.9; 0.6 | **4.9; 3.4; 2.3** |
 
 The last two rows led to three more changes: the allowance for a starved panel, more spare room for the busier origins, and the mend to the client's queue below.
-They have not been timed together on real processes.
+With those, and with dealing, two more runs lay on either side of one more of the old build:
+
+| | Before | After |
+|---|---|---|
+| Receipts a second | 7,125 | 9,520; 9,526 |
+| Light clients without a receipt in 2 s | 61% | None |
+| Panels that stalled their view | 2 | 0; **1** |
+| p99 from a cold start, s | 1.1 | 0.5; 1.4 |
+
+Waits were normal after 2.1 s in the first. The other's slow start makes that figure meaningless. The capacity was not measured by itself,
+and 49 real validators were not run.
 
 ## The client
 
