@@ -62,7 +62,8 @@ all of it to the consensus thread, loses no packet here, and has only 12 payers'
 | 250,000 plain transfers | 226,000 | 508 / 580 |
 
 At 250,000 the simulator's costs come to over 90% of the consensus thread for datagrams alone, 90% of its single intake thread and 80% of
-its ledger's. The next step is to receive, check and pass on pieces on a thread of their own.
+its ledger's. With 12 µs for a datagram instead of 20 (`--byte-ns 6 --packet-us 4`), a later build carried 250,000 at 201 / 285 ms.
+That cost is a guess, so it only points to the consensus thread as the limit. The next step is to receive, check and pass on pieces on a thread of their own.
 
 Thirteen real validators that shared four busy cores settled 108,000 submissions of the night with no wrong answer and no fetch. Their
 waits say nothing, since the cores were full.
