@@ -36,7 +36,7 @@ pub struct Config {
     /// Threads that check clients' signatures in peers' batches.
     #[serde(default = "verifiers_default")]
     pub verifiers: NonZeroUsize,
-    /// How many cores may share one large check or block. Without it, all that the process may use, up to 16.
+    /// How many cores may share the work of a start. Without it, all that the process may use, up to 16.
     pub cores: Option<NonZeroUsize>,
     /// The least time between two proposals. At 100, 20,000 transfers a second travel in full blocks, for less
     /// processor time and disk. It is off because every receipt then waits longer; turn it on, on every validator,
@@ -93,7 +93,7 @@ pub struct TestSettings {
     pub wan: Option<PathBuf>,
 }
 
-/// No check is large enough to keep more than half of these busy.
+/// A start has too little work for more.
 const CORES_MAX: usize = 16;
 
 pub(crate) fn machine_cores() -> usize {

@@ -12,7 +12,6 @@ use parking_lot::Mutex;
 use switchyard_engine::budget::PINNED_OR_UNWRITTEN_BYTES_MAX;
 use switchyard_engine::wire::{Lane, Request};
 use switchyard_engine::{Input, LedgerJob};
-use switchyard_parallel::{Crew, start_helpers};
 use switchyard_replica::{Chores, DownloadInput, Executor, Memory, Reader, Served, Writer};
 use switchyard_types::*;
 
@@ -27,8 +26,6 @@ const RECORD_BYTES: usize = 4 << 10;
 /// When cores are short, a vote goes before a signature check. Checks still get a third as much as other threads.
 #[cfg(target_os = "linux")]
 const VERIFIER_NICENESS: i32 = 5;
-/// A block has too little work for more.
-const EXECUTOR_THREADS_MAX: usize = 4;
 
 /// Work with the time at which it was asked for.
 type Job<T> = (Instant, T);
@@ -62,13 +59,6 @@ pub struct Storage {
     pub memory: Arc<Memory>,
 }
 
-#[derive(Clone, Copy)]
-pub struct Threads {
-    pub verifiers: usize,
-    /// How many may share one check, or the execution of one block.
-    pub cores: usize,
-}
-
 #[derive(Clone)]
 struct Worker {
     mailbox: Mailbox,
@@ -79,12 +69,11 @@ struct Worker {
 impl Workers {
     pub fn start(
         genesis: &Genesis,
-        Threads { verifiers, cores }: Threads,
+        verifiers: usize,
         storage: Storage,
         mailbox: Mailbox,
         monitor: Arc<Monitor>,
     ) -> io::Result<Self> {
-        start_helpers("checker", cores, give_way)?;
         let Storage { executor, writer, reader, chores, memory } = storage;
         memory.note_accounts(reader.ledger().read().accounts_executed());
         let (counter, counted) = (reader.clone(), memory.clone());
@@ -97,9 +86,6 @@ impl Workers {
             checks: worker
                 .spawn_many("verifier", verifiers, move |worker, jobs| worker.verify(&network, jobs))?,
             ledger: worker.spawn("executor", move |worker, jobs| {
-                // Without a crew, this thread does all the work itself.
-                let _crew = Crew::lead("hasher", cores.min(EXECUTOR_THREADS_MAX))
-                    .inspect_err(|error| tracing::warn!(%error, "blocks will be executed on one core"));
                 worker.execute(executor, (&counter, &counted), jobs)
             })?,
             log: worker.spawn("log", move |worker, jobs| worker.write(writer, &memory, &backlog, jobs))?,

@@ -57,14 +57,7 @@ fn start_in_a_new_epoch(disk: &MemoryDisk) -> (Workers, impl FnMut() -> Letter +
     let monitor =
         Monitor::new(&Config::new(ValidatorId(0), "genesis.json".into(), Vec::new(), listen), &genesis);
     let storage = Storage { executor, writer, reader, chores, memory };
-    let workers = Workers::start(
-        &genesis,
-        Threads { verifiers: 1, cores: 2 },
-        storage,
-        mailbox.clone(),
-        monitor.into(),
-    )
-    .unwrap();
+    let workers = Workers::start(&genesis, 1, storage, mailbox.clone(), monitor.into()).unwrap();
     workers.remember(recovered.epochs);
     let answer = move || {
         let mut letters = Vec::new();

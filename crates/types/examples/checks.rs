@@ -1,16 +1,14 @@
-//! Times the check of one batch: `cargo run --release -p switchyard-types --example checks [CORES]`.
+//! Times the check of one batch: `cargo run --release -p switchyard-types --example checks`.
 
 use std::time::{Duration, Instant};
 
 use switchyard_types::*;
 
 fn main() {
-    let cores = std::env::args().nth(1).map_or(1, |text| text.parse().expect("a number"));
-    switchyard_parallel::start_helpers("checker", cores, || {}).expect("threads start");
     let test = TestNetwork::new(1, 1_000, 1);
     let genesis = test.genesis(Committee::new(4), "pbft", FaultModel::Byzantine, Timestamp(1 << 50));
     let (network, terms) = (genesis.id(), Terms::of(EpochChain::new(&genesis).generation()));
-    for (count, keys) in [(220, 20), (440, 20), (880, 20), (880, 880)] {
+    for (count, keys) in [(55, 20), (110, 20), (220, 20), (330, 20), (440, 20), (880, 20), (880, 880)] {
         let sign = |number: u32| {
             let (from, id) = (AccountId(number % keys), SubmissionId(u128::from(number).to_be_bytes()));
             let action =
@@ -23,7 +21,7 @@ fn main() {
         };
         let batch = Batch::of(&Vec::from_iter((0..count).map(sign))).expect("they fit");
         let time = |_| {
-            // The helpers fall asleep between batches, as a validator's do.
+            // The thread sleeps between batches, as a validator's does.
             std::thread::sleep(Duration::from_millis(2));
             let start = Instant::now();
             assert!(batch.clone().check(&network).is_some());

@@ -11,9 +11,6 @@ use crate::submission::Possession;
 use crate::*;
 
 const BATCH: HashDomain = HashDomain::new("switchyard 1 batch");
-/// A check is shared with idle cores in parts of at least this: about 200 signatures. Each costs a third more
-/// there than in a full batch, and far more in smaller parts.
-const CHECK_PART_BYTES_MIN: usize = 30 << 10;
 
 /// Names a batch. The size is part of the name, so room can be set aside before it is fetched.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -90,24 +87,10 @@ impl Batch {
 
 fn all_valid(network: &NetworkId, batches: &[Batch]) -> bool {
     let bytes: usize = batches.iter().map(|batch| batch.bytes.len()).sum();
-    let mut places = Vec::new();
-    for (number, batch) in batches.iter().enumerate() {
-        batch.glances().fold(0, |start, Glance { encoding, .. }| {
-            places.push((encoding[0], number, start..start + encoding.len()));
-            start + encoding.len()
-        });
+    let encodings = Vec::from_iter(batches.iter().flat_map(Batch::glances).map(|glance| glance.encoding));
+    if encodings.iter().map(|encoding| encoding.len()).sum::<usize>() != bytes {
+        return false;
     }
-    // An encoding starts with its key, and the signatures of one key cost half as much if they are in one part.
-    places.sort_unstable_by_key(|(key, ..)| *key);
-    let (network, batches) = (*network, batches.to_vec());
-    places.iter().map(|(.., range)| range.len()).sum::<usize>() == bytes
-        && switchyard_parallel::all(places, bytes / CHECK_PART_BYTES_MIN, move |part| {
-            are_valid(&network, part.iter().map(|(_, number, range)| &batches[*number].bytes[range.clone()]))
-        })
-}
-
-/// Whether each is exactly one submission, which is well-formed and well-signed.
-fn are_valid<'a>(network: &NetworkId, encodings: impl ExactSizeIterator<Item = &'a [u8]>) -> bool {
     let mut signatures = SignatureBatch::new(Submission::context(network), encodings.len());
     let mut possessions = Vec::new();
     for encoding in encodings {

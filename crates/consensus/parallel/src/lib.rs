@@ -1,11 +1,10 @@
-//! Spreads work over idle cores. A program that has started no threads here, such as the simulator, does all of it on
-//! the calling thread, and gets the same results.
+//! Spreads work over idle cores. No result depends on how many there are.
 //!
-//! There are two kinds of threads, so that a block's short steps never wait behind a long check of signatures. A [`Crew`]
-//! works for one thread alone. The helpers serve every thread that calls [`all`].
+//! A [`Crew`] waits for its slowest thread, so it suits long work such as a start. Nothing that a payment waits for may use
+//! one. A [`Helper`] is never waited for. See journal/late-helpers.md.
 
 mod crew;
-mod helpers;
+mod helper;
 
 pub use crew::{Crew, discard, join, map, parts};
-pub use helpers::{all, start_helpers};
+pub use helper::{Helper, Offer};

@@ -13,7 +13,16 @@ use crate::{Meter, ReadError, StoreError};
 
 /// A commit can be read once the log has been flushed. Calls wait for the disk, but never for the writer's.
 #[derive(Clone)]
-pub struct History(pub(crate) Arc<Shared>, pub(crate) Option<Meter>);
+pub struct History(pub(crate) Arc<Shared>, pub(crate) Manner);
+
+#[derive(Clone, Default)]
+pub(crate) enum Manner {
+    /// Every read goes to the disk, and so finds its damage.
+    #[default]
+    Direct,
+    Metered(Meter),
+    Cached,
+}
 
 /// A step of a commit. The last comes with the certificate, and the newest header, which that seals.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -26,13 +35,24 @@ impl History {
     /// The same history, with every read counted.
     #[must_use]
     pub fn metered(&self, meter: &Meter) -> Self {
-        Self(self.0.clone(), Some(meter.clone()))
+        Self(self.0.clone(), Manner::Metered(meter.clone()))
+    }
+
+    /// The same history, whose newest steps come from memory.
+    #[must_use]
+    pub fn cached(&self) -> Self {
+        Self(self.0.clone(), Manner::Cached)
     }
 
     pub(crate) fn reader(&self) -> Reader {
-        let Some(meter) = &self.1 else { return Reader::new(&self.0.disk) };
-        let mut reader = Reader::new(&meter.on(&self.0.disk));
-        reader.recent = Some(self.0.clone());
+        let mut reader = Reader::new(&self.0.disk);
+        match &self.1 {
+            Manner::Direct => {}
+            Manner::Metered(meter) => {
+                (reader.disk, reader.recent) = (meter.on(&self.0.disk), Some(self.0.clone()))
+            }
+            Manner::Cached => reader.fresh = Some(self.0.clone()),
+        }
         reader
     }
 

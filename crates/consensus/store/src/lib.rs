@@ -13,6 +13,7 @@ mod format;
 mod frame;
 #[cfg(test)]
 mod frame_tests;
+mod fresh;
 mod history;
 mod log;
 mod mark;

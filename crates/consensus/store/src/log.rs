@@ -253,6 +253,7 @@ impl Log {
         self.put_execution(&step.execution);
         let pending = self.state.pending(step.proposal.id()).expect("the proposal was just logged");
         let execution = pending.execution.expect("a step's execution is that of its proposal");
+        self.shared.fresh.keep(execution.start, step);
         StoredStep { sequence: step.proposal.sequence, proposal: pending.span, execution }
     }
 

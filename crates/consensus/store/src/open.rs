@@ -93,9 +93,10 @@ impl Scan {
 
         let first = first_segment(&mut Reader::new(&disk), &numbers)?.unwrap_or(current);
         let view = Mutex::new(View::new(first, current, &state));
-        let (patches, salvaged, recent_indexes, recent_commits) = Default::default();
-        let shared = Shared { disk, segment_bytes, view, patches, salvaged, recent_indexes, recent_commits };
-        let history = History(Arc::new(shared), None);
+        let (patches, salvaged, recent_indexes, recent_commits, fresh) = Default::default();
+        let shared =
+            Shared { disk, segment_bytes, view, patches, salvaged, recent_indexes, recent_commits, fresh };
+        let history = History(Arc::new(shared), Default::default());
         let mut log = Log::new(history.0.clone(), network, mark.note(&*self.disks.mark)?, state, tail);
         history.take_stock(&mut epochs, &mut log)?;
 

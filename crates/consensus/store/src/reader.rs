@@ -18,13 +18,15 @@ const OPENING_BYTES_MAX: usize = 128;
 pub(crate) struct Reader {
     pub disk: Arc<dyn Disk>,
     open: Option<(u32, Box<dyn File>)>,
-    /// Present when it reads for a peer. Other reads always go to the disk, and so find its damage.
+    /// Present when it reads for a peer.
     pub recent: Option<Arc<Shared>>,
+    /// Present when the newest steps may come from memory.
+    pub fresh: Option<Arc<Shared>>,
 }
 
 impl Reader {
     pub fn new(disk: &Arc<dyn Disk>) -> Self {
-        Self { disk: disk.clone(), open: None, recent: None }
+        Self { disk: disk.clone(), open: None, recent: None, fresh: None }
     }
 
     fn bytes(&mut self, start: Place, length: usize) -> Result<Vec<u8>, StoreError> {
@@ -103,7 +105,14 @@ impl Reader {
         self.item(span, |item| if let Item::Proposal(proposal) = item { Some(proposal) } else { None })
     }
 
+    fn fresh_step(&self, execution: Span) -> Option<Arc<Step>> {
+        self.fresh.as_ref()?.fresh.get(execution.start)
+    }
+
     pub fn execution(&mut self, span: Span) -> Result<Arc<Execution>, StoreError> {
+        if let Some(step) = self.fresh_step(span) {
+            return Ok(step.execution.clone());
+        }
         self.item(span, |item| if let Item::Execution(execution) = item { Some(execution) } else { None })
     }
 
@@ -150,6 +159,9 @@ impl Reader {
     }
 
     pub fn step(&mut self, step: &StoredStep) -> Result<Step, StoreError> {
+        if let Some(step) = self.fresh_step(step.execution) {
+            return Ok(Step::clone(&step));
+        }
         let stored = self.proposal(step.proposal)?;
         let (batches, execution) = (self.batches(stored.bodies())?, self.execution(step.execution)?);
         Ok(Step { proposal: stored.proposal, batches, execution })

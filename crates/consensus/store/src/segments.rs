@@ -7,6 +7,7 @@ use switchyard_types::*;
 
 use crate::format::{IndexEntry, Point, StoredCommit, Summary};
 use crate::frame::Place;
+use crate::fresh::Fresh;
 use crate::patches::Patches;
 use crate::recent::Recent;
 use crate::state::State;
@@ -65,6 +66,7 @@ pub(crate) struct Shared {
     pub salvaged: Mutex<Option<(u32, Vec<IndexEntry>)>>,
     pub recent_indexes: Recent<Vec<IndexEntry>>,
     pub recent_commits: Recent<StoredCommit>,
+    pub fresh: Fresh,
 }
 
 /// Covers only what has been written to the files.

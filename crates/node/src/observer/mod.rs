@@ -181,9 +181,7 @@ impl Observer {
         let (gateway, questions) = self.start_gateway(reader.clone(), memory.clone())?;
         let (post, executions) = post::Post::new();
         let storage = Storage { executor, writer, reader: reader.clone(), chores, memory };
-        let threads = crate::workers::Threads { verifiers: 0, cores: crate::config::machine_cores() };
-        let workers =
-            Workers::start(&self.genesis, threads, storage, post.mailbox.clone(), self.monitor.clone())?;
+        let workers = Workers::start(&self.genesis, 0, storage, post.mailbox.clone(), self.monitor.clone())?;
         let follower = Follower::new(self, &workers, &gateway, &reached, executions);
         let ending = tokio::select! {
             ending = post.run(self, &workers, signals.defer()) => ending,

@@ -130,7 +130,8 @@ impl Gateway {
             drop(readers);
         })?;
         let gateway = Self { context: context.clone(), events, server: Some(server) };
-        thread::Builder::new().name("intake".into()).spawn(move || Intake::new(context, junk).run())?;
+        let intake = Intake::new(context, junk)?;
+        thread::Builder::new().name("intake".into()).spawn(move || intake.run())?;
         Ok(gateway)
     }
 

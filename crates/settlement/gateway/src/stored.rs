@@ -122,13 +122,13 @@ impl StoredBlock {
     }
 
     fn all_of(step: &Step, finality: &Arc<EncodedFinality>) -> Vec<Self> {
-        let stored = |block| Self {
+        let stored = |(part, block)| Self {
             block,
             finality: finality.clone(),
-            tree: OnceCell::new(),
+            tree: step.execution.trees.get::<usize>(part).cloned().map(OnceCell::from).unwrap_or_default(),
             positions: OnceCell::new(),
         };
-        step.blocks().into_iter().map(stored).collect()
+        step.blocks().into_iter().enumerate().map(stored).collect()
     }
 
     pub fn read(context: &Context, height: Height) -> Result<Self, Refusal> {
@@ -146,8 +146,12 @@ impl StoredBlock {
         self.block.entries[position].submission.content.is_found_by(scope, lookup).then_some(position)
     }
 
+    pub fn tree(&self) -> &MerkleTree {
+        self.tree.get_or_init(|| self.block.tree())
+    }
+
     pub fn prove(&self, position: usize) -> Proof {
-        let path = self.tree.get_or_init(|| self.block.tree()).path(position as u32);
+        let path = self.tree().path(position as u32);
         let entry = self.block.entries[position].clone();
         let inclusion = Inclusion { height: self.height(), position: position as u32, entry, path };
         Proof { height: self.height(), inclusion: encode(&inclusion).into(), finality: self.finality.clone() }

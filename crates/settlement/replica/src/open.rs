@@ -130,11 +130,11 @@ fn start<Accounts: Iterator<Item = Account>>(
         activity: Activity::open(
             disks.data.clone(),
             origins.network,
-            history.clone(),
+            history.cached(),
             settings.activity_marks_per_run,
         )?
         .into(),
-        history: history.clone(),
+        history: history.cached(),
         last_before_hole: blocked.as_ref().map(|tip| tip.anchor.id),
         catalog: catalog.clone(),
     };

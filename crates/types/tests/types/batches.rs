@@ -35,8 +35,7 @@ fn a_batch_with_any_byte_changed_added_or_missing_is_refused() {
 }
 
 #[test]
-fn a_check_that_cores_share_finds_one_forgery_in_any_part() {
-    switchyard_parallel::start_helpers("test", 4, || {}).unwrap();
+fn one_forgery_is_found_anywhere_in_a_full_batch() {
     let (id, content) = (network().genesis.id(), network().payment(1).content);
     let sign =
         |number: usize| Submission::sign(&id, &SecretKey::from_seed(&[number as u8; 32]), content.clone());

@@ -10,10 +10,10 @@ use super::pool::Pool;
 use crate::tuning::{SYNC_MEMORY, SYNC_TIME_MAX};
 use crate::{Map, Output, ms};
 
-/// Beyond this a larger job saves little, so it need not wait.
-const JOB_BYTES_AMPLE: usize = 64 << 10;
-/// What a proposal waits for is shared between the free verifiers, in jobs of at least this: about 60 signatures.
-const JOB_BYTES_MIN: usize = 8 << 10;
+/// A job of this size need not wait for more. With fewer than about 400 signatures, each costs up to twice as much.
+const JOB_BYTES_AMPLE: usize = 96 << 10;
+/// A quiet network never has so much to check.
+const BACKLOG_BYTES_MIN: usize = 64 << 10;
 /// A job has about 1,000 signatures at most, so liars cannot make one last this long on a healthy machine.
 const JOB_TIME_HEALTHY: Duration = ms(200);
 
@@ -64,13 +64,13 @@ impl Checker {
     pub fn is_busy(&self) -> bool {
         let running = self.running.values().flat_map(|(_, batches)| batches);
         let running_bytes: usize = running.map(|batch| batch.id.bytes as usize).sum();
-        self.waiting_bytes + running_bytes >= JOB_BYTES_AMPLE
+        self.waiting_bytes + running_bytes >= BACKLOG_BYTES_MIN
     }
 
     /// The first turn in its backlog, if it has one.
     pub fn backlog_turn(&self) -> Option<u64> {
         let turns = self.waiting.iter().map(|batch| batch.turn).filter(|turn| *turn > 0);
-        (self.waiting_bytes >= JOB_BYTES_AMPLE).then(|| turns.min()).flatten()
+        (self.waiting_bytes >= BACKLOG_BYTES_MIN).then(|| turns.min()).flatten()
     }
 
     /// When the next job can start, if jobs are to be `spacing` apart.
@@ -86,12 +86,8 @@ impl Checker {
             let rank = |batch: &Unchecked| (!pool.is_pinned(batch.id)).then_some(batch.turn);
             self.waiting.make_contiguous().sort_by_cached_key(rank);
         }
-        let jobs = (self.waiting_bytes / JOB_BYTES_MIN).clamp(1, self.verifiers - self.running.len());
-        let left_for_others = if self.urgent { self.waiting_bytes - self.waiting_bytes / jobs } else { 0 };
         let (mut batches, mut senders, mut room) = (Vec::new(), Vec::new(), BATCH_BYTES_MAX);
-        while self.waiting_bytes > left_for_others
-            && let Some(next) = self.waiting.pop_front_if(|next| next.id.bytes as usize <= room)
-        {
+        while let Some(next) = self.waiting.pop_front_if(|next| next.id.bytes as usize <= room) {
             self.waiting_bytes -= next.id.bytes as usize;
             if let Some(held) = pool.get(next.id).filter(|held| !held.checked) {
                 room -= next.id.bytes as usize;

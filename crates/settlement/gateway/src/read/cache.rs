@@ -89,10 +89,10 @@ impl Outcomes {
 
 impl Entries {
     /// With the memory that they take.
-    fn of(StoredBlock { block, .. }: &StoredBlock) -> (Self, usize) {
+    fn of(stored @ StoredBlock { block, .. }: &StoredBlock) -> (Self, usize) {
         let encoded = Slices::of(block, |bytes, entry| borsh::to_writer(bytes, entry));
         let bytes = encoded.bytes() + 2 * block.entries.len() * size_of::<Digest>();
-        (Self { encoded, tree: block.tree() }, bytes)
+        (Self { encoded, tree: stored.tree().clone() }, bytes)
     }
 }
 

@@ -1,6 +1,6 @@
 //! The thread that checks submissions and makes batches of them.
 //!
-//! It makes one batch at a time, so each stream keeps its order. Idle cores share the check of each batch.
+//! It makes one batch at a time, so each stream keeps its order. While full batches queue, a helper checks every second one.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use switchyard_api::Cause;
 use switchyard_door::{Cut, ROOM_POLL_INTERVAL};
 use switchyard_engine::Input;
+use switchyard_parallel::{Helper, Offer};
 use switchyard_types::*;
 
 use super::junk::are_suspect;
@@ -17,51 +18,72 @@ use super::{BEHIND, BUSY, Junk};
 use crate::Stage;
 use crate::context::Context;
 
+/// None if a submission is bad, or if there is none.
+type Checked = Option<Verified<Batch>>;
+
 pub struct Intake {
     context: Arc<Context>,
     junk: Junk,
+    checker: Helper<Checked>,
 }
 
 impl Intake {
-    pub fn new(context: Arc<Context>, junk: Junk) -> Self {
-        Self { context, junk }
+    pub fn new(context: Arc<Context>, junk: Junk) -> std::io::Result<Self> {
+        Ok(Self { context, junk, checker: Helper::start("checker")? })
     }
 
-    pub fn run(self) {
-        let context = &self.context;
-        let mut due = Instant::now();
+    pub fn run(mut self) {
+        let (context, mut due) = (self.context.clone(), Instant::now());
         while context.door.wait(due) {
-            let Cut { runs, first_arrival, overdue } = context.door.cut(Instant::now());
-            let (cause, detail) =
-                context.door.room().map_or((Cause::Behind, BEHIND), |_| (Cause::Busy, BUSY));
-            overdue.into_iter().for_each(|ticket| ticket.refuse(context.refusal(cause, detail)));
-            let Some(first_arrival) = first_arrival else {
+            let now = Instant::now();
+            let first = context.door.cut(now);
+            if first.first_arrival.is_none() {
+                self.handle(first, None);
                 std::thread::sleep(ROOM_POLL_INTERVAL);
                 continue;
-            };
-            due = Instant::now() + Duration::from_micros(context.batch_interval_us.load(Relaxed));
-            let suspects = self.admit(runs);
-            (context.sources.observe)(Stage::Intake, first_arrival.elapsed());
-            self.take(suspects, |_, tickets| {
-                tickets.into_iter().for_each(|ticket| self.junk.push(context, ticket))
-            });
+            }
+            due = now + Duration::from_micros(context.batch_interval_us.load(Relaxed));
+            let second = context.door.cut_after(&first, now);
+            let batch = second.as_ref().and_then(|cut| batch_of(cut.runs.iter().flatten()));
+            let network = context.network;
+            let offer = batch.map(|batch| self.checker.offer(move || batch.clone().check(&network)));
+            self.handle(first, None);
+            if let Some(second) = second {
+                self.handle(second, offer);
+            }
         }
+    }
+
+    /// The `offer` is that of the check of all the cut's submissions.
+    fn handle(&mut self, Cut { runs, first_arrival, overdue }: Cut<Ticket>, offer: Option<Offer<Checked>>) {
+        let (cause, detail) =
+            self.context.door.room().map_or((Cause::Behind, BEHIND), |_| (Cause::Busy, BUSY));
+        overdue.into_iter().for_each(|ticket| ticket.refuse(self.context.refusal(cause, detail)));
+        let Some(first_arrival) = first_arrival else { return };
+        let suspects = self.admit(runs, offer);
+        (self.context.sources.observe)(Stage::Intake, first_arrival.elapsed());
+        self.take(suspects, |_, tickets| {
+            tickets.into_iter().for_each(|ticket| self.junk.push(&self.context, ticket))
+        });
     }
 
     /// Submits those that a block could include now, and returns those that look like junk.
     ///
     /// The ledger is asked once for the whole batch. If it is executing a block, the signatures are checked meanwhile.
-    fn admit(&self, runs: Vec<Vec<Ticket>>) -> Vec<Vec<Ticket>> {
-        let (context, mut submissions) =
-            (&*self.context, Vec::with_capacity(runs.iter().map(Vec::len).sum()));
+    fn admit(&mut self, runs: Vec<Vec<Ticket>>, offer: Option<Offer<Checked>>) -> Vec<Vec<Ticket>> {
+        let (context, count) = (&*self.context, runs.iter().map(Vec::len).sum());
+        let mut submissions = Vec::with_capacity(count);
         let mut runs: Vec<_> = runs.into_iter().map(|run| self.decode(run, &mut submissions)).collect();
-        let is_executing = context.sources.reader.ledger().is_locked_exclusive();
-        let checked = is_executing.then(|| self.check(runs.iter().flatten())).flatten();
+        // Two malformed submissions can make a sound one when they are joined.
+        let offer = offer.filter(|_| submissions.len() == count);
+        let checks_first = offer.is_none() && context.sources.reader.ledger().is_locked_exclusive();
+        let checked = checks_first.then(|| self.check(runs.iter().flatten())).flatten();
         let mut verdicts = are_suspect(context, &submissions).into_iter();
         let take_suspects =
             |run: &mut Vec<_>| Vec::from_iter(run.extract_if(.., |_| verdicts.next() == Some(true)));
         let suspects: Vec<_> = runs.iter_mut().map(take_suspects).collect();
-        match checked.filter(|_| suspects.iter().all(Vec::is_empty)) {
+        let is_whole = suspects.iter().all(Vec::is_empty);
+        match is_whole.then(|| checked.or_else(|| self.checker.take(offer?))).flatten() {
             Some(batch) => self.submit(batch, runs.into_iter().flatten().collect()),
             None => self.take(runs, |batch, tickets| self.submit(batch, tickets)),
         }
@@ -109,10 +131,8 @@ impl Intake {
         ticket.refuse(self.context.refusal(cause_of(error), error.to_string()));
     }
 
-    /// None if a signature is bad, or if there are no tickets.
-    fn check<'a>(&self, tickets: impl Iterator<Item = &'a Ticket>) -> Option<Verified<Batch>> {
-        let encodings: Vec<_> = tickets.map(|ticket| &ticket.submission[..]).collect();
-        Batch::new(encodings.concat().into()).ok()?.check(&self.context.network)
+    fn check<'a>(&self, tickets: impl Iterator<Item = &'a Ticket>) -> Checked {
+        batch_of(tickets)?.check(&self.context.network)
     }
 
     fn submit(&self, batch: Verified<Batch>, mut tickets: Vec<Ticket>) {
@@ -126,6 +146,10 @@ impl Intake {
             (self.context.sources.engine)(Input::Submit(batch));
         }
     }
+}
+
+fn batch_of<'a>(tickets: impl Iterator<Item = &'a Ticket>) -> Option<Batch> {
+    Batch::new(Vec::from_iter(tickets.map(|ticket| &ticket.submission[..])).concat().into()).ok()
 }
 
 fn cause_of(error: &SubmissionError) -> Cause {

@@ -1,0 +1,58 @@
+//! The steps that were committed last. The index of accounts, followers and questions about payments all want each
+//! step just after it was written, and would otherwise each read, unpack and hash it again.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use switchyard_types::*;
+
+use crate::frame::Place;
+
+/// About two seconds of 100,000 payments a second.
+const BYTES_MAX: usize = 64 << 20;
+/// In block time.
+const AGE_MAX: Duration = Duration::from_secs(2);
+const STEP_OVERHEAD_BYTES: usize = 2 << 10;
+
+#[derive(Default)]
+pub(crate) struct Fresh(Mutex<Steps>);
+
+#[derive(Default)]
+struct Steps {
+    /// Each comes with the place of its execution, and those ascend.
+    steps: VecDeque<(Place, Arc<Step>)>,
+    bytes: usize,
+}
+
+fn bytes_of(Step { proposal, batches, execution }: &Step) -> usize {
+    STEP_OVERHEAD_BYTES
+        + proposal.batch_bytes()
+        + batches.len() * size_of::<(Batch, BatchRef, BatchStart)>()
+        + execution.fates.len() * size_of::<(Fate, [Digest; 2])>()
+        + execution.releases.len() * size_of::<(Release, [Digest; 2])>()
+        + size_of_val(&execution.outcomes[..])
+}
+
+impl Fresh {
+    /// Readers have a low priority, so the log waits for none of them. A step that is not kept is read from the disk.
+    pub fn keep(&self, execution: Place, step: &Step) {
+        let Some(mut kept) = self.0.try_lock() else { return };
+        let Steps { steps, bytes } = &mut *kept;
+        if steps.back().is_none_or(|(last, _)| *last < execution) {
+            steps.push_back((execution, Arc::new(step.clone())));
+            *bytes += bytes_of(step);
+        }
+        while let Some((_, gone)) = steps
+            .pop_front_if(|(_, old)| *bytes > BYTES_MAX || old.proposal.time + AGE_MAX < step.proposal.time)
+        {
+            *bytes -= bytes_of(&gone);
+        }
+    }
+
+    pub fn get(&self, execution: Place) -> Option<Arc<Step>> {
+        let steps = &self.0.lock().steps;
+        Some(steps[steps.binary_search_by_key(&execution, |(place, _)| *place).ok()?].1.clone())
+    }
+}
