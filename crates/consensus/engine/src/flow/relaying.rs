@@ -115,7 +115,7 @@ impl Core {
     /// Gives the pool the batches that came with proposals which now have room. They belong to their proposal, and
     /// count against nobody's share or ration.
     pub(super) fn take_carried_batches(&mut self) {
-        let gathering = self.chain.tree.gathering().map(|node| node.proposal.id());
+        let gathering = self.chain.tree.gathering().map(|node| &node.proposal);
         let carried: Vec<_> = gathering.filter_map(|proposal| self.router.take_batches(proposal)).collect();
         for (author, batches) in carried {
             batches.into_iter().for_each(|batch| self.on_batch(author, batch, None));

@@ -399,10 +399,10 @@ impl Router {
         taken
     }
 
-    /// The batches that came with `proposal`, and who answers for them.
-    pub fn take_batches(&mut self, proposal: ProposalId) -> Option<(ValidatorId, Vec<Batch>)> {
-        let hand = self.hands.get_mut(&self.leader?)?;
-        Some((hand.author, hand.take_batches(proposal)?))
+    /// The batches that came with `proposal`, and who answers for them. Its proposer may have been replaced since.
+    pub fn take_batches(&mut self, proposal: &Proposal) -> Option<(ValidatorId, Vec<Batch>)> {
+        let hand = self.hands.get_mut(&proposal.proposer)?;
+        Some((hand.author, hand.take_batches(proposal.id())?))
     }
 
     pub fn note_commit(&mut self, proposal: &Proposal) {

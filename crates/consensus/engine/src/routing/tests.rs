@@ -99,7 +99,7 @@ impl Network {
         );
         let rebuilt = self.carry(LEADER, outbox);
         for member in rebuilt.iter() {
-            let carried = self.routers[member.index()].take_batches(proposal.id());
+            let carried = self.routers[member.index()].take_batches(&proposal);
             assert_eq!(carried, Some((LEADER, vec![batch.clone()])));
         }
         rebuilt
