@@ -4,7 +4,7 @@ import subprocess
 
 from net import Net
 
-PEERS, CLIENTS = "10.77.0", "10.78.0"
+PEERS, CLIENTS = "192.0.2", "198.51.100"
 
 
 def run(*arguments):
