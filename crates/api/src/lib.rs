@@ -42,6 +42,8 @@ pub const READ_OUTCOMES_MAX: usize = 1024;
 pub const READ_NAMES_MAX: usize = 4096;
 /// A [`NamesReply`] ends with the state that takes it to this size.
 pub const REPLY_NAMES_BYTES: usize = 512 << 10;
+/// Or to this, if another validator carries it.
+pub const CARRIED_REPLY_BYTES: usize = 128 << 10;
 /// The most cuts or parts in the state of one name.
 pub const REPLY_CUTS_MAX: usize = 64;
 

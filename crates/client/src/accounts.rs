@@ -141,7 +141,8 @@ impl Client {
         let ask =
             |validator| ask(client.clone(), client.link(validator).clone(), ids.clone(), height, proofs);
         let mut words = Words::new(if proofs == Proofs::Skipped { 1 } else { self.witnesses() });
-        let judge = |answer: Accounts| if answer.proved { Verdict::Done(answer) } else { words.hear(answer) };
+        let judge =
+            move |answer: Accounts| if answer.proved { Verdict::Done(answer) } else { words.hear(answer) };
         client.race(Plan { kind: Kind::Read, prefer, width: 1, queues: false }, ask, judge).await
     }
 }

@@ -4,8 +4,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, TryFutureExt};
 use switchyard_api::{StatusRequest, Testimony, WitnessRequest};
 use switchyard_types::{Committee, ValidatorId, ValidatorSet};
 use tokio::time::{Instant, sleep};
@@ -13,12 +13,16 @@ use tokio::time::{Instant, sleep};
 use crate::channel::Api;
 use crate::observers::put;
 
+/// Behind a firewall, an address is silent for seconds before it fails. One that has never answered is doubted after this long.
+const DOUBT_AFTER: Duration = Duration::from_millis(300);
 const SURVEY_WAIT_MAX: Duration = Duration::from_secs(1);
 const SURVEY_LIFE: Duration = Duration::from_secs(10);
 
 pub(crate) struct Carriers {
     /// By validator.
     apis: Arc<[Api]>,
+    /// Those that have given their testimony themselves.
+    heard: parking_lot::Mutex<ValidatorSet>,
     /// Who answered, and when.
     survey: parking_lot::Mutex<Option<(ValidatorSet, Instant)>>,
     surveying: tokio::sync::Mutex<()>,
@@ -26,7 +30,7 @@ pub(crate) struct Carriers {
 
 impl Carriers {
     pub fn new(apis: Arc<[Api]>) -> Self {
-        Self { apis, survey: None.into(), surveying: ().into() }
+        Self { apis, heard: Default::default(), survey: None.into(), surveying: ().into() }
     }
 
     /// The testimony of `validator`, and the connection that has brought it. If there is none, the error is its own.
@@ -36,17 +40,23 @@ impl Carriers {
         request: WitnessRequest,
     ) -> tonic::Result<(Testimony, Api)> {
         let own = std::slice::from_ref(&self.apis[validator.index()]);
-        let mut direct = std::pin::pin!(put(own, WitnessRequest { validator: None, ..request.clone() }));
-        // Behind a firewall, an address is silent for seconds before it fails.
+        let direct = put(own, WitnessRequest { validator: None, ..request.clone() });
+        let mut direct = std::pin::pin!(direct.inspect_ok(|_| _ = self.heard.lock().insert(validator)));
+        let is_unheard = !self.heard.lock().contains(validator);
         let is_doubtful =
             self.last_survey().is_some_and(|(reached, _)| self.needs_carrier(validator, &reached));
-        let mut carried = std::pin::pin!(self.carry(validator, request));
+        let mut carried = std::pin::pin!(async {
+            if !is_doubtful {
+                sleep(DOUBT_AFTER).await;
+            }
+            self.carry(validator, request).await
+        });
         tokio::select! {
             answer = &mut direct => match answer {
                 Err(failure) => carried.await.ok_or(failure),
                 answer => answer,
             },
-            answer = &mut carried, if is_doubtful => match answer {
+            answer = &mut carried, if is_doubtful || is_unheard => match answer {
                 Some(answer) => Ok(answer),
                 None => direct.await,
             },

@@ -83,7 +83,7 @@ impl Confirmation {
 
 /// Takes the first receipt that is proved. One from before the checkpoint must instead come from so many
 /// `witnesses`, in answers that they have signed with their present keys.
-pub(crate) fn judge_receipts(witnesses: usize) -> impl FnMut(Confirmation) -> Verdict<Confirmation> {
+pub(crate) fn judge_receipts(witnesses: usize) -> impl FnMut(Confirmation) -> Verdict<Confirmation> + Clone {
     let mut vouchers = HashMap::<Digest, ValidatorSet>::new();
     move |receipt| {
         if !receipt.sealed.is_before_checkpoint {

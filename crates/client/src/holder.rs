@@ -70,7 +70,7 @@ impl Client {
         };
         let mut words = Words::new(self.witnesses());
         let plan = Plan { kind: Kind::Read, prefer: None, width: self.witnesses(), queues: false };
-        let bounds: Vec<u32> = client.race(plan, ask, |bounds| words.hear(bounds)).await?;
+        let bounds: Vec<u32> = client.race(plan, ask, move |bounds| words.hear(bounds)).await?;
         Ok(bounds.as_chunks().0.iter().flat_map(|&[first, end]| first..end).map(AccountId).collect())
     }
 

@@ -229,7 +229,7 @@ impl Client {
         };
         let mut words = Words::new(self.witnesses());
         let plan = Plan { kind: Kind::Read, prefer: None, width: self.witnesses(), queues: false };
-        self.race(plan, ask, |digest| words.hear(digest)).await
+        self.race(plan, ask, move |digest| words.hear(digest)).await
     }
 }
 

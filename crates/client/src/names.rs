@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use switchyard_api::question::Call;
-use switchyard_api::{Cause, NameQuery, NamesReply, NamesRequest, REPLY_NAMES_BYTES, name_query};
+use switchyard_api::{CARRIED_REPLY_BYTES, Cause, NameQuery, NamesReply, NamesRequest, name_query};
 use switchyard_types::*;
 
 use crate::link::Link;
@@ -111,7 +111,7 @@ impl Client {
         let mut request = NamesRequest::default();
         request.queries.extend(queries.iter().map(query));
         let (witnesses, mut answers) = (self.witnesses(), Vec::new());
-        let judge = |answer| {
+        let judge = move |answer| {
             answers.push(answer);
             match agreed(&answers, witnesses) {
                 agreed if agreed.is_empty() => Verdict::Needs(witnesses.saturating_sub(answers.len()).max(1)),
@@ -184,7 +184,7 @@ fn agreed(answers: &[Vec<NameState>], witnesses: usize) -> Vec<NameState> {
 async fn ask(link: Arc<Link>, request: NamesRequest) -> Result<Vec<NameState>, Setback> {
     let asked = request.queries.len();
     let NamesReply { states, .. } = link.witness(Call::GetNames(request)).await?;
-    let is_full = states.iter().map(Bytes::len).sum::<usize>() >= REPLY_NAMES_BYTES;
+    let is_full = states.iter().map(Bytes::len).sum::<usize>() >= CARRIED_REPLY_BYTES;
     if states.len() > asked || states.len() < asked && !is_full {
         return Err(Setback::lie("it answers another question"));
     }

@@ -4,8 +4,10 @@
 //! 2. Nothing proves that a submission is pending, so that takes the word of more validators than can lie, unless the caller
 //!    skips proofs.
 //! 3. Whatever else the validators cannot tell from memory is looked up as a receipt.
+//! 4. Only a block ends an id's window, so an idle network is asked for one.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use switchyard_api::question::Call;
@@ -18,13 +20,17 @@ use crate::setback::{Setback, decode, undecodable};
 use crate::sharing::Sharing;
 use crate::{Client, Error, Proofs};
 
+/// If no block comes within this long, a submission whose window has passed by the clock stays pending.
+const CLOSING_WAIT_MAX: Duration = Duration::from_secs(2);
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum PaymentStatus {
     /// A final block holds it. `index` is the place of its first line there. The `outcomes` say which lines have succeeded.
     Final { height: Height, index: u32, outcomes: Vec<Outcome> },
     /// No block held it when the call began. It may still settle, so this is no leave to pay again under another id.
     Pending,
-    /// No block holds it, and its id is too old for any to take it. More validators than can lie say so.
+    /// No block holds it, and its id is too old for any to take it. More validators than can lie say so. A payment with a name
+    /// may have settled under another id, so repeat it only under that name.
     Expired,
 }
 
@@ -69,8 +75,30 @@ impl Found {
 impl Client {
     /// The status of the submission with this `id`, whose first line has this `actor`: the payer, or the payee who answers a
     /// hold. With [`Proofs::Skipped`] it takes the word of the validator of the actor's member, but never for
-    /// [`PaymentStatus::Expired`]. If the blocks that could hold it are pruned, the call fails.
+    /// [`PaymentStatus::Expired`]. If the blocks that could hold it are pruned, the call fails. For the actor of a later line, a
+    /// submission is pending for its minute, and the call then fails with an error that names the first.
     pub async fn payment_status(
+        &self,
+        actor: AccountId,
+        id: SubmissionId,
+        proofs: Proofs,
+    ) -> Result<PaymentStatus, Error> {
+        let end = id.time() + limits::ID_LATE_MAX + Duration::from_micros(1);
+        let is_overdue = crate::now() > end;
+        let status = self.status_so_far(actor, id, proofs).await?;
+        if status != PaymentStatus::Pending || !is_overdue {
+            return Ok(status);
+        }
+        Box::pin(async {
+            match self.with_timeout(self.timeout.min(CLOSING_WAIT_MAX)).close_period(end).await {
+                Ok(_) => self.status_by_receipt((actor, id)).await,
+                Err(_) => Ok(PaymentStatus::Pending),
+            }
+        })
+        .await
+    }
+
+    async fn status_so_far(
         &self,
         actor: AccountId,
         id: SubmissionId,

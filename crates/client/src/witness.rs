@@ -18,7 +18,7 @@ use crate::{Client, Error};
 impl Client {
     /// The first answer to `ask` that is proved, or else the same word from more validators than can lie. Each answer must
     /// have passed a [challenge](crate::latest::Challenge), against the height that `ask` is given.
-    pub(crate) async fn latest_or_agreed<T: PartialEq + Send + 'static, F>(
+    pub(crate) async fn latest_or_agreed<T: Clone + PartialEq + Send + 'static, F>(
         &self,
         ask: impl Fn(Self, Arc<Link>, Height) -> F,
     ) -> Result<T, Error>
@@ -28,7 +28,7 @@ impl Client {
         loop {
             let (asking, floor, mut words) =
                 (self.asking(), self.height_seen(), Words::new(self.witnesses()));
-            let judge = |answer| match answer {
+            let judge = move |answer| match answer {
                 Backing::Proof(proved) => Verdict::Done(proved),
                 Backing::Word(word) => words.hear(word),
             };
@@ -167,6 +167,7 @@ impl Link {
 }
 
 /// The signed answers to one question so far, each from another validator.
+#[derive(Clone)]
 pub(crate) struct Words<T> {
     witnesses: usize,
     heard: Vec<T>,

@@ -83,6 +83,7 @@ impl<R: Interposer> Consensus<'_, R> {
             self.transport.flush();
             self.gateway.set_intake(self.engine.intake());
             self.gateway.set_batch_interval(self.engine.batch_interval());
+            self.gateway.set_line_queueing(self.engine.is_line_queueing());
             self.record();
         }
         Ok(Ending::Signalled)

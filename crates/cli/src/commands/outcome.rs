@@ -1,5 +1,5 @@
 use serde_json::json;
-use switchyard_client::{PaymentStatus, Proofs};
+use switchyard_client::{Cause, PaymentStatus, Proofs};
 use switchyard_types::*;
 
 use crate::failure::{Exit, Failure};
@@ -25,14 +25,21 @@ pub struct Args {
 
 pub async fn run(Args { from, id, unproved, net }: Args) -> Result<Report, Failure> {
     let proofs = if unproved { Proofs::Skipped } else { Proofs::Checked };
-    let status = net.connect()?.payment_status(from, id, proofs).await?;
+    let status = match net.connect()?.payment_status(from, id, proofs).await {
+        // It is the question that is refused, and a script must not take that for a refusal of the payment.
+        Err(error) if error.is_refusal(Cause::Malformed) => return Err(Failure::input("malformed", error)),
+        status => status?,
+    };
     let without_block = |meaning, exit| {
         let text = format!("{}: no block holds a submission {id} of account {from}{meaning}", status.name());
         Report::new(text, json!({"id": id.to_string(), "status": status.name()})).exit(exit)
     };
     Ok(match &status {
         PaymentStatus::Pending => without_block(" so far. It may still settle", Exit::Unknown),
-        PaymentStatus::Expired => without_block(", and none ever will", Exit::Refused),
+        PaymentStatus::Expired => without_block(
+            ", and none ever will. If it had a name, it may have settled under another id: ask `receipt --name`",
+            Exit::Refused,
+        ),
         PaymentStatus::Final { height, index, outcomes } => {
             let (overall, names) =
                 (Outcome::overall(outcomes), Vec::from_iter(outcomes.iter().map(|its| its.name())));

@@ -45,7 +45,12 @@ fn a_payment_from_before_the_checkpoint_is_found_on_the_word_of_enough_validator
     }
     assert_eq!(folder.run(job).json["lines"], lines);
 
-    // Validator 0 would carry the question to any other that runs.
+    // Validator 0 sits at every address, so the client has it carry nothing. All run, so only the second word is lacking.
+    let mut network = Network::load(&folder.path("")).unwrap();
+    network.validators = vec![network.validators[0].clone(); 4];
+    network.save(&folder.path("")).unwrap();
+    folder.run("balance 0").done();
+    folder.run(&format!("{by_id} --timeout 2")).fails(3, "1 answered, and it takes the word of 2");
     (1..4).for_each(|validator| processes.kill(switchyard_types::ValidatorId(validator)));
     folder.run(&format!("{by_id} --timeout 2")).fails(3, "it takes the word of 2");
 }

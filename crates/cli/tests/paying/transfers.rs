@@ -27,6 +27,10 @@ fn a_transfer_is_found_again_in_receipts_blocks_and_balances() {
         let read = folder.run(&format!("balance 1 {trust}")).done();
         assert!(read["balance"] == OPENING - 250 && read["proved"] == trust.is_empty(), "{read}");
     }
+    // Its window has ended since the last block.
+    let lapsed = Timestamp(now.0 - limits::ID_LATE_MAX.as_micros() as u64);
+    let ran = folder.run(&format!("outcome --from 1 --id {}", SubmissionId::new(lapsed, &[7; 10])));
+    assert_eq!(ran.json["status"], "expired");
     assert_eq!(folder.run(&format!("block {height}")).done()["transfers"], 1);
     assert_eq!((balance(folder, 1), balance(folder, 2)), (OPENING - 250, OPENING + 250));
     assert_eq!(folder.run(&format!("balance 1 --height {}", height - 1)).done()["balance"], OPENING);

@@ -48,6 +48,12 @@ fn a_client_that_reaches_one_validator_hears_the_witnesses_through_it() {
     }
     folder.run("statement --member 2 --since 2020-01-01 --until now --out statement.csv").done();
     assert_eq!(folder.read("statement.csv").matches(",pay,").count(), 2);
+
+    // A call to this port never fails, and is never answered.
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    network.validators[1..].iter_mut().for_each(|other| other.api = silent.local_addr().unwrap().to_string());
+    network.save(&folder.path("")).unwrap();
+    assert_eq!(folder.run("receipt --from 0 --name never").json["error"], "not_found");
 }
 
 #[test]

@@ -77,18 +77,19 @@ pub(crate) enum Verdict<T> {
 }
 
 impl Client {
-    /// `ask` starts an attempt at a validator, and `judge` sees each good answer.
+    /// `ask` starts an attempt at a validator, and `judge` sees each good answer. After news of a recovery all may be asked
+    /// again, so each round has a new copy of `judge`, which would otherwise count one validator's word twice.
     pub(crate) async fn race<T: Send + 'static, U, F>(
         &self,
         plan: Plan,
         mut ask: impl FnMut(ValidatorId) -> F,
-        mut judge: impl FnMut(T) -> Verdict<U>,
+        judge: impl FnMut(T) -> Verdict<U> + Clone,
     ) -> Result<U, Error>
     where
         F: Future<Output = Result<T, Setback>> + Send + 'static,
     {
         loop {
-            let (asking, race) = (self.asking(), pin!(self.run_race(plan, &mut ask, &mut judge)));
+            let (asking, race) = (self.asking(), pin!(self.run_race(plan, &mut ask, judge.clone())));
             let result = match plan.kind {
                 Kind::Read => self.beside_first_look(race).await,
                 Kind::Submit => race.await,

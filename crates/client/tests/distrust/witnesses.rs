@@ -34,3 +34,14 @@ async fn a_refusal_counts_only_as_the_validator_signed_it() {
         assert!(matches!(error, Error::Unknown { .. }), "{conduct:?}: {error}");
     }
 }
+
+#[tokio::test]
+async fn a_word_that_is_repeated_after_a_recovery_counts_once() {
+    let refuses = Refuses(Cause::NotFound);
+    let net = crate::reads::three_blocks(&[Unsure, Unsure, refuses, refuses, refuses, Down, Down]);
+    let mut read = std::pin::pin!(net.client.accounts(&[AccountId(0)], Some(Height(0)), Proofs::Witnessed));
+    // Too few attest the chain, so the refusal waits for its proof.
+    tokio::time::timeout(std::time::Duration::from_secs(1), &mut read).await.unwrap_err();
+    net.chain.lock().give_up_all();
+    assert!(read.await.unwrap_err().is_refusal(Cause::NotFound));
+}

@@ -144,6 +144,11 @@ impl Engine {
         pace.max(self.core.mempool.batch_interval_min(self.core.now, self.core.peers.round_trip()))
     }
 
+    /// Whether its frames queue on their way to every quorum, so that other traffic on its line should give way.
+    pub fn is_line_queueing(&self) -> bool {
+        self.core.peers.line.is_queueing()
+    }
+
     fn timer(&self) -> Option<Time> {
         self.module.as_ref()?.status().timer
     }

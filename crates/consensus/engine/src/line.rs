@@ -118,6 +118,10 @@ impl Line {
         self.is_full() && self.gauge.backlog > QUEUEING_MAX
     }
 
+    pub fn is_queueing(&self) -> bool {
+        self.gauge.has_standing_queue() || self.is_backlogged()
+    }
+
     pub fn is_narrow(&self) -> bool {
         self.full.is_some_and(|(_, peak)| peak < NARROW_BYTES_PER_SECOND)
     }

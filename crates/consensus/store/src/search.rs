@@ -8,7 +8,7 @@ use switchyard_types::limits::{ID_EARLY_MAX, ID_LATE_MAX};
 use switchyard_types::*;
 
 use crate::cursor::Cursor;
-use crate::format::{IndexEntry, KeyRange, Reach};
+use crate::format::{KeyRange, Reach, StoredCommit};
 use crate::{History, ReadError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +24,11 @@ fn fingerprint(scope: Scope, id: SubmissionId, scratch: &mut Vec<u8>) -> u32 {
     scratch.clear();
     (scope, Lookup::Id(id)).serialize(scratch).expect("writing to memory cannot fail");
     crc32fast::hash(scratch)
+}
+
+/// A submission of several lines has this fingerprint too, since it may act for several accounts.
+fn shared_fingerprint(id: SubmissionId) -> u32 {
+    crc32fast::hash(&id.0)
 }
 
 /// The included submissions, each with the height of its block.
@@ -48,28 +53,14 @@ impl Default for Keys {
 impl Keys {
     pub fn add(&mut self, step: &Step) {
         let (Self { range, fingerprints }, mut scratch) = (self, Vec::new());
-        for Glance { scope, id, is_named, .. } in step.included() {
+        for Glance { scope, id, is_named, weight, .. } in step.included() {
             let time = id.time();
             (range.earliest, range.latest) = (range.earliest.min(time), range.latest.max(time));
             range.has_names |= is_named;
             fingerprints.push(fingerprint(scope, id, &mut scratch));
+            fingerprints.extend((weight > 1).then(|| shared_fingerprint(id)));
         }
     }
-}
-
-fn look_in(
-    cursor: &mut Cursor,
-    entry: IndexEntry,
-    scope: Scope,
-    id: SubmissionId,
-) -> Result<Option<Height>, ReadError> {
-    let stored = cursor.stored(entry)?;
-    if !stored.fingerprints.contains(&fingerprint(scope, id, &mut Vec::new())) {
-        return Ok(None);
-    }
-    let commit = cursor.read(|reader| reader.commit(stored))?;
-    let mut in_scope = commit.steps.iter().flat_map(included).filter(|(glance, _)| glance.scope == scope);
-    Ok(in_scope.find_map(|(glance, height)| (glance.id == id).then_some(height)))
 }
 
 impl History {
@@ -98,13 +89,45 @@ impl History {
     }
 
     pub fn find(&self, scope: Scope, id: SubmissionId) -> Result<Search, ReadError> {
+        let wanted = fingerprint(scope, id, &mut Vec::new());
+        self.search(id, |stored| stored.fingerprints.contains(&wanted), |glance| glance.scope == scope)
+    }
+
+    /// The same for a submission in which `actor` has any of several lines. It also gives that submission's scope.
+    pub fn find_shared(&self, actor: Scope, id: SubmissionId) -> Result<(Search, Scope), ReadError> {
+        // The commits of versions 1 and 2, which name no generation, were stored without shared fingerprints.
+        let may_hold = |stored: &StoredCommit| {
+            stored.tip.header.generation.is_none() || stored.fingerprints.contains(&shared_fingerprint(id))
+        };
+        let mut scope = actor;
+        let acts_in = |glance: &Glance| {
+            scope = glance.scope;
+            borsh::from_slice::<Submission>(glance.encoding)
+                .is_ok_and(|found| found.content.lines().any(|line| Scope::Account(line.actor()) == actor))
+        };
+        Ok((self.search(id, may_hold, acts_in)?, scope))
+    }
+
+    fn search(
+        &self,
+        id: SubmissionId,
+        may_hold: impl Fn(&StoredCommit) -> bool,
+        mut is_wanted: impl FnMut(&Glance) -> bool,
+    ) -> Result<Search, ReadError> {
         let time = id.time();
         let has_opened = |reach: &Reach| reach.height > Height(0) && reach.time + ID_EARLY_MAX >= time;
         let (mut cursor, mut incomplete) = (Cursor::seek(self, has_opened)?, false);
         while let Some((entry, skipped)) = cursor.next_held()? {
             incomplete |= skipped;
             if (entry.keys.earliest..=entry.keys.latest).contains(&time)
-                && let Some(height) = look_in(&mut cursor, entry, scope, id)?
+                && let stored = cursor.stored(entry)?
+                && may_hold(&stored)
+                && let commit = cursor.read(|reader| reader.commit(stored))?
+                && let Some((_, height)) = commit
+                    .steps
+                    .iter()
+                    .flat_map(included)
+                    .find(|(glance, _)| glance.id == id && is_wanted(glance))
             {
                 return Ok(Search::Found(height));
             }

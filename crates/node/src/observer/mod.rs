@@ -9,6 +9,7 @@
 //! | [`relay`] | gets proofs of freshness for the gateway's readers |
 //! | [`post`] | takes the workers' letters, and carries their downloads |
 
+mod courier;
 mod follower;
 mod lookout;
 mod options;
@@ -26,8 +27,9 @@ use switchyard_engine::{Halt, Input, ReadQuestion};
 use switchyard_gateway::{Gateway, Seat, Sources};
 use switchyard_replica::{Disks, Memory, Reader, Replica};
 use switchyard_types::*;
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 
+use self::courier::Courier;
 use self::follower::Follower;
 pub use self::options::{Options, tls_files};
 use crate::descriptors::Connections;
@@ -42,8 +44,6 @@ use crate::{Config, NodeError, fork};
 
 /// A source that has not begun to answer by then is passed over.
 const SOURCE_WAIT_MAX: Duration = Duration::from_secs(3);
-/// Further questions for one validator's testimony wait, which bounds what a liar's answers can fill.
-const TESTIMONIES_OPEN_MAX: usize = 32;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ObserverError {
@@ -210,17 +210,13 @@ impl Observer {
         memory: Arc<Memory>,
     ) -> Result<(Gateway, mpsc::UnboundedReceiver<ReadQuestion>), NodeError> {
         let config = self.live.gateway_config(&self.config, &self.budget, self.connections);
-        let (client, monitor, (asked, questions)) =
-            (self.client.clone(), self.monitor.clone(), mpsc::unbounded_channel());
-        let rooms: Arc<[_]> = client.validators().map(|_| Semaphore::new(TESTIMONIES_OPEN_MAX)).collect();
+        let (courier, monitor, (asked, questions)) =
+            (Arc::new(Courier::new(self.client.clone())), self.monitor.clone(), mpsc::unbounded_channel());
         let sources = Sources {
             genesis: self.genesis.clone(),
             seat: Seat::Observer(Box::new(move |request| {
-                let (client, rooms) = (client.clone(), rooms.clone());
-                Box::pin(async move {
-                    let _place = rooms[request.validator() as usize % rooms.len()].acquire().await;
-                    client.pass_on(request).await
-                })
+                let courier = courier.clone();
+                Box::pin(async move { courier.pass_on(request).await })
             })),
             reader,
             memory,

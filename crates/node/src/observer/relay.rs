@@ -22,6 +22,8 @@ use super::{Observer, Reached};
 
 /// The least time between two requests. A question covers all before it, so only the newest is sent.
 const SPACING: Duration = Duration::from_millis(5);
+/// The same while no source has answered for [`WAIT_MAX`]. Among observers that ask each other, each request causes the next.
+const UNANSWERED_SPACING: Duration = Duration::from_millis(500);
 /// The gateway has refused the readers by then.
 const WAIT_MAX: Duration = Duration::from_secs(2);
 /// While the latest state is slow to come, reads of the past get a proof of their own after this long.
@@ -37,7 +39,9 @@ pub(super) async fn run(
     reached: &watch::Sender<Reached>,
     questions: mpsc::UnboundedReceiver<ReadQuestion>,
 ) -> Infallible {
-    let spaced = stream::unfold((questions, Instant::now()), async |(mut questions, due)| {
+    let relay =
+        &Relay { observer, gateway, reached, source: Cell::default(), unanswered_since: Cell::default() };
+    let spaced = stream::unfold((questions, Instant::now()), |(mut questions, due)| async move {
         let mut newest = questions.recv().await?;
         if due > Instant::now() {
             sleep_until(due).await;
@@ -45,9 +49,11 @@ pub(super) async fn run(
         while let Ok(next) = questions.try_recv() {
             newest = ReadQuestion { wants_latest: newest.wants_latest || next.wants_latest, ..next };
         }
-        Some((newest, (questions, Instant::now() + SPACING)))
+        let since = relay.unanswered_since.get().unwrap_or_else(Instant::now);
+        relay.unanswered_since.set(Some(since));
+        let spacing = if since.elapsed() < WAIT_MAX { SPACING } else { UNANSWERED_SPACING };
+        Some((newest, (questions, Instant::now() + spacing)))
     });
-    let relay = Relay { observer, gateway, reached, source: Cell::default() };
     spaced.for_each_concurrent(None, |question| relay.answer(question)).await;
     unreachable!("the gateway outlasts the relay")
 }
@@ -58,6 +64,8 @@ struct Relay<'a> {
     reached: &'a watch::Sender<Reached>,
     /// It is asked first, until another overtakes it. So observers that ask each other soon keep to a source outside their circle.
     source: Cell<Option<ValidatorId>>,
+    /// When the first request since the last proof left.
+    unanswered_since: Cell<Option<Instant>>,
 }
 
 impl Relay<'_> {
@@ -100,6 +108,7 @@ impl Relay<'_> {
                     }
                 });
                 let Ok((source, proved)) = proved.await else { continue };
+                self.unanswered_since.set(None);
                 if self.source.get() == first {
                     self.source.set(Some(source));
                 }

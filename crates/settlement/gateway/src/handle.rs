@@ -172,6 +172,11 @@ impl Gateway {
         self.context.door.set_intake(intake);
     }
 
+    /// Call it with the engine's `is_line_queueing()` after every flush.
+    pub fn set_line_queueing(&self, is_queueing: bool) {
+        self.context.turns.line.is_queueing.store(is_queueing, std::sync::atomic::Ordering::Relaxed);
+    }
+
     /// Its terms of the buffer cap.
     pub fn buffered_bytes(&self) -> [(&'static str, usize); 2] {
         self.context.buffered_bytes()

@@ -87,6 +87,8 @@ pub const HANDOFF_READS_PER_SECOND_MAX: u32 = 1_000;
 /// All observers' downloads together. A request takes a further turn for each so many bytes that it reads.
 pub const FETCHES_PER_SECOND_MAX: u32 = 1_000;
 pub const FETCH_TURN_BYTES: usize = 96 << 10;
+/// What history may always take of the line, however long payments queue on it.
+pub const HISTORY_BYTES_PER_SECOND_MIN: f64 = 500e3;
 /// A read that would wait longer than this for its turn is answered `busy`.
 pub const READ_WAIT_MAX: Duration = Duration::from_millis(500);
 pub const READS_OPEN_MAX: usize = 8192;
@@ -128,8 +130,9 @@ pub const LAG_WAIT_MAX: Duration = Duration::from_secs(2);
 pub const LAG_POLL_INTERVAL: Duration = Duration::from_millis(1);
 pub const RECENT_FINALITIES_MAX: usize = 256;
 
-/// The peers' shares for errands come to one part in so many of the connections' room, and they can borrow as much again.
-pub const ERRAND_ROOM_PARTS: usize = 5;
+/// The tenths of the connections' room from which peers take their shares for errands, and those that they can borrow.
+pub const ERRAND_POOL_TENTHS: usize = 3;
+pub const ERRAND_SPARE_TENTHS: usize = 1;
 /// Further questions for one peer wait.
 pub const ERRANDS_PER_PEER_MAX: usize = 8;
 pub const ERRAND_PIECE_BYTES: usize = 32 << 10;

@@ -125,9 +125,7 @@ impl Ledger {
     /// begun, or its end has left memory.
     pub fn hold(&self, id: &Digest, height: Height) -> Result<Option<(HoldRecord, HoldProof)>, ReadError> {
         self.check_readable(height)?;
-        // The index is that of the newest block, so a record that has gone since is found only among the old cells.
-        let overwritten = self.undos_after(height).flat_map(|undo| &undo.holds.cells);
-        let former = overwritten.filter(|(_, bytes)| bytes.starts_with(&id.0)).map(|(cell, _)| *cell);
+        let former = self.undos_after(height).flat_map(|undo| undo.departures.cells(id));
         Ok(self.state.holds.find(id).map(|found| found.cell).into_iter().chain(former).find_map(|cell| {
             let record = self.record_at(cell, height).filter(|record| record.id == *id)?;
             let leaf = self.state.prove_before(Table::Holds, cell, self.undos_after(height));

@@ -6,7 +6,7 @@ use switchyard_types::*;
 
 use crate::accounts::{Accounts, Words};
 use crate::column::{Capture, Column, Undo};
-use crate::holds::{HOLD_CELL_BYTES, Holds};
+use crate::holds::{Departures, HOLD_CELL_BYTES, Holds};
 use crate::keys::{KEY_CELL_BYTES, Keys};
 use crate::pages::{PAGE_LEAVES, Page};
 use crate::prepare::PART_TRANSFERS_MIN;
@@ -21,17 +21,19 @@ pub struct BlockUndo {
     reserves: Undo<{ Table::Reserves.cell_bytes() }>,
     keys: Undo<KEY_CELL_BYTES>,
     pub holds: Undo<HOLD_CELL_BYTES>,
+    pub departures: Departures,
     pub name_counts: Undo<8>,
 }
 
 impl BlockUndo {
     pub fn bytes(&self) -> usize {
-        let Self { balances, holders, reserves, keys, holds, name_counts } = self;
+        let Self { balances, holders, reserves, keys, holds, departures, name_counts } = self;
         balances.bytes()
             + holders.bytes()
             + reserves.bytes()
             + keys.bytes()
             + holds.bytes()
+            + departures.bytes()
             + name_counts.bytes()
     }
 
@@ -134,7 +136,8 @@ impl State {
             || (balances.close_block(), reserves.column.close_block(), keys.slots.column.close_block()),
             || join(is_long(holders.writes()), || holds.close_block(), || holders.close_block()),
         );
-        BlockUndo { balances, holders, reserves, keys, holds, name_counts: Undo::default() }
+        let departures = Departures::of(&self.holds, &holds);
+        BlockUndo { balances, holders, reserves, keys, holds, departures, name_counts: Undo::default() }
     }
 
     /// Undoes the newest block.

@@ -201,7 +201,7 @@ fn sources_that_forge_or_drip_give_it_nothing_false_and_do_not_hold_it_back() {
 fn observers_that_name_each_other_as_sources_keep_no_request_going_round() {
     static ANSWERS: AtomicUsize = AtomicUsize::new(0);
     // With one validator, a client always starts at its first observer.
-    let Net { folder, processes: _running } = &Net::of(1, 1000);
+    let Net { folder, processes } = &mut Net::of(1, 1000);
     let mut pair = ["one", "other"].map(|name| Observer::start(folder, &format!("--dir {name}")));
     let partners =
         [1, 0].map(|its| meddler(pair[its].api.to_string(), |_| _ = ANSWERS.fetch_add(1, Relaxed)));
@@ -215,15 +215,23 @@ fn observers_that_name_each_other_as_sources_keep_no_request_going_round() {
         await_that("it serves reads", || folder.run(&line).json["balance"] == 1001);
     };
     pair.iter().for_each(read);
+    let never = format!("receipt --from 0 --name never --observer {}", pair[0].api);
+    assert_eq!(folder.run(&never).json["error"], "not_found");
+    let answers_in = |seconds| {
+        ANSWERS.store(0, Relaxed);
+        std::thread::sleep(Duration::from_secs(seconds));
+        ANSWERS.load(Relaxed)
+    };
     let after_reads = |()| {
         pair.iter().for_each(read);
-        ANSWERS.store(0, Relaxed);
-        std::thread::sleep(Duration::from_secs(1));
-        ANSWERS.load(Relaxed)
+        answers_in(1)
     };
     // Their own looks at the chain take about ten answers a second.
     let answers = [(); 5].map(after_reads);
     assert!(answers.iter().sum::<usize>() < 150, "{answers:?}");
+    processes.kill(ValidatorId(0));
+    let [_, cut_off] = [6, 2].map(answers_in);
+    assert!(cut_off < 120, "{cut_off}");
 }
 
 #[test]

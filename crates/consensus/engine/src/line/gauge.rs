@@ -108,10 +108,14 @@ impl Gauge {
         peaks[1] = peaks[1].max(self.delivered.min(self.sustained * BUNCHING_MAX));
     }
 
+    pub fn has_standing_queue(&self) -> bool {
+        self.queued_samples >= STANDING_SAMPLES
+    }
+
     fn follow_delay(&mut self, gap: Duration, time: Duration) {
         self.queued_samples = if time > QUEUEING_MAX { self.queued_samples + 1 } else { 0 };
         self.delay = self.delay.mul_f64((-gap.div_duration_f64(MEMORY)).exp());
-        if self.queued_samples >= STANDING_SAMPLES {
+        if self.has_standing_queue() {
             self.delay = self.delay.max(time.min(DELAY_MAX));
         } else if self.delay < DELAY_MIN {
             self.delay = Duration::ZERO;

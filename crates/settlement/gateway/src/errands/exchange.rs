@@ -8,13 +8,13 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use switchyard_api::REQUEST_BYTES_MAX;
-use switchyard_door::{Allowance, Charge};
 use switchyard_engine::wire::Message;
 use switchyard_types::{Committee, ValidatorId, encode};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::timeout;
 
 use super::Ration;
+use super::memory::{Held, Share};
 use crate::Seat;
 use crate::context::Context;
 use crate::limits::*;
@@ -42,8 +42,6 @@ enum Part {
 
 /// A ticket, and whether this validator has picked it.
 type Key = (u64, bool);
-/// Bytes that count against a peer, and against the connections' room.
-type Held = [Charge; 2];
 type Inboxes = HashMap<Key, mpsc::UnboundedSender<(Part, Held)>>;
 
 pub struct Peer {
@@ -56,20 +54,20 @@ pub struct Peer {
     answering: Arc<Semaphore>,
     /// The bytes that may be on their way to it.
     window: Semaphore,
-    share: Arc<Allowance>,
+    pub share: Share,
     /// None while the link is down.
     inboxes: Mutex<Option<Inboxes>>,
 }
 
 impl Peer {
-    pub fn new(share_bytes: usize, committee: Committee) -> Self {
+    pub fn new(share: Share, committee: Committee) -> Self {
         Self {
             caller: Caller::new(&Room::new(ERRAND_REPLIES_BYTES_MAX, 0)).into(),
             ration: Ration::new(committee),
             asking: Semaphore::new(ERRANDS_PER_PEER_MAX),
             answering: Semaphore::new(2 * ERRANDS_PER_PEER_MAX).into(),
             window: Semaphore::new(2 * ERRAND_PIECE_BYTES),
-            share: Allowance::new(share_bytes),
+            share,
             inboxes: Mutex::default(),
         }
     }
@@ -77,14 +75,6 @@ impl Peer {
     /// Either way pieces may have been lost, so all its exchanges end.
     pub fn set_link(&self, is_up: bool) {
         *self.inboxes.lock() = is_up.then(Inboxes::default);
-    }
-
-    pub fn hold(&self, context: &Context, bytes: usize) -> Option<Held> {
-        let bytes = bytes + ERRAND_PART_OVERHEAD_BYTES;
-        Some([
-            self.share.take(bytes).or_else(|| context.errands.spare.take(bytes))?,
-            context.room.allowance.take(bytes)?,
-        ])
     }
 }
 
@@ -117,7 +107,7 @@ impl Exchange {
             new.insert(Self::open(context, from, key, inboxes))._place = Some(place);
         }
         let inbox = inboxes.get(&key).filter(|_| !matches!(part, Part::End));
-        if inbox.and_then(|inbox| inbox.send((part, peer.hold(context, bytes.len())?)).ok()).is_none() {
+        if inbox.and_then(|inbox| inbox.send((part, peer.share.hold(bytes.len())?)).ok()).is_none() {
             inboxes.remove(&key);
         }
         new
@@ -163,6 +153,10 @@ impl Exchange {
                 return Some(message.into());
             }
         }
+    }
+
+    pub fn forget_question(&mut self) {
+        self.held.clear();
     }
 
     fn post(&self, part: Part) {

@@ -1,45 +1,49 @@
 //! Carries a client's question for another validator over the peers' links, and brings the testimony back. So a client that
 //! reaches one validator can hear all the witnesses that it needs. The carrier is not trusted, since a testimony is signed.
 //!
-//! A peer may make questions up, so each has its own [memory](exchange) and its own [ration](Ration) of time.
+//! A peer may make questions up, so each has its own [memory] and its own [ration](Ration) of time.
 
 mod exchange;
+mod memory;
 mod ration;
 
 use std::sync::Arc;
 
 use prost::Message;
-use switchyard_api::{Cause, Testimony, WitnessRequest, checked_by_client};
-use switchyard_door::Allowance;
+use switchyard_api::{CARRIED_REPLY_BYTES, Cause, Testimony, WitnessRequest, checked_by_client};
 use switchyard_trust::Role;
 use switchyard_types::{Committee, ValidatorId};
 use tokio::time::timeout;
 
 use self::exchange::{Exchange, Peer};
+use self::memory::Share;
 pub use self::ration::Ration;
 use crate::context::Context;
-use crate::limits::{ERRAND_ROOM_PARTS, ERRAND_TIME_MAX};
+use crate::limits::ERRAND_TIME_MAX;
 use crate::read;
 use crate::room::Room;
 use crate::service::Service;
 
 pub struct Errands {
     peers: Vec<Peer>,
-    /// What peers can borrow for a long message, beyond their own shares.
-    spare: Arc<Allowance>,
 }
 
 impl Errands {
     /// They take their memory from the empty `room` of the connections.
     pub fn new(room: &Room, committee: Committee) -> Self {
-        let bytes = room.allowance.free_bytes() / ERRAND_ROOM_PARTS;
-        let peers = committee.validators().map(|_| Peer::new(bytes / committee.size(), committee)).collect();
-        Self { peers, spare: Allowance::new(bytes) }
+        Self {
+            peers: Share::all(&room.allowance, committee).map(|share| Peer::new(share, committee)).collect(),
+        }
     }
 
     pub fn set_link(&self, peer: ValidatorId, is_up: bool) {
         self.peers.get(peer.index()).inspect(|peer| peer.set_link(is_up));
     }
+}
+
+/// Where a reply ends that would `usually` end at so many bytes. One that is carried must fit in a peer's share.
+pub fn page_bytes(usually: usize) -> usize {
+    if Ration::current().is_some() { CARRIED_REPLY_BYTES } else { usually }
 }
 
 /// The unchecked answer of the validator with this `number`.
@@ -77,6 +81,7 @@ async fn answer(mut exchange: Exchange) -> Option<()> {
     request.extensions_mut().insert(peer.caller.clone());
     let testimony = read::witness(&Service(exchange.context.clone()), request).await.ok()?.encode_to_vec();
     peer.ration.charge_bytes(testimony.len());
-    let _held = peer.hold(&exchange.context, testimony.len())?;
+    exchange.forget_question();
+    let _held = exchange.peer().share.hold(testimony.len())?;
     exchange.send(&testimony).await
 }

@@ -21,6 +21,8 @@ use crate::view::EncodedFinality;
 
 const LOADING_LOCKS: usize = 31;
 const LOADING_AHEAD_MAX: Duration = Duration::from_millis(20);
+/// The slot's place in its map, and the allocations of a block so small that they outweigh its contents.
+const SLOT_OVERHEAD_BYTES: usize = 1 << 10;
 const INFALLIBLE: &str = "writing to memory cannot fail";
 
 #[derive(Default)]
@@ -213,7 +215,11 @@ impl<T, const BYTES_MAX: usize> Shelf<T, BYTES_MAX> {
         kept.unwrap_or_else(|| {
             let (item, bytes) = make(stored);
             let item = Arc::new(item);
-            let _gone = shelf.lock().insert(stored.height(), item.clone(), bytes + size_of::<T>());
+            let _gone = shelf.lock().insert(
+                stored.height(),
+                item.clone(),
+                bytes + size_of::<T>() + SLOT_OVERHEAD_BYTES,
+            );
             item
         })
     }
@@ -239,6 +245,16 @@ impl<T, const BYTES_MAX: usize> Shelf<T, BYTES_MAX> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_manual_counts_all_that_clients_and_peers_can_fill_beyond_the_buffer_cap() {
+        let manual = include_str!("../../../../../docs/configuration.md");
+        for bytes in
+            [CACHED_OUTCOMES_BYTES_MAX + CACHED_ENTRIES_BYTES_MAX, crate::limits::ERRAND_REPLIES_BYTES_MAX]
+        {
+            assert!(manual.contains(&format!("| {} MiB", bytes >> 20)));
+        }
+    }
 
     #[test]
     fn a_full_shelf_keeps_its_highest_blocks_and_an_idle_one_keeps_none() {

@@ -31,7 +31,13 @@ pub async fn block(
         }
         _ => Ok(block_reply(&StoredBlock::read(context, height)?)),
     };
-    turn.read(Source::Disk, read).await
+    let reply = turn.read(Source::Disk, read).await?;
+    let held = caller.calls.charge(reply.block.len() + reply.finality.len());
+    if caller.is_greedy(0) {
+        return Err(context.refusal(Cause::Busy, "this connection has no room for the block"));
+    }
+    context.turns.line.admit(held.bytes()).await;
+    Ok(reply)
 }
 
 pub fn block_reply(stored: &StoredBlock) -> BlockReply {

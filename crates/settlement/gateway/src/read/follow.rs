@@ -84,6 +84,9 @@ pub fn follow<T: Message + 'static>(
             let read = read.clone();
             let (replies, last) =
                 context.read(Source::Follower, move |context| read(context, next..=until)).await?;
+            let held = outlet.caller.charge(replies.iter().map(T::encoded_len).sum());
+            context.turns.line.admit(held.bytes()).await;
+            drop(held);
             outlet.send(replies).await?;
             next = last.next();
         }

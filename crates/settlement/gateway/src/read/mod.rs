@@ -12,6 +12,7 @@ mod fetch;
 pub mod follow;
 mod freshness;
 mod holds;
+mod line;
 pub mod lists;
 mod membership;
 mod movements;

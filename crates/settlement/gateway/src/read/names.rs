@@ -9,6 +9,7 @@ use switchyard_types::*;
 use super::quotas::Quota;
 use super::turns::Source;
 use crate::context::Context;
+use crate::errands;
 use crate::room::Caller;
 use crate::stored::behind;
 
@@ -49,14 +50,21 @@ pub async fn names(
     let queries = queries.map_err(|detail| context.refusal(Cause::Malformed, detail))?;
     let _turn = context.turn(caller, Quota::Other, 1 + queries.len() / RECORDS_PER_TURN).await?;
     let needed = context.fresh_height().await?;
-    let (reply, results) = context.read(Source::Disk, move |context| read(context, &queries, needed)).await?;
+    let page_bytes = errands::page_bytes(REPLY_NAMES_BYTES);
+    let (reply, results) =
+        context.read(Source::Disk, move |context| read(context, &queries, needed, page_bytes)).await?;
     // The work is done, so this only slows the reads that follow.
     context.turns.quotas[Quota::Other as usize].charge(results / RECORDS_PER_TURN);
     Ok(reply)
 }
 
 /// The reply, and how many submissions' results it holds.
-fn read(context: &Context, queries: &[Query], needed: Height) -> Result<(NamesReply, usize), Refusal> {
+fn read(
+    context: &Context,
+    queries: &[Query],
+    needed: Height,
+    page_bytes: usize,
+) -> Result<(NamesReply, usize), Refusal> {
     let (names, mut states, mut bytes, mut results) = (&context.names(needed)?, Vec::new(), 0, 0);
     for Query { scope, label, wanted } in queries {
         let state = context.name_state(NameReader { names, scope: *scope, label }, *wanted)?;
@@ -68,7 +76,7 @@ fn read(context: &Context, queries: &[Query], needed: Height) -> Result<(NamesRe
         let state = encode(&state);
         bytes += state.len();
         states.push(state.into());
-        if bytes >= REPLY_NAMES_BYTES {
+        if bytes >= page_bytes {
             break;
         }
     }

@@ -12,6 +12,7 @@ use super::freshness::Checker;
 use super::quotas::{Quota, Turn};
 use super::turns::Source;
 use crate::context::Context;
+use crate::errands;
 use crate::limits::LAG_WAIT_MAX;
 use crate::room::Caller;
 use crate::stored::{at_odds, behind};
@@ -90,7 +91,7 @@ pub async fn outcomes(
                 false => (finding.index, finding.outcomes) = block.outcomes(position),
             }
             bytes += finding.encoded_len();
-            if bytes >= REPLY_BYTES_AMPLE {
+            if bytes >= errands::page_bytes(REPLY_BYTES_AMPLE) {
                 return Ok(reply);
             }
         }
@@ -109,7 +110,7 @@ pub async fn trace(
         context.each_from_ledger(&queries, |ledger, (scope, id)| {
             let &Header { height, time, .. } = ledger.certified();
             let ledger = ledger.live().ok().filter(|_| height >= needed).ok_or_else(|| behind(height))?;
-            let missing = if time < id.time() + ID_LATE_MAX { Trace::Pending } else { Trace::Old };
+            let missing = if time <= id.time() + ID_LATE_MAX { Trace::Pending } else { Trace::Old };
             Ok(ledger.find_id(*scope, id).map_or(missing, Trace::Included))
         })
     };

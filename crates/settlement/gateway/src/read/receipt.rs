@@ -124,12 +124,20 @@ fn search_window(
 ) -> Result<Option<Height>, Refusal> {
     let history = context.sources.reader.history();
     let tip = history.tip();
-    if tip.height < needed || tip.time < id.time() + ID_LATE_MAX {
+    if tip.height < needed || tip.time <= id.time() + ID_LATE_MAX {
         return Err(behind(tip.height));
     }
-    match history.find(scope, id).map_err(stored::refusal)? {
-        Search::Found(height) => Ok(Some(height)),
-        Search::Unsure if history.oldest() > Height(1) => Err(pruned(history.oldest())),
-        Search::Unsure | Search::Absent => Ok(None),
+    let (search, first) = match history.find(scope, id).map_err(stored::refusal)? {
+        Search::Absent => history.find_shared(scope, id).map_err(stored::refusal)?,
+        search => (search, scope),
+    };
+    match (search, first) {
+        (Search::Found(height), Scope::Account(account)) if first != scope => Err(context.refusal(
+            Cause::Malformed,
+            format!("it is final in block {height}, and its id belongs to its first line: ask by account {account}"),
+        )),
+        (Search::Found(height), _) => Ok(Some(height)),
+        (Search::Unsure, _) => Err(pruned(history.oldest())),
+        (Search::Absent, _) => Ok(None),
     }
 }

@@ -11,6 +11,7 @@ use switchyard_types::Height;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::line::Line;
 use super::quotas::{QUOTAS, Quota};
 use crate::context::Context;
 use crate::errands::Ration;
@@ -30,6 +31,7 @@ pub struct Turns {
     /// When a block was last asked for, to close a period.
     pub(super) closed_at: Mutex<Option<Instant>>,
     pub decisions: Pace,
+    pub line: Line,
     followers: Arc<Semaphore>,
     threads: [Arc<Semaphore>; Source::COUNT],
     old_state: Semaphore,
@@ -61,6 +63,7 @@ impl Turns {
             proofs: Pace::new(READS_PER_SECOND_MAX),
             closed_at: Mutex::default(),
             decisions: Pace::new(DECISIONS_PER_SECOND_MAX),
+            line: Line::new(),
             followers: Arc::new(Semaphore::new(FOLLOWERS_MAX)),
             threads: [LEDGER_READS_MAX, LOOKUP_READS_MAX, FOLLOWER_READS_MAX, DISK_READS_MAX]
                 .map(|count| Arc::new(Semaphore::new(count))),

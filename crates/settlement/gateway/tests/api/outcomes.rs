@@ -79,6 +79,29 @@ async fn pending_is_said_only_of_a_fresh_state_and_a_stall_hides_no_final_outcom
 }
 
 #[tokio::test]
+async fn the_payer_of_a_later_line_is_never_told_that_no_block_holds_it() {
+    let mut validator = Validator::new();
+    let rekey = validator
+        .chain
+        .order(MemberOrder::RekeyAccount { account: AccountId(4), key: account_key(1).public_key() });
+    validator.submit(&rekey).await.unwrap();
+    let list = validator.chain.pay_all(None, vec![transfer(1, 2, 1), transfer(4, 2, 1)]);
+    validator.submit(&list).await.unwrap();
+    validator.chain.now = validator.chain.now + Duration::from_secs(600);
+    let later = validator.chain.pay(1, 2, 1);
+    validator.submit(&later).await.unwrap();
+    for (account, expected) in [(4, "ask by account 1"), (2, "no block holds it")] {
+        let request = ReceiptRequest {
+            scope: Some(receipt_request::Scope::Account(account)),
+            lookup: Some(receipt_request::Lookup::Id(list.content.id.0.to_vec().into())),
+            ..ReceiptRequest::default()
+        };
+        let refusal = validator.run(validator.api().get_receipt(request)).await.unwrap_err();
+        assert!(refusal.message().contains(expected), "{refusal:?}");
+    }
+}
+
+#[tokio::test]
 async fn a_flood_is_refused_only_on_its_own_connection_and_for_its_own_kind() {
     let mut validator = Validator::new();
     let payment = validator.chain.pay(1, 2, 5);

@@ -1,10 +1,12 @@
 //! Holds and deals. Each has a record from its first line until a while after its deadline, and ends exactly once.
 
 mod deals;
+mod departures;
 mod expiry;
 mod queue;
 mod room;
 mod rules;
 mod table;
 
+pub use departures::Departures;
 pub use table::{HOLD_CELL_BYTES, Holds};

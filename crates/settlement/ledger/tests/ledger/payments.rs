@@ -161,6 +161,20 @@ fn a_joint_proof_is_shorter_and_proves_nothing_with_any_byte_changed_or_for_othe
         let verdict = borsh::from_slice::<AccountsProof>(&changed).map(|proof| proof.check(&ids, &header));
         assert!(!matches!(verdict, Ok(Ok(_))), "byte {place} is not covered");
     }
+    let bends: [fn(&mut Vec<LeafProof>, usize); 6] = [
+        |leaves, place| drop(leaves.remove(place)),
+        |leaves, place| leaves.push(leaves[place].clone()),
+        |leaves, place| leaves[place].leaf.clear(),
+        |leaves, place| leaves[place].leaf.push(0),
+        |leaves, place| leaves[place].path.push([Digest::ZERO; 3]),
+        |leaves, place| leaves[place].path.resize(Table::DEPTH + 1, [Digest([1; 32]); 3]),
+    ];
+    for (bend, place) in bends.iter().flat_map(|bend| (0..joint.leaves.len()).map(move |place| (bend, place)))
+    {
+        let mut bent = joint.clone();
+        bend(&mut bent.leaves, place);
+        assert!(bent.check(&ids, &header).is_err());
+    }
     for others in [
         &[172, 1, 600, 2, 33, 599, 172][..],
         &[140, 33, 600, 2, 1, 599],
