@@ -22,7 +22,10 @@ where
         // A suspect follows the first validator, in case no validator is within reach.
         let is_validators_turn = self.client.network().reads_from_validators
             && (self.asked.is_empty() || unasked.clone().next().is_none());
-        sound.or_else(|| if is_validators_turn { validator() } else { unasked.next() })
+        // A stream's source is drawn by chance, since the quickest may be a liar that opens streams and sends nothing.
+        let spared =
+            Some(spared).filter(|one| !(self.asked.contains(*one) || self.health.is_suspected(*one)));
+        sound.or_else(|| if is_validators_turn { spared.or_else(validator) } else { unasked.next() })
     }
 
     pub(super) fn turn_to_validators(&mut self) {
