@@ -188,12 +188,13 @@ impl Client {
             let detail = format!("validator {validator} does not serve the movements of block {first}");
             return Err(Error::Unavailable { detail });
         }
-        // An observer that drips would be asked for every page, and a validator only by chance.
-        if self.is_observer(validator) && next <= last && transfers < PAGE_TRANSFERS_MAX {
+        // An observer that drips would be asked for every page, and a validator only by chance, so that gets one turn.
+        let has_turn = source.opened.elapsed() < TRICKLE_MAX;
+        if (self.is_observer(validator) || !has_turn) && next <= last && transfers < PAGE_TRANSFERS_MAX {
             failed.lock().insert(validator);
         }
         // On a slow line, more is on its way already, and another validator would have to send it again.
-        let goes_on = is_sound && next <= last && transfers > 0 && source.opened.elapsed() < TRICKLE_MAX;
+        let goes_on = is_sound && next <= last && transfers > 0 && has_turn;
         Ok(Page { validator, first, last: Height(next.0 - 1), entries, rest: goes_on.then_some(source) })
     }
 
