@@ -1,5 +1,5 @@
 use serde_json::json;
-use switchyard_client::{Cause, PaymentStatus, Proofs};
+use switchyard_client::{Cause, Error, PaymentStatus, Proofs};
 use switchyard_types::*;
 
 use crate::failure::{Exit, Failure};
@@ -26,8 +26,9 @@ pub struct Args {
 pub async fn run(Args { from, id, unproved, net }: Args) -> Result<Report, Failure> {
     let proofs = if unproved { Proofs::Skipped } else { Proofs::Checked };
     let status = match net.connect()?.payment_status(from, id, proofs).await {
-        // It is the question that is refused, and a script must not take that for a refusal of the payment.
+        // A script must take neither of these for a refusal of the payment.
         Err(error) if error.is_refusal(Cause::Malformed) => return Err(Failure::input("malformed", error)),
+        Err(error @ Error::Pruned { .. }) => return Err(Failure::new(Exit::Unknown, "pruned", error)),
         status => status?,
     };
     let without_block = |meaning, exit| {

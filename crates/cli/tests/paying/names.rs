@@ -92,6 +92,11 @@ fn nine_days_later_on_a_network_that_prunes_nothing_pays_twice_and_a_killed_job_
         assert_eq!(calendar.balance(2), OPENING + 1050);
     };
     check_reruns(&calendar, "");
+    for trust in ["", "--unproved", "--validator 1"] {
+        let ran = calendar
+            .run(&format!("outcome --from 1 --id {} {trust}", firsts[0].json["id"].as_str().unwrap()));
+        assert!(ran.json["error"] == "pruned" && ran.exit == 4, "{ran:?}");
+    }
     let rerun_with = |file| calendar.run(&format!("{} --receipt {file}", commands[0]));
     assert_eq!(
         ["own.json", "new.json"].map(|file| rerun_with(file).done()["receipt_saved"].clone()),

@@ -240,7 +240,10 @@ fn it_halts_if_a_recovery_gives_up_its_blocks_and_otherwise_goes_on() {
     let mut early = Observer::ready(&doomed.net.folder, "--dir early");
     early.kill();
     doomed.back_up(&doomed.pay(2)["height"]);
-    doomed.pay(500);
+    let paid = doomed.pay(500);
+    let undone = ["", "--unproved"]
+        .map(|trust| format!("outcome --from 0 --id {} {trust}", paid["id"].as_str().unwrap()));
+    undone.iter().for_each(|line| _ = doomed.run(line).done());
     let mut late = Observer::ready(&doomed.net.folder, "--dir late");
     assert_eq!(late.read(&doomed.net.folder, "balance 1").done()["balance"], 1503);
     doomed.recover(&ALL);
@@ -251,6 +254,9 @@ fn it_halts_if_a_recovery_gives_up_its_blocks_and_otherwise_goes_on() {
     late.await_exit().fails(2, "a recovery has given up");
     fs::rename(folder.path("late/data"), folder.path("undone")).unwrap();
     doomed.pay(7);
+    for ran in undone.map(|line| doomed.run(&line)) {
+        assert!(ran.json["status"] == "pending" || ran.json["status"] == "expired", "{ran:?}");
+    }
     for observer in [&mut early, &mut late] {
         observer.restart(folder);
         observer.await_ready(true);

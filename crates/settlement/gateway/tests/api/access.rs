@@ -122,7 +122,10 @@ async fn a_writer_that_becomes_a_reader_loses_its_stream_and_can_change_nothing(
     assert_eq!(cause(api.get_height_at(close).await), Cause::ReadOnly);
     for call in [question::Call::Submit(SubmitRequest::default()), question::Call::GetHeightAt(close)] {
         let question = Question { call: Some(call), ..Question::default() }.encode_to_vec().into();
-        let testimony = api.witness(WitnessRequest { question, validator: None }).await.unwrap().into_inner();
+        let carried = WitnessRequest { question, validator: Some(1) };
+        assert_eq!(cause(api.witness(carried.clone()).await), Cause::ReadOnly);
+        let testimony =
+            api.witness(WitnessRequest { validator: None, ..carried }).await.unwrap().into_inner();
         assert_eq!(Refusal::decode(testimony.answer).unwrap().cause(), Cause::ReadOnly);
     }
     assert!(validator.inputs.try_recv().is_err());
