@@ -8,7 +8,7 @@ machine. For a client that reaches only one, the other addresses dropped its pac
 | Find | How it showed | Mend |
 |---|---|---|
 | `outcome` said `expired` of a line that had settled. | A file of three payers, paid with `--all-or-nothing`, and asked about by the second result's own `from` and `id`. An id belongs to the first line. | The log keeps a second fingerprint for a submission of several lines, and the validators name the account to ask by. |
-| One witness could count twice. | Read in the code. After a refusal and news of a recovery, a race asked everybody again, but its judge kept the first round's words. | Each round has a new judge. |
+| One witness could count twice. | Read in the code. After a refusal and news of a recovery, a race asked everybody again, but its judge kept the first round's words. | Each round has a new judge. Without that, its test takes two words for three. |
 | `outcome` stayed `pending` on an idle network. | Asked 72 s after the id was made. Any other payment turned it to `expired`. | The client asks for a block. One that may only read cannot. |
 | `outcome` would exit with 1 for pruned blocks, as it does for `expired`. | Read in the code | It exits with 4. |
 | An unsure search counted as `not_found` if the history was whole a moment later. | Read in the code, and not staged | It never does now. |
