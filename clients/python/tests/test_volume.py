@@ -12,8 +12,6 @@ import pytest
 from networks import Cluster, pay
 
 from switchyard import AsyncClient, Client, Network, Transfer, check_receipt
-from switchyard.verifier.chain import Finality, Handoff
-from switchyard.verifier.encoding import Reader
 
 
 @pytest.mark.parametrize("harm", [signal.SIGSTOP, signal.SIGKILL])
@@ -54,7 +52,7 @@ def test_a_frozen_validator_is_left(cluster: Cluster, has_answered: bool) -> Non
 
 @asynccontextmanager
 async def slow_line(
-    network: Network, bytes_per_second: int
+    network: Network, bytes_per_second: int, counts_answers: bool = True
 ) -> AsyncIterator[tuple[Network, Callable[[], int]]]:
     """The network behind one line, and a count of the bytes that have crossed it."""
     carried, up, down = 0, asyncio.Lock(), asyncio.Lock()
@@ -66,7 +64,7 @@ async def slow_line(
                 while packet := await source.read(1500):
                     async with way:
                         await asyncio.sleep(len(packet) / bytes_per_second)
-                    carried += len(packet)
+                    carried += len(packet) if way is up or counts_answers else 0
                     sink.write(packet)
                     await sink.drain()
         finally:
@@ -86,23 +84,16 @@ async def slow_line(
         yield replace(network, addresses=tuple(addresses)), lambda: carried
 
 
-def inclusion_in(receipt: bytes) -> bytes:
-    reader = Reader(receipt)
-    reader.listed(Handoff.read)
-    Finality.read(reader)
-    return receipt[reader.position :]
-
-
 @pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="copies"), reason="known issue")
 def test_on_a_slow_line_a_queue_of_payments_is_sent_once(network: Network) -> None:
     async def scenario() -> None:
-        async with slow_line(network, 62_500) as (far, carried), AsyncClient(far) as client:
+        line = slow_line(network, 62_500, counts_answers=False)
+        async with line as (far, sent), AsyncClient(far) as client:
             submissions = [pay(client, network, Transfer(5, 5, 1, "x" * 35)) for _ in range(600)]
             confirmations = await asyncio.gather(*map(client.submit, submissions))
             assert all(confirmations)
-            inclusions = [inclusion_in(paid.receipt) for paid in confirmations]
-            needed = sum(map(len, [*inclusions, *(one.encode() for one in submissions)]))
-            assert carried() < 1.25 * needed, "the client has sent copies"
+            needed = sum(len(one.encode()) for one in submissions)
+            assert sent() < 1.25 * needed, "the client has sent copies"
 
     asyncio.run(scenario())
 
