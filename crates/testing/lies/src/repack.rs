@@ -1,6 +1,6 @@
 //! Lets a lie that knows nothing of pieces see what is in parcels, and change what is in the liar's own.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -54,25 +54,37 @@ pub struct Watched {
     pub is_unwanted: bool,
 }
 
-/// Rebuilds the parcels of others, and checks no signature. It remembers no keys, and so misses some dealt batches.
+/// Rebuilds the parcels of others, and checks no signature.
 #[derive(Default)]
-pub struct Opener(VecDeque<Watched>);
+pub struct Opener {
+    watched: VecDeque<Watched>,
+    keys: BTreeMap<ValidatorId, ToldKeys>,
+}
 
 impl Opener {
     /// The piece's parcel, and its messages if the piece completes it.
     pub fn take(&mut self, piece: &Piece, frame: &[u8]) -> Option<(&mut Watched, Vec<Message>)> {
         let (label, (shape, _)) = (piece.label, piece.claim()?);
         let is_its = |watched: &Watched| (watched.label, watched.shape) == (label, shape);
-        if !self.0.iter().any(is_its) {
-            self.0.truncate(PARCELS_WATCHED);
-            self.0.push_front(Watched { label, shape, frames: vec![None; shape.pieces], is_unwanted: false });
+        if !self.watched.iter().any(is_its) {
+            self.watched.truncate(PARCELS_WATCHED);
+            self.watched.push_front(Watched {
+                label,
+                shape,
+                frames: vec![None; shape.pieces],
+                is_unwanted: false,
+            });
         }
-        let watched = self.0.iter_mut().find(|watched| is_its(watched))?;
+        let watched = self.watched.iter_mut().find(|watched| is_its(watched))?;
         let is_new =
             watched.frames[usize::from(piece.index)].replace(Bytes::copy_from_slice(frame)).is_none();
         let is_whole = is_new && watched.frames.iter().flatten().count() == shape.needed;
         let parcel = is_whole
-            .then(|| Parcel::rebuild(shape, &watched.frames).ok()?.restore(&mut ToldKeys::default()))
+            .then(|| {
+                Parcel::rebuild(shape, &watched.frames)
+                    .ok()?
+                    .restore(self.keys.entry(label.author).or_default())
+            })
             .flatten();
         Some((watched, parcel.iter().flat_map(|parcel| parcel.messages(label.epoch)).collect()))
     }

@@ -86,7 +86,10 @@ impl Core {
     pub(super) fn on_dealt(&mut self, from: ValidatorId, batch: Batch, number: BatchNumber) {
         let id = batch.id();
         self.on_origins_batch(from, batch, number);
-        self.mempool.pool.get_mut(id).into_iter().for_each(|held| held.dealt_by = Some(from));
+        // Nobody is named a withholder for a small batch, so the leader must carry that in any case.
+        if let Some(held) = self.mempool.pool.get_mut(id).filter(|_| id.bytes as usize >= DEALT_BYTES_MIN) {
+            held.dealt_by = Some(from);
+        }
     }
 
     pub(super) fn check_spacing(&self) -> Duration {

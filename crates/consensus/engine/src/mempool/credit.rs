@@ -56,11 +56,14 @@ mod tests {
 
     const SHARE_BYTES: usize = 1 << 20;
 
+    fn batch(number: u32) -> Batch {
+        Batch::new(number.to_le_bytes().repeat(25_000).into()).unwrap()
+    }
+
     #[test]
     fn credit_follows_the_commits_and_all_loans_together_stay_within_their_room() {
         let mut pool = Pool::new(ValidatorId(0), Committee::new(4), SHARE_BYTES);
-        let mut batches =
-            (0..u32::MAX).map(|number| Batch::new(number.to_le_bytes().repeat(25_000).into()).unwrap());
+        let mut batches = (0..).map(batch);
         let id = batches.next().unwrap().id();
         let mut fill_after = |commits: usize, origin: u16| {
             let source = ValidatorId(origin);
@@ -69,8 +72,25 @@ mod tests {
             arrivals.take_while(|arrival| *arrival == Arrival::New).count()
         };
         assert_eq!([fill_after(0, 1), fill_after(30, 1), fill_after(0, 2)], [10, 30, 10]);
-        assert_eq!(fill_after(200, 3), 10 + 54);
+        assert_eq!(fill_after(200, 3), 10 + 83, "a loan has outlasted its credit");
         assert!(pool.loose_bytes() <= 3 * SHARE_BYTES + LENT_BYTES_MAX);
         assert_eq!([1, 3].map(|origin| pool.credit.is_busy(ValidatorId(origin))), [false, true]);
+    }
+
+    /// A known issue. The leader owes only what a quorum holds, so it can serve such a queue one share at a time.
+    #[test]
+    #[should_panic(expected = "the queue no longer fits")]
+    fn known_bug_a_censor_that_commits_others_batches_takes_the_room_of_a_busy_origins_queue() {
+        let [origin, other] = [1, 2].map(ValidatorId);
+        let [mut own, mut peers] =
+            [origin, ValidatorId(0)].map(|me| Pool::new(me, Committee::new(4), SHARE_BYTES));
+        let commit_all_for = |source, pool: &mut Pool| {
+            (0..100).for_each(|_| pool.credit.note_commit(BatchRef { id: batch(0).id(), source }))
+        };
+        commit_all_for(origin, &mut own);
+        [origin, other].into_iter().for_each(|source| commit_all_for(source, &mut peers));
+        for queued in (0..(own.own_room_bytes() / cost(batch(0).id())) as u32).map(batch) {
+            assert_eq!(peers.add(Time(0), queued, Some(origin)), Arrival::New, "the queue no longer fits");
+        }
     }
 }

@@ -168,9 +168,10 @@ impl Mempool {
         self.pipeline.is_congested(now)
     }
 
+    /// A batch that did not fit would hold up all that follow it, and only a commit widens the window.
     fn pipeline_bytes(&self) -> usize {
         let brief = self.load.capacity_bytes(QUEUEING_MAX);
-        self.pipeline.bytes(PIPELINE_BYTES_MIN, brief).min(PIPELINE_BYTES_MAX)
+        self.pipeline.bytes(PIPELINE_BYTES_MIN, brief).clamp(BATCH_BYTES_MAX, PIPELINE_BYTES_MAX)
     }
 
     /// How fast a leader may deal. A backlog thus leaves in small proposals that follow each other through the wires,

@@ -154,10 +154,26 @@ impl Pool {
         let bytes = self.shares[origin.index()].loose_bytes + cost(id);
         let lent =
             || self.shares.iter().map(|its| its.loose_bytes.saturating_sub(self.share_bytes)).sum::<usize>();
-        let may_borrow = || {
-            bytes <= self.share_bytes + self.credit.bytes_of(origin) && lent() + cost(id) <= LENT_BYTES_MAX
-        };
+        let may_borrow = || self.has_credit(origin, cost(id)) && lent() + cost(id) <= LENT_BYTES_MAX;
         origin == self.me || bytes <= self.share_bytes || may_borrow()
+    }
+
+    fn has_credit(&self, origin: ValidatorId, more_bytes: usize) -> bool {
+        self.shares[origin.index()].loose_bytes + more_bytes
+            <= self.share_bytes + self.credit.bytes_of(origin)
+    }
+
+    /// Makes room for an origin that has credit, from loans whose credit has gone. Liars could otherwise keep theirs for
+    /// ever, and the origin would pass for a withholder.
+    fn call_in_loans(&mut self, origin: ValidatorId, id: BatchId) {
+        while !self.fits(origin, id) && self.has_credit(origin, cost(id)) {
+            let all = (0..self.shares.len() as u16).map(ValidatorId);
+            let mut debtors = all.filter(|&its| its != self.me && !self.has_credit(its, 0));
+            let Some((spare, debtor)) = debtors.find_map(|its| Some((self.newest_spare(its)?, its))) else {
+                return;
+            };
+            self.dequeue(spare, debtor);
+        }
     }
 
     /// A batch without an `origin` is kept only if it is pinned.
@@ -166,6 +182,10 @@ impl Pool {
         let is_foreign = !pinned && origin != Some(self.me);
         if is_foreign && self.committed.get_mut(&id).is_some_and(|old| std::mem::take(&mut old.copy_due)) {
             return Arrival::Known;
+        }
+        if let Some(origin) = origin.filter(|&source| is_foreign && !self.is_queued(BatchRef { id, source }))
+        {
+            self.call_in_loans(origin, id);
         }
         let has_room = |origin: ValidatorId| match pinned {
             true => {
@@ -228,10 +248,15 @@ impl Pool {
     /// Drops the origin's newest batches until `batch` fits, but none that is pinned or available.
     pub fn make_room(&mut self, batch: BatchRef) {
         while !self.fits(batch.source, batch.id) {
-            let is_spare = |queued: &&Queued| !queued.available && !self.is_pinned(queued.id);
-            let Some(id) = self.queue(batch.source).rfind(is_spare).map(|queued| queued.id) else { return };
+            let Some(id) = self.newest_spare(batch.source) else { return };
             self.dequeue(id, batch.source);
         }
+    }
+
+    fn newest_spare(&self, origin: ValidatorId) -> Option<BatchId> {
+        self.queue(origin)
+            .rfind(|queued| !queued.available && !self.is_pinned(queued.id))
+            .map(|queued| queued.id)
     }
 
     /// Takes the batch out of one queue, and out of the pool if nothing else keeps it.

@@ -330,6 +330,18 @@ fn a_window_loses_its_spare_bytes_only_while_a_queue_lasts() {
     assert_eq!([spare_after(900, false), spare_after(100, false)], [10, 1000]);
 }
 
+/// Only a commit widens the window again.
+#[test]
+fn a_congested_pipeline_that_has_drained_takes_a_batch_of_the_largest_size() {
+    let mut mempool = mempool();
+    for now in (1..300).map(|step| Time(0) + ms(10 * step)) {
+        mempool.load.commit(now, 2_500, 0);
+        mempool.pipeline.commit(now, 2_500, 2 * TRIP + QUEUEING_MAX, true);
+    }
+    let largest = hold(&mut mempool, ORIGIN, batch(1, BATCH_BYTES_MAX));
+    assert_eq!(mempool.select(Set::default(), 0, None), [largest]);
+}
+
 /// Otherwise this validator would never report it, and the leader would never owe it.
 #[test]
 fn copies_of_a_proposed_batch_do_not_keep_it_out_of_its_origins_queue() {

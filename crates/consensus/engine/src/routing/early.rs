@@ -6,10 +6,11 @@ use bytes::Bytes;
 use switchyard_types::ValidatorId;
 
 use crate::budget::PIECES_EARLY_BYTES_MAX;
+use crate::wire::Label;
 
 struct Waiting {
     from: ValidatorId,
-    author: ValidatorId,
+    label: Label,
     frame: Bytes,
 }
 
@@ -22,9 +23,9 @@ pub struct Early {
 
 impl Early {
     /// Whoever has sent the most makes room, so a liar pushes out only its own.
-    pub fn keep(&mut self, from: ValidatorId, author: ValidatorId, frame: &[u8]) {
+    pub fn keep(&mut self, from: ValidatorId, label: Label, frame: &[u8]) {
         *self.bytes_of.entry(from).or_default() += frame.len();
-        self.pieces.push(Waiting { from, author, frame: Bytes::copy_from_slice(frame) });
+        self.pieces.push(Waiting { from, label, frame: Bytes::copy_from_slice(frame) });
         while self.bytes() > PIECES_EARLY_BYTES_MAX {
             let (greediest, bytes) =
                 self.bytes_of.iter_mut().max_by_key(|(_, bytes)| **bytes).expect("some are kept");
@@ -33,9 +34,10 @@ impl Early {
         }
     }
 
-    /// The frames of the author's pieces, with who delivered them.
-    pub fn take(&mut self, author: ValidatorId) -> impl Iterator<Item = (ValidatorId, Bytes)> {
-        self.pieces.extract_if(.., move |piece| piece.author == author).map(
+    /// The frames whose plan has come, with who delivered them. Reading any others again would let a liar's short
+    /// plans take the whole thread.
+    pub fn take(&mut self, has_plan: impl Fn(&Label) -> bool) -> impl Iterator<Item = (ValidatorId, Bytes)> {
+        self.pieces.extract_if(.., move |piece| has_plan(&piece.label)).map(
             |Waiting { from, frame, .. }| {
                 *self.bytes_of.entry(from).or_default() -= frame.len();
                 (from, frame)

@@ -362,7 +362,8 @@ impl Router {
             (Vec::from_iter(self.offered.extract_if(.., |_, plan| plan.epoch <= epoch)), Vec::new());
         for (author, plan) in due.into_iter().filter(|(_, plan)| plan.epoch == epoch) {
             self.adopt(author, plan);
-            frames.extend(self.early.take(author));
+            let hand = &self.hands[&author];
+            frames.extend(self.early.take(|label| label.author == author && hand.has_plan_of(label)));
         }
         leader.into_iter().for_each(|leader| self.seat(leader, epoch));
         frames
@@ -387,7 +388,7 @@ impl Router {
         }
         let Some(hand) = self.hands.get_mut(&author).filter(|hand| hand.has_plan_of(&piece.label)) else {
             if !is_past {
-                self.early.keep(from, author, frame);
+                self.early.keep(from, piece.label, frame);
             }
             return Ok(None);
         };

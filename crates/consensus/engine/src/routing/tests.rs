@@ -506,6 +506,8 @@ fn a_flood_of_pieces_with_no_plan_pushes_out_only_its_senders() {
     for from in std::iter::once(LEADER).chain([flooder; 2_000]) {
         router.take_piece(Time(0), (from, &piece, &frame), &network.epochs, &mut Outbox::default()).unwrap();
     }
+    router.take_plan(LEADER, Plan { number: 98, ..plan.clone() });
+    assert!(router.follow(Some(LEADER), label.epoch).is_empty(), "any short plan has them all read again");
     router.take_plan(LEADER, plan);
     let kept = router.follow(Some(LEADER), label.epoch);
     assert!(kept[0].0 == LEADER && kept.len() * frame.len() <= crate::budget::PIECES_EARLY_BYTES_MAX);

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use switchyard_engine::wire::{BatchNumber, Circle, Label, Message, Parcel, Piece, Plan};
+
 use crate::fixture::*;
 
 const SITES: usize = 3;
@@ -91,6 +93,35 @@ fn an_origin_that_deals_to_the_leader_alone_soon_has_its_batches_carried() {
     });
 }
 
+/// Nobody is named a withholder for a small batch, so the liar could otherwise have every proposal wait for a fetch.
+#[test]
+fn a_small_batch_is_carried_even_if_its_origin_has_dealt_it() {
+    in_sites(&[FaultModel::Byzantine], |cluster| {
+        if !has_steady_leader(cluster) {
+            return;
+        }
+        let (leader, [liar, _]) = (cluster.leader().unwrap(), far_origins(cluster));
+        let (network, epoch, others) =
+            (cluster.genesis.id(), cluster.epoch().config.number, cluster.others(&[leader, liar]));
+        let circles =
+            vec![Circle { relays: others.iter().copied().map(id).collect(), rest: vec![id(leader)] }];
+        let plan =
+            Plan { start: 1, epoch, number: 0, dealt: 0, round: Round(0), after: Plan::NO_VOTES, circles };
+        cluster.inject(liar, id(leader), &Message::Plan(Box::new(plan)));
+        for serial in 1..5 {
+            let (payment, label) =
+                (cluster.payment(1), Label { author: id(liar), start: 1, epoch, plan: 0, serial });
+            let contents = Parcel::Batch(batch_of(&payment), BatchNumber(serial))
+                .contents(Time(0), &mut Default::default());
+            for frame in Piece::cut(&network, cluster.pen(liar).key, label, contents) {
+                cluster.inject(liar, id(leader), &Message::decode(&frame).unwrap());
+            }
+            settle(cluster, &[payment], PROMPTLY);
+        }
+        assert_eq!(fetched(cluster, &others), 0);
+    });
+}
+
 /// The cluster fails the test if a relay is blamed for passing such pieces on.
 #[test]
 fn an_origin_whose_pieces_rebuild_differently_is_convicted_and_holds_nobody_up_for_long() {
@@ -120,6 +151,45 @@ fn relays_that_drop_or_forge_an_origins_pieces_delay_it_only_at_first() {
             assert_eq!(cluster.overheard.batches_dealt, 160, "an origin was taken for a withholder");
         });
     }
+}
+
+/// Such an origin cannot get relays benched. It may be taken for a withholder, which must cost it little.
+#[test]
+fn relays_that_drop_the_pieces_of_an_origin_that_is_not_busy_delay_it_only_at_first() {
+    in_sites(&[FaultModel::Byzantine], |cluster| {
+        let origins = far_origins(cluster);
+        let relays = cluster.others(&[origins[0], origins[1], cluster.leader().unwrap()]);
+        cluster.conspire(&relays[relays.len() - 5..], &[Kind::DeadRelay]);
+        for within in [SOON, seconds(1)] {
+            let (payments, began) = (offer(cluster, &origins, 30), cluster.now());
+            settle(cluster, &payments, within);
+            println!(
+                "{} were dealt, and the last took {:?}",
+                cluster.overheard.batches_dealt,
+                cluster.now() - began
+            );
+        }
+    });
+}
+
+#[test]
+fn a_leader_that_leaves_out_a_busy_origins_dealt_batches_is_replaced() {
+    in_sites(&[FaultModel::Byzantine], |cluster| {
+        let [victim, other] = far_origins(cluster);
+        offer(cluster, &[victim], 50);
+        let leader = cluster.leader().unwrap();
+        if has_steady_leader(cluster) {
+            cluster.impose(
+                Rule::one_way(&cluster.others(&[leader]), &[leader], Effect::Lose).only(&[Topic::Proposal]),
+            );
+            cluster.impose(Rule::one_way(&[victim], &[leader], Effect::Lose).only(&[Topic::Batch]));
+            lie_with(cluster, leader, |_, message| matches!(message, Message::Request(_)).then(Vec::new));
+            let payments = offer(cluster, &[victim], 20);
+            cluster.serve(&[other], seconds(1), SOON);
+            settle(cluster, &payments, seconds(1));
+            assert_ne!(cluster.leader(), Some(leader));
+        }
+    });
 }
 
 #[test]

@@ -1,8 +1,9 @@
 //! More load than the machines can carry.
 
 use std::sync::LazyLock;
+use std::time::Duration;
 
-use switchyard_engine::wire::Message;
+use switchyard_engine::wire::{Message, Overdue};
 use switchyard_types::link::Lane;
 
 use crate::fixture::*;
@@ -106,11 +107,23 @@ fn ten_times_the_capacity_costs_no_rate_no_view_and_no_light_client() {
     ride_out(10);
 }
 
-/// The leader takes none of one member's batches and fetches none, while it serves all the others as fast as it can.
+/// A known issue.
 #[test]
-fn a_leader_that_leaves_out_one_member_of_an_overloaded_network_is_replaced() {
+#[should_panic(expected = "the view changes")]
+fn an_overload_costs_no_view_if_some_followers_are_starved_meanwhile() {
     let (mut cluster, crowd) = half_loaded();
-    cluster.set_rate(crowd, 5 * CAPACITY);
+    cluster.set_rate(crowd, 10 * CAPACITY);
+    for follower in cluster.others(&[cluster.leader().unwrap()]).into_iter().take(5) {
+        cluster.set_hardware(follower, Hardware::new(0.03, 1_000.0));
+    }
+    assert_eq!(cluster.measure(seconds(4)).view_changes, 0, "the view changes");
+}
+
+/// The leader takes none of one member's batches and fetches none, while it serves all the others as fast as it can.
+/// Its accomplices report only a batch of their own, so the network seems congested and the victim may show less.
+fn censor_one_member(rate: u64, accomplices: usize, limit: Duration) {
+    let (mut cluster, crowd) = half_loaded();
+    cluster.set_rate(crowd, rate);
     assert_eq!(
         cluster.measure(seconds(3)).view_changes,
         0,
@@ -120,10 +133,35 @@ fn a_leader_that_leaves_out_one_member_of_an_overloaded_network_is_replaced() {
     let victim = cluster.others(&[leader])[0];
     cluster.impose(Rule::one_way(&[victim], &[leader], Effect::Lose).only(&[Topic::Batch]));
     lie_with(&mut cluster, leader, |_, message| matches!(message, Message::Request(_)).then(Vec::new));
+    for liar in cluster.others(&[leader, victim]).into_iter().take(accomplices) {
+        let batch = BatchRef { id: batch_of(&cluster.payment(1)).id(), source: id(liar) };
+        lie_with(&mut cluster, liar, move |_, message| {
+            let Message::Heartbeat(mut heartbeat) = message else { return None };
+            (heartbeat.overdue, heartbeat.overdue_stands) =
+                (vec![Overdue { batch, available: false }], false);
+            Some(vec![Message::Heartbeat(heartbeat)])
+        });
+    }
     let (payment, began) = (cluster.pay(victim), cluster.now());
-    cluster.expect("it settles", seconds(15), |cluster| cluster.is_final(&payment));
+    cluster.expect("it settles", limit, |cluster| cluster.is_final(&payment));
     println!("it took {:?}", cluster.now() - began);
     assert_ne!(cluster.leader(), Some(leader));
+}
+
+#[test]
+fn a_leader_that_leaves_out_one_member_of_an_overloaded_network_is_replaced() {
+    censor_one_member(5 * CAPACITY, 0, seconds(15));
+}
+
+#[test]
+fn liars_that_feign_congestion_do_not_keep_a_censor_in_its_place() {
+    censor_one_member(CAPACITY / 2, 4, SOON);
+}
+
+#[test]
+#[ignore = "slow"]
+fn nor_do_they_in_a_network_that_is_overloaded() {
+    censor_one_member(5 * CAPACITY, 4, seconds(15));
 }
 
 /// The percentage of a light client's payments that a validator refuses, while others send it so many a second.
@@ -146,6 +184,17 @@ fn a_light_client_passes_a_flood_that_fits_the_door() {
 #[test]
 fn a_light_client_passes_a_flood_that_fills_the_door() {
     assert!(refused_beside(400_000) < 5, "the flood shuts the light client out");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "payments pause")]
+fn waits_are_short_while_load_first_fills_the_lines() {
+    let mut cluster = start(Hardware::new(4.0, 2.0), 7);
+    let crowd = cluster.add_crowd(Crowd::at(&cluster.everyone()), 4_000);
+    let first = cluster.measure(seconds(8));
+    let (wait, changes) = (first.of(crowd).wait(99).unwrap(), first.view_changes);
+    assert!(wait < seconds(3), "payments pause for {wait:?}, with {changes} changes of view");
 }
 
 /// A network that has been offered more than its lines carry for 12 s, and the figures of the last 4.
