@@ -39,9 +39,8 @@ fn a_flood_is_refused_unchecked_and_without_effect_while_a_light_client_passes()
         assert!(is_busy(&open.next().await.unwrap()));
         let probe = async {
             let answers = join_all(forged.iter().map(|payment| flooder.offer(payment, home))).await;
-            // After a lull, the first few of a stream can pass for a light client's.
             let checked = Vec::from_iter(answers.iter().filter(|answer| !is_busy(answer)));
-            assert!(checked.len() < FLOOD / 10, "{} were checked: {:?}", checked.len(), checked[0]);
+            assert!(checked.is_empty(), "{} were checked: {:?}", checked.len(), checked[0]);
             let resume = async {
                 // It outlasts the wait at the door, so a receipt shows that the light client passed the flood.
                 tokio::time::sleep(std::time::Duration::from_secs(1)).await;

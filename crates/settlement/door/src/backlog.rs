@@ -14,7 +14,7 @@ use crate::Queued;
 
 pub const BACKLOG_BYTES_MAX: usize = CLIENT_BYTES_MAX / 4;
 /// How long a submission waits for room in the engine before it is answered `busy`. A burst takes about this long
-/// to widen the window. A stream floods until it has had no refusal for as long.
+/// to widen the window. A stream floods until it has had no refusal for as long, and the window has room.
 pub const ROOM_WAIT_MAX: Duration = Duration::from_millis(400);
 /// Submissions of this size, such as the parts of a file, may wait this long instead.
 const LARGE_SUBMISSION_BYTES: usize = 16 << 10;
@@ -46,7 +46,12 @@ impl<T: Queued> Backlog<T> {
         let kept = (-(now - self.faded).div_duration_f64(SERVED_MEMORY)).exp();
         (self.served, self.unused, self.faded) =
             (self.served * kept, self.unused * kept, now.max(self.faded));
-        self.refused.take_if(|last| now > *last + ROOM_WAIT_MAX);
+    }
+
+    /// A flood that has only paused would pass a full window as a light stream. It is forgotten after longer than any
+    /// client backs off, since its stream may have ended.
+    pub fn review_flood(&mut self, now: Instant, has_room: bool) {
+        self.refused.take_if(|last| now > *last + if has_room { ROOM_WAIT_MAX } else { TURN_WAIT_MAX });
     }
 
     pub fn served_bytes(&self) -> usize {
@@ -72,6 +77,7 @@ impl<T: Queued> Backlog<T> {
     /// How many of the `offered_bytes` may join it, while the engine's window has so many `free_bytes`.
     pub fn admit(&mut self, now: Instant, offered_bytes: usize, free_bytes: usize) -> usize {
         self.pass_time(now);
+        self.review_flood(now, free_bytes > 0);
         let room_bytes =
             free_bytes.saturating_add(1 + (self.served + self.unused) as usize).saturating_sub(self.bytes);
         match self.refused.as_mut().filter(|_| offered_bytes > room_bytes) {
@@ -109,11 +115,12 @@ impl<T: Queued> Backlog<T> {
         let is_file =
             self.waiting.front().is_some_and(|(_, ticket)| ticket.bytes() >= LARGE_SUBMISSION_BYTES);
         let (wait_max, before) = (if is_file { TURN_WAIT_MAX } else { ROOM_WAIT_MAX }, overdue.len());
+        let is_slight = self.wanted_bytes() <= SLIGHT_BYTES;
         while let Some((_, ticket)) = self.waiting.pop_front_if(|(arrival, _)| now > *arrival + wait_max) {
             self.bytes -= ticket.bytes();
             overdue.push(ticket);
         }
-        if overdue.len() > before && !is_file && self.wanted_bytes() > SLIGHT_BYTES {
+        if overdue.len() > before && !is_file && !is_slight {
             self.refused = Some(now);
             while self.bytes > self.served_bytes()
                 && let Some((_, ticket)) = self.waiting.pop_front()

@@ -223,7 +223,10 @@ impl<T: Queued> Queues<T> {
     /// Light streams go first, so that a file or a flood does not delay single transfers. Of the others, the one that has
     /// lately had the least goes first, so they get equal shares however much they offer.
     fn cut(&mut self, room: Room, now: Instant) -> Cut<T> {
-        self.backlogs.values_mut().for_each(|backlog| backlog.pass_time(now));
+        for backlog in self.backlogs.values_mut() {
+            backlog.pass_time(now);
+            backlog.review_flood(now, room.window_bytes > 0);
+        }
         let most_bytes = self.backlogs.values().map(Backlog::wanted_bytes).max().unwrap_or(0);
         let mut backlogs: Vec<_> =
             self.backlogs.iter_mut().filter(|(_, backlog)| backlog.bytes > 0).collect();
@@ -357,6 +360,23 @@ mod tests {
         for [served, _, refused_late] in [large, small] {
             assert!((4_700..5_100).contains(&served) && refused_late == 0, "{large:?}, {small:?}");
         }
+    }
+
+    #[test]
+    fn a_flood_that_pauses_passes_for_a_light_client_only_once_the_window_has_had_room() {
+        let (door, start) = (Door::default(), Instant::now());
+        let stream = door.new_stream();
+        let cut_at = |waits, window_bytes| {
+            door.set_intake(Ok(Room { bytes: 1 << 20, window_bytes, line_bytes: usize::MAX }));
+            let Cut { runs, overdue, .. } = door.cut(start + ROOM_WAIT_MAX * waits);
+            [runs.len(), overdue.len()]
+        };
+        door.push(start, stream, tickets(0..1_000, 150));
+        assert_eq!([cut_at(2, 0), cut_at(4, 0)], [[0, 1_000], [0, 0]]);
+        door.push(start + ROOM_WAIT_MAX * 4, stream, tickets(0..1, 150));
+        assert_eq!([cut_at(4, 0), cut_at(4, 1)], [[0, 0], [1, 0]]);
+        door.push(start + ROOM_WAIT_MAX * 4, stream, tickets(0..1, 150));
+        assert_eq!(cut_at(4, 0), [1, 0]);
     }
 
     #[test]
