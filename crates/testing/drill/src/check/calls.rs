@@ -36,6 +36,16 @@ pub fn check(case: &Case, findings: &mut Findings) {
             || format!("a call {} was told {:.300}", at(call.span.began), format!("{:?}", call.told));
         let hearing = Hearing { case, call, floor: known.before(call.span.began) };
         match &call.told {
+            Told::Failed { kind: Failure::Paused, .. } => {
+                // A pause begins in an outage.
+                let currencies = case.books.currencies_since(hearing.floor).next();
+                let was_paused = currencies.is_some_and(|all| all.iter().any(|currency| currency.paused));
+                findings.require(
+                    Promise::Progress,
+                    was_paused || case.timeline.meets_outage(call.span),
+                    describe,
+                );
+            }
             Told::Failed { kind, .. } => {
                 findings.require(
                     Promise::Refusals,

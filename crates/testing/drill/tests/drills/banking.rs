@@ -140,6 +140,16 @@ fn money_that_does_not_add_up() {
 }
 
 #[test]
+fn a_call_that_is_told_of_a_pause_that_has_ended() {
+    breaks(Promise::Progress, "kind: Paused", |record| {
+        retell(record, |told| {
+            matches!(told, Told::FenceRaised(_))
+                .then(|| *told = Told::Failed { kind: Failure::Paused, message: String::new() })
+        })
+    });
+}
+
+#[test]
 fn a_call_that_reports_a_failure_and_has_settled() {
     for kind in [Failure::Refused, Failure::Unsent] {
         breaks(Promise::Refusals, "was told Failed", |record| {
