@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use switchyard_api::{REQUEST_BYTES_MAX, Submissions};
 use switchyard_types::ValidatorId;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
@@ -24,6 +24,8 @@ use crate::{Confirmation, stream};
 /// What Protocol Buffers add to a submission, at most.
 const FIELD_BYTES_MAX: usize = 4;
 const SWEEP_ENTRIES_MIN: usize = 1024;
+/// More would leave the connection no room for reads.
+const DISPUTES_MAX: usize = 256;
 
 type Answer = Result<Confirmation, Setback>;
 
@@ -44,6 +46,8 @@ pub(crate) struct Link {
     /// Without one, the stream has no pulses.
     pub lookout: Option<Lookout>,
     pub route: Route,
+    /// For submissions that ask for a signed answer, each in a call of its own.
+    pub disputes: Semaphore,
     outbox: Mutex<Outbox>,
     debt_began: Notify,
 }
@@ -78,6 +82,7 @@ impl Link {
             chain,
             lookout,
             route,
+            disputes: Semaphore::new(DISPUTES_MAX),
             outbox: Mutex::default(),
             debt_began: Notify::new(),
         }

@@ -115,10 +115,15 @@ impl Client {
         if let Some(status) = first.of(query) {
             return Ok(status);
         }
-        match reads.witnessed.join(self, None, &[query], request_witnesses).await?.of(query) {
+        match self.witnessed_status(query).await? {
             Some(status) => Ok(status),
             None => Box::pin(self.status_by_receipt(query)).await,
         }
+    }
+
+    /// Rule 2. None if a witness cannot tell.
+    pub(crate) async fn witnessed_status(&self, query: Query) -> Result<Option<PaymentStatus>, Error> {
+        Ok(self.shared.statuses.witnessed.join(self, None, &[query], request_witnesses).await?.of(query))
     }
 
     async fn status_by_receipt(&self, (actor, id): Query) -> Result<PaymentStatus, Error> {

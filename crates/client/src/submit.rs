@@ -12,7 +12,7 @@ use switchyard_api::question::Call;
 use switchyard_types::limits::BATCH_BYTES_MAX;
 use switchyard_types::*;
 use tokio::sync::SemaphorePermit;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::confirmation::judge_receipts;
 use crate::history::check_receipt;
@@ -20,7 +20,7 @@ use crate::link::{Link, Ticket};
 use crate::names::HISTORY_UNKNOWN;
 use crate::race::{Kind, Plan};
 use crate::setback::Setback;
-use crate::{Client, Confirmation, Error, Stopwatch, now};
+use crate::{Client, Confirmation, Error, PaymentStatus, Stopwatch, now};
 
 /// More than this only wait. Without a limit, a process that is offered more than it can check falls so far
 /// behind that every validator looks slow, and its copies then crowd out all useful work.
@@ -33,6 +33,8 @@ const SERIES_BYTES_AHEAD: usize = 2 << 20;
 const BULK_BYTES_MIN: usize = 16 << 10;
 /// A call that has taken longer takes a proof of freshness even for a new submission, as a recovery may have come meanwhile.
 const RECEIPT_DELAY_MAX: Duration = Duration::from_secs(5);
+const GENERATION_LOOK_INTERVAL: Duration = Duration::from_secs(1);
+const OUTLIVED: &str = "it was signed before a recovery or an upgrade, and no block holds it";
 
 /// A submission within the limits, ready to go to any validator.
 struct Outgoing {
@@ -79,6 +81,7 @@ impl Outgoing {
 
     async fn signed_answer(&self, link: &Link) -> Result<Confirmation, Setback> {
         self.is_disputed.store(true, Ordering::Relaxed);
+        let _turn = link.disputes.acquire().await;
         let call = Call::Submit(SubmitRequest { submission: self.bytes.clone(), known_epoch: u64::MAX });
         check_receipt(link, link.witness(call).await?).await
     }
@@ -286,6 +289,22 @@ impl Client {
         }
     }
 
+    /// Ends once this client knows that the generation of `content` has ended, and gives the actor by which to look it up.
+    /// A name may have been paid under another id, which only a validator's answer shows, so it never ends for that.
+    async fn outlived(&self, content: &Content) -> AccountId {
+        let (Scope::Account(actor), Some(mark), None, None) =
+            (content.scope(), content.terms.generation, &content.name, self.only)
+        else {
+            return std::future::pending().await;
+        };
+        while mark == self.generation().mark()
+            || matches!(self.epochs().place_of(mark), GenerationPlace::Current | GenerationPlace::Unknown)
+        {
+            sleep(GENERATION_LOOK_INTERVAL).await;
+        }
+        actor
+    }
+
     async fn confirm(
         &self,
         outgoing: &Arc<Outgoing>,
@@ -299,14 +318,25 @@ impl Client {
         {
             Box::pin(self.require_known_generation(mark)).await?;
         }
-        let mut has_closed = false;
+        let (mut has_closed, mut has_looked) = (false, false);
         loop {
             let ask = |validator| {
                 let ticket = (!outgoing.is_disputed.load(Ordering::Relaxed)).then(|| send(validator));
                 outgoing.clone().answer(self.link(validator).clone(), ticket)
             };
             let asking = self.asking_since(outgoing.began);
-            let answer = self.race(plan, ask, judge_receipts(self.witnesses())).await;
+            let answer = tokio::select! {
+                biased;
+                // A recovery ends all that are in flight at once. They stop trying, and share their questions.
+                actor = self.outlived(&outgoing.content), if !has_looked => {
+                    has_looked = true;
+                    match Box::pin(self.witnessed_status((actor, outgoing.content.id))).await {
+                        Ok(Some(PaymentStatus::Pending)) => Err(Error::Refused { cause: Expired, detail: OUTLIVED.into() }),
+                        _ => continue,
+                    }
+                }
+                answer = self.race(plan, ask, judge_receipts(self.witnesses())) => answer,
+            };
             let answer = match answer {
                 Err(error) => Err(Box::pin(self.examine(&outgoing.content, error)).await),
                 receipt => receipt,

@@ -43,6 +43,8 @@ pub enum Conduct {
     Invents,
     /// Leaves block 2 out of the movements, and calls every submission pending.
     Omits,
+    /// Answers no submission, and calls every one pending.
+    StallsAndOmits,
     /// Sits at this validator's address, and says `expired` in its name under the key of validator 0.
     Impostor,
     /// Sits before the validator, and changes its signed answers to `expired`.
@@ -192,6 +194,7 @@ impl Fake {
         let proof = match conduct {
             Conduct::Frozen
             | Conduct::Stalled
+            | Conduct::StallsAndOmits
             | Conduct::FallsSilent
             | Conduct::Murmurs
             | Conduct::Babbles => return None,
@@ -459,7 +462,7 @@ impl Validator for Service {
         let (chain, mut reply) = (self.0.chain.lock(), OutcomesReply::default());
         for (account, id) in request.accounts.iter().zip(request.ids.as_chunks().0) {
             let height = match conduct {
-                Conduct::Omits => None,
+                Conduct::Omits | Conduct::StallsAndOmits => None,
                 Conduct::Replays => Some(Height(1)),
                 _ => chain.ledger.find_id(Scope::Account(AccountId(*account)), &SubmissionId(*id)),
             };

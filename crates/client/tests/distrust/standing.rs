@@ -285,3 +285,40 @@ async fn a_payment_that_a_recovery_keeps_is_no_repeat_to_the_call_that_made_it()
     assert!(net.client.epochs().newest_recovery().is_some());
     assert!(!paid.unwrap().is_repeat());
 }
+
+/// No honest validator answers a submission, so only shared questions can end these. The liars call all of them pending.
+async fn learn_what_a_recovery_has_expired(name: fn(u32) -> Option<Name>) {
+    tick_while_idle();
+    let net = Fakes::start(&[Stalled; VALIDATORS]);
+    let kept = net.payment(1, None);
+    let others = Vec::from_iter((0..300).map(|line| net.payment(1, name(line))));
+    let recover = async {
+        while net.received().iter().sum::<usize>() <= others.len() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        let lost = net.payment(1, None);
+        let [_, height] = [kept.clone(), lost].map(|payment| net.chain.lock().order(payment).unwrap());
+        net.chain.lock().give_up_from(height);
+        (0..LIARS_MAX).for_each(|liar| net.set(liar, StallsAndOmits));
+        net.client.block(Height(1)).await.unwrap();
+    };
+    let client = net.client.with_timeout(Duration::from_secs(10));
+    let submit = |payment| client.submit(payment, None);
+    let (kept, others, ()) = tokio::join!(submit(&kept), join_all(others.iter().map(submit)), recover);
+    assert!(matches!(kept, Err(Error::Unknown { .. })), "{kept:?}");
+    assert!(
+        others.into_iter().all(|answer| answer.unwrap_err().is_refusal(Cause::Expired)),
+        "each needs calls of its own"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn payments_in_flight_learn_together_that_a_recovery_has_expired_them_but_not_one_that_it_has_kept() {
+    learn_what_a_recovery_has_expired(|_| None).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "each needs calls of its own")]
+async fn known_bug_named_payments_cannot_learn_that_together() {
+    learn_what_a_recovery_has_expired(crate::submissions::name).await;
+}

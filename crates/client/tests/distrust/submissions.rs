@@ -12,7 +12,7 @@ use crate::fake::Fakes;
 use crate::ledger::{LIARS_MAX, TEST, VALIDATORS};
 
 /// For a submission that begins with this line of a long job.
-fn name(first: u32) -> Option<Name> {
+pub fn name(first: u32) -> Option<Name> {
     Some(Name {
         label: "payroll".into(),
         cut: Cut::Offsets(vec![Offset { first, total: 20_000 }]),
