@@ -64,6 +64,41 @@ fn pages_are_taken_in_any_order_but_only_under_their_own_numbers() {
 }
 
 #[test]
+fn a_snapshot_keeps_its_own_block_while_others_are_executed_undone_and_committed_between_its_pieces() {
+    const ACCOUNTS: u32 = 200_000;
+    let (mut chain, mut random) = (Chain::new(ACCOUNTS), ChaCha8Rng::seed_from_u64(1));
+    let mut go_on = |chain: &mut Chain| {
+        let count = random.random_range(1..5_000);
+        let open = MemberOrder::OpenAccounts { key: key(count), currency: CurrencyId(0), count };
+        let mut submissions = vec![chain.order(1, open)];
+        for _ in 0..20 {
+            let (from, to) =
+                (random.random_range(..ACCOUNTS), random.random_range(..chain.ledger.accounts()));
+            submissions.push(named(chain.pay(from, 0, 5), &to.to_string(), 0, 1));
+            submissions.push(chain.lines(&[hold(from, to, 5, chain.in_seconds(2))]));
+        }
+        chain.execute(&[&submissions]);
+        chain.wait(std::time::Duration::from_secs(1));
+        match random.random_range(0..4) {
+            0 => chain.uncommitted.clear(),
+            1 => {}
+            _ => _ = chain.commit(random.random_range(1..=chain.uncommitted.len())),
+        }
+    };
+    (0..10).for_each(|_| go_on(&mut chain));
+    for _ in 0..3 {
+        let (tip, accounts) = (chain.tip(), chain.ledger.accounts());
+        let (mut snapshot, mut pieces) = (chain.ledger.snapshot().unwrap(), Vec::new());
+        while let Some(piece) = snapshot.next_piece(&|read| read(&chain.ledger)) {
+            pieces.push(piece);
+            go_on(&mut chain);
+        }
+        assert!(pieces.len() > 64 && chain.ledger.accounts() > accounts + 20_000, "{} pieces", pieces.len());
+        assert_eq!(chain.restore(&tip, pieces.into_iter()).unwrap().accounts(), accounts);
+    }
+}
+
+#[test]
 fn an_unfinished_snapshot_restores_nothing() {
     let (chain, mut pieces) = busy_chain();
     pieces.pop();
