@@ -130,7 +130,8 @@ impl Gateway {
             drop(readers);
         })?;
         let gateway = Self { context: context.clone(), events, server: Some(server) };
-        thread::Builder::new().name("intake".into()).spawn(move || Intake::new(context, junk).run())?;
+        let intake = Intake::new(context, junk)?;
+        thread::Builder::new().name("intake".into()).spawn(move || intake.run())?;
         Ok(gateway)
     }
 
@@ -170,6 +171,11 @@ impl Gateway {
     /// Call it with the engine's `intake()` after every flush.
     pub fn set_intake(&self, intake: Result<Room, DropReason>) {
         self.context.door.set_intake(intake);
+    }
+
+    /// Call it with the engine's `is_line_queueing()` after every flush.
+    pub fn set_line_queueing(&self, is_queueing: bool) {
+        self.context.turns.line.is_queueing.store(is_queueing, std::sync::atomic::Ordering::Relaxed);
     }
 
     /// Its terms of the buffer cap.
