@@ -1,6 +1,6 @@
-//! Times the ledger: `cargo run --release -p switchyard-ledger --example speed [ACCOUNTS [KEYS [PART [THREADS]]]]`.
-//! `PART` is `plain`, `night` or `operations`, and without it all run. The loads are timed by the first thread's processor
-//! time, which other programs disturb less than the clock. With further `THREADS`, it leaves out their share.
+//! Times the ledger: `cargo run --release -p switchyard-ledger --example speed [ACCOUNTS [KEYS [PART]]]`.
+//! `PART` is `plain`, `night` or `operations`, and without it all run. The loads are timed by processor
+//! time, which other programs disturb less than the clock.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -313,8 +313,6 @@ fn compare_operations(start: impl Fn() -> Driver) {
 
 fn main() {
     let number = |place| std::env::args().nth(place).map(|text| text.parse().expect("a number"));
-    let _crew =
-        switchyard_parallel::Crew::lead("crew", number(4).unwrap_or(1) as usize).expect("threads start");
     let accounts = number(1).unwrap_or(2_000_000);
     let (keys, runs) =
         (number(2).unwrap_or(accounts), |part| std::env::args().nth(3).is_none_or(|its| its == part));
@@ -345,6 +343,7 @@ fn main() {
     }
     if runs("night") {
         driver.run(&NIGHT);
+        driver.read("at night, 16 blocks back", Height(driver.ledger.certified().height.0 - 16));
     }
     if runs("operations") {
         drop(driver);
