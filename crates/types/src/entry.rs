@@ -69,14 +69,10 @@ impl Leaves {
         self.leaves.len() as u32
     }
 
-    pub fn into_tree(self) -> MerkleTree {
-        MerkleTree::new(self.into_hashes())
-    }
-
-    pub fn into_hashes(mut self) -> Vec<Digest> {
+    pub fn into_tree(mut self) -> MerkleTree {
         self.hash_entries();
         self.hash_lists();
-        self.leaves
+        MerkleTree::new(self.leaves)
     }
 
     fn hash_entries(&mut self) {

@@ -148,9 +148,32 @@ impl HoldRecord {
 
     #[inline]
     pub fn bytes(&self) -> [u8; CELL_BYTES] {
-        let mut cell = [0; CELL_BYTES];
-        borsh::to_writer(&mut cell[..], self).expect("every record fits its cell");
-        cell
+        let mut writer = CellWriter { cell: [0; CELL_BYTES], filled: 0 };
+        self.serialize(&mut writer).expect("writing to memory cannot fail");
+        writer.cell
+    }
+}
+
+/// A slice's own writer may take only a part of a field, and so calls `memcpy` for each.
+struct CellWriter {
+    cell: [u8; CELL_BYTES],
+    filled: usize,
+}
+
+impl std::io::Write for CellWriter {
+    #[inline(always)]
+    fn write_all(&mut self, field: &[u8]) -> std::io::Result<()> {
+        self.cell[self.filled..][..field.len()].copy_from_slice(field);
+        self.filled += field.len();
+        Ok(())
+    }
+
+    fn write(&mut self, field: &[u8]) -> std::io::Result<usize> {
+        self.write_all(field).map(|()| field.len())
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
     }
 }
 

@@ -131,7 +131,7 @@ impl Floor {
 #[derive(Default)]
 pub struct Cadence {
     last: Time,
-    mean_gap: Duration,
+    pub mean_gap: Duration,
 }
 
 impl Cadence {

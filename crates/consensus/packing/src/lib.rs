@@ -14,10 +14,12 @@ use zstd::bulk::{Compressor, Decompressor};
 pub const EXPANSION_MAX: usize = 4;
 /// Fewer bytes gain too little, and share a packet anyway.
 pub const WORTHWHILE_BYTES_MIN: usize = 1 << 10;
-const LEVEL: i32 = 1;
+/// On bytes that are mostly signatures, this level is three times as fast as the thorough one, and gives 1% more.
+const QUICK_LEVEL: i32 = -3;
+const THOROUGH_LEVEL: i32 = 1;
 
 thread_local! {
-    static COMPRESSOR: RefCell<Compressor<'static>> = Compressor::new(LEVEL).expect("the level is valid").into();
+    static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::default();
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
@@ -27,9 +29,20 @@ enum Packed<'a> {
     Zstd { bytes: u32, frame: Vec<u8>, padding: Vec<u8> },
 }
 
+fn compress(plain: &[u8], level: i32) -> io::Result<Vec<u8>> {
+    COMPRESSOR.with_borrow_mut(|compressor| {
+        compressor.set_compression_level(level)?;
+        compressor.compress(plain)
+    })
+}
+
 pub fn pack(plain: &[u8], writer: &mut impl io::Write) -> io::Result<()> {
     if plain.len() >= WORTHWHILE_BYTES_MIN {
-        let frame = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(plain))?;
+        let mut frame = compress(plain, QUICK_LEVEL)?;
+        // What shrinks so far has few signatures. They leave the time for more, and the text between them repays it.
+        if 3 * frame.len() < 2 * plain.len() {
+            frame = compress(plain, THOROUGH_LEVEL)?;
+        }
         if frame.len() + 2 * size_of::<u32>() < plain.len() {
             let padding = vec![0; plain.len().div_ceil(EXPANSION_MAX).saturating_sub(frame.len())];
             return Packed::Zstd { bytes: plain.len() as u32, frame, padding }.serialize(writer);
@@ -76,7 +89,7 @@ mod tests {
 
     #[test]
     fn a_frame_that_unpacks_to_more_than_was_paid_for_or_stated_is_refused() {
-        let frame = zstd::bulk::compress(&[0; 32_000], LEVEL).unwrap();
+        let frame = zstd::bulk::compress(&[0; 32_000], THOROUGH_LEVEL).unwrap();
         for (bytes, padding_bytes) in [(32_000, 7_000), (31_999, 8_000)] {
             let bomb = Packed::Zstd { bytes, frame: frame.clone(), padding: vec![0; padding_bytes] };
             assert!(unpack(&mut &borsh::to_vec(&bomb).unwrap()[..], usize::MAX).is_err());

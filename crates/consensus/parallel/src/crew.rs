@@ -2,12 +2,9 @@
 
 use std::io;
 
-use rayon::{ThreadPool, ThreadPoolBuilder};
+use rayon::ThreadPoolBuilder;
 
-/// Its threads end when it is dropped.
-pub struct Crew {
-    _pool: Option<ThreadPool>,
-}
+pub struct Crew;
 
 impl Crew {
     /// Has a crew of so many new `threads` do one piece of `work`, and waits for it.
@@ -18,13 +15,6 @@ impl Crew {
     ) -> io::Result<Done> {
         let pool = ThreadPoolBuilder::new().num_threads(threads).thread_name(move |_| name.into()).build();
         Ok(pool.map_err(io::Error::other)?.install(work))
-    }
-
-    /// Makes the calling thread the first of so many `threads`. A thread can do this only once.
-    pub fn lead(name: &'static str, threads: usize) -> io::Result<Self> {
-        let builder = ThreadPoolBuilder::new().num_threads(threads).thread_name(move |_| name.into());
-        let pool = (threads > 1).then(|| builder.use_current_thread().build());
-        Ok(Self { _pool: pool.transpose().map_err(io::Error::other)? })
     }
 }
 
@@ -86,11 +76,11 @@ mod tests {
     #[test]
     fn a_crew_works_side_by_side_and_keeps_the_order() {
         let led = || {
-            let (_crew, barrier) = (Crew::lead("test", 3).unwrap(), Barrier::new(3));
+            let barrier = Barrier::new(3);
             assert_eq!([parts(5, 10), parts(25, 10), parts(1000, 10)], [1, 2, 3]);
             map(0..3, |_| barrier.wait());
             assert_eq!(map(0..100, |part| part), Vec::from_iter(0..100));
         };
-        thread::spawn(led).join().unwrap();
+        Crew::run("test", 3, led).unwrap();
     }
 }

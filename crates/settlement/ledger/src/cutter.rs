@@ -3,14 +3,13 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use switchyard_parallel as parallel;
 use switchyard_types::limits::BLOCK_TRANSFERS_MAX;
 use switchyard_types::*;
 
 use crate::admission::Admission;
 use crate::entries::Entries;
 use crate::lines::Verdict;
-use crate::prepare::{Candidate, PART_TRANSFERS_MIN, Window};
+use crate::prepare::{Candidate, Window};
 use crate::register::Stamp;
 use crate::state::{State, Version};
 
@@ -258,11 +257,8 @@ impl<'a> Cutter<'a> {
                 .forgive_replaced(&ended.operators, &self.state.governance.epoch.operators);
         }
         let (known, entries) = (self.known.get(self.execution.headers.len()), &self.block.entries);
-        let (undo, tree) = parallel::join(
-            entries.transfers() >= 2 * PART_TRANSFERS_MIN,
-            || Arc::new(self.state.close_block(known.is_none())),
-            || known.is_none().then(|| entries.tree(self.batches, &self.execution.outcomes)),
-        );
+        let undo = Arc::new(self.state.close_block(known.is_none()));
+        let tree = known.is_none().then(|| entries.tree(self.batches, &self.execution.outcomes));
         let outline = self.state.outline();
         let (summary, governance) = (outline.summary(), &outline.governance);
         let mut header = Header {

@@ -2,10 +2,9 @@
 
 use std::ops::Range;
 
-use switchyard_parallel as parallel;
 use switchyard_types::*;
 
-use crate::prepare::{Candidate, PART_TRANSFERS_MIN};
+use crate::prepare::Candidate;
 
 /// Each entry comes with the place of its first line in the block.
 #[derive(Default)]
@@ -39,21 +38,14 @@ impl<'a> Entries<'a> {
 
     /// `batches` and `outcomes` are those of the proposal.
     pub fn tree(&self, batches: &[Batch], outcomes: &[Outcome]) -> MerkleTree {
-        let hash = |part: &[(&Candidate, u32, Range<usize>)]| {
-            let mut leaves = Leaves::default();
-            for (Candidate { submission, batch, bytes, .. }, index, own) in part {
-                let encoding = &batches[*batch as usize].bytes()[bytes.clone()];
-                leaves.push(submission, encoding, *index, &outcomes[own.clone()]);
-            }
-            leaves.into_hashes()
-        };
-        let part_entries = self.included.len().div_ceil(parallel::parts(self.transfers, PART_TRANSFERS_MIN));
-        let (mut hashes, mut releases) =
-            (parallel::map(self.included.chunks(part_entries.max(1)), hash), Leaves::default());
-        for (submission, index) in &self.releases {
-            releases.push(submission, &encode(submission), *index, &[Outcome::Released]);
+        let mut leaves = Leaves::default();
+        for (Candidate { submission, batch, bytes, .. }, index, own) in &self.included {
+            let encoding = &batches[*batch as usize].bytes()[bytes.clone()];
+            leaves.push(submission, encoding, *index, &outcomes[own.clone()]);
         }
-        hashes.push(releases.into_hashes());
-        MerkleTree::new(hashes.concat())
+        for (submission, index) in &self.releases {
+            leaves.push(submission, &encode(submission), *index, &[Outcome::Released]);
+        }
+        leaves.into_tree()
     }
 }

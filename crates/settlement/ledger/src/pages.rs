@@ -1,7 +1,5 @@
 //! A run of a table's leaves, with the subtree over them. Tables grow by whole pages, so growing moves nothing.
 
-use std::collections::BTreeMap;
-
 use bytes::{Bytes, BytesMut};
 use switchyard_crypto::{hash_each, prefetch};
 use switchyard_types::*;
@@ -59,30 +57,8 @@ impl Page {
         STATE_NODE.hash(self.family(PAGE_DEPTH - 1, 0).bytes())
     }
 
-    /// The path from a `leaf` up to the page's root, if some `other` leaves had these bytes.
-    pub fn path_with<const LEAF: usize>(
-        &self,
-        leaf: usize,
-        other: &BTreeMap<usize, [u8; LEAF]>,
-    ) -> Vec<Siblings> {
-        // Each node that differs, by any leaf below it.
-        let mut nodes: Vec<_> = other.iter().map(|(leaf, bytes)| (*leaf, STATE_LEAF.hash(bytes))).collect();
-        let siblings = |level: usize| {
-            let (mut own, place) = (*self.family(level, leaf), |leaf| family_above(level, leaf));
-            for changes in std::mem::take(&mut nodes).chunk_by(|one, next| place(one.0) == place(next.0)) {
-                let (below, mut family) = (changes[0].0, *self.family(level, changes[0].0));
-                changes.iter().for_each(|(leaf, node)| family.0[(leaf >> (2 * level)) % 4] = node.0);
-                match place(below) == place(leaf) {
-                    true => own = family,
-                    false => nodes.push((below, STATE_NODE.hash(family.bytes()))),
-                }
-            }
-            own.without(leaf >> (2 * level))
-        };
-        (0..PAGE_DEPTH).map(siblings).collect()
-    }
-
-    fn family(&self, level: usize, leaf: usize) -> &Family {
+    /// The one at this `level` on the path from a `leaf`.
+    pub fn family(&self, level: usize, leaf: usize) -> &Family {
         &self.families[family_above(level, leaf)]
     }
 }

@@ -1,5 +1,5 @@
 //! All the work on a proposal's submissions that needs no state: decoding, hashing, and listing what they will touch.
-//! Idle cores share it, and it needs no lock on the ledger.
+//! It needs no lock on the ledger.
 
 use std::ops::Range;
 
@@ -74,17 +74,12 @@ pub fn windows(batches: &[Batch]) -> Vec<Window> {
         }
     }
     ends.push(placed.len());
-    let cuts = ends.windows(2).map(|ends| &placed[ends[0]..ends[1]]);
-    if are_shared(cuts.len()) { parallel::map(cuts, Window::new) } else { cuts.map(Window::new).collect() }
+    ends.windows(2).map(|ends| Window::new(&placed[ends[0]..ends[1]])).collect()
 }
 
-/// Freeing what other cores have allocated is slow, and the proposal's votes need not wait for it.
+/// In a replay other cores have allocated them, which makes freeing them slow.
 pub fn discard(windows: Vec<Window>) {
-    parallel::discard(are_shared(windows.len()), windows);
-}
-
-fn are_shared(windows: usize) -> bool {
-    parallel::parts(windows * WINDOW_TRANSFERS, PART_TRANSFERS_MIN) > 1
+    parallel::discard(windows.len() * WINDOW_TRANSFERS >= 2 * PART_TRANSFERS_MIN, windows);
 }
 
 impl Window {

@@ -99,12 +99,17 @@ impl Ledger {
         self.versions_after(height).map(|block| &*block.undo)
     }
 
+    fn prove(&self, table: Table, cell: u32, height: Height) -> LeafProof {
+        let root = self.version(height).outline.tables[table as usize].root;
+        self.state.prove_before(table, cell, root, self.undos_after(height))
+    }
+
     /// An account at a recent `height`, or else at the certified one, with its proof.
     pub fn read(&self, id: AccountId, height: Option<Height>) -> Result<Reading, ReadError> {
         let (height, mut leaves) = (height.unwrap_or(self.certified().height), Vec::new());
         self.check_readable(height)?;
         let account = self.assemble(id, height, |table, number| {
-            leaves.push(self.state.prove_before(table, number, self.undos_after(height)));
+            leaves.push(self.prove(table, number, height));
             true
         });
         Ok(Reading {
@@ -130,7 +135,7 @@ impl Ledger {
         let former = overwritten.filter(|(_, bytes)| bytes.starts_with(&id.0)).map(|(cell, _)| *cell);
         Ok(self.state.holds.find(id).map(|found| found.cell).into_iter().chain(former).find_map(|cell| {
             let record = self.record_at(cell, height).filter(|record| record.id == *id)?;
-            let leaf = self.state.prove_before(Table::Holds, cell, self.undos_after(height));
+            let leaf = self.prove(Table::Holds, cell, height);
             Some((record, HoldProof { summary: self.version(height).summary, cell, leaf }))
         }))
     }

@@ -155,8 +155,14 @@ impl State {
             .copy_from_slice(&column.get_before(number, later.map(part))));
     }
 
-    pub fn prove_before<'a>(&self, table: Table, number: u32, later: impl Later<'a>) -> LeafProof {
-        with_table!(self, table, |column, part| column.prove_before(number, later.map(part)))
+    pub fn prove_before<'a>(
+        &self,
+        table: Table,
+        number: u32,
+        root: Digest,
+        later: impl Later<'a>,
+    ) -> LeafProof {
+        with_table!(self, table, |column, part| column.prove_before(number, root, later.map(part)))
     }
 
     pub fn page_before<'a>(&self, table: Table, position: usize, later: impl Later<'a>) -> Vec<u8> {

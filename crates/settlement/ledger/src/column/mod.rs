@@ -5,8 +5,7 @@
 
 mod capture;
 mod closing;
-
-use std::collections::BTreeMap;
+mod proving;
 
 pub use capture::Capture;
 use switchyard_types::*;
@@ -60,6 +59,7 @@ pub struct Column<const CELL: usize, const LEAF: usize> {
     pages_hashed: usize,
     /// Each cell that the open block has written, with the value before, in the order of writing.
     written: Vec<(u32, [u8; CELL])>,
+    old_pages: Box<proving::OldPages<LEAF>>,
 }
 
 impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
@@ -70,7 +70,8 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
     /// Each of the `pages` is hashed or blank.
     pub fn new(pages: Vec<Page>) -> Self {
         let levels = vec![Level::new(); Table::DEPTH - PAGE_DEPTH + 1];
-        let mut column = Self { pages, levels, pages_hashed: 0, written: Vec::new() };
+        let mut column =
+            Self { pages, levels, pages_hashed: 0, written: Vec::new(), old_pages: Box::default() };
         let roots = column.take_in_new_pages();
         column.raise(roots);
         column
@@ -228,21 +229,6 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
             family.without(position)
         };
         (0..self.levels.len() - 1).map(siblings).collect()
-    }
-
-    pub fn prove_before<'a>(&self, number: u32, undos: impl Undos<'a, CELL>) -> LeafProof {
-        let leaf = number as usize / Self::LEAF_CELLS;
-        let (position, leaf) = (leaf / PAGE_LEAVES, leaf % PAGE_LEAVES);
-        let (page, mut old) = (&self.pages[position], BTreeMap::new());
-        let leaves = page.bytes.as_chunks::<LEAF>().0;
-        for (place, cell) in Self::overwritten_in(position, undos.clone()) {
-            let changed = old.entry(place / Self::LEAF_CELLS).or_insert_with_key(|leaf| leaves[*leaf]);
-            changed.as_chunks_mut().0[place % Self::LEAF_CELLS] = *cell;
-        }
-        let bytes = old.remove(&leaf).unwrap_or(leaves[leaf]);
-        let mut path = page.path_with(leaf, &old);
-        path.extend(self.page_path_before(position, undos));
-        LeafProof::new(bytes.to_vec(), path)
     }
 }
 

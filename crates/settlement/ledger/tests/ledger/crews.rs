@@ -10,8 +10,8 @@ use crate::chain::*;
 const ACCOUNTS: u32 = 100_000;
 
 /// Payments, lists and holds all over the tables, of which some expire, and a rival that undoes a proposal.
-fn executions(threads: usize) -> Vec<Execution> {
-    let (_crew, mut chain) = (Crew::lead("test", threads).unwrap(), Chain::new(ACCOUNTS));
+fn executions() -> Vec<Execution> {
+    let mut chain = Chain::new(ACCOUNTS);
     let step = |round: u32| {
         let submission = |number: u32| {
             let (from, to) = ((round + number * 7919) % ACCOUNTS, (round + number * 104_729) % ACCOUNTS);
@@ -36,8 +36,7 @@ fn executions(threads: usize) -> Vec<Execution> {
 
 #[test]
 fn a_crew_of_any_size_makes_the_blocks_of_one_thread() {
-    let [alone, three, eight] =
-        [1, 3, 8].map(|threads| std::thread::spawn(move || executions(threads)).join().unwrap());
+    let [alone, three, eight] = [1, 3, 8].map(|threads| Crew::run("test", threads, executions).unwrap());
     assert!(alone[4].headers.len() > 1 && !alone[4].releases.is_empty());
     assert!(alone == three && alone == eight);
 }
