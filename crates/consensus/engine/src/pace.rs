@@ -131,7 +131,7 @@ impl Floor {
 #[derive(Default)]
 pub struct Cadence {
     last: Time,
-    pub mean_gap: Duration,
+    mean_gap: Duration,
 }
 
 impl Cadence {
