@@ -34,6 +34,8 @@ const BULK_BYTES_MIN: usize = 16 << 10;
 /// A call that has taken longer takes a proof of freshness even for a new submission, as a recovery may have come meanwhile.
 const RECEIPT_DELAY_MAX: Duration = Duration::from_secs(5);
 const GENERATION_LOOK_INTERVAL: Duration = Duration::from_secs(1);
+/// After this, a submission that has outlived its generation asks the validators by itself.
+const WITNESSES_WAIT_MAX: Duration = Duration::from_secs(5);
 const OUTLIVED: &str = "it was signed before a recovery or an upgrade, and no block holds it";
 
 /// A submission within the limits, ready to go to any validator.
@@ -305,6 +307,20 @@ impl Client {
         actor
     }
 
+    /// Whether the witnesses say so. Just after a recovery they may not know yet, and of an old id they never do.
+    async fn is_in_no_block(&self, actor: AccountId, id: SubmissionId) -> bool {
+        let ask = async {
+            while now() < id.time() + limits::ID_LATE_MAX {
+                match self.witnessed_status((actor, id)).await {
+                    Ok(Some(status)) => return status == PaymentStatus::Pending,
+                    Ok(None) | Err(_) => sleep(GENERATION_LOOK_INTERVAL).await,
+                }
+            }
+            false
+        };
+        timeout(self.timeout.min(WITNESSES_WAIT_MAX), ask).await.unwrap_or(false)
+    }
+
     async fn confirm(
         &self,
         outgoing: &Arc<Outgoing>,
@@ -330,10 +346,10 @@ impl Client {
                 // A recovery ends all that are in flight at once. They stop trying, and share their questions.
                 actor = self.outlived(&outgoing.content), if !has_looked => {
                     has_looked = true;
-                    match Box::pin(self.witnessed_status((actor, outgoing.content.id))).await {
-                        Ok(Some(PaymentStatus::Pending)) => Err(Error::Refused { cause: Expired, detail: OUTLIVED.into() }),
-                        _ => continue,
+                    if !Box::pin(self.is_in_no_block(actor, outgoing.content.id)).await {
+                        continue;
                     }
+                    Err(Error::Refused { cause: Expired, detail: OUTLIVED.into() })
                 }
                 answer = self.race(plan, ask, judge_receipts(self.witnesses())) => answer,
             };
