@@ -36,24 +36,15 @@ pub fn check(case: &Case, findings: &mut Findings) {
             || format!("a call {} was told {:.300}", at(call.span.began), format!("{:?}", call.told));
         let hearing = Hearing { case, call, floor: known.before(call.span.began) };
         match &call.told {
-            Told::Failed { kind: Failure::Paused, .. } => {
-                // A pause begins in an outage.
-                let currencies = case.books.currencies_since(hearing.floor).next();
-                let was_paused = currencies.is_some_and(|all| all.iter().any(|currency| currency.paused));
-                findings.require(
-                    Promise::Progress,
-                    was_paused || case.timeline.meets_outage(call.span),
-                    describe,
-                );
-            }
-            Told::Failed { kind, .. } => {
+            Told::Failed { kind, message } => {
                 findings.require(
                     Promise::Refusals,
                     *kind == Failure::Unknown || !hearing.took_effect(),
                     describe,
                 );
-                let is_excused =
-                    case.timeline.meets_outage(call.span) || case.timeline.is_overloaded(call.span);
+                let is_excused = case.timeline.meets_outage(call.span)
+                    || case.timeline.is_overloaded(call.span)
+                    || tells_of_a_true_pause(&hearing, message);
                 findings.require(Promise::Progress, *kind == Failure::Refused || is_excused, describe);
             }
             Told::Inventory(inventory) => check_inventory(case, inventory, findings),
@@ -64,6 +55,14 @@ pub fn check(case: &Case, findings: &mut Findings) {
     if !case.record.calls.is_empty() {
         check_completeness(case, findings);
     }
+}
+
+/// Whether enough validators have refused it for now as `paused`, and a currency was so when the call began.
+fn tells_of_a_true_pause(Hearing { case, floor, .. }: &Hearing, message: &str) -> bool {
+    let mut currencies = case.books.currencies_since(*floor).take(1).flatten();
+    message.contains("paused: ")
+        && message.contains("It can still settle")
+        && currencies.any(|its| its.paused)
 }
 
 fn promise_of(told: &Told) -> Promise {

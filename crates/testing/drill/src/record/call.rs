@@ -75,8 +75,6 @@ pub enum Failure {
     Unsent,
     /// No answer, and it may have settled or may yet.
     Unknown,
-    /// It was refused for now, since its currency is paused, and may yet settle.
-    Paused,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

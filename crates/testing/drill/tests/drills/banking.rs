@@ -141,10 +141,11 @@ fn money_that_does_not_add_up() {
 
 #[test]
 fn a_call_that_is_told_of_a_pause_that_has_ended() {
-    breaks(Promise::Progress, "kind: Paused", |record| {
+    breaks(Promise::Progress, "paused", |record| {
         retell(record, |told| {
-            matches!(told, Told::FenceRaised(_))
-                .then(|| *told = Told::Failed { kind: Failure::Paused, message: String::new() })
+            matches!(told, Told::FenceRaised(_)).then(|| {
+                *told = Told::Failed { kind: Failure::Unknown, message: "paused: It can still settle".into() }
+            })
         })
     });
 }

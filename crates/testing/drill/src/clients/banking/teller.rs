@@ -159,7 +159,7 @@ impl Teller {
                 (recorder.now(), Arc::new(Pen { scene: self.0.clone(), signed: Mutex::default() }));
             let result = Box::pin(attempt(pen.clone())).await;
             let told = result.as_ref().map_or_else(failure, &tell);
-            let is_open = matches!(told, Told::Failed { kind, .. } if kind != Failure::Refused);
+            let is_open = matches!(told, Told::Failed { kind: Failure::Unsent | Failure::Unknown, .. });
             let signed = pen.signed.lock().clone();
             recorder.note(Event::Call(Call { span: recorder.since(began), signed, told }));
             if !is_open || recorder.since(first).length() > limits::ID_LATE_MAX {
@@ -173,7 +173,6 @@ impl Teller {
 fn failure(error: &Error) -> Told {
     let kind = match error {
         Error::Refused { .. } | Error::Rejected { .. } | Error::UnknownHold { .. } => Failure::Refused,
-        Error::Unknown { last: Some(switchyard_client::Cause::Paused), .. } => Failure::Paused,
         Error::Unknown { .. } => Failure::Unknown,
         _ => Failure::Unsent,
     };
