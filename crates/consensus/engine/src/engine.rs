@@ -141,8 +141,6 @@ impl Engine {
     pub fn batch_interval(&self) -> std::time::Duration {
         let pace = self.core.pace.batch(self.core.is_carrying(), &self.core.cadence);
         let pace = pace.max(self.core.own_batches.rest);
-        // Batches that would only queue are better made larger, since each of their signatures then costs less.
-        let pace = if self.core.is_starved() { pace.max(crate::tuning::QUEUEING_MAX / 2) } else { pace };
         pace.max(self.core.mempool.batch_interval_min(self.core.now, self.core.peers.round_trip()))
     }
 

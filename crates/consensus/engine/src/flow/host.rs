@@ -9,14 +9,6 @@ use super::*;
 use crate::tuning::{FREEZE_SLACK, QUEUEING_MAX, STRAIN_IGNORED, TIME_BEHIND_MAX};
 use crate::voting::outbox::Outgoing;
 
-impl Core {
-    /// Whether an overload has left most machines short of processor time. Liars can make proposals queue, but cannot make
-    /// most machines seem starved.
-    pub fn is_starved(&self) -> bool {
-        self.mempool.do_proposals_queue(self.now) && self.peers.usual_strain(self.now) > STRAIN_IGNORED
-    }
-}
-
 impl Host for Core {
     fn sign(&mut self, statement: Statement) -> Option<Verified<Vote>> {
         assert_ne!(statement.slot.kind, SEAL, "only the core seals");
@@ -132,9 +124,12 @@ impl Host for Core {
         Some(if self.is_congested() { Distance { now: distance.least, ..distance } } else { distance })
     }
 
-    /// On starved machines, a vote also waits behind a queue of work which pings pass.
+    /// On machines that an overload has starved, a vote also waits behind a queue of work which pings pass. Liars can
+    /// make proposals queue, but cannot make most machines seem starved.
     fn round_trip(&self) -> Duration {
-        self.peers.round_trip() + if self.is_starved() { 2 * QUEUEING_MAX } else { Duration::ZERO }
+        let is_starved =
+            self.mempool.do_proposals_queue(self.now) && self.peers.usual_strain(self.now) > STRAIN_IGNORED;
+        self.peers.round_trip() + if is_starved { 2 * QUEUEING_MAX } else { Duration::ZERO }
     }
 
     fn is_congested(&self) -> bool {
