@@ -56,3 +56,33 @@ impl Fresh {
         Some(steps[steps.binary_search_by_key(&execution, |(place, _)| *place).ok()?].1.clone())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn step(time_ms: u64, batches: Vec<Batch>) -> Step {
+        let proposal = Proposal::new(ProposalContent {
+            parent: ProposalId::default(),
+            sequence: Sequence(1),
+            round: Round(0),
+            proposer: ValidatorId(0),
+            time: Timestamp(time_ms * 1000),
+            memo: Vec::new(),
+            batches: batches.iter().map(|its| BatchRef { id: its.id(), source: ValidatorId(0) }).collect(),
+        });
+        Step { proposal, batches, execution: Arc::default() }
+    }
+
+    #[test]
+    fn steps_leave_when_they_are_old_or_take_too_much_memory() {
+        let (fresh, place) = (Fresh::default(), |offset| Place { segment: 1, offset });
+        let held = || Vec::from_iter((0..200).filter(|offset| fresh.get(place(*offset)).is_some()));
+        (0..4).for_each(|number| fresh.keep(place(number), &step(u64::from(number) * 900, Vec::new())));
+        assert_eq!(held(), [1, 2, 3]);
+        assert_eq!(*fresh.get(place(2)).unwrap(), step(1800, Vec::new()));
+        let mebibyte = step(3000, vec![Batch::new(vec![0; 64 << 10].into()).unwrap(); 16]);
+        (100..200).for_each(|number| fresh.keep(place(number), &mebibyte));
+        assert_eq!(held(), Vec::from_iter(137..200));
+    }
+}

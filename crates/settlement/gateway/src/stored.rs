@@ -69,23 +69,38 @@ pub struct Positions {
 }
 
 impl Positions {
-    pub fn of(block: &Block) -> Self {
-        let mut all = Self::default();
-        all.by_id.reserve(block.entries.len());
-        for (position, Entry { submission: Submission { content, .. }, .. }) in (0..).zip(&block.entries) {
-            all.by_id.insert((content.scope(), content.id), position);
-            let Some(Name { label, cut, .. }) = &content.name else { continue };
-            for (place, (actor, _)) in content.action.actors().into_iter().enumerate() {
-                let starts = match cut {
-                    Cut::Offsets(offsets) => [offsets.get(place).map(|offset| offset.first), None],
-                    Cut::Part(part) => [Some(*part), Some(0)],
-                };
-                for start in starts.into_iter().flatten() {
-                    all.by_name.entry((actor, label.clone(), start)).or_insert(position);
-                }
+    pub fn with_capacity(entries: usize) -> Self {
+        Self {
+            by_id: HashMap::with_capacity_and_hasher(entries, Default::default()),
+            by_name: BTreeMap::new(),
+        }
+    }
+
+    fn of(block: &Block) -> Self {
+        let mut all = Self::with_capacity(block.entries.len());
+        (0..).zip(&block.entries).for_each(|(position, entry)| all.add(position, &entry.submission.content));
+        all
+    }
+
+    pub fn add_glance(&mut self, position: u32, glance: &Glance) {
+        match glance.is_named {
+            true => self.add(position, &glance.decode().content),
+            false => _ = self.by_id.insert((glance.scope, glance.id), position),
+        }
+    }
+
+    pub fn add(&mut self, position: u32, content: &Content) {
+        self.by_id.insert((content.scope(), content.id), position);
+        let Some(Name { label, cut, .. }) = &content.name else { return };
+        for (place, (actor, _)) in content.action.actors().into_iter().enumerate() {
+            let starts = match cut {
+                Cut::Offsets(offsets) => [offsets.get(place).map(|offset| offset.first), None],
+                Cut::Part(part) => [Some(*part), Some(0)],
+            };
+            for start in starts.into_iter().flatten() {
+                self.by_name.entry((actor, label.clone(), start)).or_insert(position);
             }
         }
-        all
     }
 
     /// The only entry that `lookup` can find. For a name, the caller must see whether it [does](Content::is_found_by).
@@ -117,8 +132,8 @@ impl StoredBlock {
 
     /// The same for the others of its proposal only.
     pub fn read_step(context: &Context, height: Height) -> Result<Vec<Self>, Refusal> {
-        let (step, finality) = context.sources.reader.history().step(height).map_err(refusal)?;
-        Ok(Self::all_of(&step, &EncodedFinality::new(&finality).ok_or_else(|| at_odds(height))?))
+        let (step, finality) = step_at(context, height)?;
+        Ok(Self::all_of(&step, &finality))
     }
 
     fn all_of(step: &Step, finality: &Arc<EncodedFinality>) -> Vec<Self> {
@@ -146,16 +161,18 @@ impl StoredBlock {
         self.block.entries[position].submission.content.is_found_by(scope, lookup).then_some(position)
     }
 
-    pub fn tree(&self) -> &MerkleTree {
-        self.tree.get_or_init(|| self.block.tree())
-    }
-
     pub fn prove(&self, position: usize) -> Proof {
-        let path = self.tree().path(position as u32);
+        let path = self.tree.get_or_init(|| self.block.tree()).path(position as u32);
         let entry = self.block.entries[position].clone();
         let inclusion = Inclusion { height: self.height(), position: position as u32, entry, path };
         Proof { height: self.height(), inclusion: encode(&inclusion).into(), finality: self.finality.clone() }
     }
+}
+
+/// The step that holds the block at `height`. It may wait for the disk.
+pub fn step_at(context: &Context, height: Height) -> Result<(Step, Arc<EncodedFinality>), Refusal> {
+    let (step, finality) = context.sources.reader.history().step(height).map_err(refusal)?;
+    Ok((step, EncodedFinality::new(&finality).ok_or_else(|| at_odds(height))?))
 }
 
 pub fn refusal(error: ReadError) -> Refusal {

@@ -3,6 +3,8 @@
 //! It fills on demand and empties when idle, so a validator that nobody asks holds nothing. When it is full the lowest block
 //! goes, so a search through old history cannot push out the blocks that most clients ask about.
 
+use std::borrow::Cow;
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -16,7 +18,7 @@ use super::quotas::Turn;
 use super::turns::Source;
 use crate::context::Context;
 use crate::limits::{CACHE_IDLE_MAX, CACHED_ENTRIES_BYTES_MAX, CACHED_OUTCOMES_BYTES_MAX};
-use crate::stored::{Positions, Proof, StoredBlock, at_odds};
+use crate::stored::{Positions, Proof, at_odds, step_at};
 use crate::view::EncodedFinality;
 
 const LOADING_LOCKS: usize = 31;
@@ -60,11 +62,15 @@ struct Slices {
 }
 
 impl Slices {
-    fn of(block: &Block, write: impl Fn(&mut Vec<u8>, &Entry) -> std::io::Result<()>) -> Self {
-        let mut bytes = Vec::new();
+    fn of(
+        listed: &[Listed],
+        capacity: usize,
+        write: impl Fn(&mut Vec<u8>, &Listed) -> std::io::Result<()>,
+    ) -> Self {
+        let mut bytes = Vec::with_capacity(capacity);
         let end = |entry| write(&mut bytes, entry).map(|()| bytes.len() as u32).expect(INFALLIBLE);
-        let bounds = [0].into_iter().chain(block.entries.iter().map(end)).collect();
-        Self { bytes: bytes[..].into(), bounds }
+        let bounds = [0].into_iter().chain(listed.iter().map(end)).collect();
+        Self { bytes: bytes.into(), bounds }
     }
 
     fn get(&self, position: usize) -> &[u8] {
@@ -76,12 +82,48 @@ impl Slices {
     }
 }
 
+/// An [`Entry`] whose submission has not been decoded.
+struct Listed<'a> {
+    submission: Cow<'a, [u8]>,
+    index: u32,
+    outcomes: &'a [Outcome],
+}
+
+/// The entries of each of the step's blocks.
+fn list(step: &Step) -> impl Iterator<Item = (Height, Vec<Listed<'_>>, Positions)> {
+    let Execution { headers, outcomes, releases, .. } = &*step.execution;
+    let (mut included, mut outcomes, mut releases) = (step.included(), &outcomes[..], releases.iter());
+    headers.iter().map(move |header| {
+        let (mut positions, mut next_index) = (Positions::with_capacity(header.entries as usize), 0);
+        let entry = |position| {
+            let (submission, outcomes) = if let Some(glance) = included.next() {
+                positions.add_glance(position, &glance);
+                (glance.encoding.into(), outcomes.split_off(..glance.weight)?)
+            } else {
+                let release = releases.next()?.submission(header.time, header.generation?);
+                positions.add(position, &release.content);
+                (encode(&release).into(), &[Outcome::Released][..])
+            };
+            let index = next_index;
+            next_index += outcomes.len() as u32;
+            Some(Listed { submission, index, outcomes })
+        };
+        let entries =
+            (0..header.entries).map(entry).map(|its| its.expect("the execution is that of the batches"));
+        (header.height, entries.collect(), positions)
+    })
+}
+
+fn length(value: &impl borsh::BorshSerialize) -> usize {
+    borsh::object_length(value).expect(INFALLIBLE)
+}
+
 impl Outcomes {
     /// With the memory that they take.
-    fn of(StoredBlock { block, finality, .. }: &StoredBlock) -> (Self, usize) {
-        let (positions, indexes) =
-            (Positions::of(block), Vec::from_iter(block.entries.iter().map(|entry| entry.index)));
-        let encoded = Slices::of(block, |bytes, entry| {
+    fn of(listed: &[Listed], positions: Positions, finality: &Arc<EncodedFinality>) -> (Self, usize) {
+        let indexes = Vec::from_iter(listed.iter().map(|entry| entry.index));
+        let capacity = listed.iter().flat_map(|entry| entry.outcomes).map(length).sum();
+        let encoded = Slices::of(listed, capacity, |bytes, entry| {
             entry.outcomes.iter().try_for_each(|outcome| borsh::to_writer(&mut *bytes, outcome))
         });
         let bytes = positions.bytes() + size_of_val(&indexes[..]) + encoded.bytes() + finality.bytes.len();
@@ -91,10 +133,15 @@ impl Outcomes {
 
 impl Entries {
     /// With the memory that they take.
-    fn of(stored @ StoredBlock { block, .. }: &StoredBlock) -> (Self, usize) {
-        let encoded = Slices::of(block, |bytes, entry| borsh::to_writer(bytes, entry));
-        let bytes = encoded.bytes() + 2 * block.entries.len() * size_of::<Digest>();
-        (Self { encoded, tree: stored.tree().clone() }, bytes)
+    fn of(listed: &[Listed], tree: MerkleTree) -> (Self, usize) {
+        let capacity =
+            listed.iter().map(|its| its.submission.len() + length(&(its.index, its.outcomes))).sum();
+        let encoded = Slices::of(listed, capacity, |bytes, entry| {
+            bytes.extend_from_slice(&entry.submission);
+            borsh::to_writer(bytes, &(entry.index, entry.outcomes))
+        });
+        let bytes = encoded.bytes() + 2 * listed.len() * size_of::<Digest>();
+        (Self { encoded, tree }, bytes)
     }
 }
 
@@ -166,12 +213,18 @@ impl BlockCache {
         if let Some(block) = self.get(height, with_proofs) {
             return Ok(block);
         }
-        let keep = |stored: &StoredBlock| CachedBlock {
-            height: stored.height(),
-            outcomes: Shelf::keep(&self.outcomes, stored, Outcomes::of),
-            entries: with_proofs.then(|| Shelf::keep(&self.entries, stored, Entries::of)),
+        let (step, finality) = step_at(context, height)?;
+        // Only a step from the disk lacks its trees.
+        let blocks = LazyCell::new(|| step.blocks());
+        let tree =
+            |part: usize| step.execution.trees.get(part).cloned().unwrap_or_else(|| blocks[part].tree());
+        let keep = |(part, (height, listed, positions)): (_, (_, Vec<Listed>, _))| CachedBlock {
+            height,
+            outcomes: Shelf::keep(&self.outcomes, height, || Outcomes::of(&listed, positions, &finality)),
+            entries: with_proofs
+                .then(|| Shelf::keep(&self.entries, height, || Entries::of(&listed, tree(part)))),
         };
-        let kept: Vec<_> = StoredBlock::read_step(context, height)?.iter().map(keep).collect();
+        let kept: Vec<_> = list(&step).enumerate().map(keep).collect();
         kept.into_iter().find(|block| block.height == height).ok_or_else(|| at_odds(height))
     }
 }
@@ -210,16 +263,13 @@ impl<T, const BYTES_MAX: usize> Shelf<T, BYTES_MAX> {
         Some(slot.item.clone())
     }
 
-    fn keep(shelf: &Mutex<Self>, stored: &StoredBlock, make: fn(&StoredBlock) -> (T, usize)) -> Arc<T> {
-        let kept = shelf.lock().get(stored.height());
+    fn keep(shelf: &Mutex<Self>, height: Height, make: impl FnOnce() -> (T, usize)) -> Arc<T> {
+        let kept = shelf.lock().get(height);
         kept.unwrap_or_else(|| {
-            let (item, bytes) = make(stored);
+            let (item, bytes) = make();
             let item = Arc::new(item);
-            let _gone = shelf.lock().insert(
-                stored.height(),
-                item.clone(),
-                bytes + size_of::<T>() + SLOT_OVERHEAD_BYTES,
-            );
+            let _gone =
+                shelf.lock().insert(height, item.clone(), bytes + size_of::<T>() + SLOT_OVERHEAD_BYTES);
             item
         })
     }

@@ -317,3 +317,27 @@ async fn a_stream_ends_after_its_last_answer() {
     assert_eq!(replies.message().await.unwrap(), None);
     assert_eq!(validator.submission_bytes(), 0);
 }
+
+#[tokio::test]
+async fn a_backlog_of_full_batches_keeps_its_order_and_loses_only_its_bad_submissions() {
+    let mut validator = Validator::new();
+    let payments = Vec::from_iter((0..6_000).map(|_| validator.chain.pay(1, 2, 1)));
+    let mut sent = Vec::from_iter(payments.iter().map(encode));
+    // Any of the later batches may be the helper's. Two halves of a submission are sound if they are joined.
+    let (forged, halves) = ([1_000, 1_900], [2_800, 2_801, 3_700, 3_701]);
+    forged.iter().for_each(|place| sent[*place][40] ^= 1);
+    halves.iter().step_by(2).for_each(|place| sent[place + 1] = sent[*place].split_off(70));
+    let mut stream = validator.stream().await;
+    sent.chunks(1_500).for_each(|part| stream.send_bytes(part.to_vec()));
+    let mut last = None;
+    for (place, answer) in validator.run(stream.answers(sent.len())).await.into_iter().enumerate() {
+        match answer {
+            Ok(Inclusion { height, position, entry, .. }) => {
+                assert_eq!(encode(&entry.submission), sent[place]);
+                assert!(!forged.contains(&place) && last.replace((height, position)) < last);
+            }
+            Err(Cause::BadSignature) => assert!(forged.contains(&place)),
+            Err(cause) => assert!(cause == Cause::Malformed && halves.contains(&place), "{place}: {cause:?}"),
+        }
+    }
+}
