@@ -104,6 +104,14 @@ impl Error {
         if let Self::Unknown { last, .. } = self { last.filter(|cause| is_for_now(*cause)) } else { None }
     }
 
+    /// For the error of one round of attempts, if a copy may have left before that round.
+    pub(crate) fn after_sending(self, has_sent: bool) -> Self {
+        match self {
+            Self::Unavailable { detail } if has_sent => Self::Unknown { last: None, detail },
+            error => error,
+        }
+    }
+
     pub fn is_refusal(&self, wanted: Cause) -> bool {
         matches!(self, Self::Refused { cause, .. } if *cause == wanted)
     }

@@ -191,13 +191,9 @@ impl Client {
             };
             // A series would queue anew for each part, even one that has gone ahead.
             let plan = Plan { kind: Kind::Submit, prefer, width: 1, queues: false };
-            let confirmation = match client.confirm(part, plan, send).await {
-                // A copy may have gone ahead.
-                Err(Error::Unavailable { detail }) if place > 0 => {
-                    return Err(Error::Unknown { last: None, detail });
-                }
-                answer => answer?,
-            };
+            // A copy may have gone ahead.
+            let confirmation =
+                client.confirm(part, plan, send).await.map_err(|error| error.after_sending(place > 0))?;
             prefer = Some(confirmation.validator);
             verdict = verdict.and_then(|()| require_fresh(&part.content, &confirmation));
             confirmed(confirmation);
@@ -334,8 +330,9 @@ impl Client {
         {
             Box::pin(self.require_known_generation(mark)).await?;
         }
-        let (mut has_closed, mut has_looked) = (false, false);
+        let (mut has_closed, mut has_looked, mut has_raced) = (false, false, false);
         loop {
+            let has_sent = std::mem::replace(&mut has_raced, true);
             let ask = |validator| {
                 let ticket = (!outgoing.is_disputed.load(Ordering::Relaxed)).then(|| send(validator));
                 outgoing.clone().answer(self.link(validator).clone(), ticket)
@@ -354,7 +351,9 @@ impl Client {
                 answer = self.race(plan, ask, judge_receipts(self.witnesses())) => answer,
             };
             let answer = match answer {
-                Err(error) => Err(Box::pin(self.examine(&outgoing.content, error)).await),
+                Err(error) => {
+                    Err(Box::pin(self.examine(&outgoing.content, error.after_sending(has_sent))).await)
+                }
                 receipt => receipt,
             };
             let expiry = outgoing.content.last_time().next();

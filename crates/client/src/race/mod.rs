@@ -88,11 +88,13 @@ impl Client {
     where
         F: Future<Output = Result<T, Setback>> + Send + 'static,
     {
+        let mut has_raced = false;
         loop {
+            let has_sent = std::mem::replace(&mut has_raced, true);
             let (asking, race) = (self.asking(), pin!(self.run_race(plan, &mut ask, judge.clone())));
             let result = match plan.kind {
                 Kind::Read => self.beside_first_look(race).await,
-                Kind::Submit => race.await,
+                Kind::Submit => race.await.map_err(|error| error.after_sending(has_sent)),
             };
             let refusal = match result {
                 Err(refusal @ Error::Refused { cause, .. }) if rests_on_chain(cause) => refusal,

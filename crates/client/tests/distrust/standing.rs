@@ -6,6 +6,9 @@ use futures_util::FutureExt;
 use futures_util::future::join_all;
 use switchyard_client::{Cause, Client, Error, Holder, Job, Options};
 use switchyard_types::*;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
 
 use crate::clock::tick_while_idle;
 use crate::fake::Conduct::*;
@@ -321,4 +324,41 @@ async fn payments_in_flight_learn_together_that_a_recovery_has_expired_them_but_
 #[should_panic(expected = "each needs calls of its own")]
 async fn known_bug_named_payments_cannot_learn_that_together() {
     learn_what_a_recovery_has_expired(crate::submissions::name).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_payment_that_a_recovery_has_kept_is_not_called_unsent_if_the_line_then_fails() {
+    tick_while_idle();
+    let net = Fakes::start(&[Stalled; VALIDATORS]);
+    let (mut network, mut line) = (net.client.network().clone(), JoinSet::new());
+    for validator in &mut network.validators {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let api = std::mem::replace(&mut validator.api, listener.local_addr().unwrap().to_string());
+        line.spawn(async move {
+            let mut connections = JoinSet::new();
+            while let Ok((mut near, _)) = listener.accept().await {
+                let mut far = TcpStream::connect(&api).await.unwrap();
+                [&near, &far].iter().for_each(|end| end.set_nodelay(true).unwrap());
+                connections.spawn(async move { copy_bidirectional(&mut near, &mut far).await });
+            }
+        });
+    }
+    let client = Client::new(network, Options::default()).unwrap().with_timeout(Duration::from_secs(5));
+    // One of them may send a copy to a suspect, which counts as sent in any case.
+    let kept = [(); 4].map(|()| net.payment(1, None));
+    let recover = async {
+        while net.received().iter().sum::<usize>() < kept.len() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        let order = |payment: &Submission| net.chain.lock().order(payment.clone()).unwrap();
+        kept.iter().for_each(|payment| _ = order(payment));
+        let lost = order(&net.payment(1, None));
+        net.chain.lock().give_up_from(lost);
+        client.block(Height(1)).await.unwrap();
+        line.shutdown().await;
+    };
+    let (answers, ()) =
+        tokio::join!(join_all(kept.iter().map(|payment| client.submit(payment, None))), recover);
+    assert!(client.epochs().newest_recovery().is_some());
+    assert!(answers.iter().all(|answer| matches!(answer, Err(Error::Unknown { .. }))), "{answers:?}");
 }
