@@ -59,6 +59,42 @@ async fn each_id_gets_its_own_outcome_and_only_a_young_one_is_called_pending() {
     assert_eq!(cause(api.get_outcomes(about(&[&unsent; READ_OUTCOMES_MAX + 1])).await), Cause::TooLarge);
 }
 
+/// The cache puts entries together from their bytes, so it could differ from the blocks, which are decoded.
+#[tokio::test]
+async fn every_kind_of_entry_is_found_by_its_id_just_as_its_block_holds_it() {
+    let mut validator = Validator::new();
+    let until = validator.chain.now + Duration::from_secs(10);
+    let holds = vec![Line::new(Operation::Hold { until }, transfer(1, 2, 30)); 2];
+    let holds = validator.chain.act(None, Action::Lines(holds));
+    validator.commit(vec![vec![batch(std::slice::from_ref(&holds))]]).await;
+    let chain = &mut validator.chain;
+    chain.now = until + Duration::from_secs(1);
+    let [first, second] = [(); 2].map(|()| chain.pay_all(None, vec![transfer(1, 2, 1); 1_200]));
+    let named = chain.pay_all(name("rent"), vec![transfer(1, 2, u64::MAX)]);
+    // The holds are a repeat, which has no entry. The lists do not fit one block, and the releases follow them.
+    let commit = validator.commit(vec![vec![batch(&[first, holds, named]), batch(&[second])]]).await;
+    let blocks = commit.steps[0].blocks();
+    assert_eq!(Vec::from_iter(blocks.iter().map(|block| block.entries.len())), [2, 3]);
+
+    let mut api = validator.api();
+    for block in &blocks {
+        let (height, tree) = (block.header.height, block.tree());
+        // Nobody has sent a release, so it is not found by an id. It is still on the others' paths.
+        for (position, entry) in
+            (0..).zip(&block.entries).filter(|(_, its)| its.outcomes != [Outcome::Released])
+        {
+            let request = about(&[&entry.submission]);
+            let reply = validator.run(api.get_outcomes(request.clone())).await.unwrap().into_inner();
+            assert_eq!(reply.findings, [found(height.0, entry.index, &entry.outcomes)]);
+            let proved = api.get_outcomes(OutcomesRequest { with_proofs: true, ..request });
+            let inclusion = Inclusion { height, position, entry: entry.clone(), path: tree.path(position) };
+            assert!(
+                validator.run(proved).await.unwrap().get_ref().findings[0].inclusion == encode(&inclusion)
+            );
+        }
+    }
+}
+
 #[tokio::test]
 async fn pending_is_said_only_of_a_fresh_state_and_a_stall_hides_no_final_outcome() {
     let mut validator = Validator::new();
