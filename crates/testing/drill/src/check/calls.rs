@@ -7,6 +7,7 @@ use switchyard_harness::hashes::hash;
 use switchyard_harness::model::{DealProgress, Holding, supplies, totals};
 use switchyard_types::*;
 
+use super::books::key_of;
 use super::order::Known;
 use super::{Case, Findings, Promise, at};
 use crate::record::{Call, Failure, FinalLine, Inventory, Told};
@@ -57,12 +58,18 @@ pub fn check(case: &Case, findings: &mut Findings) {
     }
 }
 
-/// Whether enough validators have refused it for now as `paused`, and a currency was so when the call began.
-fn tells_of_a_true_pause(Hearing { case, floor, .. }: &Hearing, message: &str) -> bool {
-    let mut currencies = case.books.currencies_since(*floor).take(1).flatten();
+/// Whether enough validators have refused it for now as `paused`, and one of its own accounts' currencies was so when the call began.
+fn tells_of_a_true_pause(Hearing { case, call, floor }: &Hearing, message: &str) -> bool {
+    let is_paused = |account| {
+        let (holding, currencies) =
+            (case.books.holding(account, *floor), case.books.currencies_since(*floor).next());
+        holding.zip(currencies).is_some_and(|(its, all)| all[usize::from(its.currency.0)].paused)
+    };
+    let submissions = case.record.writes.iter().map(|write| &write.submission);
+    let signed = submissions.filter(|submission| call.signed.contains(&key_of(submission)));
     message.contains("paused: ")
         && message.contains("It can still settle")
-        && currencies.any(|its| its.paused)
+        && signed.flat_map(|its| its.content.lines()).flat_map(LineRef::accounts).any(is_paused)
 }
 
 fn promise_of(told: &Told) -> Promise {

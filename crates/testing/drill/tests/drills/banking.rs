@@ -142,11 +142,10 @@ fn money_that_does_not_add_up() {
 #[test]
 fn a_call_that_is_told_of_a_pause_that_has_ended() {
     breaks(Promise::Progress, "paused", |record| {
-        retell(record, |told| {
-            matches!(told, Told::FenceRaised(_)).then(|| {
-                *told = Told::Failed { kind: Failure::Unknown, message: "paused: It can still settle".into() }
-            })
-        })
+        let has_answered =
+            |call: &&mut Call| matches!(call.told, Told::Answered { .. }) && !call.signed.is_empty();
+        record.calls.iter_mut().rfind(has_answered).unwrap().told =
+            Told::Failed { kind: Failure::Unknown, message: "paused: It can still settle".into() };
     });
 }
 
