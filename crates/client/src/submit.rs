@@ -34,7 +34,7 @@ const BULK_BYTES_MIN: usize = 16 << 10;
 /// A call that has taken longer takes a proof of freshness even for a new submission, as a recovery may have come meanwhile.
 const RECEIPT_DELAY_MAX: Duration = Duration::from_secs(5);
 const GENERATION_LOOK_INTERVAL: Duration = Duration::from_secs(1);
-/// After this, a submission that has outlived its generation asks the validators by itself.
+/// After this, a submission that has outlived its generation asks the validators by itself as well.
 const WITNESSES_WAIT_MAX: Duration = Duration::from_secs(5);
 const OUTLIVED: &str = "it was signed before a recovery or an upgrade, and no block holds it";
 
@@ -305,16 +305,13 @@ impl Client {
 
     /// Whether the witnesses say so. Just after a recovery they may not know yet, and of an old id they never do.
     async fn is_in_no_block(&self, actor: AccountId, id: SubmissionId) -> bool {
-        let ask = async {
-            while now() < id.time() + limits::ID_LATE_MAX {
-                match self.witnessed_status((actor, id)).await {
-                    Ok(Some(status)) => return status == PaymentStatus::Pending,
-                    Ok(None) | Err(_) => sleep(GENERATION_LOOK_INTERVAL).await,
-                }
+        while now() < id.time() + limits::ID_LATE_MAX {
+            match self.witnessed_status((actor, id)).await {
+                Ok(Some(status)) => return status == PaymentStatus::Pending,
+                Ok(None) | Err(_) => sleep(GENERATION_LOOK_INTERVAL).await,
             }
-            false
-        };
-        timeout(self.timeout.min(WITNESSES_WAIT_MAX), ask).await.unwrap_or(false)
+        }
+        false
     }
 
     async fn confirm(
@@ -330,7 +327,9 @@ impl Client {
         {
             Box::pin(self.require_known_generation(mark)).await?;
         }
-        let (mut has_closed, mut has_looked, mut has_raced) = (false, false, false);
+        let (mut has_closed, mut has_raced, mut outlived_actor) = (false, false, None);
+        let is_in_no_block = |actor| Box::pin(self.is_in_no_block(actor, outgoing.content.id));
+        let expired = || Error::Refused { cause: Expired, detail: OUTLIVED.into() };
         loop {
             let has_sent = std::mem::replace(&mut has_raced, true);
             let ask = |validator| {
@@ -341,13 +340,15 @@ impl Client {
             let answer = tokio::select! {
                 biased;
                 // A recovery ends all that are in flight at once. They stop trying, and share their questions.
-                actor = self.outlived(&outgoing.content), if !has_looked => {
-                    has_looked = true;
-                    if !Box::pin(self.is_in_no_block(actor, outgoing.content.id)).await {
+                actor = self.outlived(&outgoing.content), if outlived_actor.is_none() => {
+                    outlived_actor = Some(actor);
+                    if timeout(self.timeout.min(WITNESSES_WAIT_MAX), is_in_no_block(actor)).await != Ok(true) {
                         continue;
                     }
-                    Err(Error::Refused { cause: Expired, detail: OUTLIVED.into() })
+                    Err(expired())
                 }
+                // Calls of their own are slow, so they go on sharing in case the witnesses can tell later.
+                Some(true) = async move { Some(is_in_no_block(outlived_actor?).await) } => Err(expired()),
                 answer = self.race(plan, ask, judge_receipts(self.witnesses())) => answer,
             };
             let answer = match answer {

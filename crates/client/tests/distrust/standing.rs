@@ -290,7 +290,8 @@ async fn a_payment_that_a_recovery_keeps_is_no_repeat_to_the_call_that_made_it()
 }
 
 /// No honest validator answers a submission, so only shared questions can end these. The liars call all of them pending.
-async fn learn_what_a_recovery_has_expired(name: fn(u32) -> Option<Name>) {
+/// After the recovery, all validators are `behind` for so long.
+async fn learn_what_a_recovery_has_expired(name: fn(u32) -> Option<Name>, behind: Duration) {
     tick_while_idle();
     let net = Fakes::start(&[Stalled; VALIDATORS]);
     let kept = net.payment(1, None);
@@ -302,8 +303,15 @@ async fn learn_what_a_recovery_has_expired(name: fn(u32) -> Option<Name>) {
         let lost = net.payment(1, None);
         let [_, height] = [kept.clone(), lost].map(|payment| net.chain.lock().order(payment).unwrap());
         net.chain.lock().give_up_from(height);
-        (0..LIARS_MAX).for_each(|liar| net.set(liar, StallsAndOmits));
+        let stall =
+            |validator| net.set(validator, if validator < LIARS_MAX { StallsAndOmits } else { Stalled });
+        (0..VALIDATORS).for_each(stall);
         net.client.block(Height(1)).await.unwrap();
+        if !behind.is_zero() {
+            (0..VALIDATORS).for_each(|validator| net.set(validator, Refuses(Cause::Behind)));
+            tokio::time::sleep(behind).await;
+            (0..VALIDATORS).for_each(stall);
+        }
     };
     let client = net.client.with_timeout(Duration::from_secs(10));
     let submit = |payment| client.submit(payment, None);
@@ -317,13 +325,18 @@ async fn learn_what_a_recovery_has_expired(name: fn(u32) -> Option<Name>) {
 
 #[tokio::test(start_paused = true)]
 async fn payments_in_flight_learn_together_that_a_recovery_has_expired_them_but_not_one_that_it_has_kept() {
-    learn_what_a_recovery_has_expired(|_| None).await;
+    learn_what_a_recovery_has_expired(|_| None, Duration::ZERO).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn they_still_learn_it_together_if_the_witnesses_cannot_tell_for_a_while() {
+    learn_what_a_recovery_has_expired(|_| None, Duration::from_secs(7)).await;
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "each needs calls of its own")]
 async fn known_bug_named_payments_cannot_learn_that_together() {
-    learn_what_a_recovery_has_expired(crate::submissions::name).await;
+    learn_what_a_recovery_has_expired(crate::submissions::name, Duration::ZERO).await;
 }
 
 #[tokio::test(start_paused = true)]
