@@ -117,7 +117,7 @@ impl<'a> Books<'a> {
         self.currencies.since(height).iter().map(|(_, currencies)| currencies)
     }
 
-    fn fence(&self, account: AccountId, height: Height) -> u64 {
+    pub fn fence(&self, account: AccountId, height: Height) -> u64 {
         self.fences.get(&(account.0 % self.test.key_count())).map_or(0, |fences| *fences.at(height))
     }
 

@@ -45,7 +45,7 @@ pub fn check(case: &Case, findings: &mut Findings) {
                 );
                 let is_excused = case.timeline.meets_outage(call.span)
                     || case.timeline.is_overloaded(call.span)
-                    || tells_of_a_true_pause(&hearing, message);
+                    || is_truly_refused_for_now(&hearing, message);
                 findings.require(Promise::Progress, *kind == Failure::Refused || is_excused, describe);
             }
             Told::Inventory(inventory) => check_inventory(case, inventory, findings),
@@ -58,18 +58,23 @@ pub fn check(case: &Case, findings: &mut Findings) {
     }
 }
 
-/// Whether enough validators have refused it for now as `paused`, and one of its own accounts' currencies was so when the call began.
-fn tells_of_a_true_pause(Hearing { case, call, floor }: &Hearing, message: &str) -> bool {
+/// Whether enough validators have refused it for now, and the replay bears that out for the time at which the call began.
+/// A loss pauses currencies, and can undo the raise of a fence that a call signs.
+fn is_truly_refused_for_now(Hearing { case, call, floor }: &Hearing, message: &str) -> bool {
     let is_paused = |account| {
         let (holding, currencies) =
             (case.books.holding(account, *floor), case.books.currencies_since(*floor).next());
         holding.zip(currencies).is_some_and(|(its, all)| all[usize::from(its.currency.0)].paused)
     };
-    let submissions = case.record.writes.iter().map(|write| &write.submission);
-    let signed = submissions.filter(|submission| call.signed.contains(&key_of(submission)));
-    message.contains("paused: ")
-        && message.contains("It can still settle")
-        && signed.flat_map(|its| its.content.lines()).flat_map(LineRef::accounts).any(is_paused)
+    let is_borne_out = |content: &Content| match (content.scope(), content.terms.fence) {
+        (Scope::Account(payer), Some(fence)) if message.contains("unauthorised: ") => {
+            fence > case.books.fence(payer, *floor)
+        }
+        _ => message.contains("paused: ") && content.lines().flat_map(LineRef::accounts).any(is_paused),
+    };
+    let mut submissions = case.record.writes.iter().map(|write| &write.submission);
+    message.contains("It can still settle")
+        && submissions.any(|its| call.signed.contains(&key_of(its)) && is_borne_out(&its.content))
 }
 
 fn promise_of(told: &Told) -> Promise {

@@ -150,6 +150,17 @@ fn a_call_that_is_told_of_a_pause_that_has_ended() {
 }
 
 #[test]
+fn a_call_that_is_told_that_its_key_has_not_reached_a_fence_that_it_has() {
+    breaks(Promise::Progress, "unauthorised", |record| {
+        let mut contents = record.writes.iter().map(|write| &write.submission.content);
+        let id = contents.rfind(|content| content.terms.fence.is_some()).unwrap().id;
+        let mut calls = record.calls.iter_mut();
+        calls.rfind(|call| call.signed.iter().any(|(_, signed)| *signed == id)).unwrap().told =
+            Told::Failed { kind: Failure::Unknown, message: "unauthorised: It can still settle".into() };
+    });
+}
+
+#[test]
 fn a_call_that_reports_a_failure_and_has_settled() {
     for kind in [Failure::Refused, Failure::Unsent] {
         breaks(Promise::Refusals, "was told Failed", |record| {
