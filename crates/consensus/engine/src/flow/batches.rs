@@ -77,6 +77,7 @@ impl Core {
 
     pub(super) fn on_origins_batch(&mut self, source: ValidatorId, batch: Batch, number: BatchNumber) {
         let id = batch.id();
+if temp::on(id) { tr!("b {}", temp::id(id)); } // TEMP
         self.on_batch(source, batch, Some(source));
         self.mempool.pool.sort_in(BatchRef { id, source }, number);
         // An origin sends a dealt batch again only if some may lack it.

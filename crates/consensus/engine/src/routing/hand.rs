@@ -250,6 +250,7 @@ impl Hand {
         if held.count != held.shape.needed {
             return Ok(None);
         }
+if serial % 4 == 0 { tr!("p {} {} {}", self.author.0, (now - held.since).as_millis(), held.shape.needed); } // TEMP
         self.wants.remove(&serial);
         self.later.rebuilt = self.later.rebuilt.max(serial);
         let garbled = Offence { by: self.author, what: "its pieces make no parcel" };
@@ -365,6 +366,7 @@ impl Hand {
             let held: Vec<_> = parcel.iter().flat_map(|its| &its.frames).map(Option::is_some).collect();
             let mut asked = author;
             if want.neighbours_time.is_none() {
+tr!("m {}", author.0); // TEMP
                 missed += 1;
                 if let (Some((plan, Some(own))), Some(misses)) = (self.plan_of(&label), &mut misses) {
                     misses.note(&plan, own, serial, &held);
