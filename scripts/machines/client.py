@@ -11,6 +11,7 @@ from plan import WARM_UP_SECONDS, Run, items, sleep_until
 
 # `bench` needs a running network, and then this long to connect and to sign ahead.
 PREPARATION_SECONDS = 12
+RETRY_SECONDS = 0.5
 
 
 class Client:
@@ -36,8 +37,16 @@ class Client:
         command += ["--start-at", str(run.sending_from * 1000), "--warm-up", str(WARM_UP_SECONDS)]
         command += ["--seconds", str(run.case.seconds)]
         sleep_until(run.sending_from - PREPARATION_SECONDS)
+        self.process = self.start(command)
+        # It gives up at once on a network that is still starting.
+        while time.time() < run.sending_from - RETRY_SECONDS:
+            time.sleep(RETRY_SECONDS)
+            if self.process.poll() is not None:
+                self.process = self.start(command)
+
+    def start(self, command: list[str]) -> subprocess.Popen[bytes]:
         with self.log.open("w") as log:
-            self.process = subprocess.Popen(command, stdout=log, stderr=log)
+            return subprocess.Popen(command, stdout=log, stderr=log)
 
     def stop(self) -> None:
         """Keeps what `bench` has saved, even if its check is unfinished."""
