@@ -82,7 +82,7 @@ impl Want {
     /// better `later` parcels show that these are lost.
     fn due(&self, serial: u64, later: Later) -> Time {
         let patience = match later {
-            Later { rebuilt, .. } if serial < rebuilt => PIECE_GRACE,
+            Later { rebuilt, .. } if serial < rebuilt => PIECE_GRACE * knob!("G", 1),
             Later { begun, .. } if serial < begun => RELAY_PATIENCE,
             _ => PIECE_PATIENCE,
         };
