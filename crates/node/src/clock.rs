@@ -29,3 +29,8 @@ impl Clock {
         self.0 + (time - Time(0))
     }
 }
+
+/// For how long this thread has had a core.
+pub fn thread_time() -> std::time::Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}

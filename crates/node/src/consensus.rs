@@ -10,7 +10,7 @@ use switchyard_types::link::DELIVERIES_INTERVAL;
 use switchyard_types::*;
 
 use crate::NodeError;
-use crate::clock::{Clock, wall_clock};
+use crate::clock::{Clock, thread_time, wall_clock};
 use crate::interposer::Interposer;
 use crate::mailbox::{Letter, Mailbox};
 use crate::monitor::Recorder;
@@ -41,8 +41,10 @@ impl<R: Interposer> Consensus<'_, R> {
     pub fn run(mut self, signalled: &AtomicBool) -> Result<Ending, NodeError> {
         let (mut letters, mut outputs) = (Vec::new(), Vec::new());
         let [mut next_wall_clock, mut next_deliveries] = [self.clock.now(); 2];
+        let (mut awake, mut ran) = (Duration::ZERO, thread_time());
         let mut remembered = EpochNumber(0);
         while !signalled.load(Relaxed) {
+            let began = Instant::now();
             self.hear_peers()?;
             let now = self.clock.now();
             self.mailbox.collect(&mut letters);
@@ -70,6 +72,8 @@ impl<R: Interposer> Consensus<'_, R> {
                 next_deliveries = now + DELIVERIES_INTERVAL;
                 self.engine.handle(now, Input::Deliveries(self.transport.sample().collect()));
                 self.transport.set_line_full(self.engine.is_line_full());
+                let before = std::mem::replace(&mut ran, thread_time());
+                self.engine.handle(now, Input::Processor { awake: std::mem::take(&mut awake), running: ran - before });
             }
             self.engine.flush(now, &mut outputs);
             if let Some(epochs) =
@@ -85,6 +89,7 @@ impl<R: Interposer> Consensus<'_, R> {
             self.gateway.set_batch_interval(self.engine.batch_interval());
             self.gateway.set_line_queueing(self.engine.is_line_queueing());
             self.record();
+            awake += self.transport.woke().max(began).elapsed();
         }
         Ok(Ending::Signalled)
     }

@@ -45,6 +45,7 @@ impl Engine {
             Input::Deliveries(links) => {
                 core.peers.take_deliveries(core.now, &links, core.chain.epochs.current().quorum())
             }
+            Input::Processor { awake, running } => core.peers.slowness.take_sample(awake, running),
             Input::Import(step) => core.on_import_step(step),
             Input::Submit(batch) => core.on_submit(batch),
             Input::Read(read) => core.on_read(read),

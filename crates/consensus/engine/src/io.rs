@@ -1,6 +1,7 @@
 //! What goes into the engine and what comes out. Slow work leaves as a job and returns as an input.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use switchyard_protocol::{Protocol, Recipient};
@@ -45,6 +46,9 @@ pub enum Input {
     WallClock(Timestamp),
     /// Every 100 ms, for each link that is up. Without it, the line counts as wide.
     Deliveries(Vec<(ValidatorId, link::Delivery)>),
+    /// As often: for how long the engine's thread has had work since the last time, and for how much of that a core.
+    /// Without it, the machine never counts as slow.
+    Processor { awake: Duration, running: Duration },
     /// This validator's clients' submissions. The batch ends in a commit or in [`Output::Dropped`].
     Submit(Verified<Batch>),
     /// For this validator to sign and submit. It may be dropped, so the driver repeats it until the ledger shows it.

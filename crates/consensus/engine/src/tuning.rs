@@ -11,6 +11,12 @@ use crate::ms;
 pub const LAG_SLACK: Duration = ms(2);
 /// The most that one round trip counts towards a peer's lag.
 pub const LAG_SAMPLE_MAX: Duration = ms(25);
+/// A starved machine is slow if its timers are later by this than twice what is usual. Each of its steps then takes
+/// several times as long as the others'.
+pub const SLOW_STRAIN_SLACK: Duration = Duration::from_micros(500);
+/// How long it then calls itself slow. Each relapse lengthens that.
+pub const SLOW_FIRST: Duration = ms(4000);
+pub const SLOW_MAX: Duration = ms(64_000);
 /// Between two pings of one peer. A distance is the least of four, so it follows a longer route within 4 s.
 /// Each answer takes a packet, so the interval grows with the square of the number of groups.
 pub const PING_INTERVAL: Duration = ms(1000);

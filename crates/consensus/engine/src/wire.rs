@@ -245,6 +245,8 @@ pub struct Heartbeat {
     pub voting: bool,
     /// Uncertified proposals fill the room that the sender has for a leader's word.
     pub cramped: bool,
+    /// Its machine is much slower than the others', so nobody should have to wait for it.
+    pub slow: bool,
     pub mark: Option<SignedMark>,
     pub wall_clock: Timestamp,
     /// The time that the sender trusts, unless it has only just started.

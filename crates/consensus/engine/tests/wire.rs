@@ -99,6 +99,7 @@ fn heartbeat(position: Position, mark: SignedMark, overdue: BatchId) -> Message 
         },
         voting: true,
         cramped: false,
+        slow: true,
         mark: Some(mark),
         wall_clock: Timestamp(17),
         trusted_time: Some(Timestamp(37)),

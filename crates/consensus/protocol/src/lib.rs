@@ -188,6 +188,8 @@ pub enum Standing {
     /// It has missed a heartbeat, answers sluggishly, or lately seemed to withhold batches. An honest validator may
     /// do any of those, so this only makes it a worse choice to lead.
     Doubtful,
+    /// It says that its machine is much slower than the others. It should neither lead nor sit on a panel.
+    Slow,
     /// Unreachable, silent, not seen voting, or lately caught lying or neglecting work.
     Unfit,
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::*;
 use crate::mempool::pool::Arrival;
-use crate::tuning::{LINK_SETTLED, WITHHELD_SLACK};
+use crate::tuning::{LINK_SETTLED, QUEUEING_MAX, WITHHELD_SLACK};
 use crate::wire::{BatchNumber, DEALT_BYTES_MIN};
 
 /// Further behind its peers than this, a validator sends its clients elsewhere.
@@ -15,9 +15,17 @@ impl Core {
         self.peers.network_height().0.saturating_sub(self.chain.tip.height.0) > BEHIND_BLOCKS
     }
 
+    /// Whether this machine is slow, and its clients would wait far less at any other.
+    fn is_straggling(&self) -> bool {
+        let blocks = self.peers.network_height().0.saturating_sub(self.chain.tip.height.0).min(BEHIND_BLOCKS);
+if knob!("K", 1) != 1 { return knob!("K", 1) == 2 && self.peers[self.me()].slow; } // TEMP
+        self.peers[self.me()].slow
+            && self.peers.queueing(self.now) + self.pace.proposal * blocks as u32 > QUEUEING_MAX / 2
+    }
+
     /// Whether this validator takes a batch of its own at all. The gateway keeps to the window.
     pub(super) fn may_submit(&self) -> Result<(), DropReason> {
-        if !self.may_sign() || self.is_behind() {
+        if !self.may_sign() || self.is_behind() || self.is_straggling() {
             Err(DropReason::Behind)
         } else if self.mempool.pool.own_room_bytes() == 0 || self.mempool.is_rationed(self.now, self.me()) {
             Err(DropReason::Busy)

@@ -3,6 +3,7 @@
 mod clock;
 pub mod debt;
 mod distances;
+mod slowness;
 #[cfg(test)]
 mod tests;
 
@@ -15,6 +16,7 @@ use switchyard_types::*;
 use self::clock::{Clock, Reading, offset_us, time_at};
 use self::debt::Debt;
 use self::distances::Distances;
+use self::slowness::Slowness;
 use crate::PeerStatus;
 use crate::line::Line;
 use crate::tuning::{
@@ -46,6 +48,8 @@ pub struct Peer {
     /// panel, plan and map.
     lapsed: Probation,
     pub cramped: bool,
+    /// By its own word.
+    pub slow: bool,
     /// How late its timers have lately been.
     pub strain: Duration,
     /// How long its writes have lately taken.
@@ -99,6 +103,7 @@ pub struct Peers {
     peers: Vec<Peer>,
     pub distances: Distances,
     pub line: Line,
+    pub slowness: Slowness,
     /// The median peer's lag, as of the last heartbeat.
     usual_lag: Duration,
     /// This, `round_trip`, `sync_time` and `clock` are refreshed with each heartbeat sent.
@@ -155,6 +160,7 @@ impl Peers {
             usual_lag: Duration::ZERO,
             distances: Distances::new(me, committee, secret),
             line: Line::default(),
+            slowness: Slowness::default(),
             network_height: Height(0),
             round_trip: ROUND_TRIP_ASSUMED,
             near: ValidatorSet::default(),
@@ -224,8 +230,8 @@ impl Peers {
         if peer.voting && !heartbeat.voting && is_same_link {
             peer.lapsed.sight(now, LAPSE_FIRST, LAPSE_MAX);
         }
-        (peer.voting, peer.cramped, peer.position) =
-            (heartbeat.voting, heartbeat.cramped, heartbeat.position);
+        (peer.voting, peer.cramped, peer.slow, peer.position) =
+            (heartbeat.voting, heartbeat.cramped, heartbeat.slow, heartbeat.position);
         peer.sync_time = Duration::from_micros(heartbeat.sync_us.into()).min(SYNC_TIME_MAX);
         peer.strain = Duration::from_micros(heartbeat.strain_us.into()).min(LAG_SAMPLE_MAX);
         peer.echo = Some((heartbeat.sent, now));
@@ -304,7 +310,9 @@ impl Peers {
         let is_near =
             |v: &ValidatorId| self[*v].round_trip.is_some_and(|its| its <= self.round_trip + ROUND_TRIP_MIN);
         self.near = self.committee.validators().filter(is_near).collect();
-        self.peers[self.me.index()].voting = voting;
+        let usual_strain = self.usual_strain(now);
+        let own = &mut self.peers[self.me.index()];
+        (own.voting, own.slow) = (voting, self.slowness.judge(now, own.strain, usual_strain));
     }
 
     /// A silent peer's last sample is left out, since it may have been long on its way.
@@ -393,6 +401,7 @@ impl Peers {
         let is_quiet = |heard: Time| now - heard > heartbeat_interval(self.committee) * 9 / 4;
         match self.is_fit(now, validator) {
             false => Standing::Unfit,
+            true if self[validator].slow => Standing::Slow,
             true if self[validator].heard.is_some_and(is_quiet) => Standing::Doubtful,
             true if self[validator].lag > self.usual_lag * 2 + LAG_SLACK => Standing::Doubtful,
             true => Standing::Fit,

@@ -37,7 +37,7 @@ use self::sites::Sites;
 use crate::budget::ALL_PIECES_BYTES_MAX;
 use crate::peers::crowd;
 use crate::peers::debt::Debt;
-use crate::tuning::{PIECE_LIFETIME, PING_STRAIN_WEIGHT, STRAIN_IGNORED, TICK};
+use crate::tuning::{PIECE_LIFETIME, PIECE_PATIENCE, PING_STRAIN_WEIGHT, STRAIN_IGNORED, TICK};
 use crate::voting::outbox::Outbox;
 use crate::wire::{Abridger, Circle, Heartbeat, Label, Lane, Message, Parcel, Piece, Plan, proposal_bytes};
 use crate::{Deal, Output};
@@ -59,7 +59,9 @@ const REVISION_GAP_PER_VALIDATOR: Duration = Duration::from_millis(2);
 pub struct Company {
     /// Those that are worth sending to.
     pub live: ValidatorSet,
-    /// Those that vote and have broken no rule.
+    /// Those that call their machines slow.
+    pub slow: ValidatorSet,
+    /// Those that vote, are not slow, and have broken no rule.
     pub voters: ValidatorSet,
     /// Those that also answer promptly, and so would make good relays.
     pub sound: ValidatorSet,
@@ -174,7 +176,7 @@ pub fn temp_relays(&self) -> u64 { self.own_plan().map_or(0, |p| crate::temp::se
         distance: impl Fn(ValidatorId, ValidatorId) -> Option<Duration>,
     ) {
         self.company = company;
-        self.sites.review(now, distance);
+        self.sites.review(now, company.slow, distance);
         for hand in self.hands.values_mut() {
             if self.leader == Some(hand.author) || hand.author == self.me {
                 self.bench.review(now, hand.newest_plan(), self.misses.blamed());
@@ -195,7 +197,7 @@ pub fn temp_relays(&self) -> u64 { self.own_plan().map_or(0, |p| crate::temp::se
             self.rough_sites = None;
         } else {
             let sites = self.rough_sites.get_or_insert_with(|| Sites::new(self.committee));
-            sites.review(now, |one, other| Some(distance(one, other)?.saturating_sub(blur)));
+            sites.review(now, self.company.slow, |one, other| Some(distance(one, other)?.saturating_sub(blur)));
         }
     }
 
@@ -231,7 +233,7 @@ pub fn temp_relays(&self) -> u64 { self.own_plan().map_or(0, |p| crate::temp::se
         if self.is_line_narrow && crowd(self.committee) == 0 {
             return Vec::new();
         }
-        let Company { live, voters, sound } = self.company;
+        let Company { live, voters, sound, .. } = self.company;
         // Everybody waits for the leader, so an origin spares it.
         let demerit = |member| {
             let is_spared = !sound.contains(member) || self.leader == Some(member);
@@ -417,11 +419,12 @@ tr!("n"); // TEMP
 
     /// Asks for the parcels that have stayed short of pieces.
     pub fn mend(&mut self, now: Time, trip_to: impl Fn(ValidatorId) -> Duration, outbox: &mut Outbox) {
-        for hand in self.hands.values_mut().filter(|hand| hand.due().is_some_and(|due| due <= now)) {
+        let (is_slow, by) = (self.company.slow.contains(self.me), Time(0) + (now - Time(0)).saturating_sub(self.leeway()));
+        for hand in self.hands.values_mut().filter(|hand| hand.due().is_some_and(|due| due <= by)) {
             let is_leaders = self.leader == Some(hand.author);
-            let counts = is_leaders || self.busy.contains(hand.author);
+            let counts = !is_slow && (is_leaders || self.busy.contains(hand.author));
             let misses = counts.then_some(&mut self.misses);
-            let missed = hand.ask(now, trip_to(hand.author), misses, outbox);
+            let missed = hand.ask(by, trip_to(hand.author), misses, outbox);
             self.parcels_missed += missed;
             if counts && !self.misses.blamed().is_empty() {
                 self.last_blamed = Some(now);
@@ -466,7 +469,12 @@ tr!("n"); // TEMP
     }
 
     pub fn due(&self) -> Option<Time> {
-        self.hands.values().filter_map(Hand::due).min()
+        self.hands.values().filter_map(Hand::due).min().map(|due| due + self.leeway())
+    }
+
+    /// What a slow machine lacks probably waits in its own queues, which an answer would only lengthen.
+    fn leeway(&self) -> Duration {
+        if self.company.slow.contains(self.me) { PIECE_PATIENCE } else { Duration::ZERO }
     }
 
     /// Whether pieces of the leader's or a busy origin's are expected.

@@ -25,6 +25,8 @@ pub struct Sites {
     hubs: Vec<ValidatorId>,
     /// For each validator, when it was last close enough to that one to stay.
     close_at: Vec<Time>,
+    /// For each validator, the hub of the site that serves it.
+    homes: Vec<ValidatorId>,
     next_review: Time,
 }
 
@@ -33,11 +35,12 @@ impl Sites {
         Self {
             hubs: committee.validators().collect(),
             close_at: vec![Time(0); committee.size()],
+            homes: committee.validators().collect(),
             next_review: Time(0),
         }
     }
 
-    pub fn review(&mut self, now: Time, distance: impl Fn(ValidatorId, ValidatorId) -> Option<Duration>) {
+    pub fn review(&mut self, now: Time, slow: ValidatorSet, distance: impl Fn(ValidatorId, ValidatorId) -> Option<Duration>) {
         if now < self.next_review {
             return;
         }
@@ -59,6 +62,16 @@ impl Sites {
             }
             hubs.extend((self.hubs[index] == validator).then_some(validator));
         }
+        // A slow machine's queues make it look far from everybody. As a site of its own it would cost each dealer one
+        // more copy, and a few such sites would keep an author from dealing at all.
+        self.homes.clone_from(&self.hubs);
+        let is_alone = |hub: &ValidatorId| self.hubs.iter().filter(|its| *its == hub).count() == 1;
+        let strays: ValidatorSet = slow.iter().filter(is_alone).collect();
+        for stray in strays.iter() {
+            let hosts = hubs.iter().copied().filter(|&hub| !strays.contains(hub));
+            let nearest = hosts.filter_map(|hub| Some((distance(hub, stray)?, hub))).min();
+            self.homes[stray.index()] = nearest.map_or(stray, |(_, hub)| hub);
+        }
     }
 
     /// The circles of the `live` for a plan of `author`'s, or none if relays would save little.
@@ -73,7 +86,7 @@ impl Sites {
     ) -> Vec<Circle> {
         let mut sites = BTreeMap::<_, Vec<_>>::new();
         (0..)
-            .zip(&self.hubs)
+            .zip(&self.homes)
             .for_each(|(member, hub)| sites.entry(hub).or_default().push(ValidatorId(member)));
         let size_max = (self.hubs.len().isqrt() * 3 / 2).max(VALIDATORS_MIN);
         let mut circles = Vec::new();

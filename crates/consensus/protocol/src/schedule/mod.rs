@@ -109,6 +109,7 @@ pub enum Merit {
     WellPlaced,
     Fit,
     Doubtful,
+    Slow,
     /// It has failed as a leader lately.
     Benched,
     Unfit,
@@ -200,7 +201,7 @@ impl Schedule {
     }
 
     /// Goes on with the survey, and judges a steady `leader` by the `panel` that it uses, against the best that
-    /// another could do. True while it has been clearly worse for long enough.
+    /// another could do. True while it has been clearly worse for long enough, or its machine is slow.
     pub fn wants_better_than(
         &mut self,
         now: Time,
@@ -227,7 +228,8 @@ impl Schedule {
             tenure.ends_at = (tolerated.is_some() && delivered > tolerated).then_some(ends_at);
         }
         let is_over = self.tenure.insert(tenure).ends_at.is_some_and(|end| now >= end);
-        is_over && self.reputation.do_places_count(now)
+        let is_slow = || host.standing(leader) == Standing::Slow && self.least_wait(now, host).is_some();
+        (is_over || is_slow()) && self.reputation.do_places_count(now)
     }
 
     /// What clients would wait under `leader`, if another is better placed.
@@ -306,6 +308,7 @@ impl Schedule {
         let merit = |validator| match host.standing(validator) {
             Standing::Unfit => Merit::Unfit,
             _ if self.reputation.is_benched(now, validator) => Merit::Benched,
+            Standing::Slow => Merit::Slow,
             Standing::Doubtful => Merit::Doubtful,
             Standing::Fit if self.wait_under(validator).is_some_and(|wait| Some(wait) <= near_enough) => {
                 Merit::WellPlaced
@@ -320,7 +323,7 @@ impl Schedule {
         let is_eligible = |member: &ValidatorId| {
             let is_in_place =
                 self.newest().is_none_or(|survey| survey.drift.excess(*member) <= MEMBER_DRIFT_MAX);
-            is_in_place && is_fit(*member, host) && !self.reputation.late[member.index()].holds(now)
+            is_in_place && host.standing(*member) < Standing::Slow && !self.reputation.late[member.index()].holds(now)
         };
         self.committee.validators().filter(is_eligible).collect()
     }

@@ -1,0 +1,51 @@
+//! Whether this machine is much slower than the others.
+//!
+//! Each validator judges itself and says so in its heartbeats, so all agree on whom to spare. A liar that calls itself
+//! slow only gives up duties which it could have neglected.
+//!
+//! Late timers alone would mark every busy leader, and a want of cores alone would mark all validators that share one
+//! machine. So it takes both (journal/the-night-on-separate-machines.md).
+
+use std::time::Duration;
+
+use switchyard_protocol::Probation;
+use switchyard_types::Time;
+
+use crate::tuning::{SLOW_FIRST, SLOW_MAX, SLOW_STRAIN_SLACK};
+
+/// A thread is starved if it has no core for more than this much of the time in which it has work.
+const WAITING_PERCENT_MAX: u32 = 10;
+
+/// Each duration is an average over about a second.
+#[derive(Default)]
+pub struct Slowness {
+    awake: Duration,
+    running: Duration,
+    strain: Duration,
+    /// A machine that has been relieved looks better, and must not get its duties back at once.
+    relief: Probation,
+}
+
+fn follow(average: &mut Duration, sample: Duration) {
+    *average = (*average * 7 + sample) / 8;
+}
+
+impl Slowness {
+    /// See [`crate::Input::Processor`].
+    pub fn take_sample(&mut self, awake: Duration, running: Duration) {
+        follow(&mut self.awake, awake);
+        follow(&mut self.running, running);
+    }
+
+    /// Call it with each heartbeat, with how late this validator's timers are, and how late the median one's.
+    pub fn judge(&mut self, now: Time, strain: Duration, usual_strain: Duration) -> bool {
+        follow(&mut self.strain, strain);
+        let is_starved = self.awake.saturating_sub(self.running) * 100 > self.awake * WAITING_PERCENT_MAX;
+tr!("w {}", (100.0 - 100.0 * self.running.as_secs_f64() / self.awake.as_secs_f64().max(1e-9)) as i32); // TEMP
+let is_starved = (is_starved || knob!("R", 1) == 0) && knob!("SLOW", 1) == 1 && self.strain > usual_strain * 2 + Duration::from_micros(knob!("S", 0).into()); // TEMP
+        if is_starved && self.strain > usual_strain * 2 + SLOW_STRAIN_SLACK {
+            self.relief.sight(now, SLOW_FIRST, SLOW_MAX);
+        }
+        self.relief.holds(now) && self.strain > usual_strain
+    }
+}
