@@ -310,9 +310,13 @@ impl Peers {
         let is_near =
             |v: &ValidatorId| self[*v].round_trip.is_some_and(|its| its <= self.round_trip + ROUND_TRIP_MIN);
         self.near = self.committee.validators().filter(is_near).collect();
+        self.peers[self.me.index()].voting = voting;
+    }
+
+    pub fn judge_own_speed(&mut self, now: Time, leads: bool) {
         let usual_strain = self.usual_strain(now);
         let own = &mut self.peers[self.me.index()];
-        (own.voting, own.slow) = (voting, self.slowness.judge(now, own.strain, usual_strain));
+        own.slow = self.slowness.judge(now, own.strain, usual_strain, leads);
     }
 
     /// A silent peer's last sample is left out, since it may have been long on its way.

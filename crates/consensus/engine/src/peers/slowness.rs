@@ -11,10 +11,10 @@ use std::time::Duration;
 use switchyard_protocol::Probation;
 use switchyard_types::Time;
 
-use crate::tuning::{SLOW_FIRST, SLOW_MAX, SLOW_STRAIN_SLACK};
+use crate::tuning::{SLOW_FIRST, SLOW_LEADER_SLACK, SLOW_MAX, SLOW_STRAIN_SLACK};
 
 /// A thread is starved if it has no core for more than this much of the time in which it has work.
-const WAITING_PERCENT_MAX: u32 = 10;
+const WAITING_PERCENT_MAX: u32 = 15;
 
 /// Each duration is an average over about a second.
 #[derive(Default)]
@@ -38,12 +38,13 @@ impl Slowness {
     }
 
     /// Call it with each heartbeat, with how late this validator's timers are, and how late the median one's.
-    pub fn judge(&mut self, now: Time, strain: Duration, usual_strain: Duration) -> bool {
+    pub fn judge(&mut self, now: Time, strain: Duration, usual_strain: Duration, leads: bool) -> bool {
         follow(&mut self.strain, strain);
         let is_starved = self.awake.saturating_sub(self.running) * 100 > self.awake * WAITING_PERCENT_MAX;
 tr!("w {}", (100.0 - 100.0 * self.running.as_secs_f64() / self.awake.as_secs_f64().max(1e-9)) as i32); // TEMP
 let is_starved = (is_starved || knob!("R", 1) == 0) && knob!("SLOW", 1) == 1 && self.strain > usual_strain * 2 + Duration::from_micros(knob!("S", 0).into()); // TEMP
-        if is_starved && self.strain > usual_strain * 2 + SLOW_STRAIN_SLACK {
+        let slack = if leads { SLOW_LEADER_SLACK } else { SLOW_STRAIN_SLACK };
+        if is_starved && self.strain > usual_strain * 2 + slack {
             self.relief.sight(now, SLOW_FIRST, SLOW_MAX);
         }
         self.relief.holds(now) && self.strain > usual_strain

@@ -53,6 +53,15 @@ struct Want {
     neighbours_time: Option<Duration>,
 }
 
+/// A parcel that had to be asked for. Its relays are judged a little later, since one pause of a busy machine holds up
+/// many parcels, and each honest relay that is benched leaves the others a larger part than parity covers.
+struct Miss {
+    judged: Time,
+    plan: Arc<Plan>,
+    circle: usize,
+    came: Vec<bool>,
+}
+
 pub struct Hand {
     me: ValidatorId,
     pub author: ValidatorId,
@@ -65,6 +74,7 @@ pub struct Hand {
     newest: u64,
     later: Later,
     wants: BTreeMap<u64, Want>,
+    missed: BTreeMap<u64, Miss>,
     keys: ToldKeys,
     /// It passes to the same author's next hand.
     pub ration: Ration,
@@ -124,6 +134,7 @@ impl Hand {
             newest,
             later: Later::default(),
             wants,
+            missed: BTreeMap::new(),
             keys: ToldKeys::default(),
             ration,
         };
@@ -226,6 +237,10 @@ impl Hand {
         outbox: &mut Outbox,
     ) -> Result<Option<Parcel>, Offence> {
         let (serial, index) = (piece.label.serial, usize::from(piece.index));
+        if let Some(miss) = self.missed.get_mut(&serial).filter(|miss| index < miss.came.len()) {
+            let [dealer, relay] = [0, miss.circle].map(|hop| miss.plan.piece_relay(hop, serial, index, miss.came.len()));
+            miss.came[index] |= [relay, dealer, self.author].into_iter().find(|&its| its != self.me) == Some(from);
+        }
         let is_held = |held: &Held| held.frames.get(index).is_some_and(Option::is_some);
         if serial <= self.floor || self.parcels.get(&serial).is_some_and(is_held) {
             return Ok(None);
@@ -368,8 +383,10 @@ if serial % 4 == 0 { tr!("p {} {} {}", self.author.0, (now - held.since).as_mill
             if want.neighbours_time.is_none() {
 tr!("m {}", author.0); // TEMP
                 missed += 1;
-                if let (Some((plan, Some(own))), Some(misses)) = (self.plan_of(&label), &mut misses) {
-                    misses.note(&plan, own, serial, &held);
+                if let Some((plan, Some(circle))) = self.plan_of(&label).filter(|_| misses.is_some()) {
+                    let judged = now + RELAY_PATIENCE;
+let judged = if knob!("J", 1) == 0 { now } else { judged }; // TEMP
+                    self.missed.insert(serial, Miss { judged, plan, circle, came: held.clone() });
                 }
                 if let Some(mender) = self.mender_for(self.me, &label).filter(|&mender| mender != self.me) {
                     self.wants.insert(serial, Want { since: now, neighbours_time: Some(trip + PIECE_GRACE) });
@@ -377,6 +394,9 @@ tr!("m {}", author.0); // TEMP
                 }
             }
             outbox.send_to(asked, &Message::Lacking { label, held });
+        }
+        for (serial, miss) in self.missed.extract_if(.., |_, miss| miss.judged <= now) {
+            misses.iter_mut().for_each(|misses| misses.note(&miss.plan, miss.circle, serial, &miss.came));
         }
         missed
     }
@@ -412,7 +432,12 @@ tr!("m {}", author.0); // TEMP
     }
 
     pub fn due(&self) -> Option<Time> {
-        self.wants.iter().map(|(&serial, want)| want.due(serial, self.later)).min()
+        let asking = self.wants.iter().map(|(&serial, want)| want.due(serial, self.later));
+        asking.chain(self.missed.values().map(|miss| miss.judged)).min()
+    }
+
+    pub fn awaits_pieces(&self) -> bool {
+        !self.wants.is_empty()
     }
 
     pub fn bytes(&self) -> usize {

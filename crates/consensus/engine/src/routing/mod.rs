@@ -134,7 +134,7 @@ impl Router {
         }
     }
 
-pub fn temp_relays(&self) -> u64 { self.own_plan().map_or(0, |p| crate::temp::set(p.circles.iter().flat_map(|c| c.relays.iter().copied()))) } // TEMP
+pub fn temp_bench(&self, now: Time) -> usize { self.committee.validators().filter(|v| !self.bench.remaining(now, *v).is_zero()).count() } pub fn temp_relays(&self) -> u64 { self.own_plan().map_or(0, |p| crate::temp::set(p.circles.iter().flat_map(|c| c.relays.iter().copied()))) } // TEMP
     fn leaders_hand(&self) -> Option<&Hand> {
         self.hands.get(&self.leader?)
     }
@@ -480,7 +480,7 @@ tr!("n"); // TEMP
     /// Whether pieces of the leader's or a busy origin's are expected.
     pub fn awaits_pieces(&self) -> bool {
         let mut hands = self.busy.iter().chain(self.leader).filter_map(|author| self.hands.get(&author));
-        hands.any(|hand| hand.due().is_some())
+        hands.any(Hand::awaits_pieces)
     }
 
     pub fn has_blamed_lately(&self, now: Time) -> bool {
