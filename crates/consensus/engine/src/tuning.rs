@@ -14,8 +14,8 @@ pub const LAG_SAMPLE_MAX: Duration = ms(25);
 /// A starved machine is slow if its timers are later by this than twice what is usual. Each of its steps then takes
 /// several times as long as the others'.
 pub const SLOW_STRAIN_SLACK: Duration = ms(1);
-/// The same for the leader, which is the busiest, and whose replacement holds up everybody.
-pub const SLOW_LEADER_SLACK: Duration = Duration::from_micros(2500);
+/// The same for the leader and its panel. A change of leader holds up everybody, and a member's stand-in may be far away.
+pub const SLOW_OFFICE_SLACK: Duration = Duration::from_micros(2500);
 /// How long it then calls itself slow. Each relapse lengthens that.
 pub const SLOW_FIRST: Duration = ms(4000);
 pub const SLOW_MAX: Duration = ms(64_000);

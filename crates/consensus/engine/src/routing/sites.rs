@@ -133,7 +133,7 @@ mod tests {
         let mut circles_after = |seconds: u32, within_site| {
             for _ in 0..seconds {
                 now = now + ms(1000);
-                sites.review(now, |one, other| {
+                sites.review(now, ValidatorSet::default(), |one, other| {
                     Some(ms(if one.0 % 4 == other.0 % 4 { within_site } else { 70 }))
                 });
             }

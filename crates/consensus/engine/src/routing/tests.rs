@@ -60,7 +60,7 @@ impl Network {
             self.routers[member.index()].report(&mut heartbeat);
             self.routers[member.index()].review(
                 self.now,
-                Company { live: all, voters: all, sound: all },
+                Company { live: all, voters: all, sound: all, ..Company::default() },
                 distance,
             );
             if member != LEADER {
@@ -316,6 +316,43 @@ fn sixteen_withholders_are_made_up_for_by_asking_until_they_are_benched() {
 }
 
 #[test]
+fn relays_are_blamed_only_for_pieces_that_are_still_missing_a_while_after_the_asking() {
+    for (lateness, is_blamed) in [(RELAY_PATIENCE / 2, false), (RELAY_PATIENCE, true)] {
+        let mut network = Network::new();
+        network.deal(1);
+        let (frames, plan) = (network.cut(2, vec![0; 100_000]), network.routers[0].plan().unwrap().clone());
+        let own = plan.circle_of(ValidatorId(0)).unwrap();
+        let relay = |index| plan.piece_relay(own, 2, index, frames.len());
+        let (router, asked, outbox) = (&mut network.routers[0], network.now + PIECE_PATIENCE, &mut Outbox::default());
+        for (now, are_late) in [(network.now, false), (asked + lateness, true)] {
+            router.mend(now.min(asked), |_| ms(70), outbox);
+            router.mend(now, |_| ms(70), outbox);
+            let is_due = |index: &usize| plan.circles[own].relays[1..5].contains(&relay(*index)) == are_late;
+            for index in (0..frames.len()).filter(is_due) {
+                let Ok(Message::Piece(piece)) = Message::decode(&frames[index]) else { unreachable!() };
+                let from = plan.piece_relay(if relay(index) == router.me { 0 } else { own }, 2, index, frames.len());
+                router.take_piece(now, (from, &piece, &frames[index]), &network.epochs, outbox).ok();
+            }
+        }
+        router.mend(asked + RELAY_PATIENCE, |_| ms(70), outbox);
+        assert_eq!((router.parcels_missed, !router.misses.blamed().is_empty()), (1, is_blamed));
+    }
+}
+
+#[test]
+fn a_slow_machine_that_looks_far_from_everybody_is_served_by_the_nearest_site() {
+    let (committee, stray) = (Committee::new(VALIDATORS), ValidatorId(21));
+    let (mut sites, all) = (Sites::new(committee), committee.validators().collect());
+    sites.review(Time(0), [stray].into_iter().collect(), |one, other| {
+        let queue = if [one, other].contains(&stray) { 40 } else { 0 };
+        Some(ms(queue + if site(one) == site(other) { 2 } else { 70 }))
+    });
+    let circles = sites.circles(LEADER, all, |member| member == stray);
+    assert_eq!(circles.len(), usize::from(SITES));
+    assert!(circles.iter().any(|circle| circle.rest == [stray] && site(circle.relays[0]) == site(stray)));
+}
+
+#[test]
 fn a_short_parcel_is_asked_for_sooner_once_the_next_has_begun() {
     let mut network = Network::new();
     network.deal(1);
@@ -384,7 +421,7 @@ fn a_circle_that_is_short_of_sound_relays_takes_slow_ones_before_the_blamed_and_
     live.iter().for_each(|accuser| router.bench.take_blame(accuser, blamed.iter().copied().collect()));
     router.bench.review(network.now, &plan, ValidatorSet::default());
     let without = |out: &[ValidatorId]| live.iter().filter(|its| !out.contains(its)).collect();
-    router.company = Company { live, voters: without(idle), sound: without(&[idle, slow].concat()) };
+    router.company = Company { live, voters: without(idle), sound: without(&[idle, slow].concat()), ..Company::default() };
     assert_eq!(router.draw(network.now)[1].relays, slow);
 }
 
@@ -552,7 +589,7 @@ fn machines_that_are_starved_from_their_start_get_relays_until_they_are_not() {
     let distance = |one, other| Some(ms(if site(one) == site(other) { 60 } else { 130 }));
     let circles_at = |strain_ms| {
         now = now + ms(1000);
-        router.review(now, Company { live: all, voters: all, sound: all }, distance);
+        router.review(now, Company { live: all, voters: all, sound: all, ..Company::default() }, distance);
         router.review_roughly(now, ms(strain_ms), distance);
         router.draw(now).len()
     };

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use switchyard_engine::Input;
 use switchyard_engine::wire::Message;
 
 use crate::dawdling::wait_under_drip;
@@ -148,5 +149,32 @@ fn slow_disks_everywhere_cost_the_panel_but_not_the_leader() {
         cluster.setup.job_max = millis(250);
         cluster.run_for(seconds(15));
         assert!(changes(cluster) - before <= 1, "{} changes of leader", changes(cluster) - before);
+    });
+}
+
+/// Takes the cores from these machines for 20 ms in every 30, while others take payments.
+fn starve(cluster: &mut Cluster, machines: &[MachineId], span: Duration) {
+    let (end, payer) = (cluster.now() + span, cluster.others(machines)[0]);
+    while cluster.now() < end {
+        cluster.pay(payer);
+        machines.iter().for_each(|&machine| cluster.pause(machine));
+        cluster.run_for(millis(20));
+        for &machine in machines {
+            cluster.resume(machine);
+            cluster.give(machine, Input::Processor { awake: millis(30), running: millis(10) });
+        }
+        cluster.run_for(millis(10));
+    }
+}
+
+#[test]
+fn slow_machines_neither_lead_nor_sit_on_the_panel() {
+    with_a_panel("panel", |cluster, members| {
+        let slow = [cluster.leader().unwrap(), members[0], members[1]];
+        starve(cluster, &slow, seconds(6));
+        let status = cluster.status(cluster.others(&slow)[0]).unwrap();
+        let mut in_office = status.leader.into_iter().chain(status.panel.into_iter().flatten());
+        assert!(in_office.all(|validator| !slow.contains(&validator.index())), "{cluster}");
+        cluster.serve(&cluster.everyone(), seconds(1), PROMPTLY);
     });
 }
