@@ -15,11 +15,13 @@ impl Core {
         self.peers.network_height().0.saturating_sub(self.chain.tip.height.0) > BEHIND_BLOCKS
     }
 
-    /// Whether this machine is slow, and its clients would wait far less at any other.
+    /// Whether this machine is slow, and its clients would wait far less at any other. A busy origin keeps its clients,
+    /// since they would scatter, and the leader would have to carry all their load in small batches.
     fn is_straggling(&self) -> bool {
         let blocks = self.peers.network_height().0.saturating_sub(self.chain.tip.height.0).min(BEHIND_BLOCKS);
 if knob!("K", 1) != 1 { return knob!("K", 1) == 2 && self.peers[self.me()].slow; } // TEMP
         self.peers[self.me()].slow
+            && !self.router.busy.contains(self.me())
             && self.peers.queueing(self.now) + self.pace.proposal * blocks as u32 > QUEUEING_MAX / 2
     }
 
@@ -158,6 +160,7 @@ if temp::on(id) { tr!("b {}", temp::id(id)); } // TEMP
         if was_linked
             && should_have_sent
             && !self.is_behind()
+            && !self.peers[self.me()].slow
             && !(age.is_some() && self.mempool.quarantine.excuses(self.now, source))
             && !(has_alibi && self.mempool.quarantine.excuses_for_relays(self.now, source))
             && self.mempool.quarantine.name(self.now, source)
