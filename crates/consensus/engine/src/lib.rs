@@ -3,7 +3,6 @@
 //! [`Engine`] pairs the epoch's module with the parts below, each of which owns its state and its term of
 //! the buffer cap. The files under `flow/` connect them.
 
-#[macro_use] #[allow(unused_macros)] mod temp; // TEMP
 pub mod budget;
 mod chain;
 mod engine;

@@ -79,7 +79,7 @@ impl Pace {
             + PROPOSAL_PER_RELAY * relays * relays.max(RELAYS_LINEAR_MAX) / RELAYS_LINEAR_MAX;
         // A crowd's batches are small, and its leader saves time by checking more of them at once.
         let leader_checks = if crowd > 0 { 4 } else { 16 };
-        let loaded = unhindered.mul_f64((load.sqrt() * f64::from(knob!("PC", 100)) / 100.0).clamp(1.0, LOAD_WEIGHT_MAX));
+        let loaded = unhindered.mul_f64(load.sqrt().clamp(1.0, LOAD_WEIGHT_MAX));
         let proposal = (loaded + slowdown).min(direct * SLOWDOWN_MAX);
         Self {
             direct,

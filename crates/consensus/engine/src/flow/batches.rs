@@ -19,7 +19,6 @@ impl Core {
     /// since they would scatter, and the leader would have to carry all their load in small batches.
     fn is_straggling(&self) -> bool {
         let blocks = self.peers.network_height().0.saturating_sub(self.chain.tip.height.0).min(BEHIND_BLOCKS);
-if knob!("K", 1) != 1 { return knob!("K", 1) == 2 && self.peers[self.me()].slow; } // TEMP
         self.peers[self.me()].slow
             && !self.router.busy.contains(self.me())
             && self.peers.queueing(self.now) + self.pace.proposal * blocks as u32 > QUEUEING_MAX / 2
@@ -87,7 +86,6 @@ if knob!("K", 1) != 1 { return knob!("K", 1) == 2 && self.peers[self.me()].slow;
 
     pub(super) fn on_origins_batch(&mut self, source: ValidatorId, batch: Batch, number: BatchNumber) {
         let id = batch.id();
-if temp::on(id) { tr!("b {}", temp::id(id)); } // TEMP
         self.on_batch(source, batch, Some(source));
         self.mempool.pool.sort_in(BatchRef { id, source }, number);
         // An origin sends a dealt batch again only if some may lack it.

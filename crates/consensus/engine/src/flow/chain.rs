@@ -10,7 +10,6 @@ const HURRIED_PROPOSALS_MAX: u64 = 32;
 
 impl Core {
     pub(super) fn accept_proposal(&mut self, proposal: Proposal) {
-tr!("a {}", proposal.sequence.0); // TEMP
         let is_certified = self
             .chain
             .tree
@@ -106,7 +105,6 @@ tr!("a {}", proposal.sequence.0); // TEMP
             let batches = proposal.batches.iter().filter_map(|batch| self.mempool.pool.checked(batch.id));
             let ids = batches.flat_map(Batch::glances).map(|glance| glance.id);
             self.peers.clock.review(self.now, proposal.time, ids);
-tr!("r {}", proposal.sequence.0); // TEMP
             self.cadence.record(self.now, self.peers.round_trip());
             self.mempool.deadline.note_proposal(&proposal);
             if !proposal.round.is_decided() {
@@ -125,7 +123,6 @@ tr!("r {}", proposal.sequence.0); // TEMP
 
     pub fn on_executed(&mut self, execution: Arc<Execution>) {
         let id = execution.proposal;
-if let Some(n) = self.chain.tree.get(id) { tr!("x {}", n.proposal.sequence.0); } // TEMP
         if let Some(newest) = self.chain.take_execution(execution, &mut self.outbox) {
             self.work_stirred |= newest.wants_successor();
             self.seal_if_executed(id);
@@ -148,7 +145,6 @@ if let Some(n) = self.chain.tree.get(id) { tr!("x {}", n.proposal.sequence.0); }
     fn on_commit(&mut self, commit: &Commit, before: Height) {
         commit.steps.iter().for_each(|step| self.commit_batches(step, before));
         for step in &commit.steps {
-tr!("c {}", step.proposal.sequence.0); // TEMP
             self.router.note_commit(&step.proposal);
             self.recovery.look_for_refused_rejoin(step);
             self.epoch.last_proposer = Some(step.proposal.proposer);

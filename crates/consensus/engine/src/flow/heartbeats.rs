@@ -82,7 +82,6 @@ impl Core {
         self.pace
             .slow_to(self.peers.line.proposal_interval(fan_out.unwrap_or(self.peers.committee().size())));
         self.pace.proposal = self.pace.proposal.max(self.config.proposal_interval_min);
-let bench = self.router.temp_bench(now); tr!("h lead={} strain={} us={} pace={} rt={} doubt={} panel={} relays={} room={} cong={} quar={} delay={} pin={} bench={bench}", self.leader.map_or(99, |l| l.0), self.peers[me].strain.as_micros(), self.peers.usual_strain(now).as_micros(), self.pace.proposal.as_millis(), self.peers.round_trip().as_millis(), temp::set(self.peers.committee().validators().filter(|v| self.peers[*v].slow)), self.epoch.panel.map_or(0, |p| temp::set(p.iter())), self.router.temp_relays(), self.intake().map_or(0, |r| r.window_bytes.min(r.bytes) >> 10), u8::from(self.mempool.is_congested(now)), u8::from(self.mempool.quarantine.holds_anybody(now)), self.peers.line.delay().as_millis(), self.chain.tree.pinned_bytes() >> 10); // TEMP
         self.show_late_batches();
         self.show_manifest();
         let (overdue, holdings) = self.overdue();

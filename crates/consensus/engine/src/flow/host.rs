@@ -78,7 +78,6 @@ impl Host for Core {
                 .max(floor)
                 .max(dealing)
                 .max(self.peers.round_trip() / 24);
-tr!("P {} {} {}", proposal.sequence.0, proposal.batch_bytes(), self.mempool.to_carry(self.now, &proposal).iter().map(|b| b.bytes().len()).sum::<usize>()); for b in proposal.batches.iter().filter(|b| temp::on(b.id)) { tr!("i {} {}", temp::id(b.id), proposal.sequence.0); } // TEMP
         self.counters.proposals_made += 1;
         self.work_stirred = true;
         self.accept_proposal(proposal.clone());

@@ -117,7 +117,6 @@ impl Core {
                     let packed = Message::Batch((*batch).clone(), BatchNumber::default()).encode();
                     self.peers.line.charge(self.now, [batch.bytes().len(), packed.len()], self.copies());
                 }
-if temp::on(batch.id()) { tr!("s {} {}", temp::id(batch.id()), batch.id().bytes); } // TEMP
                 self.own_batches.add(self.now, (*batch).clone());
                 let load = self.mempool.load.weight(self.now);
                 self.own_batches.rest = self.own_batches.floor.count(

@@ -133,7 +133,6 @@ impl Core {
             self.counters.narrow_quorums += 1;
             self.epoch.panel_heard = self.now;
         }
-tr!("{} {}", if quorum.statement.slot.kind == SEAL { "Q" } else { "q" }, quorum.statement.slot.sequence.0); // TEMP
         let served = self.router.served(self.epoch_number(), quorum.statement.slot);
         if !served.is_empty() {
             let message = Message::Quorum { epoch: self.epoch_number(), quorum: (*quorum).clone() };
@@ -292,7 +291,6 @@ tr!("{} {}", if quorum.statement.slot.kind == SEAL { "Q" } else { "q" }, quorum.
     /// of such a burst would be lost that a panel could stall.
     fn send_fresh_vote(&mut self, vote: Vote) {
         let (slot, message) = (vote.statement.slot, self.vote_message(vote));
-tr!("{} {}", if slot.kind == SEAL { "V" } else { "v" }, slot.sequence.0); // TEMP
         let last = self.epoch.newest_votes[usize::from(slot.kind)].replace((vote, self.now));
         let is_busy = self.peers.committee().groups() > 1
             || last.is_some_and(|(_, sent)| self.now - sent < self.pace.quiet);

@@ -22,7 +22,7 @@ pub struct Load {
     last_commit: Time,
     all: f64,
     own: f64,
-    pub peak: f64,
+    peak: f64,
 }
 
 impl Load {

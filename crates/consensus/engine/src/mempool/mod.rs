@@ -176,7 +176,7 @@ impl Mempool {
     /// How fast a leader may deal. A backlog thus leaves in small proposals that follow each other through the wires,
     /// the checks and the ledger, where one large one would pass each stage whole, and overflow the queues.
     pub fn dealing_bytes_per_second(&self) -> f64 {
-        DEALING_BYTES_PER_SECOND_MIN + if knob!("D", 0) == 1 { 2.0 * self.load.peak } else { self.pipeline.easy_bytes_per_second() }
+        DEALING_BYTES_PER_SECOND_MIN + self.pipeline.easy_bytes_per_second()
     }
 
     pub fn own_batch(&self, id: BatchId) -> Option<&Pooled> {

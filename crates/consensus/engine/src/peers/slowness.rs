@@ -41,8 +41,6 @@ impl Slowness {
     pub fn judge(&mut self, now: Time, strain: Duration, usual_strain: Duration, is_in_office: bool) -> bool {
         follow(&mut self.strain, strain);
         let is_starved = self.awake.saturating_sub(self.running) * 100 > self.awake * WAITING_PERCENT_MAX;
-tr!("w {}", (100.0 - 100.0 * self.running.as_secs_f64() / self.awake.as_secs_f64().max(1e-9)) as i32); // TEMP
-let is_starved = (is_starved || knob!("R", 1) == 0) && knob!("SLOW", 1) == 1 && self.strain > usual_strain * 2 + Duration::from_micros(knob!("S", 0).into()); // TEMP
         let slack = if is_in_office { SLOW_OFFICE_SLACK } else { SLOW_STRAIN_SLACK };
         if is_starved && self.strain > usual_strain * 2 + slack && self.relief.sight(now, SLOW_FIRST, SLOW_MAX) {
             tracing::warn!(late = ?self.strain, "this machine is much slower than the others, so it gives up its duties");

@@ -92,7 +92,7 @@ impl Want {
     /// better `later` parcels show that these are lost.
     fn due(&self, serial: u64, later: Later) -> Time {
         let patience = match later {
-            Later { rebuilt, .. } if serial < rebuilt => PIECE_GRACE * knob!("G", 1),
+            Later { rebuilt, .. } if serial < rebuilt => PIECE_GRACE,
             Later { begun, .. } if serial < begun => RELAY_PATIENCE,
             _ => PIECE_PATIENCE,
         };
@@ -265,7 +265,6 @@ impl Hand {
         if held.count != held.shape.needed {
             return Ok(None);
         }
-if serial % 4 == 0 { tr!("p {} {} {}", self.author.0, (now - held.since).as_millis(), held.shape.needed); } // TEMP
         self.wants.remove(&serial);
         self.later.rebuilt = self.later.rebuilt.max(serial);
         let garbled = Offence { by: self.author, what: "its pieces make no parcel" };
@@ -381,11 +380,9 @@ if serial % 4 == 0 { tr!("p {} {} {}", self.author.0, (now - held.since).as_mill
             let held: Vec<_> = parcel.iter().flat_map(|its| &its.frames).map(Option::is_some).collect();
             let mut asked = author;
             if want.neighbours_time.is_none() {
-tr!("m {}", author.0); // TEMP
                 missed += 1;
                 if let Some((plan, Some(circle))) = self.plan_of(&label).filter(|_| misses.is_some()) {
                     let judged = now + RELAY_PATIENCE;
-let judged = if knob!("J", 1) == 0 { now } else { judged }; // TEMP
                     self.missed.insert(serial, Miss { judged, plan, circle, came: held.clone() });
                 }
                 if let Some(mender) = self.mender_for(self.me, &label).filter(|&mender| mender != self.me) {

@@ -134,7 +134,6 @@ impl Router {
         }
     }
 
-pub fn temp_bench(&self, now: Time) -> usize { self.committee.validators().filter(|v| !self.bench.remaining(now, *v).is_zero()).count() } pub fn temp_relays(&self) -> u64 { self.own_plan().map_or(0, |p| crate::temp::set(p.circles.iter().flat_map(|c| c.relays.iter().copied()))) } // TEMP
     fn leaders_hand(&self) -> Option<&Hand> {
         self.hands.get(&self.leader?)
     }
@@ -247,7 +246,6 @@ pub fn temp_bench(&self, now: Time) -> usize { self.committee.validators().filte
 
     fn announce(&mut self, place: (EpochNumber, Round, Sequence), circles: Vec<Circle>, outbox: &mut Outbox) {
         let (epoch, round, after) = place;
-tr!("n"); // TEMP
         self.plans_made = self.plans_made.wrapping_add(1);
         let (start, number, dealt) = (self.start, self.plans_made, self.dealt);
         let plan = Plan { start, epoch, number, dealt, round, after, circles };
