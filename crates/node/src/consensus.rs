@@ -73,7 +73,10 @@ impl<R: Interposer> Consensus<'_, R> {
                 self.engine.handle(now, Input::Deliveries(self.transport.sample().collect()));
                 self.transport.set_line_full(self.engine.is_line_full());
                 let before = std::mem::replace(&mut ran, thread_time());
-                self.engine.handle(now, Input::Processor { awake: std::mem::take(&mut awake), running: ran - before });
+                self.engine.handle(
+                    now,
+                    Input::Processor { awake: std::mem::take(&mut awake), running: ran - before },
+                );
             }
             self.engine.flush(now, &mut outputs);
             if let Some(epochs) =

@@ -26,7 +26,8 @@ impl Core {
             peers.committee().validators().filter(|&its| peers.is_live(now, its)).collect();
         let at_least = |standing| live.iter().filter(|&its| self.standing(its) <= standing).collect();
         let slow = live.iter().filter(|&its| peers[its].slow).collect();
-        let company = Company { live, slow, voters: at_least(Standing::Doubtful), sound: at_least(Standing::Fit) };
+        let company =
+            Company { live, slow, voters: at_least(Standing::Doubtful), sound: at_least(Standing::Fit) };
         self.router.is_line_narrow = peers.line.is_narrow();
         self.router.busy =
             peers.committee().validators().filter(|&its| self.mempool.pool.credit.is_busy(its)).collect();

@@ -11,7 +11,7 @@ use std::time::Duration;
 use switchyard_protocol::Probation;
 use switchyard_types::Time;
 
-use crate::tuning::{SLOW_FIRST, SLOW_OFFICE_SLACK, SLOW_MAX, SLOW_STRAIN_SLACK};
+use crate::tuning::{SLOW_FIRST, SLOW_MAX, SLOW_OFFICE_SLACK, SLOW_STRAIN_SLACK};
 
 /// A thread is starved if it has no core for more than this much of the time in which it has work.
 const WAITING_PERCENT_MAX: u32 = 15;
@@ -42,7 +42,10 @@ impl Slowness {
         follow(&mut self.strain, strain);
         let is_starved = self.awake.saturating_sub(self.running) * 100 > self.awake * WAITING_PERCENT_MAX;
         let slack = if is_in_office { SLOW_OFFICE_SLACK } else { SLOW_STRAIN_SLACK };
-        if is_starved && self.strain > usual_strain * 2 + slack && self.relief.sight(now, SLOW_FIRST, SLOW_MAX) {
+        if is_starved
+            && self.strain > usual_strain * 2 + slack
+            && self.relief.sight(now, SLOW_FIRST, SLOW_MAX)
+        {
             tracing::warn!(late = ?self.strain, "this machine is much slower than the others, so it gives up its duties");
         }
         self.relief.holds(now) && self.strain > usual_strain

@@ -237,9 +237,13 @@ impl Hand {
         outbox: &mut Outbox,
     ) -> Result<Option<Parcel>, Offence> {
         let (serial, index) = (piece.label.serial, usize::from(piece.index));
-        if let Some(miss) = self.missed.get_mut(&serial).filter(|miss| index < miss.came.len()) {
-            let [dealer, relay] = [0, miss.circle].map(|hop| miss.plan.piece_relay(hop, serial, index, miss.came.len()));
-            miss.came[index] |= [relay, dealer, self.author].into_iter().find(|&its| its != self.me) == Some(from);
+        if let Some(miss) =
+            self.missed.get_mut(&serial).filter(|miss| now < miss.judged && index < miss.came.len())
+        {
+            let [dealer, relay] =
+                [0, miss.circle].map(|hop| miss.plan.piece_relay(hop, serial, index, miss.came.len()));
+            miss.came[index] |=
+                [relay, dealer, self.author].into_iter().find(|&its| its != self.me) == Some(from);
         }
         let is_held = |held: &Held| held.frames.get(index).is_some_and(Option::is_some);
         if serial <= self.floor || self.parcels.get(&serial).is_some_and(is_held) {
@@ -361,13 +365,7 @@ impl Hand {
     ///
     /// A whole circle usually lacks the same pieces. So its mender asks the author first, and passes on what comes.
     /// The others allow for that `trip` before they ask for copies of their own.
-    pub fn ask(
-        &mut self,
-        now: Time,
-        trip: Duration,
-        mut misses: Option<&mut Misses>,
-        outbox: &mut Outbox,
-    ) -> u64 {
+    pub fn ask(&mut self, now: Time, trip: Duration, blames: bool, outbox: &mut Outbox) -> u64 {
         let overdue: Vec<_> =
             self.wants.extract_if(.., |&serial, want| want.due(serial, self.later) <= now).collect();
         let mut missed = 0;
@@ -381,7 +379,7 @@ impl Hand {
             let mut asked = author;
             if want.neighbours_time.is_none() {
                 missed += 1;
-                if let Some((plan, Some(circle))) = self.plan_of(&label).filter(|_| misses.is_some()) {
+                if let Some((plan, Some(circle))) = self.plan_of(&label).filter(|_| blames) {
                     let judged = now + RELAY_PATIENCE;
                     self.missed.insert(serial, Miss { judged, plan, circle, came: held.clone() });
                 }
@@ -392,10 +390,13 @@ impl Hand {
             }
             outbox.send_to(asked, &Message::Lacking { label, held });
         }
-        for (serial, miss) in self.missed.extract_if(.., |_, miss| miss.judged <= now) {
-            misses.iter_mut().for_each(|misses| misses.note(&miss.plan, miss.circle, serial, &miss.came));
-        }
         missed
+    }
+
+    /// Counts against its relays each piece that has still not come a while after the asking. True if there were any.
+    pub fn judge(&mut self, now: Time, misses: &mut Misses) -> bool {
+        let due = self.missed.extract_if(.., |_, miss| miss.judged <= now);
+        due.inspect(|(serial, miss)| misses.note(&miss.plan, miss.circle, *serial, &miss.came)).count() > 0
     }
 
     fn is_mender(&self, label: &Label) -> bool {
@@ -429,12 +430,7 @@ impl Hand {
     }
 
     pub fn due(&self) -> Option<Time> {
-        let asking = self.wants.iter().map(|(&serial, want)| want.due(serial, self.later));
-        asking.chain(self.missed.values().map(|miss| miss.judged)).min()
-    }
-
-    pub fn awaits_pieces(&self) -> bool {
-        !self.wants.is_empty()
+        self.wants.iter().map(|(&serial, want)| want.due(serial, self.later)).min()
     }
 
     pub fn bytes(&self) -> usize {

@@ -196,7 +196,9 @@ impl Router {
             self.rough_sites = None;
         } else {
             let sites = self.rough_sites.get_or_insert_with(|| Sites::new(self.committee));
-            sites.review(now, self.company.slow, |one, other| Some(distance(one, other)?.saturating_sub(blur)));
+            sites.review(now, self.company.slow, |one, other| {
+                Some(distance(one, other)?.saturating_sub(blur))
+            });
         }
     }
 
@@ -417,17 +419,22 @@ impl Router {
 
     /// Asks for the parcels that have stayed short of pieces.
     pub fn mend(&mut self, now: Time, trip_to: impl Fn(ValidatorId) -> Duration, outbox: &mut Outbox) {
-        let (is_slow, by) = (self.company.slow.contains(self.me), Time(0) + (now - Time(0)).saturating_sub(self.leeway()));
+        let is_slow = self.company.slow.contains(self.me);
+        let by = Time(0) + (now - Time(0)).saturating_sub(self.leeway());
         for hand in self.hands.values_mut().filter(|hand| hand.due().is_some_and(|due| due <= by)) {
             let is_leaders = self.leader == Some(hand.author);
             let counts = !is_slow && (is_leaders || self.busy.contains(hand.author));
-            let misses = counts.then_some(&mut self.misses);
-            let missed = hand.ask(by, trip_to(hand.author), misses, outbox);
+            let missed = hand.ask(by, trip_to(hand.author), counts, outbox);
             self.parcels_missed += missed;
             if counts && !self.misses.blamed().is_empty() {
                 self.last_blamed = Some(now);
             }
             self.last_missed = (is_leaders && missed > 0).then_some(now).or(self.last_missed);
+        }
+        for hand in self.hands.values_mut() {
+            if hand.judge(now, &mut self.misses) && !self.misses.blamed().is_empty() {
+                self.last_blamed = Some(now);
+            }
         }
     }
 
@@ -478,7 +485,7 @@ impl Router {
     /// Whether pieces of the leader's or a busy origin's are expected.
     pub fn awaits_pieces(&self) -> bool {
         let mut hands = self.busy.iter().chain(self.leader).filter_map(|author| self.hands.get(&author));
-        hands.any(Hand::awaits_pieces)
+        hands.any(|hand| hand.due().is_some())
     }
 
     pub fn has_blamed_lately(&self, now: Time) -> bool {

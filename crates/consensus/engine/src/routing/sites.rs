@@ -40,7 +40,12 @@ impl Sites {
         }
     }
 
-    pub fn review(&mut self, now: Time, slow: ValidatorSet, distance: impl Fn(ValidatorId, ValidatorId) -> Option<Duration>) {
+    pub fn review(
+        &mut self,
+        now: Time,
+        slow: ValidatorSet,
+        distance: impl Fn(ValidatorId, ValidatorId) -> Option<Duration>,
+    ) {
         if now < self.next_review {
             return;
         }

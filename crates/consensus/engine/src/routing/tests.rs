@@ -323,14 +323,16 @@ fn relays_are_blamed_only_for_pieces_that_are_still_missing_a_while_after_the_as
         let (frames, plan) = (network.cut(2, vec![0; 100_000]), network.routers[0].plan().unwrap().clone());
         let own = plan.circle_of(ValidatorId(0)).unwrap();
         let relay = |index| plan.piece_relay(own, 2, index, frames.len());
-        let (router, asked, outbox) = (&mut network.routers[0], network.now + PIECE_PATIENCE, &mut Outbox::default());
+        let (router, asked, outbox) =
+            (&mut network.routers[0], network.now + PIECE_PATIENCE, &mut Outbox::default());
         for (now, are_late) in [(network.now, false), (asked + lateness, true)] {
             router.mend(now.min(asked), |_| ms(70), outbox);
             router.mend(now, |_| ms(70), outbox);
             let is_due = |index: &usize| plan.circles[own].relays[1..5].contains(&relay(*index)) == are_late;
             for index in (0..frames.len()).filter(is_due) {
                 let Ok(Message::Piece(piece)) = Message::decode(&frames[index]) else { unreachable!() };
-                let from = plan.piece_relay(if relay(index) == router.me { 0 } else { own }, 2, index, frames.len());
+                let from =
+                    plan.piece_relay(if relay(index) == router.me { 0 } else { own }, 2, index, frames.len());
                 router.take_piece(now, (from, &piece, &frames[index]), &network.epochs, outbox).ok();
             }
         }
@@ -410,7 +412,7 @@ fn relays_that_lose_half_of_their_pieces_are_blamed_unless_all_do_badly() {
 }
 
 #[test]
-fn a_circle_that_is_short_of_sound_relays_takes_slow_ones_before_the_blamed_and_those_that_do_not_vote() {
+fn a_circle_that_is_short_of_sound_relays_takes_sluggish_ones_before_the_blamed_and_those_that_do_not_vote() {
     let mut network = Network::new();
     network.deal(1);
     let plan = network.routers[0].plan().unwrap().clone();
@@ -421,7 +423,8 @@ fn a_circle_that_is_short_of_sound_relays_takes_slow_ones_before_the_blamed_and_
     live.iter().for_each(|accuser| router.bench.take_blame(accuser, blamed.iter().copied().collect()));
     router.bench.review(network.now, &plan, ValidatorSet::default());
     let without = |out: &[ValidatorId]| live.iter().filter(|its| !out.contains(its)).collect();
-    router.company = Company { live, voters: without(idle), sound: without(&[idle, slow].concat()), ..Company::default() };
+    router.company =
+        Company { live, voters: without(idle), sound: without(&[idle, slow].concat()), ..Company::default() };
     assert_eq!(router.draw(network.now)[1].relays, slow);
 }
 

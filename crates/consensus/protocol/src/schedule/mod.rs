@@ -323,7 +323,9 @@ impl Schedule {
         let is_eligible = |member: &ValidatorId| {
             let is_in_place =
                 self.newest().is_none_or(|survey| survey.drift.excess(*member) <= MEMBER_DRIFT_MAX);
-            is_in_place && host.standing(*member) < Standing::Slow && !self.reputation.late[member.index()].holds(now)
+            is_in_place
+                && host.standing(*member) < Standing::Slow
+                && !self.reputation.late[member.index()].holds(now)
         };
         self.committee.validators().filter(is_eligible).collect()
     }
