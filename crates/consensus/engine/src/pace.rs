@@ -20,7 +20,9 @@ const CROWD_STRAIN_WEIGHT: u32 = 8;
 const SLOWDOWN_KEPT_PERCENT: u32 = 98;
 const SLOWDOWN_KEPT_MAX: Duration = Duration::from_millis(32);
 const SLOWDOWN_MAX: u32 = 4;
-/// Past a heavy load, the interval grows with the root of the load, up to so many times (journal/origins-that-deal.md).
+/// Past a heavy load, the interval grows with this power of the load, up to so many times. With the square root, the slower
+/// machines fall behind (journal/the-night-on-separate-machines.md).
+const LOAD_EXPONENT: f64 = 0.75;
 const LOAD_WEIGHT_MAX: f64 = 3.0;
 /// The interval between one origin's batches, in hundredths of a proposal's. Each batch costs the leader a packet, so
 /// each of a crowd adds one. At the most, the leader takes about 3,200 batches a second, and a proposal has room for all.
@@ -79,7 +81,7 @@ impl Pace {
             + PROPOSAL_PER_RELAY * relays * relays.max(RELAYS_LINEAR_MAX) / RELAYS_LINEAR_MAX;
         // A crowd's batches are small, and its leader saves time by checking more of them at once.
         let leader_checks = if crowd > 0 { 4 } else { 16 };
-        let loaded = unhindered.mul_f64(load.sqrt().clamp(1.0, LOAD_WEIGHT_MAX));
+        let loaded = unhindered.mul_f64(load.powf(LOAD_EXPONENT).clamp(1.0, LOAD_WEIGHT_MAX));
         let proposal = (loaded + slowdown).min(direct * SLOWDOWN_MAX);
         Self {
             direct,

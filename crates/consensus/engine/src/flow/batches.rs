@@ -15,13 +15,17 @@ impl Core {
         self.peers.network_height().0.saturating_sub(self.chain.tip.height.0) > BEHIND_BLOCKS
     }
 
-    /// Whether this machine is slow, and its clients would wait far less at any other. A busy origin keeps its clients,
-    /// since they would scatter, and the leader would have to carry all their load in small batches.
+    /// About how long ago the others were where this validator is, if proposals have kept their pace.
+    pub(super) fn lag(&self) -> Duration {
+        let blocks = self.peers.network_height().0.saturating_sub(self.chain.tip.height.0);
+        self.pace.proposal * blocks.min(BEHIND_BLOCKS) as u32
+    }
+
+    /// Whether this machine is slow, and its clients would wait far less at any other. A busy origin keeps them for
+    /// longer, since the leader must carry their load in small batches once they have scattered.
     fn is_straggling(&self) -> bool {
-        let blocks = self.peers.network_height().0.saturating_sub(self.chain.tip.height.0).min(BEHIND_BLOCKS);
-        self.peers[self.me()].slow
-            && !self.router.busy.contains(self.me())
-            && self.peers.queueing(self.now) + self.pace.proposal * blocks as u32 > QUEUEING_MAX / 2
+        let borne = if self.router.busy.contains(self.me()) { 2 * QUEUEING_MAX } else { QUEUEING_MAX / 2 };
+        self.peers[self.me()].slow && self.peers.queueing(self.now) + self.lag() > borne
     }
 
     /// Whether this validator takes a batch of its own at all. The gateway keeps to the window.

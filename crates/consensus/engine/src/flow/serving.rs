@@ -12,7 +12,10 @@ impl Core {
     pub(super) fn fetch_missing(&mut self) {
         let (is_behind, has_just_started) = (self.is_behind(), self.recovery.is_asking());
         let guides = self.guides();
-        let patience = if self.router.awaits_pieces() && !is_behind { tuning::PIECES_FIRST } else { ms(0) };
+        // A laggard's pieces have come and gone. If it waited for them once for each pipeline that it gathers, it would
+        // gain nothing on a busy network.
+        let may_be_in_pieces = self.router.awaits_pieces() && !is_behind && self.lag() < tuning::PIECES_FIRST;
+        let patience = if may_be_in_pieces { tuning::PIECES_FIRST } else { ms(0) };
         let patience = patience.max(self.peers.line.delay());
         let Self { now, chain, mempool: Mempool { pool, arrears, .. }, peers, outbox, .. } = self;
         self.fetcher.run(&mut Fetching {
