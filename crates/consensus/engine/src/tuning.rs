@@ -11,12 +11,11 @@ use crate::ms;
 pub const LAG_SLACK: Duration = ms(2);
 /// The most that one round trip counts towards a peer's lag.
 pub const LAG_SAMPLE_MAX: Duration = ms(25);
-/// A starved machine is slow if its timers are later by this than twice what is usual. Each of its steps then takes
-/// several times as long as the others'.
-pub const SLOW_STRAIN_SLACK: Duration = ms(1);
-/// The same for the leader and its panel. A change of leader holds up everybody, and a member's stand-in may be far away.
-pub const SLOW_OFFICE_SLACK: Duration = Duration::from_micros(2500);
-/// How long it then calls itself slow. Each relapse lengthens that.
+/// A starved machine is slow if its timers are later by this than twice what is usual, or if they are somewhat late and it
+/// trails the others by so much. Anything less costs a panel less than a stand-in from another site would.
+pub const SLOW_STRAIN: Duration = ms(3);
+pub const SLOW_TRAILING: Duration = ms(60);
+/// How long it then calls itself slow, unless it recovers. Each relapse lengthens that.
 pub const SLOW_FIRST: Duration = ms(4000);
 pub const SLOW_MAX: Duration = ms(64_000);
 /// Between two pings of one peer. A distance is the least of four, so it follows a longer route within 4 s.

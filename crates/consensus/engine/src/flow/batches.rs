@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::*;
 use crate::mempool::pool::Arrival;
-use crate::tuning::{LINK_SETTLED, QUEUEING_MAX, WITHHELD_SLACK};
+use crate::tuning::{LINK_SETTLED, SLOW_TRAILING, WITHHELD_SLACK};
 use crate::wire::{BatchNumber, DEALT_BYTES_MIN};
 
 /// Further behind its peers than this, a validator sends its clients elsewhere.
@@ -21,11 +21,16 @@ impl Core {
         self.pace.proposal * blocks.min(BEHIND_BLOCKS) as u32
     }
 
+    /// The same with the queues on its links, which delay the news of the others' heights too.
+    pub(super) fn trailing(&self) -> Duration {
+        self.lag() + self.peers.queueing(self.now)
+    }
+
     /// Whether this machine is slow, and its clients would wait far less at any other. A busy origin keeps them for
     /// longer, since the leader must carry their load in small batches once they have scattered.
     fn is_straggling(&self) -> bool {
-        let borne = if self.router.busy.contains(self.me()) { 2 * QUEUEING_MAX } else { QUEUEING_MAX / 2 };
-        self.peers[self.me()].slow && self.peers.queueing(self.now) + self.lag() > borne
+        let borne = SLOW_TRAILING * if self.router.busy.contains(self.me()) { 4 } else { 1 };
+        self.peers[self.me()].slow && self.trailing() > borne
     }
 
     /// Whether this validator takes a batch of its own at all. The gateway keeps to the window.

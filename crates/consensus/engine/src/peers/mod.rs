@@ -313,10 +313,10 @@ impl Peers {
         self.peers[self.me.index()].voting = voting;
     }
 
-    pub fn judge_own_speed(&mut self, now: Time, is_in_office: bool) {
+    pub fn judge_own_speed(&mut self, now: Time, trailing: Duration) {
         let usual_strain = self.usual_strain(now);
         let own = &mut self.peers[self.me.index()];
-        own.slow = self.slowness.judge(now, own.strain, usual_strain, is_in_office);
+        own.slow = self.slowness.judge(now, own.strain, usual_strain, trailing);
     }
 
     /// A silent peer's last sample is left out, since it may have been long on its way.
