@@ -51,7 +51,7 @@ witnesses about 256 ids. A named one cannot, since another id may have paid it. 
 | They ask again for 5 s while the witnesses cannot tell | 9 to 10 s | 1.9 s |
 
 In the first design the question presumably queued behind the single calls, which share its quota. The last met the limit of 10 s
-with little to spare. In two short drills, about 24,000 payments took under 1.4 s without banking customers, and about 5 s with them. Why was not traced.
+with little to spare, and its next run broke `progress` 5,886 times. So the README keeps the line, and its script now brings its own load. In two short drills, about 24,000 payments took under 1.4 s without banking customers, and about 5 s with them. Why was not traced.
 
 The drill's checker also took the new refusal `paused` for a failure of the client. It now accepts that while its replay has a currency paused.
 
