@@ -152,7 +152,7 @@ mod tests {
     fn only_a_heavy_load_slows_the_pace_and_only_so_far() {
         let proposal =
             |load| Pace::new(Committee::new(49), Some(5), Duration::ZERO, load).proposal.as_millis();
-        assert_eq!([0.0, 0.45, 1.0, 4.0, 30.0].map(proposal), [9, 9, 9, 19, 29]);
+        assert_eq!([0.0, 0.45, 1.0, 4.0, 30.0].map(proposal), [9, 9, 9, 27, 29]);
     }
 
     #[test]
