@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::*;
 use crate::mempool::pool::Arrival;
-use crate::tuning::{LINK_SETTLED, WITHHELD_SLACK};
+use crate::tuning::{LINK_SETTLED, SLOW_TRAILING, WITHHELD_SLACK};
 use crate::wire::{BatchNumber, DEALT_BYTES_MIN};
 
 /// Further behind its peers than this, a validator sends its clients elsewhere.
@@ -15,9 +15,27 @@ impl Core {
         self.peers.network_height().0.saturating_sub(self.chain.tip.height.0) > BEHIND_BLOCKS
     }
 
+    /// About how long ago the others were where this validator is, if proposals have kept their pace.
+    pub(super) fn lag(&self) -> Duration {
+        let blocks = self.peers.network_height().0.saturating_sub(self.chain.tip.height.0);
+        self.pace.proposal * blocks.min(BEHIND_BLOCKS) as u32
+    }
+
+    /// The same with the queues on its links, which delay the news of the others' heights too.
+    pub(super) fn trailing(&self) -> Duration {
+        self.lag() + self.peers.queueing(self.now)
+    }
+
+    /// Whether this machine is slow, and its clients would wait far less at any other. A busy origin keeps them for
+    /// longer, since the leader must carry their load in small batches once they have scattered.
+    fn is_straggling(&self) -> bool {
+        let borne = SLOW_TRAILING * if self.router.busy.contains(self.me()) { 4 } else { 1 };
+        self.peers[self.me()].slow && self.trailing() > borne
+    }
+
     /// Whether this validator takes a batch of its own at all. The gateway keeps to the window.
     pub(super) fn may_submit(&self) -> Result<(), DropReason> {
-        if !self.may_sign() || self.is_behind() {
+        if !self.may_sign() || self.is_behind() || self.is_straggling() {
             Err(DropReason::Behind)
         } else if self.mempool.pool.own_room_bytes() == 0 || self.mempool.is_rationed(self.now, self.me()) {
             Err(DropReason::Busy)
@@ -152,6 +170,7 @@ impl Core {
         if was_linked
             && should_have_sent
             && !self.is_behind()
+            && !self.peers[self.me()].slow
             && !(age.is_some() && self.mempool.quarantine.excuses(self.now, source))
             && !(has_alibi && self.mempool.quarantine.excuses_for_relays(self.now, source))
             && self.mempool.quarantine.name(self.now, source)

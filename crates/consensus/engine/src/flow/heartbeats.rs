@@ -74,6 +74,7 @@ impl Core {
         self.peers[me].sync_time = sync_time;
         self.peers.liars_max = self.outlook().liars_max;
         self.peers.refresh(now, voting);
+        self.peers.judge_own_speed(now, self.trailing());
         let fan_out = self.router.fan_out().filter(|_| self.has_steady_leader());
         let slowdown = self.heartbeats.slowdown.follow(self.peers.committee(), self.peers.usual_strain(now));
         self.pace = Pace::new(self.peers.committee(), fan_out, slowdown, self.mempool.load.weight(now));
@@ -89,6 +90,7 @@ impl Core {
             position: self.chain.position(),
             voting,
             cramped: self.chain.tree.is_cramped(),
+            slow: self.peers[me].slow,
             strain_us: self.peers[me].strain.as_micros() as u32,
             sync_us: sync_time.as_micros() as u32,
             overdue: if tells { overdue } else { Vec::new() },

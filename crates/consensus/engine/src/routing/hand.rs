@@ -53,6 +53,15 @@ struct Want {
     neighbours_time: Option<Duration>,
 }
 
+/// A parcel that had to be asked for. Its relays are judged a little later, since one pause of a busy machine holds up
+/// many parcels, and each honest relay that is benched leaves the others a larger part than parity covers.
+struct Miss {
+    judged: Time,
+    plan: Arc<Plan>,
+    circle: usize,
+    came: Vec<bool>,
+}
+
 pub struct Hand {
     me: ValidatorId,
     pub author: ValidatorId,
@@ -65,6 +74,7 @@ pub struct Hand {
     newest: u64,
     later: Later,
     wants: BTreeMap<u64, Want>,
+    missed: BTreeMap<u64, Miss>,
     keys: ToldKeys,
     /// It passes to the same author's next hand.
     pub ration: Ration,
@@ -124,6 +134,7 @@ impl Hand {
             newest,
             later: Later::default(),
             wants,
+            missed: BTreeMap::new(),
             keys: ToldKeys::default(),
             ration,
         };
@@ -226,6 +237,14 @@ impl Hand {
         outbox: &mut Outbox,
     ) -> Result<Option<Parcel>, Offence> {
         let (serial, index) = (piece.label.serial, usize::from(piece.index));
+        if let Some(miss) =
+            self.missed.get_mut(&serial).filter(|miss| now < miss.judged && index < miss.came.len())
+        {
+            let [dealer, relay] =
+                [0, miss.circle].map(|hop| miss.plan.piece_relay(hop, serial, index, miss.came.len()));
+            miss.came[index] |=
+                [relay, dealer, self.author].into_iter().find(|&its| its != self.me) == Some(from);
+        }
         let is_held = |held: &Held| held.frames.get(index).is_some_and(Option::is_some);
         if serial <= self.floor || self.parcels.get(&serial).is_some_and(is_held) {
             return Ok(None);
@@ -346,13 +365,7 @@ impl Hand {
     ///
     /// A whole circle usually lacks the same pieces. So its mender asks the author first, and passes on what comes.
     /// The others allow for that `trip` before they ask for copies of their own.
-    pub fn ask(
-        &mut self,
-        now: Time,
-        trip: Duration,
-        mut misses: Option<&mut Misses>,
-        outbox: &mut Outbox,
-    ) -> u64 {
+    pub fn ask(&mut self, now: Time, trip: Duration, blames: bool, outbox: &mut Outbox) -> u64 {
         let overdue: Vec<_> =
             self.wants.extract_if(.., |&serial, want| want.due(serial, self.later) <= now).collect();
         let mut missed = 0;
@@ -366,8 +379,9 @@ impl Hand {
             let mut asked = author;
             if want.neighbours_time.is_none() {
                 missed += 1;
-                if let (Some((plan, Some(own))), Some(misses)) = (self.plan_of(&label), &mut misses) {
-                    misses.note(&plan, own, serial, &held);
+                if let Some((plan, Some(circle))) = self.plan_of(&label).filter(|_| blames) {
+                    let judged = now + RELAY_PATIENCE;
+                    self.missed.insert(serial, Miss { judged, plan, circle, came: held.clone() });
                 }
                 if let Some(mender) = self.mender_for(self.me, &label).filter(|&mender| mender != self.me) {
                     self.wants.insert(serial, Want { since: now, neighbours_time: Some(trip + PIECE_GRACE) });
@@ -377,6 +391,12 @@ impl Hand {
             outbox.send_to(asked, &Message::Lacking { label, held });
         }
         missed
+    }
+
+    /// Counts against its relays each piece that has still not come a while after the asking. True if there were any.
+    pub fn judge(&mut self, now: Time, misses: &mut Misses) -> bool {
+        let due = self.missed.extract_if(.., |_, miss| miss.judged <= now);
+        due.inspect(|(serial, miss)| misses.note(&miss.plan, miss.circle, *serial, &miss.came)).count() > 0
     }
 
     fn is_mender(&self, label: &Label) -> bool {
