@@ -50,8 +50,12 @@ async fn read(
 ) -> Result<AccountsReply, Refusal> {
     let (context, wanted, proofs) = (turn.context, request.clone(), !request.without_proofs);
     let is_latest = matches!(height, Wanted::AtLeast(_));
-    let (height, recent) = turn.read(Source::Ledger, move |context| recent(context, &wanted, height)).await?;
-    let recent = recent.map(|found| reply(&request, height, found)).transpose()?;
+    // Each proof's memory is used again for the bytes of the next, but only on the thread that took it.
+    let encoded = move |context: &Context| {
+        let (height, found) = recent(context, &wanted, height)?;
+        Ok((height, found.map(|found| reply(&wanted, height, found)).transpose()?))
+    };
+    let (height, recent) = turn.read(Source::Ledger, encoded).await?;
     let _read = turn
         .caller
         .charge(recent.as_ref().map_or(0, |its| size_of_val(&its.accounts[..]) + its.encoded_len()));

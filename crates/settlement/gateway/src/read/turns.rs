@@ -190,15 +190,17 @@ impl Context {
             let thread = self.turns.threads[source as usize].clone().acquire_owned().await;
             let (context, read, ration) = (self.clone(), read.clone(), Ration::current());
             let job = move || {
-                let (_thread, began, result) = (thread, Instant::now(), read(&context));
+                let (began, result) = (Instant::now(), read(&context));
                 ration.inspect(|ration| ration.charge(began.elapsed()));
-                result
+                // Nobody is charged for a result until its caller takes it, so it keeps its place until then.
+                (result, thread)
             };
             let result = match source {
                 Source::Ledger => self.threads.on_ledger_thread(job).await.ok(),
                 _ => self.threads.readers.spawn_blocking(job).await.ok(),
             };
-            match result.ok_or_else(|| self.stopping())? {
+            let (result, _) = result.ok_or_else(|| self.stopping())?;
+            match result {
                 Err(refusal) if refusal.cause() == Cause::Behind && Instant::now() < deadline => drop(place),
                 result => return result,
             }
