@@ -1,7 +1,8 @@
 //! Where a test network's validators listen.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::ops::Range;
+use std::os::fd::OwnedFd;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{self, UnixDatagram};
 use std::str::FromStr;
@@ -108,7 +109,9 @@ fn claim(first_port: u16) -> Option<UnixDatagram> {
 
 /// The first of the addresses on which nothing new can listen, and why.
 pub fn busy_address(listen: &Listen) -> Option<(SocketAddr, std::io::Error)> {
-    let busy = |address| switchyard_node::listen(address).err().map(|cause| (address, cause));
+    // A child that another thread is starting has a copy of the socket for a moment, so closing it would not free the port.
+    let stop = |probe: TcpListener| TcpStream::from(OwnedFd::from(probe)).shutdown(Shutdown::Both).ok();
+    let busy = |address| switchyard_node::listen(address).map(stop).err().map(|cause| (address, cause));
     [listen.peer, listen.api, listen.http].into_iter().find_map(busy)
 }
 
