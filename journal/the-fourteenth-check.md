@@ -52,3 +52,43 @@ A read of the newest blocks no longer finds damage on the disk. On an idle netwo
 | The drill accepts `paused` | It was too weak, since any paused currency excused any call. It must now be a currency of that call's own accounts. |
 | The assertions on the read path | They were only added to. |
 | Tests of overload, dealing, crews, batches and slow machines | None has lost an assertion. The test of a flood is stricter. The test of shared checks went with its code. |
+
+## Clients under faults
+
+Each drill had four validators, `--banking 50` and `--faults kill-leader,pause-most,wipe,recover,kill-all,recover-from-backups`.
+
+| Protocol | Before the mends | After them, with the same seed |
+|---|---|---|
+| `panel`, `hotstuff` | Every promise was kept | Not run |
+| `pbft`, seed 4241259017 | Only `progress` was broken, as above | Every promise was kept |
+| `raft` | Only `progress` was broken, as above | Every promise was kept |
+
+The machine was much quieter for the second runs, so they do not show what the mend gains. `issue_expired_after_a_recovery.py` still shows its bug,
+with 35,095 late answers. The drill `small/pruning` ran once, unchanged, and kept every promise over 2,837,154 transfers.
+
+`bench --night` sent 1,500 writes and 3,000 reads a second to four validators for 40 s. Meanwhile the leader was killed, the next was frozen, one
+busy member's validator was wiped, the other's was frozen, and then all four were killed. Each run sent about 67,000 transfers. No answer was wrong,
+and no transfer was refused or unanswered.
+
+| Protocol | Unanswered reads, before and after the mends | Longest wait of a write |
+|---|---|---|
+| `panel` | 1,669 and 1,671 | 1.4 s and 1.3 s |
+| `pbft` | 4,490 and 1,572 | 2.7 s and 1.2 s |
+| `hotstuff` | 3,110 and 1,593 | 1.8 s and 1.2 s |
+| `raft` | 1,281 and 1,673 | 1.4 s and 1.3 s |
+
+About 1,600 reads fall in the half second for which all validators were down. In the two worse runs, `bench` also dropped reads because too many were outstanding.
+None of these runs had an observer, an overload or a rolling upgrade.
+
+## The scripts of old bugs
+
+These ran on the build before the mends. The seven scripts that try to pay twice and give a verdict passed. Of the 72 that need only the command, 64 passed as they were.
+
+| Script that failed | Why | Then |
+|---|---|---|
+| `foreign-data-is-changed`, `old-reads-queue`, `refused-invoice-is-paid-after-a-loss` | Their Python lacked a module | They passed unchanged with it |
+| `audit-after-catch-up` | Its buffer cap of 133 MiB is below the new least cap | It passed with 146 MiB |
+| `mended-damage-then-restart` | It expects a read to find damage in a block that now comes from memory | It passed with blocks that were 2.5 s older |
+| `full-disk-of-patches` | Its history is now packed, and did not fill the disk | It passed with more lines and random references |
+| `known-13-scrub-starts-over` | Its lines are all alike, so their packs are mostly padding, where its damage probably fell. The first guess was that the scrub was too slow. But two runs with the damage nearer the start failed too, while the bookmark advanced. | It passed with random references and the damage at 56 MiB instead of 88, in 30 s and four starts |
+| `archive-hides-history` | **The cause is not known.** A lost segment's block was not served again within 60 s. The validator said `busy`, gave no wrong answer, and still served block 1, which the old bug had hidden. | Two runs that kept their logs passed, so they explain nothing. One mended the segment in 11 s. The failure came while the processors were most crowded. |
