@@ -20,7 +20,7 @@ routing in the simulator, and one validator's stages, reads and state on a few c
 Each validator and each of five clients had a virtual machine of 8 cores, with the round trips of `wan5.toml` and packets of 1,500 bytes. Traffic went through
 tunnels that use the machines' own cores. At any time about a fifth of the machines had 1.5 to 4 cores stolen by their hosts, and which ones changed from minute to minute.
 **Every figure is one run of 8 to 15 s after 5 s of warm-up, unless it says otherwise, so small differences mean nothing.** The load leaps from nothing
-to its full rate. `bench` said that it fell behind its schedule in every run at the full rate, and the waits include that. No answer that was checked was wrong.
+to its full rate. `bench` said that it fell behind its schedule in every run of the whole night, and the waits include that. No answer that was checked was wrong.
 Builds after 9977206a were made without link-time optimisation. Times are in ms.
 
 A bare stream of full datagrams among 49 machines shows what the tunnels add to a round trip. The ranges are over 13 of the senders.
@@ -88,9 +88,10 @@ The runs of each row were on the same machines, within minutes of each other.
 | 9977206a | 152 / 229 | 147 / 241 |
 | C | 155 / 207; 157 / 226; 173 / 821 | 153 / 229; 188 / 240; 148 / 187 |
 | E | 132 / 188 | 152 / **428**; 139 / 183 |
-| E, for 30 s, in turn | @OLD@ | @NEW@ |
+| E, for 30 s, in turn | 134 / 184; 149 / 194 | 139 / 198; 151 / 200 |
 
-The 428 is one change of leader. The lead had gone to London a second after a machine in New York called itself slow, and it came back 8 s later.
+**In the longer runs the p99 is 6 and 14 ms worse than under 0.6.0**, while the worst member is better: 224 and 249 against 444 and 388. The cause was not traced.
+A signature check took 1.8 ms in C, against 1.2. The 428 is one change of leader. The lead had gone to London a second after a machine in New York called itself slow, and it came back 8 s later.
 
 ## What failed
 
