@@ -142,11 +142,21 @@ fn money_that_does_not_add_up() {
 #[test]
 fn a_call_that_is_told_of_a_pause_that_has_ended() {
     breaks(Promise::Progress, "paused", |record| {
-        retell(record, |told| {
-            matches!(told, Told::FenceRaised(_)).then(|| {
-                *told = Told::Failed { kind: Failure::Unknown, message: "paused: It can still settle".into() }
-            })
-        })
+        let has_answered =
+            |call: &&mut Call| matches!(call.told, Told::Answered { .. }) && !call.signed.is_empty();
+        record.calls.iter_mut().rfind(has_answered).unwrap().told =
+            Told::Failed { kind: Failure::Unknown, message: "paused: It can still settle".into() };
+    });
+}
+
+#[test]
+fn a_call_that_is_told_that_its_key_has_not_reached_a_fence_that_it_has() {
+    breaks(Promise::Progress, "unauthorised", |record| {
+        let mut contents = record.writes.iter().map(|write| &write.submission.content);
+        let id = contents.rfind(|content| content.terms.fence.is_some()).unwrap().id;
+        let mut calls = record.calls.iter_mut();
+        calls.rfind(|call| call.signed.iter().any(|(_, signed)| *signed == id)).unwrap().told =
+            Told::Failed { kind: Failure::Unknown, message: "unauthorised: It can still settle".into() };
     });
 }
 
