@@ -1,5 +1,7 @@
 # Making one validator use its cores
 
+The sharing of checks and of blocks between threads was [later taken back](late-helpers.md).
+
 ## The problem
 
 A validator of 8 cores must check, execute, log and index 100,000 submissions a second with tags and holds, or 250,000 plain

@@ -94,3 +94,5 @@ their data folders were in memory. Every transfer settled, and every answer was 
 | The same at 2,000/s for 18 s, while switching to `pbft`, `hotstuff`, `raft` and `panel` | 382, 365, 451 | 399, 350, 418 |
 
 The waits differ by less than the noise. A whole run, with its starts and checks, took about 5% more processor time under version 3.
+
+[A later comparison](late-helpers.md#against-060) repeats these loads after the work on overload and on the validator's threads.
