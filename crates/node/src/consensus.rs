@@ -88,13 +88,21 @@ impl<R: Interposer> Consensus<'_, R> {
             outputs.drain(..).try_for_each(|output| self.carry_out(output))?;
             self.interposer.turn(now, &self.engine, &mut self.transport);
             self.transport.flush();
-            self.gateway.set_intake(self.engine.intake());
+            self.announce_room();
             self.gateway.set_batch_interval(self.engine.batch_interval());
             self.gateway.set_line_queueing(self.engine.is_line_queueing());
             self.record();
             awake += self.transport.woke().max(began).elapsed();
         }
         Ok(Ending::Signalled)
+    }
+
+    /// The engine has not counted the batches that came during this turn. The door must not give their room out again, or a
+    /// flood would use up what is reserved for light clients.
+    fn announce_room(&self) {
+        let intake = self.engine.intake();
+        self.mailbox
+            .with_waiting_batch_bytes(|bytes| self.gateway.set_intake(intake.map(|room| room.less(bytes))));
     }
 
     /// A validator whose disk has hung falls silent, rather than follow the chain into its memory.

@@ -47,6 +47,16 @@ impl Mailbox {
         }
     }
 
+    /// Runs `act` on the bytes of the new batches that wait here. No letter can come meanwhile.
+    pub fn with_waiting_batch_bytes(&self, act: impl FnOnce(usize)) {
+        let bytes = |letter: &Letter| match letter {
+            Letter::Input(Input::Submit(batch)) => batch.bytes().len(),
+            _ => 0,
+        };
+        let letters = self.letters.lock();
+        act(letters.iter().map(bytes).sum());
+    }
+
     /// `letters` must be empty. Its memory serves the next ones.
     pub fn collect(&self, letters: &mut Vec<Letter>) {
         std::mem::swap(&mut *self.letters.lock(), letters);

@@ -200,6 +200,16 @@ pub struct Room {
 impl Room {
     /// The part of `bytes` that is kept for clients whose backlog is no larger.
     pub const RESERVED_BYTES: usize = 32 << 10;
+
+    /// What is left after batches of so many `bytes`.
+    #[must_use]
+    pub fn less(self, bytes: usize) -> Self {
+        Self {
+            bytes: self.bytes.saturating_sub(bytes),
+            window_bytes: self.window_bytes.saturating_sub(bytes),
+            line_bytes: self.line_bytes.saturating_sub(bytes),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -155,7 +155,7 @@ impl<T: Queued> Door<T> {
     /// Stands in until the engine next says how much room it has.
     pub fn use_room(&self, bytes: usize) {
         if let Some(room) = &mut *self.room.lock() {
-            take_from(room, bytes);
+            *room = room.less(bytes);
         }
     }
 
@@ -202,17 +202,10 @@ impl<T: Queued> Door<T> {
 
     /// One more cut, if a full batch still waits. The `first` has yet to [use its room](Self::use_room).
     pub fn cut_after(&self, first: &Cut<T>, now: Instant) -> Option<Cut<T>> {
-        let mut room = self.room()?;
-        take_from(&mut room, first.runs.iter().flatten().map(T::bytes).sum());
+        let room = self.room()?.less(first.runs.iter().flatten().map(T::bytes).sum());
         let mut queues = self.queues.lock();
         queues.has_full_batch().then(|| queues.cut(room, now))
     }
-}
-
-fn take_from(room: &mut Room, bytes: usize) {
-    room.bytes = room.bytes.saturating_sub(bytes);
-    room.window_bytes = room.window_bytes.saturating_sub(bytes);
-    room.line_bytes = room.line_bytes.saturating_sub(bytes);
 }
 
 impl<T: Queued> Queues<T> {

@@ -135,14 +135,10 @@ impl Mempool {
         let spare = spare.max(PIPELINE_BYTES_MIN / 2 / parts);
         let brief = self.load.capacity_bytes(QUEUEING_MAX).map(|bytes| bytes / (1 + self.others_waiting));
         let window = self.own_window.bytes(spare.clamp(OWN_SPARE_BYTES_MIN, 2 * BATCH_BYTES_MAX), brief);
-        let sizes = || self.pool.queue(self.me).map(|queued| queued.id.bytes as usize);
-        let used = sizes().sum();
+        let used = self.pool.queue(self.me).map(|queued| queued.id.bytes as usize).sum();
         let bytes = (window + BATCH_BYTES_MAX + Room::RESERVED_BYTES).saturating_sub(used);
-        // Large batches can lie far past the window, if it has shrunk or they were cut before it heard of the last. They
-        // must not use up the light clients' reserve, so only the small ones behind them count against that.
-        let small = sizes().fold(0, |sum, size| if size > Room::RESERVED_BYTES { 0 } else { sum + size });
         Room {
-            bytes: bytes.max(Room::RESERVED_BYTES.saturating_sub(small)).min(self.pool.own_room_bytes()),
+            bytes: bytes.min(self.pool.own_room_bytes()),
             window_bytes: window.saturating_sub(used),
             line_bytes: usize::MAX,
         }

@@ -473,14 +473,3 @@ fn missing_pieces_give_a_leader_one_fetch_more_and_no_longer() {
     };
     assert_eq!((missed_after(false), missed_after(true)), (Some(ms(500)), Some(ms(650))));
 }
-
-#[test]
-fn only_small_batches_use_up_the_light_clients_reserve() {
-    let mut mempool = Mempool::new(ME, committee(), 4 * SHARE_BYTES, 1);
-    (0..8).for_each(|number| _ = hold(&mut mempool, ME, batch(number, BATCH_BYTES_MAX)));
-    for (number, left) in [(8, Room::RESERVED_BYTES), (9, Room::RESERVED_BYTES / 2), (10, 0)] {
-        let room = mempool.room(Time(0));
-        assert_eq!((room.window_bytes, room.bytes), (0, left));
-        hold(&mut mempool, ME, batch(number, Room::RESERVED_BYTES / 2));
-    }
-}

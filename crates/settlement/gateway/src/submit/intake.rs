@@ -142,8 +142,10 @@ impl Intake {
             ticket.submission = rest.split_to(ticket.submission.len());
         }
         if self.context.pending.insert(batch.id(), tickets) {
-            self.context.door.use_room(batch.bytes().len());
+            // In this order, a new word from the engine may count the batch twice for a moment, but cannot miss it.
+            let bytes = batch.bytes().len();
             (self.context.sources.engine)(Input::Submit(batch));
+            self.context.door.use_room(bytes);
         }
     }
 }
