@@ -99,7 +99,7 @@ data folders were in memory. No answer was wrong. The host was busiest during th
 | | MB resident | 208, 206, 205 | **325, 322, 333** |
 | 49 on `wan5.toml`, 4,000/s for 10 s | Receipts a second | 3,982, 3,983, 4,015 | 3,994, 3,996, 3,977 |
 | | p99 in ms | 252, 246, 242 | 243, 235, 248 |
-| The same at 2,000/s for 19 s, through all four protocols | Receipts a second | 1,997, 1,979, 1,998 | 1,998, 1,984, 1,990 |
+| The same at 2,000/s for 19 s, through three protocols | Receipts a second | 1,997, 1,979, 1,998 | 1,998, 1,984, 1,990 |
 | | p99 in ms | 351, 377, 359 | 356, 355, 348 |
 | The ledger alone, thousands a second | The reference load | 642, 715, 656 | 763, 760, 758 |
 | | 100 to a submission | 2,738, 2,682, 2,698 | 2,728, 2,603, 2,686 |
@@ -117,6 +117,21 @@ These are multiples of a plain line, from three copies of `speed 2000000 1000 op
 | A hold that expires, together with its release, in the one copy that got so far | 2.86 for the two | |
 
 **Accepts in lists miss the target.** Their profile is flat but for hashing, which the state's format fixes.
+
+### The same after the later mends
+
+These are three alternating runs of 0.6.0 and 3f666c55, by the same method. No answer was wrong.
+
+| Case | | 0.6.0 | 3f666c55 |
+|---|---|---|---|
+| 49 at 4,000/s | p99 in ms | 259, 298, 270 | 261, 332, 250 |
+| 49 at 2,000/s, switching | p99 in ms | 364, 376, 350 | 369, 378, 369 |
+| 4 at 70,000/s | p99 in ms | 370, 392, 251 | 121, 125, 91 |
+| 4 offered 200,000/s | Thousands of receipts a second | 82, 101, 87 | 103, 108, 107 |
+| | Unanswered | 0, 0, 1 | **100, 55, 66** |
+
+The switching case was meant to cover all four protocols, but its load ended just before the switch to `raft`. So one longer run of 3f666c55 went from `panel` through `pbft`,
+`hotstuff` and `raft` and back, among 49 validators at 2,000/s. All 63,992 transfers settled and were checked, and the longest wait was 438 ms.
 
 ## What failed
 

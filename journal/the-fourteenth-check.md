@@ -63,7 +63,7 @@ Each drill had four validators, `--banking 50` and `--faults kill-leader,pause-m
 | `pbft`, seed 4241259017 | Only `progress` was broken, as above | Every promise was kept |
 | `raft` | Only `progress` was broken, as above | Every promise was kept |
 
-The machine was much quieter for the second runs, so they do not show what the mend gains. `issue_expired_after_a_recovery.py` still shows its bug,
+The machine was much quieter for the second runs, so they do not show what the mend gains. `busy_expired_after_a_recovery.py` still shows its bug,
 with 35,095 late answers. The drill `small/pruning` ran once, unchanged, and kept every promise over 2,837,154 transfers.
 
 `bench --night` sent 1,500 writes and 3,000 reads a second to four validators for 40 s. Meanwhile the leader was killed, the next was frozen, one

@@ -14,3 +14,6 @@ test rightly failed, since the engine then never closed.
 
 A fourth failed by passing. An expected failure compares the bytes on a slow line with those that 600 payments and their answers need. Answers had become shorter,
 which hid the client's copies in seven runs of ten. It now counts only what the client sends, and showed the bug in 16 runs of 16.
+
+A fifth failed in the same way. `busy_expired_after_a_recovery.py` had been given its own load, so that CI could run it. On an otherwise quiet machine that load
+did not bring the bug out, although it still shows on a busy one. So the script again runs only by name, and CI does not watch that bug.
