@@ -8,8 +8,9 @@ mod offer;
 mod packing;
 mod parcel;
 mod plan;
+mod stencils;
 
-pub use abridging::{Abridged, Abridger, ToldKeys};
+pub use abridging::{Abridger, ToldKeys};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 pub use check::Unsound;

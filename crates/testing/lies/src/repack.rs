@@ -81,9 +81,7 @@ impl Opener {
         let is_whole = is_new && watched.frames.iter().flatten().count() == shape.needed;
         let parcel = is_whole
             .then(|| {
-                Parcel::rebuild(shape, &watched.frames)
-                    .ok()?
-                    .restore(self.keys.entry(label.author).or_default())
+                Parcel::rebuild(shape, &watched.frames, self.keys.entry(label.author).or_default()).ok()?
             })
             .flatten();
         Some((watched, parcel.iter().flat_map(|parcel| parcel.messages(label.epoch)).collect()))

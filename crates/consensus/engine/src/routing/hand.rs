@@ -272,8 +272,7 @@ impl Hand {
         self.wants.remove(&serial);
         self.later.rebuilt = self.later.rebuilt.max(serial);
         let garbled = Offence { by: self.author, what: "its pieces make no parcel" };
-        let Ok(parcel) = Parcel::rebuild(held.shape, &held.frames) else { return Err(garbled) };
-        let mut parcel = parcel.restore(&mut self.keys);
+        let mut parcel = Parcel::rebuild(held.shape, &held.frames, &mut self.keys).map_err(|_| garbled)?;
         self.bytes -= held.bytes;
         if !is_mender {
             held.frames.iter_mut().flatten().for_each(|frame| *frame = Bytes::new());

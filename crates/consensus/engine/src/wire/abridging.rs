@@ -1,48 +1,44 @@
-//! Leaves out of an origin's dealt batches the payers' keys that its peers already know.
+//! Leaves out of an author's dealt batches the payers' keys that its peers already know.
 //!
-//! The origin gives each key a *slot*, tells the key along with the first batches that use it, and afterwards sends only
+//! The author gives each key a *slot*, tells the key along with the first parcels that use it, and afterwards sends only
 //! the slot's number. Nothing is acknowledged. Each key is told again from time to time, so a peer that has missed one
-//! soon reads on, and fetches the batches in between as it would lost ones.
+//! soon reads on, and fetches what was in the parcels in between as it would lost ones.
 
-use std::io;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use switchyard_types::limits::BATCH_BYTES_MAX;
+use switchyard_crypto::HashDomain;
 use switchyard_types::*;
 
-use super::packing::{pack, unpack};
+use super::DEALT_BYTES_MIN;
+use super::stencils::Stencilled;
 use crate::Map;
 use crate::tuning::PIECE_LIFETIME;
 
 /// A submission begins with its key.
 type Key = [u8; 32];
 
+const IDS: HashDomain = HashDomain::new("switchyard 3 abridged");
 const SLOTS: usize = 2048;
-/// The submission has kept its key, since no slot was free.
+/// The submission has kept its key.
 const NO_SLOT: u16 = u16::MAX;
 /// No parcel that names a slot is still under way when the slot goes to another key.
 const SLOT_LIFETIME: Duration = PIECE_LIFETIME.saturating_mul(4);
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Abridged {
-    /// It shows whether the receiver has the keys that the origin meant.
-    id: BatchId,
-    told: Vec<(u16, Key)>,
-    /// For each submission: its slot, and how much of `rest` is its own.
+    /// The hash of the batches' ids. It shows whether the receiver has the keys that the author meant.
+    ids: Digest,
+    pub(super) batch_lengths: Vec<u32>,
+    /// One for each of the records.
     slots: Vec<u16>,
-    #[borsh(serialize_with = "pack_value", deserialize_with = "unpack_value")]
-    lengths: Vec<u32>,
-    #[borsh(serialize_with = "pack_value", deserialize_with = "unpack_value")]
-    rest: Vec<u8>,
+    told: Vec<(u16, Key)>,
+    /// Each submission, without its key if that has a slot. What follows a batch's last submission is one more.
+    records: Stencilled,
 }
 
-fn pack_value(value: &impl BorshSerialize, writer: &mut impl io::Write) -> io::Result<()> {
-    pack(&encode(value), writer)
-}
-
-fn unpack_value<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<T> {
-    borsh::from_slice(&unpack(reader, size_of::<u32>() + BATCH_BYTES_MAX)?)
+fn hash_of_ids(batches: &[Batch]) -> Digest {
+    IDS.hash_value(&Vec::from_iter(batches.iter().map(Batch::id)))
 }
 
 struct Tenancy {
@@ -51,7 +47,18 @@ struct Tenancy {
     told: Time,
 }
 
-/// The origin's side.
+impl Tenancy {
+    /// A new key's first parcels may be overtaken, or wait to be mended, so it is told with each.
+    fn tells(&mut self, now: Time) -> bool {
+        let is_due = now - self.since < PIECE_LIFETIME / 2 || now - self.told > PIECE_LIFETIME;
+        if is_due {
+            self.told = now;
+        }
+        is_due
+    }
+}
+
+/// The author's side.
 #[derive(Default)]
 pub struct Abridger {
     slots: Vec<Tenancy>,
@@ -61,29 +68,33 @@ pub struct Abridger {
 }
 
 impl Abridger {
-    pub fn abridge(&mut self, now: Time, batch: &Batch) -> Abridged {
-        let (mut told, mut slots, mut lengths) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut rest, mut is_told, mut read) = (Vec::with_capacity(batch.bytes().len()), [false; SLOTS], 0);
-        for Glance { encoding, .. } in batch.glances() {
-            let (&key, keyless) = encoding.split_first_chunk().expect("a submission has a key");
-            let slot = self.slot_for(now, key);
-            if let Some(slot) = slot {
-                let tenancy = &mut self.slots[usize::from(slot)];
-                // A new key's first parcels may be overtaken, or wait to be mended.
-                let is_due = now - tenancy.since < PIECE_LIFETIME / 2 || now - tenancy.told > PIECE_LIFETIME;
-                if is_due && !std::mem::replace(&mut is_told[usize::from(slot)], true) {
-                    tenancy.told = now;
+    /// Few bytes keep all their keys. They would save little, and a quiet network's rare proposal should need no earlier one.
+    pub fn abridge(&mut self, now: Time, batches: &[Batch]) -> Abridged {
+        let batch_lengths = Vec::from_iter(batches.iter().map(|batch| batch.id().bytes));
+        let has_slots = batch_lengths.iter().sum::<u32>() as usize >= DEALT_BYTES_MIN;
+        let (mut told, mut slots, mut records) = (Vec::new(), Vec::new(), Vec::new());
+        let mut is_told = [false; SLOTS];
+        for batch in batches {
+            let mut rest = &batch.bytes()[..];
+            for Glance { encoding, .. } in batch.glances() {
+                let (&key, keyless) = encoding.split_first_chunk().expect("a submission has a key");
+                let slot = has_slots.then(|| self.slot_for(now, key)).flatten();
+                if let Some(slot) = slot
+                    && self.slots[usize::from(slot)].tells(now)
+                    && !std::mem::replace(&mut is_told[usize::from(slot)], true)
+                {
                     told.push((slot, key));
                 }
+                slots.push(slot.unwrap_or(NO_SLOT));
+                records.push(if slot.is_some() { keyless } else { encoding });
+                rest = &rest[encoding.len()..];
             }
-            let own = if slot.is_some() { keyless } else { encoding };
-            slots.push(slot.unwrap_or(NO_SLOT));
-            lengths.push(own.len() as u32);
-            rest.extend_from_slice(own);
-            read += encoding.len();
+            if !rest.is_empty() {
+                slots.push(NO_SLOT);
+                records.push(rest);
+            }
         }
-        rest.extend_from_slice(&batch.bytes()[read..]);
-        Abridged { id: batch.id(), told, slots, lengths, rest }
+        Abridged { ids: hash_of_ids(batches), batch_lengths, slots, told, records: Stencilled::of(&records) }
     }
 
     fn slot_for(&mut self, now: Time, key: Key) -> Option<u16> {
@@ -104,29 +115,32 @@ impl Abridger {
     }
 }
 
-/// A receiver's side: the keys that one origin has told, by slot.
+/// A receiver's side: the keys that one author has told, by slot.
 #[derive(Default)]
 pub struct ToldKeys(Vec<Key>);
 
 impl ToldKeys {
-    /// None if a key has been missed, or the origin lies.
-    pub fn restore(&mut self, abridged: &Abridged) -> Option<Batch> {
-        self.0.resize(SLOTS, Key::default());
+    /// None if a key has been missed, or the author lies. The caller must have bounded the batches' lengths.
+    pub(super) fn restore(&mut self, abridged: &Abridged) -> Option<Vec<Batch>> {
         for &(slot, key) in &abridged.told {
+            self.0.resize(SLOTS, Key::default());
             *self.0.get_mut(usize::from(slot))? = key;
         }
-        let keys = abridged.slots.iter().filter(|&&slot| slot != NO_SLOT).count();
-        let length = Some(keys * size_of::<Key>() + abridged.rest.len())
-            .filter(|&its| its == abridged.id.bytes as usize)?;
-        let (mut bytes, mut rest) = (Vec::with_capacity(length), &abridged.rest[..]);
-        for (&slot, &length) in abridged.slots.iter().zip(&abridged.lengths) {
-            if slot != NO_SLOT {
-                bytes.extend_from_slice(self.0.get(usize::from(slot))?);
+        let (mut slots, mut append_record) = (abridged.slots.iter(), abridged.records.reader());
+        let restore = |&length: &u32| {
+            // A pool counts a batch by its length, so it must hold no more.
+            let mut bytes = Vec::with_capacity(length as usize);
+            while bytes.len() < length as usize {
+                let slot = *slots.next()?;
+                if slot != NO_SLOT {
+                    bytes.extend_from_slice(self.0.get(usize::from(slot))?);
+                }
+                append_record(&mut bytes)?;
             }
-            bytes.extend_from_slice(rest.split_off(..length as usize)?);
-        }
-        bytes.extend_from_slice(rest);
-        Batch::new(bytes.into()).ok().filter(|batch| batch.id() == abridged.id)
+            Batch::new(bytes.into()).ok().filter(|batch| batch.id().bytes == length)
+        };
+        let batches: Vec<_> = abridged.batch_lengths.iter().map(restore).collect::<Option<_>>()?;
+        (hash_of_ids(&batches) == abridged.ids).then_some(batches)
     }
 
     pub fn bytes(&self) -> usize {
@@ -141,7 +155,8 @@ mod tests {
     use super::*;
     use crate::ms;
 
-    fn batch_of(payers: impl Iterator<Item = u64>) -> Batch {
+    /// The second batch holds no submission.
+    fn batches_of(payers: impl Iterator<Item = u64>) -> Vec<Batch> {
         let submission = |payer: u64| {
             let transfer = Transfer {
                 from: AccountId(1),
@@ -158,10 +173,13 @@ mod tests {
                 content: Content { id, terms: Terms::VERSION_2, name: None, action },
             }
         };
-        Batch::of(&Vec::from_iter(payers.map(submission))).unwrap()
+        vec![
+            Batch::of(&Vec::from_iter(payers.map(submission))).unwrap(),
+            Batch::new(vec![9; 5].into()).unwrap(),
+        ]
     }
 
-    fn carry(abridged: &Abridged, keys: &mut ToldKeys) -> Option<Batch> {
+    fn carry(abridged: &Abridged, keys: &mut ToldKeys) -> Option<Vec<Batch>> {
         keys.restore(&borsh::from_slice(&encode(abridged)).unwrap())
     }
 
@@ -170,7 +188,7 @@ mod tests {
         let (mut abridger, [mut steady, mut late]) = (Abridger::default(), <[ToldKeys; 2]>::default());
         let (mut told, mut unread) = (0, Vec::new());
         for turn in 0..400 {
-            let batch = batch_of((0..250).map(|place| (turn * 250 + place) % 1_000));
+            let batch = batches_of((0..250).map(|place| (turn * 250 + place) % 1_000));
             let abridged = abridger.abridge(Time(0) + ms(10 * turn), &batch);
             assert_eq!(carry(&abridged, &mut steady), Some(batch));
             if turn >= 200 {
@@ -187,7 +205,7 @@ mod tests {
         let (mut abridger, mut keys) = (Abridger::default(), ToldKeys::default());
         for pair in 0..60 {
             let batches = [2 * pair, 2 * pair + 1].map(|turn| {
-                let batch = batch_of([0].into_iter().chain(turn * 100..turn * 100 + 200));
+                let batch = batches_of([0].into_iter().chain(turn * 100..turn * 100 + 200));
                 (abridger.abridge(Time(0) + ms(100 * turn), &batch), batch)
             });
             for (abridged, batch) in batches.into_iter().rev() {
@@ -199,12 +217,14 @@ mod tests {
 
     #[test]
     fn damage_never_gives_another_batch() {
-        let batch = batch_of(0..3);
+        let batch = batches_of((0..5).map(|payer| 3 * payer).chain([1]));
         let whole = encode(&Abridger::default().abridge(Time(0), &batch));
         for (place, bit) in (0..whole.len()).flat_map(|place| (0..8).map(move |bit| (place, bit))) {
             let mut damaged = whole.clone();
             damaged[place] ^= 1 << bit;
-            let restored = borsh::from_slice(&damaged).ok().and_then(|its| ToldKeys::default().restore(&its));
+            let is_bounded = |its: &Abridged| its.batch_lengths.iter().all(|length| *length < 1 << 20);
+            let abridged = borsh::from_slice(&damaged).ok().filter(is_bounded);
+            let restored = abridged.and_then(|its| ToldKeys::default().restore(&its));
             assert!(restored.is_none_or(|its| its == batch));
         }
     }

@@ -13,8 +13,9 @@ use switchyard_types::limits::{PROPOSAL_BATCHES_MAX, PROPOSAL_BYTES_MAX};
 use switchyard_types::link::PIECE_FRAME_BYTES;
 use switchyard_types::*;
 
+use super::abridging::Abridged;
 use super::packing::{EXPANSION_MAX, pack, unpack};
-use super::{Abridged, Abridger, BatchNumber, Message, SignedMark, ToldKeys, WireNote, erasure};
+use super::{Abridger, BatchNumber, Message, SignedMark, ToldKeys, WireNote, erasure};
 
 const LEAF: HashDomain = HashDomain::new("switchyard 3 piece");
 const BRANCH: HashDomain = HashDomain::new("switchyard 3 pieces");
@@ -22,9 +23,10 @@ const BRANCH: HashDomain = HashDomain::new("switchyard 3 pieces");
 const WRAPPING_BYTES: usize = 109;
 /// Holds the largest note of the largest network.
 const NOTE_BYTES_MAX: usize = 224 << 10;
-const PARCEL_BYTES_MAX: usize = PROPOSAL_BYTES_MAX + NOTE_BYTES_MAX;
-/// A batch of one byte takes this much of a parcel, with its length and its place in the proposal.
-const CARRIED_BYTES_MIN: usize = 43;
+/// Abridging adds seven bytes to a submission that it cannot shorten, and none has under 112.
+const PARCEL_BYTES_MAX: usize = PROPOSAL_BYTES_MAX + PROPOSAL_BYTES_MAX / 16 + NOTE_BYTES_MAX;
+/// A batch takes this much of an unpacked parcel for its length and its place in the proposal.
+const CARRIED_BYTES_MIN: usize = 42;
 /// What a batch takes in memory beside its bytes.
 const BATCH_OVERHEAD_BYTES: usize = size_of::<Batch>() + 32;
 /// Parity covers two of ten relays. The two pieces on top make a small parcel as safe from loss as a large one.
@@ -44,15 +46,22 @@ const CARRIED: BatchId = BatchId { digest: Digest::ZERO, bytes: 0 };
 /// need far more parity alone than in the leader's parcel.
 pub const DEALT_BYTES_MIN: usize = 16 << 10;
 
-/// It travels as a `Parcel<Abridged>`.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Parcel<B = Batch> {
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Parcel {
     Note(LadenNote),
     /// The author's own.
-    Batch(B, BatchNumber),
+    Batch(Batch, BatchNumber),
 }
 
-/// A note with the batches that it carries. Its encoding is packed, and leaves out the ids that follow from its batches.
+/// What travels in front of a parcel's batches.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Cover {
+    /// Its proposal leaves out the ids that follow from the batches.
+    Note(WireNote, Option<SignedMark>),
+    Batch(BatchNumber),
+}
+
+/// A note with the batches that it carries.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LadenNote {
     pub note: WireNote,
@@ -109,9 +118,13 @@ impl Shape {
         (1..=PARCEL_BYTES_MAX).contains(&parcel_bytes).then(|| (1..).find_map(at_depth))?
     }
 
+    fn unpacked_bytes_max(&self) -> usize {
+        PARCEL_BYTES_MAX.min(self.parcel_bytes * EXPANSION_MAX)
+    }
+
     /// The most that such a parcel's batches take in memory.
     pub fn batch_bytes_max(&self) -> usize {
-        let unpacked = PARCEL_BYTES_MAX.min(self.parcel_bytes * EXPANSION_MAX);
+        let unpacked = self.unpacked_bytes_max();
         unpacked + PROPOSAL_BATCHES_MAX.min(unpacked / CARRIED_BYTES_MIN) * BATCH_OVERHEAD_BYTES
     }
 }
@@ -190,59 +203,61 @@ fn rename(note: &mut WireNote, batches: &[Batch], old: fn(&Batch) -> BatchId, ne
     }
 }
 
-impl BorshSerialize for LadenNote {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let mut note = self.note.clone();
-        rename(&mut note, &self.batches, Batch::id, |_| CARRIED);
-        pack(&encode(&(note, self.mark, &self.batches)), writer)
-    }
-}
-
-impl BorshDeserialize for LadenNote {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let mut contents = &unpack(reader, PARCEL_BYTES_MAX)?[..];
-        let mut head = io::Read::take(&mut contents, NOTE_BYTES_MAX as u64);
-        let (mut note, mark, count) = <(WireNote, _, u32)>::deserialize_reader(&mut head)?;
+impl Cover {
+    fn batches(&self) -> usize {
+        let Self::Note(note, _) = self else { return 1 };
         let named = note.proposals.first().map_or(&[][..], |proposal| &proposal.batches);
-        if count as usize != named.iter().filter(|named| named.id == CARRIED).count() {
-            return Err(io::Error::other("its batches are not those that its proposal names"));
-        }
-        let batches =
-            (0..count).map(|_| Batch::deserialize(&mut contents)).collect::<io::Result<Vec<_>>>()?;
-        if !contents.is_empty() {
-            return Err(io::Error::other("bytes follow its last batch"));
-        }
+        named.iter().filter(|named| named.id == CARRIED).count()
+    }
+
+    fn around(self, mut batches: Vec<Batch>) -> io::Result<Parcel> {
+        let (mut note, mark) = match self {
+            Self::Note(note, mark) => (note, mark),
+            Self::Batch(number) => return Ok(Parcel::Batch(batches.remove(0), number)),
+        };
         rename(&mut note, &batches, |_| CARRIED, Batch::id);
         if note.proposals.iter().any(|proposal| proposal.batch_bytes() > PROPOSAL_BYTES_MAX) {
             return Err(io::Error::other("the proposal exceeds a limit"));
         }
-        Ok(Self { note, mark, batches })
-    }
-}
-
-impl Parcel<Abridged> {
-    /// `frames` has a place for each piece. If those that are there were checked, an error is the author's fault.
-    pub fn rebuild(shape: Shape, frames: &[Option<Bytes>]) -> io::Result<Self> {
-        let data = |index: usize| frames[index].as_ref().map(|its| &its[its.len() - shape.data_bytes..]);
-        borsh::from_slice(&erasure::decode(shape, data).map_err(io::Error::other)?)
-    }
-
-    /// None if it needs a key that has not been told.
-    pub fn restore(self, keys: &mut ToldKeys) -> Option<Parcel> {
-        Some(match self {
-            Self::Note(note) => Parcel::Note(note),
-            Self::Batch(abridged, number) => Parcel::Batch(keys.restore(&abridged)?, number),
-        })
+        Ok(Parcel::Note(LadenNote { note, mark, batches }))
     }
 }
 
 impl Parcel {
-    /// The bytes that are cut into pieces.
+    /// The bytes that are cut into pieces. Zeros pad them to a fixed part of the batches' length.
     pub fn contents(&self, now: Time, abridger: &mut Abridger) -> Vec<u8> {
-        encode(&match self {
-            Self::Note(note) => Parcel::Note(note.clone()),
-            Self::Batch(batch, number) => Parcel::Batch(abridger.abridge(now, batch), *number),
-        })
+        let (cover, batches) = match self {
+            Self::Note(LadenNote { note, mark, batches }) => {
+                let mut note = note.clone();
+                rename(&mut note, batches, Batch::id, |_| CARRIED);
+                (Cover::Note(note, *mark), &batches[..])
+            }
+            Self::Batch(batch, number) => (Cover::Batch(*number), std::slice::from_ref(batch)),
+        };
+        let mut contents = Vec::new();
+        pack(&encode(&(cover, abridger.abridge(now, batches))), &mut contents)
+            .expect("a vector takes any bytes");
+        let batch_bytes: usize = batches.iter().map(|batch| batch.bytes().len()).sum();
+        contents.resize(contents.len().max(batch_bytes.div_ceil(EXPANSION_MAX)), 0);
+        contents
+    }
+
+    /// `frames` has a place for each piece. If those that are there were checked, an error is the author's fault.
+    /// There is no parcel if it needs a key that has not been told.
+    pub fn rebuild(shape: Shape, frames: &[Option<Bytes>], keys: &mut ToldKeys) -> io::Result<Option<Self>> {
+        let data = |index: usize| frames[index].as_ref().map(|its| &its[its.len() - shape.data_bytes..]);
+        let contents = erasure::decode(shape, data).map_err(io::Error::other)?;
+        let mut unpacked = &unpack(&mut &contents[..], PARCEL_BYTES_MAX)?[..];
+        let cover = Cover::deserialize_reader(&mut io::Read::take(&mut unpacked, NOTE_BYTES_MAX as u64))?;
+        let abridged: Abridged = borsh::from_slice(unpacked)?;
+        if abridged.batch_lengths.len() != cover.batches() {
+            return Err(io::Error::other("its batches are not those that its proposal names"));
+        }
+        let batch_bytes: u64 = abridged.batch_lengths.iter().copied().map(u64::from).sum();
+        if batch_bytes > shape.unpacked_bytes_max() as u64 {
+            return Err(io::Error::other("it unpacks to too many bytes"));
+        }
+        keys.restore(&abridged).map(|batches| cover.around(batches)).transpose()
     }
 
     /// The same, as its author would send it directly. The batches come first.
