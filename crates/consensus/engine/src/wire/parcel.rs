@@ -8,7 +8,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use switchyard_crypto::{Context, HashDomain, Purpose};
+use switchyard_crypto::{Context, HashDomain, Purpose, hash_each};
 use switchyard_types::limits::{PROPOSAL_BATCHES_MAX, PROPOSAL_BYTES_MAX};
 use switchyard_types::link::PIECE_FRAME_BYTES;
 use switchyard_types::*;
@@ -17,6 +17,9 @@ use super::abridging::Abridged;
 use super::packing::{EXPANSION_MAX, pack, unpack};
 use super::{Abridger, BatchNumber, Message, SignedMark, ToldKeys, WireNote, erasure};
 
+const STRIPS: usize = 8;
+const STRIP_BYTES: usize = PIECE_FRAME_BYTES.div_ceil(STRIPS).next_multiple_of(64);
+const STRIP: HashDomain = HashDomain::new("switchyard 3 strip");
 const LEAF: HashDomain = HashDomain::new("switchyard 3 piece");
 const BRANCH: HashDomain = HashDomain::new("switchyard 3 pieces");
 /// A piece's frame, without its path and its data.
@@ -130,7 +133,20 @@ impl Shape {
 }
 
 fn node(domain: HashDomain, bytes: &[u8]) -> Node {
-    *domain.hash(bytes).0.first_chunk().expect("a digest is longer")
+    half(domain.hash(bytes).0)
+}
+
+fn half(digest: [u8; 32]) -> Node {
+    *digest.first_chunk().expect("a digest is longer")
+}
+
+/// Hashing is slow along one short input, and quick across several. A parcel's signed length gives that of the `data`, so the
+/// zeros after it hide nothing.
+fn leaf(data: &[u8]) -> Node {
+    let (mut strips, mut halves) = ([[0; STRIP_BYTES]; STRIPS], [Node::default(); STRIPS]);
+    strips.as_flattened_mut()[..data.len()].copy_from_slice(data);
+    hash_each(&STRIP, STRIPS, |strip| &strips[strip], |strip, digest| halves[strip] = half(digest));
+    node(LEAF, halves.as_flattened())
 }
 
 fn branch(pair: [Node; 2]) -> Node {
@@ -158,7 +174,7 @@ impl Piece {
         shape: Shape,
         data: Vec<Bytes>,
     ) -> Vec<Bytes> {
-        let mut leaves: Vec<_> = data.iter().map(|its| node(LEAF, its)).collect();
+        let mut leaves: Vec<_> = data.iter().map(|its| leaf(its)).collect();
         leaves.resize(1 << shape.depth, Node::default());
         let above = |level: &Vec<Node>| {
             (level.len() > 1).then(|| level.as_chunks().0.iter().copied().map(branch).collect())
@@ -182,7 +198,7 @@ impl Piece {
             branch(if index >> level & 1 == 0 { [below, beside] } else { [beside, below] })
         };
         (index < shape.pieces && self.path.len() == shape.depth && self.data.len() == shape.data_bytes)
-            .then(|| (shape, self.path.iter().enumerate().fold(node(LEAF, &self.data), climb)))
+            .then(|| (shape, self.path.iter().enumerate().fold(leaf(&self.data), climb)))
     }
 
     #[must_use]

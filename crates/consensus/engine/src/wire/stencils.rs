@@ -3,6 +3,7 @@
 //! Submissions of one length nearly always have one layout, and differ only in a few random fields. A general compressor pays
 //! some bytes for each gap between those fields, and misses the short gaps. A *stencil* names the fields once for all.
 
+use std::io;
 use std::num::NonZeroU16;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -16,6 +17,7 @@ const LOOSE: u8 = u8::MAX;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Stencilled {
+    #[borsh(deserialize_with = "read_stencils")]
     stencils: Vec<Stencil>,
     /// The number of each record's stencil.
     kinds: Vec<u8>,
@@ -30,6 +32,12 @@ struct Stencil {
     model: Vec<u8>,
     /// Where each starts, and its length. None is empty, so a liar pays a byte for each that a reader fills.
     holes: Vec<(u16, NonZeroU16)>,
+}
+
+/// An empty stencil takes six times its bytes in memory, so their number is checked first.
+fn read_stencils(reader: &mut impl io::Read) -> io::Result<Vec<Stencil>> {
+    let count = u8::try_from(u32::deserialize_reader(reader)?).map_err(io::Error::other)?;
+    (0..count).map(|_| Stencil::deserialize_reader(reader)).collect()
 }
 
 /// The records of one length.
