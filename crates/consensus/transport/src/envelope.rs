@@ -1,6 +1,7 @@
 //! A datagram is its number, which is also its nonce, and then a sealed body.
 
-use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, MAX_TAG_LEN, NONCE_LEN, Nonce, UnboundKey};
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, MAX_TAG_LEN, NONCE_LEN, Nonce, UnboundKey};
+use ring::hmac;
 use switchyard_types::ValidatorId;
 
 /// What a datagram holds beside its body.
@@ -9,38 +10,67 @@ const NUMBER_BYTES: usize = size_of::<u64>();
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-switchyard-datagram-1";
 /// A datagram that is overtaken by so many blocks of 64 numbers is taken for a replay.
 const BLOCKS: usize = 32;
+/// With the largest datagrams that is a third of the bytes that TLS 1.3 allows under one key of AES-GCM.
+const DATAGRAMS_PER_KEY: u64 = 1 << 22;
 
-/// The key of what `sender` sends beside `session`. No other direction or session has it.
+/// The secret of what `sender` sends beside `session`. No other direction or session has it.
 pub(crate) fn secret(session: &rustls::Connection, sender: ValidatorId) -> Result<[u8; 32], rustls::Error> {
     session.export_keying_material([0; 32], EXPORTER_LABEL, Some(&sender.0.to_le_bytes()))
 }
 
-pub(crate) struct Sealer(LessSafeKey);
+/// One direction's keys, of which it keeps the last that it used.
+struct Keys {
+    secret: hmac::Key,
+    last: Option<(u64, LessSafeKey)>,
+}
+
+impl Keys {
+    fn new(secret: &[u8; 32]) -> Self {
+        Self { secret: hmac::Key::new(hmac::HMAC_SHA256, secret), last: None }
+    }
+
+    /// A forged `number` can have a key made, which costs about as much as opening a few datagrams.
+    fn of(&mut self, number: u64) -> &LessSafeKey {
+        let turn = number / DATAGRAMS_PER_KEY;
+        self.last.take_if(|(its, _)| *its != turn);
+        let make = || {
+            let bytes = hmac::sign(&self.secret, &turn.to_le_bytes());
+            (
+                turn,
+                LessSafeKey::new(UnboundKey::new(&AES_256_GCM, bytes.as_ref()).expect("both have 32 bytes")),
+            )
+        };
+        &self.last.get_or_insert_with(make).1
+    }
+}
+
+pub(crate) struct Sealer(Keys);
 
 impl Sealer {
     pub fn new(secret: &[u8; 32]) -> Self {
-        Self(key(secret))
+        Self(Keys::new(secret))
     }
 
     /// Appends the datagram to `out`. No number may be used twice.
-    pub fn seal(&self, number: u64, body: &[u8], out: &mut Vec<u8>) {
+    pub fn seal(&mut self, number: u64, body: &[u8], out: &mut Vec<u8>) {
         out.extend_from_slice(&number.to_le_bytes());
         let start = out.len();
         out.extend_from_slice(body);
-        let tag = self.0.seal_in_place_separate_tag(nonce(number), Aad::empty(), &mut out[start..]);
+        let tag =
+            self.0.of(number).seal_in_place_separate_tag(nonce(number), Aad::empty(), &mut out[start..]);
         out.extend_from_slice(tag.expect("a datagram is short").as_ref());
     }
 }
 
 pub(crate) struct Opener {
-    key: LessSafeKey,
+    keys: Keys,
     /// The newest blocks, each with a bit for every number of it that has come.
     seen: [(u64, u64); BLOCKS],
 }
 
 impl Opener {
     pub fn new(secret: &[u8; 32]) -> Self {
-        Self { key: key(secret), seen: [(0, 0); BLOCKS] }
+        Self { keys: Keys::new(secret), seen: [(0, 0); BLOCKS] }
     }
 
     /// The datagram's number and body, unless it is forged, damaged or replayed.
@@ -53,15 +83,10 @@ impl Opener {
         if slot.0 > block || bits & bit != 0 {
             return None;
         }
-        let body = self.key.open_in_place(nonce(number), Aad::empty(), body).ok()?;
+        let body = self.keys.of(number).open_in_place(nonce(number), Aad::empty(), body).ok()?;
         *slot = (block, bits | bit);
         Some((number, body))
     }
-}
-
-/// Unlike AES-GCM, it needs no new key however long a link lasts.
-fn key(secret: &[u8; 32]) -> LessSafeKey {
-    LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, secret).expect("its keys have 32 bytes"))
 }
 
 fn nonce(number: u64) -> Nonce {
@@ -91,7 +116,16 @@ mod tests {
     /// The expected bytes are from another library, following docs/wire.md.
     #[test]
     fn datagrams_keep_their_layout() {
-        assert_eq!(hex::encode(seal(2, &[2])), "0200000000000000ca763c6e01a40d4db24bceccb39e86d4ee");
+        assert_eq!(hex::encode(seal(2, &[2])), "02000000000000003dff014f2d95900366d259166f45eea456");
+        assert_eq!(hex::encode(seal(1 << 22, &[2])), "0000400000000000ad84d48cb57b6c2535333f3510c7c513bd");
+    }
+
+    #[test]
+    fn datagrams_open_in_any_order_around_a_change_of_key() {
+        let mut opener = Opener::new(&SECRET);
+        for number in [-2, 0, -1, 1].map(|step| DATAGRAMS_PER_KEY.wrapping_add_signed(step)) {
+            assert_eq!(opener.open(&mut seal(number, b"vote")), Some((number, &b"vote"[..])));
+        }
     }
 
     proptest! {

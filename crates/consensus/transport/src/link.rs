@@ -387,7 +387,7 @@ mod tests {
 
     #[test]
     fn a_datagram_opens_neither_at_its_sender_nor_on_another_link() {
-        let ([sender, receiver], [_, other]) = (both_ends(), both_ends());
+        let ([mut sender, receiver], [_, other]) = (both_ends(), both_ends());
         let mut sealed = Vec::new();
         sender.sealer.seal(0, b"vote", &mut sealed);
         let opens = |mut end: OpenLink| end.opener.open(&mut sealed.clone()).is_some();
