@@ -235,15 +235,18 @@ impl Router {
             return Vec::new();
         }
         let Company { live, voters, sound, .. } = self.company;
-        // Everybody waits for the leader, so an origin spares it.
+        // Everybody waits for the leader and for the busy origins, which have the most to do already.
         let demerit = |member| {
-            let is_spared = !sound.contains(member) || self.leader == Some(member);
+            let is_spared =
+                !sound.contains(member) || self.leader == Some(member) || self.busy.contains(member);
             (!voters.contains(member), self.bench.remaining(now, member), is_spared)
         };
         let mut choices = std::iter::once(&self.sites)
             .chain(&self.rough_sites)
             .map(|sites| sites.circles(self.me, live, demerit));
-        choices.find(|circles| !circles.is_empty()).unwrap_or_default()
+        let mut circles = choices.find(|circles| !circles.is_empty()).unwrap_or_default();
+        self.leader.into_iter().for_each(|leader| sites::single_out(leader, &mut circles));
+        circles
     }
 
     fn announce(&mut self, place: (EpochNumber, Round, Sequence), circles: Vec<Circle>, outbox: &mut Outbox) {

@@ -110,6 +110,19 @@ impl Sites {
     }
 }
 
+/// Makes the `leader` a circle of its own, if it is abroad and the dealers can serve one more. No batch is proposed before the
+/// leader has it, and its pieces then pass one machine that may be slow and not two.
+pub fn single_out(leader: ValidatorId, circles: &mut Vec<Circle>) {
+    let count = circles.len();
+    if let Some((home, abroad)) = circles.split_first_mut()
+        && home.can_deal_to(count)
+        && let Some(circle) = abroad.iter_mut().find(|circle| circle.rest.contains(&leader))
+    {
+        circle.rest.retain(|member| *member != leader);
+        circles.push(Circle { relays: vec![leader], rest: Vec::new() });
+    }
+}
+
 /// All with no demerit serve, and those with the least make up half of the circle. The author is busy enough, so it
 /// serves only where it is alone.
 fn circle<D: Ord + Default>(

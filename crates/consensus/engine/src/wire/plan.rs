@@ -40,6 +40,11 @@ impl Circle {
         self.relays[(sequence.0 % self.relays.len() as u64) as usize]
     }
 
+    /// Whether its relays are enough to be the dealers for so many other `circles`.
+    pub fn can_deal_to(&self, circles: usize) -> bool {
+        self.relays.len() >= DEALERS_MIN && circles <= self.relays.len() * CIRCLES_PER_DEALER_MAX
+    }
+
     /// Who gets from the author the pieces of a parcel that the circle lacks.
     pub fn mender(&self, serial: u64) -> ValidatorId {
         self.vote_relay(Sequence(serial))
@@ -65,9 +70,7 @@ impl Plan {
 
     /// Whether the author can deal parcels. With few neighbours that would be too much for them.
     pub fn carries(&self) -> bool {
-        self.circles.split_first().is_some_and(|(home, abroad)| {
-            home.relays.len() >= DEALERS_MIN && abroad.len() <= home.relays.len() * CIRCLES_PER_DEALER_MAX
-        })
+        self.circles.split_first().is_some_and(|(home, abroad)| home.can_deal_to(abroad.len()))
     }
 
     pub fn circle_of(&self, member: ValidatorId) -> Option<usize> {
