@@ -51,6 +51,9 @@ struct Args {
     /// These validators take 80% of the load between them.
     #[arg(long, value_delimiter = ',')]
     busy: Vec<usize>,
+    /// Shares the load among the origins by Zipf's law, as the reference workload does.
+    #[arg(long, conflicts_with = "busy")]
+    zipf: bool,
     /// Gives each transfer a tag and a digest, which makes a singly signed one about 200 bytes long.
     #[arg(long)]
     tagged: bool,
@@ -120,6 +123,9 @@ fn start(args: &Args) -> Cluster {
 /// Each is listed as often as its share of the load requires.
 fn origins(args: &Args) -> Vec<usize> {
     let all = (0..args.validators).take(args.origins.unwrap_or(usize::MAX));
+    if args.zipf {
+        return all.rev().zip(1..).flat_map(|(origin, rank)| vec![origin; 1000 / rank]).collect();
+    }
     let quiet = Vec::from_iter(all.filter(|origin| !args.busy.contains(origin)));
     [quiet.repeat(args.busy.len().max(1)), args.busy.repeat(4 * quiet.len().max(1))].concat()
 }
