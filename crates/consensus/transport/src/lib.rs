@@ -20,6 +20,7 @@ mod inbox;
 mod kernel;
 mod link;
 mod lobby;
+mod lull;
 mod notice;
 mod outlet;
 mod route;

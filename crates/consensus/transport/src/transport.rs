@@ -18,6 +18,7 @@ use crate::alarm::Alarm;
 use crate::clamp::Clamp;
 use crate::flow::Class;
 use crate::link::{OpenLink, SOCKETS};
+use crate::lull::Lull;
 use crate::outlet::Porter;
 use crate::wan::Path;
 use crate::{Connector, Link, LinkError, Options, Wan};
@@ -72,6 +73,7 @@ pub struct Transport {
     poll: Poll,
     events: Events,
     alarm: Alarm,
+    lull: Lull,
     waker: Arc<Waker>,
     connector: Connector,
     arrivals: mpsc::Receiver<Link>,
@@ -139,6 +141,7 @@ impl Transport {
             wan,
             events: Events::with_capacity(SOCKETS * committee.size() + 2),
             alarm: Alarm::new(poll.registry(), WAKE)?,
+            lull: Lull::new(now),
             poll,
             waker,
             connector,
@@ -251,10 +254,15 @@ impl Transport {
     }
 
     fn wait(&mut self, deadline: Instant) -> io::Result<()> {
-        let now = Instant::now();
+        let mut now = Instant::now();
         let lost = (!self.links.lost.is_empty()).then_some(now);
         let own = [self.receiving.deadline(now), self.sending.deadline(now), lost].into_iter().flatten();
         let deadline = own.fold(deadline.min(self.next_inspection), Instant::min);
+        let lull_end = self.lull.end(self.woke, self.links.counters.datagrams_received).min(deadline);
+        if lull_end > now {
+            std::thread::sleep(lull_end - now);
+            now = Instant::now();
+        }
         match self.poll.poll(&mut self.events, self.alarm.timeout(now, deadline)?) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
             _ => self.woke = Instant::now(),
