@@ -20,9 +20,10 @@ const CROWD_STRAIN_WEIGHT: u32 = 8;
 const SLOWDOWN_KEPT_PERCENT: u32 = 98;
 const SLOWDOWN_KEPT_MAX: Duration = Duration::from_millis(32);
 const SLOWDOWN_MAX: u32 = 4;
-/// Past a heavy load, the interval grows with this power of the load, up to so many times. With the square root, the slower
-/// machines fall behind (journal/the-night-on-separate-machines.md).
-const LOAD_EXPONENT: f64 = 0.75;
+/// Past a heavy load, the intervals grow with these powers of the load, up to so many times. That of batches grows faster,
+/// since larger parcels need less parity and fewer system calls (journal/the-nights-roofline.md).
+const PROPOSAL_EXPONENT: f64 = 0.4;
+const INTAKE_EXPONENT: f64 = 0.75;
 const LOAD_WEIGHT_MAX: f64 = 3.0;
 /// The interval between one origin's batches, in hundredths of a proposal's. Each batch costs the leader a packet, so
 /// each of a crowd adds one. At the most, the leader takes about 3,200 batches a second, and a proposal has room for all.
@@ -81,11 +82,14 @@ impl Pace {
             + PROPOSAL_PER_RELAY * relays * relays.max(RELAYS_LINEAR_MAX) / RELAYS_LINEAR_MAX;
         // A crowd's batches are small, and its leader saves time by checking more of them at once.
         let leader_checks = if crowd > 0 { 4 } else { 16 };
-        let loaded = unhindered.mul_f64(load.powf(LOAD_EXPONENT).clamp(1.0, LOAD_WEIGHT_MAX));
-        let proposal = (loaded + slowdown).min(direct * SLOWDOWN_MAX);
+        let loaded = |exponent| {
+            (unhindered.mul_f64(load.powf(exponent).clamp(1.0, LOAD_WEIGHT_MAX)) + slowdown)
+                .min(direct * SLOWDOWN_MAX)
+        };
+        let proposal = loaded(PROPOSAL_EXPONENT);
         Self {
             direct,
-            intake: proposal * (INTAKE_PERCENT_MIN + crowd).min(INTAKE_PERCENT_MAX) / 100,
+            intake: loaded(INTAKE_EXPONENT) * (INTAKE_PERCENT_MIN + crowd).min(INTAKE_PERCENT_MAX) / 100,
             proposal,
             leader_check: proposal / leader_checks,
             follower_check: proposal,
@@ -152,7 +156,7 @@ mod tests {
     fn only_a_heavy_load_slows_the_pace_and_only_so_far() {
         let proposal =
             |load| Pace::new(Committee::new(49), Some(5), Duration::ZERO, load).proposal.as_millis();
-        assert_eq!([0.0, 0.45, 1.0, 4.0, 30.0].map(proposal), [9, 9, 9, 27, 29]);
+        assert_eq!([0.0, 0.45, 1.0, 4.0, 30.0].map(proposal), [9, 9, 9, 16, 29]);
     }
 
     #[test]
