@@ -23,6 +23,7 @@ FIGURES = {
     **dict.fromkeys(("receipts_per_s", "payments_per_s", "reads_per_s"), min),
     **dict.fromkeys(("p50_ms", "p99_ms", "max_ms", "worst_member_p99_ms", "held_p99_ms", "read_p99_ms"), max),
     **dict.fromkeys(("first_p99_ms", "last_p99_ms", "longest_gap_ms"), max),
+    **dict.fromkeys(("send_delay_p99_ms", "read_delay_p99_ms"), max),
     **dict.fromkeys(("surge.offered_per_s", "surge.reads_per_s", "surge.committed_share"), min),
     **dict.fromkeys(("surge.p99_before_ms", "surge.p99_ms", "surge.normal_after_ms"), max),
     **dict.fromkeys(("surge.light_refused_share", "surge.light_p99_ms"), max),

@@ -1,7 +1,7 @@
 //! One measured and checked run.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -12,11 +12,13 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
 use crate::check::{Checker, Cited};
+use crate::cited::{Floors, Newest};
 use crate::lane::{Lane, process_time};
 use crate::load::{Answer, OUTSTANDING_TRANSFERS_MAX, Routing, Sender};
 use crate::payment_file;
 use crate::reads::{Paid, Reader};
 use crate::schedule::Schedule;
+use crate::scribe::{Entry, Scribe};
 use crate::signer::{Signer, Signing};
 use crate::tally::{Run, Spent, Tally};
 use crate::workload::Workload;
@@ -92,7 +94,6 @@ impl Plan {
 pub struct Progress {
     pub tally: Tally,
     pub cited: Cited,
-    pub(crate) paid: Paid,
 }
 
 /// A run that is signed and ready to start.
@@ -134,7 +135,7 @@ impl Bench {
         let start = plan.start_at.unwrap_or(planned.max(now()));
 
         let tally = Tally::new(plan.run(network, start), plan.members, plan.with_timeline);
-        let progress = Progress { tally, cited: Cited::after(checker.height()), paid: Paid::default() };
+        let progress = Progress { tally, cited: Cited::after(checker.height(), plan.readers) };
         let (client, start, progress) = (client.clone(), instant_of(start), Arc::new(Mutex::new(progress)));
         Ok(Self { client, plan, checker, signing, writers, readers, start, progress })
     }
@@ -142,22 +143,33 @@ impl Bench {
     /// Sends the load, and shows each answer to `observe`.
     pub async fn send(self, observe: impl Fn(&Answer) + Send + Sync + 'static) -> Sent {
         let Self { client, plan, checker, mut signing, writers, readers, start, progress } = self;
-        let record = recorder(progress.clone(), plan.readers > 0, observe);
+        let (payments, paid): (_, Vec<_>) = readers.iter().map(|_| Paid::part_of(plan.readers)).unzip();
+        let (scribe, recorded) = Scribe { progress: progress.clone(), observe, readers: payments }.start();
+        let newest = progress.lock().cited.newest.clone();
         let writing = writers.into_iter().zip(signing.take_lanes()).map(|((lane, clients), signed)| {
             let (routing, overload) = (plan.routing.clone(), plan.overload().unwrap_or_default());
-            let sender = Sender { clients, start, routing, overload, record: record.clone() };
+            let sender = Sender {
+                clients,
+                start,
+                routing,
+                overload,
+                record: recorder(scribe.clone(), newest.clone()),
+            };
             lane.finish(sender.run(signed, OUTSTANDING_TRANSFERS_MAX / plan.writers))
         });
-        let reading = readers.into_iter().enumerate().map(|(number, (lane, mut clients))| {
-            let workload = plan.workload.clone().expect("a trace has no reads");
-            let reader = Reader { client: clients.remove(0), workload, progress: progress.clone(), start };
-            lane.finish(reader.run(number, plan.readers))
-        });
+        let reading =
+            readers.into_iter().zip(paid).enumerate().map(|(number, ((lane, mut clients), paid))| {
+                let workload = plan.workload.clone().expect("a trace has no reads");
+                let (client, floors) = (clients.remove(0), Floors::new(newest.clone()));
+                let reader = Reader { client, workload, scribe: scribe.clone(), paid, floors, start };
+                lane.finish(reader.run(number, plan.readers))
+            });
         let (writing, reading, (loading, loaded)) =
             (join_all(writing), join_all(reading), oneshot::channel());
+        drop(scribe);
         let load = async {
-            let (writing, reading, ()) =
-                tokio::join!(writing, reading, payment_file::pay(&client, &plan, start, &progress));
+            let (writing, reading, (), ()) =
+                tokio::join!(writing, reading, payment_file::pay(&client, &plan, start, &progress), recorded);
             tokio::time::sleep_until(start + plan.schedule.duration()).await;
             drop(loading);
             (writing.into_iter().sum(), reading.into_iter().sum())
@@ -187,24 +199,11 @@ fn lanes(name: &str, count: usize, clients: usize, like: &Client) -> Result<Vec<
     (0..count).map(open).collect()
 }
 
-fn recorder(
-    progress: Arc<Mutex<Progress>>,
-    has_reads: bool,
-    observe: impl Fn(&Answer) + Send + Sync + 'static,
-) -> Arc<dyn Fn(Answer) + Send + Sync> {
+/// A receipt binds the very next read, however far behind the scribe is.
+fn recorder(scribe: mpsc::Sender<Entry>, newest: Newest) -> Arc<dyn Fn(Answer) + Send + Sync> {
     Arc::new(move |answer: Answer| {
-        observe(&answer);
-        let Progress { tally, cited, paid } = &mut *progress.lock();
-        tally.record(&answer);
-        if answer.is_shed {
-            cited.shed.push_back(answer.submission.content.id);
-        }
-        if let Ok(receipt) = &answer.result {
-            cited.note(receipt);
-            if has_reads {
-                paid.note(answer.ended, receipt);
-            }
-        }
+        answer.result.iter().for_each(|receipt| newest.raise(receipt.height()));
+        scribe.send(Entry::Write(answer)).ok();
     })
 }
 

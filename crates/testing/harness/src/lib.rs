@@ -18,6 +18,7 @@ pub mod processes;
 mod reads;
 pub mod replay;
 pub mod schedule;
+mod scribe;
 pub mod shape;
 mod signer;
 pub mod spans;

@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
 use rand::{Rng, RngExt};
@@ -11,7 +12,7 @@ use switchyard_types::*;
 
 /// For so long after its receipt, a payment may be asked about.
 const RECENT: Duration = Duration::from_secs(10);
-/// Room for so many is made at once. Growing the list would stop every lane while it is copied.
+/// All lanes together keep so many. Each makes its room at once, since it would stop while a growing list is copied.
 const PAYMENTS_MAX: usize = 1 << 20;
 
 /// Where a submission is in the chain, and what became of it.
@@ -37,9 +38,16 @@ pub struct Payment {
     pub actor: AccountId,
     pub id: SubmissionId,
     status: Status,
+    received: Duration,
 }
 
 impl Payment {
+    pub fn of(received: Duration, receipt: &Confirmation) -> Option<Self> {
+        let Scope::Account(actor) = receipt.entry().submission.content.scope() else { return None };
+        let status = Status::new(receipt.height(), receipt.index(), receipt.outcomes());
+        Some(Self { actor, id: receipt.id(), status, received })
+    }
+
     /// What is wrong with this `answer`, if anything.
     pub fn fault_in(&self, answer: Option<Status>) -> Option<String> {
         let Self { id, status, .. } = *self;
@@ -48,24 +56,32 @@ impl Payment {
     }
 }
 
-/// Each with the time of its receipt, oldest first.
-#[derive(Default)]
-pub struct Paid(VecDeque<(Duration, Payment)>);
+/// One lane's part of them.
+pub struct Paid {
+    /// Oldest first.
+    payments: VecDeque<Payment>,
+    news: Receiver<Payment>,
+}
 
 impl Paid {
-    pub fn note(&mut self, time: Duration, receipt: &Confirmation) {
-        let Scope::Account(actor) = receipt.entry().submission.content.scope() else { return };
-        let status = Status::new(receipt.height(), receipt.index(), receipt.outcomes());
-        while self.0.pop_front_if(|(noted, _)| *noted + RECENT < time).is_some() {}
-        if self.0.len() == PAYMENTS_MAX {
-            self.0.pop_front();
+    pub fn part_of(lanes: usize) -> (Sender<Payment>, Self) {
+        let (sender, news) = channel();
+        (sender, Self { payments: VecDeque::with_capacity(PAYMENTS_MAX / lanes), news })
+    }
+
+    pub fn take_news(&mut self) {
+        let Self { payments, news } = self;
+        for new in news.try_iter() {
+            while payments.pop_front_if(|old| old.received + RECENT < new.received).is_some() {}
+            if payments.len() == payments.capacity() {
+                payments.pop_front();
+            }
+            payments.push_back(new);
         }
-        self.0.reserve_exact(PAYMENTS_MAX - self.0.len());
-        self.0.push_back((time, Payment { actor, id: receipt.id(), status }));
     }
 
     pub fn draw(&self, rng: &mut impl Rng) -> Option<Payment> {
-        (!self.0.is_empty()).then(|| self.0[rng.random_range(0..self.0.len())].1)
+        (!self.payments.is_empty()).then(|| self.payments[rng.random_range(0..self.payments.len())])
     }
 }
 
@@ -76,7 +92,12 @@ mod tests {
     #[test]
     fn a_status_is_wrong_if_it_differs_from_the_receipt_in_any_way() {
         let (settled, id) = ([Outcome::Settled; 2], SubmissionId([0; 16]));
-        let payment = Payment { actor: AccountId(0), id, status: Status::new(Height(5), 3, &settled) };
+        let payment = Payment {
+            actor: AccountId(0),
+            id,
+            status: Status::new(Height(5), 3, &settled),
+            received: Duration::ZERO,
+        };
         assert_eq!(payment.fault_in(Some(Status::new(Height(5), 3, &settled))), None);
         for planted in [
             None,

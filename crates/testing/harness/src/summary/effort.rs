@@ -13,6 +13,8 @@ use crate::tally::{SEND_DELAY_MAX, Spent, Tally};
 pub struct Effort {
     /// On every machine, 99% of the writes and of the reads have left within [`SEND_DELAY_MAX`] of when they were due.
     pub kept_schedule: bool,
+    pub send_delay_p50_ms: f64,
+    /// These two are of the latest machine.
     pub send_delay_p99_ms: f64,
     pub read_delay_p99_ms: f64,
     pub sign_us_per_write: f64,
@@ -25,10 +27,12 @@ impl Effort {
     pub fn of(tally: &Tally) -> Self {
         let Spent { signing, writing, reading, checking } = tally.spent;
         let each = |time: Duration, count: u64| rounded(time.as_secs_f64() * 1e6 / count.max(1) as f64, 1);
+        let [send_delay_p99_ms, read_delay_p99_ms] = tally.delays_p99_ms();
         Self {
             kept_schedule: tally.has_kept_schedule(),
-            send_delay_p99_ms: tally.send_delays.quantile_ms(0.99),
-            read_delay_p99_ms: tally.reads.send_delays.quantile_ms(0.99),
+            send_delay_p50_ms: tally.send_delays.quantile_ms(0.5),
+            send_delay_p99_ms,
+            read_delay_p99_ms,
             sign_us_per_write: each(signing, tally.sent),
             send_us_per_write: each(writing, tally.sent),
             check_us_per_write: each(checking, tally.sent),
@@ -45,11 +49,16 @@ impl fmt::Display for Effort {
             write!(f, "; a read took {} µs", self.us_per_read)?;
         }
         writeln!(f)?;
+        let [median, writes, reads] =
+            [self.send_delay_p50_ms, self.send_delay_p99_ms, self.read_delay_p99_ms].map(Wait);
+        write!(f, "own delay  writes left late by p50 {median}, p99 {writes}")?;
+        if self.us_per_read > 0.0 {
+            write!(f, "; reads by p99 {reads}")?;
+        }
+        writeln!(f)?;
         if self.kept_schedule {
             return Ok(());
         }
-        let [writes, reads] = [self.send_delay_p99_ms, self.read_delay_p99_ms].map(Wait);
-        writeln!(f, "BEHIND     bench itself sent over {SEND_DELAY_MAX:?} late, and the waits include that")?;
-        writeln!(f, "           p99 of its delays: {writes} for writes, {reads} for reads")
+        writeln!(f, "BEHIND     bench itself sent over {SEND_DELAY_MAX:?} late, and the waits include that")
     }
 }

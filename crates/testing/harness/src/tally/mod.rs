@@ -63,8 +63,8 @@ pub struct Tally {
     pub send_delays: Waits,
     /// How many writes and reads have left behind their schedule.
     pub sent_late: u64,
-    /// One of the machines whose results were merged did not keep its schedule.
-    has_late_part: bool,
+    /// The [`Self::delays_p99_ms`] of the results that were merged into these.
+    pub merged_delays_p99_ms: [f64; 2],
     /// One bit for each millisecond of the window, set if a receipt arrived in it.
     arrivals: Vec<u32>,
     /// Empty unless it was asked for, or the run has a surge.
@@ -250,8 +250,13 @@ impl Tally {
 
     /// Whether on every machine 99% of the writes, and of the reads, have left on time.
     pub fn has_kept_schedule(&self) -> bool {
-        let is_prompt = |delays: &Waits| delays.share_over(SEND_DELAY_MAX) <= 0.01;
-        !self.has_late_part && is_prompt(&self.send_delays) && is_prompt(&self.reads.send_delays)
+        self.delays_p99_ms().iter().all(|delay| *delay <= SEND_DELAY_MAX.as_millis() as f64)
+    }
+
+    /// How late the writes and the reads have left, on the machine that was latest with each.
+    pub fn delays_p99_ms(&self) -> [f64; 2] {
+        let delays = [&self.send_delays, &self.reads.send_delays];
+        [0, 1].map(|kind| delays[kind].quantile_ms(0.99).max(self.merged_delays_p99_ms[kind]))
     }
 
     /// The longest stretch of the window without a receipt, its two ends included.
@@ -270,7 +275,8 @@ impl Tally {
         if let Some(&member) = other.members.iter().find(|member| self.members.contains(member)) {
             return Err(MergeError::Overlap { member });
         }
-        self.has_late_part = !(self.has_kept_schedule() && other.has_kept_schedule());
+        let (ours, theirs) = (self.delays_p99_ms(), other.delays_p99_ms());
+        self.merged_delays_p99_ms = [0, 1].map(|kind| ours[kind].max(theirs[kind]));
         self.sent_late += other.sent_late;
         self.members.extend(other.members);
         self.sent += other.sent;
