@@ -16,6 +16,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::backlog::Backlog;
 use crate::carriers::Carriers;
 use crate::chain::Chain;
+use crate::distances::Distances;
 use crate::first_look::FirstLook;
 use crate::health::Health;
 use crate::latest::LatestReads;
@@ -115,13 +116,18 @@ impl Client {
     /// A client with connections of its own, which adds what it proves to `chain`.
     pub(crate) fn proving(chain: Arc<Chain>, network: Network, options: Options) -> Result<Self, Error> {
         let committee = network.committee();
-        let submissions = Arc::new(Health::new(committee, SUBMIT_WAIT_ASSUMED));
+        let distances = Distances::new(committee);
+        let submissions = Arc::new(Health::new(committee, distances.clone(), SUBMIT_WAIT_ASSUMED));
+        let reads = Arc::new(
+            Health::new(committee, distances, READ_WAIT_ASSUMED).with_observers(network.observers.len()),
+        );
         let links = |is_watched: bool| {
             let channels = channel::open_all(&network)?;
             let apis: Arc<[_]> = channels.iter().map(|(api, _)| api.clone()).collect();
             let (apis, observers): (Arc<[_]>, Arc<[_]>) =
                 (apis[..committee.size()].into(), apis[committee.size()..].into());
-            let lookout = || is_watched.then(|| Lookout::new(apis.clone(), submissions.clone()));
+            let lookout =
+                || is_watched.then(|| Lookout::new(apis.clone(), submissions.clone(), reads.clone()));
             let carriers = Arc::new(Carriers::new(apis.clone()));
             let route = |source: ValidatorId| match source.index() < committee.size() {
                 true if network.reads_from_validators || observers.is_empty() => {
@@ -154,9 +160,7 @@ impl Client {
             asked_generation: std::sync::Once::new(),
             recovery_look: Arc::default(),
             refused_for_now: Mutex::default(),
-            reads: Arc::new(
-                Health::new(committee, READ_WAIT_ASSUMED).with_observers(network.observers.len()),
-            ),
+            reads,
             submissions,
             network,
         };

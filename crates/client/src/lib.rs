@@ -12,6 +12,7 @@ mod client;
 mod confirmation;
 mod currencies;
 mod deals;
+mod distances;
 mod error;
 mod feed;
 mod file;

@@ -1,20 +1,19 @@
 //! Tells a validator that has fallen silent from a network that is slow.
 //!
 //! While a validator owes answers on a stream, it sends pulses. When they stop, the client calls a few other
-//! validators. If one of those replies first, the fault is not in this process or on its line, and that one stands in.
+//! validators. If one of those replies first, the fault is not in this process or on its line, and one of the first stands in.
 //! A stalled network keeps its pulses, so it gets no copies this way.
 
-use std::future::pending;
+use std::future::{pending, ready};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::select_ok;
-use futures_util::stream;
+use futures_util::stream::{self, FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use switchyard_api::{PULSES_HEADER, Submissions};
 use switchyard_types::ValidatorId;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::Request;
 use tonic::metadata::MetadataValue;
 
@@ -31,7 +30,13 @@ const ALARMS_MAX: u32 = 5;
 /// One alarm is forgotten in each such time without another.
 const ALARM_MEMORY: Duration = Duration::from_secs(15);
 /// With a third of the validators frozen, fewer than one call in 700 finds no other.
-const CALLED_MAX: usize = 6;
+const CALLED_BY_CHANCE: usize = 6;
+/// A client that knows the distances also calls so many of the nearest, which reaches beyond a lost region.
+const CALLED_NEAREST: usize = 24;
+/// Those that reply this soon after the first are as near. All of a member's clients thus hear the same ones.
+const REPLIES_SPAN: Duration = Duration::from_millis(8);
+/// A stream's first pulse may have to wait for TCP's handshake and for TLS's.
+const OPENING_ROUND_TRIPS: u32 = 4;
 
 pub(crate) fn with_pulses<T>(mut request: Request<T>) -> Request<T> {
     request.metadata_mut().insert(PULSES_HEADER, MetadataValue::from_static("1"));
@@ -43,13 +48,15 @@ pub(crate) struct Lookout {
     /// Of all validators, in order.
     apis: Arc<[Api]>,
     health: Arc<Health>,
+    /// Reads have no pulses, and would take far longer to find the silence.
+    reads: Arc<Health>,
     /// How many there were at the last one, and when that was.
     alarms: Mutex<(u32, Instant)>,
 }
 
 impl Lookout {
-    pub fn new(apis: Arc<[Api]>, health: Arc<Health>) -> Self {
-        Self { apis, health, alarms: Mutex::new((0, Instant::now())) }
+    pub fn new(apis: Arc<[Api]>, health: Arc<Health>, reads: Arc<Health>) -> Self {
+        Self { apis, health, reads, alarms: Mutex::new((0, Instant::now())) }
     }
 
     /// Returns once the link's validator is found silent, and is a suspect. Drop it when a message comes.
@@ -59,7 +66,9 @@ impl Lookout {
         loop {
             let quiet_since = listening_since.max(link.await_debt().await);
             let quiet_since = link.line.heard_since(quiet_since).unwrap_or(quiet_since);
-            let allowed = (SILENCE_MIN + round_trip.unwrap_or(ROUND_TRIP_ASSUMED)) * (1 << self.alarms());
+            let opening = self.health.distances.to(link.validator).map(|its| its * OPENING_ROUND_TRIPS);
+            let allowed =
+                (SILENCE_MIN + round_trip.or(opening).unwrap_or(ROUND_TRIP_ASSUMED)) * (1 << self.alarms());
             sleep_until(quiet_since + allowed).await;
             let is_quiet = || link.line.heard_since(quiet_since).is_none();
             if !is_quiet() || link.debt_since().is_none_or(|since| since > quiet_since) {
@@ -72,11 +81,15 @@ impl Lookout {
             let alarms = ALARMS_MAX.min(self.alarms() + 1);
             *self.alarms.lock() = (alarms, Instant::now());
             listening_since = Instant::now();
-            if let Ok(Some(stand_in)) =
+            if let Ok(Some(living)) =
                 timeout(2 * allowed, self.call_others(link.validator, round_trip.is_none())).await
                 && is_quiet()
             {
-                return self.health.replace(link.validator, quiet_since + SILENCE_MIN / 2, stand_in);
+                let silent_by = quiet_since + SILENCE_MIN / 2;
+                // They are suspects only if all others are.
+                living.iter().for_each(|&other| self.health.pardon(other));
+                self.reads.replace(link.validator, silent_by, &living);
+                return self.health.replace(link.validator, silent_by, &living);
             }
         }
     }
@@ -86,25 +99,30 @@ impl Lookout {
         alarms.saturating_sub(last.elapsed().div_duration_f64(ALARM_MEMORY) as u32)
     }
 
-    /// The first to accept an empty stream, which is likely to be a near one. To replace a validator whose first pulse is
-    /// missing, it must also send its own.
-    async fn call_others(&self, silent: ValidatorId, needs_pulse: bool) -> Option<ValidatorId> {
+    /// The first to accept an empty stream, which are likely to be near ones. To replace a validator whose first pulse is
+    /// missing, each must also send its own.
+    async fn call_others(&self, silent: ValidatorId, needs_pulse: bool) -> Option<Vec<ValidatorId>> {
         let others = (0..).map(ValidatorId).zip(self.apis.iter());
         let others = others.filter(|(other, _)| *other != silent);
         let (suspects, sound): (Vec<_>, _) = others.partition(|(other, _)| self.health.is_suspected(*other));
         // After an outage all others may still be suspects, since only a preferred validator is probed.
-        let others = if sound.is_empty() { suspects } else { sound }.into_iter();
+        let mut others = if sound.is_empty() { suspects } else { sound };
+        let distance = |(other, _): &(ValidatorId, _)| self.health.distances.to(*other);
+        others.sort_by_cached_key(|other| distance(other).unwrap_or(Duration::MAX));
+        let rest = others.split_off(others.iter().map_while(distance).take(CALLED_NEAREST).count());
+        others.extend(rest.into_iter().sample(&mut rand::rng(), CALLED_BY_CHANCE));
         let call = |(other, api): (ValidatorId, &Api)| {
             let mut api = api.clone();
-            Box::pin(async move {
+            async move {
                 let request = with_pulses(Request::new(stream::empty::<Submissions>()));
-                let mut replies = api.submit_stream(request).await.map_err(drop)?.into_inner();
+                let mut replies = api.submit_stream(request).await.ok()?.into_inner();
                 let is_alive =
                     !needs_pulse || matches!(replies.message().await, Ok(Some(reply)) if reply.pulse);
-                is_alive.then_some(other).ok_or(())
-            })
+                is_alive.then_some(other)
+            }
         };
-        let calls: Vec<_> = others.sample(&mut rand::rng(), CALLED_MAX).into_iter().map(call).collect();
-        if calls.is_empty() { None } else { select_ok(calls).await.ok().map(|(first, _)| first) }
+        let mut living = FuturesUnordered::from_iter(others.into_iter().map(call)).filter_map(ready);
+        let first = living.next().await?;
+        Some(living.take_until(sleep(REPLIES_SPAN)).chain(stream::iter([first])).collect().await)
     }
 }

@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use switchyard_types::ValidatorId;
@@ -28,18 +29,19 @@ impl Attempt {
         }
         health.record_answer(self.validator, wait);
     }
+}
 
-    pub fn run_unwatched<T>(
-        self,
-        answer: impl Future<Output = Result<T, Setback>> + Send + 'static,
-        health: Arc<Health>,
-    ) {
-        tokio::spawn(async move {
-            if let Ok(Ok(_)) = timeout(health.patience(), answer).await {
-                health.pardon(self.validator);
-            }
-        });
-    }
+/// Sends a copy that nobody waits for, and tells `end` how long its good answer took, unless that was over the `patience`.
+pub(super) fn run_unwatched<T>(
+    answer: impl Future<Output = Result<T, Setback>> + Send + 'static,
+    patience: Duration,
+    end: impl FnOnce(Option<Duration>) + Send + 'static,
+) {
+    let started = Instant::now();
+    tokio::spawn(async move {
+        let is_prompt = matches!(timeout(patience, answer).await, Ok(Ok(_)));
+        end(is_prompt.then(|| started.elapsed()));
+    });
 }
 
 pub(super) struct Attempts<T>(Vec<(Attempt, BoxFuture<'static, Result<T, Setback>>)>);

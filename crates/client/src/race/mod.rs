@@ -1,9 +1,10 @@
 //! Puts one request to as many validators as it takes, and to no more.
 //!
-//! 1. The first attempt goes to the preferred validator, unless that is a suspect.
+//! 1. The first attempt goes to the preferred validator, unless that is a suspect. All the submissions that a validator does
+//!    not take go to its one stand-in. Reads spread over the near validators, since a stand-in must prove its answers.
 //! 2. A validator that is down, [silent](crate::silence), behind or lying becomes a suspect, and another is asked at once.
 //! 3. After `busy`, and before turning to a suspect, the request pauses and needs a retry token. The
-//!    oldest requests get those first. After `busy` it chooses among the sound validators by chance.
+//!    oldest requests get those first. Once the stand-in has said `busy` too, it chooses among the sound validators by chance.
 //! 4. An attempt that outlasts the client's patience is joined by another. That needs a hedge token,
 //!    unless it waits on suspects only: an overloaded network is slow everywhere, and must get no copies. A validator
 //!    that is working through this client's older requests has a queue. Even if it is a suspect, copies of what is in that
@@ -11,7 +12,8 @@
 //! 5. A validator that a later attempt overtakes by a clear margin becomes a suspect, and other requests
 //!    that wait on it do not wait out their patience. So does one that leaves a submission lying while more validators
 //!    than can lie answer later ones.
-//! 6. A suspect gets an occasional copy that nobody waits for. A prompt answer clears it.
+//! 6. A suspect gets an occasional copy that nobody waits for. Prompt answers clear it. Another validator gets one too,
+//!    and a stand-in that is clearly slower than that one is replaced.
 //! 7. A refusal stands only when more validators sign it than can lie, in a generation that stands. A receipt outranks `used`, so
 //!    that stands only once the others have been asked too. `pruned` stands only once all have answered.
 //! 8. A submission needs a [place](crate::backlog) to be sent, and a new one after `busy`.
@@ -32,7 +34,7 @@ use switchyard_api::Cause;
 use switchyard_types::{ValidatorId, ValidatorSet};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use self::attempt::{Attempt, Attempts};
+use self::attempt::{Attempt, Attempts, run_unwatched};
 use self::tally::{Tally, rests_on_chain};
 pub(crate) use self::tally::{is_final, is_for_now};
 use crate::backlog::Place;
@@ -51,6 +53,9 @@ const LOOK_MAX: Duration = Duration::from_millis(750);
 /// An honest validator refuses what would queue for longer.
 const QUEUE_MAX: Duration = Duration::from_secs(2);
 const HEDGE_RECHECK_MIN: Duration = Duration::from_millis(25);
+/// A validator that is rid of its load soon answers one probe. Reads return after the first even so, since they cost far
+/// more elsewhere.
+const PROBES_FOR_SUBMISSIONS: u32 = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Kind {
@@ -148,7 +153,7 @@ impl Client {
                         }
                     }
                     Err(setback) => {
-                        if let Err(refusal) = race.absorb(attempt.validator, setback) {
+                        if let Err(refusal) = race.absorb(attempt, setback) {
                             race.health.record_refusal(self.witnesses());
                             return race.last_call(refusal, deadline, judge).await;
                         }
@@ -183,6 +188,7 @@ struct Race<'a, T, A> {
     copies: Copies,
     /// In this round of the validators.
     asked: ValidatorSet,
+    preferred: ValidatorId,
     want: Want,
     /// The validator that would be asked first, for as long as [observers] are asked in its place.
     spared: Option<ValidatorId>,
@@ -222,6 +228,7 @@ where
             running: Attempts::default(),
             copies: Copies::default(),
             asked: ValidatorSet::default(),
+            preferred: client.only.or(plan.prefer).or(client.first).unwrap_or(client.shared.home),
             want: Want::Speed,
             spared: None,
             needed: plan.width,
@@ -251,8 +258,7 @@ where
 
     /// Rules 1 and 6.
     fn start(&mut self, plan: &Plan) {
-        let preferred =
-            self.client.only.or(plan.prefer).or(self.client.first).unwrap_or(self.client.shared.home);
+        let preferred = self.preferred;
         let may_observe = self.kind == Kind::Read && plan.width == 1 && self.client.only.is_none();
         let observer = self.client.observers_for(preferred).next().filter(|_| may_observe);
         self.spared = observer.map(|_| preferred);
@@ -261,18 +267,48 @@ where
         let now = Instant::now();
         self.launch(first, now);
         if first != preferred && self.health.take_probe(preferred, now) {
-            let probe = Attempt { validator: preferred, started: now, at_suspect: true };
-            probe.run_unwatched((self.ask)(preferred), self.health.clone());
-            self.tally.sent = true;
+            self.probe(preferred, first);
         }
         self.widen(plan.width);
+        if self.client.only.is_none() && observer.is_none() && plan.width == 1 {
+            self.health.distances.count_request(now, &self.client.shared.links);
+        }
+    }
+
+    /// Rule 6.
+    fn probe(&mut self, suspect: ValidatorId, stand_in: ValidatorId) {
+        let (health, patience, is_read) =
+            (self.health.clone(), self.health.patience(), self.kind == Kind::Read);
+        let needed = if is_read { 1 } else { PROBES_FOR_SUBMISSIONS };
+        let end = move |wait: Option<_>| health.record_probe(suspect, wait.is_some(), needed);
+        run_unwatched((self.ask)(suspect), patience, end);
+        self.tally.sent = true;
+        if !is_read && let Some(rival) = self.health.rival_of(stand_in) {
+            let health = self.health.clone();
+            let review = move |wait| health.review_stand_in(suspect, rival, wait, Instant::now());
+            run_unwatched((self.ask)(rival), patience, |wait| wait.into_iter().for_each(review));
+        }
     }
 
     fn pick(&self) -> Option<ValidatorId> {
         match self.client.only {
             Some(only) => Some(only).filter(|only| !self.asked.contains(*only)),
-            None => self.observer_or(|| self.health.pick(&self.asked, self.want, Instant::now())),
+            None => self
+                .stand_in()
+                .or_else(|| self.observer_or(|| self.health.pick(&self.asked, self.want, Instant::now()))),
         }
+    }
+
+    /// Rule 1. What a stand-in turns away goes to its own stand-in. A copy beside an attempt that may yet succeed is meant
+    /// to find a better validator, so it goes to any good one.
+    fn stand_in(&self) -> Option<ValidatorId> {
+        if self.kind == Kind::Read || (self.owed == 0 && !self.waits_on_suspects()) {
+            return None;
+        }
+        let next = |absent: &ValidatorId| self.health.stand_in_for(*absent, Instant::now());
+        let first = next(&self.preferred)?;
+        let is_passed_on = self.asked.contains(first) && !self.asked.contains(self.preferred);
+        if is_passed_on { next(&first) } else { Some(first) }.filter(|one| !self.asked.contains(*one))
     }
 
     /// Like `pick`, but a submission starts another round when all have been asked. While only suspects are
@@ -322,7 +358,7 @@ where
     }
 
     /// Rules 2, 3 and 7.
-    fn absorb(&mut self, validator: ValidatorId, setback: Setback) -> Result<(), Error> {
+    fn absorb(&mut self, Attempt { validator, started, .. }: Attempt, setback: Setback) -> Result<(), Error> {
         if self.client.is_observer(validator) && setback.calls_for_validators() {
             self.turn_to_validators();
             return Ok(());
@@ -344,6 +380,7 @@ where
                 } else if let Some(place) = self.place.take_if(|_| self.running.is_empty()) {
                     place.withdraw();
                 }
+                self.health.record_rebuff(validator, started.elapsed());
                 self.want = Want::Room;
                 self.pause();
             }
@@ -461,6 +498,10 @@ where
             return;
         }
         let on_suspects = self.waits_on_suspects() && !is_queued;
+        // Tens of thousands may be overdue at once, so those that get no copy must cost little.
+        if !on_suspects && !self.health.has_hedge(now) {
+            return;
+        }
         // A liar must leave the next validator time to answer.
         let longest = TRICKLE_MAX.min(self.client.timeout / 2);
         let is_arriving = |attempt: &Attempt| self.client.is_bulk && self.excuse(*attempt, longest) > now;

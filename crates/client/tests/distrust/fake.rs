@@ -99,6 +99,7 @@ pub struct Fake {
     id: ValidatorId,
     chain: SharedChain,
     conduct: Mutex<Conduct>,
+    distance: Mutex<Option<Duration>>,
     submissions: Mutex<usize>,
     reads: Mutex<usize>,
     always_attests: Mutex<bool>,
@@ -128,6 +129,7 @@ impl Fakes {
                 id: ValidatorId(place as u16),
                 chain: chain.clone(),
                 conduct,
+                distance: Mutex::new(None),
                 submissions: Mutex::new(0),
                 reads: Mutex::new(0),
                 always_attests: Mutex::new(false),
@@ -148,6 +150,11 @@ impl Fakes {
 
     pub fn set(&self, validator: usize, conduct: Conduct) {
         *self.validators[validator].conduct.lock() = conduct;
+    }
+
+    /// Delays its handoffs, and each message of submissions.
+    pub fn move_away(&self, validator: usize, round_trip: Duration) {
+        *self.validators[validator].distance.lock() = Some(round_trip);
     }
 
     /// From now on each says that the chain stands, and otherwise behaves as before.
@@ -273,6 +280,12 @@ impl Fake {
         bytes(&FreshnessProof { path: Vec::new(), attestations: Attestations { root, generation, signed } })
     }
 
+    async fn travel(self: Arc<Self>) {
+        if let Some(round_trip) = { *self.distance.lock() } {
+            tokio::time::sleep(round_trip).await;
+        }
+    }
+
     async fn admit_read(&self) -> Result<Conduct, Status> {
         *self.reads.lock() += 1;
         let conduct = *self.conduct.lock();
@@ -347,8 +360,9 @@ impl Validator for Service {
             let ticks = stream::repeat(Duration::from_millis(25)).then(tokio::time::sleep);
             return Ok(Response::new(ticks.flat_map(murmurs).boxed()));
         }
-        let submissions =
-            request.into_inner().flat_map(|request| stream::iter(request.unwrap_or_default().submissions));
+        let far = fake.clone();
+        let requests = request.into_inner().then(move |request| far.clone().travel().map(|()| request));
+        let submissions = requests.flat_map(|request| stream::iter(request.unwrap_or_default().submissions));
         let answer =
             move |(number, submission): (usize, Bytes)| stream::iter(fake.answer(number as u64, &submission));
         let answers = submissions.enumerate().flat_map(answer);
@@ -588,6 +602,7 @@ impl Validator for Service {
     }
 
     async fn get_handoffs(&self, request: Request<HandoffsRequest>) -> Reply<HandoffsReply> {
+        self.0.clone().travel().await;
         if let Some(recovery) = &self.0.recovery() {
             return Ok(Response::new(HandoffsReply {
                 handoffs: Vec::from_iter((request.get_ref().known_epoch < 2).then(|| bytes(recovery))),

@@ -8,6 +8,7 @@ mod names;
 mod newer;
 mod observers;
 mod reads;
+mod stand_ins;
 mod standing;
 mod statuses;
 mod submissions;

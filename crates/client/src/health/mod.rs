@@ -1,20 +1,25 @@
 //! Which validators serve this client well, how long an answer normally takes, and how much extra
 //! traffic the client may cause. Reads and submissions each keep their own.
 
+mod choice;
+
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use switchyard_types::{Committee, ValidatorId, ValidatorSet};
+use switchyard_types::{Committee, ValidatorId};
 use tokio::time::Instant;
+
+use self::choice::StandIn;
+pub(crate) use self::choice::Want;
+use crate::distances::Distances;
 
 const PATIENCE_MIN: Duration = Duration::from_millis(250);
 const PATIENCE_MAX: Duration = Duration::from_secs(3);
 /// The normal wait is the mean of about this many recent ones.
 const SAMPLES_MAX: u64 = 256;
-/// Validators whose waits differ by less than about this are equally good stand-ins.
-const EQUAL_WAITS: Duration = Duration::from_millis(30);
 /// After a stall, honest validators answer within about this time of each other.
 pub(crate) const OVERTAKING_MARGIN: Duration = Duration::from_millis(100);
 /// A suspect is probed this often at first, and half as often for each relapse.
@@ -34,19 +39,11 @@ const SENIORITY_MAX: Duration = Duration::from_secs(16);
 /// network that answers nothing, and the first answer ends that.
 const UNANSWERED_SHARE: f64 = 0.05;
 
-/// What a request looks for in a validator.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Want {
-    Speed,
-    /// After `busy`, `full`, `early` or `out_of_order`. If all that were turned away went to the quickest, they would
-    /// find it full, and the others' room would go unused.
-    Room,
-}
-
 pub(crate) struct Health {
     committee: Committee,
     began: Instant,
     standings: Vec<Standing>,
+    pub distances: Arc<Distances>,
     answers: AtomicU64,
     normal_wait_ns: AtomicU64,
     /// When a validator last fell silent, by [`Health::clock_ns`].
@@ -67,18 +64,22 @@ struct Standing {
     /// When the newest request that it has answered was sent, by the same clock.
     reached_ns: AtomicU64,
     suspicion: Mutex<Option<Suspicion>>,
+    stand_in: Mutex<Option<StandIn>>,
 }
 
 struct Suspicion {
     since: Instant,
     relapses: u32,
     probed_at: Instant,
+    /// How many probes in a row it has answered promptly.
+    probes_passed: u32,
 }
 
 impl Health {
-    pub fn new(committee: Committee, assumed_wait: Duration) -> Self {
+    pub fn new(committee: Committee, distances: Arc<Distances>, assumed_wait: Duration) -> Self {
         Self {
             committee,
+            distances,
             began: Instant::now(),
             standings: committee.validators().map(|_| Standing::default()).collect(),
             answers: AtomicU64::new(0),
@@ -122,6 +123,15 @@ impl Health {
         self.record_sign_of_life(validator);
         let sent_ns = self.clock_ns(Instant::now()).saturating_sub(wait.as_nanos() as u64);
         self.standings[validator.index()].reached_ns.fetch_max(sent_ns, Relaxed);
+        self.record_wait(validator, sample);
+    }
+
+    /// It has kept a request for this `wait`, and then had no room for it.
+    pub fn record_rebuff(&self, validator: ValidatorId, wait: Duration) {
+        self.record_wait(validator, (wait + self.patience()).as_nanos() as u64);
+    }
+
+    fn record_wait(&self, validator: ValidatorId, sample: u64) {
         let its = &self.standings[validator.index()].wait_ns;
         let before = Some(its.load(Relaxed)).filter(|&wait| wait > 0).unwrap_or(sample);
         its.store(((before * 7 + sample) / 8).max(1), Relaxed);
@@ -152,9 +162,9 @@ impl Health {
             && reached_ns.load(Relaxed) < self.clock_ns(sent + OVERTAKING_MARGIN)
     }
 
-    /// `silent` had stopped by the time `silent_by`, and `stand_in` has been heard just now.
-    pub fn replace(&self, silent: ValidatorId, silent_by: Instant, stand_in: ValidatorId) {
-        self.record_sign_of_life(stand_in);
+    /// `silent` had stopped by the time `silent_by`, and the `living` have been heard just now.
+    pub fn replace(&self, silent: ValidatorId, silent_by: Instant, living: &[ValidatorId]) {
+        living.iter().for_each(|&validator| self.record_sign_of_life(validator));
         self.silence_ns.fetch_max(self.clock_ns(silent_by), Relaxed);
         self.suspect(silent);
     }
@@ -169,7 +179,8 @@ impl Health {
         if !standing.suspected.swap(true, Relaxed) {
             let recent = suspicion.as_ref().filter(|last| now - last.since < RELAPSE_MEMORY);
             let relapses = recent.map_or(0, |last| RELAPSES_MAX.min(last.relapses + 1));
-            *suspicion = Some(Suspicion { since: now, relapses, probed_at: now });
+            *suspicion = Some(Suspicion { since: now, relapses, probed_at: now, probes_passed: 0 });
+            *standing.stand_in.lock() = None;
         }
     }
 
@@ -184,25 +195,18 @@ impl Health {
         due.map(|suspicion| suspicion.probed_at = now).is_some()
     }
 
-    /// The most promising validator not in `asked`; among equals, a random one, which spreads the load.
-    /// Those that have gone quiet come late: when many freeze, the others slow down, so theirs are the best waits.
-    /// So do those not heard since a validator fell silent, as its whole region may have.
-    pub fn pick(&self, asked: &ValidatorSet, want: Want, now: Instant) -> Option<ValidatorId> {
-        let overdue_ns = self.clock_ns(now).saturating_sub(self.patience().as_nanos() as u64 / 2);
-        let rank = |validator: &ValidatorId| {
-            let standing = &self.standings[validator.index()];
-            let wait_ns = standing.wait_ns.load(Relaxed);
-            let is_quiet = (1..overdue_ns).contains(&standing.asked_ns.load(Relaxed));
-            (
-                standing.suspected.load(Relaxed),
-                standing.heard_ns.load(Relaxed) < self.silence_ns.load(Relaxed),
-                is_quiet,
-                (want == Want::Speed).then_some((wait_ns == 0, wait_ns / EQUAL_WAITS.as_nanos() as u64)),
-            )
-        };
-        let size = self.committee.size();
-        let from_random = self.committee.validators().cycle().skip(rand::random_range(0..size)).take(size);
-        from_random.filter(|validator| !asked.contains(*validator)).min_by_key(rank)
+    /// Takes the result of a probe. It takes so many prompt answers in a row to clear the suspect.
+    pub fn record_probe(&self, validator: ValidatorId, is_prompt: bool, needed: u32) {
+        if let Some(suspicion) = &mut *self.standings[validator.index()].suspicion.lock() {
+            suspicion.probes_passed = if is_prompt { suspicion.probes_passed + 1 } else { 0 };
+            if suspicion.probes_passed >= needed {
+                self.pardon(validator);
+            }
+        }
+    }
+
+    pub fn has_hedge(&self, now: Instant) -> bool {
+        self.hedges.lock().allows(now, now, self.answers.load(Relaxed))
     }
 
     pub fn take_hedge(&self, now: Instant) -> bool {
@@ -237,9 +241,15 @@ impl Bucket {
         Self { allowance, tokens: allowance.burst, filled_at: Instant::now(), answers: 0, unanswered: 0.0 }
     }
 
+    fn take(&mut self, now: Instant, began: Instant, answers: u64) -> bool {
+        let granted = self.allows(now, began, answers);
+        self.tokens -= f64::from(granted);
+        granted
+    }
+
     /// A request may borrow by its age. Young ones, which ask far more often, then find the bucket empty, and
     /// the oldest go first. The debt outlasts the borrower, so it must be soon repaid.
-    fn take(&mut self, now: Instant, began: Instant, answers: u64) -> bool {
+    fn allows(&mut self, now: Instant, began: Instant, answers: u64) -> bool {
         let Allowance { burst, per_second, per_answer } = self.allowance;
         let new_answers = answers.saturating_sub(self.answers) as f64;
         if new_answers > 0.0 {
@@ -253,20 +263,24 @@ impl Bucket {
             if self.unanswered < per_second { per_second } else { per_second * UNANSWERED_SHARE };
         self.tokens = (self.tokens + earned + new_answers * per_answer).max(-per_second).min(burst);
         let seniority = (now - began).div_duration_f64(SENIORITY_MAX).min(1.0);
-        let granted = self.tokens + seniority * per_second >= 1.0;
-        self.tokens -= f64::from(granted);
-        granted
+        self.tokens + seniority * per_second >= 1.0
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use switchyard_types::ValidatorSet;
+
     use super::*;
+
+    fn among_four(assumed_wait: Duration) -> Health {
+        Health::new(Committee::new(4), Distances::new(Committee::new(4)), assumed_wait)
+    }
 
     #[test]
     fn a_validator_with_a_queue_is_on_its_way_but_not_one_that_is_quiet_or_answers_later_requests() {
         let seconds = Duration::from_secs;
-        let mut health = Health::new(Committee::new(4), PATIENCE_MIN);
+        let mut health = among_four(PATIENCE_MIN);
         health.began -= seconds(20);
         let (sent, lately) = (Instant::now() - seconds(10), Instant::now() - seconds(1));
         let [quiet, queued, skipping] = [0, 1, 2].map(ValidatorId);
@@ -281,7 +295,7 @@ mod tests {
 
     #[test]
     fn young_requests_cannot_use_up_an_old_ones_retries() {
-        let (health, began) = (Health::new(Committee::new(4), PATIENCE_MIN), Instant::now());
+        let (health, began) = (among_four(PATIENCE_MIN), Instant::now());
         let now = began + Duration::from_secs(2);
         let granted = |began| (0..100_000).filter(|_| health.take_retry(now, began)).count() as f64;
         assert_eq!(granted(now), RETRIES.burst);
@@ -291,7 +305,7 @@ mod tests {
 
     #[test]
     fn old_requests_that_have_given_up_hold_back_the_rest_for_a_second_at_most() {
-        let (health, began) = (Health::new(Committee::new(4), PATIENCE_MIN), Instant::now());
+        let (health, began) = (among_four(PATIENCE_MIN), Instant::now());
         let now = began + Duration::from_secs(30);
         while health.take_retry(now, began) {}
         assert!(health.take_retry(now + Duration::from_secs(1), now));
@@ -299,7 +313,7 @@ mod tests {
 
     #[test]
     fn a_refusal_that_stands_brings_retries_as_a_receipt_does() {
-        let (health, now) = (Health::new(Committee::new(4), Duration::ZERO), Instant::now());
+        let (health, now) = (among_four(Duration::ZERO), Instant::now());
         let granted = || (0..).take_while(|_| health.take_retry(now, now)).count();
         assert_eq!([granted(), granted()], [RETRIES.burst as usize, 0]);
         health.record_refusal(2);
@@ -308,7 +322,7 @@ mod tests {
 
     #[test]
     fn time_alone_brings_few_retries_until_an_answer_comes() {
-        let (health, began) = (Health::new(Committee::new(4), PATIENCE_MIN), Instant::now());
+        let (health, began) = (among_four(PATIENCE_MIN), Instant::now());
         let granted = |tenths: std::ops::Range<u32>| -> usize {
             let at = |now| (0..).take_while(|_| health.take_retry(now, now)).count();
             tenths.map(|tenth| at(began + Duration::from_millis(100) * tenth)).sum()
@@ -321,7 +335,7 @@ mod tests {
     #[test]
     fn requests_that_look_for_room_go_to_every_sound_validator() {
         let (committee, nobody) = (Committee::new(4), ValidatorSet::default());
-        let health = Health::new(committee, PATIENCE_MIN);
+        let health = among_four(PATIENCE_MIN);
         committee
             .validators()
             .for_each(|its| health.record_answer(its, Duration::from_millis(50) * (1 << its.0)));
@@ -334,7 +348,7 @@ mod tests {
 
     #[test]
     fn a_slow_validator_that_answers_stands_in_before_a_quick_one_that_has_gone_quiet() {
-        let (health, now) = (Health::new(Committee::new(4), PATIENCE_MIN), Instant::now());
+        let (health, now) = (among_four(PATIENCE_MIN), Instant::now());
         let (quick, slow) = (ValidatorId(0), ValidatorId(1));
         health.record_answer(quick, Duration::from_millis(200));
         [quick, slow].into_iter().for_each(|validator| health.record_request(validator, now));

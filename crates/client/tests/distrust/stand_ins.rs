@@ -1,0 +1,107 @@
+//! Where a busy client's load goes when its validator fails it.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use switchyard_client::{Cause, Client};
+use switchyard_types::*;
+use tokio::time::{Instant, sleep};
+
+use crate::clock::tick_while_idle;
+use crate::fake::Conduct::*;
+use crate::fake::Fakes;
+use crate::ledger::VALIDATORS;
+
+/// Validators 0, 3 and 5 are near, and both clients have been busy enough to know that.
+async fn busy_member() -> (Fakes, [Client; 2]) {
+    let net = Fakes::start(&[]);
+    [1, 2, 4, 6].into_iter().for_each(|far| net.move_away(far, Duration::from_millis(60)));
+    let clients = [net.client.clone(), net.client.separate().unwrap()];
+    for client in &clients {
+        assert_eq!(receipts(&net, client, 300).await[0], 300);
+    }
+    sleep(Duration::from_millis(400)).await;
+    (net, clients)
+}
+
+/// How many of so many payments, all sent at once, each validator has confirmed.
+async fn receipts(net: &Fakes, client: &Client, count: usize) -> [usize; VALIDATORS] {
+    let pay = async |_| {
+        let payment = net.payment(0, None);
+        client.declare_unsent(payment.content.id);
+        client.submit(&payment, None).await.unwrap().validator
+    };
+    let mut counts = [0; VALIDATORS];
+    join_all((0..count).map(pay)).await.iter().for_each(|validator| counts[validator.index()] += 1);
+    counts
+}
+
+#[tokio::test(start_paused = true)]
+async fn all_of_a_members_clients_move_to_the_same_near_stand_in_and_send_one_copy_each() {
+    tick_while_idle();
+    for conduct in [Down, Refuses(Cause::Behind), Refuses(Cause::Busy)] {
+        let (net, clients) = busy_member().await;
+        net.set(0, conduct);
+        for client in &clients {
+            assert_eq!(receipts(&net, client, 100).await[3], 100, "{conduct:?}");
+        }
+        assert_eq!(net.received()[1..], [0, 0, 200, 0, 0, 0], "{conduct:?}");
+        net.set(3, Down);
+        assert_eq!(receipts(&net, &clients[0], 100).await[5], 100, "{conduct:?}");
+        net.set(5, Down);
+        assert!(receipts(&net, &clients[0], 100).await.contains(&100), "{conduct:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_move_to_the_near_validators() {
+    tick_while_idle();
+    let (net, [client, _]) = busy_member().await;
+    let far_reads = || [1, 2, 4, 6].map(|far| net.reads_of(far));
+    client.latest_accounts(&[AccountId(0)]).await.unwrap();
+    let before = far_reads();
+    net.set(0, Down);
+    for _ in 0..20 {
+        client.latest_accounts(&[AccountId(0)]).await.unwrap();
+    }
+    assert_eq!(far_reads(), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_load_returns_only_to_a_validator_that_has_stayed_well() {
+    tick_while_idle();
+    let net = Fakes::start(&[]);
+    let taken_within = async |conduct, millis| {
+        net.set(0, conduct);
+        let (end, mut taken) = (Instant::now() + Duration::from_millis(millis), 0);
+        while Instant::now() < end {
+            taken += receipts(&net, &net.client, 1).await[0];
+            sleep(Duration::from_millis(20)).await;
+        }
+        taken
+    };
+    for _ in 0..3 {
+        assert_eq!(
+            [taken_within(Refuses(Cause::Behind), 300).await, taken_within(Honest, 600).await],
+            [0, 0]
+        );
+    }
+    assert!(taken_within(Honest, 1_000).await > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stand_in_that_answers_just_in_time_or_takes_nothing_is_replaced() {
+    tick_while_idle();
+    for (conduct, millis) in [(Honest, 200), (Refuses(Cause::Busy), 200), (Stalled, 0)] {
+        let net = Fakes::start(&[Down, conduct]);
+        net.move_away(1, Duration::from_millis(millis));
+        let end = Instant::now() + Duration::from_secs(3);
+        while Instant::now() < end {
+            receipts(&net, &net.client, 1).await;
+            sleep(Duration::from_millis(20)).await;
+        }
+        let before = net.received()[1];
+        receipts(&net, &net.client, 100).await;
+        assert!(before > 0 && net.received()[1] <= before + 1, "{conduct:?}: {:?}", net.received());
+    }
+}
