@@ -18,7 +18,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const WARM_UP: Duration = Duration::from_secs(8);
 const WARM_UP_RATE: u64 = 200;
 const STEP: Duration = Duration::from_secs(20);
-const HEADING: &str = "until s  offered/s  committed/s  refused/s   p50 ms   p99 ms  bytes each  in batches  views  dropped  cores";
+const HEADING: &str = "until s  offered/s  committed/s  refused/s   p50 ms   p99 ms   max ms  bytes each  in batches  views  dropped  cores";
 
 #[derive(Parser)]
 #[command(
@@ -57,7 +57,7 @@ struct Args {
     /// The consensus thread's time for each packet that is sent or received.
     #[arg(long, default_value_t = Costs::default().packet.as_micros() as u64)]
     packet_us: u64,
-    /// They are killed when the last step begins, unless they are to lie from then on.
+    /// They are killed when the last step begins, unless they are to lie, freeze, stutter or starve from then on.
     #[arg(long, value_delimiter = ',')]
     victims: Vec<usize>,
     /// Makes the leader a victim too.
@@ -65,6 +65,20 @@ struct Args {
     leader: bool,
     #[arg(long, value_delimiter = ',')]
     lies: Vec<Kind>,
+    #[arg(long)]
+    freeze: bool,
+    /// The victims stop for 20 ms in every 60.
+    #[arg(long)]
+    stutter: bool,
+    /// The victims' threads lose their cores for this share of the time.
+    #[arg(long)]
+    starve: Option<f64>,
+    /// Other tenants take 19 to 50% of the time of so many other machines. One of them changes with each row.
+    #[arg(long, default_value_t = 0)]
+    robbed: usize,
+    /// Clients send what is refused or lost to a stand-in.
+    #[arg(long)]
+    fail_over: bool,
     /// The seconds that one row covers.
     #[arg(long, default_value = "10")]
     every: std::num::NonZeroU64,
@@ -127,10 +141,29 @@ fn origins(args: &Args) -> Vec<usize> {
 fn harm(args: &Args, cluster: &mut Cluster) {
     let victims =
         Vec::from_iter(args.victims.iter().copied().chain(cluster.leader().filter(|_| args.leader)));
-    if args.lies.is_empty() {
-        victims.into_iter().for_each(|victim| cluster.kill(victim));
-    } else {
-        cluster.conspire(&victims, &args.lies);
+    let stutter = Theft::Stutter { pause: Duration::from_millis(20), period: Duration::from_millis(60) };
+    let theft = args.starve.map(|share| Theft::Tenants { share }).or(args.stutter.then_some(stutter));
+    match theft {
+        _ if !args.lies.is_empty() => cluster.conspire(&victims, &args.lies),
+        Some(_) => victims.into_iter().for_each(|victim| cluster.rob(victim, theft)),
+        None if args.freeze => victims.into_iter().for_each(|victim| cluster.pause(victim)),
+        None => victims.into_iter().for_each(|victim| cluster.kill(victim)),
+    }
+}
+
+/// The machines with other tenants, the longest robbed first. They have dice of their own, so that they are the same
+/// under every build.
+struct Tenants(Vec<usize>, Dice);
+
+impl Tenants {
+    fn move_on(&mut self, args: &Args, cluster: &mut Cluster) {
+        let Self(robbed, dice) = self;
+        robbed.drain(..robbed.len().min(1)).for_each(|machine| cluster.rob(machine, None));
+        let spared = cluster.others(&[&robbed[..], &args.victims].concat());
+        for machine in dice.sample(spared, args.robbed - robbed.len()) {
+            cluster.rob(machine, Some(Theft::Tenants { share: (19 + dice.below(32)) as f64 / 100.0 }));
+            robbed.push(machine);
+        }
     }
 }
 
@@ -138,9 +171,16 @@ fn run(args: &Args, Run(steps): &Run) -> String {
     let (mut cluster, mut rows, mut elapsed) = (start(args), String::new(), Duration::ZERO);
     let origins = origins(args);
     let crowd = cluster.add_crowd(
-        Crowd { transfers_per_payment: args.transfers.get(), is_tagged: args.tagged, ..Crowd::at(&origins) },
+        Crowd {
+            transfers_per_payment: args.transfers.get(),
+            is_tagged: args.tagged,
+            fails_over: args.fail_over,
+            ..Crowd::at(&origins)
+        },
         WARM_UP_RATE,
     );
+    let mut tenants = Tenants(Vec::new(), Dice::new(args.seed));
+    tenants.move_on(args, &mut cluster);
     cluster.run_for(WARM_UP);
     for (step, &(rate, length)) in (1..).zip(steps) {
         if step == steps.len() {
@@ -151,17 +191,19 @@ fn run(args: &Args, Run(steps): &Run) -> String {
         while elapsed < end {
             let span = Duration::from_secs(args.every.get()).min(end - elapsed);
             elapsed += span;
+            tenants.move_on(args, &mut cluster);
             let figures = cluster.measure(span);
             let tally = figures.of(crowd);
             let wait = |percent| tally.wait(percent).map_or("-".into(), |wait| wait.as_millis().to_string());
             writeln!(
                 rows,
-                "{:>7.1} {rate:>10} {:>12} {:>10} {:>8} {:>8} {:>11} {:>11} {:>6} {:>8} {:>6.2}",
+                "{:>7.1} {rate:>10} {:>12} {:>10} {:>8} {:>8} {:>8} {:>11} {:>11} {:>6} {:>8} {:>6.2}",
                 elapsed.as_secs_f64(),
                 figures.committed_per_second(),
                 (tally.refused as f64 / span.as_secs_f64()) as u64,
                 wait(50),
                 wait(99),
+                wait(100),
                 figures.bytes_per_transfer(&Lane::ALL),
                 figures.bytes_per_transfer(&[Lane::Batches, Lane::Bulk]),
                 figures.view_changes,

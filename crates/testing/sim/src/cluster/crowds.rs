@@ -7,13 +7,14 @@ use std::time::Duration;
 use switchyard_types::link::Lane;
 use switchyard_types::*;
 
+use super::failover::Failover;
 use super::gateway::Sent;
 use super::{Cluster, Event, MachineId};
 
 /// The longest gap between two turns of a crowd.
 const TURN_MAX: Duration = Duration::from_millis(4);
 
-/// Each payment takes one of the streams at one of the machines, at random. A refused one is not sent again.
+/// Each payment takes one of the streams at one of the machines, at random.
 #[derive(Clone, Debug)]
 pub struct Crowd {
     pub machines: Vec<MachineId>,
@@ -21,6 +22,8 @@ pub struct Crowd {
     pub transfers_per_payment: usize,
     /// Each transfer has a tag and a digest.
     pub is_tagged: bool,
+    /// A payment that is refused at the door, or whose validator is lost, goes to a stand-in. Otherwise it is given up.
+    pub fails_over: bool,
 }
 
 impl Crowd {
@@ -31,6 +34,7 @@ impl Crowd {
             streams_per_machine: 1,
             transfers_per_payment: 1,
             is_tagged: false,
+            fails_over: false,
         }
     }
 }
@@ -45,6 +49,7 @@ pub(super) struct Paying {
     last_turn: Time,
     /// In millionths of a transfer.
     owed: u64,
+    failover: Option<Failover>,
     tally: Tally,
 }
 
@@ -80,21 +85,29 @@ pub struct Figures {
 }
 
 impl Paying {
-    pub fn count_refusal(&mut self) {
-        self.tally.refused += self.crowd.transfers_per_payment as u64;
+    /// For a payment that `began` then.
+    pub fn count_refusal(&mut self, now: Time, machine: MachineId, began: Time) {
+        match &mut self.failover {
+            Some(failover) => failover.note_refusal(now, machine, began),
+            None => self.tally.refused += self.crowd.transfers_per_payment as u64,
+        }
     }
 
-    pub fn count_answer(&mut self, fate: Fate, wait: Duration) {
+    pub fn count_answer(&mut self, now: Time, machine: MachineId, began: Time, fate: Fate) {
+        if self.failover.as_mut().is_some_and(|failover| !failover.note_answer(machine, began)) {
+            return;
+        }
         if fate != Fate::Included {
-            return self.count_refusal();
+            self.tally.refused += self.crowd.transfers_per_payment as u64;
+            return;
         }
         self.tally.committed += self.crowd.transfers_per_payment as u64;
-        self.tally.waits.push(wait);
+        self.tally.waits.push(now - began);
     }
 }
 
 impl Tally {
-    /// A percentile of the time from a payment's arrival at a validator to its commit there. None without any commit.
+    /// A percentile of the time from a payment's arrival at its first validator to its commit at its last. None without any commit.
     pub fn wait(&self, percent: usize) -> Option<Duration> {
         Some(self.waits[self.waits.len().checked_sub(1)? * percent / 100])
     }
@@ -127,6 +140,7 @@ impl Cluster {
         let payment_bytes = encode(&self.payment_of(crowd.transfers_per_payment, crowd.is_tagged)).len();
         let tally = Tally::default();
         self.crowds.push(Paying {
+            failover: crowd.fails_over.then(Failover::default),
             crowd,
             payment_bytes,
             transfers_per_second,
@@ -173,25 +187,32 @@ impl Cluster {
     pub(super) fn run_crowd(&mut self, id: CrowdId) {
         let now = self.now();
         self.agenda.at(now + self.dice.up_to(TURN_MAX), Event::Crowd(id));
-        let Paying { crowd, payment_bytes, transfers_per_second, last_turn, owed, tally } =
+        let Paying { crowd, payment_bytes, transfers_per_second, last_turn, owed, tally, .. } =
             &mut self.crowds[id.0];
         *owed += *transfers_per_second * (now.0 - mem::replace(last_turn, now).0);
-        let (transfers, mut messages) = (crowd.transfers_per_payment as u64, BTreeMap::<_, Vec<_>>::new());
+        let (transfers, bytes, mut payments) =
+            (crowd.transfers_per_payment as u64, *payment_bytes, Vec::new());
         while let Some(rest) = owed.checked_sub(transfers * 1_000_000) {
             (*owed, tally.offered) = (rest, tally.offered + transfers);
-            let stream = (self.dice.pick(&crowd.machines), self.dice.below(crowd.streams_per_machine));
-            messages.entry(stream).or_default().push(Sent::ByCrowd {
-                crowd: id,
-                since: now,
-                bytes: *payment_bytes,
-            });
+            payments.push((self.dice.pick(&crowd.machines), self.dice.below(crowd.streams_per_machine), now));
+        }
+        if let Some(mut failover) = self.crowds[id.0].failover.take() {
+            let again = failover.take_due(self).into_iter().map(|(machine, since)| (machine, 0, since));
+            payments.iter_mut().for_each(|(machine, ..)| *machine = failover.choose(self, *machine));
+            payments.splice(..0, again);
+            payments.iter().for_each(|&(machine, _, since)| failover.note_sent(machine, since));
+            self.crowds[id.0].failover = Some(failover);
+        }
+        let mut messages = BTreeMap::<_, Vec<_>>::new();
+        for (machine, stream, since) in payments {
+            messages.entry((machine, stream)).or_default().push(Sent::ByCrowd { crowd: id, since, bytes });
         }
         for ((machine, stream), message) in messages {
             if self.machines[machine].is_running() {
                 self.admit(machine, Some((id, stream)), message);
                 self.cut_batches(machine);
             } else {
-                message.iter().for_each(|sent| self.refuse(sent));
+                message.iter().for_each(|sent| self.refuse(machine, sent));
             }
         }
     }

@@ -123,13 +123,17 @@ impl Cluster {
             }
         }
         let unplaced = gateway.door.push(now, visitor.calls, tickets);
-        refused.iter().chain(unplaced.iter().map(|ticket| &ticket.sent)).for_each(|sent| self.refuse(sent));
+        refused
+            .iter()
+            .chain(unplaced.iter().map(|ticket| &ticket.sent))
+            .for_each(|sent| self.refuse(machine, sent));
     }
 
-    pub(super) fn refuse(&mut self, sent: &Sent) {
+    pub(super) fn refuse(&mut self, machine: MachineId, sent: &Sent) {
+        let now = self.now();
         match *sent {
             Sent::Signed { id, .. } => self.note_refusal(id),
-            Sent::ByCrowd { crowd, .. } => self.crowds[crowd.0].count_refusal(),
+            Sent::ByCrowd { crowd, since, .. } => self.crowds[crowd.0].count_refusal(now, machine, since),
         }
     }
 
@@ -141,7 +145,7 @@ impl Cluster {
                 gateway.door.set_intake(Ok(UNLIMITED));
             }
             let Cut { runs, overdue, .. } = gateway.door.cut(gateway.instant(now));
-            overdue.iter().for_each(|ticket| self.refuse(&ticket.sent));
+            overdue.iter().for_each(|ticket| self.refuse(machine, &ticket.sent));
             if runs.is_empty() {
                 self.process(machine).gateway.rests_until = now + ROOM_POLL_INTERVAL;
                 return self.schedule(machine, now + ROOM_POLL_INTERVAL, Job::Door);
@@ -180,7 +184,7 @@ impl Cluster {
     pub(super) fn dropped(&mut self, machine: MachineId, batch: BatchId, reason: DropReason, sent: bool) {
         self.log(Detail::Events, format_args!("{machine} drops batch {}: {reason:?}", Brief(&batch.digest)));
         let tickets = self.process(machine).gateway.pending.remove(&batch).unwrap_or_default();
-        tickets.iter().filter(|_| !sent).for_each(|ticket| self.refuse(&ticket.sent));
+        tickets.iter().filter(|_| !sent).for_each(|ticket| self.refuse(machine, &ticket.sent));
     }
 
     /// Ends the machine's own batches in `commit`.
@@ -197,7 +201,7 @@ impl Cluster {
                 }
                 for (ticket, &fate) in tickets.iter().zip(fates) {
                     if let Sent::ByCrowd { crowd, since, .. } = ticket.sent {
-                        self.crowds[crowd.0].count_answer(fate, now - since);
+                        self.crowds[crowd.0].count_answer(now, machine, since, fate);
                     }
                 }
             }

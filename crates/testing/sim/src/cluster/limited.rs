@@ -21,6 +21,9 @@ pub(super) struct Limited {
     uplink_due: Option<Time>,
     /// What frames have cost since the consensus thread's last turn.
     unpaid: Duration,
+    /// How long that thread has run since the last sample, and how long it had work and no core.
+    ran: Duration,
+    starved: Duration,
 }
 
 impl Cluster {
@@ -54,6 +57,8 @@ impl Cluster {
             processor_due: None,
             uplink_due: None,
             unpaid: Duration::ZERO,
+            ran: Duration::ZERO,
+            starved: Duration::ZERO,
         });
         self.schedule(machine, self.now(), Job::Deliveries);
     }
@@ -79,7 +84,19 @@ impl Cluster {
     pub(super) fn pay_for_turn(&mut self, machine: MachineId, job: Job) {
         self.downlinks[machine].unread_bytes.fill(0);
         let cost = self.hardware(machine).costs.turn + mem::take(&mut self.limited(machine).unpaid);
+        self.limited(machine).ran += cost;
         self.work(machine, Thread::Consensus, cost, job);
+    }
+
+    /// Takes the thread's core away for the `pause`.
+    pub(super) fn stall(&mut self, machine: MachineId, thread: Thread, pause: Duration) {
+        let (now, cores, limited) = (self.now(), self.hardware(machine).cores, self.limited(machine));
+        if thread == Thread::Consensus && limited.processor.is_busy(thread) {
+            limited.starved += pause;
+        }
+        let wake = if thread == Thread::Consensus { Job::EndTurn(Vec::new()) } else { Job::Door };
+        limited.processor.stall(now, cores, thread, pause, wake);
+        self.await_processor(machine);
     }
 
     fn work(&mut self, machine: MachineId, thread: Thread, cost: Duration, job: Job) {
@@ -173,6 +190,11 @@ impl Cluster {
             samples.push((peer, uplink.sample(now - Time(0), peer.index(), &self.downlinks[peer.index()])));
         }
         self.give(machine, Input::Deliveries(samples));
+        let Limited { ran, starved, .. } = self.limited(machine);
+        let (running, starved) = (mem::take(ran), mem::take(starved));
+        if self.thefts.contains_key(&machine) {
+            self.give(machine, Input::Processor { awake: running + starved, running });
+        }
         self.schedule(machine, now + DELIVERIES_INTERVAL, Job::Deliveries);
     }
 }

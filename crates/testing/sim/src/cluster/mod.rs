@@ -4,6 +4,7 @@
 mod checks;
 mod clients;
 mod crowds;
+mod failover;
 mod faults;
 mod gateway;
 mod jobs;
@@ -12,8 +13,10 @@ mod limited;
 mod machine;
 mod progress;
 mod schemers;
+mod theft;
 mod wires;
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
@@ -27,9 +30,10 @@ use switchyard_engine::budget::{Budget, usual_cap_bytes};
 use switchyard_engine::{EngineStatus, Input, Phase};
 use switchyard_protocol::Protocol;
 use switchyard_types::*;
+pub use theft::Theft;
 
 use crate::agenda::Agenda;
-use crate::hardware::Downlink;
+use crate::hardware::{Downlink, Thread};
 use crate::liars::Overheard;
 use crate::*;
 
@@ -121,6 +125,12 @@ enum Event {
     },
     Clients,
     Crowd(CrowdId),
+    /// The thread loses its core, if the theft that `began` then goes on.
+    Theft {
+        machine: MachineId,
+        thread: Thread,
+        began: Time,
+    },
 }
 
 pub struct Cluster {
@@ -140,6 +150,8 @@ pub struct Cluster {
     network_id: NetworkId,
     clients: clients::Clients,
     crowds: Vec<crowds::Paying>,
+    /// For each machine that has ever been robbed, the theft that goes on and when it began.
+    thefts: BTreeMap<MachineId, Option<(Theft, Time)>>,
     checks: checks::Checks,
     /// By machine, with room for twins. Empty on unlimited hardware.
     downlinks: Vec<Downlink>,
@@ -177,6 +189,7 @@ impl Cluster {
             network_id: genesis.id(),
             clients: clients::Clients::new(keys),
             crowds: Vec::new(),
+            thefts: BTreeMap::new(),
             checks: Default::default(),
             downlinks: setup.hardware.map(downlinks).unwrap_or_default(),
             usage: Usage::default(),
@@ -221,6 +234,7 @@ impl Cluster {
                 Some(Event::Job { .. }) => {}
                 Some(Event::Clients) => self.run_clients(),
                 Some(Event::Crowd(crowd)) => self.run_crowd(crowd),
+                Some(Event::Theft { machine, thread, began }) => self.run_theft(machine, thread, began),
                 None => return false,
             }
         }

@@ -40,6 +40,18 @@ impl<T> Processor<T> {
         self.threads[place].push_back((cost.as_nanos() as f64 / 1e3, task));
     }
 
+    /// Holds up the thread, or each verifier that has work, for the `pause`. One that is idle stays busy with `wake`.
+    pub fn stall(&mut self, now: Time, cores: f64, thread: Thread, pause: Duration, wake: T) {
+        self.advance(now, cores);
+        let places = match thread {
+            Thread::Verifier => SINGLE_THREADS..self.threads.len(),
+            _ if self.is_busy(thread) => thread as usize..thread as usize + 1,
+            _ => return self.add(now, cores, thread, pause, wake),
+        };
+        let running = self.threads[places].iter_mut().filter_map(VecDeque::front_mut);
+        running.for_each(|(left, _)| *left += pause.as_micros() as f64);
+    }
+
     pub fn is_busy(&self, thread: Thread) -> bool {
         !self.threads[thread as usize].is_empty()
     }
