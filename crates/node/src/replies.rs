@@ -26,7 +26,7 @@ impl ReplyRoom {
     pub fn new(committee: Committee) -> Self {
         Self {
             wished: None,
-            replies: vec![0; committee.size()],
+            replies: vec![0; committee.numbers()],
             bytes: 0,
             awaited: ValidatorSet::default(),
             download_bytes: 0,

@@ -34,73 +34,15 @@ pub enum FaultModel {
     Byzantine,
 }
 
-/// The arithmetic of quorums.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Committee {
-    size: usize,
-}
-
-impl Committee {
-    pub fn new(size: usize) -> Self {
-        assert!((1..=limits::VALIDATORS_MAX).contains(&size), "a network cannot have {size} validators");
-        Self { size }
-    }
-
-    pub fn size(self) -> usize {
-        self.size
-    }
-
-    pub fn has(self, validator: ValidatorId) -> bool {
-        validator.index() < self.size
-    }
-
-    /// Into how many groups of [`limits::VALIDATORS_PER_GROUP`] the validators fall.
-    pub fn groups(self) -> usize {
-        self.size.div_ceil(limits::VALIDATORS_PER_GROUP)
-    }
-
-    /// How many liars a Byzantine epoch survives.
-    pub fn liars_max(self) -> usize {
-        (self.size - 1) / 3
-    }
-
-    pub fn quorum(self, model: FaultModel) -> usize {
-        match model {
-            FaultModel::Crash => self.size / 2 + 1,
-            FaultModel::Byzantine => self.panel_quorum(self.size),
-        }
-    }
-
-    /// So many of a panel's `members` that any two such sets share an honest one. It is always more than can lie,
-    /// or else more than the panel has.
-    pub fn panel_quorum(self, members: usize) -> usize {
-        (members + self.liars_max()) / 2 + 1
-    }
-
-    /// The seals that end a crash epoch before a Byzantine one. The honest validators that are not among them
-    /// are too few to make a majority with the liars, so nobody can later certify a rival in the crash epoch.
-    pub fn exit_quorum(self) -> usize {
-        let sealers = self.size + self.liars_max() - self.quorum(FaultModel::Crash) + 1;
-        sealers.max(self.quorum(FaultModel::Byzantine))
-    }
-
-    /// How many must seal a block that is ordered under the model `running`, and followed by the model `next`.
-    pub fn sealers_needed(self, running: FaultModel, next: FaultModel) -> usize {
-        if next > running { self.exit_quorum() } else { self.quorum(running) }
-    }
-
-    pub fn validators(self) -> impl Iterator<Item = ValidatorId> + Clone {
-        (0..self.size as u16).map(ValidatorId)
-    }
-}
-
 /// Whose signatures count in an epoch, and how many: all that it takes to check its statements.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Signers {
     pub epoch: EpochNumber,
     pub version: FormatVersion,
     pub model: FaultModel,
+    /// By member's number. A retired member's last key stays in its place, and counts for nothing.
     pub keys: Arc<[PublicKey]>,
+    committee: Committee,
     scope: Digest,
 }
 
@@ -111,7 +53,13 @@ impl Signers {
     }
 
     pub fn committee(&self) -> Committee {
-        Committee::new(self.keys.len())
+        self.committee
+    }
+
+    /// The validator key of a member that has a seat.
+    pub fn key_of(&self, signer: ValidatorId) -> Result<&PublicKey, ProofError> {
+        let key = self.keys.get(signer.index()).filter(|_| self.committee.has(signer));
+        key.ok_or(ProofError::UnknownSigner { signer })
     }
 
     pub fn quorum(&self) -> usize {
@@ -148,14 +96,15 @@ impl Deref for Epoch {
 impl Epoch {
     pub fn new(id: Digest, config: EpochConfig, first_height: Height) -> Self {
         let EpochConfig { number: epoch, version, model, era, .. } = config;
-        let under_id = Signers { epoch, version, model, keys: config.validators[..].into(), scope: id };
+        let (keys, committee) = (config.validators[..].into(), config.committee());
+        let under_id = Signers { epoch, version, model, keys, committee, scope: id };
         let signers = era.map(|era| under_id.in_epoch(era, epoch)).unwrap_or(under_id);
         Self { id, config, first_height, signers }
     }
 
     /// The epoch that follows `last`, if that header ends one.
     pub fn after(last: &Header) -> Option<Self> {
-        let config = last.next_epoch.as_deref()?.clone();
+        let config = last.next_epoch.as_deref().filter(|next| next.possible_committee().is_some())?.clone();
         Some(Self::new(EPOCH.hash(&last.hash().0), config, last.height.next()))
     }
 

@@ -35,7 +35,11 @@ impl Handoff {
             }
             (false, recovery) => next.era == ended.era && next.has_signers_of(ended) && recovery.is_none(),
         };
-        if !is_true_era || next.version < ended.version {
+        // The exit quorum bounds the liars among the old members, so they must be the new ones too.
+        let (old, new) = (ended.committee(), next.committee());
+        let has_true_members =
+            old.may_become(new) && (next.model <= ended.model || old.validators().eq(new.validators()));
+        if !is_true_era || !has_true_members || next.version < ended.version {
             Err(ProofError::BrokenChain)
         } else if next.generation != next.generation_after(ended) {
             Err(ProofError::OtherGeneration { height: self.header.height })
@@ -138,8 +142,8 @@ impl EpochChain {
     pub fn pinned(self) -> Self {
         let newest = &self.current().config;
         let is_unchanged = |Epoch { config: old, .. }: &&Epoch| {
-            (old.model, &old.validators, self.operators_in(old))
-                == (newest.model, &newest.validators, self.operators())
+            (old.model, &old.validators, self.operators_in(old), old.committee())
+                == (newest.model, &newest.validators, self.operators(), newest.committee())
         };
         let oldest = self.epochs.iter().rev().take_while(is_unchanged).last();
         Self { trusted_from: oldest.map_or(newest.number, |epoch| epoch.config.number), ..self }
@@ -272,7 +276,9 @@ impl EpochChain {
         // The certificate comes first, so that no liar can tell a checker that it is out of date.
         signers.check_certificate(header, certificate)?;
         let next = header.next_epoch.as_ref();
-        if !header.extensions.are_understood() || next.is_some_and(|next| !next.extensions.are_understood()) {
+        if !header.extensions.are_understood(&[])
+            || next.is_some_and(|next| !next.extensions.are_understood(&[RETIRED]))
+        {
             return Err(ProofError::NewerFormat { height });
         }
         if header.generation != self.epochs[index].config.generation {
@@ -290,9 +296,7 @@ impl EpochChain {
         self.check_header(header, certificate)?;
         let current = &self.current().config;
         let next = Epoch::after(header)
-            .filter(|next| {
-                next.config.number == header.epoch.next() && next.keys.len() == current.validators.len()
-            })
+            .filter(|next| next.config.number == header.epoch.next())
             .ok_or(ProofError::NotClosing { height: header.height })?;
         if next.config.number <= current.number {
             return Ok(());

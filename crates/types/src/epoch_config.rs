@@ -10,6 +10,8 @@ use crate::*;
 
 const ERA: HashDomain = HashDomain::new("switchyard 1 era");
 const RECOVERY_SEED: HashDomain = HashDomain::new("switchyard 1 recovery");
+/// The extension that holds the retired members, once there are any.
+pub(crate) const RETIRED: u16 = 1;
 /// The extension that holds a [`Recovery`].
 const RECOVERY: u16 = 2;
 /// No epoch has this number, so where version 1 has the number, it announces a later version.
@@ -21,6 +23,7 @@ pub struct EpochConfig {
     pub number: EpochNumber,
     pub protocol: String,
     pub model: FaultModel,
+    /// By member's number, those of retired members too.
     pub validators: Vec<PublicKey>,
     /// Whoever proposed the last block before it.
     pub first_leader: ValidatorId,
@@ -36,7 +39,7 @@ pub struct EpochConfig {
     pub extensions: Extensions,
 }
 
-/// A run of epochs with the same version, keys and fault model, and no recovery.
+/// A run of epochs with the same version, members, keys and fault model, and no recovery.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Era {
     pub first: EpochNumber,
@@ -44,10 +47,40 @@ pub struct Era {
 }
 
 impl EpochConfig {
+    /// The members of an epoch that the ledger has made or a handoff has proved.
+    pub fn committee(&self) -> Committee {
+        self.possible_committee().expect("a network can have the epoch's members")
+    }
+
+    pub(crate) fn possible_committee(&self) -> Option<Committee> {
+        let retired = match self.extensions.get(RETIRED) {
+            Some(bytes) => borsh::from_slice(bytes).ok().filter(|set: &ValidatorSet| !set.is_empty())?,
+            None => ValidatorSet::default(),
+        };
+        Committee::without(self.validators.len(), retired)
+    }
+
+    /// Gives the next number to a new member.
+    pub fn admit(&mut self, validator: PublicKey, operator: PublicKey) -> ValidatorId {
+        self.validators.push(validator);
+        self.operators.push(operator);
+        ValidatorId(self.validators.len() as u16 - 1)
+    }
+
+    /// Takes the seat of a member that is not the last. If it was to lead first, the next by number does.
+    pub fn retire(&mut self, member: ValidatorId) {
+        let mut retired = self.committee().retired();
+        retired.insert(member);
+        self.extensions.set(RETIRED, encode(&retired));
+        let committee = self.committee();
+        self.first_leader = committee.in_turn(committee.place_of(self.first_leader) as u64);
+    }
+
     /// Whether the same signatures count in both.
     pub fn has_signers_of(&self, other: &Self) -> bool {
         (self.version, self.model, &self.validators, &self.operators)
             == (other.version, other.model, &other.validators, &other.operators)
+            && self.extensions.get(RETIRED) == other.extensions.get(RETIRED)
     }
 
     /// Gives this epoch its era and its generation, once all else is set. `proposal` made the last block of `ended`, and
@@ -76,8 +109,9 @@ impl EpochConfig {
 
     pub(crate) fn era_begun(&self, parent: &Digest) -> Option<Era> {
         let seed = self.recovery().map_or(*parent, |recovery| RECOVERY_SEED.hash_value(&(parent, recovery)));
-        let identity = (seed, self.number, self.model, &self.validators, &self.operators);
-        (self.version >= FormatVersion::V2).then(|| Era { first: self.number, id: ERA.hash_value(&identity) })
+        let mut identity = encode(&(seed, self.number, self.model, &self.validators, &self.operators));
+        identity.extend(self.extensions.get(RETIRED).unwrap_or_default());
+        (self.version >= FormatVersion::V2).then(|| Era { first: self.number, id: ERA.hash(&identity) })
     }
 
     /// A recovery begins a generation, and so does the upgrade to version 3.

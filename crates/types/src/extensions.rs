@@ -27,9 +27,9 @@ impl Extensions {
         self.0.retain(|(its, _)| *its != number);
     }
 
-    /// Whether this release can understand what holds them. It knows no field with an odd number.
-    pub fn are_understood(&self) -> bool {
-        self.0.iter().all(|(number, _)| number % 2 == 0)
+    /// Whether this release can understand what holds them, if it knows these `odd` numbers.
+    pub fn are_understood(&self, odd: &[u16]) -> bool {
+        self.0.iter().all(|(number, _)| number % 2 == 0 || odd.contains(number))
     }
 }
 

@@ -13,7 +13,6 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_crypto::{Context, HashDomain, Purpose, SignatureBatch};
 
-use crate::statement::key_of;
 use crate::*;
 
 const NONCE: HashDomain = HashDomain::new("switchyard 1 nonce");
@@ -98,7 +97,7 @@ impl Attestations {
             self.signed.iter().map(|(_, one)| message(self.root, self.generation, one.sealed)).collect();
         let mut batch = SignatureBatch::new(context(network), messages.len().min(signers.keys.len()));
         for ((signer, one), message) in self.signed.iter().zip(&messages) {
-            batch.push(key_of(&signers.keys, *signer)?, message, &one.signature);
+            batch.push(signers.key_of(*signer)?, message, &one.signature);
         }
         if batch.all_valid() { Ok(()) } else { Err(ProofError::BadSignature) }
     }

@@ -88,7 +88,7 @@ impl EpochChain {
         let keys_of = |handoff: &Handoff| theirs.signers(handoff.header.epoch).expect("it was checked").keys;
         let is_sealed = |handoff: &Handoff| {
             let (keys, sealers) = (keys_of(handoff), handoff.certificate.signatures.iter());
-            sealers.filter(|(sealer, _)| keys[sealer.index()] == present.keys[sealer.index()]).count()
+            sealers.filter(|(sealer, _)| present.key_of(*sealer) == Ok(&keys[sealer.index()])).count()
                 > liars_max
         };
         let is_approved = |approved @ Approved { motion, .. }: &Approved<Decision>| {

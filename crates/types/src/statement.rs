@@ -147,7 +147,7 @@ impl Signers {
         let messages: Vec<_> = votes.iter().map(|vote| encode(&vote.statement)).collect();
         let mut batch = SignatureBatch::new(self.context(), votes.len());
         for (vote, message) in votes.iter().zip(&messages) {
-            batch.push(key_of(&self.keys, vote.signer)?, message, &vote.signature);
+            batch.push(self.key_of(vote.signer)?, message, &vote.signature);
         }
         if !batch.all_valid() {
             return Err(ProofError::BadSignature);
@@ -180,8 +180,8 @@ impl Signers {
 
     pub fn check_quorum(&self, quorum: Quorum) -> Result<Verified<Quorum>, ProofError> {
         let Quorum { statement, signatures } = &quorum;
-        if let Some(&(signer, _)) = signatures.iter().find(|(signer, _)| !statement.may_be_signed_by(*signer))
-        {
+        let may_sign = |signer| self.key_of(signer).is_ok() && statement.may_be_signed_by(signer);
+        if let Some(&(signer, _)) = signatures.iter().find(|(signer, _)| !may_sign(*signer)) {
             return Err(ProofError::UnknownSigner { signer });
         }
         let needed = self.signers_needed(statement);
@@ -213,7 +213,7 @@ impl Signers {
     }
 }
 
-pub(crate) fn key_of(keys: &[PublicKey], signer: ValidatorId) -> Result<&PublicKey, ProofError> {
+fn key_of(keys: &[PublicKey], signer: ValidatorId) -> Result<&PublicKey, ProofError> {
     keys.get(signer.index()).ok_or(ProofError::UnknownSigner { signer })
 }
 

@@ -70,7 +70,7 @@ impl Replica {
             lock: lock.clone().unwrap_or_default(),
             round: Round(0),
             current: CurrentRound::default(),
-            offers: vec![None; start.committee.size()],
+            offers: vec![None; start.committee.numbers()],
             timeouts: Timeouts::new(start.committee),
             pace: Pace::default(),
             entered_since_certificate: 0,

@@ -24,7 +24,7 @@ pub struct Timeouts {
 
 impl Timeouts {
     pub fn new(committee: Committee) -> Self {
-        Self { committee, newest: vec![None; committee.size()] }
+        Self { committee, newest: vec![None; committee.numbers()] }
     }
 
     pub fn record(&mut self, timeout: Timeout, vote: Verified<Vote>) {

@@ -30,7 +30,7 @@ pub struct Complaints {
 
 impl Complaints {
     pub fn new(committee: Committee) -> Self {
-        Self { committee, newest: vec![None; committee.size()] }
+        Self { committee, newest: vec![None; committee.numbers()] }
     }
 
     pub fn record(&mut self, complaint: Complaint) {

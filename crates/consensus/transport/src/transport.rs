@@ -100,7 +100,7 @@ struct Links {
 impl Links {
     fn new(committee: Committee) -> Self {
         let open = committee.validators().map(|_| None).collect();
-        let clamps = vec![Clamp::Off; committee.size()];
+        let clamps = vec![Clamp::Off; committee.numbers()];
         Self { committee, open, clamps, lost: Vec::new(), held_bytes: 0, counters: Counters::default() }
     }
 

@@ -60,7 +60,7 @@ pub struct Exit {
 
 impl Exit {
     pub fn new(committee: Committee) -> Self {
-        let (answers, seconders) = (vec![None; committee.size()], vec![None; committee.size()]);
+        let (answers, seconders) = (vec![None; committee.numbers()], vec![None; committee.numbers()]);
         Self { answers, alibi: None, saved_after: Mark::default(), seconders }
     }
 

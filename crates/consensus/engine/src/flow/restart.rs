@@ -81,7 +81,7 @@ impl Core {
             ),
             lineages: Lineages::default(),
             own_batches: Default::default(),
-            early: vec![Default::default(); committee.size()],
+            early: vec![Default::default(); committee.numbers()],
             evidence,
             timers: Timers::default(),
             leader: None,

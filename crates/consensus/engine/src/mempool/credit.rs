@@ -23,7 +23,7 @@ pub struct Credit {
 
 impl Credit {
     pub fn new(committee: Committee) -> Self {
-        Self { committed: VecDeque::new(), bytes_of: vec![0; committee.size()], bytes: 0 }
+        Self { committed: VecDeque::new(), bytes_of: vec![0; committee.numbers()], bytes: 0 }
     }
 
     pub fn note_commit(&mut self, BatchRef { id, source }: BatchRef) {

@@ -56,7 +56,7 @@ fn price(bytes: usize) -> Duration {
 
 impl Rations {
     pub fn new(committee: Committee) -> Self {
-        let debts = vec![Debt::default(); committee.size()];
+        let debts = vec![Debt::default(); committee.numbers()];
         Self {
             debts,
             known_to_doors: Timestamp(0),

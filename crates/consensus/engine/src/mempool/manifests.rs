@@ -69,7 +69,7 @@ pub struct Manifests {
 impl Manifests {
     pub fn new(committee: Committee) -> Self {
         let (kept, newest, counted, asked) = Default::default();
-        Self { committee, kept, newest, told: vec![Default::default(); committee.size()], counted, asked }
+        Self { committee, kept, newest, told: vec![Default::default(); committee.numbers()], counted, asked }
     }
 
     pub fn get(&self, origin: ValidatorId, digest: Digest) -> Option<&Vec<BatchId>> {

@@ -104,7 +104,7 @@ impl Pool {
             held: Map::default(),
             pins: Map::default(),
             vouched: Set::default(),
-            shares: vec![Share::default(); committee.size()],
+            shares: vec![Share::default(); committee.numbers()],
             credit: Credit::new(committee),
             committed: Map::default(),
             committed_order: VecDeque::new(),

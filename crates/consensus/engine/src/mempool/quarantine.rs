@@ -49,7 +49,7 @@ pub struct Quarantine {
 
 impl Quarantine {
     pub fn new(committee: Committee) -> Self {
-        Self { committee, senders: vec![Sender::default(); committee.size()], anybody_until: Time(0) }
+        Self { committee, senders: vec![Sender::default(); committee.numbers()], anybody_until: Time(0) }
     }
 
     /// Whether to overlook that a batch has committed which `origin` had not sent here. A sender that pauses leaves
@@ -111,7 +111,7 @@ impl Quarantine {
             }
         }
         let liars_max = self.committee.liars_max();
-        let mut names = vec![0; self.committee.size()];
+        let mut names = vec![0; self.committee.numbers()];
         for named in live.iter().flat_map(|voter| self.senders[voter.index()].names.iter()) {
             names[named.index()] += 1;
         }

@@ -90,7 +90,7 @@ impl Reports {
     pub fn new(committee: Committee) -> Self {
         Self {
             committee,
-            lists: vec![Default::default(); committee.size()],
+            lists: vec![Default::default(); committee.numbers()],
             counts: Map::default(),
             asked: Map::default(),
             manifests: Manifests::new(committee),

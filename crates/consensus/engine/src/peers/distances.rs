@@ -47,10 +47,10 @@ fn push<T>(newest: &mut [Option<T>; SAMPLES], value: T) {
 
 impl Distances {
     pub fn new(me: ValidatorId, committee: Committee, secret: u128) -> Self {
-        let mut rows = vec![vec![None; committee.size()]; committee.size()];
+        let mut rows = vec![vec![None; committee.numbers()]; committee.numbers()];
         committee.validators().for_each(|v| rows[v.index()][v.index()] = Some(0));
-        let least = vec![vec![u16::MAX; committee.size()]; committee.size()];
-        let paths = vec![Path::default(); committee.size()];
+        let least = vec![vec![u16::MAX; committee.numbers()]; committee.numbers()];
+        let paths = vec![Path::default(); committee.numbers()];
         Self { me, groups: committee.groups(), secret, paths, next_forgetting: Time(0), rows, least }
     }
 

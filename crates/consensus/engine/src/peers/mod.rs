@@ -145,7 +145,7 @@ impl Peers {
         wall_clock: Timestamp,
         secret: u128,
     ) -> Self {
-        let mut peers = vec![Peer::default(); committee.size()];
+        let mut peers = vec![Peer::default(); committee.numbers()];
         let clock_offset_us = offset_us(wall_clock, now);
         let mut rotation: Vec<_> = committee.validators().collect();
         rotation.sort_by_key(|validator| validator.0.wrapping_mul(GOLDEN_TURN));

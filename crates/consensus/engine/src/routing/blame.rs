@@ -81,8 +81,8 @@ impl Bench {
         let (blame, probations) = (ValidatorSet::default(), Probation::default());
         Self {
             committee,
-            blame: vec![blame; committee.size()],
-            probations: vec![probations; committee.size()],
+            blame: vec![blame; committee.numbers()],
+            probations: vec![probations; committee.numbers()],
         }
     }
 

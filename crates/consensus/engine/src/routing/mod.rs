@@ -122,7 +122,7 @@ impl Router {
             leader: None,
             offered: BTreeMap::new(),
             early: Early::default(),
-            mending: vec![Debt::default(); committee.size()],
+            mending: vec![Debt::default(); committee.numbers()],
             plans_made: 0,
             next_revision: Time(0),
             dealt: 0,
@@ -385,7 +385,7 @@ impl Router {
         let Label { author, epoch, .. } = piece.label;
         // A batch outlasts the epoch in which it was dealt, but a key that has been replaced speaks for nobody.
         let is_past = epoch < epochs.current().config.number;
-        let key = |signers: &Signers| signers.keys.get(author.index()).copied();
+        let key = |signers: &Signers| signers.key_of(author).ok().copied();
         let has_same_key = || epochs.signers(epoch).is_ok_and(|then| key(&then) == key(epochs.current()));
         if author == self.me || (is_past && !has_same_key()) {
             return Ok(None);

@@ -34,7 +34,7 @@ impl Sites {
     pub fn new(committee: Committee) -> Self {
         Self {
             hubs: committee.validators().collect(),
-            close_at: vec![Time(0); committee.size()],
+            close_at: vec![Time(0); committee.numbers()],
             homes: committee.validators().collect(),
             next_review: Time(0),
         }

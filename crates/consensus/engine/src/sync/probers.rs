@@ -20,7 +20,7 @@ impl Probers {
     pub fn new(committee: Committee, spacing: Duration) -> Self {
         Self {
             spacing: spacing / 2,
-            peers: vec![(None, Time(0)); committee.size()],
+            peers: vec![(None, Time(0)); committee.numbers()],
             waiting: BTreeSet::new(),
         }
     }

@@ -63,7 +63,7 @@ impl Recovery {
     ) -> Self {
         let (has_suggested_vouching, next_rejoin, readmitting) = Default::default();
         let (id, earlier_uptime) = earlier_start.unwrap_or((start_id(start.nonce), Duration::ZERO));
-        let (state, reports) = (State::Asking, vec![None; committee.size()]);
+        let (state, reports) = (State::Asking, vec![None; committee.numbers()]);
         Self {
             state,
             started: now,
@@ -72,7 +72,7 @@ impl Recovery {
             logged,
             readmitted_at: None,
             reports,
-            reported: vec![None; committee.size()],
+            reported: vec![None; committee.numbers()],
             next_rejoin,
             is_rationed: false,
             start,

@@ -89,7 +89,7 @@ pub struct Server {
 impl Server {
     pub fn new(committee: Committee) -> Self {
         Self {
-            askers: vec![Asker::default(); committee.size()],
+            askers: vec![Asker::default(); committee.numbers()],
             turns: VecDeque::new(),
             in_service: 0,
             answer_bytes_max: Lane::Bulk.frame_bytes_among(committee),

@@ -24,7 +24,7 @@ pub struct Attendance {
 impl Attendance {
     pub fn new(committee: Committee) -> Self {
         Self {
-            voters: vec![Voter::default(); committee.size()],
+            voters: vec![Voter::default(); committee.numbers()],
             truants: ValidatorSet::default(),
             slack: ATTENDANCE_SLACK + heartbeat_interval(committee) * 2,
         }

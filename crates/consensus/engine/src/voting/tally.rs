@@ -84,13 +84,13 @@ pub struct Tally {
 
 impl Tally {
     pub fn new(committee: Committee) -> Self {
-        let by_signer = vec![VecDeque::new(); committee.size()];
+        let by_signer = vec![VecDeque::new(); committee.numbers()];
         Self {
             slots: BTreeMap::new(),
             by_signer,
             known: Map::default(),
             known_order: VecDeque::new(),
-            known_votes: vec![VecDeque::new(); committee.size()],
+            known_votes: vec![VecDeque::new(); committee.numbers()],
         }
     }
 

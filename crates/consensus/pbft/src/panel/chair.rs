@@ -32,7 +32,7 @@ impl Chair {
             wanted: None,
             next_review: Time(0),
             next_plan: Time(0),
-            overtaken: vec![None; committee.size()],
+            overtaken: vec![None; committee.numbers()],
         }
     }
 }

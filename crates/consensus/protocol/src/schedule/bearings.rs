@@ -21,7 +21,7 @@ impl Bearings {
         distance: impl Fn(ValidatorId, ValidatorId) -> Duration,
     ) -> Self {
         let landmarks = &validators[..validators.len().min(LANDMARKS_MAX)];
-        let mut round_trips = vec![[0; LANDMARKS_MAX]; committee.size()];
+        let mut round_trips = vec![[0; LANDMARKS_MAX]; committee.numbers()];
         for validator in validators {
             for (round_trip, landmark) in round_trips[validator.index()].iter_mut().zip(landmarks) {
                 *round_trip = distance(*validator, *landmark).as_micros() as u32;

@@ -19,7 +19,7 @@ impl Drift {
     pub fn measure(committee: Committee, validators: &[ValidatorId], host: &dyn Host) -> Self {
         let landmarks = &validators[..validators.len().min(LANDMARKS_MAX)];
         let lying_landmarks = committee.liars_max() * landmarks.len() / validators.len().max(1);
-        let mut each = vec![Duration::ZERO; committee.size()];
+        let mut each = vec![Duration::ZERO; committee.numbers()];
         for &validator in validators {
             let distances = landmarks.iter().filter_map(|&landmark| host.distance(validator, landmark));
             let growths = distances.map(|Distance { now, least }| now - least);

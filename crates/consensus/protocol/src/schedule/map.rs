@@ -85,7 +85,7 @@ impl Map {
                 (delays[here][there], delays[there][here]) = (delay, delay);
             }
         }
-        let mut positions = vec![None; committee.size()];
+        let mut positions = vec![None; committee.numbers()];
         for (site, members) in sites.iter().enumerate() {
             for member in members {
                 let mut position = Position { site, delays: delays[site] };

@@ -64,7 +64,7 @@ pub struct Reputation {
 impl Reputation {
     pub fn new(committee: Committee) -> Self {
         let (each, wide, moves) =
-            (vec![Probation::default(); committee.size()], Probation::default(), Probation::default());
+            (vec![Probation::default(); committee.numbers()], Probation::default(), Probation::default());
         Self { bench: each.clone(), late: each, wide, moves, backstop: moves, rotation: Rotation::default() }
     }
 
@@ -256,7 +256,7 @@ impl Schedule {
         let drift = Drift::measure(self.committee, &validators, host);
         let distance = |one, other| Some(drift.believe(host.distance(one, other)?));
         let map = Map::draw(self.committee, self.model, &validators, distance)?;
-        Some(Survey { map, drift, sites_done: 0, waits: vec![None; self.committee.size()] })
+        Some(Survey { map, drift, sites_done: 0, waits: vec![None; self.committee.numbers()] })
     }
 
     /// True if that was the last of them.

@@ -50,7 +50,7 @@ impl Sending {
             urgent_pace: Bucket::full(now, BURST_DATAGRAMS * URGENT_INTERVAL),
             urgent_interval: URGENT_INTERVAL * u32::from(committee.groups() > 1),
             timers: BTreeSet::new(),
-            wakes: vec![None; committee.size()],
+            wakes: vec![None; committee.numbers()],
             scratch: Scratch::default(),
         }
     }

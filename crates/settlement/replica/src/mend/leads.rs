@@ -38,7 +38,7 @@ pub(super) struct Leads {
 
 impl Leads {
     pub fn new(me: ValidatorId, committee: Committee) -> Self {
-        let sweeps = vec![Sweep::default(); committee.size()];
+        let sweeps = vec![Sweep::default(); committee.numbers()];
         Self { sources: Sources::new(me, committee), sweeps, searching: None, ends: Time(0) }
     }
 

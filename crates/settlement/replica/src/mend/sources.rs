@@ -24,7 +24,7 @@ pub(super) struct Sources {
 
 impl Sources {
     pub fn new(me: ValidatorId, committee: Committee) -> Self {
-        Self { me, sources: vec![Source::default(); committee.size()], last: me }
+        Self { me, sources: vec![Source::default(); committee.numbers()], last: me }
     }
 
     /// Peers take turns. None if all have failed lately.

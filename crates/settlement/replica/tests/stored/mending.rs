@@ -225,7 +225,7 @@ fn steps_of_several_parts_are_mended_at_the_pace_at_which_a_large_network_serves
 
     let mut process = machine.start().unwrap();
     let (end, mut answers) = (process.now + Duration::from_secs(120), Vec::new());
-    let mut rationed_until = vec![process.now; committee.size()];
+    let mut rationed_until = vec![process.now; committee.numbers()];
     assert!(!process.history().gaps().is_empty() || !is_readable(&process));
     while process.now < end {
         process.do_chores().unwrap();
