@@ -63,6 +63,13 @@ impl Committee {
         validator.index() - self.retired.iter().take_while(|gap| *gap < validator).count()
     }
 
+    /// The same members, with room in their tables for at least so many `numbers`.
+    #[must_use]
+    pub fn padded_to(self, numbers: usize) -> Self {
+        let retired = self.retired.iter().chain((self.numbers..numbers as u16).map(ValidatorId)).collect();
+        Self { numbers: self.numbers.max(numbers as u16), retired, ..self }
+    }
+
     /// Whether the `next` epoch may have those members: at most one has come or gone, and no number is used again.
     pub fn may_become(self, next: Self) -> bool {
         let come = Vec::from_iter(next.validators().filter(|member| !self.has(*member)));

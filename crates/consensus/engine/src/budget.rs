@@ -160,21 +160,32 @@ pub struct CapTooSmall {
 
 impl Budget {
     pub fn new(cap_bytes: usize, committee: Committee) -> Result<Self, CapTooSmall> {
-        let validators = committee.size();
-        let (fixed_bytes, needed_bytes) = (fixed_bytes(committee), needed_bytes(committee));
+let (validators, needed_bytes) = (committee.size(), needed_bytes(committee));
         if cap_bytes < needed_bytes {
             return Err(CapTooSmall { cap_bytes, validators, needed_bytes });
         }
         let connections_bytes = CONNECTIONS_BYTES_MIN + (cap_bytes - needed_bytes) / SPARE_PARTS;
-        let elastic_bytes =
-            ((cap_bytes - fixed_bytes - connections_bytes) / validators).min(ELASTIC_BYTES_PER_PEER_MAX);
-        Ok(Self {
+        Ok(Self::split(cap_bytes, connections_bytes, committee))
+    }
+
+    /// The same cap among other members. A running validator must not stop for a newcomer, so a cap that has become too
+    /// small rises to the least that will do.
+    #[must_use]
+    pub fn among(self, committee: Committee) -> Self {
+        let least_bytes = needed_bytes(committee) - CONNECTIONS_BYTES_MIN + self.connections_bytes;
+        Self::split(self.cap_bytes.max(least_bytes), self.connections_bytes, committee)
+    }
+
+    fn split(cap_bytes: usize, connections_bytes: usize, committee: Committee) -> Self {
+        let elastic_bytes = ((cap_bytes - fixed_bytes(committee) - connections_bytes) / committee.size())
+            .min(ELASTIC_BYTES_PER_PEER_MAX);
+        Self {
             cap_bytes,
             connections_bytes,
             inbound_bytes_per_peer: inbound_bytes_per_peer(committee),
             outbound_bytes_per_peer: elastic_bytes / 2,
             pool_bytes_per_peer: elastic_bytes / 2,
-        })
+        }
     }
 }
 

@@ -56,6 +56,7 @@ impl Engine {
             Input::Downloading => core.on_downloading(),
             Input::Decision(decision) => core.on_decision(*decision),
             Input::Summoned { start, is_approved } => core.on_summons(start, is_approved),
+            Input::Proved(epochs) => core.on_proved(*epochs),
             Input::Remembered(epochs) => core.on_remembered(*epochs),
             Input::Notice { from, proof } => core.on_notice(from, *proof),
         }

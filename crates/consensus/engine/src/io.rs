@@ -73,6 +73,9 @@ pub enum Input {
     Summoned { start: StartId, is_approved: bool },
     /// The epochs that this validator had reached before this start, whatever its data holds now. It comes first.
     Remembered(Box<EpochChain>),
+    /// The links now go by the members of the newest of these epochs, which have been checked. It comes before any
+    /// [`Self::Link`] to a newcomer among them.
+    Proved(Box<EpochChain>),
     /// A peer with which there is no link holds this chain, which has been checked, and gives this decision for its newest recovery.
     Notice { from: ValidatorId, proof: Box<(EpochChain, Option<Approved<Decision>>)> },
 }
@@ -136,6 +139,8 @@ pub enum Output {
         token: u64,
         verdict: ReadVerdict,
     },
+    /// These are now its peers, and this is how they share the buffers.
+    Reseated(Box<(Committee, Budget)>),
     /// The validator must stop serving and exit. The engine outputs nothing more.
     Halt(Halt),
 }

@@ -33,6 +33,13 @@ impl Stagger {
         Self { me, committee, waiting: VecDeque::new(), last_served: me.index(), next_turn: Time(0) }
     }
 
+    pub fn reseat(&mut self, committee: Committee) {
+        self.committee = committee;
+for (_, owed) in &mut self.waiting {
+            *owed = owed.iter().filter(|&peer| committee.has(peer)).collect();
+        }
+    }
+
     /// Empties `outbox` into `outputs`, but for what must wait. A leader's frames never do, since all wait for them.
     pub fn pass(&mut self, now: Time, leads: bool, outbox: &mut Outbox, outputs: &mut Vec<Output>) {
         let known = outputs.len();
@@ -54,7 +61,7 @@ impl Stagger {
             }
         }
         if leads || self.bytes() > staggered_bytes_max(self.committee) {
-            self.take_turn(self.committee.size(), outputs);
+            self.take_turn(self.committee.numbers(), outputs);
         } else if self.due().is_some_and(|due| due <= now) {
             self.next_turn = now + TURN_INTERVAL;
             self.take_turn(TURN_PEERS, outputs);
@@ -66,7 +73,7 @@ impl Stagger {
             if self.waiting.is_empty() {
                 return;
             }
-            self.last_served = (self.last_served + 1) % self.committee.size();
+            self.last_served = (self.last_served + 1) % self.committee.numbers();
             self.serve(ValidatorId(self.last_served as u16), outputs);
         }
     }

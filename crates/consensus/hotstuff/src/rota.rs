@@ -57,7 +57,7 @@ impl<'a> Rota<'a> {
 
     /// Once everyone off the bench has failed, all validators take plain turns.
     pub fn leader(&self, round: Round) -> ValidatorId {
-        let plain = ValidatorId((round.0 % self.committee.size() as u64) as u16);
+        let plain = self.committee.in_turn(round.0);
         let holder = holder_of(self.committee, self.round, round);
         holder.or_else(|| self.turns().nth(self.failed_before(round))).unwrap_or(plain)
     }

@@ -15,7 +15,7 @@ pub struct Rota {
 
 impl Rota {
     pub fn new(me: ValidatorId, committee: Committee) -> Self {
-        Self { committee, last: me.index() }
+        Self { committee, last: committee.place_of(me) }
     }
 
     /// Those who may now be sent a summons of so many `complaints`.
@@ -23,7 +23,7 @@ impl Rota {
         let size = self.committee.size();
         let next = || {
             self.last = (self.last + 1) % size;
-            ValidatorId(self.last as u16)
+            self.committee.in_turn(self.last as u64)
         };
         std::iter::repeat_with(next).take(size.min(COMPLAINTS_PER_TURN / complaints.max(1))).collect()
     }

@@ -126,7 +126,7 @@ pub fn holder_of(committee: Committee, round: Round, rounds: u64) -> Option<Vali
     let (turn, size) = (turn_of(round), committee.size() as u64);
     // Validators with neighbouring numbers tend to fail together, so a long stride keeps them apart.
     (turn > 0 && round.0 % ROUNDS_PER_TURN < rounds)
-        .then(|| ValidatorId((turn % size * stride_from(size * 5 / 13, committee) % size) as u16))
+        .then(|| committee.in_turn(turn % size * stride_from(size * 5 / 13, committee)))
 }
 
 /// The first number from `least` on whose multiples come to every validator.

@@ -91,7 +91,7 @@ impl Chain {
     }
 
     pub fn accept(&mut self, now: Time, proposal: Proposal, pool: &mut Pool) {
-        if proposal.proposer.index() < self.epochs.current().committee().size()
+        if proposal.proposer.index() < self.epochs.current().committee().numbers()
             && !self.is_smuggled(&proposal)
         {
             self.tree.insert(now, proposal, pool);
@@ -309,7 +309,8 @@ impl Chain {
         let (epoch, steps) = (self.position().epoch, self.steps_to(subject, pool));
         let commit = Arc::new(Commit { epoch, steps, certificate: self.certificates.commit_lowest() });
         outbox.log(Record::Commit(commit.clone()));
-        if self.is_exit(claim) {
+        // A leaver stops once it hears that the others hold this certificate, which they may be unable to make again.
+        if self.is_exit(claim) || commit.handoff().is_some_and(|handoff| self.is_parting(&handoff)) {
             self.exit = Some((commit, outbox.want_sync()));
             return Ok(None);
         }
@@ -327,6 +328,13 @@ impl Chain {
     /// Whether a seal with this claim ends a crash epoch before a Byzantine one.
     pub fn is_exit(&self, claim: Claim) -> bool {
         matches!(claim, Claim::Block { needs, .. } if needs > self.epochs.current().config.model)
+    }
+
+    /// Whether `handoff` ends the current epoch, and retires one of its members.
+    pub fn is_parting(&self, Handoff { header, .. }: &Handoff) -> bool {
+        let current = self.epochs.current();
+        header.epoch == current.epoch
+            && header.next_epoch.as_ref().is_some_and(|next| next.committee().size() < current.committee().size())
     }
 
     /// Acts on a commit that has been logged.

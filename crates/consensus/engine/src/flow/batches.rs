@@ -35,7 +35,7 @@ impl Core {
 
     /// Whether this validator takes a batch of its own at all. The gateway keeps to the window.
     pub(super) fn may_submit(&self) -> Result<(), DropReason> {
-        if !self.may_sign() || self.is_behind() || self.is_straggling() {
+        if !self.may_sign() || !self.has_seat() || self.is_behind() || self.is_straggling() {
             Err(DropReason::Behind)
         } else if self.mempool.pool.own_room_bytes() == 0 || self.mempool.is_rationed(self.now, self.me()) {
             Err(DropReason::Busy)

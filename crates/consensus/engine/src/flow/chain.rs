@@ -35,7 +35,7 @@ impl Core {
             match votes::check_quorum(self.chain.epochs.current(), &mut self.epoch.tally, certificate) {
                 Ok(certificate) => {
                     self.cross_check(&certificate);
-                    if self.chain.tree.extend_trail(&proposals, &certificate, self.peers.committee()) {
+                    if self.chain.tree.extend_trail(&proposals, &certificate, self.chain.epochs.current().committee()) {
                         self.chain.stirred = true;
                         return self.fetcher.wake(self.now, ms(0));
                     }
@@ -173,6 +173,8 @@ impl Core {
         self.fetcher.committed(self.now, true);
         self.leader = None;
         self.timers.heartbeat = self.now;
+        self.see_off_leaver(last);
+        self.reseat();
         self.enter_if_cleared(ended.exit, last);
         self.halt_if_outdated();
     }

@@ -88,8 +88,8 @@ impl Core {
     }
 
     fn ask_sealed(&mut self, is_asked: impl Fn(&Self, ValidatorId) -> bool) {
-        for peer in self.peers.others() {
-            if self.peers.is_live(self.now, peer) && is_asked(self, peer) {
+        for peer in self.chain.epochs.current().committee().validators() {
+            if self.peers.is_peer(peer) && self.peers.is_live(self.now, peer) && is_asked(self, peer) {
                 self.outbox.send_to(peer, &Message::AskSealed { nonce: self.config.nonce });
             }
         }
@@ -167,7 +167,7 @@ impl Core {
             && !seal.slot.round.is_decided()
             && self.chain.sealed_height() < height
             && !self.epoch.tally.has_votes(seal.slot)
-            && self.peers.committee().validators().filter(|its| self.is_ready_for_exit(*its)).count()
+            && self.chain.epochs.current().committee().validators().filter(|its| self.is_ready_for_exit(*its)).count()
                 < self.chain.epochs.current().sealers_needed(needs)
     }
 

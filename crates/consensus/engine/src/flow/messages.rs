@@ -3,20 +3,35 @@
 use switchyard_protocol::Recipient;
 
 use super::*;
-use crate::wire::Heartbeat;
+use crate::wire::{Heartbeat, Unsound};
 
 /// What one peer may have waiting for the next epoch.
 const EARLY_BYTES_PER_PEER_MAX: usize = 32 << 10;
+
+/// The rest of the heartbeat tells a laggard that it is behind.
+fn leave_out_newcomers(heartbeat: &mut Heartbeat, known: Committee) {
+    let is_known = |validator: &ValidatorId| validator.index() < known.numbers();
+    for named in [&mut heartbeat.blamed, &mut heartbeat.withholders] {
+        *named = named.iter().filter(is_known).collect();
+    }
+    heartbeat.overdue.retain(|its| is_known(&its.batch.source));
+    heartbeat.holdings.retain(|its| is_known(&its.origin));
+}
 
 impl Core {
     pub fn on_frame(&mut self, from: ValidatorId, frame: &[u8]) {
         if !self.peers.is_peer(from) {
             return;
         }
-        let message = match Message::decode_up_to(self.config.release.wire.newest, frame) {
+        let mut message = match Message::decode_up_to(self.config.release.wire.newest, frame) {
             Ok(message) => message,
             Err(error) => return self.peers.convict(self.now, from, &error),
         };
+        if let Message::Heartbeat(heartbeat) = &mut message
+            && heartbeat.position.epoch > self.epoch_number()
+        {
+            leave_out_newcomers(heartbeat, self.peers.committee());
+        }
         if !self.is_sound(from, &message, frame.len()) {
             return;
         }
@@ -27,10 +42,20 @@ impl Core {
         }
     }
 
-    /// If not, `from` is convicted.
+    /// If not, `from` is convicted, unless it may know of a newcomer whose admission this validator has yet to see.
     pub(super) fn is_sound(&mut self, from: ValidatorId, message: &Message, bytes: usize) -> bool {
-        let checked = message.check(self.peers.committee(), bytes);
-        checked.inspect_err(|flaw| self.peers.convict(self.now, from, flaw)).is_ok()
+        let own = self.chain.epochs.current();
+        let committee = match message {
+            Message::Vote { epoch, .. } | Message::Note { epoch, .. } | Message::Quorum { epoch, .. }
+                if *epoch == own.epoch => own.committee(),
+            _ => self.peers.committee(),
+        };
+        let Err(flaw) = message.check(committee, bytes) else { return true };
+        let is_ahead = message.epoch().unwrap_or(self.peers[from].position.epoch) > own.epoch;
+        if !(is_ahead && matches!(flaw, Unsound::Stranger { .. })) {
+            self.peers.convict(self.now, from, &flaw);
+        }
+        false
     }
 
     /// `from` has sent the message itself, or signed the parcel that held it.
@@ -60,6 +85,9 @@ impl Core {
             {
                 self.counters.frames_dropped += u64::from(epoch > self.epoch_number());
             }
+            // A laggard has peers that had no say in its epoch.
+            Message::Vote { .. } | Message::Note { .. } | Message::Sealed { .. }
+                if !self.chain.epochs.current().committee().has(from) => {}
             Message::Vote { statement, signature, .. } => {
                 self.on_vote(Vote { statement, signer: from, signature })
             }
@@ -114,9 +142,12 @@ impl Core {
 
     /// Takes the messages that waited for this epoch.
     pub fn replay_early(&mut self) {
-        for from in self.peers.others() {
-            let (messages, _) = std::mem::take(&mut self.early[from.index()]);
-            messages.into_iter().for_each(|message| self.on_message(from, message));
+        for from in (0..self.early.len() as u16).map(ValidatorId) {
+            for message in std::mem::take(&mut self.early[from.index()]).0 {
+                if self.peers.is_peer(from) && self.is_sound(from, &message, 0) {
+                    self.on_message(from, message);
+                }
+            }
         }
     }
 
@@ -132,7 +163,7 @@ impl Core {
     }
 
     pub fn on_link(&mut self, peer: ValidatorId, wire: Option<u16>) {
-        if !self.peers.is_peer(peer) {
+        if peer == self.me() || peer.index() >= self.peers.committee().numbers() {
             return;
         }
         let up = wire.is_some();

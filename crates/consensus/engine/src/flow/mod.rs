@@ -15,6 +15,7 @@ mod readmission;
 mod reads;
 mod relaying;
 mod restart;
+mod seats;
 mod serving;
 mod standing;
 #[cfg(test)]
@@ -124,6 +125,8 @@ pub struct Core {
     probers: Probers,
     recovery: Recovery,
     lineages: Lineages,
+    /// The epochs by which the links last went, if their members have changed. They may lead beyond the chain.
+    proved: Option<EpochChain>,
     pub own_batches: own::OwnBatches,
     /// Each peer's votes and notes for the next epoch, and their size.
     early: Vec<(Vec<Message>, usize)>,

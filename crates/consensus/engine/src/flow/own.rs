@@ -195,6 +195,14 @@ impl Core {
         }
     }
 
+    /// Tells the clients of all waiting batches to go elsewhere. Peers may still order those that they hold.
+    pub(super) fn give_up_own_batches(&mut self) {
+        self.own_batches.numbers.clear();
+        for Own { batch, .. } in std::mem::take(&mut self.own_batches.by_age).into_values() {
+            self.outbox.push(Output::Dropped { batch: batch.id(), reason: DropReason::Behind, sent: true });
+        }
+    }
+
     pub(super) fn broadcast_batch(&mut self, batch: Verified<Batch>) {
         self.outbox.send(Recipient::Others, &Message::Batch((*batch).clone(), BatchNumber::default()));
         self.add_checked(batch, Some(self.me()));

@@ -43,7 +43,7 @@ impl Core {
 
     pub fn on_read(&mut self, question: ReadQuestion) {
         self.reads.add(question);
-        if question.wants_latest && (self.recovery.is_asking() || self.is_behind()) {
+        if question.wants_latest && (self.recovery.is_asking() || self.is_behind() || !self.has_seat()) {
             self.reads.forgo_latest();
             self.outbox.push(Output::ReadSettled { token: question.token, verdict: ReadVerdict::Behind });
         }

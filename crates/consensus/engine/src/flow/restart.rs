@@ -49,7 +49,7 @@ pub fn high_water_of(checkpoint: &Checkpoint) -> Vec<Statement> {
 impl Core {
     pub fn new(now: Time, config: Config, recovered: Recovered) -> Self {
         let Recovered { epochs, tip, checkpoint, uncertified, evidence, amnesia, standstill } = recovered;
-        let (me, committee) = (config.me, epochs.current().committee());
+        let (me, committee) = (config.me, epochs.current().committee().padded_to(config.me.index() + 1));
         let saved = restore(checkpoint.as_ref(), epochs.current().config.number);
         let mark = checkpoint.map(|checkpoint| checkpoint.mark).unwrap_or_default();
         let amnesia = amnesia.map_or(saved.amnesia, Amnesia::Whole);
@@ -58,7 +58,7 @@ impl Core {
             now,
             pace,
             cadence: Cadence::default(),
-            epoch: EpochState { saved_module: saved.module, ..EpochState::new(committee) },
+            epoch: EpochState { saved_module: saved.module, ..EpochState::new(epochs.current().committee()) },
             outbox: Outbox::default(),
             stagger: Stagger::new(config.me, committee),
             peers: Peers::new(now, me, committee, config.wall_clock, config.secret),
@@ -80,6 +80,7 @@ impl Core {
                 config.vouched,
             ),
             lineages: Lineages::default(),
+ proved: None,
             own_batches: Default::default(),
             early: vec![Default::default(); committee.numbers()],
             evidence,

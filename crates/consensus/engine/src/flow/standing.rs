@@ -85,7 +85,7 @@ impl Core {
     /// The only peers to catch up from, if not all will do. Just after a start there are none, until so many have
     /// been heard that one of them took part in any recovery, and that is proved.
     pub(super) fn guides(&self) -> Option<ValidatorSet> {
-        let (epoch, wary) = (self.chain.epochs.current(), self.recovery.is_young(self.now));
+        let (epoch, wary) = (self.proved_epochs().current(), self.recovery.is_young(self.now));
         let has_heard_enough = || self.heard().count() > epoch.committee().size() - epoch.quorum();
         if self.is_lost() && !self.recovery.is_drafted
             || wary && (!has_heard_enough() || self.lineages.lacks_any_proof(&self.chain.epochs))
@@ -106,7 +106,7 @@ impl Core {
     pub(super) fn is_lost(&self) -> bool {
         self.is_following()
             && !self.lineages.remembers
-            && !self.lineages.is_informed(&self.chain.epochs)
+            && !self.lineages.is_informed(self.proved_epochs())
             && !self.recovery.is_summoned
     }
 

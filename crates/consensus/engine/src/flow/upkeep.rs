@@ -41,6 +41,7 @@ impl Core {
             self.nudge_leader();
             self.review_readiness();
             self.greet();
+            self.take_proved_parting();
             self.ask_to_rejoin();
             self.ask_for_alibi();
             self.second_last_seals();

@@ -32,7 +32,7 @@ impl Core {
         let distance = self.leader.and_then(|leader| self.peers.distances.to(leader));
         let distance = distance.map_or(round_trip, |distance| distance.min(2 * round_trip));
         let liars_max =
-            if epoch.config.model == FaultModel::Crash { 0 } else { epoch.committee().liars_max() };
+            if epoch.config.model == FaultModel::Crash { 0 } else { self.peers.committee().liars_max() };
         let at_leader = self.pace.proposal + self.crowd_patience();
         let queueing = self.peers.queueing(now) + 2 * (self.peers.line.delay() + self.peers.line.patience());
         let trip = distance + queueing + self.peers.sync_time() + at_leader;

@@ -56,6 +56,10 @@ impl Arrears {
         Self { validators: committee.size(), checked, owed_for, by_origin, sync_time, overdue }
     }
 
+    pub fn reseat(&mut self, committee: Committee) {
+self.validators = committee.size();
+    }
+
     /// Call it every tick with all that is `owed`. A longer gap is this validator's own pause.
     pub fn check(&mut self, now: Time, round_trip: Duration, disk_wait: Duration, owed: Vec<Owed>) {
         let elapsed = (now - std::mem::replace(&mut self.checked, now)).min(TICK * 2);

@@ -26,6 +26,10 @@ impl Credit {
         Self { committed: VecDeque::new(), bytes_of: vec![0; committee.numbers()], bytes: 0 }
     }
 
+    pub fn reseat(&mut self, committee: Committee) {
+        self.bytes_of.resize_with(committee.numbers(), Default::default);
+    }
+
     pub fn note_commit(&mut self, BatchRef { id, source }: BatchRef) {
         // A proposal that an older release certified may name a stranger.
         let Some(earned) = self.bytes_of.get_mut(source.index()) else { return };

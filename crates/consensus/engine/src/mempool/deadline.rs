@@ -123,6 +123,10 @@ impl Deadline {
         }
     }
 
+    pub fn reseat(&mut self, committee: Committee) {
+self.validators = committee.size();
+    }
+
     /// True if `leader` is not the last one. A leader that stays for a later round must take over again too.
     pub fn observe_leader(&mut self, now: Time, leader: ValidatorId, round: Round) -> bool {
         let is_new = self.leader.replace(leader) != Some(leader);

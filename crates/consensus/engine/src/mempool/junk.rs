@@ -68,6 +68,10 @@ impl Rations {
         }
     }
 
+    pub fn reseat(&mut self, committee: Committee) {
+        self.debts.resize_with(committee.numbers(), Default::default);
+    }
+
     fn note_new_keys(&mut self, now: Time, step: &Step) {
         let until = now + BATCH_AGE_MAX;
         for submission in step.included().filter(|glance| glance.is_order).map(|order| order.decode()) {

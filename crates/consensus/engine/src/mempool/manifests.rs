@@ -72,6 +72,11 @@ impl Manifests {
         Self { committee, kept, newest, told: vec![Default::default(); committee.numbers()], counted, asked }
     }
 
+    pub fn reseat(&mut self, committee: Committee) {
+        self.committee = committee;
+        self.told.resize_with(committee.numbers(), Default::default);
+    }
+
     pub fn get(&self, origin: ValidatorId, digest: Digest) -> Option<&Vec<BatchId>> {
         self.kept.get(&(origin, digest))
     }

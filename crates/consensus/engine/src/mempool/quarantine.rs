@@ -52,6 +52,11 @@ impl Quarantine {
         Self { committee, senders: vec![Sender::default(); committee.numbers()], anybody_until: Time(0) }
     }
 
+    pub fn reseat(&mut self, committee: Committee) {
+        self.committee = committee;
+        self.senders.resize_with(committee.numbers(), Default::default);
+    }
+
     /// Whether to overlook that a batch has committed which `origin` had not sent here. A sender that pauses leaves
     /// batches with a few validators, who may lead much later. They propose them all at once, so one commit is excused.
     pub fn excuses(&mut self, now: Time, origin: ValidatorId) -> bool {
@@ -103,7 +108,7 @@ impl Quarantine {
     /// Quarantines the senders that more than f of the `live` name, and at most f of them. A quarantine goes on
     /// for as long as it keeps out a batch that does not become available.
     pub fn review(&mut self, now: Time, live: ValidatorSet, pool: &Pool) {
-        for (validator, sender) in self.committee.validators().zip(&mut self.senders) {
+        for (validator, sender) in (0..).map(ValidatorId).zip(&mut self.senders) {
             if live.contains(validator) {
                 sender.was_ever_live = true;
             } else if sender.was_ever_live {

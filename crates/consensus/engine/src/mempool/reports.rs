@@ -97,6 +97,12 @@ impl Reports {
         }
     }
 
+    pub fn reseat(&mut self, committee: Committee) {
+        self.committee = committee;
+        self.lists.resize_with(committee.numbers(), Default::default);
+self.manifests.reseat(committee);
+    }
+
     fn list_len_max(&self) -> usize {
         REPORTS_MAX.min(ALL_REPORTS_MAX / self.committee.size())
     }

@@ -45,13 +45,29 @@ fn push<T>(newest: &mut [Option<T>; SAMPLES], value: T) {
     newest[SAMPLES - 1] = Some(value);
 }
 
+fn widen<T: Copy>(square: &mut Vec<Vec<T>>, side: usize, unknown: T) {
+    square.resize_with(side, Vec::new);
+    for row in square {
+        row.reserve_exact(side - row.len());
+        row.resize(side, unknown);
+    }
+}
+
 impl Distances {
     pub fn new(me: ValidatorId, committee: Committee, secret: u128) -> Self {
-        let mut rows = vec![vec![None; committee.numbers()]; committee.numbers()];
-        committee.validators().for_each(|v| rows[v.index()][v.index()] = Some(0));
-        let least = vec![vec![u16::MAX; committee.numbers()]; committee.numbers()];
-        let paths = vec![Path::default(); committee.numbers()];
-        Self { me, groups: committee.groups(), secret, paths, next_forgetting: Time(0), rows, least }
+        let (groups, paths, next_forgetting, rows, least) = Default::default();
+        let mut distances = Self { me, groups, secret, paths, next_forgetting, rows, least };
+        distances.reseat(committee);
+        distances
+    }
+
+    pub fn reseat(&mut self, committee: Committee) {
+        let numbers = committee.numbers();
+        self.groups = committee.groups();
+        self.paths.resize_with(numbers, Path::default);
+        widen(&mut self.rows, numbers, None);
+        widen(&mut self.least, numbers, u16::MAX);
+        committee.validators().for_each(|v| self.rows[v.index()][v.index()] = Some(0));
     }
 
     /// The ping for the next heartbeat to `peer`, if one is due. A new link gets one with every heartbeat.
@@ -103,8 +119,9 @@ impl Distances {
 
     pub fn take_row(&mut self, from: ValidatorId, group: usize, distances: &[Option<u16>]) {
         let known = self.rows[from.index()].chunks(VALIDATORS_PER_GROUP).nth(group);
-        if known.is_some_and(|known| known.len() == distances.len()) {
-            (group * VALIDATORS_PER_GROUP..)
+        // The peer may know of more members than this validator does, or of fewer.
+        if let Some(count) = known.map(<[_]>::len) {
+            (group * VALIDATORS_PER_GROUP..).take(count)
                 .zip(distances)
                 .for_each(|(to, units)| self.note(from, to, *units));
         }

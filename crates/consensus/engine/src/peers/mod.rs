@@ -137,6 +137,12 @@ pub fn ranked<T: Ord + Copy>(values: impl Iterator<Item = T>, rank: usize) -> Op
     Some(*values.select_nth_unstable(place).1)
 }
 
+fn rotation(committee: Committee) -> Vec<ValidatorId> {
+    let mut rotation: Vec<_> = committee.validators().collect();
+    rotation.sort_by_key(|validator| validator.0.wrapping_mul(GOLDEN_TURN));
+    rotation
+}
+
 impl Peers {
     pub fn new(
         now: Time,
@@ -147,8 +153,6 @@ impl Peers {
     ) -> Self {
         let mut peers = vec![Peer::default(); committee.numbers()];
         let clock_offset_us = offset_us(wall_clock, now);
-        let mut rotation: Vec<_> = committee.validators().collect();
-        rotation.sort_by_key(|validator| validator.0.wrapping_mul(GOLDEN_TURN));
         let zero = Some(Duration::ZERO);
         peers[me.index()] =
             Peer { round_trip: zero, clock_offset_us: Some(clock_offset_us), ..Peer::default() };
@@ -166,9 +170,20 @@ impl Peers {
             near: ValidatorSet::default(),
             sync_time: Duration::ZERO,
             clock: Clock::new(now, clock_offset_us),
-            rotation,
+            rotation: rotation(committee),
             next_to_ask: me.index(),
             next_near: me.index(),
+        }
+    }
+
+    pub fn reseat(&mut self, committee: Committee) {
+        self.committee = committee;
+        self.peers.resize_with(committee.numbers(), Default::default);
+self.rotation = rotation(committee);
+self.distances.reseat(committee);
+        for leaver in committee.retired().iter().filter(|&leaver| leaver != self.me) {
+            let Peer { linked_since, wire, .. } = self.peers[leaver.index()];
+            self.peers[leaver.index()] = Peer { linked_since, wire, ..Peer::default() };
         }
     }
 
@@ -186,7 +201,7 @@ impl Peers {
     }
 
     pub fn is_peer(&self, validator: ValidatorId) -> bool {
-        validator != self.me && validator.index() < self.peers.len()
+        validator != self.me && self.committee.has(validator)
     }
 
     pub fn set_link(&mut self, now: Time, peer: ValidatorId, up: bool) {
@@ -466,7 +481,7 @@ impl Peers {
 
     /// The next live peer in rotation that is `suitable`, preferring those that have answered before.
     pub fn pick(&mut self, now: Time, suitable: impl Fn(ValidatorId, &Peer) -> bool) -> Option<ValidatorId> {
-        let count = self.peers.len();
+        let count = self.rotation.len();
         let place = |step: usize| (self.next_to_ask + step) % count;
         let rotation = (1..=count).map(|step| (place(step), self.rotation[place(step)]));
         let able = rotation.filter(|&(_, v)| v != self.me && self.is_live(now, v) && suitable(v, &self[v]));
@@ -496,7 +511,7 @@ impl Peers {
 
     /// Whether `peer` may cost `checks` more signature checks now.
     pub fn afford_checks(&mut self, now: Time, peer: ValidatorId, checks: usize) -> bool {
-        let validators = self.peers.len() as u32;
+        let validators = self.committee.size() as u32;
         let each = Duration::from_micros(1_000_000 / CHECKS_PER_SECOND) * validators;
         let surcharge = if self.is_convicted(now, peer) { CONVICT_SURCHARGE } else { 1 };
         self[peer].checks.try_charge(now, each * checks as u32 * surcharge, each * (12 * validators + 256))

@@ -86,6 +86,12 @@ impl Bench {
         }
     }
 
+    pub fn reseat(&mut self, committee: Committee) {
+        self.committee = committee;
+        self.blame.resize_with(committee.numbers(), Default::default);
+        self.probations.resize_with(committee.numbers(), Default::default);
+    }
+
     pub fn take_blame(&mut self, from: ValidatorId, blamed: ValidatorSet) {
         self.blame[from.index()] = blamed;
     }
@@ -94,7 +100,7 @@ impl Bench {
     /// blame counts like a peer's.
     pub fn review(&mut self, now: Time, plan: &Plan, own: ValidatorSet) {
         let blaming: Vec<_> =
-            self.committee.validators().zip(&self.blame).filter(|(_, its)| !its.is_empty()).collect();
+            self.committee.validators().map(|its| (its, &self.blame[its.index()])).filter(|(_, its)| !its.is_empty()).collect();
         if blaming.is_empty() {
             return;
         }

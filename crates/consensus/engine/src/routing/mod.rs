@@ -134,6 +134,14 @@ impl Router {
         }
     }
 
+    pub fn reseat(&mut self, committee: Committee) {
+        self.committee = committee;
+        self.mending.resize_with(committee.numbers(), Default::default);
+// A leaver may have been a hub. The next review finds the sites again, from distances that are still known.
+        (self.sites, self.rough_sites) = (Sites::new(committee), None);
+self.bench.reseat(committee);
+    }
+
     fn leaders_hand(&self) -> Option<&Hand> {
         self.hands.get(&self.leader?)
     }
@@ -387,7 +395,7 @@ impl Router {
         let is_past = epoch < epochs.current().config.number;
         let key = |signers: &Signers| signers.key_of(author).ok().copied();
         let has_same_key = || epochs.signers(epoch).is_ok_and(|then| key(&then) == key(epochs.current()));
-        if author == self.me || (is_past && !has_same_key()) {
+        if author == self.me || !epochs.current().committee().has(author) || (is_past && !has_same_key()) {
             return Ok(None);
         }
         let Some(hand) = self.hands.get_mut(&author).filter(|hand| hand.has_plan_of(&piece.label)) else {

@@ -20,6 +20,7 @@ const LEEWAY_FROM: usize = 64;
 const LEEWAY_PER_VALIDATOR: Duration = Duration::from_micros(15);
 
 pub struct Sites {
+    committee: Committee,
     /// For each validator, the one after which its site is named. A liar can seem further from that one than it is,
     /// but not nearer.
     hubs: Vec<ValidatorId>,
@@ -32,10 +33,11 @@ pub struct Sites {
 
 impl Sites {
     pub fn new(committee: Committee) -> Self {
+        let hubs = Vec::from_iter((0..committee.numbers() as u16).map(ValidatorId));
         Self {
-            hubs: committee.validators().collect(),
+            committee,
             close_at: vec![Time(0); committee.numbers()],
-            homes: committee.validators().collect(),
+            homes: hubs.clone(), hubs,
             next_review: Time(0),
         }
     }
@@ -51,9 +53,10 @@ impl Sites {
         }
         self.next_review = now + SWEEP;
         let near = NEIGHBOUR_DISTANCE_MAX
-            + LEEWAY_PER_VALIDATOR * self.hubs.len().saturating_sub(LEEWAY_FROM) as u32;
+            + LEEWAY_PER_VALIDATOR * self.committee.size().saturating_sub(LEEWAY_FROM) as u32;
         let mut hubs = Vec::new();
-        for (validator, index) in (0..).map(ValidatorId).zip(0..self.hubs.len()) {
+        for validator in self.committee.validators() {
+let index = validator.index();
             let old = self.hubs[index];
             if distance(old, validator).is_none_or(|its| its <= near * STICKINESS) || old == validator {
                 self.close_at[index] = now;
@@ -93,7 +96,7 @@ impl Sites {
         (0..)
             .zip(&self.homes)
             .for_each(|(member, hub)| sites.entry(hub).or_default().push(ValidatorId(member)));
-        let size_max = (self.hubs.len().isqrt() * 3 / 2).max(VALIDATORS_MIN);
+        let size_max = (self.committee.size().isqrt() * 3 / 2).max(VALIDATORS_MIN);
         let mut circles = Vec::new();
         for site in sites.values() {
             let parts = site.len().div_ceil(size_max);
@@ -106,7 +109,7 @@ impl Sites {
                 }
             }
         }
-        if self.hubs.len() < VALIDATORS_MIN || circles.len() * 2 > live.len() { Vec::new() } else { circles }
+        if self.committee.size() < VALIDATORS_MIN || circles.len() * 2 > live.len() { Vec::new() } else { circles }
     }
 }
 

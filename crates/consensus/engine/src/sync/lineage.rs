@@ -6,7 +6,7 @@
 //! the validator remembers beside its mark.
 //!
 //! Where no proof decides, because it does not fit a frame or the recoveries are unrelated, it takes
-//! [enough peers' word](words_needed).
+//! [enough peers' word](Lineages::words_needed).
 
 use std::time::Duration;
 
@@ -20,6 +20,8 @@ const PROOF_REPEAT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Lineages {
+    /// The peers whose words count, once the members have changed.
+    company: Option<Committee>,
     /// Each peer whose last position is on another chain, with that position.
     strays: Vec<(ValidatorId, Position)>,
     /// The peers whose chains hold a recovery that this validator's lacks, by their word, with their newest.
@@ -43,16 +45,6 @@ pub fn is_on_another_chain(epochs: &EpochChain, position: Position) -> bool {
     epochs.rules_out(position.era, position.epoch, position.height)
 }
 
-/// How many peers must say that they have gone beyond `chain`. An honest one will do if every recovery that `chain` has not
-/// passed is a later one. Otherwise that peer may itself have been left behind, on an unrelated recovery, so it takes
-/// a live quorum.
-fn words_needed(chain: &EpochChain) -> usize {
-    match chain.newest_recovery() {
-        Some(RecoveryId::Named(_)) => chain.current().quorum(),
-        _ => chain.current().committee().liars_max() + 1,
-    }
-}
-
 /// What proves the newest recovery to a peer in `era`, as far as it fits a frame.
 pub fn proof_of_recovery(epochs: &EpochChain, era: Era) -> Vec<Handoff> {
     let known = if epochs.has_era(era) { era.first } else { EpochNumber(1) };
@@ -67,10 +59,29 @@ pub fn proof_of_recovery(epochs: &EpochChain, era: Era) -> Vec<Handoff> {
 }
 
 impl Lineages {
+    /// Forgets what the leavers have said.
+    pub fn reseat(&mut self, company: Committee) {
+        self.company = Some(company);
+        self.words.retain(|peer, _| company.has(*peer));
+        self.recovered.retain(|peer, _| company.has(*peer));
+        self.disowning = self.disowning.iter().filter(|peer| company.has(*peer)).collect();
+    }
+
+/// How many peers must say that they have gone beyond `chain`. An honest one will do if every recovery that `chain` has not
+/// passed is a later one. Otherwise that peer may itself have been left behind, on an unrelated recovery, so it takes
+/// a live quorum.
+fn words_needed(&self, chain: &EpochChain) -> usize {
+let company = self.company.unwrap_or(chain.current().committee());
+    match chain.newest_recovery() {
+        Some(RecoveryId::Named(_)) => company.quorum(chain.current().model),
+        _ => company.liars_max() + 1,
+    }
+}
+
     /// Takes a chain that has been checked, if it stands in place of `own` and of any that was taken before.
     pub fn learn(&mut self, own: &EpochChain, theirs: EpochChain, decision: Option<&Approved<Decision>>) {
         let is_borne_out =
-            !own.is_ordered_by_clocks_against(&theirs) || self.recovered.len() >= words_needed(own);
+            !own.is_ordered_by_clocks_against(&theirs) || self.recovered.len() >= self.words_needed(own);
         let replaces = |later: &EpochChain| {
             later.has_missed_a_recovery_of(&theirs)
                 && (!theirs.has_missed_a_recovery_of(later) || self.is_outvoted(later))
@@ -116,7 +127,7 @@ impl Lineages {
     /// Whether enough peers say that they hold a recovery which `chain` has not passed.
     fn is_outvoted(&self, chain: &EpochChain) -> bool {
         let named = self.words.values().filter_map(|word| word.recovery);
-        named.filter(|its| !chain.handoffs().has_passed(*its)).count() >= words_needed(chain)
+        named.filter(|its| !chain.handoffs().has_passed(*its)).count() >= self.words_needed(chain)
     }
 
     /// Whether it holds one recovery and remembers an unrelated one, and nothing has chosen between them yet.
@@ -238,7 +249,7 @@ impl Lineages {
         let is_held =
             |later: &EpochChain| self.recovered.values().any(|its| later.handoffs().has_passed(*its));
         self.is_given_up(own) && self.standing().is_some_and(is_held)
-            || self.disowning.len() >= words_needed(epochs)
+            || self.disowning.len() >= self.words_needed(epochs)
     }
 
     pub fn has_later_recovery(&self, peer: ValidatorId) -> bool {
@@ -248,7 +259,7 @@ impl Lineages {
     /// The only peers that a laggard may follow, if a recovery lies ahead: the others might lead it onto the chain
     /// that was given up. While it is `wary`, one peer's word for a recovery is enough.
     pub fn guides(&self, own: &EpochChain, wary: bool) -> Option<ValidatorSet> {
-        let needed = if wary { 1 } else { words_needed(own) };
+        let needed = if wary { 1 } else { self.words_needed(own) };
         (self.recovered.len() >= needed).then(|| self.recovered.keys().copied().collect())
     }
 }

@@ -25,6 +25,10 @@ impl Probers {
         }
     }
 
+    pub fn reseat(&mut self, committee: Committee) {
+        self.peers.resize_with(committee.numbers(), Default::default);
+    }
+
     pub fn take(&mut self, from: ValidatorId, root: Digest) {
         let (newest, turn) = &mut self.peers[from.index()];
         *newest = Some(root);

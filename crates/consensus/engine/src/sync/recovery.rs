@@ -85,6 +85,11 @@ impl Recovery {
         }
     }
 
+    pub fn reseat(&mut self, committee: Committee) {
+        self.reports.resize_with(committee.numbers(), Default::default);
+        self.reported.resize_with(committee.numbers(), Default::default);
+    }
+
     /// Of the start that a decision names.
     pub fn uptime(&self, now: Time) -> Duration {
         self.earlier_uptime + (now - self.started)
@@ -208,16 +213,15 @@ impl Recovery {
     }
 
     /// A report counts once this validator has come as far, which leaves a liar's inflated one out.
-    fn reports_covered(&self, position: Position) -> impl Iterator<Item = ValidatorId> {
-        let covered =
-            (0..).zip(&self.reports).filter(move |(_, report)| report.is_some_and(|its| its <= position));
-        covered.map(|(peer, _)| ValidatorId(peer))
+    fn reports_covered(&self, epoch: &Epoch, position: Position) -> usize {
+        let reports = epoch.committee().validators().filter_map(|member| self.reports[member.index()]);
+        reports.filter(|report| *report <= position).count()
     }
 
     /// Any quorum that this validator has been in must hold an honest reporter. In a crash epoch it is enough
     /// that they outnumber those outside a quorum, and only the operator's word makes up for fewer.
     fn reports_needed(&self, now: Time, epoch: &Epoch) -> usize {
-        let (validators, quorum) = (self.reports.len(), epoch.quorum());
+        let (validators, quorum) = (epoch.committee().size(), epoch.quorum());
         let needed = match epoch.config.model {
             _ if self.vouched => quorum - 1,
             FaultModel::Crash => validators - quorum + 1,
@@ -228,7 +232,7 @@ impl Recovery {
 
     /// That every peer has answered is not enough: all the witnesses of a rollback may have lost their disks.
     pub fn is_complete(&self, now: Time, epoch: &Epoch, position: Position) -> bool {
-        self.is_asking() && self.reports_covered(position).count() >= self.reports_needed(now, epoch)
+        self.is_asking() && self.reports_covered(epoch, position) >= self.reports_needed(now, epoch)
     }
 
     /// True once, when the validator has waited a while for a report that its operator's word could replace.
@@ -241,13 +245,13 @@ impl Recovery {
         let enough_with_word = epoch.quorum() - 1..self.reports_needed(now, epoch);
         self.is_asking()
             && epoch.config.model == FaultModel::Crash
-            && enough_with_word.contains(&self.reports_covered(position).count())
+            && enough_with_word.contains(&self.reports_covered(epoch, position))
     }
 
     pub fn phase(&self, now: Time, epoch: &Epoch, position: Position) -> Phase {
         match &self.state {
             State::Asking => Phase::Recovering {
-                reports: self.reports_covered(position).count(),
+                reports: self.reports_covered(epoch, position),
                 reports_needed: self.reports_needed(now, epoch),
                 may_vouch: self.may_vouch(now, epoch, position),
             },

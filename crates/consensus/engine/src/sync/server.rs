@@ -79,6 +79,7 @@ struct Asker {
 }
 
 pub struct Server {
+    committee: Committee,
     askers: Vec<Asker>,
     /// Those with a queue, in turn.
     turns: VecDeque<ValidatorId>,
@@ -89,11 +90,18 @@ pub struct Server {
 impl Server {
     pub fn new(committee: Committee) -> Self {
         Self {
-            askers: vec![Asker::default(); committee.numbers()],
+committee,
+ askers: vec![Asker::default(); committee.numbers()],
             turns: VecDeque::new(),
             in_service: 0,
             answer_bytes_max: Lane::Bulk.frame_bytes_among(committee),
         }
+    }
+
+    pub fn reseat(&mut self, committee: Committee) {
+        self.committee = committee;
+        self.askers.resize_with(committee.numbers(), Default::default);
+self.answer_bytes_max = Lane::Bulk.frame_bytes_among(committee);
     }
 
     /// False if the peer's queue is full.
@@ -144,7 +152,7 @@ impl Server {
         cost_bytes: usize,
         line_time: impl Fn(usize) -> Duration,
     ) {
-        let cost = serving_time(Committee::new(self.askers.len() as _), cost_bytes.max(ANSWER_BYTES_MIN));
+        let cost = serving_time(self.committee, cost_bytes.max(ANSWER_BYTES_MIN));
         let is_rival =
             |(index, asker): &(usize, &Asker)| *index != peer.index() && !asker.debt.owed(now).is_zero();
         let sharers = 1 + self.askers.iter().enumerate().filter(is_rival).count();

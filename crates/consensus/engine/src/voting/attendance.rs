@@ -16,6 +16,7 @@ struct Voter {
 
 /// One epoch's record.
 pub struct Attendance {
+    committee: Committee,
     voters: Vec<Voter>,
     truants: ValidatorSet,
     slack: Duration,
@@ -24,6 +25,7 @@ pub struct Attendance {
 impl Attendance {
     pub fn new(committee: Committee) -> Self {
         Self {
+            committee,
             voters: vec![Voter::default(); committee.numbers()],
             truants: ValidatorSet::default(),
             slack: ATTENDANCE_SLACK + heartbeat_interval(committee) * 2,
@@ -49,7 +51,7 @@ impl Attendance {
                 self.truants.insert(ValidatorId(index as u16));
             }
         }
-        if self.voters.len() - self.truants.len() < quorum {
+        if self.committee.validators().filter(|&voter| !self.is_truant(voter)).count() < quorum {
             self.truants = ValidatorSet::default();
         }
     }

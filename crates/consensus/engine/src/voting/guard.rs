@@ -39,7 +39,7 @@ impl Guard {
     }
 
     pub fn is_listed_in(&self, epoch: &Epoch) -> bool {
-        epoch.config.validators.get(self.me.index()) == Some(&self.public_key)
+        epoch.key_of(self.me) == Ok(&self.public_key)
     }
 
     pub fn start_epoch(&mut self) {

@@ -25,6 +25,22 @@ pub enum Unsound {
 }
 
 impl Message {
+    /// The epoch that its sender was in, if it says so.
+    pub fn epoch(&self) -> Option<EpochNumber> {
+        match self {
+            Self::Vote { epoch, .. }
+            | Self::Note { epoch, .. }
+            | Self::Quorum { epoch, .. }
+            | Self::Proposals { epoch, .. } => Some(*epoch),
+            Self::Heartbeat(heartbeat) => Some(heartbeat.position.epoch),
+            Self::Evidence(evidence) => Some(evidence.epoch),
+            Self::Plan(plan) => Some(plan.epoch),
+            Self::Piece(piece) => Some(piece.label.epoch),
+            Self::Lacking { label, .. } => Some(label.epoch),
+            _ => None,
+        }
+    }
+
     /// `bytes` is its size when encoded.
     pub fn check(&self, committee: Committee, bytes: usize) -> Result<(), Unsound> {
         if bytes > self.lane().frame_bytes_among(committee) {
@@ -38,9 +54,6 @@ impl Message {
             Self::Quorum { quorum, .. } => members(committee, signers_of(quorum)),
             Self::Proposals { certificate, .. } => {
                 members(committee, certificate.iter().flat_map(signers_of))
-            }
-            Self::Recovery(handoffs) => {
-                members(committee, handoffs.iter().flat_map(|its| signers_of(&its.certificate)))
             }
             Self::Evidence(evidence) => members(committee, [evidence.first.signer, evidence.second.signer]),
             Self::Piece(piece) => members(committee, [piece.label.author]),
@@ -56,6 +69,7 @@ impl Message {
                 (asked_bytes <= FETCH_BYTES_MAX).then_some(()).ok_or(Unsound::LongRequest)
             }
             Self::Request(_)
+            | Self::Recovery(_)
             | Self::Batch(..)
             | Self::Fetched(..)
             | Self::Manifest(_)
@@ -74,8 +88,9 @@ impl Message {
     }
 }
 
+/// A retired member may be named, since its batches outlast it, and the sender may not have seen it go.
 fn members(committee: Committee, named: impl IntoIterator<Item = ValidatorId>) -> Result<(), Unsound> {
-    let stranger = named.into_iter().find(|&validator| !committee.has(validator));
+    let stranger = named.into_iter().find(|&validator| validator.index() >= committee.numbers());
     stranger.map_or(Ok(()), |validator| Err(Unsound::Stranger { validator }))
 }
 

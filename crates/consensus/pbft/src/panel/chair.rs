@@ -87,7 +87,7 @@ impl Replica {
         let signers: ValidatorSet = quorum.signatures.iter().map(|(signer, _)| *signer).collect();
         let furthest =
             quorum.signatures.iter().map(|(signer, _)| distance(*signer)).max().unwrap_or_default();
-        for (member, overtaken) in self.committee.validators().zip(&mut self.chair.overtaken) {
+        for (member, overtaken) in (0..).map(ValidatorId).zip(&mut self.chair.overtaken) {
             if signers.contains(member) || !members.contains(member) || host.is_congested() {
                 *overtaken = None;
             } else if distance(member) + OVERTAKING < furthest {

@@ -68,6 +68,14 @@ impl Reputation {
         Self { bench: each.clone(), late: each, wide, moves, backstop: moves, rotation: Rotation::default() }
     }
 
+    /// A newcomer has failed at nothing.
+    fn among(mut self, committee: Committee) -> Self {
+        for each in [&mut self.bench, &mut self.late] {
+            each.resize(committee.numbers(), Probation::default());
+        }
+        self
+    }
+
     pub fn leader_failed(&mut self, now: Time, leader: ValidatorId) {
         self.bench[leader.index()].strike(now, BENCH_FIRST);
     }
@@ -147,7 +155,7 @@ struct Tenure {
 impl Schedule {
     pub fn new(start: &Start, protocol: &Protocol) -> Self {
         Self {
-            reputation: start.reputation.clone(),
+            reputation: start.reputation.clone().among(start.committee),
             committee: start.committee,
             model: protocol.model,
             has_panels: !protocol.panel_votes.is_empty(),
@@ -315,7 +323,7 @@ impl Schedule {
             }
             Standing::Fit => Merit::Fit,
         };
-        self.committee.validators().map(merit).collect()
+        (0..self.committee.numbers() as u16).map(ValidatorId).map(merit).collect()
     }
 
     /// Those that may sit on a panel.

@@ -1,0 +1,81 @@
+//! Follows the changes of members.
+//!
+//! Votes and certificates count among the members of their own epoch, so the module and the tally are made for those. All
+//! else deals with the *company*: the members of the newest epoch that is proved. The two differ only while this validator is
+//! behind. It must then fetch from those who are members now, and bound the liars among those, whoever was a member at its height.
+//!
+//! The parts keep what they hold when the company changes, so no link, batch or read is lost. Their tables never shrink.
+
+use super::*;
+
+impl Core {
+    pub fn on_proved(&mut self, epochs: EpochChain) {
+        self.proved = Some(epochs);
+        self.take_proved_parting();
+        self.reseat();
+    }
+
+    /// The chain's epochs, or those of the links if they lead on from there.
+    pub(super) fn proved_epochs(&self) -> &EpochChain {
+        let own = self.chain.epochs.current();
+        let leads_on = |proved: &&EpochChain| proved.current().epoch > own.epoch && proved.has_era(own.era());
+        self.proved.as_ref().filter(leads_on).unwrap_or(&self.chain.epochs)
+    }
+
+    pub(super) fn has_seat(&self) -> bool {
+        self.peers.committee().has(self.me())
+    }
+
+    pub(super) fn has_retired(&self) -> bool {
+        self.proved_epochs().current().committee().retired().contains(self.me())
+    }
+
+    /// Takes the certificate that has cost a member its links. A liar may have shown the only copy, and the rest may be too
+    /// few to make another.
+    pub(super) fn take_proved_parting(&mut self) {
+        let own = self.chain.epochs.current();
+        if let Some(handoff) = self.proved_epochs().handoffs().after(own.epoch).first()
+            && self.chain.is_parting(handoff)
+            && (self.may_sign() || self.guides().is_none())
+            && let Ok(certificate) = own.check_quorum(handoff.certificate.clone())
+        {
+            self.on_certificate(certificate);
+        }
+    }
+
+    /// Sends a leaver the certificate of the `last` commit of its last epoch, so that its clients get their receipts.
+    pub(super) fn see_off_leaver(&mut self, last: &Commit) {
+        let retired = self.chain.epochs.current().committee().retired();
+        for leaver in self.peers.others().filter(|&peer| retired.contains(peer)) {
+            let certificate = Some(last.certificate.clone());
+            self.outbox.send_to(leaver, &Message::Proposals { epoch: last.epoch, proposals: Vec::new(), certificate });
+        }
+    }
+
+    pub(super) fn reseat(&mut self) {
+        let before = self.peers.committee();
+        let company = self.proved_epochs().current().committee().padded_to(before.numbers());
+        if company == before {
+            return;
+        }
+        tracing::info!(members = company.size(), "the members have changed");
+        let budget = self.config.budget.among(company);
+        if budget.cap_bytes > self.config.budget.cap_bytes {
+            tracing::warn!(needed_bytes = budget.cap_bytes, "so many members need more than the buffer cap");
+        }
+        self.peers.reseat(company);
+        self.stagger.reseat(company);
+        self.router.reseat(company);
+        self.mempool.reseat(company, budget.pool_bytes_per_peer);
+        self.server.reseat(company);
+        self.probers.reseat(company);
+        self.recovery.reseat(company);
+        self.lineages.reseat(company);
+        self.early.resize_with(company.numbers(), Default::default);
+        self.outbox.push(Output::Reseated(Box::new((company, budget))));
+        self.review_routes();
+        if !self.has_seat() {
+            self.give_up_own_batches();
+        }
+    }
+}
