@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use switchyard_client::{Placement, write_file};
 use switchyard_engine::budget::usual_cap_bytes;
 use switchyard_replica::Settings;
+use switchyard_types::limits::VALIDATORS_MAX;
 use switchyard_types::{Committee, Genesis, PublicKey, ValidatorId};
 
 use crate::NodeError;
@@ -29,7 +30,7 @@ pub struct Config {
     pub mark_folder: PathBuf,
     pub data: PathBuf,
     pub pid: PathBuf,
-    /// Every validator's `host:port` in the order of the genesis, this one's included.
+    /// Every validator's `host:port` by number, up to this one's at least. A retired member's may be empty.
     pub peers: Vec<String>,
     /// Without it, the cap suits the number of validators.
     pub buffer_cap_mib: Option<u32>,
@@ -155,16 +156,18 @@ impl Config {
     }
 
     pub(crate) fn check(&self, genesis: &Genesis) -> Result<(), NodeError> {
+        // The chain may have more members than the genesis, and gives their addresses.
         let members = genesis.members.len();
+        if self.peers.len() < members {
+            return Err(NodeError::PeerCount { addresses: self.peers.len(), members });
+        }
+        let members = self.peers.len().min(VALIDATORS_MAX);
         if self.validator.index() >= members {
             return Err(NodeError::UnknownValidator { validator: self.validator, members });
         }
-        if self.peers.len() != members {
-            return Err(NodeError::PeerCount { addresses: self.peers.len(), members });
-        }
         let has_port =
             |address: &str| address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
-        if let Some(address) = self.peers.iter().find(|address| !has_port(address)) {
+        if let Some(address) = self.peers.iter().find(|address| !address.is_empty() && !has_port(address)) {
             return Err(NodeError::PeerAddress { address: address.clone() });
         }
         if self.test.is_some() && genesis.test.is_none() { Err(NodeError::NotTestNetwork) } else { Ok(()) }

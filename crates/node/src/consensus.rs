@@ -22,6 +22,7 @@ const DISK_RETRY_INTERVAL: Duration = Duration::from_millis(2);
 /// Why the engine ended, if not for a failure.
 pub enum Ending {
     Signalled,
+    Retired,
     SnapshotInstalled { was_voting: bool, unused_start: Option<StartId> },
 }
 
@@ -67,6 +68,9 @@ impl<R: Interposer> Consensus<'_, R> {
             if now >= next_wall_clock {
                 next_wall_clock = now + WALL_CLOCK_INTERVAL;
                 self.engine.handle(now, Input::WallClock(wall_clock()));
+                if self.engine.has_retired() && self.transport.connector().is_dismissed() {
+                    return Ok(Ending::Retired);
+                }
             }
             if now >= next_deliveries {
                 next_deliveries = now + DELIVERIES_INTERVAL;
@@ -119,6 +123,9 @@ impl<R: Interposer> Consensus<'_, R> {
                     self.engine.receive(self.clock.now(), from, &frame);
                 }
             }
+            Event::Proved(epochs) => {
+                self.engine.handle(self.clock.now(), Input::Proved(epochs.clone().into()))
+            }
             Event::Link { peer, wire } => {
                 self.gateway.set_link(peer, wire.is_some());
                 self.engine.handle(self.clock.now(), Input::Link { peer, wire });
@@ -162,6 +169,11 @@ impl<R: Interposer> Consensus<'_, R> {
             Output::Behind => self.workers.note_behind(),
             Output::Stored { peer, bytes } => self.workers.take_snapshot_reply(peer, bytes),
             Output::Errand { peer, bytes } => self.gateway.take_errand(peer, &bytes),
+            Output::Reseated(seating) => {
+                let (company, budget) = *seating;
+                self.transport.set_outbound_bytes_per_peer(budget.outbound_bytes_per_peer);
+                self.workers.reseat(company);
+            }
             Output::Halt(halt) => return Err(halt.into()),
         }
         Ok(())

@@ -9,6 +9,8 @@ use crate::NodeError;
 /// For the data, the listeners and the threads' own descriptors.
 const OWN_FILES: usize = 96;
 const CONNECTIONS_MIN: usize = 32;
+/// Of what can be spared, one part in so many is kept for the links of members that are admitted later.
+const PARTS_PER_NEWCOMERS: usize = 8;
 /// Of what is left for connections, the HTTP port gets one part in so many.
 const PARTS_PER_HTTP: usize = 4;
 
@@ -28,6 +30,7 @@ impl Connections {
         if spare < CONNECTIONS_MIN {
             return Err(NodeError::TooFewFiles { limit, needed: reserved + CONNECTIONS_MIN });
         }
+        let spare = spare - (spare - CONNECTIONS_MIN) / PARTS_PER_NEWCOMERS;
         let http = spare / PARTS_PER_HTTP;
         Ok(Self { api: spare - http, http })
     }

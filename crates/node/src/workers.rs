@@ -80,7 +80,7 @@ impl Workers {
         let (_running, running) = channel();
         let worker = Worker { mailbox, monitor, _running };
         let log_backlog_bytes = Arc::new(AtomicUsize::new(0));
-        let replies = Arc::new(Mutex::new(ReplyRoom::new(genesis.committee())));
+        let replies = Arc::new(Mutex::new(ReplyRoom::default()));
         let (network, backlog, room) = (genesis.id(), log_backlog_bytes.clone(), replies.clone());
         Ok(Self {
             checks: worker
@@ -124,6 +124,10 @@ impl Workers {
     /// No later write counts as durable before this one. So whoever has voted in an epoch remembers it without its data.
     pub fn remember(&self, epochs: EpochChain) {
         self.log.send((Instant::now(), Write::Epochs(epochs.into()))).ok();
+    }
+
+    pub fn reseat(&self, company: Committee) {
+        self.chores.send(DownloadInput::Reseated(company.into())).ok();
     }
 
     pub fn note_behind(&self) {

@@ -104,7 +104,8 @@ impl Lane {
             Self::Bulk => 320,
             Self::Signals | Self::Pieces | Self::Batches => 0,
         };
-        self.frame_bytes_max() + committee.numbers().saturating_sub(VALIDATORS_PER_GROUP) * bytes_per_validator
+        self.frame_bytes_max()
+            + committee.numbers().saturating_sub(VALIDATORS_PER_GROUP) * bytes_per_validator
     }
 
     /// The largest frame that every network allows.

@@ -160,7 +160,7 @@ pub struct CapTooSmall {
 
 impl Budget {
     pub fn new(cap_bytes: usize, committee: Committee) -> Result<Self, CapTooSmall> {
-let (validators, needed_bytes) = (committee.size(), needed_bytes(committee));
+        let (validators, needed_bytes) = (committee.size(), needed_bytes(committee));
         if cap_bytes < needed_bytes {
             return Err(CapTooSmall { cap_bytes, validators, needed_bytes });
         }

@@ -112,6 +112,11 @@ impl Engine {
         self.core.remembers().then(|| self.epochs())
     }
 
+    /// Whether a handoff has proved that its member has retired.
+    pub fn has_retired(&self) -> bool {
+        self.core.has_retired()
+    }
+
     /// The name by which a decision readmits this engine, unless it has voted. The process's next engine may then keep it.
     pub fn unused_start(&self) -> Option<StartId> {
         self.core.unused_start()

@@ -35,7 +35,7 @@ impl Stagger {
 
     pub fn reseat(&mut self, committee: Committee) {
         self.committee = committee;
-for (_, owed) in &mut self.waiting {
+        for (_, owed) in &mut self.waiting {
             *owed = owed.iter().filter(|&peer| committee.has(peer)).collect();
         }
     }

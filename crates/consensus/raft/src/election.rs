@@ -64,7 +64,8 @@ impl Server {
         let merits = self.schedule.merits(now, host);
         let size = self.committee.size() as u64;
         let merit = |validator: ValidatorId| {
-            let rotation = (self.committee.place_of(validator) as u64 + size - self.state.term.0 % size) % size;
+            let rotation =
+                (self.committee.place_of(validator) as u64 + size - self.state.term.0 % size) % size;
             (Some(validator) == self.state.leader, merits[validator.index()], rotation)
         };
         let mine = merit(self.me);

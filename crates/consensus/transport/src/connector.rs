@@ -6,9 +6,10 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustls::pki_types::ServerName;
 use socket2::SockRef;
+use switchyard_types::limits::VALIDATORS_MAX;
 use switchyard_types::link::{WireVersions, handshake_bytes_max};
 use switchyard_types::{Committee, EpochChain, PublicKey, ValidatorId};
 use tokio::net::{TcpListener, TcpStream};
@@ -50,7 +51,7 @@ pub struct Options {
     pub wire: WireVersions,
     pub epochs: EpochChain,
     pub listener: std::net::TcpListener,
-    /// Every validator's `host:port`, in order.
+    /// Each member's `host:port`, by number. One that is missing or empty is not dialled.
     pub peers: Vec<String>,
 }
 
@@ -82,6 +83,7 @@ struct Shared {
     me: ValidatorId,
     process: u64,
     wire: WireVersions,
+    /// As of the start, which is near enough for the lobby and the pace of dials.
     committee: Committee,
     addresses: Mutex<watch::Receiver<Vec<String>>>,
     listening: SocketAddr,
@@ -92,7 +94,7 @@ struct Shared {
     held_until: Mutex<Option<Instant>>,
     notices: OnceLock<Notices>,
     lobby: Mutex<Lobby>,
-    peers: Vec<Mutex<Peer>>,
+    peers: Vec<OnceLock<Box<Mutex<Peer>>>>,
     stranger_logged: Mutex<Option<Instant>>,
     on_link: Box<dyn Fn(Link) + Send + Sync>,
 }
@@ -107,6 +109,8 @@ struct Peer {
     failure: Option<String>,
     /// That failure was over the wire version.
     speaks_otherwise: bool,
+    /// It was refused because the peer has saved this validator's retirement.
+    dismisses: bool,
     clashes: Clashes,
 }
 
@@ -131,7 +135,6 @@ impl Connector {
     ) -> io::Result<Self> {
         let Options { me, key_seed, wire, epochs, listener, peers } = options;
         let committee = epochs.current().committee();
-        assert_eq!(peers.len(), committee.size(), "each validator needs an address");
         let (client, server) = crate::tls::endpoints(&key_seed);
         let shared = Arc::new(Shared {
             me,
@@ -144,7 +147,7 @@ impl Connector {
             held_until: Mutex::default(),
             notices: OnceLock::new(),
             lobby: Mutex::new(Lobby::new(lobby_places(committee))),
-            peers: peers.iter().map(|_| Mutex::default()).collect(),
+            peers: (0..VALIDATORS_MAX).map(|_| OnceLock::new()).collect(),
             addresses: Mutex::new(watch::channel(peers).1),
             listening: listener.local_addr()?,
             resolver,
@@ -156,9 +159,7 @@ impl Connector {
         SockRef::from(&listener).listen(BACKLOG)?;
         listener.set_nonblocking(true)?;
         runtime.spawn(shared.clone().accept_all(TcpListener::from_std(listener)?));
-        for peer in committee.validators().filter(|peer| *peer != me) {
-            runtime.spawn(shared.clone().keep_dialling(peer));
-        }
+        runtime.spawn(shared.clone().dial_all());
         drop(context);
         let (running, stopped) = oneshot::channel();
         std::thread::Builder::new().name("connector".into()).spawn(move || runtime.block_on(stopped).ok())?;
@@ -198,12 +199,25 @@ impl Connector {
     }
 
     pub(crate) fn port(&self, peer: ValidatorId) -> Option<u16> {
-        self.shared.addresses.lock().borrow()[peer.index()].rsplit(':').next()?.parse().ok()
+        self.shared.address(peer).rsplit(':').next()?.parse().ok()
+    }
+
+    /// The epochs by which it judges keys, unless the newest has `these` members.
+    pub(crate) fn epochs_unless(&self, these: Committee) -> Option<EpochChain> {
+        Some(&*self.shared.epochs.lock()).filter(|epochs| epochs.current().committee() != these).cloned()
+    }
+
+    /// Whether this validator has retired, and a quorum of the rest has saved that. They then need it no more.
+    pub fn is_dismissed(&self) -> bool {
+        let epochs = self.shared.epochs.lock();
+        let (rest, quorum) = (epochs.current().committee(), epochs.current().quorum());
+        rest.retired().contains(self.shared.me)
+            && rest.validators().filter(|&peer| self.shared.peer(peer).dismisses).count() >= quorum
     }
 
     /// Whether two running processes hold `peer`'s key.
     pub fn is_cloned(&self, peer: ValidatorId) -> bool {
-        self.shared.peers[peer.index()].lock().clashes.show_twins(Instant::now())
+        self.shared.peer(peer).clashes.show_twins(Instant::now())
     }
 
     pub fn check_key(&self, peer: ValidatorId, key: PublicKey) -> Result<(), Refusal> {
@@ -212,12 +226,12 @@ impl Connector {
 
     /// Why the last attempt to dial `peer` failed, if there has been no link since.
     pub fn failure(&self, peer: ValidatorId) -> Option<String> {
-        self.shared.peers[peer.index()].lock().failure.clone()
+        self.shared.peer(peer).failure.clone()
     }
 
     /// Whether `peer` answered the last dial in another wire version.
     pub fn speaks_otherwise(&self, peer: ValidatorId) -> bool {
-        self.shared.peers[peer.index()].lock().speaks_otherwise
+        self.shared.peer(peer).speaks_otherwise
     }
 
     /// The memory that unauthenticated connections may be holding.
@@ -227,6 +241,14 @@ impl Connector {
 }
 
 impl Shared {
+    fn peer(&self, peer: ValidatorId) -> MutexGuard<'_, Peer> {
+        self.peers[peer.index()].get_or_init(Box::default).lock()
+    }
+
+    fn address(&self, peer: ValidatorId) -> String {
+        self.addresses.lock().borrow().get(peer.index()).cloned().unwrap_or_default()
+    }
+
     fn greeting<'a>(&'a self, stream: TlsStream<Metered<'a>>) -> Greeting<'a> {
         let may_learn = self.held_until.lock().is_none_or(|until| Instant::now() >= until);
         Greeting {
@@ -236,17 +258,28 @@ impl Shared {
             wire: self.wire,
             epochs: &self.epochs,
             may_learn,
+            parted: self.notices.get().map(Notices::parted).unwrap_or_default(),
         }
     }
 
     fn source(&self) -> Source {
-        Source::new(self.listening, &self.addresses.lock().borrow()[self.me.index()])
+        Source::new(self.listening, &self.address(self.me))
+    }
+
+    /// The list of addresses grows with each newcomer.
+    async fn dial_all(self: Arc<Self>) {
+        for peer in (0..VALIDATORS_MAX as u16).map(ValidatorId).filter(|peer| *peer != self.me) {
+            while peer.index() >= self.addresses.lock().borrow().len() {
+                sleep(REDIAL_PAUSE_MAX).await;
+            }
+            tokio::spawn(self.clone().keep_dialling(peer));
+        }
     }
 
     async fn keep_dialling(self: Arc<Self>, peer: ValidatorId) {
-        let address = || self.addresses.lock().borrow()[peer.index()].clone();
+        let address = || self.address(peer);
         let mut route = Route::new(address(), self.resolver.clone());
-        let mut up = self.peers[peer.index()].lock().up.subscribe();
+        let mut up = self.peer(peer).up.subscribe();
         let spread = SPREAD_PER_VALIDATOR * self.committee.size().saturating_sub(UNSPREAD_VALIDATORS) as u32;
         let (mut pause, deference) = (LINK_INTERVAL_MIN, (DEFERENCE + spread) * u32::from(peer < self.me));
         sleep(spread.mul_f64(rand::random())).await;
@@ -254,7 +287,9 @@ impl Shared {
         loop {
             up.wait_for(Option::is_none).await.ok();
             sleep(deference).await;
-            if up.borrow().is_none() {
+            if address().is_empty() || self.epochs.lock().current().committee().retired().contains(peer) {
+                pause = REDIAL_PAUSE_MAX;
+            } else if up.borrow().is_none() {
                 if route.name != address() {
                     route = Route::new(address(), self.resolver.clone());
                 }
@@ -283,7 +318,7 @@ impl Shared {
         };
         let ((hello, key, votes), (_, _, bulk)) =
             within(HANDSHAKE_TIMEOUT, both).await.inspect_err(|_| route.demote(address))?;
-        self.offer(&mut self.peers[peer.index()].lock(), self.me, hello, key, [votes, bulk]);
+        self.offer(&mut self.peer(peer), self.me, hello, key, [votes, bulk]);
         Ok(())
     }
 
@@ -335,7 +370,7 @@ impl Shared {
             }
         }
         let ([votes, bulk], (lease, ended)) = (lanes, oneshot::channel());
-        (peer.failure, peer.speaks_otherwise) = (None, false);
+        (peer.failure, peer.speaks_otherwise, peer.dismisses) = (None, false, false);
         peer.up.send_replace(Some(hello));
         let up = peer.up.clone();
         tokio::spawn(async move {
@@ -348,9 +383,10 @@ impl Shared {
 
     fn note_failure(&self, peer: ValidatorId, address: &str, error: &LinkError) {
         let failure = Some(error.to_string());
-        let mut state = self.peers[peer.index()].lock();
+        let mut state = self.peer(peer);
         let is_down = state.up.borrow().is_none();
         state.speaks_otherwise = is_down && matches!(error, LinkError::Version { .. });
+        state.dismisses = matches!(error, LinkError::RefusedByPeer(Refusal::Retired { is_saved: true, .. }));
         if is_down && std::mem::replace(&mut state.failure, failure.clone()) != failure {
             tracing::warn!(%peer, address, %error, "cannot connect to a peer");
         }
@@ -411,7 +447,7 @@ impl Shared {
     }
 
     fn pair(&self, hello: Hello, key: PublicKey, connection: Connection) {
-        let mut peer = self.peers[hello.from.index()].lock();
+        let mut peer = self.peer(hello.from);
         let matches = |(other, _): &(Hello, _)| other.attempt == hello.attempt && other.bulk != hello.bulk;
         let Some((_, other)) = peer.half.take().filter(matches) else {
             peer.half = Some((hello, connection));

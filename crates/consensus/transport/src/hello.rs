@@ -5,6 +5,7 @@
 //! 2. Each sends a [`Verdict`] on the other's key, by the newest epoch that it knows.
 //! 3. One that finds an unknown key on a peer in a later epoch asks for the handoffs in between, checks
 //!    them, and judges again. So a validator with only the genesis can reach peers that all have new keys.
+//!    It also asks if that epoch has other members, so a laggard knows who its peers are, and a leaver that it has retired.
 
 use std::io;
 use std::pin::Pin;
@@ -30,6 +31,8 @@ const TLS_BYTES_MAX: usize = 6 << 10;
 const TLS_STATE_BYTES: usize = 4 << 10;
 /// Covers a member's two keys, its rejoin and its seal.
 const HANDOFF_BYTES_PER_VALIDATOR: usize = 160;
+/// Room for a newcomer, or for the numbers that a loss retires.
+const NEW_NUMBERS_MAX: usize = 8;
 
 /// A socket from which only a set number of bytes can be read.
 pub(crate) type Metered<'a> = Join<Take<ReadHalf<'a>>, SmallPackets<'a>>;
@@ -71,7 +74,7 @@ pub(crate) fn handshake_bytes(committee: Committee) -> usize {
 }
 
 pub(crate) fn handoff_bytes_max(committee: Committee) -> usize {
-    HELLO_BYTES_MAX + committee.size() * HANDOFF_BYTES_PER_VALIDATOR
+    HELLO_BYTES_MAX + (committee.numbers() + NEW_NUMBERS_MAX) * HANDOFF_BYTES_PER_VALIDATOR
 }
 
 /// It is sent before a version is agreed, so a later release may only add fields at its end. The newest version comes
@@ -90,6 +93,8 @@ pub(crate) struct Hello {
     pub process: u64,
     /// The connection carries a [notice](crate::notice), and makes no link.
     pub notice: bool,
+    /// How many numbers its epoch has given out, and how many members have a seat in it.
+    pub members: [u16; 2],
 }
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -105,6 +110,9 @@ pub enum Refusal {
     WrongAddress { expected: ValidatorId, found: ValidatorId },
     #[error("the key that validator {validator} shows is not its key in epoch {epoch}")]
     WrongKey { validator: ValidatorId, epoch: EpochNumber },
+    /// If it `is_saved`, the refuser has the handoff in its own log.
+    #[error("member {validator} has retired")]
+    Retired { validator: ValidatorId, is_saved: bool },
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -153,7 +161,7 @@ impl LinkError {
         matches!(
             self,
             Self::Refused(Refusal::WrongKey { .. })
-                | Self::RefusedByPeer(Refusal::WrongKey { .. })
+                | Self::RefusedByPeer(Refusal::WrongKey { .. } | Refusal::Retired { .. })
                 | Self::Proof(_)
         )
     }
@@ -167,6 +175,8 @@ pub(crate) struct Greeting<'a> {
     pub epochs: &'a Mutex<EpochChain>,
     /// Whether the peer may prove later epochs.
     pub may_learn: bool,
+    /// Those that have retired on the chain that this validator holds.
+    pub parted: ValidatorSet,
 }
 
 impl Greeting<'_> {
@@ -208,7 +218,9 @@ impl Greeting<'_> {
     fn hello(&self, rest: Hello) -> Hello {
         let epochs = self.epochs.lock();
         let (network, epoch) = (epochs.network().0, epochs.current().config.number);
-        Hello { wire: self.wire, network, epoch, from: self.me, process: self.process, ..rest }
+        let committee = epochs.current().committee();
+        let members = [committee.numbers(), committee.size()].map(|count| count as u16);
+        Hello { wire: self.wire, network, epoch, members, from: self.me, process: self.process, ..rest }
     }
 
     async fn settle(&mut self, ours: &Hello, theirs: &Hello) -> Result<PublicKey, LinkError> {
@@ -216,17 +228,20 @@ impl Greeting<'_> {
             return Err(LinkError::Network { theirs: Digest(theirs.network), ours: Digest(ours.network) });
         }
         let mut judged = self.judge(ours, theirs);
-        let needs_proof =
-            matches!(judged, Err(Refusal::WrongKey { .. })) && theirs.epoch > ours.epoch && self.may_learn;
+        let has_news = match judged {
+            Ok(_) => theirs.members != ours.members,
+            Err(refusal) => matches!(refusal, Refusal::WrongKey { .. }),
+        };
+        let needs_proof = has_news && theirs.epoch > ours.epoch && self.may_learn;
         self.write(&if needs_proof { Verdict::Prove } else { verdict(judged) }).await?;
         let mut answer = self.read(HELLO_BYTES_MAX).await?;
         match answer {
-            Verdict::Accept if needs_proof => {
-                self.learn_epochs(ours.epoch, theirs.epoch).await?;
+            Verdict::Accept | Verdict::Refuse(Refusal::Retired { .. }) if needs_proof => {
+                self.learn_epochs(ours.epoch, theirs.epoch, judged.is_ok()).await?;
                 judged = self.judge(ours, theirs);
                 self.write(&verdict(judged)).await?;
             }
-            Verdict::Prove if judged.is_ok() => {
+            Verdict::Prove if matches!(judged, Ok(_) | Err(Refusal::Retired { .. })) => {
                 self.prove_epochs(theirs.epoch, ours.epoch).await?;
                 answer = self.read(HELLO_BYTES_MAX).await?;
             }
@@ -246,7 +261,12 @@ impl Greeting<'_> {
                 return Err(Refusal::WrongAddress { expected, found });
             }
         }
-        check_key(&self.epochs.lock(), theirs.from, self.peer_key())
+        check_key(&self.epochs.lock(), theirs.from, self.peer_key()).map_err(|refusal| match refusal {
+            Refusal::Retired { validator, .. } => {
+                Refusal::Retired { validator, is_saved: self.parted.contains(validator) }
+            }
+            refusal => refusal,
+        })
     }
 
     async fn prove_epochs(&mut self, from: EpochNumber, to: EpochNumber) -> Result<(), LinkError> {
@@ -259,19 +279,25 @@ impl Greeting<'_> {
         Ok(())
     }
 
-    /// What it learns is kept, so a chain too long for one handshake is finished by the next.
-    async fn learn_epochs(&mut self, from: EpochNumber, to: EpochNumber) -> Result<(), LinkError> {
-        let bytes_max = handoff_bytes_max(self.epochs.lock().current().committee());
-        let mut proved = from;
-        while proved < to {
+    /// What it learns is kept, so a chain too long for one handshake is finished by the next. A peer that `is_known`
+    /// may be on another chain, and gets its link all the same, over which the engines settle that.
+    async fn learn_epochs(
+        &mut self,
+        from: EpochNumber,
+        to: EpochNumber,
+        is_known: bool,
+    ) -> Result<(), LinkError> {
+        let (mut proved, mut checked) = (from, Ok(()));
+        while proved < to && (checked.is_ok() || is_known) {
+            let bytes_max = handoff_bytes_max(self.epochs.lock().current().committee());
             let handoff: Handoff = self.read(bytes_max).await?;
             if handoff.header.epoch < proved {
                 return Err(LinkError::OutOfTurn);
             }
             proved = handoff.header.epoch.next();
-            self.epochs.lock().extend(&handoff)?;
+            checked = checked.and_then(|()| self.epochs.lock().extend(&handoff));
         }
-        Ok(())
+        if is_known { Ok(()) } else { Ok(checked?) }
     }
 
     pub async fn write(&mut self, message: &impl BorshSerialize) -> io::Result<()> {
@@ -300,9 +326,12 @@ pub(crate) fn check_key(
     validator: ValidatorId,
     key: Option<PublicKey>,
 ) -> Result<PublicKey, Refusal> {
-    let config = &epochs.current().config;
-    key.filter(|key| config.validators.get(validator.index()) == Some(key))
-        .ok_or(Refusal::WrongKey { validator, epoch: config.number })
+    let current = epochs.current();
+    match key.filter(|key| current.keys.get(validator.index()) == Some(key)) {
+        Some(key) if current.committee().has(validator) => Ok(key),
+        Some(_) => Err(Refusal::Retired { validator, is_saved: false }),
+        None => Err(Refusal::WrongKey { validator, epoch: current.epoch }),
+    }
 }
 
 fn verdict(judged: Result<PublicKey, Refusal>) -> Verdict {
@@ -338,6 +367,7 @@ mod tests {
             attempt: 5,
             process: 6,
             notice: false,
+            members: [5, 4],
         };
         let bytes = [
             &[9, 0, 8, 0][..],
@@ -346,7 +376,7 @@ mod tests {
             &[3, 0, 4, 0, 1],
             &5u64.to_le_bytes(),
             &6u64.to_le_bytes(),
-            &[0],
+            &[0, 5, 0, 4, 0],
             b"a later field",
         ]
         .concat();

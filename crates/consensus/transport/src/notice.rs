@@ -45,6 +45,12 @@ impl Notices {
         self.held.lock().newest_recovery()
     }
 
+    pub fn parted(&self) -> ValidatorSet {
+        let held = self.held.lock();
+        let newest = held.last().and_then(|newest| newest.header.next_epoch.as_ref());
+        newest.map(|epoch| epoch.committee().retired()).unwrap_or_default()
+    }
+
     /// The round of the newest recovery that is held, unless a peer whose newest is `theirs` is sure to have passed it.
     fn round_that_may_be_news_after(&self, theirs: Option<RecoveryId>) -> Option<Round> {
         let held = self.held.lock();
@@ -71,7 +77,7 @@ impl Notices {
     }
 
     pub async fn take(&self, greeting: &mut Greeting<'_>, from: ValidatorId) -> Result<(), LinkError> {
-        let bytes_max = handoff_bytes_max(greeting.epochs.lock().current().committee());
+        let mut bytes_max = handoff_bytes_max(greeting.epochs.lock().current().committee());
         greeting.write(&self.newest_recovery()).await?;
         // A peer that has no other recovery hangs up.
         let Ok(mut next) = greeting.read::<Option<Handoff>>(bytes_max).await else { return Ok(()) };
@@ -85,6 +91,7 @@ impl Notices {
                 (epochs, has_parted) = (epochs.branch(std::slice::from_ref(&handoff))?, true);
             }
             reached = handoff.header.epoch.next();
+            bytes_max = bytes_max.max(handoff_bytes_max(epochs.current().committee()));
             next = greeting.read(bytes_max).await?;
         }
         // The peer is not known to hold more than it has shown.

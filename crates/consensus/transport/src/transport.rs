@@ -20,7 +20,7 @@ use crate::flow::Class;
 use crate::link::{OpenLink, SOCKETS};
 use crate::outlet::Porter;
 use crate::wan::Path;
-use crate::{Connector, Link, LinkError, Options, Wan};
+use crate::{Connector, Link, LinkError, Options, Refusal, Wan};
 
 const WAKE: Token = Token(usize::MAX);
 /// Each link is inspected this often, and so many of them at a time.
@@ -28,11 +28,15 @@ const INSPECTION_INTERVAL: Duration = Duration::from_millis(250);
 const INSPECTED_TOGETHER: usize = 64;
 /// How long a thread with little else to do reads or writes heavy frames before it looks for votes again.
 const SLICE: Duration = Duration::from_micros(300);
+/// A leaver keeps its links for so long, to be sent the end of its last epoch.
+const PARTING: Duration = Duration::from_secs(1);
 /// Every link begins on TCP, and returns to it for a moment when its peer pauses.
 const DIVERSION_UNREMARKED: Duration = Duration::from_secs(3);
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug)]
 pub enum Event<'a> {
+    /// The members have changed, and are now those of the newest of these epochs. It comes before a newcomer's link.
+    Proved(&'a EpochChain),
     Frame {
         from: ValidatorId,
         frame: &'a [u8],
@@ -81,11 +85,16 @@ pub struct Transport {
     porter: Porter,
     next_inspection: Instant,
     next_inspected: usize,
+    /// The members, and when they last changed.
+    seated: (Committee, Instant),
+    /// What proves them, until it has been reported.
+    proved: Option<EpochChain>,
     woke: Instant,
 }
 
 /// The links that are up.
 struct Links {
+    /// Its numbers never fall, even if a recovery undoes an admission.
     committee: Committee,
     open: Vec<Option<OpenLink>>,
     /// What each peer's last link has handed on.
@@ -99,7 +108,7 @@ struct Links {
 
 impl Links {
     fn new(committee: Committee) -> Self {
-        let open = committee.validators().map(|_| None).collect();
+        let open = (0..committee.numbers()).map(|_| None).collect();
         let clamps = vec![Clamp::Off; committee.numbers()];
         Self { committee, open, clamps, lost: Vec::new(), held_bytes: 0, counters: Counters::default() }
     }
@@ -149,6 +158,8 @@ impl Transport {
             porter: Porter::start()?,
             next_inspection: now,
             next_inspected: 0,
+            seated: (committee, now),
+            proved: None,
             woke: now,
         })
     }
@@ -164,12 +175,16 @@ impl Transport {
         self.wait(deadline)?;
         self.links.report_lost(&mut deliver);
         while let Ok(link) = self.arrivals.try_recv() {
+            self.reseat();
+            self.report_members(&mut deliver);
             self.adopt(link, &mut deliver);
         }
         self.receiving.serve(&mut self.links, &mut self.sending, &mut deliver);
         if self.woke >= self.next_inspection {
+            self.reseat();
             self.inspect_some(self.woke);
         }
+        self.report_members(&mut deliver);
         self.links.report_lost(&mut deliver);
         Ok(())
     }
@@ -202,8 +217,29 @@ impl Transport {
     /// Judges peers by the keys of the newest epoch, and closes the links of those that were replaced.
     pub fn pin(&mut self, epochs: &EpochChain) {
         self.connector.pin(epochs);
+        self.reseat();
         let now = Instant::now();
         self.links.committee.validators().for_each(|peer| self.inspect(now, peer));
+    }
+
+    pub fn set_outbound_bytes_per_peer(&mut self, bytes: usize) {
+        self.sending.share_bytes = bytes;
+    }
+
+    /// Makes room for the members by whom the connector judges keys. The links that are up stay as they are.
+    fn reseat(&mut self) {
+        let Some(epochs) = self.connector.epochs_unless(self.seated.0) else { return };
+        let (members, now) = (epochs.current().committee(), Instant::now());
+        let committee = members.padded_to(self.links.committee.numbers());
+        (self.seated, self.proved, self.links.committee) = ((members, now), Some(epochs), committee);
+        self.links.open.resize_with(committee.numbers(), || None);
+        self.links.clamps.resize(committee.numbers(), Clamp::Off);
+        self.receiving.reseat(now, committee);
+        self.sending.reseat(committee);
+    }
+
+    fn report_members(&mut self, deliver: &mut impl FnMut(Event<'_>)) {
+        self.proved.take().inspect(|epochs| deliver(Event::Proved(epochs)));
     }
 
     pub fn connector(&self) -> &Connector {
@@ -223,13 +259,13 @@ impl Transport {
 
     /// The size of the largest datagrams on each link that has any.
     pub fn datagram_bytes(&self) -> Vec<(ValidatorId, usize)> {
-        let links = self.links.committee.validators().zip(&self.links.open);
+        let links = (0..).map(ValidatorId).zip(&self.links.open);
         links.filter_map(|(peer, link)| Some((peer, link.as_ref()?.flow.datagram_bytes()?))).collect()
     }
 
     /// Samples each link that is up. Call it several times a second.
     pub fn sample(&mut self) -> impl Iterator<Item = (ValidatorId, Delivery)> {
-        let (now, peers) = (Instant::now(), self.links.committee.validators());
+        let (now, peers) = (Instant::now(), (0..).map(ValidatorId));
         peers
             .zip(&mut self.links.open)
             .filter_map(move |(peer, link)| Some((peer, link.as_mut()?.sample(now))))
@@ -276,7 +312,7 @@ impl Transport {
 
     fn adopt(&mut self, link: Link, deliver: &mut impl FnMut(Event<'_>)) {
         let Link { peer, wire, .. } = link;
-        if self.connector.check_key(peer, link.key).is_err() {
+        if !self.links.committee.has(peer) || self.connector.check_key(peer, link.key).is_err() {
             return;
         }
         self.links.close(peer, &LinkError::Replaced);
@@ -304,7 +340,7 @@ impl Transport {
     }
 
     fn inspect_some(&mut self, now: Instant) {
-        let (size, first) = (self.links.committee.size(), self.next_inspected);
+        let (size, first) = (self.links.committee.numbers(), self.next_inspected);
         let end = size.min(first + INSPECTED_TOGETHER);
         self.next_inspection = now + INSPECTION_INTERVAL / size.div_ceil(INSPECTED_TOGETHER) as u32;
         self.next_inspected = end % size;
@@ -320,7 +356,10 @@ impl Transport {
         let (mended, resent) = link.flow.take_counts();
         self.links.counters.segments_mended += mended;
         self.links.counters.segments_resent += resent;
-        let checked = self.connector.check_key(peer, link.key).map_err(LinkError::Refused);
+        let checked = match self.connector.check_key(peer, link.key) {
+            Err(Refusal::Retired { .. }) if now < self.seated.1 + PARTING => Ok(()),
+            checked => checked.map_err(LinkError::Refused),
+        };
         let has_moved = link.flow.diverted_since().is_some() && link.peer_port != self.connector.port(peer);
         let checked = if has_moved { Err(LinkError::Moved) } else { checked };
         match checked.and_then(|()| link.inspect(now, self.links.committee)) {

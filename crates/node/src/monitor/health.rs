@@ -155,7 +155,7 @@ fn reasons(me: ValidatorId, snapshot: Option<&Snapshot>) -> Vec<String> {
             reasons.push("recovering: fetching the blocks that its peers hold".into())
         }
         Phase::Following { reason } => reasons.push(format!("following until it is readmitted: {reason}")),
-        Phase::Voting if engine.peers[me.index()].voting => {}
+        Phase::Voting if engine.peers.iter().any(|peer| peer.validator == me && peer.voting) => {}
         Phase::Voting => {
             reasons.push("not voting: its disk hangs, or the epoch lists another key for it".into())
         }

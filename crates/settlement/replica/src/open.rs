@@ -143,7 +143,7 @@ fn start<Accounts: Iterator<Item = Account>>(
     let repair = Repair::new(
         archive,
         settings.me,
-        genesis.committee(),
+        recovered.epochs.current().committee(),
         bookmark,
         lacks_names.filter(|_| blocked.is_some()),
     );

@@ -334,7 +334,10 @@ impl Chain {
     pub fn is_parting(&self, Handoff { header, .. }: &Handoff) -> bool {
         let current = self.epochs.current();
         header.epoch == current.epoch
-            && header.next_epoch.as_ref().is_some_and(|next| next.committee().size() < current.committee().size())
+            && header
+                .next_epoch
+                .as_ref()
+                .is_some_and(|next| next.committee().size() < current.committee().size())
     }
 
     /// Acts on a commit that has been logged.

@@ -35,7 +35,11 @@ impl Core {
             match votes::check_quorum(self.chain.epochs.current(), &mut self.epoch.tally, certificate) {
                 Ok(certificate) => {
                     self.cross_check(&certificate);
-                    if self.chain.tree.extend_trail(&proposals, &certificate, self.chain.epochs.current().committee()) {
+                    if self.chain.tree.extend_trail(
+                        &proposals,
+                        &certificate,
+                        self.chain.epochs.current().committee(),
+                    ) {
                         self.chain.stirred = true;
                         return self.fetcher.wake(self.now, ms(0));
                     }

@@ -167,7 +167,14 @@ impl Core {
             && !seal.slot.round.is_decided()
             && self.chain.sealed_height() < height
             && !self.epoch.tally.has_votes(seal.slot)
-            && self.chain.epochs.current().committee().validators().filter(|its| self.is_ready_for_exit(*its)).count()
+            && self
+                .chain
+                .epochs
+                .current()
+                .committee()
+                .validators()
+                .filter(|its| self.is_ready_for_exit(*its))
+                .count()
                 < self.chain.epochs.current().sealers_needed(needs)
     }
 

@@ -100,6 +100,7 @@ impl Core {
             ..Heartbeat::default()
         };
         self.router.report(&mut heartbeat);
+        messages::leave_out_newcomers(&mut heartbeat, self.chain.epochs.current().committee());
         let last = std::mem::replace(&mut self.heartbeats.newest, heartbeat);
         let news = |its: &Heartbeat| (its.position.epoch, its.voting, its.cramped, its.withholders);
         let is_urgent = news(&last) != news(&self.heartbeats.newest) || self.heartbeats.newest.has_reports();

@@ -55,7 +55,9 @@ impl Host for Core {
         assert!(memo.len() <= MEMO_BYTES_MAX, "a memo of {} bytes is too long", memo.len());
         let (_, parent_sequence) =
             self.chain.tree.place(parent).filter(|_| self.chain.tree.is_ready(parent))?;
-        let batches = if self.may_be_jammed(round) { Vec::new() } else { self.select_batches(parent) };
+        let mut batches = if self.may_be_jammed(round) { Vec::new() } else { self.select_batches(parent) };
+        // A laggard may hold the batch of a newcomer that is a stranger in this epoch.
+        batches.retain(|batch| batch.source.index() < self.chain.epochs.current().committee().numbers());
         let proposal = Proposal::new(ProposalContent {
             parent,
             sequence: parent_sequence.next(),

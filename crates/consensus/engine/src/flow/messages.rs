@@ -8,8 +8,8 @@ use crate::wire::{Heartbeat, Unsound};
 /// What one peer may have waiting for the next epoch.
 const EARLY_BYTES_PER_PEER_MAX: usize = 32 << 10;
 
-/// The rest of the heartbeat tells a laggard that it is behind.
-fn leave_out_newcomers(heartbeat: &mut Heartbeat, known: Committee) {
+/// A heartbeat must be heard across a change of members, since it tells a laggard that it is behind.
+pub(super) fn leave_out_newcomers(heartbeat: &mut Heartbeat, known: Committee) {
     let is_known = |validator: &ValidatorId| validator.index() < known.numbers();
     for named in [&mut heartbeat.blamed, &mut heartbeat.withholders] {
         *named = named.iter().filter(is_known).collect();
@@ -47,7 +47,10 @@ impl Core {
         let own = self.chain.epochs.current();
         let committee = match message {
             Message::Vote { epoch, .. } | Message::Note { epoch, .. } | Message::Quorum { epoch, .. }
-                if *epoch == own.epoch => own.committee(),
+                if *epoch == own.epoch =>
+            {
+                own.committee()
+            }
             _ => self.peers.committee(),
         };
         let Err(flaw) = message.check(committee, bytes) else { return true };

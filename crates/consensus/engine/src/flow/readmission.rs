@@ -214,7 +214,9 @@ impl Core {
     pub(super) fn phase(&self) -> Phase {
         match self.recovery.phase(self.now, self.chain.epochs.current(), self.chain.position()) {
             _ if self.has_retired() => Phase::Following { reason: "its member has retired".into() },
-            _ if !self.has_seat() => Phase::Following { reason: "it waits for the members to admit it".into() },
+            _ if !self.has_seat() => {
+                Phase::Following { reason: "it waits for the members to admit it".into() }
+            }
             Phase::Voting if !self.may_sign() => {
                 Phase::Following { reason: "this epoch does not list its key".into() }
             }

@@ -22,8 +22,14 @@ impl Core {
 
     pub(super) fn review_routes(&mut self) {
         let (now, peers) = (self.now, &self.peers);
-        let live: ValidatorSet =
-            peers.committee().validators().filter(|&its| peers.is_live(now, its)).collect();
+        let live: ValidatorSet = self
+            .chain
+            .epochs
+            .current()
+            .committee()
+            .validators()
+            .filter(|&its| peers.is_live(now, its))
+            .collect();
         let at_least = |standing| live.iter().filter(|&its| self.standing(its) <= standing).collect();
         let slow = live.iter().filter(|&its| peers[its].slow).collect();
         let company =

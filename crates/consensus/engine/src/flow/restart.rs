@@ -80,7 +80,7 @@ impl Core {
                 config.vouched,
             ),
             lineages: Lineages::default(),
- proved: None,
+            proved: None,
             own_batches: Default::default(),
             early: vec![Default::default(); committee.numbers()],
             evidence,

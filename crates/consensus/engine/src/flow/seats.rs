@@ -26,7 +26,7 @@ impl Core {
         self.peers.committee().has(self.me())
     }
 
-    pub(super) fn has_retired(&self) -> bool {
+    pub fn has_retired(&self) -> bool {
         self.proved_epochs().current().committee().retired().contains(self.me())
     }
 
@@ -48,7 +48,10 @@ impl Core {
         let retired = self.chain.epochs.current().committee().retired();
         for leaver in self.peers.others().filter(|&peer| retired.contains(peer)) {
             let certificate = Some(last.certificate.clone());
-            self.outbox.send_to(leaver, &Message::Proposals { epoch: last.epoch, proposals: Vec::new(), certificate });
+            self.outbox.send_to(
+                leaver,
+                &Message::Proposals { epoch: last.epoch, proposals: Vec::new(), certificate },
+            );
         }
     }
 
@@ -74,7 +77,8 @@ impl Core {
         self.early.resize_with(company.numbers(), Default::default);
         self.outbox.push(Output::Reseated(Box::new((company, budget))));
         self.review_routes();
-        if !self.has_seat() {
+        if self.has_retired() {
+            tracing::warn!("its member has retired, so it sends its clients elsewhere");
             self.give_up_own_batches();
         }
     }

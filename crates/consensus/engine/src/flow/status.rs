@@ -24,9 +24,9 @@ impl Core {
         let mut peers: Vec<_> =
             self.peers.committee().validators().map(|v| self.peers.status(now, v)).collect();
         if let Some(own) = peers.iter_mut().find(|peer| peer.validator == self.me()) {
-        (own.height, own.version, own.protocols) =
-            (self.chain.tip.height, env!("CARGO_PKG_VERSION").into(), self.protocol_names());
-}
+            (own.height, own.version, own.protocols) =
+                (self.chain.tip.height, env!("CARGO_PKG_VERSION").into(), self.protocol_names());
+        }
         let rollout = self.chain.tip.rollout();
         EngineStatus {
             phase: self.phase(),

@@ -57,7 +57,7 @@ impl Arrears {
     }
 
     pub fn reseat(&mut self, committee: Committee) {
-self.validators = committee.size();
+        self.validators = committee.size();
     }
 
     /// Call it every tick with all that is `owed`. A longer gap is this validator's own pause.

@@ -124,7 +124,7 @@ impl Deadline {
     }
 
     pub fn reseat(&mut self, committee: Committee) {
-self.validators = committee.size();
+        self.validators = committee.size();
     }
 
     /// True if `leader` is not the last one. A leader that stays for a later round must take over again too.

@@ -130,12 +130,12 @@ impl Mempool {
 
     pub fn reseat(&mut self, committee: Committee, share_bytes: usize) {
         self.committee = committee;
-self.pool.reseat(committee, share_bytes);
-self.deadline.reseat(committee);
-self.arrears.reseat(committee);
-self.quarantine.reseat(committee);
-self.reports.reseat(committee);
-self.rations.reseat(committee);
+        self.pool.reseat(committee, share_bytes);
+        self.deadline.reseat(committee);
+        self.arrears.reseat(committee);
+        self.quarantine.reseat(committee);
+        self.reports.reseat(committee);
+        self.rations.reseat(committee);
     }
 
     /// What more this validator should take from its clients.

@@ -114,8 +114,8 @@ impl Pool {
 
     pub fn reseat(&mut self, committee: Committee, share_bytes: usize) {
         self.shares.resize_with(committee.numbers(), Default::default);
-(self.share_bytes, self.short_queue_max) = (share_bytes, short_queue_max(committee));
-self.credit.reseat(committee);
+        (self.share_bytes, self.short_queue_max) = (share_bytes, short_queue_max(committee));
+        self.credit.reseat(committee);
     }
 
     pub fn get(&self, id: BatchId) -> Option<&Pooled> {

@@ -100,7 +100,7 @@ impl Reports {
     pub fn reseat(&mut self, committee: Committee) {
         self.committee = committee;
         self.lists.resize_with(committee.numbers(), Default::default);
-self.manifests.reseat(committee);
+        self.manifests.reseat(committee);
     }
 
     fn list_len_max(&self) -> usize {

@@ -121,7 +121,8 @@ impl Distances {
         let known = self.rows[from.index()].chunks(VALIDATORS_PER_GROUP).nth(group);
         // The peer may know of more members than this validator does, or of fewer.
         if let Some(count) = known.map(<[_]>::len) {
-            (group * VALIDATORS_PER_GROUP..).take(count)
+            (group * VALIDATORS_PER_GROUP..)
+                .take(count)
                 .zip(distances)
                 .for_each(|(to, units)| self.note(from, to, *units));
         }

@@ -179,8 +179,8 @@ impl Peers {
     pub fn reseat(&mut self, committee: Committee) {
         self.committee = committee;
         self.peers.resize_with(committee.numbers(), Default::default);
-self.rotation = rotation(committee);
-self.distances.reseat(committee);
+        self.rotation = rotation(committee);
+        self.distances.reseat(committee);
         for leaver in committee.retired().iter().filter(|&leaver| leaver != self.me) {
             let Peer { linked_since, wire, .. } = self.peers[leaver.index()];
             self.peers[leaver.index()] = Peer { linked_since, wire, ..Peer::default() };

@@ -99,8 +99,12 @@ impl Bench {
     /// Benches each relay that most of its own circle blame, or more validators than can lie. This validator's `own`
     /// blame counts like a peer's.
     pub fn review(&mut self, now: Time, plan: &Plan, own: ValidatorSet) {
-        let blaming: Vec<_> =
-            self.committee.validators().map(|its| (its, &self.blame[its.index()])).filter(|(_, its)| !its.is_empty()).collect();
+        let blaming: Vec<_> = self
+            .committee
+            .validators()
+            .map(|its| (its, &self.blame[its.index()]))
+            .filter(|(_, its)| !its.is_empty())
+            .collect();
         if blaming.is_empty() {
             return;
         }

@@ -137,9 +137,9 @@ impl Router {
     pub fn reseat(&mut self, committee: Committee) {
         self.committee = committee;
         self.mending.resize_with(committee.numbers(), Default::default);
-// A leaver may have been a hub. The next review finds the sites again, from distances that are still known.
+        // A leaver may have been a hub. The next review finds the sites again, from distances that are still known.
         (self.sites, self.rough_sites) = (Sites::new(committee), None);
-self.bench.reseat(committee);
+        self.bench.reseat(committee);
     }
 
     fn leaders_hand(&self) -> Option<&Hand> {

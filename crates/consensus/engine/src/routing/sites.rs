@@ -37,7 +37,8 @@ impl Sites {
         Self {
             committee,
             close_at: vec![Time(0); committee.numbers()],
-            homes: hubs.clone(), hubs,
+            homes: hubs.clone(),
+            hubs,
             next_review: Time(0),
         }
     }
@@ -56,7 +57,7 @@ impl Sites {
             + LEEWAY_PER_VALIDATOR * self.committee.size().saturating_sub(LEEWAY_FROM) as u32;
         let mut hubs = Vec::new();
         for validator in self.committee.validators() {
-let index = validator.index();
+            let index = validator.index();
             let old = self.hubs[index];
             if distance(old, validator).is_none_or(|its| its <= near * STICKINESS) || old == validator {
                 self.close_at[index] = now;
@@ -109,7 +110,11 @@ let index = validator.index();
                 }
             }
         }
-        if self.committee.size() < VALIDATORS_MIN || circles.len() * 2 > live.len() { Vec::new() } else { circles }
+        if self.committee.size() < VALIDATORS_MIN || circles.len() * 2 > live.len() {
+            Vec::new()
+        } else {
+            circles
+        }
     }
 }
 

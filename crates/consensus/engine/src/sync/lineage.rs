@@ -67,16 +67,16 @@ impl Lineages {
         self.disowning = self.disowning.iter().filter(|peer| company.has(*peer)).collect();
     }
 
-/// How many peers must say that they have gone beyond `chain`. An honest one will do if every recovery that `chain` has not
-/// passed is a later one. Otherwise that peer may itself have been left behind, on an unrelated recovery, so it takes
-/// a live quorum.
-fn words_needed(&self, chain: &EpochChain) -> usize {
-let company = self.company.unwrap_or(chain.current().committee());
-    match chain.newest_recovery() {
-        Some(RecoveryId::Named(_)) => company.quorum(chain.current().model),
-        _ => company.liars_max() + 1,
+    /// How many peers must say that they have gone beyond `chain`. An honest one will do if every recovery that `chain` has not
+    /// passed is a later one. Otherwise that peer may itself have been left behind, on an unrelated recovery, so it takes
+    /// a live quorum.
+    fn words_needed(&self, chain: &EpochChain) -> usize {
+        let company = self.company.unwrap_or(chain.current().committee());
+        match chain.newest_recovery() {
+            Some(RecoveryId::Named(_)) => company.quorum(chain.current().model),
+            _ => company.liars_max() + 1,
+        }
     }
-}
 
     /// Takes a chain that has been checked, if it stands in place of `own` and of any that was taken before.
     pub fn learn(&mut self, own: &EpochChain, theirs: EpochChain, decision: Option<&Approved<Decision>>) {

@@ -90,8 +90,8 @@ pub struct Server {
 impl Server {
     pub fn new(committee: Committee) -> Self {
         Self {
-committee,
- askers: vec![Asker::default(); committee.numbers()],
+            committee,
+            askers: vec![Asker::default(); committee.numbers()],
             turns: VecDeque::new(),
             in_service: 0,
             answer_bytes_max: Lane::Bulk.frame_bytes_among(committee),
@@ -101,7 +101,7 @@ committee,
     pub fn reseat(&mut self, committee: Committee) {
         self.committee = committee;
         self.askers.resize_with(committee.numbers(), Default::default);
-self.answer_bytes_max = Lane::Bulk.frame_bytes_among(committee);
+        self.answer_bytes_max = Lane::Bulk.frame_bytes_among(committee);
     }
 
     /// False if the peer's queue is full.

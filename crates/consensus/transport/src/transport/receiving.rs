@@ -33,7 +33,7 @@ impl Receiving {
     pub fn new(now: Instant, committee: Committee) -> Self {
         Self {
             ready: Default::default(),
-            allowances: committee.validators().map(|_| Allowance::of_peer(now, committee)).collect(),
+            allowances: (0..committee.numbers()).map(|_| Allowance::of_peer(now, committee)).collect(),
             busy: Default::default(),
             reserve: Allowance::reserve(now),
             stopwatch: Stopwatch::default(),
@@ -42,6 +42,11 @@ impl Receiving {
             slots: vec![0; SLOTS * SLOT_BYTES].into(),
             scratch: Scratch::default(),
         }
+    }
+
+    pub fn reseat(&mut self, now: Instant, committee: Committee) {
+        let (ready, busy) = (std::mem::take(&mut self.ready), std::mem::take(&mut self.busy));
+        *self = Self { ready, busy, ..Self::new(now, committee) };
     }
 
     pub fn notice(&mut self, peer: ValidatorId, class: Class) {

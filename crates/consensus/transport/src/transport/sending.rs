@@ -26,7 +26,7 @@ const TURN_DATAGRAMS: u32 = 16;
 const HEAVY_SLICE_MAX: Duration = Duration::from_millis(5);
 
 pub(super) struct Sending {
-    share_bytes: usize,
+    pub share_bytes: usize,
     urgent: Line,
     heavy: Line,
     bulk: Line,
@@ -53,6 +53,11 @@ impl Sending {
             wakes: vec![None; committee.numbers()],
             scratch: Scratch::default(),
         }
+    }
+
+    pub fn reseat(&mut self, committee: Committee) {
+        self.urgent_interval = URGENT_INTERVAL * u32::from(committee.groups() > 1);
+        self.wakes.resize(committee.numbers(), None);
     }
 
     pub fn queue(&mut self, now: Instant, links: &mut Links, peer: ValidatorId, lane: Lane, frame: &Bytes) {

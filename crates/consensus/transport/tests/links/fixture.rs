@@ -110,6 +110,7 @@ impl Node {
         let note = |event: Event<'_>| match event {
             Event::Frame { from, frame } => self.frames.push((from.0, frame.to_vec())),
             Event::Link { peer, wire } => self.links.push((peer.0, wire.is_some())),
+            Event::Proved(_) => {}
         };
         self.transport.poll(Instant::now() + Duration::from_millis(1), note).unwrap();
     }

@@ -91,14 +91,14 @@ pub struct Exchange {
 impl Exchange {
     /// For a question of this validator's. None while the link is down.
     pub fn begin(context: &Arc<Context>, peer: ValidatorId) -> Option<Self> {
-        let mut inboxes = context.errands.peers[peer.index()].inboxes.lock();
+        let mut inboxes = context.errands.peer(peer).inboxes.lock();
         Some(Self::open(context, peer, (rand::random(), true), inboxes.as_mut()?))
     }
 
     /// Hands a part to its exchange, and returns that if it is new. One that has no room for a part ends.
     pub fn take(context: &Arc<Context>, from: ValidatorId, bytes: &[u8]) -> Option<Self> {
         let Errand { ticket, is_from_asker, part } = borsh::from_slice(bytes).ok()?;
-        let (peer, key, mut new) = (context.errands.peers.get(from.index())?, (ticket, !is_from_asker), None);
+        let (peer, key, mut new) = (context.errands.peer(from), (ticket, !is_from_asker), None);
         let mut inboxes = peer.inboxes.lock();
         let inboxes = inboxes.as_mut()?;
         if is_from_asker && matches!(part, Part::Piece { is_first: true, .. }) && !inboxes.contains_key(&key)
@@ -120,15 +120,14 @@ impl Exchange {
     }
 
     pub fn peer(&self) -> &Peer {
-        &self.context.errands.peers[self.peer.index()]
+        self.context.errands.peer(self.peer)
     }
 
     pub async fn send(&mut self, message: &[u8]) -> Option<()> {
         let (context, pieces) = (self.context.clone(), message.len().div_ceil(ERRAND_PIECE_BYTES).max(1));
         for number in 0..pieces {
             let bytes = message.chunks(ERRAND_PIECE_BYTES).nth(number).unwrap_or_default();
-            let _flying =
-                context.errands.peers[self.peer.index()].window.acquire_many(bytes.len() as u32).await;
+            let _flying = context.errands.peer(self.peer).window.acquire_many(bytes.len() as u32).await;
             self.post(Part::Piece {
                 is_first: number == 0,
                 is_last: number + 1 == pieces,

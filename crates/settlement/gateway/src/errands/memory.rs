@@ -10,6 +10,7 @@ use crate::limits::{ERRAND_PART_OVERHEAD_BYTES, ERRAND_POOL_TENTHS, ERRAND_SPARE
 
 pub type Held = Vec<Charge>;
 
+#[derive(Clone)]
 pub struct Share {
     own: Arc<Allowance>,
     pool: Arc<Allowance>,
@@ -18,17 +19,17 @@ pub struct Share {
 }
 
 impl Share {
-    /// One for each validator, out of the empty `room` of the connections.
-    pub fn all(room: &Arc<Allowance>, committee: Committee) -> impl Iterator<Item = Self> {
+    /// One validator's, out of the empty `room` of the connections.
+    pub fn first(room: &Arc<Allowance>, committee: Committee) -> Self {
         let [pool, spare] = [ERRAND_POOL_TENTHS, ERRAND_SPARE_TENTHS]
             .map(|tenths| Allowance::new(room.free_bytes() / 10 * tenths));
         let bytes = pool.free_bytes() / (committee.liars_max() + 1);
-        (0..committee.size()).map(move |_| Self {
-            own: Allowance::new(bytes),
-            pool: pool.clone(),
-            spare: spare.clone(),
-            room: room.clone(),
-        })
+        Self { own: Allowance::new(bytes), pool, spare, room: room.clone() }
+    }
+
+    /// Another validator's, as large as this unused one.
+    pub fn another(&self) -> Self {
+        Self { own: Allowance::new(self.own.free_bytes()), ..self.clone() }
     }
 
     pub fn hold(&self, bytes: usize) -> Option<Held> {
@@ -44,7 +45,8 @@ mod tests {
     use super::*;
 
     fn fits_beside_16_greedy_liars(bytes: usize) -> bool {
-        let shares = Vec::from_iter(Share::all(&Allowance::new(16 << 20), Committee::new(49)));
+        let first = Share::first(&Allowance::new(16 << 20), Committee::new(49));
+        let shares = Vec::from_iter((0..49).map(|_| first.another()));
         let _held = Vec::from_iter(shares[..16].iter().flat_map(|liar| std::iter::from_fn(|| liar.hold(0))));
         shares[48].hold(bytes).is_some()
     }

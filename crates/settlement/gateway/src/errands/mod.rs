@@ -7,11 +7,12 @@ mod exchange;
 mod memory;
 mod ration;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use prost::Message;
 use switchyard_api::{CARRIED_REPLY_BYTES, Cause, Testimony, WitnessRequest, checked_by_client};
 use switchyard_trust::Role;
+use switchyard_types::limits::VALIDATORS_MAX;
 use switchyard_types::{Committee, ValidatorId};
 use tokio::time::timeout;
 
@@ -25,19 +26,28 @@ use crate::room::Room;
 use crate::service::Service;
 
 pub struct Errands {
-    peers: Vec<Peer>,
+    /// By number. Each is made when it is first needed.
+    peers: Vec<OnceLock<Box<Peer>>>,
+    share: Share,
+    committee: Committee,
 }
 
 impl Errands {
     /// They take their memory from the empty `room` of the connections.
     pub fn new(room: &Room, committee: Committee) -> Self {
         Self {
-            peers: Share::all(&room.allowance, committee).map(|share| Peer::new(share, committee)).collect(),
+            peers: (0..VALIDATORS_MAX).map(|_| OnceLock::new()).collect(),
+            share: Share::first(&room.allowance, committee),
+            committee,
         }
     }
 
     pub fn set_link(&self, peer: ValidatorId, is_up: bool) {
-        self.peers.get(peer.index()).inspect(|peer| peer.set_link(is_up));
+        self.peer(peer).set_link(is_up);
+    }
+
+    fn peer(&self, peer: ValidatorId) -> &Peer {
+        self.peers[peer.index()].get_or_init(|| Peer::new(self.share.another(), self.committee).into())
     }
 }
 
@@ -49,10 +59,13 @@ pub fn page_bytes(usually: usize) -> usize {
 /// The unchecked answer of the validator with this `number`.
 pub async fn ask(context: &Arc<Context>, number: u32, question: &[u8]) -> tonic::Result<Testimony> {
     let unknown = || context.refusal(Cause::Malformed, format!("there is no validator {number}"));
-    let peer = context.errands.peers.get(number as usize).ok_or_else(unknown)?;
+    let members = context.sources.reader.history().handoffs().committee(&context.sources.genesis);
+    let asked =
+        number.try_into().ok().map(ValidatorId).filter(|&its| members.has(its)).ok_or_else(unknown)?;
+    let peer = context.errands.peer(asked);
     let errand = async {
         let _place = peer.asking.acquire().await;
-        let mut exchange = Exchange::begin(context, ValidatorId(number as u16))?;
+        let mut exchange = Exchange::begin(context, asked)?;
         exchange.send(question).await?;
         Testimony::decode(exchange.receive().await?).ok()
     };

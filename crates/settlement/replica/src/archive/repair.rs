@@ -53,6 +53,10 @@ impl Repair {
         }
     }
 
+    pub fn reseat(&mut self, me: ValidatorId, committee: Committee) {
+        (self.peers, self.asked) = (committee.validators().filter(|peer| *peer != me).collect(), None);
+    }
+
     pub fn awaited(&self) -> Option<ValidatorId> {
         self.asked.and(self.peers.first().copied())
     }

@@ -48,6 +48,8 @@ pub type Requests = Vec<(ValidatorId, Bytes)>;
 /// What the engine outputs for a download, or for mending.
 #[derive(Debug)]
 pub enum DownloadInput {
+    /// These are now the peers.
+    Reseated(Box<Committee>),
     /// From `Output::WantSnapshot`, if the snapshot is needed.
     Wanted { peers: Vec<ValidatorId> },
     /// From `Output::WantSnapshot`, if blocks would do too.
@@ -80,6 +82,7 @@ pub(crate) struct Download {
     ledger: Arc<RwLock<AnyLedger>>,
     epochs: EpochChain,
     settings: Settings,
+    pub company: Committee,
     peers: ValidatorSet,
     /// The peers have pruned the next block.
     is_needed: bool,
@@ -105,6 +108,7 @@ impl Download {
             catalog: reader.catalog.clone(),
             history: reader.history.clone(),
             ledger: reader.ledger.clone(),
+            company: epochs.current().committee(),
             epochs,
             settings,
             is_needed: false,
@@ -207,7 +211,7 @@ impl Download {
 
     fn is_over(&self, now: Time, survey: &Survey) -> bool {
         let is_promising = |peer, proof: &_| self.is_ahead(proof) && !self.failed.contains(peer);
-        survey.is_over(now, self.genesis.committee().liars_max(), is_promising)
+        survey.is_over(now, self.company.liars_max(), is_promising)
     }
 
     fn patience(&self) -> Duration {

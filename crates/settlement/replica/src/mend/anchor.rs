@@ -172,8 +172,7 @@ impl Anchorer {
             return;
         }
         self.surveys += 1;
-        let awaited: ValidatorSet =
-            self.genesis.committee().validators().filter(|its| *its != self.me).collect();
+        let awaited: ValidatorSet = mender.committee().validators().filter(|its| *its != self.me).collect();
         let request = Request::Anchor { since: mender.since() }.frame();
         requests.extend(awaited.iter().map(|peer| (peer, request.clone())));
         self.phase = Phase::Survey(Survey { began: now, awaited, candidates: Vec::new() });
@@ -218,7 +217,7 @@ impl Anchorer {
         else {
             return Ok(());
         };
-        let (since, liars_max) = (mender.since(), self.genesis.committee().liars_max());
+        let (since, liars_max) = (mender.since(), mender.committee().liars_max());
         (self.idle.0, self.is_in_vain) = (now, awaited.is_empty() && candidates.is_empty());
         let merit = |Candidate { place, manifest, .. }: &Candidate| {
             let is_old_enough = manifest.is_none() || place.time <= since;

@@ -42,6 +42,11 @@ impl Leads {
         Self { sources: Sources::new(me, committee), sweeps, searching: None, ends: Time(0) }
     }
 
+    pub fn reseat(&mut self, committee: Committee) {
+        self.sources.reseat(committee);
+        self.sweeps.resize_with(committee.numbers(), Sweep::default);
+    }
+
     pub fn is_over(&self, now: Time) -> bool {
         now >= self.ends
     }

@@ -42,7 +42,7 @@ pub(super) enum Overrun {
 
 pub(super) struct Lengths {
     me: ValidatorId,
-    committee: Committee,
+    pub committee: Committee,
     /// At most one for each hole.
     contests: BTreeMap<Point, Contest>,
 }

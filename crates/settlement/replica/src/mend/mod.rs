@@ -143,6 +143,15 @@ impl Mender {
         }
     }
 
+    pub fn reseat(&mut self, committee: Committee) {
+        self.leads.reseat(committee);
+        self.helpers.reseat(committee);
+        self.lengths.committee = committee;
+        self.lacking
+            .values_mut()
+            .for_each(|peers| *peers = peers.iter().filter(|&peer| committee.has(peer)).collect());
+    }
+
     pub fn stands_still(&self) -> bool {
         self.readable.is_some()
     }
@@ -169,7 +178,7 @@ impl Mender {
 
     /// How many blocks of its gaps it has yet to fetch, less the gaps of which every peer has said that it holds nothing.
     pub fn blocks_owed(&self) -> u64 {
-        let peers = self.epochs.current().committee().size() - 1;
+        let peers = self.committee().size() - 1;
         let is_open =
             |gap: &Range<Reach>| self.lacking.get(&gap.start.point).map_or(0, ValidatorSet::len) < peers;
         self.gaps().into_iter().filter(is_open).map(|gap| gap.end.height.0 - gap.start.height.0).sum()
@@ -211,7 +220,7 @@ impl Mender {
     }
 
     fn committee(&self) -> Committee {
-        self.epochs.current().committee()
+        self.helpers.committee
     }
 
     /// The time of the oldest block that it would keep.

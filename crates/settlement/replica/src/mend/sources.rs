@@ -18,13 +18,19 @@ struct Source {
 
 pub(super) struct Sources {
     me: ValidatorId,
+    pub committee: Committee,
     sources: Vec<Source>,
     last: ValidatorId,
 }
 
 impl Sources {
     pub fn new(me: ValidatorId, committee: Committee) -> Self {
-        Self { me, sources: vec![Source::default(); committee.numbers()], last: me }
+        Self { me, committee, sources: vec![Source::default(); committee.numbers()], last: me }
+    }
+
+    pub fn reseat(&mut self, committee: Committee) {
+        self.committee = committee;
+        self.sources.resize_with(committee.numbers(), Source::default);
     }
 
     /// Peers take turns. None if all have failed lately.
@@ -32,7 +38,9 @@ impl Sources {
         let count = self.sources.len();
         let mut rotation = (1..=count).map(|step| ValidatorId(((self.last.index() + step) % count) as u16));
         let is_free = |source: &Source| source.shunned_until.max(source.put_off_until) <= now;
-        self.last = rotation.find(|&peer| peer != self.me && is_free(&self.sources[peer.index()]))?;
+        self.last = rotation.find(|&peer| {
+            peer != self.me && self.committee.has(peer) && is_free(&self.sources[peer.index()])
+        })?;
         Some(self.last)
     }
 
@@ -44,7 +52,7 @@ impl Sources {
     /// `wasted` is how long it kept its turn by sending what it never proved. Each peer is owed as long, so
     /// liars together get no more than their share of the time.
     pub fn put_off(&mut self, now: Time, peer: ValidatorId, wasted: Duration) {
-        let owed = wasted * self.sources.len() as u32;
+        let owed = wasted * self.committee.size() as u32;
         let until = &mut self.sources[peer.index()].put_off_until;
         *until = now.max(*until) + owed;
     }

@@ -168,6 +168,9 @@ impl Cluster {
             Output::Stored { peer, bytes } => {
                 self.start_job(machine, Job::Download(DownloadInput::Reply { peer, bytes }))
             }
+            Output::Reseated(seating) => {
+                self.run_download(machine, DownloadInput::Reseated(seating.0.into()))
+            }
             Output::Errand { .. } => {}
             Output::Halt(halt) => {
                 if self.is_honest(machine) && !self.is_left_behind(machine, &halt.to_string()) {
