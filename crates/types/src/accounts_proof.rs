@@ -50,11 +50,13 @@ impl AccountsProof {
     pub fn check(&self, accounts: &[AccountId], header: &Header) -> Result<Vec<Option<Account>>, ProofError> {
         let (leaves, families) = Default::default();
         let mut shown = Shown { summary: &self.summary, rest: &self.leaves, leaves, families };
+        let frozen = header.roster().frozen;
         let state = |id: &AccountId| {
             let read = |table, number, cell: &mut [u8]| {
                 shown.cell(table, number).map(|proved| cell.copy_from_slice(proved)).ok_or(())
             };
-            (id.0 < self.summary.accounts).then(|| Account::from_tables(*id, read)).transpose().ok()
+            let account = || Account::from_tables(*id, read).map(|account| account.frozen_with(&frozen));
+            (id.0 < self.summary.accounts).then(account).transpose().ok()
         };
         let states: Option<Vec<_>> = accounts.iter().map(state).collect();
         against(header, self.summary.root(), states.filter(|_| shown.rest.is_empty()))

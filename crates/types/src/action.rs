@@ -105,9 +105,15 @@ impl Action {
         use MemberOrder::*;
         match self {
             Self::Transfers(_) | Self::Rejoin(_) | Self::Upgrade { .. } => true,
-            Self::Member { order, .. } => {
-                !matches!(order, OpenAccounts { .. } | SetCurrency(_) | ImportNames(_) | Activate(_))
-            }
+            Self::Member { order, .. } => !matches!(
+                order,
+                OpenAccounts { .. }
+                    | SetCurrency(_)
+                    | ImportNames(_)
+                    | Activate(_)
+                    | ChangeMembers(_)
+                    | PostContact(_)
+            ),
             Self::Lines(_) | Self::Account { .. } | Self::Import { .. } => false,
         }
     }
@@ -163,6 +169,10 @@ pub enum MemberOrder {
     ImportNames(Box<Approved<ImportMotion>>),
     /// Any member may submit it.
     Activate(Box<Approved<Activation>>),
+    /// Any member may submit it.
+    ChangeMembers(Box<Approved<MembershipMotion>>),
+    /// Replaces the parts that it gives of the member's own record.
+    PostContact(Box<Contact>),
 }
 
 impl MemberOrder {

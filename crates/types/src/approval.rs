@@ -11,6 +11,11 @@ use crate::*;
 pub trait Approvable: BorshSerialize + Sized {
     const PURPOSE: Purpose;
 
+    /// Who must approve it, if these are the members.
+    fn electorate(&self, members: &Electorate) -> Electorate {
+        members.clone()
+    }
+
     fn approve(&self, generation: Generation, operator: &SecretKey) -> Signature {
         operator.sign(&Context::new(Self::PURPOSE, &generation.0), &encode(self))
     }
@@ -18,6 +23,46 @@ pub trait Approvable: BorshSerialize + Sized {
     #[must_use]
     fn is_approved_by(&self, generation: Generation, operator: &PublicKey, approval: &Signature) -> bool {
         operator.verifies(&Context::new(Self::PURPOSE, &generation.0), &encode(self), approval)
+    }
+}
+
+/// Whose approvals count. A motion needs a Byzantine quorum of each set, whichever protocol runs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Electorate {
+    /// The operator keys, by member's number.
+    pub keys: Vec<PublicKey>,
+    pub sets: Vec<ValidatorSet>,
+}
+
+impl Electorate {
+    /// All who have these `keys`, but for the `retired`.
+    pub fn new(keys: &[PublicKey], retired: ValidatorSet) -> Self {
+        let numbers = (0..keys.len().min(limits::VALIDATORS_MAX) as u16).map(ValidatorId);
+        Self {
+            keys: keys.to_vec(),
+            sets: vec![numbers.filter(|member| !retired.contains(*member)).collect()],
+        }
+    }
+
+    /// The key of a member whose approval counts.
+    pub fn key_of(&self, member: ValidatorId) -> Option<&PublicKey> {
+        self.keys.get(member.index()).filter(|_| self.sets.iter().any(|set| set.contains(member)))
+    }
+
+    /// How many of the `approvers` count, and how many it takes, in the set that is furthest from its quorum.
+    pub fn count(&self, approvers: impl Iterator<Item = ValidatorId> + Clone) -> (usize, usize) {
+        let count = |set: &ValidatorSet| {
+            let found = approvers.clone().filter(|member| set.contains(*member)).count();
+            (found, Committee::new(set.len().max(1)).quorum(FaultModel::Byzantine))
+        };
+        let counts = self.sets.iter().map(count);
+        counts.min_by_key(|(found, needed)| *found as isize - *needed as isize).expect("there is a set")
+    }
+}
+
+impl From<&[PublicKey]> for Electorate {
+    fn from(keys: &[PublicKey]) -> Self {
+        Self::new(keys, ValidatorSet::default())
     }
 }
 
@@ -29,28 +74,34 @@ pub struct Approved<M> {
 }
 
 impl<M: Approvable> Approved<M> {
-    /// Checks for a Byzantine quorum of approvals, whichever protocol runs.
-    pub fn check(&self, generation: Generation, operators: &[PublicKey]) -> Result<(), ProofError> {
-        let needed = Committee::new(operators.len()).quorum(FaultModel::Byzantine);
-        let context = Context::new(M::PURPOSE, &generation.0);
-        statement::check_signatures(context, &encode(&self.motion), &self.approvals, operators, needed)
+    pub fn check(&self, generation: Generation, members: &Electorate) -> Result<(), ProofError> {
+        let (electorate, approvers) =
+            (self.motion.electorate(members), self.approvals.iter().map(|(member, _)| *member));
+        let (context, (found, needed)) =
+            (Context::new(M::PURPOSE, &generation.0), electorate.count(approvers));
+        if found < needed {
+            return Err(ProofError::TooFewSigners { found, needed });
+        }
+        statement::check_signatures(context, &encode(&self.motion), &self.approvals, &electorate.keys, needed)
     }
 
-    /// How many members have approved it with these keys. The other approvals may be by other keys, or false.
-    pub fn approvers(&self, generation: Generation, operators: &[PublicKey]) -> usize {
-        let approves = |&(member, operator): &(usize, &PublicKey)| {
-            let approval = self.approvals.iter().find(|(approver, _)| approver.index() == member);
-            approval.is_some_and(|(_, approval)| self.motion.is_approved_by(generation, operator, approval))
+    /// How many of these `members` have approved it. The other approvals may be by other keys, or false.
+    pub fn approvers(&self, generation: Generation, members: &Electorate) -> usize {
+        let approves = |member: &ValidatorId| {
+            let approval = self.approvals.iter().find(|(approver, _)| approver == member);
+            (approval.zip(members.key_of(*member))).is_some_and(|((_, approval), operator)| {
+                self.motion.is_approved_by(generation, operator, approval)
+            })
         };
-        operators.iter().enumerate().filter(approves).count()
+        (0..members.keys.len() as u16).map(ValidatorId).filter(approves).count()
     }
 
     pub fn into_verified(
         self,
         generation: Generation,
-        operators: &[PublicKey],
+        members: &Electorate,
     ) -> Result<Verified<M>, ProofError> {
-        self.check(generation, operators).map(|()| Verified::new(self.motion))
+        self.check(generation, members).map(|()| Verified::new(self.motion))
     }
 }
 

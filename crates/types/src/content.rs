@@ -187,6 +187,10 @@ impl Content {
             Action::Member { order: MemberOrder::OpenAccounts { count, .. }, .. } => {
                 (!(1..=OPENED_AT_ONCE_MAX).contains(count)).then_some("one order opens 1 to 65,536 accounts")
             }
+            Action::Member { order: MemberOrder::ChangeMembers(approved), .. } => {
+                approved.motion.application()?.flaw()
+            }
+            Action::Member { order: MemberOrder::PostContact(contact), .. } => contact.flaw(),
             _ => None,
         }
     }

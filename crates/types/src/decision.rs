@@ -92,12 +92,25 @@ pub struct Undone {
     pub switch: Option<Switch>,
     /// A lost block has activated it. That alone is not taken back: the new epoch has this version.
     pub version: Option<FormatVersion>,
+    /// Every other set of members that a lost block has brought in. A quorum of each must approve too, or that set could go
+    /// on with its own chain.
+    pub member_sets: Vec<ValidatorSet>,
+    /// The operator keys of the members that lost blocks have admitted, in the order of their numbers.
+    pub newcomers: Vec<PublicKey>,
 }
 
 /// Its base's hash fixes its generation. Validators on empty disks do not know that generation, and must check the
 /// approvals, so those are signed in [the first](Generation::first).
 impl Approvable for Decision {
     const PURPOSE: Purpose = Purpose::Decision;
+
+    fn electorate(&self, members: &Electorate) -> Electorate {
+        let Undone { member_sets, newcomers, .. } = &self.undone;
+        Electorate {
+            keys: [&members.keys[..], newcomers].concat(),
+            sets: [&members.sets[..], member_sets].concat(),
+        }
+    }
 }
 
 impl Decision {

@@ -76,13 +76,20 @@ impl Handoffs {
         self.last().map_or(EpochNumber(1), |newest| newest.header.epoch.next())
     }
 
-    /// The members' operator keys in that epoch. Version 1 lists none, and has those of the genesis.
-    pub fn operators(&self, genesis: &Genesis) -> Vec<PublicKey> {
-        let listed = self
-            .last()
-            .and_then(|newest| newest.header.next_epoch.as_ref())
-            .map(|epoch| epoch.operators.clone());
-        listed.filter(|keys| !keys.is_empty()).unwrap_or_else(|| genesis.operators())
+    /// The members in that epoch.
+    pub fn committee(&self, genesis: &Genesis) -> Committee {
+        self.newest_config().map_or_else(|| genesis.committee(), EpochConfig::committee)
+    }
+
+    /// The same with their operator keys. Version 1 lists none, and has those of the genesis.
+    pub fn electorate(&self, genesis: &Genesis) -> Electorate {
+        let listed =
+            self.newest_config().map(|epoch| epoch.operators.clone()).filter(|keys| !keys.is_empty());
+        Electorate::new(&listed.unwrap_or_else(|| genesis.operators()), self.committee(genesis).retired())
+    }
+
+    fn newest_config(&self) -> Option<&EpochConfig> {
+        self.last()?.header.next_epoch.as_deref()
     }
 
     /// Those of recoveries, oldest first.
@@ -186,9 +193,26 @@ impl EpochChain {
         spans.map(|(kept, end)| within(end) - within(kept.config.number)).sum()
     }
 
-    /// The fewest that could seal a recovery which gives up blocks of this chain. It may go back into any epoch.
+    /// The fewest of the present members that could make a recovery which gives up blocks of this chain. It may go back into
+    /// any epoch's fault model, but [needs a quorum of these members](Undone::member_sets) however far it goes.
     pub fn least_quorum(&self) -> usize {
-        self.epochs.iter().map(|epoch| epoch.quorum()).min().expect("there is always a first epoch")
+        let weakest = self.epochs.iter().map(|epoch| epoch.model).min();
+        self.current().committee().quorum(weakest.expect("there is always a first epoch"))
+    }
+
+    /// The sets of members that this chain has had since it parted from `kept`, and that a decision on `base` would undo.
+    pub fn member_sets_beyond(&self, kept: &Self, base: &Frontier) -> Vec<ValidatorSet> {
+        let members = |epoch: &Epoch| ValidatorSet::from_iter(epoch.committee().validators());
+        let (mut staying, mut sets) = (members(kept.current()), Vec::new());
+        for (handoff, epoch) in self.handoffs.iter().zip(&self.epochs[1..]) {
+            if handoff.header.hash() == base.block {
+                staying = members(epoch);
+            } else if !kept.has_era(epoch.era()) && !sets.contains(&members(epoch)) {
+                sets.push(members(epoch));
+            }
+        }
+        sets.retain(|set| *set != staying && self.is_in_an_era_beyond(kept, base));
+        sets
     }
 
     pub fn network(&self) -> &NetworkId {
@@ -202,6 +226,11 @@ impl EpochChain {
     /// The members' operator keys in the current epoch.
     pub fn operators(&self) -> &[PublicKey] {
         self.operators_in(&self.current().config)
+    }
+
+    /// Who approves motions in the current epoch.
+    pub fn electorate(&self) -> Electorate {
+        Electorate::new(self.operators(), self.current().committee().retired())
     }
 
     fn operators_in<'a>(&'a self, epoch: &'a EpochConfig) -> &'a [PublicKey] {

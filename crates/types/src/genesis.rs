@@ -3,7 +3,7 @@
 use std::io;
 use std::num::NonZeroU32;
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use switchyard_crypto::HashDomain;
 
@@ -57,7 +57,7 @@ impl BorshSerialize for Genesis {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Member {
     pub name: String,

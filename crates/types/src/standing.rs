@@ -95,7 +95,7 @@ impl EpochChain {
             motion.round() == recovery.certificate.statement.slot.round
                 && self.newest_recovery().is_none_or(|own| motion.comes_after(own))
                 && motion.validators[..] == keys_of(recovery)[..]
-                && approved.approvers(Generation::first(self.network()), self.operators()) > liars_max
+                && approved.approvers(Generation::first(self.network()), &self.electorate()) > liars_max
         };
         let parting = theirs.handoffs().iter().find(|handoff| !self.holds(handoff));
         is_sealed(recovery) || parting.is_some_and(is_sealed) || decision.is_some_and(is_approved)
@@ -115,7 +115,7 @@ impl EpochChain {
             .then_some(version)
     }
 
-    fn is_in_an_era_beyond(&self, kept: &Self, base: &Frontier) -> bool {
+    pub(crate) fn is_in_an_era_beyond(&self, kept: &Self, base: &Frontier) -> bool {
         let is_kept = kept.has_era(self.current().era())
             || self.handoffs().last().is_some_and(|last| last.header.hash() == base.block);
         let is_superseded = self.has_missed_a_recovery_of(kept) && !kept.has_missed_a_recovery_of(self);

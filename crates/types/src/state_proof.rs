@@ -65,7 +65,8 @@ impl AccountProof {
             proved.map(|proved| cell.copy_from_slice(proved)).ok_or(())
         };
         let state = (account.0 < summary.accounts).then(|| Account::from_tables(account, read)).transpose();
-        against(header, summary.root(), state.ok().filter(|_| leaves.next().is_none()))
+        let state = against(header, summary.root(), state.ok().filter(|_| leaves.next().is_none()))?;
+        Ok(state.map(|account| account.frozen_with(&header.roster().frozen)))
     }
 }
 

@@ -13,6 +13,7 @@ pub fn motion_of(order: &MemberOrder) -> Option<(u64, Vec<u8>)> {
         MemberOrder::ChangeOperator(approved) => Some((approved.motion.number, encode(&approved.motion))),
         MemberOrder::SetCurrency(approved) => Some((approved.motion.number, encode(&approved.motion))),
         MemberOrder::Activate(approved) => Some((approved.motion.number, encode(&approved.motion))),
+        MemberOrder::ChangeMembers(approved) => Some((approved.motion.number, encode(&approved.motion))),
         _ => None,
     }
 }

@@ -277,6 +277,10 @@ pub fn describe_order(order: &MemberOrder) -> String {
             format!("opens {count} account(s) in currency {currency} under the key {key}")
         }
         MemberOrder::Activate(approved) => format!("submits the motion to {}", approved.motion.describe()),
+        MemberOrder::ChangeMembers(approved) => {
+            format!("submits the motion to {}", describe_membership_motion(&approved.motion))
+        }
+        MemberOrder::PostContact(contact) => format!("posts {}", describe_contact(contact)),
         MemberOrder::ImportNames(_) => "import the old names".into(),
         MemberOrder::SetCurrency(approved) => {
             format!("submits the motion to {}", describe_currency_motion(&approved.motion))
@@ -305,6 +309,39 @@ pub fn describe_motion(motion: &Motion) -> String {
 
 pub fn describe_operator_change(OperatorChange { member, key, .. }: &OperatorChange) -> String {
     format!("give member {member} the operator key {key}")
+}
+
+pub fn describe_membership_motion(MembershipMotion { member, change, .. }: &MembershipMotion) -> String {
+    match change {
+        MembershipChange::Admit(application) => {
+            let Member { name, validator_key, operator_key } = &application.member;
+            format!(
+                "admit {name:?} as member {member}, with the validator key {validator_key}, the operator key {operator_key}, {}",
+                describe_contact(&application.contact)
+            )
+        }
+        MembershipChange::Retire { successor: Some(successor) } => {
+            format!("retire member {member}, and give member {successor} the care of its accounts")
+        }
+        MembershipChange::Retire { successor: None } => {
+            format!("retire member {member}, and freeze all its accounts")
+        }
+    }
+}
+
+pub fn describe_contact(Contact { peer, api, api_certificates, client_certificates }: &Contact) -> String {
+    let address = |kind, address: &Option<String>| {
+        Some(format!("the {kind} address {}", address.as_ref()?.escape_debug()))
+    };
+    let listed =
+        |kind, list: &Option<Vec<Digest>>| Some(format!("{} {kind} certificate(s)", list.as_ref()?.len()));
+    let parts = [
+        address("peer", peer),
+        address("API", api),
+        listed("API", api_certificates),
+        listed("client", client_certificates),
+    ];
+    Vec::from_iter(parts.into_iter().flatten()).join(", ")
 }
 
 pub fn describe_currency_motion(

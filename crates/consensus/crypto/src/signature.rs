@@ -34,6 +34,8 @@ pub enum Purpose {
     Currency = 9,
     Import = 10,
     Activation = 11,
+    Membership = 12,
+    Application = 13,
     Witness = 32,
     Freshness = 33,
 }

@@ -17,7 +17,7 @@ pub async fn recover(context: &Arc<Context>, request: RecoverRequest) -> Result<
     let height = context.view.height();
     let decision = approved
         .clone()
-        .into_verified(Generation::first(&context.network), &handoffs.operators(&context.sources.genesis));
+        .into_verified(Generation::first(&context.network), &handoffs.electorate(&context.sources.genesis));
     // It serves a laggard too, which may be holding back from that chain, and one that has just seen it certified.
     let taken = decision.map(|decision| {
         context.sources.memory.note_decision(approved.clone());
@@ -56,5 +56,5 @@ fn is_approved_by_later_keys(
     let shown = shown.get_or_insert_with(|| EpochChain::new(&context.sources.genesis));
     *shown = shown.branch(&page).map_err(|error| malformed(&error))?;
     let epochs = shown.before(approved.motion.epoch);
-    Ok(approved.check(Generation::first(&context.network), epochs.operators()).is_ok())
+    Ok(approved.check(Generation::first(&context.network), &epochs.electorate()).is_ok())
 }

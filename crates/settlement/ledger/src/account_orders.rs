@@ -22,7 +22,7 @@ impl State {
 
     fn held_at(&self, member: ValidatorId, id: AccountId) -> Result<HolderCell, Outcome> {
         let holder = self.accounts.holder(id).ok_or(Outcome::UnknownAccount)?;
-        require(holder.member == member, Outcome::NotHeld).map(|()| holder)
+        require(self.sponsor(holder.member) == member, Outcome::NotHeld).map(|()| holder)
     }
 
     pub fn freeze_account(&mut self, member: ValidatorId, id: AccountId, frozen: bool) -> Verdict {

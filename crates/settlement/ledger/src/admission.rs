@@ -86,7 +86,7 @@ impl State {
         account: impl Fn(AccountId) -> Option<Account>,
     ) -> Result<ValidatorId, Fate> {
         let listed = |keys: &[PublicKey], member: ValidatorId| {
-            if keys.get(member.index()) == Some(&submission.key) {
+            if keys.get(member.index()) == Some(&submission.key) && governance.epoch.committee().has(member) {
                 Ok(member)
             } else {
                 Err(Fate::Unauthorised)

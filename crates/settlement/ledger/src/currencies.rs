@@ -86,7 +86,10 @@ impl State {
 
     pub fn resume_currency(&mut self, account: AccountId) -> Verdict {
         let id = self.issued_by(account)?;
-        require(self.accounts.holder(account).is_some_and(|issuer| !issuer.frozen), Outcome::Frozen)?;
+        require(
+            self.accounts.holder(account).is_some_and(|issuer| !self.is_frozen(issuer)),
+            Outcome::Frozen,
+        )?;
         self.currency_mut(id).paused = false;
         Ok(Outcome::Settled)
     }
@@ -101,7 +104,7 @@ impl State {
             None => known.iter().all(|other| other.code != motion.code),
         };
         require(fits && Currency::is_valid(&motion.code, motion.exponent), Outcome::WrongCurrency)?;
-        require(motion.issuer.index() < self.operators().len(), Outcome::NotIssuer)?;
+        require(self.committee().has(motion.issuer), Outcome::NotIssuer)?;
         require(self.accounts.count < ACCOUNTS_MAX, Outcome::LedgerFull)?;
         require(!motion.key.is_weak(), Outcome::WeakKey)
             .map(|()| Outcome::Opened(AccountId(self.accounts.count)))

@@ -211,6 +211,22 @@ impl<'a> Cutter<'a> {
                 let weighed = state.weigh_import(&approved.motion);
                 self.vote_on(member, approved, weighed, State::approve_import)
             }
+            MemberOrder::ChangeMembers(ref approved) => {
+                let weighed = state.weigh_membership(&approved.motion);
+                let is_forged =
+                    |application: &MemberApplication| !application.is_signed_for(&state.charter.network);
+                if weighed.is_success()
+                    && !self.unapproved.contains(&member)
+                    && approved.motion.application().is_some_and(is_forged)
+                {
+                    self.unapproved.push(member);
+                    return Err(Outcome::NotApproved);
+                }
+                self.vote_on(member, approved, weighed, |state, motion| {
+                    state.governance_mut().carry_membership(motion)
+                })
+            }
+            MemberOrder::PostContact(ref contact) => state.post_contact(member, contact, stamp.time)?,
             MemberOrder::SetCurrency(ref approved) => {
                 let weighed = state.weigh_currency(&approved.motion)?;
                 self.vote_on(member, approved, weighed, State::set_currency)
@@ -233,7 +249,9 @@ impl<'a> Cutter<'a> {
         if self.unapproved.contains(&sender) {
             return Outcome::TooSoon;
         }
-        if approved.check(self.state.generation(), self.state.operators()).is_err() {
+        let members =
+            Electorate::new(&self.state.governance.epoch.operators, self.state.committee().retired());
+        if approved.check(self.state.generation(), &members).is_err() {
             self.unapproved.push(sender);
             return Outcome::NotApproved;
         }
@@ -250,7 +268,11 @@ impl<'a> Cutter<'a> {
             || last_of_proposal && self.proposal.round.is_decided();
         if ends_epoch {
             let ended = self.state.governance.epoch.clone();
-            Arc::make_mut(&mut self.state.governance).begin_epoch(&ended, stamp, &parent, self.proposal);
+            if let Some(change) =
+                self.state.governance_mut().begin_epoch(&ended, stamp, &parent, self.proposal)
+            {
+                self.state.amend_roster(|roster| roster.record(change, stamp.height));
+            }
             self.state
                 .added
                 .orders
@@ -285,6 +307,7 @@ impl<'a> Cutter<'a> {
             next_epoch: ends_epoch.then(|| Box::new(governance.epoch.clone())),
         };
         header.set_rollout(&governance.rollout);
+        header.set_roster(&outline.added.members.mark);
         if let Some(deadline) = self.state.holds.next_deadline() {
             header.set_due(deadline);
         }

@@ -1,4 +1,4 @@
-//! Switches, activations, rejoins and new keys: all that ends an epoch.
+//! Switches, activations, rejoins, new keys and changes of members: all that ends an epoch.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use switchyard_types::limits::PROTOCOL_NAME_BYTES_MAX;
 use switchyard_types::*;
 
 use crate::register::Stamp;
-use crate::seats::{Debts, REJOINS, REKEYS, Seat, VALIDATOR_REST_MIN};
+use crate::seats::{Debts, POSTS, REJOINS, REKEYS, Seat, VALIDATOR_REST_MIN};
 
 /// Rejoins and new keys wait until the epoch is this old in block time, so that they go in groups.
 pub const EPOCH_SPAN_MIN: Duration = Duration::from_secs(3);
@@ -34,6 +34,8 @@ pub struct Governance {
     operators_waiting: BTreeMap<ValidatorId, PublicKey>,
     rejoins: Debts,
     rekeys: Debts,
+    posts: Debts,
+    membership_waiting: Option<MembershipMotion>,
 }
 
 impl Governance {
@@ -50,6 +52,8 @@ impl Governance {
             operators_waiting: BTreeMap::new(),
             rejoins: Debts::default(),
             rekeys: Debts::default(),
+            posts: Debts::default(),
+            membership_waiting: None,
         }
     }
 
@@ -65,8 +69,9 @@ impl Governance {
     }
 
     pub fn rekey(&mut self, member: ValidatorId, key: PublicKey, now: Timestamp) -> Outcome {
-        let taken =
-            self.validators().contains(&key) || self.seats.iter().any(|seat| seat.key.waiting == Some(key));
+        let taken = self.validators().contains(&key)
+            || self.seats.iter().any(|seat| seat.key.waiting == Some(key))
+            || self.is_a_newcomers(&key);
         if taken || key.is_weak() {
             return Outcome::WeakKey;
         }
@@ -96,6 +101,7 @@ impl Governance {
             (true, _) => Outcome::NoSuchSwitch,
             (false, Some(_)) => Outcome::SwitchPending,
             _ if !known || switch.protocol == self.epoch.protocol => Outcome::UnsuitableProtocol,
+            _ if switch.model > self.epoch.model && self.membership_waiting.is_some() => Outcome::TooSoon,
             _ if switch.height <= height => Outcome::HeightPassed,
             _ => Outcome::Settled,
         }
@@ -112,9 +118,9 @@ impl Governance {
         let keys = [&self.epoch.operators, &self.epoch.validators].into_iter().flatten();
         let is_taken = keys.chain(self.operators_waiting.values()).any(|key| *key == change.key);
         match () {
-            _ if change.member.index() >= self.epoch.operators.len() => Outcome::NotApproved,
+            _ if !self.committee().has(change.member) => Outcome::NotApproved,
             _ if change.number != self.motions => Outcome::Lapsed,
-            _ if is_taken || change.key.is_weak() => Outcome::WeakKey,
+            _ if is_taken || self.is_a_newcomers(&change.key) || change.key.is_weak() => Outcome::WeakKey,
             _ => Outcome::Settled,
         }
     }
@@ -156,13 +162,48 @@ impl Governance {
         self.motions += 1;
     }
 
-    fn committee(&self) -> Committee {
-        Committee::new(self.seats.len())
+    /// The outcome of a motion without a [flaw](MembershipMotion::flaw), given what already waits for the epoch to end.
+    pub fn weigh_membership(&self, motion: &MembershipMotion) -> Outcome {
+        let mut waiting = self
+            .seats
+            .iter()
+            .filter_map(|seat| seat.key.waiting.as_ref())
+            .chain(self.operators_waiting.values());
+        match motion.application() {
+            _ if self.membership_waiting.is_some() => Outcome::TooSoon,
+            Some(application) if waiting.any(|key| application.keys().contains(key)) => Outcome::WeakKey,
+            _ => Outcome::Settled,
+        }
     }
 
-    /// Whether a rejoin, a new key or a version waits for the epoch to end.
+    /// Applies a motion that a quorum has approved, and that [`Self::weigh_membership`] has passed.
+    pub fn carry_membership(&mut self, motion: &MembershipMotion) {
+        self.membership_waiting = Some(motion.clone());
+        self.motions += 1;
+    }
+
+    fn is_a_newcomers(&self, key: &PublicKey) -> bool {
+        let application = self.membership_waiting.as_ref().and_then(MembershipMotion::application);
+        application.is_some_and(|application| application.keys().contains(key))
+    }
+
+    /// Whether `member` may post its record now. If so, that is counted.
+    pub fn draw_post(&mut self, member: ValidatorId, now: Timestamp) -> bool {
+        let is_allowed = self.posts.allows(POSTS, member, now);
+        if is_allowed {
+            self.posts.draw(POSTS, member, now);
+        }
+        is_allowed
+    }
+
+    fn committee(&self) -> Committee {
+        self.epoch.committee()
+    }
+
+    /// Whether a rejoin, a new key, a change of members or a version waits for the epoch to end.
     pub fn is_ending(&self) -> bool {
         !self.operators_waiting.is_empty()
+            || self.membership_waiting.is_some()
             || self.rollout.is_due(self.committee())
             || self.seats.iter().any(|seat| seat.rejoin.waiting.is_some() || seat.key.waiting.is_some())
     }
@@ -179,13 +220,15 @@ impl Governance {
 
     /// `parent` is that of the last block. The new epoch begins an era unless it has the signers of `ended`.
     /// So it does after a decision, since lost disks may have signed under the epoch numbers that follow.
+    ///
+    /// It returns the change of members that has taken effect, if any.
     pub fn begin_epoch(
         &mut self,
         ended: &EpochConfig,
         last_block: Stamp,
         parent: &Digest,
         proposal: &Proposal,
-    ) {
+    ) -> Option<MembershipMotion> {
         if self.switches_after(last_block.height)
             && let Some(switch) = self.pending_switch.take()
         {
@@ -200,10 +243,11 @@ impl Governance {
         }
         self.epoch.number = self.epoch.number.next();
         // The proposer is the proposal's own word, which a liar can make anything.
-        self.epoch.first_leader = ValidatorId(proposal.proposer.0 % committee.size() as u16);
+        self.epoch.first_leader = committee.in_turn(committee.place_of(proposal.proposer) as u64);
         self.epoch.rejoined.clear();
         self.epoch_began = last_block.time;
-        for (validator, seat) in committee.validators().zip(&mut self.seats) {
+        let change = self.change_members(proposal, last_block.time);
+        for (validator, seat) in (0..).map(ValidatorId).zip(&mut self.seats) {
             let nonce = seat.rejoin.grant(last_block.time);
             self.epoch.rejoined.extend(nonce.map(|nonce| Rejoin { validator, nonce }));
             if nonce.is_some() {
@@ -218,8 +262,37 @@ impl Governance {
         for (member, key) in std::mem::take(&mut self.operators_waiting) {
             self.epoch.operators[member.index()] = key;
             self.rekeys.forgive(member);
+            self.posts.forgive(member);
         }
         self.epoch.follow(ended, parent, proposal);
+        change
+    }
+
+    /// A recovery readmits a quorum of the members that it finds, so a motion waits for the epoch after it.
+    fn change_members(&mut self, proposal: &Proposal, now: Timestamp) -> Option<MembershipMotion> {
+        if let Some(loss) = proposal.loss() {
+            self.retire_numbers_below(usize::from(loss.next_member).min(limits::VALIDATORS_MAX));
+        }
+        let motion = self.membership_waiting.take_if(|_| !proposal.round.is_decided())?;
+        motion.apply_to(&mut self.epoch);
+        self.seats.resize(self.epoch.validators.len(), Seat::IDLE);
+        self.seats[motion.member.index()] = Seat::IDLE;
+        self.operators_waiting.remove(&motion.member);
+        self.rollout.hear(motion.member, false, now);
+        if self.rollout.is_due(self.committee()) {
+            self.rollout.call_roll(now);
+        }
+        Some(motion)
+    }
+
+    /// Lost blocks may have given these numbers out. An admission that waits for one of them lapses.
+    fn retire_numbers_below(&mut self, next: usize) {
+        while self.seats.len() < next {
+            let nobody = self.epoch.admit(Account::RETIRED.key, Account::RETIRED.key);
+            self.epoch.retire(nobody);
+            self.seats.push(Seat::IDLE);
+            self.membership_waiting.take_if(|motion| motion.member == nobody);
+        }
     }
 }
 

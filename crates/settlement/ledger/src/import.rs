@@ -46,13 +46,15 @@ impl Ledger {
 
 impl State {
     pub fn take_import_step(&mut self, member: ValidatorId, step: &ImportStep) -> Outcome {
+        let committee = self.committee();
         let Some(import) = self.added.import.as_mut() else { return Outcome::Lapsed };
         match step {
             ImportStep::Vouch { root } if import.next_piece.is_none() => {
                 let vouched = &mut Arc::make_mut(import).vouched;
                 vouched.insert(member, *root);
-                let liars_max = Committee::new(self.governance.validators().len()).liars_max();
-                if vouched.values().filter(|other| *other == root).count() > liars_max {
+                if vouched.iter().filter(|(by, other)| committee.has(**by) && *other == root).count()
+                    > committee.liars_max()
+                {
                     self.await_piece(*root);
                 }
             }

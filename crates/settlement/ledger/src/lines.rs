@@ -106,7 +106,7 @@ impl State {
         let parties = self.accounts.holder(transfer.from).zip(self.accounts.holder(transfer.to));
         let (payer, payee) = parties.ok_or(Outcome::UnknownAccount)?;
         require(transfer.amount > 0, Outcome::ZeroAmount)?;
-        require(!payer.frozen && !payee.frozen, Outcome::Frozen)?;
+        require(!self.is_frozen(payer) && !self.is_frozen(payee), Outcome::Frozen)?;
         require(payer.currency == payee.currency, Outcome::WrongCurrency).map(|()| payer)
     }
 

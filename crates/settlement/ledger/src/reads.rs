@@ -91,7 +91,7 @@ impl Ledger {
                 }
                 Ok::<_, Infallible>(())
             });
-            account
+            account.frozen_with(&self.version(height).outline.added.members.mark.frozen)
         })
     }
 
@@ -124,6 +124,11 @@ impl Ledger {
         self.check_readable(height)?;
         let Version { summary, outline, .. } = self.version(height);
         Ok(CurrenciesProof { summary: *summary, currencies: outline.currencies.to_vec() })
+    }
+
+    /// The roster at a recent height.
+    pub fn roster_at(&self, height: Height) -> Result<Arc<Roster>, ReadError> {
+        self.check_readable(height).map(|()| self.version(height).outline.added.members.roster.clone())
     }
 
     /// The record of a hold, a deal or a [share](share_id) at a recent height, with its proof. None if it has not

@@ -11,6 +11,7 @@ use switchyard_types::*;
 
 use crate::Ledger;
 use crate::accounts::Words;
+use crate::members::Members;
 use crate::memo::ID_MEMO_BYTES;
 use crate::names::{Book, NamePage, Quota};
 use crate::pages::{Page, SLAB_PAGES, put_in_one_slab};
@@ -31,13 +32,15 @@ struct Assembly {
     pages: BTreeMap<u32, Page>,
     ids: VecDeque<Arc<Segment<ID_MEMO_BYTES>>>,
     open_name_page: NamePage,
+    /// As much of its encoding as has come.
+    roster: Vec<u8>,
 }
 
 impl Assembly {
     fn begin(piece: &[u8], state_root: Digest) -> Option<Self> {
         let outline = decode::<Outline>(piece).filter(|outline| outline.summary().root() == state_root)?;
-        let (pages, ids, open_name_page) = Default::default();
-        Some(Self { parts: outline.parts().collect(), outline, pages, ids, open_name_page })
+        let (pages, ids, open_name_page, roster) = Default::default();
+        Some(Self { parts: outline.parts().collect(), outline, pages, ids, open_name_page, roster })
     }
 
     /// None unless the piece with this `number` is a page, and `piece` is it.
@@ -62,6 +65,9 @@ impl Assembly {
             Part::OpenNamePage => {
                 let page: NamePage = decode(piece)?;
                 (page.digest() == self.outline.added.book.digest).then(|| self.open_name_page = page)
+            }
+            Part::Roster(nth) => {
+                self.outline.added.members.has_piece(nth, piece).then(|| self.roster.extend(piece))
             }
             _ => self.check_page(number, piece).map(|page| _ = self.pages.insert(number, page)),
         }
@@ -130,8 +136,11 @@ impl Restorer {
 
     pub fn finish(self) -> Result<Ledger, PieceError> {
         let (is_complete, missing) = (self.is_complete(), PieceError::Missing { piece: self.next_piece });
-        let Assembly { outline, pages, ids, open_name_page, .. } =
+        let Assembly { mut outline, pages, ids, open_name_page, roster, .. } =
             self.assembly.filter(|_| is_complete).ok_or(missing)?;
+        if !roster.is_empty() {
+            outline.added.members = Members::new(borsh::from_slice(&roster).map_err(|_| missing)?).into();
+        }
         let mut pages = pages.into_values();
         let of_tables = Table::ALL.map(|table| pages.by_ref().take(outline.pages(table)).collect());
         let ((accounts, holds), ids) = parallel::join(

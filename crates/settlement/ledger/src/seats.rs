@@ -20,6 +20,8 @@ pub struct Ration {
 pub const REJOINS: Ration = Ration { burst: 24, period: Duration::from_secs(600) };
 /// A new key begins an era, whose handoff is in every later receipt.
 pub const REKEYS: Ration = Ration { burst: 2, period: Duration::from_secs(24 * 3600) };
+/// Every client fetches the roster again after a member has posted its record.
+pub const POSTS: Ration = Ration { burst: 24, period: Duration::from_secs(600) };
 
 /// For each member that has drawn on a ration, when it will have earned all of it back.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]

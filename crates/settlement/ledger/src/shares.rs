@@ -13,6 +13,9 @@
 //! | Epochs and eras | | see [`crate::seats`] | |
 //! | The log | | | |
 //!
+//! The parts are those of the epoch's members. What a member holds beyond its part counts against the pool, so nothing is
+//! taken from anybody when a newcomer makes the parts smaller. A retired member has no part of its own.
+//!
 //! The log takes whatever is ordered, and the engine rations that. Its pruning follows its bytes.
 
 use std::sync::Arc;
@@ -71,8 +74,16 @@ pub struct Allowance {
 }
 
 impl Allowance {
-    pub(crate) fn own_part(self, members: usize) -> u32 {
-        self.own / members as u32
+    pub(crate) fn own_part(self, members: Committee, member: ValidatorId) -> u32 {
+        if members.has(member) { self.own / members.size() as u32 } else { 0 }
+    }
+
+    /// How much of what each member has `used` lies beyond its own part, in all.
+    fn drawn_by_all(self, used: &[u32], members: Committee) -> u32 {
+        (0..)
+            .zip(used)
+            .map(|(member, count)| count.saturating_sub(self.own_part(members, ValidatorId(member))))
+            .sum()
     }
 
     /// How much more of the pool a member may have, if it has `drawn` so much of what is `drawn_by_all`.
@@ -81,11 +92,11 @@ impl Allowance {
     }
 
     /// Whether `member` may have so many `more` than it has `used`.
-    fn admits(self, used: &[u32], members: usize, member: ValidatorId, more: u32) -> bool {
-        let beyond_own = |count: u32| count.saturating_sub(self.own_part(members));
+    fn admits(self, used: &[u32], members: Committee, member: ValidatorId, more: u32) -> bool {
+        let beyond_own = |count: u32| count.saturating_sub(self.own_part(members, member));
         let has = used.get(member.index()).copied().unwrap_or_default();
         let (drawn, wanted) = (beyond_own(has), beyond_own(has + more));
-        wanted == 0 || wanted - drawn <= self.left_in_pool(drawn, used.iter().copied().map(beyond_own).sum())
+        wanted == 0 || wanted - drawn <= self.left_in_pool(drawn, self.drawn_by_all(used, members))
     }
 }
 
@@ -153,23 +164,23 @@ pub struct Turn {
 
 impl State {
     pub fn has_room_for_accounts(&self, member: ValidatorId, count: u32, now: Timestamp) -> bool {
-        let (shares, capacity, members) =
-            (&self.added.shares, &self.charter.capacity, self.operators().len());
+        let (shares, capacity, members) = (&self.added.shares, &self.charter.capacity, self.committee());
         let opened = &shares.accounts_opened;
         let inherited = self.accounts.count - opened.0.iter().sum::<u32>();
         let room = capacity.accounts.saturating_sub(inherited);
-        let own = room / 2 / members as u32;
-        let pooled: u32 = opened.0.iter().map(|count| count.saturating_sub(own)).sum();
-        let drawn = count.min((opened.of(member) + count).saturating_sub(own));
+        let own = room / 2 / members.size() as u32 * members.size() as u32;
+        let allowance = Allowance { own, pool: room - own };
+        let drawn =
+            count.min((opened.of(member) + count).saturating_sub(allowance.own_part(members, member)));
         let today = if shares.day == day_of(now) { &shares.opened_that_day.0[..] } else { &[] };
         self.accounts.count + count <= capacity.accounts
-            && (drawn == 0 || pooled + drawn <= room - own * members as u32)
+            && (drawn == 0 || allowance.drawn_by_all(&opened.0, members) + drawn <= allowance.pool)
             && capacity.accounts_per_day.admits(today, members, member, count)
     }
 
     pub fn has_room_for_key(&self, member: ValidatorId, key: &PublicKey) -> bool {
         let (keys, allowance) = (&self.accounts.keys, self.charter.capacity.keys);
-        keys.find(key).is_some() || allowance.admits(&keys.sponsored().0, self.operators().len(), member, 1)
+        keys.find(key).is_some() || allowance.admits(&keys.sponsored().0, self.committee(), member, 1)
     }
 
     /// Finds room for the id of a submission for which `member` answers: in the pool, or else by a turn.
@@ -183,7 +194,7 @@ impl State {
         if extent.len() < capacity.ids {
             return Ok(None);
         }
-        let (shares, second) = (&self.added.shares, now.0 / SECOND_MICROS);
+        let (shares, second, member) = (&self.added.shares, now.0 / SECOND_MICROS, self.sponsor(member));
         let is_order = matches!(content.action, Action::Member { .. });
         let key = turn_key(content.scope(), is_order, second);
         let payer = match content.scope() {
@@ -193,7 +204,7 @@ impl State {
         let used = if shares.second == second { shares.reserved_ids.of(member) } else { 0 };
         // A member stops one of its accounts from drawing on its reserve by freezing it.
         let may_draw = |payer: HolderCell| {
-            !payer.frozen && used < capacity.ids_reserved_per_second / self.operators().len() as u32
+            !self.is_frozen(payer) && used < capacity.ids_reserved_per_second / self.committee().size() as u32
         };
         if self.ids.find(&key, &extent).is_some() || !payer.is_none_or(may_draw) {
             return Err(Fate::Full);

@@ -1,7 +1,7 @@
 //! The committed state in pieces, made on another thread while execution goes on.
 //!
-//! The pieces are the outline, the pages of each table and of the name counts, the segments of ids, newest first, and the
-//! open page of the book of names. A page is checked by the outline alone, and any other piece by those before it. The
+//! The pieces are the outline, the pages of each table and of the name counts, the segments of ids, newest first, the
+//! open page of the book of names, and the roster. A page is checked by the outline alone, and any other piece by those before it. The
 //! book's closed pages never change, so no snapshot repeats them.
 //!
 //! A snapshot copies a few pages at a time from the running ledger, and takes them back to its own block by what the
@@ -42,6 +42,7 @@ pub(crate) enum Part {
     NameCounts(usize),
     Ids(u64),
     OpenNamePage,
+    Roster(usize),
 }
 
 impl Outline {
@@ -60,6 +61,7 @@ impl Outline {
             .chain(counts)
             .chain(ids)
             .chain(open_page)
+            .chain((0..self.added.members.piece_count()).map(Part::Roster))
     }
 
     pub(crate) fn size(&self) -> StateSize {
@@ -67,7 +69,7 @@ impl Outline {
         let pages = tables + Words::pages_for(self.added.quota.cells);
         let others = 1 + self.ids.segments().count() + usize::from(self.added.book.open_bytes > 0);
         StateSize {
-            pieces: (pages + others) as u32,
+            pieces: (pages + others + self.added.members.piece_count()) as u32,
             loose_pieces: pages as u32,
             submissions: self.ids.end,
             recent_submissions: self.ids.len(),
@@ -154,6 +156,7 @@ impl<Parts: Iterator<Item = Part> + Clone> PieceMaker<Parts> {
                 encode(&segment)
             }
             Part::OpenNamePage => encode(&self.open_name_page),
+            Part::Roster(number) => self.outline.added.members.piece(number),
         })
     }
 }

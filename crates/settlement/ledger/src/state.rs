@@ -12,6 +12,7 @@ use crate::currencies::opening_currencies;
 use crate::governance::Governance;
 use crate::holds::Holds;
 use crate::import::Import;
+use crate::members::Members;
 use crate::memo::ID_MEMO_BYTES;
 use crate::names::{Book, BookEnd, NamePage, OrderQuota, Quota, QuotaOutline};
 use crate::register::{Extent, Register};
@@ -23,6 +24,8 @@ const REST: HashDomain = HashDomain::new("switchyard 1 state rest");
 
 /// What no block changes.
 pub struct Charter {
+    pub network: NetworkId,
+    pub founders: Vec<Member>,
     /// Those of the genesis.
     currencies: Vec<FoundingCurrency>,
     pub capacity: Capacity,
@@ -30,7 +33,12 @@ pub struct Charter {
 
 impl Charter {
     pub fn new(genesis: &Genesis) -> Self {
-        Self { currencies: genesis.currencies.clone(), capacity: Capacity::default() }
+        Self {
+            network: genesis.id(),
+            founders: genesis.members.clone(),
+            currencies: genesis.currencies.clone(),
+            capacity: Capacity::default(),
+        }
     }
 }
 
@@ -42,6 +50,7 @@ pub struct Additions {
     pub shares: Shares,
     pub orders: OrderQuota,
     pub import: Option<Arc<Import>>,
+    pub members: Arc<Members>,
 }
 
 /// The small parts of a state, with the hashes of the large. The state root covers all of it.
@@ -112,10 +121,6 @@ impl State {
 
     pub fn governance_mut(&mut self) -> &mut Governance {
         Arc::make_mut(&mut self.governance)
-    }
-
-    pub fn operators(&self) -> &[PublicKey] {
-        &self.governance.epoch.operators
     }
 
     /// Holds between blocks only.

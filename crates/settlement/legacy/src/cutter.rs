@@ -215,7 +215,10 @@ impl<'a> Cutter<'a> {
         if unapproved.iter().filter(|earlier| **earlier == sender).count() == failures_max {
             return Outcome::TooSoon;
         }
-        if approved.check(Generation::first(&self.state.charter.network), self.state.operators()).is_err() {
+        if approved
+            .check(Generation::first(&self.state.charter.network), &self.state.operators().into())
+            .is_err()
+        {
             unapproved.push(sender);
             return Outcome::NotApproved;
         }

@@ -53,7 +53,9 @@ impl Reader {
             let next = AccountId(next_account(&self.history.step(recovery.header.height)?.0.proposal));
             accounts.range_mut(..next).for_each(|(_, account)| _ = account.get_or_insert(Account::RETIRED));
         }
-        Ok(ids.iter().map(|id| accounts[id]).collect())
+        let frozen =
+            self.ledger().read().live().map_or(Vec::new(), |ledger| ledger.roster().frozen_at(height));
+        Ok(ids.iter().map(|id| accounts[id].map(|account| account.frozen_with(&frozen))).collect())
     }
 
     /// Fills `accounts` from the newest sound snapshot up to `height`, or the genesis, and returns its height.

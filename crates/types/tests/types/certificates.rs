@@ -109,11 +109,16 @@ fn repeated_unknown_and_forged_signers_spoil_any_kind_of_quorum() {
 fn a_switch_needs_33_distinct_operators_even_in_a_crash_epoch() {
     let network = Network::new(49, Crash);
     let operators: Vec<_> = network.genesis.members.iter().map(|member| member.operator_key).collect();
-    let check = |motion: &ApprovedMotion| motion.check(Generation::first(&network.genesis.id()), &operators);
+    let check = |motion: &ApprovedMotion| {
+        motion.check(Generation::first(&network.genesis.id()), &operators[..].into())
+    };
     let approved = network.motion(33);
     assert_eq!(check(&approved), Ok(()));
     assert_eq!(check(&network.motion(32)), too_few(32, 33));
-    assert_eq!(approved.check(Generation(Digest::ZERO), &operators), Err(ProofError::BadSignature));
+    assert_eq!(
+        approved.check(Generation(Digest::ZERO), &operators[..].into()),
+        Err(ProofError::BadSignature)
+    );
     for (approvals, refusal) in padded_lists(&approved.approvals) {
         assert_eq!(check(&ApprovedMotion { approvals, ..approved.clone() }), Err(refusal));
     }

@@ -104,7 +104,7 @@ fn an_unknown_variant_may_be_newer_and_missing_bytes_are_not() {
 #[test]
 fn approvals_hold_in_their_own_generation_only() {
     let network = Network::new(4, Byzantine);
-    let check_in = |chain: EpochChain| network.motion(3).check(chain.generation(), chain.operators());
+    let check_in = |chain: EpochChain| network.motion(3).check(chain.generation(), &chain.electorate());
     assert_eq!(
         [network.epochs(), recovered(&network, 1, &[])].map(check_in),
         [Ok(()), Err(ProofError::BadSignature)]

@@ -312,7 +312,7 @@ async fn submit(
     } else {
         findings.require_sound(decision)?;
         findings.require_fit_to_send(decision)?;
-        approved.check(Generation::first(client.network_id()), findings.epochs.operators()).map_err(
+        approved.check(Generation::first(client.network_id()), &findings.epochs.electorate()).map_err(
             |error| {
                 Failure::refused(
                     Outcome::NotApproved.name(),

@@ -24,6 +24,8 @@ pub enum Objection {
     LaterRecovery,
     #[error("it does not say that it gives up the crash epoch which this validator remembers")]
     CrashEpoch,
+    #[error("it does not say that it undoes a change of members which this validator remembers")]
+    OtherMembers,
     #[error("it would undo the activation of version {version}, which this validator remembers")]
     LowerVersion { version: FormatVersion },
 }

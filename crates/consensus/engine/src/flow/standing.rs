@@ -147,6 +147,11 @@ impl Core {
         if let Some(version) = activated.filter(|_| activated > decision.undone.version) {
             return Err(Objection::LowerVersion { version });
         }
+        let mut sets =
+            self.lineages.remembered.iter().flat_map(|its| its.member_sets_beyond(own, &decision.base));
+        if sets.any(|set| !decision.undone.member_sets.contains(&set)) {
+            return Err(Objection::OtherMembers);
+        }
         self.lineages.take_decision(decision);
         Ok(())
     }

@@ -28,7 +28,7 @@ impl State {
         let holders: Option<Vec<_>> =
             deal.parties.iter().map(|party| self.accounts.holder(party.account)).collect();
         let holders = holders.ok_or(Outcome::UnknownAccount)?;
-        require(holders.iter().all(|holder| !holder.frozen), Outcome::Frozen)?;
+        require(holders.iter().all(|holder| !self.is_frozen(*holder)), Outcome::Frozen)?;
         let mut sums = [0; CURRENCIES_MAX];
         for (holder, party) in holders.iter().zip(&deal.parties) {
             sums[usize::from(holder.currency.0)] += party.net;

@@ -49,14 +49,19 @@ impl Occupancy {
     }
 
     /// How many records the member has there, and how many more it may have.
-    fn used_and_left(&self, room: HoldRoom, allowance: Allowance, members: usize) -> (u32, u32) {
+    fn used_and_left(
+        &self,
+        room: HoldRoom,
+        allowance: Allowance,
+        members: impl Fn() -> Committee,
+    ) -> (u32, u32) {
         let class = &self.classes[usize::from(room.is_long)];
         if room.is_pooled {
             let used = class.pooled.of(room.member);
             (used, allowance.left_in_pool(used, class.pooled_by_all))
         } else {
             let used = class.own.of(room.member);
-            (used, allowance.own_part(members).saturating_sub(used))
+            (used, allowance.own_part(members(), room.member).saturating_sub(used))
         }
     }
 }
@@ -72,8 +77,8 @@ impl State {
         let Capacity { short_holds, long_holds, .. } = self.charter.capacity;
         let (allowance, occupancy) = (if is_long { long_holds } else { short_holds }, self.holds.occupancy());
         [true, false].into_iter().find_map(|is_pooled| {
-            let mut room = HoldRoom { member, is_long, is_pooled, key: None };
-            let (used, left) = occupancy.used_and_left(room, allowance, self.operators().len());
+            let mut room = HoldRoom { member: self.sponsor(member), is_long, is_pooled, key: None };
+            let (used, left) = occupancy.used_and_left(room, allowance, || self.committee());
             let mut by_key = 0;
             if used >= left {
                 let key = self.accounts.get(account).expect("its key has been checked").key;

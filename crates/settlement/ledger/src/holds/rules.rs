@@ -55,7 +55,8 @@ impl State {
                 Operation::Hold { .. } | Operation::Join(_) | Operation::Cancel(_)
             );
             if may_name_a_record && outcome.is_success() {
-                let member = self.accounts.holder(transfer.from).expect("its line has succeeded").member;
+                let member =
+                    self.sponsor(self.accounts.holder(transfer.from).expect("its line has succeeded").member);
                 self.quota.charge((transfer.from, member), day_of(now), false, &self.charter.capacity.names);
             }
         }

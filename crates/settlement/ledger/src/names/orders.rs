@@ -23,6 +23,8 @@ fn purpose_of(order: &MemberOrder) -> usize {
         | ChangeOperator(_)
         | SetCurrency(_)
         | Activate(_)
+        | ChangeMembers(_)
+        | PostContact(_)
         | ImportNames(_) => 2,
     }
 }

@@ -61,7 +61,7 @@ impl State {
     }
 
     fn member_of(&self, actor: AccountId) -> ValidatorId {
-        self.accounts.get(actor).expect("the actor has been authorised").member
+        self.sponsor(self.accounts.get(actor).expect("the actor has been authorised").member)
     }
 
     /// Counts the lines of a submission that stands at `index` in its block, if it has a name.

@@ -12,6 +12,7 @@ mod hold_room;
 mod holds;
 mod keys;
 mod members;
+mod membership;
 mod model;
 mod name_limits;
 mod names;

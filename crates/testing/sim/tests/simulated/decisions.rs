@@ -31,7 +31,7 @@ pub fn approve(cluster: &Cluster, motion: Decision) -> Verified<Decision> {
         })
         .collect();
     Approved { motion, approvals }
-        .into_verified(Generation::first(&network), &cluster.genesis.operators())
+        .into_verified(Generation::first(&network), &EpochChain::new(&cluster.genesis).electorate())
         .unwrap()
 }
 

@@ -24,10 +24,19 @@ impl Findings {
             .map_or(self.epochs.protocol_of(&self.certified), |next| &next.protocol);
         let replaced = |keys: fn(&EpochChain) -> &[PublicKey]| {
             let differs = |member: &ValidatorId| {
-                furthest.is_some_and(|lost| keys(lost)[member.index()] != keys(&self.epochs)[member.index()])
+                furthest.is_some_and(|lost| {
+                    keys(lost)
+                        .get(member.index())
+                        .is_some_and(|key| *key != keys(&self.epochs)[member.index()])
+                })
             };
             committee.validators().filter(differs).collect()
         };
+        let mut member_sets =
+            Vec::from_iter(self.lost.iter().flat_map(|lost| lost.member_sets_beyond(&self.epochs, &base)));
+        member_sets.sort_by_cached_key(encode);
+        member_sets.dedup();
+        let most_keys = self.lost.iter().map(EpochChain::operators).max_by_key(|keys| keys.len());
         Undone {
             next_account: handoffs()
                 .map(Handoff::next_account)
@@ -36,7 +45,8 @@ impl Findings {
             next_member: handoffs()
                 .filter_map(Handoff::loss)
                 .map(|loss| loss.next_member)
-                .fold(committee.size() as u16, u16::max),
+                .chain(self.lost.iter().map(|lost| lost.current().committee().numbers() as u16))
+                .fold(committee.numbers() as u16, u16::max),
             generations: known.difference(&passed(&self.epochs)).copied().collect(),
             crash_epoch: self.gives_up_crash_epoch(base),
             protocol: furthest
@@ -46,6 +56,11 @@ impl Findings {
             operator_keys: replaced(EpochChain::operators),
             switch: self.certified.pending_switch.clone(),
             version: self.lost.iter().filter_map(|lost| lost.version_beyond(&self.epochs, &base)).max(),
+            member_sets,
+            newcomers: most_keys
+                .and_then(|keys| keys.get(committee.numbers()..))
+                .unwrap_or_default()
+                .to_vec(),
         }
     }
 

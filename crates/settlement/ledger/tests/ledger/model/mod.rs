@@ -474,6 +474,7 @@ impl Model {
             }
             ImportNames(_) => return Err(Outcome::Lapsed),
             Activate(_) => unreachable!("the workload activates no version"),
+            ChangeMembers(_) | PostContact(_) => unreachable!("the workload keeps its members"),
             SetCurrency(ref approved) => return Err(self.set_currency(member, approved)?),
             FreezeAccount { account, frozen } => self.held(member, account)?.frozen = frozen,
             RekeyAccount { account, key } => {

@@ -1,0 +1,238 @@
+//! Admitting and retiring members, and their records.
+
+use std::time::Duration;
+
+use switchyard_ledger::{Allowance, Capacity, EPOCH_SPAN_MIN, POSTS};
+use switchyard_types::Outcome::*;
+use switchyard_types::*;
+
+use crate::chain::*;
+
+fn contact(host: &str) -> Contact {
+    Contact { peer: Some(format!("{host}:1")), api: Some(format!("{host}:2")), ..Contact::default() }
+}
+
+fn newcomers_key(member: u16, kind: u8) -> SecretKey {
+    SecretKey::from_seed(&[[member as u8; 16], [kind; 16]].as_flattened().try_into().unwrap())
+}
+
+fn admit(chain: &Chain, member: u16, name: &str) -> MembershipMotion {
+    let [validator, operator] = [1, 2].map(|kind| newcomers_key(member, kind));
+    let application =
+        MemberApplication::sign(&chain.genesis.id(), name.into(), contact("new"), &validator, &operator);
+    MembershipMotion { change: MembershipChange::Admit(application.into()), ..retire(chain, member, None) }
+}
+
+fn retire(chain: &Chain, member: u16, successor: Option<u16>) -> MembershipMotion {
+    let change = MembershipChange::Retire { successor: successor.map(ValidatorId) };
+    MembershipMotion { number: chain.ledger.certified().motions, member: ValidatorId(member), change }
+}
+
+fn submit(chain: &mut Chain, make: impl Fn(&Chain) -> MembershipMotion) -> Outcome {
+    chain.obey(0, MemberOrder::ChangeMembers(chain.approved(make(chain), 4)))
+}
+
+fn end_epoch(chain: &mut Chain) -> EpochConfig {
+    chain.wait(EPOCH_SPAN_MIN);
+    *chain.settle(&[]).headers[0].next_epoch.clone().unwrap()
+}
+
+fn carry(chain: &mut Chain, make: impl Fn(&Chain) -> MembershipMotion) -> EpochConfig {
+    assert_eq!(submit(chain, make), Settled);
+    end_epoch(chain)
+}
+
+fn members(epoch: &EpochConfig) -> Vec<u16> {
+    epoch.committee().validators().map(|member| member.0).collect()
+}
+
+/// By the ledger, and by both kinds of proof.
+fn is_frozen(chain: &Chain, account: u32) -> bool {
+    let (id, header) = (AccountId(account), chain.ledger.certified());
+    let reading = chain.ledger.read(id, None).unwrap();
+    assert_eq!(reading.proof.check(id, header).unwrap(), reading.account);
+    assert_eq!(
+        AccountsProof::join([(id, reading.proof)]).unwrap().check(&[id], header).unwrap(),
+        [reading.account]
+    );
+    reading.account.unwrap().frozen
+}
+
+#[test]
+fn a_newcomer_gives_orders_from_the_next_epoch_and_raises_the_quorum() {
+    let mut chain = Chain::new(4);
+    let open = |chain: &mut Chain| {
+        let action =
+            Action::Member { member: ValidatorId(4), order: MemberOrder::OpenAccount { key: key(9) } };
+        let order = chain.submission(newcomers_key(4, 2).public_key(), action);
+        chain.fate(&order)
+    };
+    assert_eq!(submit(&mut chain, |chain| admit(chain, 4, "elm")), Settled);
+    assert_eq!(submit(&mut chain, |chain| retire(chain, 1, None)), TooSoon);
+    assert_eq!(open(&mut chain), Fate::Unauthorised);
+    let epoch = end_epoch(&mut chain);
+    assert!(epoch.begins_era());
+    assert_eq!((members(&epoch), open(&mut chain)), (vec![0, 1, 2, 3, 4], Fate::Included));
+    assert_eq!(chain.ledger.roster().contacts[&ValidatorId(4)], contact("new"));
+    assert_eq!(
+        chain.obey(0, MemberOrder::ChangeMembers(chain.approved(retire(&chain, 4, None), 3))),
+        NotApproved
+    );
+}
+
+#[test]
+fn a_motion_that_cannot_hold_is_refused() {
+    let mut chain = Chain::new(4);
+    let claiming = |key: PublicKey| {
+        move |chain: &Chain| {
+            let mut motion = admit(chain, 4, "elm");
+            let MembershipChange::Admit(application) = &mut motion.change else { unreachable!() };
+            application.member.operator_key = key;
+            motion
+        }
+    };
+    let founder = chain.genesis.members[1].clone();
+    assert_eq!(submit(&mut chain, claiming(key(9))), NotApproved);
+    assert_eq!(submit(&mut chain, claiming(founder.validator_key)), WeakKey);
+    assert_eq!(submit(&mut chain, |chain| admit(chain, 4, &founder.name)), Lapsed);
+    assert_eq!(submit(&mut chain, |chain| admit(chain, 5, "elm")), Lapsed);
+    for (member, successor) in
+        [(4, None), (4, Some(0)), (1, Some(1)), (1, Some(4)), (u16::MAX, Some(u16::MAX))]
+    {
+        assert_eq!(submit(&mut chain, |chain| retire(chain, member, successor)), Lapsed);
+    }
+    assert!(!chain.ledger.certified().epoch_ending);
+}
+
+#[test]
+fn a_leavers_keys_and_requests_count_for_nothing_and_its_number_is_not_reused() {
+    let mut chain = Chain::new(4);
+    let change = OperatorChange { number: 0, member: ValidatorId(1), key: key(8) };
+    let waiting = [
+        chain.rejoin(1, 7),
+        chain.order(1, rekey_validator(key(9))),
+        chain.order(1, MemberOrder::ChangeOperator(chain.approved(change, 3))),
+        chain.order(1, MemberOrder::PostContact(contact("old").into())),
+    ];
+    assert_eq!(chain.settle(&waiting).outcomes, [Settled; 4]);
+    let epoch = carry(&mut chain, |chain| retire(chain, 1, Some(2)));
+    let Member { validator_key, operator_key, .. } = chain.genesis.members[1];
+    assert_eq!(
+        (epoch.validators[1], epoch.operators[1], &epoch.rejoined[..]),
+        (validator_key, operator_key, &[][..])
+    );
+    assert!(chain.ledger.roster().contacts.is_empty());
+    let late = [chain.rejoin(1, 8), chain.order(1, MemberOrder::OpenAccount { key: key(9) })];
+    assert_eq!(chain.settle(&late).fates, [Fate::Unauthorised; 2]);
+    assert_eq!(
+        chain.obey(0, MemberOrder::ChangeMembers(chain.approved(admit(&chain, 4, "elm"), 2))),
+        NotApproved
+    );
+    assert_eq!(submit(&mut chain, |chain| admit(chain, 1, "elm")), Lapsed);
+    assert_eq!(members(&carry(&mut chain, |chain| admit(chain, 4, "elm"))), [0, 2, 3, 4]);
+}
+
+#[test]
+fn accounts_pass_from_successor_to_successor_and_are_frozen_while_there_is_none() {
+    let mut chain = Chain::new(4);
+    let freeze = |frozen| MemberOrder::FreezeAccount { account: AccountId(3), frozen };
+    carry(&mut chain, |chain| retire(chain, 3, Some(2)));
+    assert_eq!(
+        [chain.obey(1, freeze(true)), chain.obey(2, freeze(true)), chain.obey(2, freeze(false))],
+        [NotHeld, Settled, Settled]
+    );
+    assert_eq!(chain.run(hold(3, 0, 5, chain.in_seconds(60))), Held);
+
+    carry(&mut chain, |chain| retire(chain, 2, None));
+    let frozen_at = chain.ledger.certified().height;
+    assert_eq!([0, 1, 2, 3].map(|account| is_frozen(&chain, account)), [false, false, true, true]);
+    let payments = [chain.pay(3, 0, 1), chain.pay(0, 2, 1), chain.pay(0, 1, 1)];
+    assert_eq!(chain.settle(&payments).outcomes, [Frozen, Frozen, Settled]);
+
+    assert_eq!(
+        submit(&mut chain, |chain| retire(chain, 3, Some(1))),
+        Lapsed,
+        "member 2 had the care of those"
+    );
+    assert_eq!(members(&carry(&mut chain, |chain| retire(chain, 2, Some(1)))), [0, 1]);
+    let payment = chain.pay(3, 2, 1);
+    assert_eq!(
+        (is_frozen(&chain, 3), chain.outcome(&payment), chain.obey(1, freeze(true))),
+        (false, Settled, Settled)
+    );
+    let roster = chain.ledger.roster();
+    assert_eq!([Height(frozen_at.0 - 1), frozen_at].map(|height| roster.frozen_at(height).len()), [0, 2]);
+}
+
+#[test]
+fn money_that_is_held_for_a_frozen_leaver_goes_back() {
+    let mut chain = Chain::new(4);
+    assert_eq!(chain.run(hold(0, 3, 5, chain.in_seconds(60))), Held);
+    carry(&mut chain, |chain| retire(chain, 3, None));
+    assert_eq!(chain.run(hold(0, 3, 5, chain.in_seconds(60))), Frozen);
+    chain.wait(Duration::from_secs(61));
+    chain.settle(&[]);
+    assert_eq!(chain.position(0), (0, 0));
+}
+
+#[test]
+fn members_never_change_together_with_a_switch_out_of_raft() {
+    let mut chain = Chain::of(Genesis { protocol: "raft".into(), model: FaultModel::Crash, ..genesis(4) });
+    let schedule = |chain: &mut Chain| {
+        let motion = chain.motion(Motion { number: 1, switch: switch("pbft", 99), cancel: false }, 3);
+        chain.outcome(&motion)
+    };
+    assert_eq!(
+        (submit(&mut chain, |chain| retire(chain, 3, None)), schedule(&mut chain)),
+        (Settled, TooSoon)
+    );
+    end_epoch(&mut chain);
+    assert_eq!(
+        (schedule(&mut chain), submit(&mut chain, |chain| retire(chain, 2, None))),
+        (Settled, SwitchPending)
+    );
+}
+
+#[test]
+fn a_loss_retires_the_numbers_that_lost_blocks_gave_out() {
+    let mut chain = Chain::new(4);
+    assert_eq!(submit(&mut chain, |chain| admit(chain, 4, "elm")), Settled);
+    chain.execute_undoing(Undone { next_member: 6, ..Undone::default() });
+    chain.commit(1);
+    assert!(!chain.ledger.certified().epoch_ending);
+    assert_eq!(submit(&mut chain, |chain| admit(chain, 4, "elm")), Lapsed);
+    assert_eq!(members(&carry(&mut chain, |chain| admit(chain, 6, "elm"))), [0, 1, 2, 3, 6]);
+}
+
+#[test]
+fn shares_follow_the_members_of_the_epoch() {
+    let mut chain = Chain::new(4);
+    chain.ledger = chain
+        .ledger
+        .with_capacity(Capacity { accounts_per_day: Allowance { own: 12, pool: 0 }, ..Capacity::default() });
+    let opens = |chain: &mut Chain, count| {
+        chain.obey(1, MemberOrder::OpenAccounts { key: key(9), currency: CurrencyId(0), count }).is_success()
+    };
+    assert_eq!([3, 1].map(|count| opens(&mut chain, count)), [true, false]);
+    carry(&mut chain, |chain| retire(chain, 3, None));
+    assert_eq!([1, 1].map(|count| opens(&mut chain, count)), [true, false]);
+}
+
+#[test]
+fn records_are_rationed_and_outlast_a_snapshot() {
+    let mut chain = Chain::new(4);
+    carry(&mut chain, |chain| retire(chain, 3, None));
+    let renewal = Contact { api_certificates: Some(vec![Digest([7; 32])]), ..Contact::default() };
+    assert_eq!(chain.obey(1, MemberOrder::PostContact(renewal.clone().into())), Settled);
+    let posts = (0..POSTS.burst).map(|_| chain.obey(1, MemberOrder::PostContact(contact("moved").into())));
+    assert_eq!(posts.filter(|outcome| *outcome == TooSoon).count(), 1);
+
+    let mut pieces = Vec::from_iter(pieces_of(&chain.ledger));
+    let restored = chain.restore(&chain.tip(), pieces.clone().into_iter()).unwrap();
+    assert_eq!(restored.roster().mark(), chain.ledger.certified().roster());
+    let posted = Contact { api_certificates: renewal.api_certificates, ..contact("moved") };
+    assert_eq!(restored.roster().contacts[&ValidatorId(1)], posted);
+    assert!(restored.account(AccountId(3)).unwrap().frozen);
+    *pieces.last_mut().unwrap() = encode(&Roster::default());
+    assert!(chain.restore(&chain.tip(), pieces.into_iter()).is_err());
+}
