@@ -79,10 +79,14 @@ impl<M: Approvable> Approved<M> {
             (self.motion.electorate(members), self.approvals.iter().map(|(member, _)| *member));
         let (context, (found, needed)) =
             (Context::new(M::PURPOSE, &generation.0), electorate.count(approvers));
-        if found < needed {
-            return Err(ProofError::TooFewSigners { found, needed });
-        }
-        statement::check_signatures(context, &encode(&self.motion), &self.approvals, &electorate.keys, needed)
+        statement::check_signatures(
+            context,
+            &encode(&self.motion),
+            &self.approvals,
+            &electorate.keys,
+            needed,
+        )?;
+        if found < needed { Err(ProofError::TooFewSigners { found, needed }) } else { Ok(()) }
     }
 
     /// How many of these `members` have approved it. The other approvals may be by other keys, or false.

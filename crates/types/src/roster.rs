@@ -66,7 +66,7 @@ pub struct Departure {
 pub struct Roster {
     /// Of the members that the genesis does not list.
     pub names: BTreeMap<ValidatorId, String>,
-    /// Of the present members that have posted one.
+    /// A leaver's admits no client. Its addresses stay, since a recovery may give it its seat back.
     pub contacts: BTreeMap<ValidatorId, Contact>,
     /// Oldest first.
     pub departures: Vec<Departure>,
@@ -119,7 +119,7 @@ impl Roster {
                 self.contacts.insert(member, application.contact);
             }
             MembershipChange::Retire { successor } => {
-                self.contacts.remove(&member);
+                self.contacts.entry(member).and_modify(|contact| contact.client_certificates = None);
                 self.departures.push(Departure { height, member, successor });
             }
         }

@@ -112,7 +112,12 @@ fn a_leavers_keys_and_requests_count_for_nothing_and_its_number_is_not_reused() 
         chain.rejoin(1, 7),
         chain.order(1, rekey_validator(key(9))),
         chain.order(1, MemberOrder::ChangeOperator(chain.approved(change, 3))),
-        chain.order(1, MemberOrder::PostContact(contact("old").into())),
+        chain.order(
+            1,
+            MemberOrder::PostContact(
+                Contact { client_certificates: Some(vec![Digest::ZERO]), ..contact("old") }.into(),
+            ),
+        ),
     ];
     assert_eq!(chain.settle(&waiting).outcomes, [Settled; 4]);
     let epoch = carry(&mut chain, |chain| retire(chain, 1, Some(2)));
@@ -121,7 +126,7 @@ fn a_leavers_keys_and_requests_count_for_nothing_and_its_number_is_not_reused() 
         (epoch.validators[1], epoch.operators[1], &epoch.rejoined[..]),
         (validator_key, operator_key, &[][..])
     );
-    assert!(chain.ledger.roster().contacts.is_empty());
+    assert_eq!(chain.ledger.roster().contacts[&ValidatorId(1)], contact("old"));
     let late = [chain.rejoin(1, 8), chain.order(1, MemberOrder::OpenAccount { key: key(9) })];
     assert_eq!(chain.settle(&late).fates, [Fate::Unauthorised; 2]);
     assert_eq!(
