@@ -20,9 +20,13 @@ impl Probers {
     pub fn new(committee: Committee, spacing: Duration) -> Self {
         Self {
             spacing: spacing / 2,
-            peers: vec![(None, Time(0)); committee.size()],
+            peers: vec![(None, Time(0)); committee.numbers()],
             waiting: BTreeSet::new(),
         }
+    }
+
+    pub fn reseat(&mut self, committee: Committee) {
+        self.peers.resize_with(committee.numbers(), Default::default);
     }
 
     pub fn take(&mut self, from: ValidatorId, root: Digest) {

@@ -38,8 +38,13 @@ pub(super) struct Leads {
 
 impl Leads {
     pub fn new(me: ValidatorId, committee: Committee) -> Self {
-        let sweeps = vec![Sweep::default(); committee.size()];
+        let sweeps = vec![Sweep::default(); committee.numbers()];
         Self { sources: Sources::new(me, committee), sweeps, searching: None, ends: Time(0) }
+    }
+
+    pub fn reseat(&mut self, committee: Committee) {
+        self.sources.reseat(committee);
+        self.sweeps.resize_with(committee.numbers(), Sweep::default);
     }
 
     pub fn is_over(&self, now: Time) -> bool {
