@@ -106,8 +106,9 @@ impl TlsFiles {
         ]))
     }
 
-    pub fn parse(&self) -> Result<Tls, NodeError> {
-        let [certificate, key, client_authority, reader_authority] = &self.0;
-        Ok(Tls::new(certificate, key, client_authority, reader_authority)?)
+    pub fn parse(&self, roster: &Roster) -> Result<Tls, NodeError> {
+        let posted =
+            roster.contacts.values().filter_map(|contact| contact.client_certificates.as_ref()).flatten();
+        Ok(Tls::admitting(self.0.each_ref().map(Vec::as_slice), posted.map(|fingerprint| fingerprint.0))?)
     }
 }

@@ -1,16 +1,18 @@
-//! Follows what changes around a running validator: its peers' addresses, its TLS files, and the room on its disks.
+//! Follows what changes around a running validator: its peers' addresses, its TLS files, the members' records, and the room on its disks.
 //! At each look it tells systemd's watchdog, if there is one, that the validator is not hung.
 
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use parking_lot::{Mutex, RwLock};
 use sd_notify::NotifyState;
 use switchyard_engine::budget::Budget;
 use switchyard_gateway::Tls;
-use switchyard_types::Genesis;
+use switchyard_replica::{AnyLedger, Reader};
+use switchyard_types::{Genesis, Roster, ValidatorId};
 use tokio::sync::watch;
 
 use crate::descriptors::Connections;
@@ -22,8 +24,21 @@ const INTERVAL: Duration = Duration::from_millis(500);
 
 /// The settings that a running validator follows.
 pub(crate) struct Live {
+    /// The address that each member has posted, or else the one in `listed_peers`.
     pub peers: watch::Sender<Vec<String>>,
+    /// As the configuration has them.
+    pub listed_peers: watch::Sender<Vec<String>>,
     pub tls: Option<watch::Sender<Tls>>,
+    me: ValidatorId,
+    sources: Mutex<Sources>,
+}
+
+/// What the settings in force were made from.
+#[derive(Default)]
+struct Sources {
+    tls: Option<TlsFiles>,
+    roster: Arc<Roster>,
+    ledger: Weak<RwLock<AnyLedger>>,
 }
 
 #[derive(Clone, PartialEq)]
@@ -34,8 +49,53 @@ struct Files {
 
 impl Live {
     pub fn new(config: &Config) -> Result<Self, NodeError> {
-        let tls = config.api_tls.as_ref().map(|paths| TlsFiles::read(paths)?.parse()).transpose()?;
-        Ok(Self { peers: watch::Sender::new(config.peers.clone()), tls: tls.map(watch::Sender::new) })
+        let sources =
+            Sources { tls: config.api_tls.as_ref().map(TlsFiles::read).transpose()?, ..Sources::default() };
+        let tls = sources.tls.as_ref().map(|files| files.parse(&sources.roster)).transpose()?;
+        let [peers, listed_peers] = [(); 2].map(|()| watch::Sender::new(config.peers.clone()));
+        Ok(Self {
+            peers,
+            listed_peers,
+            tls: tls.map(watch::Sender::new),
+            me: config.validator,
+            sources: sources.into(),
+        })
+    }
+
+    /// From now on it heeds the members' records in the ledger of this `reader`.
+    pub fn follow(&self, reader: &Reader) {
+        self.sources.lock().ledger = Arc::downgrade(reader.ledger());
+        self.take_roster();
+    }
+
+    /// A ledger that is hung must not stop the watcher, which reports that.
+    fn take_roster(&self) {
+        let sources = &mut *self.sources.lock();
+        let roster = sources
+            .ledger
+            .upgrade()
+            .and_then(|ledger| Some(ledger.try_read_for(INTERVAL / 5)?.live().ok()?.roster()));
+        let Some(roster) = roster.filter(|roster| *roster != sources.roster) else { return };
+        tracing::info!(records = roster.contacts.len(), "took the members' records from the chain");
+        self.send_peers(&roster);
+        if let Some((live, Ok(tls))) =
+            self.tls.as_ref().zip(sources.tls.as_ref().map(|files| files.parse(&roster)))
+        {
+            live.send_replace(tls);
+        }
+        sources.roster = roster;
+    }
+
+    /// A validator dials from its own listed address, so it can post the next one before it moves.
+    fn send_peers(&self, roster: &Roster) {
+        let mut peers = self.listed_peers.borrow().clone();
+        for (member, contact) in &roster.contacts {
+            if let Some(address) = contact.peer.clone().filter(|_| *member != self.me) {
+                peers.resize(peers.len().max(member.index() + 1), String::new());
+                peers[member.index()] = address;
+            }
+        }
+        self.peers.send_replace(peers);
     }
 
     /// A gateway that is started with it follows the TLS files.
@@ -104,9 +164,12 @@ impl Live {
         if config.file.is_some() {
             config.check(genesis).map_err(|error| error.to_string())?;
         }
-        self.peers.send_replace(config.peers.clone());
+        let sources = &mut *self.sources.lock();
+        self.listed_peers.send_replace(config.peers.clone());
+        self.send_peers(&sources.roster);
         if let Some((live, files)) = self.tls.as_ref().zip(tls) {
-            live.send_replace(files.parse().map_err(|error| error.to_string())?);
+            live.send_replace(files.parse(&sources.roster).map_err(|error| error.to_string())?);
+            sources.tls = Some(files);
         }
         let rest = |config: &Config| {
             (config.api_tls.is_some(), Config { peers: Vec::new(), api_tls: None, ..config.clone() })

@@ -10,6 +10,13 @@ const DAY_SECONDS: i64 = 24 * 60 * 60;
 const NOTICE_SECONDS: i64 = 30 * DAY_SECONDS;
 const WARNINGS_MAX: usize = 5;
 
+/// The SHA-256 hash of a whole certificate, as `openssl x509 -fingerprint -sha256` prints it.
+pub type Fingerprint = [u8; 32];
+
+pub fn fingerprint(der: &[u8]) -> Fingerprint {
+    ring::digest::digest(&ring::digest::SHA256, der).as_ref().try_into().expect("it has 32 bytes")
+}
+
 pub fn parse(der: &[u8]) -> Result<X509Certificate<'_>, Unusable> {
     let (_, certificate) = X509Certificate::from_der(der)
         .map_err(|error| Unusable(format!("a certificate cannot be decoded: {error}")))?;

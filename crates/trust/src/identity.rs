@@ -6,7 +6,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::sign::CertifiedKey;
 
-use crate::certificate::{self, Expiry};
+use crate::certificate::{self, Expiry, Fingerprint};
 use crate::{Unusable, handshake, pem};
 
 /// One's own certificate, and then those of the authorities above it.
@@ -37,6 +37,11 @@ impl Chain {
         let cause = "its certificate is an authority's (CA:TRUE), which a client may not use: \
                      issue one with CA:FALSE, or run `switchyard keygen --client-tls`";
         Some(Self::parse(file)?).filter(|chain| !chain.is_authority).ok_or_else(|| Unusable(cause.into()))
+    }
+
+    /// That of its own certificate.
+    pub fn fingerprint(&self) -> Fingerprint {
+        certificate::fingerprint(&self.certificates[0])
     }
 
     pub fn with_key(self, file: &[u8]) -> Result<Identity, Unusable> {

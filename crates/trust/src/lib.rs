@@ -11,6 +11,7 @@ mod list;
 mod pem;
 mod revocation;
 
+pub use certificate::Fingerprint;
 pub use clients::{Admission, Clients, Role};
 pub use handshake::{client_config, server_config};
 pub use identity::{Chain, Identity};

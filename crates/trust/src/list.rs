@@ -1,7 +1,7 @@
 //! A file that says whom to trust.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use rustls::{CertificateError, OtherError};
 use webpki::{EndEntityCert, Error, KeyUsage, VerifiedPath};
 use x509_parser::prelude::X509Certificate;
 
-use crate::certificate::{self, Expiry, is_authority, overlap};
+use crate::certificate::{self, Expiry, Fingerprint, is_authority, overlap};
 use crate::revocation::Revocations;
 use crate::{Unusable, handshake, pem};
 
@@ -22,7 +22,8 @@ use crate::{Unusable, handshake, pem};
 /// 2. Only an authority, whose certificate says `CA:TRUE`, vouches for the certificates that it signs.
 /// 3. A certificate that a listed authority has signed stands or falls with that authority, even if it is listed too.
 /// 4. Every certificate from the peer's up to the listed one must be valid now, and in no revocation list.
-#[derive(Debug, Default)]
+/// 5. A certificate whose fingerprint a member has posted on the chain is trusted as itself, under any host name. Rule 4 holds for it.
+#[derive(Clone, Debug, Default)]
 pub struct TrustList {
     /// Each certificate that rule 1 covers, by its signed part, since a peer can change the rest.
     trusted: HashMap<Vec<u8>, CertificateDer<'static>>,
@@ -32,6 +33,7 @@ pub struct TrustList {
     intermediates: Vec<CertificateDer<'static>>,
     revocations: Vec<Revocations>,
     expiries: Vec<Expiry>,
+    posted: HashSet<Fingerprint>,
 }
 
 /// What a peer has shown, and the terms on which it is judged.
@@ -78,6 +80,17 @@ impl TrustList {
         Ok(list)
     }
 
+    /// Rule 5.
+    #[must_use]
+    pub fn with_posted(self, posted: impl IntoIterator<Item = Fingerprint>) -> Self {
+        Self { posted: posted.into_iter().collect(), ..self }
+    }
+
+    pub(crate) fn has_posted(&self, own: &CertificateDer) -> bool {
+        self.posted.contains(&certificate::fingerprint(own))
+    }
+
+    /// Whether the file lists no certificate.
     pub fn is_empty(&self) -> bool {
         self.trusted.is_empty()
     }
@@ -122,6 +135,9 @@ impl TrustList {
             return claim.require_in_force(&decode(listed)?);
         }
         let own_validity = claim.require_in_force(&own)?;
+        if self.has_posted(claim.own) {
+            return Ok(own_validity);
+        }
         let intermediates = [claim.intermediates, &self.intermediates].concat();
         let validity = Cell::new(0..0);
         let judge =

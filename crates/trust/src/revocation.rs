@@ -12,7 +12,7 @@ use x509_parser::prelude::{
 
 use crate::Unusable;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Revocations {
     issuer: Vec<u8>,
     issuer_name: String,

@@ -551,6 +551,10 @@ impl Validator for Service {
         not_served()
     }
 
+    async fn get_roster(&self, _: Request<RosterRequest>) -> Reply<RosterReply> {
+        Err(tonic::Status::unimplemented("its members have no records"))
+    }
+
     async fn get_currencies(&self, request: Request<CurrenciesRequest>) -> Reply<CurrenciesReply> {
         self.0.admit_read().await?;
         let (freshness, chain) = (self.0.gather(&request.get_ref().nonce), self.0.chain.lock());

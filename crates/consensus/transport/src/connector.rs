@@ -43,6 +43,8 @@ const FULL_LOBBY_PAUSE: Duration = Duration::from_millis(4);
 const HOLD: Duration = Duration::from_secs(10);
 /// A peer with which keys allow no link is told of a recovery this often.
 const NOTICE_INTERVAL: Duration = Duration::from_secs(2);
+/// A peer's spare address is tried this often. It may be one that the peer has long left.
+const SPARE_INTERVAL: Duration = Duration::from_secs(3);
 const STRANGER_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Options {
@@ -86,6 +88,7 @@ struct Shared {
     /// As of the start, which is near enough for the lobby and the pace of dials.
     committee: Committee,
     addresses: Mutex<watch::Receiver<Vec<String>>>,
+    spare_addresses: Mutex<watch::Receiver<Vec<String>>>,
     listening: SocketAddr,
     resolver: Resolver,
     client: TlsConnector,
@@ -149,6 +152,7 @@ impl Connector {
             lobby: Mutex::new(Lobby::new(lobby_places(committee))),
             peers: (0..VALIDATORS_MAX).map(|_| OnceLock::new()).collect(),
             addresses: Mutex::new(watch::channel(peers).1),
+            spare_addresses: Mutex::new(watch::channel(Vec::new()).1),
             listening: listener.local_addr()?,
             resolver,
             stranger_logged: Mutex::default(),
@@ -196,6 +200,11 @@ impl Connector {
     /// From now on each dial uses the newest of these lists, which are like [`Options::peers`].
     pub fn follow(&self, addresses: watch::Receiver<Vec<String>>) {
         *self.shared.addresses.lock() = addresses;
+    }
+
+    /// A peer that cannot be reached is also tried at its address in these lists. In a stall, nobody can post a move.
+    pub fn fall_back_on(&self, addresses: watch::Receiver<Vec<String>>) {
+        *self.shared.spare_addresses.lock() = addresses;
     }
 
     pub(crate) fn port(&self, peer: ValidatorId) -> Option<u16> {
@@ -283,7 +292,7 @@ impl Shared {
         let spread = SPREAD_PER_VALIDATOR * self.committee.size().saturating_sub(UNSPREAD_VALIDATORS) as u32;
         let (mut pause, deference) = (LINK_INTERVAL_MIN, (DEFERENCE + spread) * u32::from(peer < self.me));
         sleep(spread.mul_f64(rand::random())).await;
-        let mut next_notice = Instant::now();
+        let (mut next_notice, mut next_spare) = (Instant::now(), Instant::now());
         loop {
             up.wait_for(Option::is_none).await.ok();
             sleep(deference).await;
@@ -301,12 +310,23 @@ impl Shared {
                             within(HANDSHAKE_TIMEOUT, self.give_notice(peer, &mut route)).await.ok();
                             next_notice = Instant::now() + NOTICE_INTERVAL;
                         }
+                        if Instant::now() >= next_spare {
+                            self.dial_spare(peer, &route.name).await;
+                            next_spare = Instant::now() + SPARE_INTERVAL;
+                        }
                         REDIAL_PAUSE_MAX.min(pause * 2) + spread
                     }
                 };
             }
             up.wait_for(Option::is_none).await.ok();
             sleep(LINK_INTERVAL_MIN + (pause - LINK_INTERVAL_MIN).mul_f64(rand::random())).await;
+        }
+    }
+
+    async fn dial_spare(&self, peer: ValidatorId, failed: &str) {
+        let spare = self.spare_addresses.lock().borrow().get(peer.index()).cloned();
+        if let Some(spare) = spare.filter(|spare| !spare.is_empty() && spare != failed) {
+            self.dial(peer, &mut Route::new(spare, self.resolver.clone())).await.ok();
         }
     }
 

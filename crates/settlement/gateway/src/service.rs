@@ -110,6 +110,10 @@ impl Validator for Service {
         reply(read::member_accounts(&self.0, &caller(&request), request.into_inner()).await)
     }
 
+    async fn get_roster(&self, request: Request<RosterRequest>) -> Reply<RosterReply> {
+        reply(read::roster(&self.0, &caller(&request), request.into_inner()).await)
+    }
+
     async fn get_currencies(&self, request: Request<CurrenciesRequest>) -> Reply<CurrenciesReply> {
         reply(read::currencies(&self.0, &caller(&request), request.into_inner()).await)
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rustls::pki_types::CertificateDer;
-use switchyard_trust::{Admission, Chain, Clients, TrustList, now, server_config};
+use switchyard_trust::{Admission, Chain, Clients, Fingerprint, TrustList, now, server_config};
 use tokio_rustls::TlsAcceptor;
 
 use crate::StartError;
@@ -25,13 +25,25 @@ impl Tls {
         client_authority: &[u8],
         reader_authority: &[u8],
     ) -> Result<Self, StartError> {
+        Self::admitting([certificate, key, client_authority, reader_authority], [])
+    }
+
+    /// The same, and it also admits the certificates that members have `posted` on the chain.
+    pub fn admitting(
+        [certificate, key, client_authority, reader_authority]: [&[u8]; 4],
+        posted: impl IntoIterator<Item = Fingerprint>,
+    ) -> Result<Self, StartError> {
         let blame = |setting| move |cause| StartError::Tls { setting, cause };
         let clients = Arc::new(Clients {
-            writers: TrustList::parse(client_authority).map_err(blame("client_authority"))?,
+            writers: TrustList::parse(client_authority)
+                .map_err(blame("client_authority"))?
+                .with_posted(posted),
             readers: TrustList::parse(reader_authority).map_err(blame("reader_authority"))?,
         });
         if clients.writers.is_empty() {
-            tracing::warn!("`api_tls.client_authority` holds no certificate in PEM, so it admits no client");
+            tracing::warn!(
+                "`api_tls.client_authority` holds no certificate in PEM, so it admits no client but those that members have posted"
+            );
         }
         let chain = Chain::parse(certificate).map_err(blame("certificate"))?;
         let validity = chain.validity.clone();

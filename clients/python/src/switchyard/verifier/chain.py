@@ -12,7 +12,10 @@ from .submission import read_rejoin, read_switch
 
 SEAL = 0
 BLOCK_CLAIM = 2
+RETIRED_EXTENSION = 1
 RECOVERY_EXTENSION = 2
+ROSTER_EXTENSION = 8
+LONG_SET = b"switchyard: a longer set follows"
 FIRST_OLD_RECOVERY_ROUND = 2**63
 FIRST_RECOVERY_ROUND = 2**63 + 2**62 + 2**61
 
@@ -23,18 +26,30 @@ def read_extensions(reader: Reader) -> dict[int, bytes]:
     return dict(pairs)
 
 
+def read_members(reader: Reader) -> frozenset[int]:
+    first = reader.take(32)
+    bits = reader.uint(128) if first == LONG_SET else int.from_bytes(first, "little")
+    return frozenset(member for member in range(bits.bit_length()) if bits >> member & 1)
+
+
 @dataclass(frozen=True)
 class Era:
-    """A run of epochs with the same keys and fault model."""
+    """A run of epochs with the same members, keys and fault model."""
 
     first: int
     id: bytes
 
     @classmethod
     def beginning(
-        cls, parent: bytes, first: int, model: Model, validators: Sequence[bytes], operators: Sequence[bytes]
+        cls,
+        parent: bytes,
+        first: int,
+        model: Model,
+        validators: Sequence[bytes],
+        operators: Sequence[bytes],
+        retired: bytes = b"",
     ) -> Self:
-        keys = listed(validators) + listed(operators)
+        keys = listed(validators) + listed(operators) + retired
         return cls(first, digest("era", parent + uint(first, 8) + uint(model, 1) + keys))
 
 
@@ -74,13 +89,26 @@ class Epoch:
         """The era that this epoch would begin after a header whose parent is `parent`."""
         if self.is_after_recovery():
             parent = digest("recovery", parent + self.extensions[RECOVERY_EXTENSION])
-        return Era.beginning(parent, self.number, self.model, self.validator_keys, self.operator_keys)
+        keys, retired = (self.validator_keys, self.operator_keys), self.extensions.get(RETIRED_EXTENSION, b"")
+        return Era.beginning(parent, self.number, self.model, *keys, retired)
+
+    def members(self) -> frozenset[int]:
+        """Those that have a seat. A retired member's keys stay in the lists, and count for nothing."""
+        retired = decode(self.extensions.get(RETIRED_EXTENSION, bytes(32)), read_members)
+        numbers = frozenset(range(len(self.validator_keys)))
+        require(retired < numbers, f"no network can have the members of epoch {self.number}")
+        return numbers - retired
+
+    def require_signers(self, signers: Sequence[int]) -> None:
+        is_sound = all(a < b for a, b in pairwise(signers)) and self.members().issuperset(signers)
+        require(is_sound, "the signers are repeated, unknown, retired or out of order")
 
     def has_signers_of(self, other: "Epoch") -> bool:
-        return (self.model, self.validator_keys, self.operator_keys) == (
+        return (self.model, self.validator_keys, self.operator_keys, self.members()) == (
             other.model,
             other.validator_keys,
             other.operator_keys,
+            other.members(),
         )
 
     def begins_era(self) -> bool:
@@ -114,6 +142,11 @@ class Header:
         generation, extensions = (reader.digest(), read_extensions(reader)) if has_generation else (None, {})
         rest = *roots, protocol, generation, extensions, reader.optional(Epoch.read)
         return cls(height, parent, epoch, time_us, entries, *rest, digest("header", reader.since(start)))
+
+    def frozen_members(self) -> tuple[int, ...]:
+        """Those that have retired without a successor, so that all their accounts are frozen."""
+        mark = self.extensions.get(ROSTER_EXTENSION, bytes(32) + listed([]))
+        return decode(mark[32:], lambda reader: reader.listed(lambda item: item.uint(2)))
 
     @classmethod
     def of_genesis(cls, genesis: Genesis) -> Self:

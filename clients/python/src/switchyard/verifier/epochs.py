@@ -7,7 +7,7 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Self
 
-from .chain import Certificate, Epoch, Finality, Handoff, Header
+from .chain import RETIRED_EXTENSION, Certificate, Epoch, Finality, Handoff, Header
 from .crypto import Purpose, digest, signed_bytes, verifies
 from .encoding import NewerFormat, ProofError, decode, require, uint
 from .genesis import Genesis, Model, liars_max
@@ -21,7 +21,6 @@ class Epochs:
     """The first epoch of every era proved so far, and the newest epoch that is known."""
 
     def __init__(self, genesis: Genesis) -> None:
-        self._validators = len(genesis.validator_keys)
         self._origin, self._founding_operators = Header.of_genesis(genesis), genesis.operator_keys
         self._epochs = [self._epoch_after(self._origin)]
         # The handoff at index `i` begins the epoch at index `i + 1`.
@@ -107,7 +106,7 @@ class Epochs:
 
     def _epoch_after(self, last: Header) -> Epoch:
         epoch = last.next_epoch
-        if epoch is None or (epoch.number, len(epoch.validator_keys)) != (last.epoch + 1, self._validators):
+        if epoch is None or epoch.number != last.epoch + 1:
             raise ProofError(f"block {last.height} does not end its epoch")
         return epoch
 
@@ -121,7 +120,7 @@ class Epochs:
         return header.height < last.height and header.time_us <= last.time_us and not is_rival
 
     def _signers_needed(self, epoch: Epoch, needs: Model, certificate: Certificate) -> int:
-        count = self._validators
+        count = len(epoch.members())
         leaves_crash_epoch = epoch.model is Model.CRASH or certificate.gives_up_crash_epoch()
         if epoch.era and needs is Model.BYZANTINE and leaves_crash_epoch:
             return max(needs.quorum(count), count + liars_max(count) - Model.CRASH.quorum(count) + 1)
@@ -137,20 +136,24 @@ class Epochs:
         claim = certificate.height, certificate.block_hash, certificate.needs
         require(claim == (header.height, header.hash, needs), f"block {header.height} is not what is sealed")
         signers = [signer for signer, _ in certificate.signatures]
-        ascending = all(a < b for a, b in pairwise([*signers, self._validators]))
-        require(ascending, "the signers are repeated, unknown or out of order")
+        epoch.require_signers(signers)
         needed = self._signers_needed(epoch, needs, certificate)
         require(len(signers) >= needed, "the certificate has too few signatures")
         signed = signed_bytes(Purpose.STATEMENT, scope, certificate.statement)
         for signer, signature in certificate.signatures:
             require(verifies(epoch.validator_keys[signer], signed, signature), f"signature {signer} is wrong")
-        if any(number % 2 for number in header.extensions | (header.next_epoch or header).extensions):
+        of_next_epoch = header.next_epoch.extensions.keys() - {RETIRED_EXTENSION} if header.next_epoch else ()
+        if any(number % 2 for number in (*header.extensions, *of_next_epoch)):
             raise NewerFormat(f"an extension in block {header.height} that it may not ignore")
         require(header.generation == epoch.generation, f"block {header.height} is of another generation")
 
 
 def _require_successor(ended: Epoch, epoch: Epoch, handoff: Handoff) -> None:
     require(epoch.version >= ended.version, f"epoch {epoch.number} lowers the version")
+    changed, numbers = ended.members() ^ epoch.members(), len(ended.validator_keys)
+    is_lawful = len(changed) <= (epoch.model <= ended.model) and len(epoch.validator_keys) >= numbers
+    returns = any(member < numbers for member in changed - ended.members())
+    require(is_lawful and not returns, f"the members of epoch {epoch.number} cannot follow those before")
     if epoch.era is None:
         return
     if not epoch.begins_era():

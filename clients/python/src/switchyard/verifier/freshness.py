@@ -1,7 +1,5 @@
 """Proofs that a chain stands now, and that a block is its latest."""
 
-from itertools import pairwise
-
 from .chain import Epoch, Header
 from .crypto import Purpose, digest, signed_bytes, verifies
 from .encoding import Reader, decode, optional, require, uint
@@ -27,7 +25,7 @@ def check_latest(genesis: Genesis, epochs: Epochs, nonce: bytes, proof: bytes, h
     epoch = epochs.get(number)[1]
     require(generation == epoch.generation, f"block {block.height} is of another generation")
     covered = sum(height <= block.height for height in _sealed_heights(genesis, epoch, nonce, proof))
-    quorum = epoch.model.quorum(len(epoch.validator_keys))
+    quorum = epoch.model.quorum(len(epoch.members()))
     require(covered >= quorum, f"a block after {block.height} may be final")
 
 
@@ -46,9 +44,8 @@ def _sealed_heights(genesis: Genesis, epoch: Epoch, nonce: bytes, proof: bytes) 
     require(node == root, "the proof is not for this nonce")
     require(generation == epoch.generation, "the validators attest another generation")
 
-    count = len(epoch.validator_keys)
-    ascending = all(a < b for a, b in pairwise([*(signer for signer, _, _ in attestations), count]))
-    require(ascending, "the signers are repeated, unknown or out of order")
+    count = len(epoch.members())
+    epoch.require_signers([signer for signer, _, _ in attestations])
     liars = liars_max(count) if epoch.model is Model.BYZANTINE else 0
     require(len(attestations) > count - epoch.model.quorum(count) + liars, "too few validators attest")
     for signer, sealed, signature in attestations:

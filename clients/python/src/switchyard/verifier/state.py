@@ -76,7 +76,8 @@ def _read_account(reader: Reader, header: Header, account: int) -> Account | Non
         reserve = RESERVES.cell(leaves[2], reserves, link)
         held, link = reserve.uint(8), reserve.uint(4)
     key = KEYS.cell(leaves[-1], keys, link)
-    return Account(member, key.take(32), balance, bool(flags & FROZEN), currency, held, fence=key.uint(8))
+    frozen = bool(flags & FROZEN) or member in header.frozen_members()
+    return Account(member, key.take(32), balance, frozen, currency, held, fence=key.uint(8))
 
 
 def _read_old_account(reader: Reader, header: Header, account: int) -> Account | None:

@@ -164,7 +164,7 @@ def _read_action(reader: Reader, is_old: bool) -> tuple[Line, ...] | bytes:
 
 
 def _skip_order(reader: Reader, is_old: bool) -> None:
-    match order := reader.variant(7 if is_old else 11):
+    match order := reader.variant(7 if is_old else 13):
         case 0:
             reader.take(32)
         case 1:
@@ -192,5 +192,23 @@ def _skip_order(reader: Reader, is_old: bool) -> None:
         case 10:
             reader.take(8 + 1)
             reader.optional(lambda threshold: threshold.variant(2))
-    if order in (4, 5, 8, 9, 10):
+        case 11:
+            reader.take(8 + 2)
+            if reader.variant(2):
+                reader.optional(lambda successor: successor.uint(2))
+            else:
+                reader.string()
+                reader.take(32 + 32)
+                _skip_contact(reader)
+                reader.take(64 + 64)
+        case 12:
+            _skip_contact(reader)
+    if order in (4, 5, 8, 9, 10, 11):
         reader.listed(lambda approval: approval.take(2 + 64))
+
+
+def _skip_contact(reader: Reader) -> None:
+    for _address in range(2):
+        reader.optional(Reader.string)
+    for _certificates in range(2):
+        reader.optional(lambda fingerprints: fingerprints.listed(Reader.digest))

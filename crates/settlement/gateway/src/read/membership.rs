@@ -22,7 +22,7 @@ pub async fn member_accounts(
         return Err(context
             .refusal(Cause::Malformed, format!("give a range of up to {READ_MEMBERSHIP_MAX} accounts")));
     };
-    if member as usize >= context.sources.genesis.members.len() {
+    if member as usize >= context.view.handoffs().committee(&context.sources.genesis).numbers() {
         return Err(context.refusal(Cause::NotFound, format!("there is no member {member}")));
     }
     let _turn = context.turn(caller, Quota::Balances, 1 + (count / ACCOUNTS_PER_TURN) as usize).await?;

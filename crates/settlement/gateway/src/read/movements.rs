@@ -81,7 +81,9 @@ pub async fn movements_digest(
 fn holder_of(context: &Context, request: &MovementsRequest) -> Result<Holder, Refusal> {
     match request.holder {
         None => Err(context.refusal(Cause::Malformed, "give a member or an account")),
-        Some(Holder::Member(member)) if member as usize >= context.sources.genesis.members.len() => {
+        Some(Holder::Member(member))
+            if member as usize >= context.view.handoffs().committee(&context.sources.genesis).numbers() =>
+        {
             Err(context.refusal(Cause::NotFound, format!("there is no member {member}")))
         }
         Some(holder) => Ok(holder),
