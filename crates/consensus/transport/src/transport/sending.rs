@@ -26,7 +26,7 @@ const TURN_DATAGRAMS: u32 = 16;
 const HEAVY_SLICE_MAX: Duration = Duration::from_millis(5);
 
 pub(super) struct Sending {
-    share_bytes: usize,
+    pub share_bytes: usize,
     urgent: Line,
     heavy: Line,
     bulk: Line,
@@ -50,9 +50,14 @@ impl Sending {
             urgent_pace: Bucket::full(now, BURST_DATAGRAMS * URGENT_INTERVAL),
             urgent_interval: URGENT_INTERVAL * u32::from(committee.groups() > 1),
             timers: BTreeSet::new(),
-            wakes: vec![None; committee.size()],
+            wakes: vec![None; committee.numbers()],
             scratch: Scratch::default(),
         }
+    }
+
+    pub fn reseat(&mut self, committee: Committee) {
+        self.urgent_interval = URGENT_INTERVAL * u32::from(committee.groups() > 1);
+        self.wakes.resize(committee.numbers(), None);
     }
 
     pub fn queue(&mut self, now: Instant, links: &mut Links, peer: ValidatorId, lane: Lane, frame: &Bytes) {
