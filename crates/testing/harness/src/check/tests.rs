@@ -22,8 +22,8 @@ fn problems(plant: impl FnOnce(&mut Cited, &Block)) -> String {
 
 fn problems_of_read(account: u32, height: u64, balance: u64, held: u64) -> String {
     problems(|cited, _| {
-        let (floor, holding) = (cited.begin_read(), Holding { balance, held, ..Holding::default() });
-        cited.end_read(floor, AccountId(account), Some((Height(height), holding)));
+        let (floor, holding) = (cited.newest(), Holding { balance, held, ..Holding::default() });
+        cited.note_read(floor, AccountId(account), Some((Height(height), holding)));
     })
 }
 
