@@ -128,6 +128,13 @@ groups:
         annotations:
           summary: "1% of {{ $labels.instance }}'s syncs take over 50 ms."
 
+      - alert: SwitchyardArchiveBehind
+        expr: switchyard_archive_lag_seconds > 300 or switchyard_archive_failing == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The archive is down, damaged or behind, so {{ $labels.instance }} cannot prune. Its log, or the archiver's, says why."
+
       - alert: SwitchyardLeaderChurn
         # HotStuff changes its leader in every round.
         expr: >

@@ -8,6 +8,7 @@ mod output;
 mod commands;
 mod connect;
 mod failure;
+mod offline;
 mod options;
 mod protocols;
 mod report;

@@ -32,6 +32,10 @@ impl Report {
         &self.json[name]
     }
 
+    pub fn into_parts(self) -> (String, Value) {
+        (self.text, self.json)
+    }
+
     /// Adds the lines and the fields of `more`.
     #[must_use]
     pub fn followed_by(mut self, more: Self) -> Self {

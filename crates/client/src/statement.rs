@@ -16,9 +16,8 @@ pub struct HolderStatement {
     pub closing: Position,
     /// Of the rows so far, for each currency in which the holder has an account.
     pub turnover: BTreeMap<CurrencyId, Turnover>,
-    client: Client,
-    asking: Asking,
-    pages: Pages,
+    /// None if the caller enters the rows.
+    source: Option<(Client, Asking, Pages)>,
     books: HashMap<AccountId, Book>,
 }
 
@@ -29,6 +28,13 @@ pub struct Position {
     pub height: Height,
     /// It has the currencies of [`HolderStatement::turnover`].
     pub balances: BTreeMap<CurrencyId, Balance>,
+}
+
+/// The states of a holder's accounts after the last block before a moment. Those that had not been opened are left out.
+pub struct Holdings {
+    pub time: Timestamp,
+    pub height: Height,
+    pub accounts: Vec<Account>,
 }
 
 /// What all the holder's accounts in one currency have together.
@@ -101,23 +107,12 @@ impl Client {
         // The others had not been opened, and count as empty.
         let at_start =
             self.states(&accounts[..accounts.partition_point(|id| id.0 < existing)], first).await?;
-        let book = |(place, end): (usize, &Account)| {
-            let running = at_start.get(place).map(Balance::of).unwrap_or_default();
-            (accounts[place], Book { currency: end.currency, running, closing: Balance::of(end) })
-        };
-        let books: HashMap<_, _> = at_end.iter().enumerate().map(book).collect();
-        let opening = Position { time: since, height: first, balances: sums(&books, |book| book.running) };
-        let closing = Position { time: until, height: last, balances: sums(&books, |book| book.closing) };
-        let codes = self.currency_codes(closing.balances.keys().copied().max().unwrap_or_default()).await?;
-        let start = |(&currency, &running): (&CurrencyId, _)| {
-            (
-                currency,
-                Turnover { code: codes[usize::from(currency.0)].clone(), running, ..Turnover::default() },
-            )
-        };
-        let (turnover, pages) =
-            (opening.balances.iter().map(start).collect(), Pages::new(self, holder, first.next()..=last));
-        Ok(HolderStatement { opening, closing, turnover, client: self.clone(), asking, pages, books })
+        let codes =
+            self.currency_codes(at_end.iter().map(|end| end.currency).max().unwrap_or_default()).await?;
+        let opening = Holdings { time: since, height: first, accounts: at_start };
+        let closing = Holdings { time: until, height: last, accounts: at_end };
+        let source = Some((self.clone(), asking, Pages::new(self, holder, first.next()..=last)));
+        Ok(HolderStatement { source, ..HolderStatement::between(&accounts, opening, closing, &codes) })
     }
 
     /// The period's end, and a header after which no block can fall within the period.
@@ -153,22 +148,48 @@ fn sums(books: &HashMap<AccountId, Book>, part: impl Fn(&Book) -> Balance) -> BT
 }
 
 impl HolderStatement {
+    /// For a caller that has proved the blocks itself, as from an archive, and [enters](Self::enter) their rows. The
+    /// `accounts` ascend, and `codes` has those of all their currencies.
+    pub fn between(accounts: &[AccountId], start: Holdings, end: Holdings, codes: &[String]) -> Self {
+        let book = |(place, end): (usize, &Account)| {
+            let running = start.accounts.get(place).map(Balance::of).unwrap_or_default();
+            (accounts[place], Book { currency: end.currency, running, closing: Balance::of(end) })
+        };
+        let books: HashMap<_, _> = end.accounts.iter().enumerate().map(book).collect();
+        let opening =
+            Position { time: start.time, height: start.height, balances: sums(&books, |book| book.running) };
+        let closing =
+            Position { time: end.time, height: end.height, balances: sums(&books, |book| book.closing) };
+        let begin = |(&currency, &running): (&CurrencyId, _)| {
+            (
+                currency,
+                Turnover { code: codes[usize::from(currency.0)].clone(), running, ..Turnover::default() },
+            )
+        };
+        Self { turnover: opening.balances.iter().map(begin).collect(), opening, closing, source: None, books }
+    }
+
+    /// Fails unless the rows so far have taken every account to its closing balance and held amount.
+    pub fn require_balanced(&self) -> Result<(), Error> {
+        let detail = "the movements that are listed do not add up to the balances".into();
+        self.books
+            .values()
+            .all(|book| book.running == book.closing)
+            .then_some(())
+            .ok_or(Error::Wrong { detail })
+    }
+
     /// The next rows, which may be none. At the end it fails unless the rows have taken every account to its closing balance
     /// and held amount. Cancelling a call loses nothing.
     pub async fn next(&mut self) -> Result<Option<Vec<StatementRow>>, Error> {
-        let page = self.pages.next().await?;
-        if self.client.has_news(self.asking) {
+        let Some((client, asking, pages)) = &mut self.source else {
+            return self.require_balanced().map(|()| None);
+        };
+        let page = pages.next().await?;
+        if client.has_news(*asking) {
             return Err(recovered());
         }
-        let Some((_, entries)) = page else {
-            let detail = "the movements that validators list do not add up to the balances".into();
-            return self
-                .books
-                .values()
-                .all(|book| book.running == book.closing)
-                .then_some(None)
-                .ok_or(Error::Wrong { detail });
-        };
+        let Some((_, entries)) = page else { return self.require_balanced().map(|()| None) };
         let (mut rows, mut own) = (Vec::new(), Vec::new());
         for movement in entries.iter().flat_map(|one| Movement::all_in(one.entry(), one.header())) {
             own.extend(movement.rows(|account| self.books.contains_key(&account)));
@@ -177,7 +198,8 @@ impl HolderStatement {
         Ok(Some(rows))
     }
 
-    fn enter(&mut self, row: Row) -> StatementRow {
+    /// Panics unless the row is of one of the holder's accounts.
+    pub fn enter(&mut self, row: Row) -> StatementRow {
         let LineEffect { kind, amount, posting: Posting { account, balance, held } } = row.effect;
         let book = self.books.get_mut(&account).expect("the row is the holder's");
         let sums = self.turnover.get_mut(&book.currency).expect("it has each account's currency");

@@ -47,24 +47,17 @@ impl EncodedCommit {
         while !steps.is_empty() {
             commit.steps.push(Step::deserialize(&mut steps).map_err(|_| Unsound::Malformed)?);
         }
-        let names_its_batches = |Step { proposal, batches, .. }: &Step| {
-            proposal.batches.iter().map(|batch| batch.id).eq(batches.iter().map(Batch::id))
-        };
-        let is_chained = commit.steps.iter().all(names_its_batches)
-            && commit.steps.is_sorted_by(|before, step| follows(&before.proposal.anchor(), step))
-            && commit
-                .steps
-                .last()
-                .is_some_and(|last| last.proposal.id() == commit.certificate.statement.subject);
-        if !is_chained {
+        SignedCommit::check(commit, network)
+    }
+}
+
+impl SignedCommit {
+    pub fn check(commit: Commit, network: &NetworkId) -> Result<Self, Unsound> {
+        if !commit.is_chained() {
             return Err(Unsound::BrokenChain);
         }
         let batches: Vec<_> = commit.steps.iter().flat_map(|step| step.batches.clone()).collect();
         let is_signed = Batch::check_all(network, &batches).iter().all(Option::is_some);
-        is_signed.then_some(SignedCommit(commit)).ok_or(Unsound::BadSubmission)
+        is_signed.then_some(Self(commit)).ok_or(Unsound::BadSubmission)
     }
-}
-
-pub fn follows(anchor: &Anchor, Step { proposal, .. }: &Step) -> bool {
-    proposal.parent == anchor.id && proposal.sequence == anchor.sequence.next()
 }

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use switchyard_archive::Store;
 use switchyard_client::{Placement, write_file};
 use switchyard_engine::budget::usual_cap_bytes;
 use switchyard_replica::Settings;
@@ -45,6 +46,8 @@ pub struct Config {
     pub proposal_interval_ms: u8,
     /// Without it, history is kept whole.
     pub prune_after_seconds: Option<NonZeroU64>,
+    /// A folder, or `s3://BUCKET/PREFIX`. No block is pruned before it has been read back from there.
+    pub archive: Option<String>,
     #[serde(default)]
     pub log_level: LogLevel,
     pub listen: Listen,
@@ -125,6 +128,7 @@ impl Config {
             cores: None,
             proposal_interval_ms: 0,
             prune_after_seconds: None,
+            archive: None,
             log_level: LogLevel::default(),
             listen,
             api_tls: None,
@@ -151,7 +155,13 @@ impl Config {
 
     pub(crate) fn settings(&self, genesis: &Genesis) -> Settings {
         let retain = self.prune_after_seconds.map(|seconds| Duration::from_secs(seconds.get()));
-        Settings { me: self.validator, retain, release: crate::release(genesis), ..Settings::default() }
+        let (me, release, awaits_archive) = (self.validator, crate::release(genesis), self.archive.is_some());
+        let sizes = if crate::is_miniature(genesis) { Settings::miniature() } else { Settings::default() };
+        Settings { me, retain, release, awaits_archive, ..sizes }
+    }
+
+    pub(crate) fn archive(&self) -> Result<Option<Store>, NodeError> {
+        Ok(self.archive.as_deref().map(Store::at).transpose()?)
     }
 
     pub(crate) fn check(&self, genesis: &Genesis) -> Result<(), NodeError> {
@@ -199,6 +209,9 @@ impl Config {
         let test = self.test.iter_mut().flat_map(|test| test.account_keys.iter_mut().chain(&mut test.wan));
         for path in own.into_iter().chain(tls).chain(test) {
             *path = folder.join(&path);
+        }
+        for path in self.archive.iter_mut().filter(|url| !url.contains("://")) {
+            *path = folder.join(&path).to_string_lossy().into();
         }
         self
     }

@@ -53,6 +53,8 @@ pub enum NodeError {
     Forked { path: PathBuf },
     #[error(transparent)]
     Observer(#[from] ObserverError),
+    #[error(transparent)]
+    Archive(#[from] switchyard_archive::ArchiveError),
     #[error("the system refused a thread, a socket or a timer: {0}")]
     System(#[from] io::Error),
 }

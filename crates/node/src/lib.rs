@@ -10,11 +10,13 @@
 //! | `log` | appends and syncs |
 //! | `chores` | the mark, snapshots, their download, and pruning |
 //! | `history` | answers peers from disk |
+//! | `archive` | reads blocks back from the archive before they are pruned |
 //! | `monitor` | HTTP |
 //! | `watcher` | follows changes to files, and the room on the disks |
 //!
 //! The gateway has its own. An [`observer`] is made of the same parts, without the engine and the links.
 
+mod archive;
 mod clock;
 pub mod commits;
 mod config;
@@ -44,6 +46,6 @@ pub use folder::set_up;
 pub use interposer::{Direct, Interposer};
 pub use listen::listen;
 pub use monitor::allocations::Counting;
-pub use release::{TRIAL_VARIABLE, release};
+pub use release::{MINIATURE_VARIABLE, TRIAL_VARIABLE, is_miniature, release};
 pub use start::{run, run_with};
 pub use switchyard_transport::{Wan, WanError};

@@ -106,6 +106,15 @@ pub struct DiskSpace {
     pub size_bytes: u64,
 }
 
+#[derive(Clone, Default)]
+pub struct ArchiveState {
+    pub height: Height,
+    /// The archive has all that this machine held then. None without an archive.
+    pub current_at: Option<Instant>,
+    /// Why the last round failed, if it did.
+    trouble: Option<String>,
+}
+
 /// Since the engine started.
 #[derive(Clone, Copy, Default)]
 struct Totals {
@@ -153,6 +162,7 @@ pub struct Monitor {
     /// Skipped blocks that it has yet to fetch.
     blocks_owed: Mutex<u64>,
     is_import_pending: Mutex<bool>,
+    pub archive: Mutex<ArchiveState>,
     /// An observer has this in place of snapshots.
     observer: Option<Arc<Progress>>,
 }
@@ -174,6 +184,10 @@ impl Monitor {
             surroundings: Mutex::default(),
             blocks_owed: Mutex::default(),
             is_import_pending: Mutex::default(),
+            archive: Mutex::new(ArchiveState {
+                current_at: config.archive.as_ref().map(|_| Instant::now()),
+                ..Default::default()
+            }),
             observer: None,
         }
     }
@@ -197,6 +211,15 @@ impl Monitor {
 
     pub fn set_import_pending(&self, is_pending: bool) {
         *self.is_import_pending.lock() = is_pending;
+    }
+
+    pub fn note_archive_trouble(&self, trouble: Option<String>) {
+        if std::mem::replace(&mut self.archive.lock().trouble, trouble.clone()) != trouble {
+            match trouble {
+                Some(error) => tracing::warn!(error, "the archive fails, so pruning waits"),
+                None => tracing::info!("the archive works again"),
+            }
+        }
     }
 
     pub fn set_surroundings(&self, surroundings: Surroundings) {

@@ -305,7 +305,7 @@ impl Worker {
     }
 }
 
-fn give_way() {
+pub(crate) fn give_way() {
     // Linux gives each thread its own niceness, and anybody may raise it.
     #[cfg(target_os = "linux")]
     rustix::process::nice(VERIFIER_NICENESS).ok();

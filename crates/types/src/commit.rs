@@ -113,6 +113,10 @@ pub struct Step {
 }
 
 impl Step {
+    pub fn follows(&self, anchor: &Anchor) -> bool {
+        self.proposal.parent == anchor.id && self.proposal.sequence == anchor.sequence.next()
+    }
+
     /// A look at each included submission, in the order of the blocks' entries.
     pub fn included(&self) -> impl Iterator<Item = Glance<'_>> {
         let glances = self.batches.iter().flat_map(Batch::glances).zip(&self.execution.fates);
@@ -168,6 +172,16 @@ pub struct Commit {
 impl Commit {
     pub fn headers(&self) -> impl DoubleEndedIterator<Item = &Header> {
         self.steps.iter().flat_map(|step| &step.execution.headers)
+    }
+
+    /// Whether its proposals name their batches, and lead one by one to the certificate's subject.
+    pub fn is_chained(&self) -> bool {
+        let names_its_batches = |Step { proposal, batches, .. }: &Step| {
+            proposal.batches.iter().map(|batch| batch.id).eq(batches.iter().map(Batch::id))
+        };
+        self.steps.iter().all(names_its_batches)
+            && self.steps.is_sorted_by(|before, step| step.follows(&before.proposal.anchor()))
+            && self.steps.last().is_some_and(|last| last.proposal.id() == self.certificate.statement.subject)
     }
 
     /// The proof that the block at `height`, and those after it in this commit, are final.

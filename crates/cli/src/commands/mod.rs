@@ -1,7 +1,7 @@
 //! One file for each command: its `Args`, whose comment is its help, and `run(Args)`.
 
 mod account;
-mod audit;
+pub mod audit;
 mod balance;
 mod bench;
 mod block;

@@ -29,6 +29,12 @@ pub struct Args {
     /// Delete history that is older than this [default: keep all]
     #[arg(long, value_name = "SECONDS")]
     prune_after_seconds: Option<NonZeroU64>,
+    /// Write the chain to this archive: a folder, or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "URL")]
+    archive: Option<String>,
+    /// Start from this archive and catch up from it, without writing to it
+    #[arg(long, value_name = "URL", conflicts_with = "archive")]
+    from_archive: Option<String>,
 }
 
 pub fn run(args: Args) -> Result<Report, Failure> {
@@ -40,6 +46,8 @@ pub fn run(args: Args) -> Result<Report, Failure> {
         api: args.listen_api,
         http: args.listen_http,
         prune_after_seconds: args.prune_after_seconds,
+        writes_archive: args.archive.is_some(),
+        archive: args.archive.or(args.from_archive),
     };
     super::node::serve(|| observer::run(&options))
 }

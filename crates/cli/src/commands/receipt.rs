@@ -1,3 +1,5 @@
+mod archived;
+
 use std::path::PathBuf;
 
 use clap::ArgGroup;
@@ -5,11 +7,12 @@ use switchyard_client::{Client, Error};
 use switchyard_types::*;
 
 use crate::failure::Failure;
+use crate::offline::{ArchiveOption, Offline};
 use crate::options::NetOptions;
 use crate::report::Report;
 use crate::user::destination::Destination;
 use crate::user::receipts::{Expectation, Summary};
-use crate::user::sending::with_retry;
+use crate::user::sending::{mention_retry, with_retry};
 use crate::user::{line_receipt, values};
 
 /// Find a submission's receipt, and check it
@@ -41,13 +44,21 @@ pub struct Args {
     expectation: Expectation,
     #[command(flatten)]
     net: NetOptions,
+    #[command(flatten)]
+    source: ArchiveOption,
 }
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
-    let client = args.net.connect()?;
     let scope =
         args.from.map(Scope::Account).or(args.member.map(Scope::Member)).expect("the group is required");
     let destination = args.receipt.as_deref().map(Destination::reserve).transpose()?;
+    if let Some(url) = &args.source.archive {
+        let offline = Offline::open(&args.net.net, url)?;
+        return Ok(args
+            .expectation
+            .judge(from_archive(&offline, scope, &args, destination)?.followed_by(offline.standing())));
+    }
+    let client = args.net.connect()?;
     let report = match (args.id, args.name) {
         (Some(id), _) => match (client.receipt(scope, &Lookup::Id(id)).await?, args.index) {
             (receipt, Some(index)) => line_receipt::report(&client, receipt, index, destination)?,
@@ -61,6 +72,25 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         }
     };
     Ok(args.expectation.judge(report))
+}
+
+fn from_archive(
+    offline: &Offline,
+    scope: Scope,
+    args: &Args,
+    to: Option<Destination>,
+) -> Result<Report, Failure> {
+    let Some(label) = &args.name else {
+        let receipt = archived::by_id(offline, scope, args.id.expect("the group is required"))?;
+        return match args.index {
+            Some(index) => line_receipt::report_of(&receipt, index, to),
+            None => Ok(Summary::of_receipt(&receipt).saved_as(Some(&receipt), to)),
+        };
+    };
+    let (receipt, retry) = archived::by_name(offline, scope, label, args.part)?;
+    let found = Summary::of_receipt(&receipt);
+    let found = if found.success { found } else { mention_retry(retry.as_ref(), label, found) };
+    Ok(found.saved_as(Some(&receipt), to))
 }
 
 /// The receipt of the payer's submission number `part`, or else the results that are kept with the name.

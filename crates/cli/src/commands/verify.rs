@@ -51,10 +51,9 @@ fn check_either(path: &Path, known: EpochChain) -> Result<(Summary, Provenance),
         let (receipt, provenance) = prove(&file.receipt, known, LineReceipt::check_from)?;
         return Ok((line_receipt::summarise(&receipt), provenance));
     }
-    let (Receipt { finality, inclusion, .. }, provenance) =
+    let (receipt, provenance) =
         prove(&ReceiptFile::parse(path, &bytes)?.receipt, known, Receipt::check_from)?;
-    let header = finality.header(inclusion.height).expect("the inclusion has been checked");
-    Ok((Summary::new(&inclusion.entry, header, finality.certificate.signatures.len()), provenance))
+    Ok((Summary::of_receipt(&receipt), provenance))
 }
 
 pub fn check(path: &Path, known: EpochChain) -> Result<(Receipt, Provenance), Failure> {

@@ -44,16 +44,21 @@ pub fn report(
     index: u32,
     to: Option<Destination>,
 ) -> Result<Report, Failure> {
-    let Entry { index: first, ref outcomes, .. } = *confirmation.entry();
+    report_of(&client.export(&confirmation), index, to)
+}
+
+/// The same from the `whole` submission's receipt, which has been checked.
+pub fn report_of(whole: &Receipt, index: u32, to: Option<Destination>) -> Result<Report, Failure> {
+    let Entry { index: first, ref outcomes, .. } = whole.inclusion.entry;
     let last = first + outcomes.len() as u32 - 1;
     if !(first..=last).contains(&index) {
         let message = format!("this submission has the indexes {first} to {last}, and not {index}");
         return Err(Failure::refused("not_found", message));
     }
     if first == last {
-        return Ok(Summary::of(confirmation).saved(client, to));
+        return Ok(Summary::of_receipt(whole).saved_as(Some(whole), to));
     }
-    let Some(receipt) = client.export(&confirmation).of_line(index - first) else {
+    let Some(receipt) = whole.of_line(index - first) else {
         let message = "the lines of a submission from before release 0.7.0 can only be proved together: leave out --index";
         return Err(Failure::refused("not_found", message));
     };

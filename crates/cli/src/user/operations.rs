@@ -14,6 +14,12 @@ pub struct Operations {
 }
 
 impl Operations {
+    pub fn add(&mut self, more: &Self) {
+        for (own, more) in [(&mut self.operations, &more.operations), (&mut self.details, &more.details)] {
+            more.iter().for_each(|(name, count)| *own.entry(name).or_default() += count);
+        }
+    }
+
     pub fn count(&mut self, entries: &[Entry]) {
         for (line, outcome) in
             entries.iter().flat_map(|entry| entry.submission.content.lines().zip(&entry.outcomes))

@@ -184,6 +184,12 @@ impl Summary {
         Self { confirmation: Some(confirmation), ..summary }
     }
 
+    /// It has been checked.
+    pub fn of_receipt(Receipt { finality, inclusion, .. }: &Receipt) -> Self {
+        let header = finality.header(inclusion.height).expect("the inclusion has been checked");
+        Self::new(&inclusion.entry, header, finality.certificate.signatures.len())
+    }
+
     /// For a command that pays or orders: says whether it was an earlier run that did this.
     pub fn of_run(mut self, run: Run) -> Self {
         self.json["repeat"] = (run != Run::First).into();
@@ -199,11 +205,16 @@ impl Summary {
     }
 
     /// Also writes the receipt, if there is a place for it.
-    pub fn saved(mut self, client: &Client, to: Option<Destination>) -> Report {
+    pub fn saved(self, client: &Client, to: Option<Destination>) -> Report {
+        let receipt = self.confirmation.as_ref().filter(|_| to.is_some()).map(|its| client.export(its));
+        self.saved_as(receipt.as_ref(), to)
+    }
+
+    pub fn saved_as(mut self, receipt: Option<&Receipt>, to: Option<Destination>) -> Report {
         let Some(destination) = to else { return self.report() };
-        let saved = match &self.confirmation {
-            Some(confirmation) => {
-                let file = ReceiptFile { receipt: hex::encode(encode(&client.export(confirmation))) };
+        let saved = match receipt {
+            Some(receipt) => {
+                let file = ReceiptFile { receipt: hex::encode(encode(receipt)) };
                 destination.write(&file.to_text()).map(|()| true)
             }
             None => self.is_saved_at(destination.path()),

@@ -82,11 +82,17 @@ pub async fn send_as(
 }
 
 /// A refusal that has been tried again must not pass for an unpaid invoice.
-pub async fn with_retry(client: &Client, scope: Scope, label: &str, mut refusal: Summary) -> Summary {
+pub async fn with_retry(client: &Client, scope: Scope, label: &str, refusal: Summary) -> Summary {
+    let states = client.with_timeout(RECEIPT_WAIT).name_states(&refused_label(label), None, &[scope]).await;
+    mention_retry(states.unwrap_or_default().first(), label, refusal)
+}
+
+/// The same, given the `state` of the retry's name, if that is known.
+pub fn mention_retry(state: Option<&NameState>, label: &str, mut refusal: Summary) -> Summary {
     let retry = refused_label(label);
-    let verb = match client.with_timeout(RECEIPT_WAIT).name_states(&retry, None, &[scope]).await.as_deref() {
-        Ok([NameState::Unused]) => return refusal,
-        Ok([NameState::Job(_) | NameState::Closed(_)]) => {
+    let verb = match state {
+        Some(NameState::Unused) => return refusal,
+        Some(NameState::Job(_) | NameState::Closed(_)) => {
             refusal.json["retried_as"] = retry.as_str().into();
             "has"
         }

@@ -13,7 +13,7 @@ use switchyard_client::{Client, Network, Options, read_genesis};
 use switchyard_crypto::HashDomain;
 use switchyard_harness::processes::Processes;
 use switchyard_harness::testnet::{Spec, validator_folder};
-use switchyard_node::Config;
+use switchyard_node::{Config, MINIATURE_VARIABLE};
 use switchyard_types::*;
 use tempfile::TempDir;
 
@@ -52,15 +52,19 @@ impl Ran {
 }
 
 /// A folder in which commands run, and which is their `--net` unless they name another.
-pub struct Folder(TempDir);
+pub struct Folder {
+    root: TempDir,
+    /// Whether its commands run with [`MINIATURE_VARIABLE`].
+    pub is_miniature: bool,
+}
 
 impl Folder {
     pub fn new() -> Self {
-        Self(tempfile::tempdir().unwrap())
+        Self { root: tempfile::tempdir().unwrap(), is_miniature: false }
     }
 
     pub fn path(&self, name: impl AsRef<Path>) -> PathBuf {
-        self.0.path().join(name)
+        self.root.path().join(name)
     }
 
     pub fn write(&self, name: &str, text: &str) {
@@ -75,6 +79,7 @@ impl Folder {
     pub fn command(&self, line: &str) -> Command {
         let mut command = Command::new(&*BINARY);
         command.args(line.split_whitespace()).current_dir(self.path("")).env("SWITCHYARD_NET", ".");
+        command.envs(self.is_miniature.then_some((MINIATURE_VARIABLE, "1")));
         command
     }
 

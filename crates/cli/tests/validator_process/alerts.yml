@@ -60,6 +60,20 @@ tests:
         exp_samples:
           - { labels: '{alertname="SwitchyardNoSpareVoter", severity="warning"}', value: 1 }
 
+  - name: an archive that falls behind, and one that fails
+    interval: 1m
+    input_series:
+      - { series: 'switchyard_archive_lag_seconds{instance="a"}', values: 10+60x30 }
+      - { series: 'switchyard_archive_lag_seconds{instance="b"}', values: 20+0x30 }
+      - { series: 'switchyard_archive_failing{instance="b"}', values: 0 1 1 0+0x30 }
+      - { series: 'switchyard_archive_failing{instance="c"}', values: 1+0x30 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="SwitchyardArchiveBehind", instance="a"}', value: 1 }
+          - { labels: '{alertname="SwitchyardArchiveBehind", instance="c"}', value: 1 }
+
   - name: a disk that fills in three hours
     interval: 1m
     input_series:

@@ -1,5 +1,6 @@
 //! One validator as an operator meets it: its start, its stop and its HTTP pages.
 
+mod bucket;
 #[cfg(target_os = "linux")]
 mod careless_clients;
 mod durability;

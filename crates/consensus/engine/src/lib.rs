@@ -25,6 +25,7 @@ pub use flow::high_water_of;
 pub use io::*;
 pub use status::*;
 pub use switchyard_protocol::Recipient;
+pub use sync::REPLAY_BLOCKS_MAX;
 pub use tuning::PACE_FLOOR;
 
 /// Has a fixed seed, so that a simulated run repeats. Every one is bounded in size.

@@ -12,7 +12,7 @@ use rustix::time::{ClockId, clock_gettime};
 use switchyard_engine::{EngineStatus, PeerStatus, Phase, Versions};
 use switchyard_types::{Committee, Switch};
 
-use super::{Monitor, Progress, Snapshot, Surroundings};
+use super::{ArchiveState, Monitor, Progress, Snapshot, Surroundings};
 
 pub fn render(monitor: &Monitor) -> String {
     let mut registry = Registry::default();
@@ -24,6 +24,7 @@ pub fn render(monitor: &Monitor) -> String {
     page.gauge("ready", "1 when /readyz answers 200", u8::from(health.problems.is_empty()));
     page.surroundings(&monitor.surroundings.lock().clone());
     page.gauge("blocks_owed", "Older blocks that it has yet to fetch", *monitor.blocks_owed.lock() as f64);
+    page.archive(&monitor.archive.lock().clone());
     page.gauge("buffer_cap_bytes", "The cap on buffered messages", monitor.buffer_cap_bytes as f64);
     page.0.register("stage_seconds", "Time in each stage of a transfer's path", monitor.stages.clone());
     page.0.register("consensus_turn_seconds", "Time from waking to sleeping", monitor.turns.clone());
@@ -87,6 +88,21 @@ impl Page<'_> {
         );
         let trouble = u8::from(surroundings.file_trouble.is_some());
         self.gauge("files_not_in_force", "1 if a change to its files has not been taken", trouble);
+    }
+
+    fn archive(&mut self, ArchiveState { height, current_at, trouble }: &ArchiveState) {
+        let lag = current_at.map_or(0.0, |at| at.elapsed().as_secs_f64());
+        self.gauge("archive_height", "The newest block in the archive", height.0 as f64);
+        self.gauge(
+            "archive_lag_seconds",
+            "How long ago the archive was seen to have all of this history",
+            lag,
+        );
+        self.gauge(
+            "archive_failing",
+            "1 if the archive cannot be read or written",
+            u8::from(trouble.is_some()),
+        );
     }
 
     fn observer(&mut self, progress: &Progress) {

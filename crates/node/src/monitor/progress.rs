@@ -113,6 +113,10 @@ impl Progress {
         self.0.lock().owed.front().map_or(Duration::ZERO, |(_, proved_at)| proved_at.elapsed())
     }
 
+    pub fn is_current(&self) -> bool {
+        self.problem().is_none()
+    }
+
     pub fn blocks_behind(&self) -> u64 {
         let Figures { height, network_height, .. } = self.0.lock().figures;
         network_height.0.saturating_sub(height.0)

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use futures_util::{StreamExt, stream};
 use rand::seq::SliceRandom;
 use switchyard_api::{Cause, Refusal, Span, checked_by_client};
-use switchyard_engine::{Halt, LedgerJob};
+use switchyard_engine::{Halt, LedgerJob, REPLAY_BLOCKS_MAX};
 use switchyard_gateway::Gateway;
 use switchyard_types::*;
 use tokio::sync::{mpsc, watch};
@@ -19,10 +19,11 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tonic::Status;
 
+use super::archived::{self, ARCHIVE_WAIT_MAX};
 use super::lookout::LOOK_INTERVAL;
 use super::post::REPLY_BYTES_MAX;
 use super::{Observer, Reached};
-use crate::commits::{EncodedCommit, SignedCommit, Unsound, follows};
+use crate::commits::{EncodedCommit, SignedCommit, Unsound};
 use crate::workers::Workers;
 
 const TURN_MIN: Duration = Duration::from_millis(500);
@@ -32,8 +33,8 @@ const ROUND_MIN: Duration = Duration::from_millis(500);
 /// Each has a thread, and holds one commit.
 const CHECKS_AT_ONCE_MAX: usize = 8;
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
-/// Further behind than this, a snapshot may be quicker than a replay.
-const REPLAY_BLOCKS_MAX: u64 = 10_000;
+/// An archive that has failed is left alone this many times as long as that and a round took.
+const ARCHIVE_REST: u32 = 10;
 /// How often it asks for a snapshot, since the last download may have failed.
 const SNAPSHOT_REMINDER: Duration = Duration::from_secs(2);
 
@@ -79,6 +80,7 @@ pub(super) struct Follower<'a> {
     is_unsynced: bool,
     upkeep_due: Instant,
     reminder_due: Instant,
+    archive_due: Instant,
 }
 
 impl<'a> Follower<'a> {
@@ -89,7 +91,8 @@ impl<'a> Follower<'a> {
         reached: &'a watch::Sender<Reached>,
         executions: mpsc::UnboundedReceiver<Arc<Execution>>,
     ) -> Self {
-        let (known, [upkeep_due, reminder_due]) = (observer.client.epochs(), [Instant::now(); 2]);
+        let (known, [upkeep_due, reminder_due, archive_due]) =
+            (observer.client.epochs(), [Instant::now(); 3]);
         let (failed, pruned, is_unsynced) = Default::default();
         Self {
             observer,
@@ -103,18 +106,19 @@ impl<'a> Follower<'a> {
             is_unsynced,
             upkeep_due,
             reminder_due,
+            archive_due,
         }
     }
 
     pub async fn run(mut self) -> Halt {
-        let Observer { client, progress, .. } = self.observer;
+        let progress = &self.observer.progress;
         let mut sources = self.observer.sources.clone();
         sources.shuffle(&mut rand::rng());
-        // The first source may have missed a recovery. Without a quorum's word, any other may tell of it.
-        if client.latest_header().await.is_err() {
-            futures_util::future::join_all(sources.iter().map(|source| client.learn_from(*source))).await;
-        }
+        self.observer.learn_of_recoveries().await;
         loop {
+            if let Err(halt) = self.catch_up_with_archive().await {
+                return halt;
+            }
             let (source, name) = (sources[0], self.observer.name_of(sources[0]));
             sources.rotate_left(1);
             progress.note_source(name.clone());
@@ -173,6 +177,43 @@ impl<'a> Follower<'a> {
         Err(Stop::Slow)
     }
 
+    /// The archive goes before the other sources whenever it is ahead, since they may have pruned what it holds.
+    async fn catch_up_with_archive(&mut self) -> Result<(), Halt> {
+        let (Observer { archive, genesis, progress, .. }, mut began) = (self.observer, Instant::now());
+        let Some(store) = archive.clone().filter(|_| self.is_archive_ahead()) else { return Ok(()) };
+        progress.note_source("the archive".into());
+        let mut ranges =
+            archived::commits_after(store, genesis.clone(), self.reached.borrow().tip.header.height);
+        let follow = async {
+            let silent = |_| Stop::Unserved("it does not answer".into());
+            while let Some(commits) = timeout(ARCHIVE_WAIT_MAX, ranges.recv()).await.map_err(silent)? {
+                self.known = self.observer.client.epochs();
+                for commit in commits.map_err(|error| Stop::Unserved(error.to_string()))? {
+                    self.require_rules()?;
+                    self.apply(commit).await?;
+                    self.upkeep();
+                }
+                began = Instant::now();
+            }
+            Ok(())
+        };
+        match follow.await {
+            Ok(()) => {}
+            Err(Stop::Halt(halt)) => return Err(halt),
+            Err(stop) => {
+                tracing::warn!(reason = %stop, "leaving the archive");
+                progress.note_trouble(format!("the archive: {stop}"));
+                self.archive_due = Instant::now() + (began.elapsed() + ROUND_MIN) * ARCHIVE_REST;
+            }
+        }
+        Ok(())
+    }
+
+    fn is_archive_ahead(&self) -> bool {
+        Instant::now() >= self.archive_due
+            && self.observer.monitor.archive.lock().height > self.reached.borrow().tip.header.height
+    }
+
     fn require_rules(&self) -> Result<(), Stop> {
         let version = self.reached.borrow().epochs.current().version;
         crate::release(&self.observer.genesis)
@@ -196,7 +237,9 @@ impl<'a> Follower<'a> {
         }
         let is_pruned = self.pruned.len() >= client.witnesses()
             || !self.pruned.is_empty() && self.failed.len() == sources.len();
-        if now >= self.reminder_due && (is_pruned || progress.blocks_behind() > REPLAY_BLOCKS_MAX) {
+        // An archiver needs every block, so it skips none that it can get.
+        let is_far = progress.blocks_behind() > REPLAY_BLOCKS_MAX && !self.observer.writes_archive;
+        if now >= self.reminder_due && (is_pruned || is_far) && !self.is_archive_ahead() {
             self.reminder_due = now + SNAPSHOT_REMINDER;
             self.workers.want_snapshot(client.validators().take(sources.len()).collect(), is_pruned);
         }
@@ -260,7 +303,7 @@ impl Reached {
         if known.rules_out_seal(epoch, &commit.certificate.statement) {
             return Err(Stop::Unserved("it is on a chain that a recovery has given up".into()));
         }
-        match follows(anchor, first) {
+        match first.follows(anchor) {
             true => Ok(Some((commit, sealed))),
             false if commit.handoff().is_some_and(|end| end.recovery().is_some() && known.holds(&end)) => {
                 Err(Stop::Halt(Halt::Stranded { height: header.height }))

@@ -1,15 +1,18 @@
 //! An observer: a validator's replica, workers and gateway, without a seat or a key. It trusts only the genesis.
 //!
-//! In the engine's place, one thread runs four tasks, which reach the network through the client API.
+//! In the engine's place, one thread runs five tasks, which reach the network through the client API.
 //!
 //! | Task | Work |
 //! |---|---|
 //! | [`follower`] | checks, executes and stores the commits of one source after another |
 //! | [`lookout`] | learns how far the chain reaches, and whether this one still stands |
+//! | [`decisions`] | fetches the decision for the newest recovery |
 //! | [`relay`] | gets proofs of freshness for the gateway's readers |
 //! | [`post`] | takes the workers' letters, and carries their downloads |
 
+mod archived;
 mod courier;
+mod decisions;
 mod follower;
 mod lookout;
 mod options;
@@ -21,6 +24,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use switchyard_archive::{Archiver, Standing, Store};
 use switchyard_client::{Client, Network, write_genesis};
 use switchyard_engine::budget::Budget;
 use switchyard_engine::{Halt, Input, ReadQuestion};
@@ -29,9 +33,11 @@ use switchyard_replica::{Disks, Memory, Reader, Replica};
 use switchyard_types::*;
 use tokio::sync::{mpsc, watch};
 
+pub use self::archived::whole_genesis;
 use self::courier::Courier;
 use self::follower::Follower;
 pub use self::options::{Options, tls_files};
+use crate::archive::{Archivist, Write};
 use crate::descriptors::Connections;
 use crate::folder::Tenancy;
 use crate::founding::Founding;
@@ -94,6 +100,8 @@ struct Observer {
     api_listener: TcpListener,
     monitor: Arc<Monitor>,
     progress: Arc<Progress>,
+    archive: Option<Store>,
+    writes_archive: bool,
 }
 
 /// Runs an observer until SIGTERM, SIGINT or a failure. It logs to standard error.
@@ -115,16 +123,22 @@ pub fn run(options: &Options) -> Result<(), NodeError> {
 
 async fn start(options: &Options, mut config: Config, signals: &Signals) -> Result<(), NodeError> {
     fork::require_none(&config)?;
+    let archive = config.archive()?;
     let mut network = Network::load(&options.net)?.through(&options.sources);
     let is_short = network.genesis.omitted.is_some();
     network.genesis = network.genesis.shortened().unwrap_or(network.genesis);
     let client = Client::new(network, Default::default()).map_err(ObserverError::Client)?;
     switchyard_client::create_folder(&options.folder)?;
     let mut tenancy = Tenancy::claim(&config)?;
+    archive.iter().filter(|_| options.writes_archive).for_each(Store::make_folder);
     if is_short {
         config.genesis = options.folder.join(Network::GENESIS_FILE);
         if !config.genesis.exists() {
-            write_genesis(&config.genesis, &client.whole_genesis().await.map_err(ObserverError::NoGenesis)?)?;
+            let whole = match archived::fetch_genesis(archive.as_ref(), &client.network().genesis).await {
+                Some(whole) => whole,
+                None => client.whole_genesis().await.map_err(ObserverError::NoGenesis)?,
+            };
+            write_genesis(&config.genesis, &whole)?;
         }
     }
     let founding = Founding::read(&config.genesis, &tenancy.disks)?;
@@ -136,6 +150,7 @@ async fn start(options: &Options, mut config: Config, signals: &Signals) -> Resu
     switchyard_replica::make_room(&tenancy.disks, &founding.genesis, &config.settings(&founding.genesis))?;
     tenancy.write_pid_file()?;
     let observer = Observer::new(config, founding.genesis.clone(), client.with_timeout(SOURCE_WAIT_MAX))?;
+    let observer = Observer { archive, writes_archive: options.writes_archive, ..observer };
     let Observer { config, genesis, monitor, .. } = &observer;
     let (api, http, version) = (config.listen.api, config.listen.http, env!("CARGO_PKG_VERSION"));
     tracing::info!(network = %genesis.id(), name = genesis.name, %api, %http, version, "starting an observer");
@@ -166,6 +181,8 @@ impl Observer {
             genesis,
             client,
             progress,
+            archive: None,
+            writes_archive: false,
         })
     }
 
@@ -174,19 +191,26 @@ impl Observer {
             open_replica(&self.config, &self.genesis, disks)?;
         let Recovered { epochs, tip, standstill, .. } = recovered;
         tracing::info!(height = %tip.header.height, epoch = %epochs.current().epoch, standstill, "opened the disk");
+        if let Some(store) = self.archive.as_ref().filter(|_| tip.header.height == Height(0))
+            && archived::install_snapshot(self, store, reader.clone()).await
+        {
+            return Ok(Ending::SnapshotInstalled);
+        }
         self.progress.note_reached(tip.header.height, epochs.current().epoch);
         let reached = watch::Sender::new(Reached { epochs, tip });
         // No epochs are noted in it, so it is never saved, and a validator that inherits the folder vouches for nothing.
         let memory = Arc::new(Memory::open(disks, &self.genesis));
         let (gateway, questions) = self.start_gateway(reader.clone(), memory.clone())?;
         let (post, executions) = post::Post::new();
-        let storage = Storage { executor, writer, reader: reader.clone(), chores, memory };
+        let storage = Storage { executor, writer, reader: reader.clone(), chores, memory: memory.clone() };
         let workers = Workers::start(&self.genesis, 0, storage, post.mailbox.clone(), self.monitor.clone())?;
+        let _archivist = self.archivist(&reader, &memory).map(Archivist::start).transpose()?;
         let follower = Follower::new(self, &workers, &gateway, &reached, executions);
         let ending = tokio::select! {
             ending = post.run(self, &workers, signals.defer()) => ending,
             halt = follower.run(), if standstill.is_none() => Err(halt.into()),
             halt = lookout::run(self, &reached) => Err(halt.into()),
+            never = decisions::run(self, &reached, &memory) => match never {},
             never = relay::run(self, &gateway, &reached, questions) => match never {},
         };
         drop(gateway);
@@ -200,6 +224,31 @@ impl Observer {
             STOP_WAIT_MAX
         });
         ending
+    }
+
+    fn archivist(&self, reader: &Reader, memory: &Arc<Memory>) -> Option<Archivist> {
+        let (store, genesis, monitor) = (self.archive.clone()?, self.genesis.clone(), self.monitor.clone());
+        let write = self.writes_archive.then(|| -> Write {
+            let mut archiver =
+                Archiver::new(store.clone(), reader.clone(), &genesis, self.config.genesis.clone());
+            let (history, memory, progress) =
+                (reader.history().clone(), memory.clone(), self.progress.clone());
+            Box::new(move |archive, goes_on| {
+                let decision_of =
+                    |recovery: &Handoff| memory.decision(recovery.certificate.statement.slot.round);
+                let decision = history.handoffs().recoveries().next_back().and_then(decision_of);
+                archiver.round(archive, Standing { is_proved: progress.is_current(), decision }, goes_on)
+            })
+        });
+        Some(Archivist { store, genesis, reader: reader.clone(), monitor, write })
+    }
+
+    /// The first source may have missed a recovery. Without a quorum's word, any other may tell of it.
+    async fn learn_of_recoveries(&self) {
+        if self.client.latest_header().await.is_err() {
+            futures_util::future::join_all(self.sources.iter().map(|source| self.client.learn_from(*source)))
+                .await;
+        }
     }
 
     fn start_gateway(

@@ -19,6 +19,9 @@ pub struct Options {
     pub api: SocketAddr,
     pub http: SocketAddr,
     pub prune_after_seconds: Option<NonZeroU64>,
+    /// It takes blocks from there when its sources lack them, and prunes only what it has read back.
+    pub archive: Option<String>,
+    pub writes_archive: bool,
     /// As in [`TestSettings`].
     pub account_keys: Option<PathBuf>,
 }
@@ -54,6 +57,7 @@ impl Options {
             // A validator keeps a second process out by a lock on its key.
             key: folder.clone(),
             prune_after_seconds: self.prune_after_seconds,
+            archive: self.archive.clone(),
             api_tls,
             test: Some(TestSettings { account_keys: self.account_keys.clone(), wan: None }),
             ..Config::new(ValidatorId::OBSERVER, PathBuf::new(), Vec::new(), listen).within(folder)

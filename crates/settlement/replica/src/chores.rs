@@ -51,6 +51,9 @@ impl Chores {
         self.download.step(now)?;
         self.repair.step(now, &mut self.download.requests)?;
         self.mender.step(now, &mut self.download.requests)?;
+        if self.settings.awaits_archive {
+            self.catalog.custody.lock().is_complete = self.blocks_owed() == 0;
+        }
         Ok(now + STEP_INTERVAL)
     }
 

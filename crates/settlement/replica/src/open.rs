@@ -243,13 +243,14 @@ fn prune(
         return Ok(());
     }
     let tenure = Tenure::open(&disks.data, network)?;
-    let (expired, oldest) = take_expired(listed, settings, &tenure);
+    let (expired, oldest) = take_expired(listed, settings, &tenure, &mut Default::default());
     expired.iter().try_for_each(|old| disks.data.remove(&SnapshotFile::name(old.height)))?;
     if let Some(oldest) = oldest {
         prune_before_start(disks, network, |reach| reach.point < oldest.point)?;
     }
     // Blocks that have had their time are usually kept back to a snapshot, from which old balances are read.
     if let (Some(retain), [.., newest]) = (settings.retain, &listed[..])
+        && !settings.awaits_archive
         && !has_room(disks, settings.segment_bytes)
     {
         let base = listed[listed.len().saturating_sub(2)].point;

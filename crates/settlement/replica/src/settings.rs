@@ -35,6 +35,8 @@ pub struct Settings {
     pub activity_marks_per_run: usize,
     /// How much history to keep, both in block time and in running time. None keeps all.
     pub retain: Option<Duration>,
+    /// Whether it prunes only what has been [read back](crate::Custody) from an archive.
+    pub awaits_archive: bool,
 }
 
 impl Default for Settings {
@@ -48,11 +50,18 @@ impl Default for Settings {
             name_pages_per_run: 64,
             activity_marks_per_run: 1_000_000,
             retain: None,
+            awaits_archive: false,
         }
     }
 }
 
 impl Settings {
+    /// For tests of whole processes, in which a few payments are to lead to snapshots and to pruning.
+    pub fn miniature() -> Self {
+        let snapshot_period = Duration::from_millis(400);
+        Self { segment_bytes: 16 << 10, snapshot_period, snapshot_every_transfers: 1, ..Self::default() }
+    }
+
     /// Spaces the snapshots so that the log between two is about as large as one, and yet is quick to replay.
     pub(crate) fn for_state(self, size: StateSize) -> Self {
         let spacing =

@@ -1,13 +1,17 @@
-//! Executes a chain again from its genesis, taking nothing on trust.
+//! Executes a chain again from its genesis or a snapshot, taking nothing on trust.
 
 use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use switchyard_harness::testnet::account_keys;
-use switchyard_node::commits::{SignedCommit, Unsound, follows};
-use switchyard_replica::{AnyLedger, Application};
+use switchyard_node::commits::{SignedCommit, Unsound};
+use switchyard_replica::{AnyLedger, Application, Base};
 use switchyard_types::*;
 
 use super::money::Money;
+use super::scratch::Scratch;
 use crate::user::operations::Operations;
 
 #[derive(Debug, thiserror::Error)]
@@ -35,6 +39,48 @@ pub struct Totals {
     pub largest_block: u32,
 }
 
+impl Totals {
+    pub fn add(&mut self, more: Self) {
+        self.transfers += more.transfers;
+        self.submissions += more.submissions;
+        self.certificates += more.certificates;
+        self.largest_block = self.largest_block.max(more.largest_block);
+    }
+}
+
+impl fmt::Display for Totals {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Self { transfers, largest_block, certificates, .. } = self;
+        write!(out, "{transfers} transfers (at most {largest_block} in a block), {certificates} certificates")
+    }
+}
+
+/// A commit with the operations in each of the blocks that it claims. Any thread can count those.
+pub struct Counted {
+    commit: Commit,
+    operations: BTreeMap<Height, Operations>,
+}
+
+impl Counted {
+    pub fn nothing(SignedCommit(commit): SignedCommit) -> Self {
+        Self { commit, operations: BTreeMap::new() }
+    }
+}
+
+impl From<SignedCommit> for Counted {
+    fn from(SignedCommit(commit): SignedCommit) -> Self {
+        let mut operations = BTreeMap::<_, Operations>::new();
+        for block in commit.steps.iter().filter_map(Step::blocks_if_whole).flatten() {
+            operations
+                .entry(block.header.height)
+                .insert_entry(Operations::default())
+                .get_mut()
+                .count(&block.entries);
+        }
+        Self { commit, operations }
+    }
+}
+
 pub struct Auditor {
     ledger: AnyLedger,
     pub epochs: EpochChain,
@@ -43,8 +89,13 @@ pub struct Auditor {
     /// The steps after it, which are executed and not committed. With no block to pin, they may be of a chain that was
     /// given up, so another validator's can replace them.
     loose: Vec<Step>,
-    /// Of every block so far, by height.
-    pub hashes: Vec<Digest>,
+    scratch: Arc<Scratch>,
+    /// The names stay in memory from the first failure to write them.
+    has_scratch_failed: bool,
+    /// The headers that will be asked for. No other is kept.
+    watched: BTreeMap<Height, Option<Header>>,
+    /// The blocks that the totals and the operations cover.
+    pub counted: RangeInclusive<Height>,
     pub totals: Totals,
     pub operations: Operations,
     /// The hashes of blocks that are known to stand. A chain that was given up, or that retired keys have made, passes
@@ -54,23 +105,52 @@ pub struct Auditor {
 
 impl Auditor {
     /// `genesis` must have passed its check.
-    pub fn new<'a>(genesis: &Genesis, standing: impl Iterator<Item = &'a Header>) -> Self {
+    pub fn new<'a>(
+        genesis: &Genesis,
+        scratch: Arc<Scratch>,
+        standing: impl Iterator<Item = &'a Header>,
+    ) -> Self {
         let protocols = crate::protocols::all();
         let derived = genesis.test_accounts(genesis.test.into_iter().flat_map(account_keys).map(PublicKey));
         let ledger = AnyLedger::new(genesis, genesis.accounts.iter().copied().chain(derived), &protocols);
-        let epochs = EpochChain::new(genesis);
-        let (anchor, hashes) = (epochs.current().origin(), vec![genesis.header().hash()]);
-        let pins = standing.map(|header| (header.height, header.hash())).collect();
+        Self::resume(Base::genesis(genesis), scratch.names.lend_to(ledger), scratch, standing)
+    }
+
+    /// `ledger` is at `base`, and has its names in `scratch`.
+    pub fn resume<'a>(
+        base: Base,
+        ledger: AnyLedger,
+        scratch: Arc<Scratch>,
+        standing: impl Iterator<Item = &'a Header>,
+    ) -> Self {
         Self {
             ledger,
-            epochs,
-            anchor,
+            epochs: base.epochs,
+            anchor: base.tip.anchor,
             loose: Vec::new(),
-            hashes,
+            scratch,
+            has_scratch_failed: false,
+            watched: [(base.tip.header.height, Some(base.tip.header))].into(),
+            counted: Height(0)..=Height(u64::MAX),
             totals: Totals::default(),
             operations: Operations::default(),
-            pins,
+            pins: standing.map(|header| (header.height, header.hash())).collect(),
         }
+    }
+
+    pub fn watch(&mut self, heights: impl IntoIterator<Item = Height>) {
+        heights.into_iter().for_each(|height| _ = self.watched.entry(height).or_default());
+    }
+
+    /// None unless it is the newest, or has been watched for and reached.
+    pub fn header(&self, height: Height) -> Option<&Header> {
+        Some(self.newest())
+            .filter(|newest| newest.height == height)
+            .or_else(|| self.watched.get(&height)?.as_ref())
+    }
+
+    pub fn into_ledger(self) -> AnyLedger {
+        self.ledger
     }
 
     pub fn newest(&self) -> &Header {
@@ -83,7 +163,7 @@ impl Auditor {
 
     /// After a flaw it goes on from the same place, with another validator's commits. Those may end elsewhere, so the
     /// steps that have been applied are passed over.
-    pub fn apply(&mut self, SignedCommit(mut commit): SignedCommit) -> Result<(), Flaw> {
+    pub fn apply(&mut self, Counted { mut commit, operations }: Counted) -> Result<(), Flaw> {
         let place = (self.epochs.current().config.number, self.anchor.sequence);
         commit.steps.retain(|step| (commit.epoch, step.proposal.sequence) > place);
         let Some(first) = commit.steps.first() else { return Ok(()) };
@@ -92,7 +172,7 @@ impl Auditor {
             return Err(Flaw::Gap);
         }
         let start = self.loose[..kept].last().map_or(self.anchor.clone(), |step| step.proposal.anchor());
-        if !follows(&start, first) {
+        if !first.follows(&start) {
             return Err(Unsound::BrokenChain.into());
         }
         let is_other =
@@ -102,8 +182,7 @@ impl Auditor {
         }
         let sealed = commit.headers().next_back().unwrap_or(self.ledger.certified()).clone();
         self.epochs.current().check_certificate(&sealed, &commit.certificate)?;
-        let mut operations = self.operations.clone();
-        let executed = self.execute(&commit, &sealed, &mut operations).and_then(|()| {
+        let executed = self.execute(&commit, &sealed).and_then(|()| {
             commit.handoff().map_or(Ok(()), |handoff| self.epochs.extend(&handoff).map_err(Flaw::from))
         });
         if let Err(flaw) = executed {
@@ -126,28 +205,39 @@ impl Auditor {
         if commit.handoff().is_some() {
             (self.anchor, self.loose) = (self.epochs.current().origin(), Vec::new());
         }
-        self.operations = operations;
-        self.totals.certificates += 1;
-        for header in commit.headers() {
-            self.hashes.push(header.hash());
-            self.totals.submissions += u64::from(header.entries);
-            self.totals.transfers += u64::from(header.transfers);
-            self.totals.largest_block = self.totals.largest_block.max(header.transfers);
-        }
+        self.has_scratch_failed =
+            self.has_scratch_failed || self.scratch.names.relieve(&self.ledger).is_err();
+        self.count(&commit, &operations);
         Ok(())
     }
 
+    fn count(&mut self, commit: &Commit, operations: &BTreeMap<Height, Operations>) {
+        let last = commit.headers().next_back().map_or(self.newest().height.next(), |last| last.height);
+        self.totals.certificates += u64::from(self.counted.contains(&last));
+        for header in commit.headers().filter(|header| self.counted.contains(&header.height)) {
+            let (transfers, submissions) = (header.transfers.into(), header.entries.into());
+            self.totals.add(Totals {
+                transfers,
+                submissions,
+                certificates: 0,
+                largest_block: header.transfers,
+            });
+            operations.get(&header.height).into_iter().for_each(|more| self.operations.add(more));
+        }
+    }
+
     /// The commit's proposals and the `sealed` header are certified.
-    fn execute(&mut self, commit: &Commit, sealed: &Header, operations: &mut Operations) -> Result<(), Flaw> {
+    fn execute(&mut self, commit: &Commit, sealed: &Header) -> Result<(), Flaw> {
         let (mut newest, mut differing) = (self.newest().clone(), None);
         for step @ Step { proposal, batches, execution } in &commit.steps {
             // What was left out of the blocks is not certified, and in mended history is a peer's word.
             let again =
-                self.ledger.fetch_and_execute(proposal, batches).expect("its names are all in memory");
+                self.ledger.fetch_and_execute(proposal, batches).expect("the temporary folder can be read");
             let own = Step { execution: again.into(), ..step.clone() };
-            let blocks = own.blocks();
-            blocks.iter().for_each(|block| operations.count(&block.entries));
-            if own.execution.proposal != execution.proposal || step.blocks_if_whole() != Some(blocks) {
+            let is_same = encode(&own.execution) == encode(execution)
+                || own.execution.proposal == execution.proposal
+                    && step.blocks_if_whole() == Some(own.blocks());
+            if !is_same {
                 differing.get_or_insert(proposal.sequence);
             }
             newest = own.execution.headers.last().cloned().unwrap_or(newest);

@@ -1,6 +1,8 @@
-mod auditor;
+mod archived;
+pub mod auditor;
 mod money;
 mod replay;
+pub mod scratch;
 mod sources;
 
 use std::cmp::Reverse;
@@ -18,8 +20,10 @@ use tokio::time::timeout;
 use self::auditor::{Auditor, Flaw, Totals};
 use self::money::Money;
 use self::replay::replay;
+use self::scratch::Scratch;
 use self::sources::{Ends, Stop, Turn, go_round};
 use crate::failure::{Exit, Failure};
+use crate::offline::{ArchiveOption, Offline};
 use crate::options::NetOptions;
 use crate::report::Report;
 use crate::user::operations::Operations;
@@ -34,6 +38,10 @@ const STALE: &str = "it does not sign that it knows the last recovery";
 pub struct Args {
     #[command(flatten)]
     net: NetOptions,
+    #[command(flatten)]
+    source: ArchiveOption,
+    #[command(flatten)]
+    archived: archived::Options,
 }
 
 #[derive(Serialize)]
@@ -64,13 +72,15 @@ impl Audit {
 }
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
+    if let Some(url) = &args.source.archive {
+        return archived::run(&Offline::open(&args.net.net, url)?, &args.archived);
+    }
     let NetOptions { validator: source, timeout, .. } = args.net;
     let client = NetOptions { validator: None, ..args.net }.connect()?;
     let audit = audit(&client, source, timeout).await?;
-    let Audit { height, epochs, totals: Totals { transfers, certificates, largest_block, .. }, .. } = audit;
+    let Audit { height, epochs, totals, .. } = audit;
     let mut text = format!(
-        "{}: {height} blocks, {transfers} transfers (at most {largest_block} in a block), {certificates} \
-         certificates, {epochs} epochs\nstate root {}\n{} validators agree; {} could not be compared\n",
+        "{}: {height} blocks, {totals}, {epochs} epochs\nstate root {}\n{} validators agree; {} could not be compared\n",
         audit.verdict(),
         audit.state_root,
         audit.agreeing.len(),
@@ -122,9 +132,10 @@ pub async fn audit(
     require_rules(&epochs)?;
     let recovery = epochs.newest_recovery();
     let handoffs = epochs.handoffs().iter().map(|handoff| &handoff.header);
-    let mut auditor = Auditor::new(&genesis, handoffs.chain(&latest));
+    let mut auditor = Auditor::new(&genesis, Scratch::new(*client.network_id())?, handoffs.chain(&latest));
     drop(genesis);
     let target = latest.map(|latest| latest.height);
+    auditor.watch(views.iter().map(|view| Height(view.node.height)).chain(target));
     let ends = replay_from_all(sources, patience, &views, target, &mut auditor).await;
     require_rules(&auditor.epochs)?;
     let reached = auditor.newest().height;
@@ -283,7 +294,7 @@ async fn compare(client: &Client, views: &[View], end: Height, auditor: &Auditor
         proved.is_some_and(|proved| proved.header(header.height) == Some(header))
     };
     let mut all = Comparison::default();
-    let is_ours = |header: &Header, height: Height| header.hash() == auditor.hashes[height.0 as usize];
+    let is_ours = |header: &Header, height: Height| auditor.header(height) == Some(header);
     let hear = async |view: &View| {
         let (height, answer) = ask(view).await;
         let differs = answer.as_ref().map_or_else(

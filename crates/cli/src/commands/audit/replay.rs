@@ -10,7 +10,7 @@ use switchyard_types::*;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use super::auditor::{Auditor, Flaw};
+use super::auditor::{Auditor, Counted, Flaw};
 use super::sources::Stop;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
@@ -43,7 +43,7 @@ pub async fn replay(
             let next = timeout(commit_wait_max, served(client, source, EncodedCommit::receive(&mut commits)));
             match next.await.unwrap_or(Err(Stop::Silent)) {
                 Ok(commit) => {
-                    checks.push_back(spawn_blocking(move || commit.check(&network)));
+                    checks.push_back(spawn_blocking(move || commit.check(&network).map(Counted::from)));
                     stop =
                         (began.elapsed() > TURN_MAX).then(|| Stop::Unserved("it sends nothing new".into()));
                 }

@@ -26,18 +26,18 @@ pub struct Answer {
 
 /// What one validator says of its handoffs.
 #[derive(Default)]
-struct Pages {
-    handoffs: Handoffs,
+pub struct Pages {
+    pub handoffs: Handoffs,
     decision: Option<Approved<Decision>>,
     accounts: u32,
 }
 
-async fn ask(client: &Client, validator: ValidatorId, request: HandoffsRequest) -> Option<HandoffsReply> {
+pub async fn ask(client: &Client, validator: ValidatorId, request: HandoffsRequest) -> Option<HandoffsReply> {
     let reply = timeout(ANSWER_WAIT_MAX, client.api(validator).ok()?.get_handoffs(request)).await;
     Some(reply.ok()?.ok()?.into_inner())
 }
 
-async fn pages(client: &Client, validator: ValidatorId, remembered: bool) -> Option<Pages> {
+pub async fn pages(client: &Client, validator: ValidatorId, remembered: bool) -> Option<Pages> {
     let mut all = Pages::default();
     for _ in 0..PAGES_MAX {
         let request =

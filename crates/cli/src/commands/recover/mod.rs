@@ -1,6 +1,7 @@
 mod chains;
 mod findings;
 mod open_holds;
+mod outside;
 mod standstill;
 mod summonses;
 
@@ -100,6 +101,8 @@ struct Asking {
     /// Your newest receipt. A decision that would undo it is refused, unless it accepts loss
     #[arg(long, value_name = "FILE")]
     receipt: Vec<PathBuf>,
+    #[command(flatten)]
+    outside: outside::Outside,
     #[command(flatten)]
     net: NetOptions,
 }
@@ -254,6 +257,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             }
             let decision = findings.draft(accept_loss, next_account.unwrap_or_default());
             findings.require_sound(&decision)?;
+            asking.outside.require_kept(&client, &findings.epochs, &decision).await?;
             findings.require_risk_taken(&decision)?;
             findings.require_numbers_spared(&decision, retiring.highest_account)?;
             if next_account.is_none() {
@@ -275,6 +279,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             let file = MotionFile::<Decision>::load_all(&files, genesis)?;
             let findings = asking.findings(&client).await?;
             findings.require_sound(&file.motion)?;
+            asking.outside.require_kept(&client, &findings.epochs, &file.motion).await?;
             findings.require_risk_taken(&file.motion)?;
             findings.require_numbers_spared(&file.motion, retiring.highest_account)?;
             let opening = "the validators bear out the motion to".into();
@@ -311,6 +316,7 @@ async fn submit(
         findings.require_receipts_kept(decision)?;
     } else {
         findings.require_sound(decision)?;
+        asking.outside.require_kept(client, &findings.epochs, decision).await?;
         findings.require_fit_to_send(decision)?;
         approved.check(Generation::first(client.network_id()), findings.epochs.operators()).map_err(
             |error| {

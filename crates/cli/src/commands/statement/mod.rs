@@ -1,3 +1,4 @@
+mod archived;
 mod layout;
 mod sink;
 
@@ -9,6 +10,7 @@ use switchyard_types::*;
 use self::layout::Shown;
 use self::sink::Sink;
 use crate::failure::Failure;
+use crate::offline::{ArchiveOption, Offline};
 use crate::options::NetOptions;
 use crate::report::Report;
 use crate::user::holder::HolderOptions;
@@ -33,6 +35,8 @@ pub struct Args {
     out: Option<PathBuf>,
     #[command(flatten)]
     net: NetOptions,
+    #[command(flatten)]
+    source: ArchiveOption,
 }
 
 /// None stands for now.
@@ -43,14 +47,26 @@ fn until(text: &str) -> Result<Until, String> {
     (text != "now").then(|| values::time(text)).transpose().map(Until)
 }
 
+fn empty_period() -> Failure {
+    Failure::input("usage", "--until is the first moment not covered, so it must be after --since")
+}
+
 pub async fn run(args: Args, json: bool) -> Result<Report, Failure> {
+    if let Some(url) = &args.source.archive {
+        let offline = Offline::open(&args.net.net, url)?;
+        let holder = args.holder.holder(&offline.genesis)?;
+        return archived::run(
+            &offline,
+            holder,
+            (args.since, args.until.0),
+            Sink::new(args.out.as_deref(), json)?,
+        );
+    }
     let (client, Until(until)) = (args.net.connect()?, args.until);
     let holder = args.holder.holder(&client.network().genesis)?;
     let mut sink = Sink::new(args.out.as_deref(), json)?;
     let mut statement = client.statement(holder, args.since, until).await.map_err(|error| match error {
-        Error::Invalid(_) => {
-            Failure::input("usage", "--until is the first moment not covered, so it must be after --since")
-        }
+        Error::Invalid(_) => empty_period(),
         Error::Behind { .. } if until > Some(now()) => {
             Failure::not_now("behind", "--until is still to come: for a statement so far, give --until now")
         }

@@ -1,5 +1,6 @@
 //! Observers, and the clients that read from them.
 
+mod archive;
 mod fixture;
 
 use std::fs;

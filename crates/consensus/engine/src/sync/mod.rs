@@ -9,3 +9,5 @@ pub mod recovery;
 mod requester;
 pub mod server;
 mod skipping;
+
+pub use skipping::REPLAY_BLOCKS_MAX;

@@ -23,7 +23,7 @@ use crate::tuning::SNAPSHOT_REMINDER;
 use crate::wire::Offer;
 
 /// Further behind than this, a snapshot may be quicker than a replay. The download compares their bytes.
-const REPLAY_BLOCKS_MAX: u64 = 10_000;
+pub const REPLAY_BLOCKS_MAX: u64 = 10_000;
 
 #[derive(Default)]
 pub struct Skipping {

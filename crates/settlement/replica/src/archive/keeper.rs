@@ -105,7 +105,7 @@ impl Keeper {
         self.append(&pages)
     }
 
-    fn append(&mut self, pages: &[impl Borrow<NamePage>]) -> Result<(), StoreError> {
+    pub fn append(&mut self, pages: &[impl Borrow<NamePage>]) -> Result<(), StoreError> {
         for (number, page) in (self.archive.end().0..).zip(pages) {
             // The file holds one chain, so that a run which agrees with its last page agrees with all.
             if self.archive.read(number)?.is_some_and(|other| other != *page.borrow()) {

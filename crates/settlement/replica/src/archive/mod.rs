@@ -83,7 +83,7 @@ fn digest_in(slots: &Slots, number: u64) -> Result<Option<Digest>, StoreError> {
 
 impl Archive {
     /// How many pages are indexed, and the digest of the last.
-    fn end(&self) -> (u64, Digest) {
+    pub fn end(&self) -> (u64, Digest) {
         let index = self.index.read();
         (index.pages, index.digest)
     }

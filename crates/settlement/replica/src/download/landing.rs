@@ -16,7 +16,7 @@ use crate::snapshot::{Manifest, SnapshotWriter, unpack};
 /// Pages are synced this often, so that the log's syncs never queue behind many.
 const UNSYNCED_PAGES_MAX: u32 = 8;
 
-pub(super) struct Landing {
+pub(crate) struct Landing {
     height: Height,
     checker: Box<dyn Restore>,
     writer: SnapshotWriter,
@@ -90,6 +90,11 @@ impl Landing {
         };
         let number = end.checked_sub(1 + u64::from(piece - self.next_piece()))?;
         (number >= self.archive.pages()).then_some(Request::Names { number })
+    }
+
+    /// The page of names that comes next, once the snapshot is whole.
+    pub fn next_page(&self) -> Option<u64> {
+        self.owed?.0.checked_sub(1)
     }
 
     /// The piece that this page of names is, or was.

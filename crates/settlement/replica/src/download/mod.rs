@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use landing::Landing;
+pub(crate) use landing::Landing;
 use parking_lot::RwLock;
 pub(crate) use serve::{newest_snapshot, snapshot_piece};
 use survey::{Survey, learn};

@@ -7,8 +7,8 @@ use switchyard_store::{Disk, Point, StoreError};
 use switchyard_types::*;
 
 use super::{Manifest, Pins, RecentTables, SnapshotFile};
-use crate::Settings;
 use crate::tenure::Tenure;
+use crate::{Custody, Settings};
 
 /// The newest may turn out damaged.
 const NEWEST_KEPT: usize = 2;
@@ -55,12 +55,17 @@ pub(crate) fn take_expired(
     listed: &mut Vec<Listed>,
     settings: &Settings,
     tenure: &Tenure,
+    custody: &mut Custody,
 ) -> (Vec<Listed>, Option<Listed>) {
     let now = listed.last().map(|newest| newest.time).unwrap_or_default();
     let is_past = |old: &Listed| {
         settings.retain.is_some_and(|retain| (now - old.time).min(tenure.age_of(old.height)) >= retain)
     };
-    match listed[..listed.len().saturating_sub(NEWEST_KEPT - 1)].iter().rposition(is_past) {
+    // Proposals without blocks may follow a snapshot's block, so the archive must have the next block too.
+    let is_archived = |old: &Listed| !settings.awaits_archive || old.height < custody.read_back;
+    let older = &listed[..listed.len().saturating_sub(NEWEST_KEPT - 1)];
+    custody.due = older.iter().rfind(|old| is_past(old)).map_or(Height(0), |old| old.height.next());
+    match older.iter().rposition(|old| is_past(old) && is_archived(old)) {
         Some(oldest) => (listed.drain(..oldest).collect(), Some(listed[0])),
         None => (Vec::new(), None),
     }
@@ -74,13 +79,14 @@ pub(crate) struct Catalog {
     pub listed: Arc<Mutex<Vec<Listed>>>,
     pub pins: Arc<Mutex<Pins>>,
     pub tables: Arc<RecentTables>,
+    pub custody: Arc<Mutex<Custody>>,
 }
 
 impl Catalog {
     pub fn new(disk: Arc<dyn Disk>, genesis: &Genesis, listed: Vec<Listed>, settings: &Settings) -> Self {
         let pins = Pins::new([Listed::genesis(genesis)].iter().chain(&listed).copied(), settings);
         let (listed, pins) = (Arc::new(listed.into()), Arc::new(pins.into()));
-        Self { disk, network: genesis.id(), listed, pins, tables: Arc::default() }
+        Self { disk, network: genesis.id(), listed, pins, tables: Arc::default(), custody: Arc::default() }
     }
 
     /// None if there is no sound snapshot at `height`. One that proves damaged is removed, and later reads
@@ -132,7 +138,7 @@ impl Catalog {
     ) -> Result<Option<Point>, StoreError> {
         let mut listed = self.listed.lock();
         listed.push(new);
-        let (_, oldest) = take_expired(&mut listed, settings, tenure);
+        let (_, oldest) = take_expired(&mut listed, settings, tenure, &mut self.custody.lock());
         if let Some(third) = listed.len().checked_sub(NEWEST_KEPT + 1) {
             let Listed { height, transfers, downloaded, .. } = listed[third];
             let before = listed[..third].last().map_or(0, |before| before.transfers);

@@ -151,6 +151,10 @@ impl SnapshotFile {
         if is_sound { Ok(table) } else { Err(self.damaged(start)) }
     }
 
+    pub fn bytes(&self) -> u64 {
+        *self.table.ends.last().expect("opening checked the table")
+    }
+
     pub fn manifest(&self) -> Result<Manifest, StoreError> {
         let &[start, end] = self.table.ends.last_chunk().expect("opening checked the table");
         self.decode(&self.chunk(start, end)?, start)

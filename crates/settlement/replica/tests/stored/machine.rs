@@ -11,6 +11,7 @@ use switchyard_types::*;
 use crate::chain::{Chain, PROTOCOLS, Turn};
 
 pub const SETTINGS: Settings = Settings {
+    awaits_archive: false,
     release: Build::THIS,
     me: ValidatorId(0),
     segment_bytes: 8 << 10,

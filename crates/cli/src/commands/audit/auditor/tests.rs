@@ -1,5 +1,3 @@
-use std::sync::Arc;
-
 use super::*;
 
 const TEST: TestNetwork = TestNetwork::new(1, 4, 100);
@@ -9,7 +7,7 @@ fn genesis() -> Genesis {
 }
 
 fn auditor(standing: &[Header]) -> Auditor {
-    Auditor::new(&genesis(), standing.iter())
+    Auditor::new(&genesis(), Scratch::new(genesis().id()).unwrap(), standing.iter())
 }
 
 /// A chain with one block for each amount, and none for 0.
@@ -48,14 +46,14 @@ fn steps(amounts: &[u64]) -> Vec<Step> {
     amounts.iter().map(step).collect()
 }
 
-fn sealed(steps: &[Step]) -> SignedCommit {
+fn sealed(steps: &[Step]) -> Counted {
     let (epoch, last) = (EpochChain::new(&genesis()).current().clone(), steps.last().unwrap());
     let slot = Slot { kind: SEAL, round: Round(0), sequence: last.proposal.sequence };
     let claim = epoch.claim_of(steps.iter().rev().find_map(|step| step.execution.headers.last()).unwrap());
     let statement = Statement { slot, subject: last.proposal.id(), claim };
     let sign = |its| (its, epoch.sign(its, &TEST.key(TestKey::Validator(its)), statement).signature);
     let certificate = Quorum { statement, signatures: epoch.committee().validators().map(sign).collect() };
-    SignedCommit(Commit { epoch: EpochNumber(1), steps: steps.to_vec(), certificate })
+    SignedCommit(Commit { epoch: EpochNumber(1), steps: steps.to_vec(), certificate }).into()
 }
 
 #[test]

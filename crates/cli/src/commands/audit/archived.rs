@@ -1,0 +1,228 @@
+//! Audits an archive. Its snapshots cut the chain into stretches, which are executed side by side. Each must end in the
+//! block from which the next begins.
+
+use serde_json::json;
+use switchyard_archive::{ArchiveError, GivenUp, Range, SnapshotRef, in_order};
+use switchyard_node::commits::SignedCommit;
+use switchyard_types::*;
+
+use super::auditor::{Auditor, Counted, Flaw, Totals};
+use super::money::Money;
+use crate::failure::{Exit, Failure};
+use crate::offline::Offline;
+use crate::report::Report;
+use crate::user::operations::Operations;
+
+/// One execution keeps about so many threads busy with signatures.
+const CHECKS_AT_ONCE_MAX: usize = 8;
+/// What a stretch takes beside its snapshot: the ranges in hand, and the ids of the last minute.
+const STRETCH_BYTES: u64 = 256 << 20;
+/// About what a snapshot's piece takes once it is restored.
+const PIECE_BYTES: u64 = 100 << 10;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// With --archive, the first block to audit
+    #[arg(long, value_name = "HEIGHT", requires = "archive")]
+    from_height: Option<Height>,
+    /// With --archive, the last block to audit [default: the archive's newest]
+    #[arg(long, value_name = "HEIGHT", requires = "archive")]
+    until_height: Option<Height>,
+    /// With --archive, about how much memory the ledgers may take that are executed side by side
+    #[arg(long, value_name = "GIB", default_value_t = 8)]
+    memory_gib: u32,
+}
+
+struct Stretch {
+    /// It may lie before the `first` block that counts.
+    snapshot: Option<SnapshotRef>,
+    first: Height,
+    last: Height,
+}
+
+struct Audited {
+    start: Header,
+    end: Header,
+    totals: Totals,
+    operations: Operations,
+    currencies: Vec<Money>,
+}
+
+enum Setback {
+    /// A quorum has certified it.
+    Flaw(Flaw),
+    Unread(ArchiveError),
+}
+
+impl From<ArchiveError> for Setback {
+    fn from(error: ArchiveError) -> Self {
+        Self::Unread(error)
+    }
+}
+
+#[derive(Default)]
+struct Findings {
+    end: Option<Header>,
+    totals: Totals,
+    operations: Operations,
+    currencies: Vec<Money>,
+    stretches: u64,
+    problems: Vec<String>,
+    unread: Vec<String>,
+}
+
+pub fn run(offline: &Offline, options: &Options) -> Result<Report, Failure> {
+    let (archive, tip) = (&offline.archive, offline.archive.tip().height);
+    let (first, last) =
+        (options.from_height.unwrap_or_default().max(Height(1)), options.until_height.unwrap_or(tip));
+    if first.max(last) > tip {
+        return Err(ArchiveError::Ends(tip).into());
+    }
+    if first > last {
+        return Err(Failure::input(
+            "usage",
+            "--until-height must be at least 1, and not below --from-height",
+        ));
+    }
+    let mut next = Some(first);
+    let stretches = std::iter::from_fn(|| {
+        let first = next.take()?;
+        let stretch = archive.snapshots_around(Height(first.0 - 1)).map(|[snapshot, later]| {
+            let end = later.map_or(last, |later| later.height.min(last));
+            next = (end < last).then(|| end.next());
+            Stretch { snapshot, first, last: end }
+        });
+        Some((first, stretch))
+    });
+    let work = |(first, stretch): (Height, Result<Stretch, ArchiveError>)| match stretch {
+        Ok(stretch) => (first, stretch.last, audit(offline, &stretch)),
+        Err(error) => (first, last, Err(error.into())),
+    };
+    let mut findings = Findings::default();
+    in_order(stretches, stretches_at_once(offline, last, options), work, |(first, end, audited)| {
+        note!("block {end} of {last}");
+        findings.add(format!("blocks {first} to {end}"), audited)
+    })?;
+    if let Some(Err(error)) = findings.end.as_ref().map(|end| archive.require_trusted(end)) {
+        findings.add("the way to the checkpoint".into(), Err(error.into()))?;
+    }
+    Ok(findings.report(first, last, archive.given_up()).followed_by(offline.standing()))
+}
+
+/// Signatures take more time than execution does, so half as many stretches keep the cores busy.
+fn stretches_at_once(Offline { archive, genesis, .. }: &Offline, last: Height, options: &Options) -> usize {
+    let largest = archive.snapshots_around(last).ok().and_then(|[newest, _]| archive.snapshot(&newest?).ok());
+    let at_founding = u64::from(genesis.account_count()) * size_of::<Account>() as u64;
+    let ledger_bytes =
+        largest.map_or(at_founding, |snapshot| u64::from(snapshot.piece_count()) * PIECE_BYTES);
+    let fitting = (u64::from(options.memory_gib) << 30) / (STRETCH_BYTES + ledger_bytes);
+    switchyard_harness::cores().div_ceil(2).min(fitting as usize)
+}
+
+fn audit(offline: &Offline, &Stretch { ref snapshot, first, last }: &Stretch) -> Result<Audited, Setback> {
+    let mut auditor = offline.auditor(snapshot.as_ref())?;
+    let start = auditor.newest().clone();
+    auditor.counted = first..=last;
+    auditor.watch([last]);
+    let at_once = switchyard_harness::cores().clamp(2, CHECKS_AT_ONCE_MAX);
+    let (ranges, network) =
+        (offline.archive.ranges_after(start.height, last), offline.archive.epochs().network());
+    in_order(
+        ranges,
+        at_once,
+        |range| check(range?, network),
+        |checked| execute(&mut auditor, checked?, last),
+    )?;
+    let end = auditor.header(last).ok_or(ArchiveError::Ends(auditor.newest().height))?.clone();
+    Ok(Audited {
+        start,
+        end,
+        currencies: auditor.money(),
+        totals: auditor.totals,
+        operations: auditor.operations,
+    })
+}
+
+fn check<'a>(range: Range<'a>, network: &NetworkId) -> Result<(Range<'a>, Vec<Counted>), Setback> {
+    let check = |commit| SignedCommit::check(commit, network).map(Counted::from);
+    match range.commits()?.into_iter().map(check).collect() {
+        Ok(commits) => Ok((range, commits)),
+        Err(unsound) => {
+            Err(range.prove(|_, _| {}).map_or_else(Setback::Unread, |()| Setback::Flaw(unsound.into())))
+        }
+    }
+}
+
+fn execute(
+    auditor: &mut Auditor,
+    (range, commits): (Range, Vec<Counted>),
+    last: Height,
+) -> Result<(), Setback> {
+    for commit in commits {
+        if auditor.newest().height >= last {
+            break;
+        }
+        auditor.apply(commit).map_err(|flaw| match flaw {
+            Flaw::Diverged { .. } => Setback::Flaw(flaw),
+            _ => range.flaw(flaw).into(),
+        })?;
+    }
+    Ok(())
+}
+
+impl Findings {
+    fn add(&mut self, blocks: String, audited: Result<Audited, Setback>) -> Result<(), Failure> {
+        match audited {
+            Err(Setback::Unread(newer @ ArchiveError::Newer { .. })) => return Err(newer.into()),
+            Err(Setback::Unread(error)) => self.unread.push(format!("{blocks}: {error}")),
+            Err(Setback::Flaw(flaw)) => self.problems.push(format!("in {blocks}, {flaw}")),
+            Ok(Audited { start, end, totals, operations, currencies }) => {
+                if self
+                    .end
+                    .replace(end)
+                    .is_some_and(|before| before.height == start.height && before != start)
+                {
+                    self.problems
+                        .push(format!("the archive has two certified blocks at height {}", start.height));
+                }
+                self.problems.extend(currencies.iter().filter_map(Money::problem));
+                self.totals.add(totals);
+                self.operations.add(&operations);
+                (self.currencies, self.stretches) = (currencies, self.stretches + 1);
+            }
+        }
+        Ok(())
+    }
+
+    fn report(self, first: Height, last: Height, given_up: &[GivenUp]) -> Report {
+        let Self { end, totals, operations, currencies, stretches, problems, unread } = self;
+        let (valid, verdict, exit) = match (problems.is_empty(), unread.is_empty()) {
+            (false, _) => (Some(false), "NOT VALID", Exit::Refused),
+            (_, false) => (None, "incomplete", Exit::NotNow),
+            _ => (Some(true), "valid", Exit::Done),
+        };
+        let end = end.filter(|end| end.height == last);
+        let (hash, state_root) = end.map(|end| (end.hash(), end.state_root)).unzip();
+        let mut text = format!("{verdict}: blocks {first} to {last}, {totals}\n");
+        text.extend(state_root.map(|root| format!("state root {root}\n")));
+        text += &format!("operations: {operations}\n");
+        text.extend(currencies.iter().map(|money| money.text() + "\n"));
+        text.extend(problems.iter().map(|problem| format!("problem: {problem}\n")));
+        text.extend(unread.iter().map(|lack| format!("not audited: {lack}\n")));
+        let show = |&GivenUp { first_entry, last_entry, height }: &GivenUp| {
+            text += &format!(
+                "given up: a chain that had come to block {height}, in the entries {first_entry} to {last_entry}\n"
+            );
+            json!({"height": height, "first_entry": first_entry, "last_entry": last_entry})
+        };
+        let json = json!({
+            "valid": valid, "from_height": first, "height": last, "hash": hash, "state_root": state_root,
+            "currencies": currencies, "stretches": stretches, "problems": problems, "not_audited": unread,
+            "given_up": Vec::from_iter(given_up.iter().map(show)),
+        });
+        Report::new(text, json)
+            .exit(exit)
+            .followed_by(Report::new("", totals))
+            .followed_by(Report::new("", operations))
+    }
+}

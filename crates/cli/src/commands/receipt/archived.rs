@@ -1,0 +1,82 @@
+//! A receipt from an archive. What the archive lacks may yet be in a later block, so the answer is never "not found".
+
+use std::ops::RangeInclusive;
+
+use switchyard_client::refused_label;
+use switchyard_ledger::{NameReader, Wanted};
+use switchyard_types::limits::{ID_EARLY_MAX, ID_LATE_MAX};
+use switchyard_types::*;
+
+use crate::failure::Failure;
+use crate::offline::Offline;
+
+pub fn by_id(offline: &Offline, scope: Scope, id: SubmissionId) -> Result<Receipt, Failure> {
+    let opens = Timestamp(id.time().0.saturating_sub(ID_EARLY_MAX.as_micros() as u64));
+    let heights = offline.archive.heights_around(opens..=id.time() + ID_LATE_MAX)?;
+    find(offline, heights, scope, &Lookup::Id(id))
+}
+
+/// The receipt of the payer's submission number `part`, and what has become of the name for a retry.
+pub fn by_name(
+    offline: &Offline,
+    scope: Scope,
+    label: &str,
+    part: u32,
+) -> Result<(Receipt, Option<NameState>), Failure> {
+    let (ledger, _) = offline.ledger_at(offline.archive.tip().height)?;
+    let state = |label: &str| {
+        let wanted = Wanted { job: None, start: 0, submissions_max: part as usize + 1 };
+        NameReader { names: ledger.live().ok()?, scope, label }.state(wanted).ok()
+    };
+    let place = match state(label) {
+        Some(NameState::Job(job)) => job
+            .cuts
+            .get(part as usize)
+            .map(|cut| (cut.height, Lookup::Line { label: label.into(), line: cut.first })),
+        Some(NameState::Closed(closed)) => closed
+            .parts
+            .get(part as usize)
+            .map(|old| (old.first.height, Lookup::Name { label: label.into(), part })),
+        _ => None,
+    };
+    let (height, lookup) = place.ok_or_else(|| unknown(offline))?;
+    Ok((find(offline, height..=height, scope, &lookup)?, state(&refused_label(label))))
+}
+
+fn find(
+    offline: &Offline,
+    heights: RangeInclusive<Height>,
+    scope: Scope,
+    lookup: &Lookup,
+) -> Result<Receipt, Failure> {
+    let archive = &offline.archive;
+    let prove = |commit: &Commit, mut block: Block| {
+        let position =
+            block.entries.iter().position(|entry| entry.submission.content.is_found_by(scope, lookup))?;
+        let (height, path) = (block.header.height, block.tree().path(position as u32));
+        Some(Receipt {
+            handoffs: archive.epochs().handoffs().between(EpochNumber(1), block.header.epoch).to_vec(),
+            finality: commit.finality(height)?,
+            inclusion: Inclusion {
+                height,
+                position: position as u32,
+                entry: block.entries.swap_remove(position),
+                path,
+            },
+        })
+    };
+    let receipt = archive.find(heights, prove)?.ok_or_else(|| unknown(offline))?;
+    archive.require_trusted(&receipt.finality.headers[0])?;
+    Ok(receipt)
+}
+
+fn unknown(offline: &Offline) -> Failure {
+    let (remark, fields) = offline.standing().into_parts();
+    let failure =
+        Failure::unknown("unknown", format!("the archive does not show it, so ask the network. {remark}"));
+    fields
+        .as_object()
+        .into_iter()
+        .flatten()
+        .fold(failure, |failure, (field, value)| failure.with(field, value))
+}

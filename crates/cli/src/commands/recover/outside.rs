@@ -1,0 +1,102 @@
+//! Asks the observers and the archives, which may hold blocks that every validator has lost.
+
+use switchyard_api::HandoffsRequest;
+use switchyard_archive::{Archive, Store};
+use switchyard_client::Client;
+use switchyard_types::*;
+use tokio::task::spawn_blocking;
+
+use super::chains;
+use crate::failure::Failure;
+
+#[derive(clap::Args)]
+pub struct Outside {
+    /// An archive that may hold later blocks than the validators do. It may be repeated. The observers of network.toml, or
+    /// of --observer, are asked too
+    #[arg(long, value_name = "URL")]
+    archive: Vec<String>,
+    /// Go ahead although an observer or an archive does not answer, or has later blocks, which are then lost
+    #[arg(long)]
+    despite_copies: bool,
+}
+
+/// A chain that has been checked from the genesis, and its newest block.
+type Copy = (EpochChain, Header);
+
+impl Outside {
+    /// Refuses a `decision` on the chain with these `epochs`, if it may give up a block of which there is a copy.
+    pub async fn require_kept(
+        &self,
+        client: &Client,
+        epochs: &EpochChain,
+        decision: &Decision,
+    ) -> Result<(), Failure> {
+        let (base, mut later, mut silent) = (decision.base, Vec::new(), Vec::new());
+        // What an earlier recovery has given up is no further loss.
+        let is_lost = |(chain, newest): &Copy| {
+            (!chain.has_missed_a_recovery_of(epochs) || chain.is_unrelated_to(epochs))
+                && (newest.height > base.height
+                    || newest.height == base.height && newest.hash() != base.block)
+        };
+        for (name, copy) in self.copies(client).await? {
+            match copy {
+                Ok(copy) => {
+                    later.extend(is_lost(&copy).then(|| format!("{name} holds block {}", copy.1.height)))
+                }
+                Err(reason) => silent.push(format!("{name} may hold later blocks: {reason}")),
+            }
+        }
+        silent.retain(|_| decision.accepts_loss || decision.trusts_answers);
+        if self.despite_copies && (decision.accepts_loss || later.is_empty()) {
+            later.iter().chain(&silent).for_each(|finding| note!("warning: {finding}"));
+            Ok(())
+        } else if !later.is_empty() {
+            let message = format!(
+                "{}, and the decision ends with block {}. To keep those payments, give a validator that copy: see \"After a \
+                 loss of validators' disks\" in docs/archive.md. To give them up, accept the loss with --despite-copies",
+                later.join(", "),
+                base.height
+            );
+            Err(Failure::refused("later_copy", message))
+        } else if !silent.is_empty() {
+            Err(Failure::not_now(
+                "unavailable",
+                format!("{}\nMend that, or go on with --despite-copies", silent.join("\n")),
+            ))
+        } else {
+            Ok(())
+        }
+    }
+
+    async fn copies(&self, client: &Client) -> Result<Vec<(String, Result<Copy, String>)>, Failure> {
+        let mut copies = Vec::new();
+        for (observer, address) in client.observers().zip(&client.network().observers) {
+            let copy = of_observer(client, observer).await.ok_or("it proves none".into());
+            copies.push((format!("the observer at {address}"), copy));
+        }
+        for url in &self.archive {
+            let (store, genesis) = (Store::at(url)?, client.network().genesis.clone());
+            let copy = match spawn_blocking(move || Archive::open(&store, &genesis))
+                .await
+                .expect("it does not panic")
+            {
+                Ok(Some(archive)) => Ok((archive.epochs().clone(), archive.tip().clone())),
+                Ok(None) => Err("it seems empty".into()),
+                Err(error) => Err(error.to_string()),
+            };
+            copies.push((format!("the archive {url}"), copy));
+        }
+        Ok(copies)
+    }
+}
+
+async fn of_observer(client: &Client, observer: ValidatorId) -> Option<Copy> {
+    let height =
+        chains::ask(client, observer, HandoffsRequest { known_epoch: u64::MAX, ..Default::default() })
+            .await?
+            .height;
+    let handoffs = chains::pages(client, observer, false).await?.handoffs;
+    let chain = EpochChain::new(&client.network().genesis).branch(&handoffs).ok()?;
+    let (newest, _) = chains::header(client, (observer, &chain), Height(height)).await?;
+    Some((chain, newest))
+}

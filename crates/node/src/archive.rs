@@ -1,0 +1,73 @@
+//! The thread that looks at the archive, adds to it if this is the archiver, and reads back what is due to be pruned.
+//! Nothing waits for it, so a store that hangs delays only pruning.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::{RecvTimeoutError, TryRecvError, channel};
+use std::time::{Duration, Instant};
+
+use switchyard_archive::{Archive, ArchiveError, ReadBack, Store};
+use switchyard_replica::{Point, Reader};
+use switchyard_types::Genesis;
+
+use crate::monitor::Monitor;
+
+const INTERVAL: Duration = Duration::from_secs(10);
+const INTERVAL_IN_MINIATURE: Duration = Duration::from_millis(200);
+
+/// Adds to the archive for as long as its second argument says so.
+pub(crate) type Write =
+    Box<dyn FnMut(Option<&Archive>, &dyn Fn() -> bool) -> Result<(), ArchiveError> + Send>;
+
+pub(crate) struct Archivist {
+    pub store: Store,
+    pub genesis: Arc<Genesis>,
+    pub reader: Reader,
+    pub monitor: Arc<Monitor>,
+    pub write: Option<Write>,
+}
+
+impl Archivist {
+    /// Works until the returned value is dropped.
+    pub fn start(mut self) -> io::Result<impl Sized> {
+        let (running, stopped) = channel::<()>();
+        let interval = if crate::is_miniature(&self.genesis) { INTERVAL_IN_MINIATURE } else { INTERVAL };
+        let (mut read_back, mut seen, mut owed) = (ReadBack::new(self.reader.clone()), None, None);
+        std::thread::Builder::new().name("archive".into()).spawn(move || {
+            crate::workers::give_way();
+            let (monitor, goes_on) =
+                (self.monitor.clone(), || stopped.try_recv() == Err(TryRecvError::Empty));
+            let mut round = || {
+                seen = Archive::reopen(&self.store, &self.genesis, seen.as_ref())?;
+                self.note_lag(seen.as_ref(), &mut owed);
+                let written = self.write.as_mut().map_or(Ok(()), |write| write(seen.as_ref(), &goes_on));
+                written.and(seen.as_ref().map_or(Ok(()), |archive| read_back.round(archive, goes_on)))
+            };
+            loop {
+                monitor.note_archive_trouble(round().err().map(|error| error.to_string()));
+                if stopped.recv_timeout(interval) != Err(RecvTimeoutError::Timeout) {
+                    break;
+                }
+            }
+        })?;
+        Ok(running)
+    }
+
+    /// `owed` is how far this machine's history reached at some moment, if the archive has yet to get there.
+    fn note_lag(&self, archive: Option<&Archive>, owed: &mut Option<(Point, Instant)>) {
+        let history = self.reader.history();
+        let (now, recovery) = ((history.end(), Instant::now()), history.handoffs().newest_recovery());
+        let stands =
+            |archive: &&Archive| recovery.is_none_or(|own| archive.epochs().handoffs().has_passed(own));
+        let (reached, is_unborn) = (archive.filter(stands).map(Archive::end), history.tip().height.0 == 0);
+        let mut state = self.monitor.archive.lock();
+        for debt @ (end, since) in owed.take().into_iter().chain([now]) {
+            if Some(end) > reached && !is_unborn {
+                *owed = Some(debt);
+                break;
+            }
+            state.current_at = Some(since);
+        }
+        state.height = archive.map(|archive| archive.tip().height).unwrap_or_default();
+    }
+}

@@ -1,0 +1,80 @@
+//! The archive as a source: of the genesis, of a first snapshot, and of commits.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use switchyard_archive::{Archive, ArchiveError, Range, Store, in_order};
+use switchyard_replica::Reader;
+use switchyard_types::*;
+use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use super::Observer;
+use crate::commits::SignedCommit;
+
+/// An archive that has not answered by then is passed over.
+pub(super) const ARCHIVE_WAIT_MAX: Duration = Duration::from_secs(30);
+const RANGES_AT_ONCE: usize = 4;
+
+async fn look<T: Send + 'static>(
+    store: &Store,
+    genesis: &Genesis,
+    read: impl FnOnce(Archive) -> Result<Option<T>, ArchiveError> + Send + 'static,
+) -> Option<T> {
+    let (store, genesis) = (store.clone(), genesis.clone());
+    let opened = timeout(ARCHIVE_WAIT_MAX, spawn_blocking(move || Archive::open(&store, &genesis))).await;
+    let opened = opened.ok()?.expect("a look does not panic");
+    let found = spawn_blocking(move || opened?.map_or(Ok(None), read)).await.expect("a read does not panic");
+    found.inspect_err(|error| tracing::warn!(%error, "starting without the archive")).ok()?
+}
+
+/// The genesis that lists the accounts which the `short` one omits.
+pub fn whole_genesis(archive: &Archive, short: &Genesis) -> Result<Genesis, ArchiveError> {
+    let is_it = |whole: &Genesis| whole.omitted.is_none() && whole.id() == short.id();
+    archive.genesis_file(|text| switchyard_client::parse_genesis(text).ok().filter(is_it))
+}
+
+pub(super) async fn fetch_genesis(store: Option<&Store>, short: &Genesis) -> Option<Genesis> {
+    let own = short.clone();
+    look(store?, short, move |archive| whole_genesis(&archive, &own).map(Some)).await
+}
+
+/// Gives a new observer the archive's newest snapshot that stands. If it has, the replica must be opened again.
+pub(super) async fn install_snapshot(observer: &Observer, store: &Store, reader: Reader) -> bool {
+    observer.learn_of_recoveries().await;
+    let (known, monitor) = (observer.client.epochs(), observer.monitor.clone());
+    let install = move |archive: Archive| {
+        monitor.archive.lock().height = archive.tip().height;
+        let Some(archive) = archive.under(&known)? else { return Ok(None) };
+        let [Some(newest), _] = archive.snapshots_around(archive.tip().height)? else { return Ok(None) };
+        tracing::info!(height = %newest.height, "fetching a snapshot from the archive");
+        reader.install(archive.epochs(), &mut archive.snapshot(&newest)?).map(Some)
+    };
+    look(store, &observer.genesis, install).await.is_some()
+}
+
+/// The commits from the block at `height` to the archive's end, with their clients' signatures checked.
+pub(super) fn commits_after(
+    store: Store,
+    genesis: Arc<Genesis>,
+    height: Height,
+) -> mpsc::Receiver<Result<Vec<SignedCommit>, ArchiveError>> {
+    let (sender, ranges) = mpsc::channel(1);
+    spawn_blocking(move || match Archive::open(&store, &genesis) {
+        Ok(None) => {}
+        Err(error) => _ = sender.blocking_send(Err(error)),
+        Ok(Some(archive)) => {
+            let check = |range: Result<Range, ArchiveError>| {
+                let (range, network) = (range?, archive.epochs().network());
+                let check = |commit| SignedCommit::check(commit, network).map_err(|flaw| range.flaw(flaw));
+                range.commits()?.into_iter().map(check).collect()
+            };
+            let ranges = archive.ranges_after(height, archive.tip().height);
+            _ = in_order(ranges, RANGES_AT_ONCE, check, |commits| {
+                sender.blocking_send(commits).map_err(drop)
+            });
+        }
+    });
+    ranges
+}

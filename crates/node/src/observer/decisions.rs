@@ -1,0 +1,50 @@
+//! Fetches the members' decision for the newest recovery. The gateway shows it, as a validator's does, to clients for
+//! which that recovery has gone back to keys that they know as replaced.
+
+use std::convert::Infallible;
+
+use switchyard_api::HandoffsRequest;
+use switchyard_client::decision_in;
+use switchyard_replica::Memory;
+use switchyard_types::*;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::lookout::LOOK_INTERVAL;
+use super::{Observer, Reached, SOURCE_WAIT_MAX};
+
+/// Nobody has the decisions of earlier releases, so after a whole round in vain it waits this many times as long.
+const SLOWING: u32 = 20;
+
+pub(super) async fn run(
+    observer: &Observer,
+    reached: &watch::Sender<Reached>,
+    memory: &Memory,
+) -> Infallible {
+    let mut misses = 0;
+    loop {
+        let round_of = |recovery: &Handoff| recovery.certificate.statement.slot.round;
+        let newest = reached.borrow().epochs.handoffs().recoveries().next_back().cloned();
+        if let Some(recovery) = newest.filter(|newest| memory.decision(round_of(newest)).is_none()) {
+            let then = reached.borrow().epochs.before(recovery.header.epoch);
+            let is_its = |approved: &Approved<Decision>| {
+                approved.motion.round() == round_of(&recovery)
+                    && approved.check(Generation::first(then.network()), then.operators()).is_ok()
+            };
+            let source = observer.sources[misses % observer.sources.len()];
+            match ask(observer, source, recovery.header.epoch).await.filter(is_its) {
+                Some(approved) => memory.note_decision(approved),
+                None => misses += 1,
+            }
+        } else {
+            misses = 0;
+        }
+        sleep(LOOK_INTERVAL * if misses > observer.sources.len() { SLOWING } else { 1 }).await;
+    }
+}
+
+async fn ask(observer: &Observer, source: ValidatorId, epoch: EpochNumber) -> Option<Approved<Decision>> {
+    let request = HandoffsRequest { known_epoch: epoch.0, ..Default::default() };
+    let reply = timeout(SOURCE_WAIT_MAX, observer.client.api(source).ok()?.get_handoffs(request)).await;
+    decision_in(&reply.ok()?.ok()?.into_inner())
+}

@@ -1,0 +1,44 @@
+use std::fmt::Display;
+
+use switchyard_store::{ReadError, StoreError};
+use switchyard_types::*;
+
+/// None of these says anything against the chain.
+#[derive(Debug, thiserror::Error)]
+pub enum ArchiveError {
+    #[error("cannot use the archive {url}: {reason}")]
+    Address { url: String, reason: String },
+    #[error("the archive cannot be reached: {0}")]
+    Unreachable(String),
+    #[error("the archive's object {name} {fault}")]
+    Object { name: String, fault: String },
+    #[error("the archive's object {name} is of a later release: upgrade this program")]
+    Newer { name: String },
+    #[error("the archive lacks what lies between block {after} and block {before}")]
+    Gap { after: Height, before: Height },
+    #[error("the archive ends at block {0}")]
+    Ends(Height),
+    #[error("the archive is that of another network, {0}")]
+    OtherNetwork(NetworkId),
+    #[error("at block {0} the archive has another chain than this machine")]
+    OtherChain(Height),
+    #[error("the archive's store ignores `If-None-Match`, so two archivers could overwrite each other")]
+    Overwrites,
+    #[error("this machine's own history cannot be read yet: {0}")]
+    History(#[from] ReadError),
+    #[error(transparent)]
+    Disk(#[from] StoreError),
+}
+
+impl ArchiveError {
+    pub(crate) fn object(name: &str, fault: impl Display) -> Self {
+        Self::Object { name: name.into(), fault: fault.to_string() }
+    }
+
+    pub(crate) fn unproved(name: &str, error: ProofError) -> Self {
+        match error {
+            ProofError::NewerFormat { .. } => Self::Newer { name: name.into() },
+            _ => Self::object(name, format!("is not certified: {error}")),
+        }
+    }
+}

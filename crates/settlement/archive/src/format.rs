@@ -1,0 +1,253 @@
+//! The objects' names and bytes.
+
+use std::io::Read;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use switchyard_crypto::HashDomain;
+use switchyard_replica::Offer;
+use switchyard_store::Point;
+use switchyard_types::*;
+
+use crate::{ArchiveError, Store};
+
+const MAGIC: &[u8; 8] = b"SWYDARCH";
+const VERSION: u32 = 1;
+const OBJECT: HashDomain = HashDomain::new("switchyard 1 archive object");
+const ZSTD_LEVEL: i32 = 1;
+/// An object of commits or of a snapshot's pieces takes no more once it has this many bytes, before compression.
+pub(crate) const OBJECT_BYTES_AMPLE: usize = 8 << 20;
+/// That, and the longest commit, fit well within this. It bounds what a forged object can fill.
+const OBJECT_BYTES_MAX: u64 = 512 << 20;
+pub(crate) const NAME_PAGES_PER_OBJECT: u64 = 64;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Object {
+    pub name: String,
+    pub bytes: u64,
+    pub hash: Digest,
+}
+
+/// One step of the index. It describes the whole archive up to itself.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct IndexEntry {
+    pub network: NetworkId,
+    pub number: u64,
+    /// A list of objects, whose bytes make up `genesis.json`.
+    pub genesis: Object,
+    /// A [`Lineage`] that proves the epoch of `end`.
+    pub handoffs: Object,
+    /// Those since the last entry that stands. An entry that adds a snapshot has none.
+    pub commits: Option<Object>,
+    /// The first block of `commits`, if they do not follow on from that entry.
+    pub resumes_at: Option<Height>,
+    pub end: End,
+    /// The newest so far.
+    pub snapshot: Option<SnapshotRef>,
+    /// The size of the commits' objects since that was added. A gap counts as the most that there can be.
+    pub bytes_since_snapshot: u64,
+    pub given_up: Vec<GivenUp>,
+}
+
+/// The last commit's epoch and certificate, with the newest block's header.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct End {
+    pub epoch: EpochNumber,
+    pub header: Header,
+    pub certificate: Certificate,
+}
+
+/// Entries of the index that lead to a chain which a recovery has given up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GivenUp {
+    pub first_entry: u64,
+    pub last_entry: u64,
+    /// How far that chain had come.
+    pub height: Height,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SnapshotRef {
+    pub height: Height,
+    /// A [`Snapshot`].
+    pub(crate) object: Object,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Snapshot {
+    pub offer: Offer,
+    /// Each is a list of packed pieces, and comes with the number of the piece after its last.
+    pub pieces: Vec<(u32, Object)>,
+    pub name_pages: u64,
+    /// Each but the last is a list of [`NAME_PAGES_PER_OBJECT`] pages.
+    pub names: Vec<Object>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Lineage {
+    pub handoffs: Handoffs,
+    /// That of the newest recovery, if the archiver had it.
+    pub decision: Option<Approved<Decision>>,
+}
+
+impl End {
+    /// Where the next commit begins, and its first proposal's parent.
+    pub fn place(&self) -> (Point, ProposalId) {
+        let Statement { slot, subject, .. } = self.certificate.statement;
+        match Epoch::after(&self.header).filter(|_| self.header.epoch == self.epoch) {
+            Some(next) => origin_of(&next),
+            None => (Point { epoch: self.epoch, sequence: slot.sequence }, subject),
+        }
+    }
+
+    /// None if `commit` has no block, and nothing is known to come `before` it.
+    pub fn after(before: Option<&Header>, commit: &Commit) -> Option<Self> {
+        let header = commit.headers().next_back().or(before)?.clone();
+        Some(Self { epoch: commit.epoch, header, certificate: commit.certificate.clone() })
+    }
+
+    pub fn check(&self, epochs: &EpochChain) -> Result<(), ProofError> {
+        epochs.check_commit(self.epoch, &self.header, &self.certificate)
+    }
+}
+
+pub(crate) fn origin_of(epoch: &Epoch) -> (Point, ProposalId) {
+    let Anchor { id, sequence, .. } = epoch.origin();
+    (Point { epoch: epoch.config.number, sequence }, id)
+}
+
+pub(crate) fn begins_at((point, parent): (Point, ProposalId), commit: &Commit) -> bool {
+    commit.epoch == point.epoch && commit.steps.first().is_some_and(|step| step.proposal.parent == parent)
+}
+
+/// No folder holds over a thousand names, so four short lists find the newest entry.
+pub(crate) fn entry_name(number: u64) -> String {
+    let [a, b, c] = [1_000_000_000, 1_000_000, 1_000].map(|unit| number / unit % 1_000);
+    format!("index/{a:03}/{b:03}/{c:03}/{number:012}")
+}
+
+fn entry_number(name: &str) -> Option<u64> {
+    name.rsplit('/').next()?.parse().ok().filter(|number| entry_name(*number) == name)
+}
+
+fn seal(value: &impl BorshSerialize) -> (Bytes, Digest) {
+    let packed = zstd::bulk::compress(&encode(value), ZSTD_LEVEL).expect("the output has room");
+    let mut bytes = [MAGIC, &VERSION.to_le_bytes()[..], &packed].concat();
+    let hash = OBJECT.hash(&bytes);
+    bytes.extend(hash.0);
+    (bytes.into(), hash)
+}
+
+fn unseal<T: BorshDeserialize>(name: &str, bytes: &[u8]) -> Result<T, ArchiveError> {
+    let whole = bytes.split_last_chunk().filter(|(body, hash)| OBJECT.hash(body).0 == **hash);
+    let parts = whole.and_then(|(body, _)| body.strip_prefix(MAGIC)?.split_first_chunk());
+    let (version, packed) = parts.ok_or_else(|| ArchiveError::object(name, "has been altered or cut"))?;
+    let decode = || {
+        let mut plain = Vec::new();
+        zstd::Decoder::with_buffer(packed)?.take(OBJECT_BYTES_MAX).read_to_end(&mut plain)?;
+        borsh::from_slice(&plain)
+    };
+    match (u32::from_le_bytes(*version) == VERSION).then(decode) {
+        Some(Ok(value)) => Ok(value),
+        Some(Err(error)) if !NewerFormat::explains(&error) => {
+            Err(ArchiveError::object(name, format!("cannot be decoded: {error}")))
+        }
+        _ => Err(ArchiveError::Newer { name: name.into() }),
+    }
+}
+
+impl Store {
+    fn require(&self, name: &str) -> Result<Bytes, ArchiveError> {
+        self.get(name, OBJECT_BYTES_MAX)?.ok_or_else(|| ArchiveError::object(name, "is missing"))
+    }
+
+    pub(crate) fn read<T: BorshDeserialize>(&self, object: &Object) -> Result<T, ArchiveError> {
+        let (Object { name, bytes, hash }, found) = (object, self.require(&object.name)?);
+        if (found.len() as u64) < *bytes {
+            Err(ArchiveError::object(name, format!("has been cut to {} of its {bytes} bytes", found.len())))
+        } else if found.ends_with(&hash.0) {
+            unseal(name, &found)
+        } else {
+            Err(ArchiveError::object(name, "has been altered"))
+        }
+    }
+
+    /// Its name is the `stem` and the start of its hash.
+    pub(crate) fn write(&self, stem: &str, value: &impl BorshSerialize) -> Result<Object, ArchiveError> {
+        let (bytes, hash) = seal(value);
+        let name = format!("{stem}-{:.32}", hash.to_string());
+        if !self.create(&name, bytes.clone())? && self.require(&name)? != bytes {
+            return Err(ArchiveError::object(&name, "has been altered or cut"));
+        }
+        Ok(Object { name, bytes: bytes.len() as u64, hash })
+    }
+
+    pub(crate) fn entry(&self, network: &NetworkId, number: u64) -> Result<IndexEntry, ArchiveError> {
+        let name = entry_name(number);
+        match unseal::<IndexEntry>(&name, &self.require(&name)?)? {
+            entry if entry.network != *network => Err(ArchiveError::OtherNetwork(entry.network)),
+            entry if entry.number != number => Err(ArchiveError::object(&name, "is a copy of another")),
+            entry => Ok(entry),
+        }
+    }
+
+    pub(crate) fn newest_entry(&self, network: &NetworkId) -> Result<Option<IndexEntry>, ArchiveError> {
+        let name = self.last_in("index", &|name| entry_number(name).is_some())?;
+        name.and_then(|name| entry_number(&name)).map(|number| self.entry(network, number)).transpose()
+    }
+
+    /// False if another archiver has taken its number.
+    pub(crate) fn append(&self, entry: &IndexEntry) -> Result<bool, ArchiveError> {
+        self.create(&entry_name(entry.number), seal(entry).0)
+    }
+
+    /// Some stores take a conditional write and ignore its condition.
+    pub(crate) fn require_conditional_writes(&self) -> Result<(), ArchiveError> {
+        let create = || self.create("probe", seal(&()).0);
+        if create()? && create()? { Err(ArchiveError::Overwrites) } else { Ok(()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::index::tests::entry;
+
+    #[test]
+    fn every_cut_and_every_changed_byte_is_found() {
+        let bytes = seal(&entry(7, 70)).0.to_vec();
+        assert_eq!(unseal::<IndexEntry>("it", &bytes).unwrap().number, 7);
+        for place in 0..bytes.len() {
+            let mut altered = bytes.clone();
+            altered[place] ^= 1;
+            for damaged in [&altered[..], &bytes[..place]] {
+                assert!(matches!(unseal::<IndexEntry>("it", damaged), Err(ArchiveError::Object { .. })));
+            }
+        }
+    }
+
+    #[test]
+    fn a_later_version_asks_for_an_upgrade() {
+        let body = [MAGIC, &(VERSION + 1).to_le_bytes()[..], b"anything"].concat();
+        let later = [&body[..], &OBJECT.hash(&body).0].concat();
+        assert!(matches!(unseal::<IndexEntry>("it", &later), Err(ArchiveError::Newer { .. })));
+    }
+
+    #[test]
+    fn no_forgery_with_a_true_hash_causes_a_panic() {
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        for _ in 0..2_000 {
+            let mut plain = encode(&entry(7, 70));
+            let place = random.random_range(..plain.len());
+            plain[place] = random.random();
+            let body =
+                [MAGIC, &VERSION.to_le_bytes()[..], &zstd::bulk::compress(&plain, 1).unwrap()].concat();
+            let forged = [&body[..], &OBJECT.hash(&body).0].concat();
+            _ = unseal::<IndexEntry>("it", &forged).map(|entry| entry.end.place());
+            _ = (unseal::<Snapshot>("it", &forged), unseal::<Vec<Commit>>("it", &forged));
+        }
+    }
+}

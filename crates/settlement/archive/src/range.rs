@@ -1,0 +1,232 @@
+//! Reads ranges of commits, and proves their blocks.
+
+use std::fmt::Display;
+use std::ops::RangeInclusive;
+
+use switchyard_types::*;
+
+use crate::format::{End, IndexEntry, Object, begins_at, entry_name, origin_of};
+use crate::{Archive, ArchiveError, in_order};
+
+/// So many ranges are read at once even on one core, since a distant store answers slowly.
+const AT_ONCE_MIN: usize = 4;
+const AT_ONCE_MAX: usize = 32;
+
+fn at_once() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from).clamp(AT_ONCE_MIN, AT_ONCE_MAX)
+}
+
+/// The commits that one entry of the index adds.
+pub struct Range<'a> {
+    archive: &'a Archive,
+    object: Object,
+    /// The newest header before it, and where its first commit begins. Neither is known after a gap.
+    start: Option<(Header, (switchyard_store::Point, ProposalId))>,
+    first: Height,
+    end: End,
+}
+
+impl Range<'_> {
+    /// The error for commits that are not the chain's.
+    pub fn flaw(&self, flaw: impl Display) -> ArchiveError {
+        ArchiveError::object(&self.object.name, format!("is false: {flaw}"))
+    }
+
+    /// They are linked by hashes, and are those that the index promises. No signature is checked.
+    pub fn commits(&self) -> Result<Vec<Commit>, ArchiveError> {
+        let commits: Vec<Commit> = self.archive.store.read(&self.object)?;
+        let (mut newest, mut place) = self.start.clone().unzip();
+        for commit in &commits {
+            let mut is_linked = commit.is_chained() && place.is_none_or(|place| begins_at(place, commit));
+            for header in commit.headers() {
+                let parent = newest.replace(header.clone());
+                is_linked &=
+                    parent.map_or(header.height == self.first, |parent| parent.hash() == header.parent);
+            }
+            let end = End::after(newest.as_ref(), commit).filter(|_| is_linked);
+            place = Some(end.ok_or_else(|| self.flaw("its commits do not follow each other"))?.place());
+        }
+        let is_promised = newest.as_ref() == Some(&self.end.header) && place == Some(self.end.place());
+        if is_promised { Ok(commits) } else { Err(self.flaw("it does not end where the index says")) }
+    }
+
+    /// Gives `each` of its blocks, with the commit that holds it, once certificates and hashes have proved it.
+    pub fn prove(&self, mut each: impl FnMut(&Commit, Block)) -> Result<(), ArchiveError> {
+        let (commits, mut newest) = (self.commits()?, self.start.as_ref().map(|(header, _)| header));
+        for commit in &commits {
+            newest = commit.headers().next_back().or(newest);
+            let sealed = newest.expect("linked commits have a header");
+            let certified = self.archive.epochs.check_commit(commit.epoch, sealed, &commit.certificate);
+            certified.map_err(|error| ArchiveError::unproved(&self.object.name, error))?;
+            for step in &commit.steps {
+                let is_true = |block: &Block| block.tree().root() == block.header.entries_root;
+                let blocks = step.blocks_if_whole().filter(|blocks| blocks.iter().all(is_true));
+                let blocks = blocks.filter(|_| step.execution.proposal == step.proposal.id());
+                let blocks =
+                    blocks.ok_or_else(|| self.flaw("a block is not as its certified header says"))?;
+                blocks.into_iter().for_each(|block| each(commit, block));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Archive {
+    /// Those that hold the blocks at `heights`. It ends with its first error.
+    pub fn ranges(
+        &self,
+        heights: RangeInclusive<Height>,
+    ) -> impl Iterator<Item = Result<Range<'_>, ArchiveError>> {
+        self.walk(*heights.start(), heights)
+    }
+
+    /// Those that lead from the block at `height` to the `last`, with all the proposals without blocks on the way.
+    pub fn ranges_after(
+        &self,
+        height: Height,
+        last: Height,
+    ) -> impl Iterator<Item = Result<Range<'_>, ArchiveError>> {
+        self.walk(height, height.next()..=last)
+    }
+
+    fn walk(
+        &self,
+        from: Height,
+        heights: RangeInclusive<Height>,
+    ) -> impl Iterator<Item = Result<Range<'_>, ArchiveError>> {
+        let (first, last) = heights.into_inner();
+        let start = || Ok(self.search(|entry| entry.end.header.height >= from)?.0);
+        let mut before = (first <= last).then(start);
+        std::iter::from_fn(move || {
+            let next = before.take()?.and_then(|before| self.range_after(before, first));
+            Some(next.map(|(range, entry)| {
+                before = (entry.end.header.height < last).then_some(Ok(Some(entry)));
+                range
+            }))
+        })
+    }
+
+    /// A gap matters only if it lies after the block before the `first` that is wanted.
+    fn range_after(
+        &self,
+        mut before: Option<IndexEntry>,
+        first: Height,
+    ) -> Result<(Range<'_>, IndexEntry), ArchiveError> {
+        loop {
+            let numbers = before.as_ref().map_or(0, |entry| entry.number + 1)..self.head.number + 1;
+            let entry =
+                self.entry(self.standing(numbers).next().ok_or(ArchiveError::Ends(self.tip().height))?)?;
+            let (header, place) = match &before {
+                Some(IndexEntry { end, .. }) => (&end.header, end.place()),
+                None => {
+                    (&self.origin, origin_of(&Epoch::after(&self.origin).expect("it names the first epoch")))
+                }
+            };
+            if let Some(resumed) = entry.resumes_at.filter(|resumed| *resumed > first) {
+                return Err(ArchiveError::Gap { after: header.height, before: resumed });
+            }
+            let is_true = match entry.resumes_at {
+                Some(resumed) => resumed > header.height && entry.commits.is_some(),
+                None => entry.commits.is_some() || (&entry.end.header, entry.end.place()) == (header, place),
+            };
+            if !is_true {
+                return Err(ArchiveError::object(
+                    &entry_name(entry.number),
+                    "does not follow the entry before",
+                ));
+            }
+            if let Some(object) = entry.commits.clone() {
+                let start = entry.resumes_at.is_none().then(|| (header.clone(), place));
+                let first = entry.resumes_at.unwrap_or(header.height.next());
+                return Ok((Range { archive: self, object, start, first, end: entry.end.clone() }, entry));
+            }
+            before = Some(entry);
+        }
+    }
+
+    /// Proves the blocks at `heights` on all cores, and gives what `look` makes of each to `take`, in order. What it has
+    /// given counts only once it has succeeded.
+    ///
+    /// Keys that a checkpoint has retired prove nothing. So after their blocks it reads on, until hashes lead to a header
+    /// that the checkpoint holds.
+    pub fn scan<T: Send, Error: From<ArchiveError>>(
+        &self,
+        heights: RangeInclusive<Height>,
+        look: impl Fn(&Commit, Block) -> T + Sync,
+        mut take: impl FnMut(T) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let last = self.pin_after(*heights.end()).unwrap_or(*heights.end());
+        let read = |range: Result<Range, ArchiveError>| {
+            let mut seen = Vec::new();
+            range?.prove(|commit, block| {
+                seen.extend(heights.contains(&block.header.height).then(|| look(commit, block)))
+            })?;
+            Ok::<_, ArchiveError>(seen)
+        };
+        let ranges = self.ranges(*heights.start()..=last);
+        in_order(ranges, at_once(), read, |seen| seen?.into_iter().try_for_each(&mut take))
+    }
+
+    /// The first thing that `look` finds in the ranges that hold the blocks at `heights`. The caller must
+    /// [require trust](Self::require_trusted) in its block.
+    pub fn find<T: Send>(
+        &self,
+        heights: RangeInclusive<Height>,
+        look: impl Fn(&Commit, Block) -> Option<T> + Sync,
+    ) -> Result<Option<T>, ArchiveError> {
+        let read = |range: Result<Range, ArchiveError>| {
+            let mut found = None;
+            range?.prove(|commit, block| found = found.take().or_else(|| look(commit, block)))?;
+            Ok(found)
+        };
+        let stop_at_any = |read: Result<Option<T>, ArchiveError>| read.transpose().map_or(Ok(()), Err);
+        in_order(self.ranges(heights), at_once(), read, stop_at_any).err().transpose()
+    }
+
+    /// Heights that cover all the archive's blocks of these `times`, on the index's word.
+    pub fn heights_around(
+        &self,
+        times: RangeInclusive<Timestamp>,
+    ) -> Result<RangeInclusive<Height>, ArchiveError> {
+        let (before, opening) = self.search(|entry| entry.end.header.time >= *times.start())?;
+        let after = before.map_or(Height(0), |entry| entry.end.header.height);
+        let (_, closing) = self.search(|entry| entry.end.header.time > *times.end())?;
+        let first = opening.and_then(|entry| entry.resumes_at).unwrap_or(after.next());
+        Ok(first..=closing.map_or(self.tip().height, |entry| entry.end.header.height))
+    }
+
+    /// If the keys of the block at `height` are retired, the height of the next header that the checkpoint holds.
+    fn pin_after(&self, height: Height) -> Option<Height> {
+        let mut pins = self.epochs.handoffs().iter().map(|handoff| &handoff.header);
+        pins.find(|pin| pin.height >= height && pin.epoch < self.trusted_from).map(|pin| pin.height)
+    }
+
+    /// For a `header` whose certificate has been checked: fails if only retired keys vouch for it.
+    pub fn require_trusted(&self, header: &Header) -> Result<(), ArchiveError> {
+        let height = header.height;
+        if height == Height(0) || self.pin_after(height).is_none() {
+            return Ok(());
+        }
+        let take = |is_same: bool| is_same.then_some(()).ok_or(ArchiveError::OtherChain(height));
+        self.scan(height..=height, |_, block| block.header == *header, take)
+    }
+
+    /// The last block before `time` among those of the archive, or 0. The blocks on either side prove it.
+    pub fn height_before(&self, time: Timestamp) -> Result<Height, ArchiveError> {
+        let (before, Some(reaching)) = self.search(|entry| entry.end.header.time >= time)? else {
+            return Ok(self.tip().height);
+        };
+        if time <= self.origin.time {
+            return Ok(Height(0));
+        }
+        let after = before.map_or(Height(0), |entry| entry.end.header.height);
+        let first = reaching.resumes_at.unwrap_or(after.next());
+        let mut found = reaching.resumes_at.is_none().then_some(after);
+        for range in self.ranges(first..=reaching.end.header.height) {
+            range?.prove(|_, Block { header, .. }| {
+                found = found.max((header.time < time).then_some(header.height))
+            })?;
+        }
+        found.filter(|found| found.next() >= first).ok_or(ArchiveError::Gap { after, before: first })
+    }
+}

@@ -1,0 +1,133 @@
+//! A folder or an S3 bucket, in which objects can be created, read and listed, but never replaced or removed.
+
+use std::path::PathBuf;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{Error, ObjectStore, PutMode, RetryConfig};
+use tokio::runtime::{Builder, Runtime};
+
+use crate::ArchiveError;
+
+const RETRIES_MAX: usize = 4;
+const RETRYING_MAX: Duration = Duration::from_secs(30);
+const THREADS: usize = 4;
+
+/// It is apart from any runtime of the caller's, so that a store which hangs holds up nothing else.
+static RUNTIME: LazyLock<std::io::Result<Runtime>> = LazyLock::new(|| {
+    Builder::new_multi_thread().worker_threads(THREADS).thread_name("archive-io").enable_all().build()
+});
+
+#[derive(Clone)]
+pub struct Store {
+    objects: Arc<dyn ObjectStore>,
+    prefix: Path,
+    folder: Option<PathBuf>,
+}
+
+fn unreachable(reason: impl ToString) -> ArchiveError {
+    ArchiveError::Unreachable(reason.to_string())
+}
+
+impl Store {
+    /// `url` is a folder's path, `file://PATH` or `s3://BUCKET/PREFIX`. Nothing is read yet.
+    pub fn at(url: &str) -> Result<Self, ArchiveError> {
+        let store = match url.split_once("://") {
+            None => Self::in_folder(url),
+            Some(("file", path)) => Self::in_folder(path),
+            Some(("s3", place)) => Self::in_bucket(place.split_once('/').unwrap_or((place, ""))),
+            Some(_) => Err("give a folder, or s3://BUCKET/PREFIX".into()),
+        };
+        store.map_err(|reason| ArchiveError::Address { url: url.into(), reason: reason.to_string() })
+    }
+
+    fn in_folder(path: &str) -> Result<Self, Box<dyn std::error::Error>> {
+        let mut folder = PathBuf::new();
+        // An object's name cannot hold `..`, and the folder itself may be out of reach just now.
+        for part in std::path::absolute(path)?.components() {
+            folder.push(part);
+            if part == std::path::Component::ParentDir {
+                folder = folder.canonicalize()?;
+            }
+        }
+        let objects = Arc::new(LocalFileSystem::new().with_fsync(true));
+        Ok(Self { objects, prefix: Path::from_absolute_path(&folder)?, folder: Some(folder) })
+    }
+
+    fn in_bucket((bucket, prefix): (&str, &str)) -> Result<Self, Box<dyn std::error::Error>> {
+        let builder = AmazonS3Builder::from_env();
+        // Without keys the library would ask a cloud's metadata address for the machine's own rights.
+        let keys = [AmazonS3ConfigKey::AccessKeyId, AmazonS3ConfigKey::SecretAccessKey];
+        if keys.iter().any(|key| builder.get_config_value(key).is_none()) {
+            return Err("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY".into());
+        }
+        let is_allowed = |letter: char| letter.is_ascii_alphanumeric() || "-._".contains(letter);
+        if bucket.is_empty() || !bucket.chars().all(is_allowed) {
+            return Err("that is no name of a bucket".into());
+        }
+        rustls::crypto::ring::default_provider().install_default().ok();
+        let retry =
+            RetryConfig { max_retries: RETRIES_MAX, retry_timeout: RETRYING_MAX, ..Default::default() };
+        let objects = Arc::new(builder.with_bucket_name(bucket).with_retry(retry).build()?);
+        Ok(Self { objects, prefix: Path::parse(prefix)?, folder: None })
+    }
+
+    /// Makes the folder, if the store is one and only its last part is missing.
+    pub fn make_folder(&self) {
+        self.folder.iter().for_each(|folder| _ = std::fs::create_dir(folder));
+    }
+
+    fn call<T: Send + 'static, Call: Future<Output = Result<T, Error>> + Send + 'static>(
+        &self,
+        name: &str,
+        call: impl FnOnce(Arc<dyn ObjectStore>, Path) -> Call,
+    ) -> Result<T, ArchiveError> {
+        // A disk that has been taken away must not pass for an empty archive.
+        if let Some(folder) = self.folder.as_ref().filter(|folder| !folder.is_dir()) {
+            return Err(unreachable(format!("there is no folder {}", folder.display())));
+        }
+        let path = self.prefix.parts().chain(name.split('/').map(Into::into)).collect();
+        let (call, (done, answer)) = (call(self.objects.clone(), path), std::sync::mpsc::channel());
+        RUNTIME.as_ref().map_err(unreachable)?.spawn(async move { done.send(call.await).ok() });
+        answer.recv().map_err(unreachable)?.map_err(unreachable)
+    }
+
+    /// None if it is missing. An object of over `bytes_max` comes back empty.
+    pub(crate) fn get(&self, name: &str, bytes_max: u64) -> Result<Option<Bytes>, ArchiveError> {
+        self.call(name, async move |objects, path| match objects.get_opts(&path, Default::default()).await {
+            Err(Error::NotFound { .. }) => Ok(None),
+            Ok(found) if found.meta.size > bytes_max => Ok(Some(Bytes::new())),
+            found => found?.bytes().await.map(Some),
+        })
+    }
+
+    /// The object appears whole and durable, or not at all. False if the name is taken.
+    pub(crate) fn create(&self, name: &str, bytes: Bytes) -> Result<bool, ArchiveError> {
+        self.call(name, async move |objects, path| {
+            match objects.put_opts(&path, bytes.into(), PutMode::Create.into()).await {
+                Err(Error::AlreadyExists { .. }) => Ok(false),
+                result => result.map(|_| true),
+            }
+        })
+    }
+
+    /// The last name under `folder`, in the order of the alphabet, that `is_wanted`.
+    pub(crate) fn last_in(
+        &self,
+        folder: &str,
+        is_wanted: &impl Fn(&str) -> bool,
+    ) -> Result<Option<String>, ArchiveError> {
+        let listed =
+            self.call(folder, async |objects, path| objects.list_with_delimiter(Some(&path)).await)?;
+        let name_of = |path: &Path| format!("{folder}/{}", path.filename().unwrap_or_default());
+        let mut folders = Vec::from_iter(listed.common_prefixes.iter().map(name_of));
+        folders.sort();
+        let mut inner = folders.iter().rev().filter_map(|inner| self.last_in(inner, is_wanted).transpose());
+        let own = listed.objects.iter().map(|object| name_of(&object.location));
+        Ok(own.filter(|name| is_wanted(name)).max().max(inner.next().transpose()?))
+    }
+}
