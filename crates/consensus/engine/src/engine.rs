@@ -56,6 +56,7 @@ impl Engine {
             Input::Downloading => core.on_downloading(),
             Input::Decision(decision) => core.on_decision(*decision),
             Input::Summoned { start, is_approved } => core.on_summons(start, is_approved),
+            Input::Proved(epochs) => core.on_proved(*epochs),
             Input::Remembered(epochs) => core.on_remembered(*epochs),
             Input::Notice { from, proof } => core.on_notice(from, *proof),
         }
@@ -109,6 +110,11 @@ impl Engine {
     /// The same, for [`Input::Remembered`] at later starts. None while it may have forgotten a recovery.
     pub fn epochs_to_remember(&self) -> Option<&EpochChain> {
         self.core.remembers().then(|| self.epochs())
+    }
+
+    /// Whether a handoff has proved that its member has retired.
+    pub fn has_retired(&self) -> bool {
+        self.core.has_retired()
     }
 
     /// The name by which a decision readmits this engine, unless it has voted. The process's next engine may then keep it.

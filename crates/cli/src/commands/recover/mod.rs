@@ -318,7 +318,7 @@ async fn submit(
         findings.require_sound(decision)?;
         asking.outside.require_kept(client, &findings.epochs, decision).await?;
         findings.require_fit_to_send(decision)?;
-        approved.check(Generation::first(client.network_id()), findings.epochs.operators()).map_err(
+        approved.check(Generation::first(client.network_id()), &findings.epochs.electorate()).map_err(
             |error| {
                 Failure::refused(
                     Outcome::NotApproved.name(),
