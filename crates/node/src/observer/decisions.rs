@@ -29,7 +29,7 @@ pub(super) async fn run(
             let then = reached.borrow().epochs.before(recovery.header.epoch);
             let is_its = |approved: &Approved<Decision>| {
                 approved.motion.round() == round_of(&recovery)
-                    && approved.check(Generation::first(then.network()), then.operators()).is_ok()
+                    && approved.check(Generation::first(then.network()), &then.electorate()).is_ok()
             };
             let source = observer.sources[misses % observer.sources.len()];
             match ask(observer, source, recovery.header.epoch).await.filter(is_its) {

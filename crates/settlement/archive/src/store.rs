@@ -69,6 +69,7 @@ impl Store {
         if bucket.is_empty() || !bucket.chars().all(is_allowed) {
             return Err("that is no name of a bucket".into());
         }
+        #[allow(deprecated, reason = "the whole program has one TLS stack")]
         rustls::crypto::ring::default_provider().install_default().ok();
         let retry =
             RetryConfig { max_retries: RETRIES_MAX, retry_timeout: RETRYING_MAX, ..Default::default() };

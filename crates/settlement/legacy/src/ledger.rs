@@ -69,6 +69,11 @@ impl Ledger {
         self.versions[0].outline.accounts
     }
 
+    /// After the newest block that has been executed.
+    pub fn account(&self, id: AccountId) -> Option<switchyard_types::Account> {
+        self.state.accounts.get(id).map(Into::into)
+    }
+
     fn cut(&mut self, proposal: &Proposal, batches: &[Batch], names: Fetched, known: &[Header]) -> Execution {
         let named = proposal.batches.iter().map(|batch| batch.id);
         assert!(named.eq(batches.iter().map(Batch::id)), "the batches are not the proposal's");

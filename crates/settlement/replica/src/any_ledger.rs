@@ -127,6 +127,14 @@ impl AnyLedger {
         }
     }
 
+    /// For a caller that has committed every block which it has executed.
+    pub fn account(&self, id: AccountId) -> Option<Account> {
+        match &self.0 {
+            Stage::Old(old) => old.ledger.account(id),
+            Stage::Live(ledger) => ledger.account(id),
+        }
+    }
+
     /// As [`Ledger::accounts_executed`]. This release opens no account in an earlier version.
     pub fn accounts_executed(&self) -> u32 {
         self.live().map_or_else(|_| self.accounts(), Ledger::accounts_executed)
