@@ -1,7 +1,6 @@
 //! The archive in a real S3 store.
 
 use std::fs;
-use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
@@ -14,7 +13,7 @@ const KEYS: [(&str, &str); 2] =
     [("AWS_ACCESS_KEY_ID", "archivist"), ("AWS_SECRET_ACCESS_KEY", "a test's secret")];
 const SERVERS: [&str; 4] = ["master", "volume", "filer", "s3"];
 
-/// SeaweedFS on loopback, which makes a bucket at the first write to it. Each of its servers takes two `ports`.
+/// SeaweedFS on loopback, with the bucket `ledger`. Each of its servers takes two `ports`.
 fn start_store(folder: &Path, ports: &[u16]) -> Running {
     let mut weed = Command::new("weed");
     weed.args(["server", "-dir=.", "-ip=127.0.0.1", "-master.telemetry=false", "-master.peers=none"]);
@@ -26,12 +25,29 @@ fn start_store(folder: &Path, ports: &[u16]) -> Running {
     let running = Running(
         weed.envs(KEYS).current_dir(folder).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap(),
     );
-    eventually(|| TcpStream::connect(("127.0.0.1", ports[6])).ok());
+    let mut create = Command::new("curl");
+    create.args([
+        "--fail",
+        "--noproxy",
+        "*",
+        "--max-time",
+        "10",
+        "--request",
+        "PUT",
+        "--aws-sigv4",
+        "aws:amz:us-east-1:s3",
+    ]);
+    create.args([
+        "--user",
+        &format!("{}:{}", KEYS[0].1, KEYS[1].1),
+        &format!("http://127.0.0.1:{}/ledger", ports[6]),
+    ]);
+    eventually(|| create.output().unwrap().status.success().then_some(()));
     running
 }
 
 #[test]
-#[ignore = "needs SeaweedFS"]
+#[ignore = "needs SeaweedFS and curl"]
 fn a_bucket_holds_the_archive_and_its_outage_delays_only_pruning() {
     let (validator, disk) = (Validator::among(1), tempfile::tempdir().unwrap());
     let hosts = Vec::from_iter(Host::free_on_loopback(5).unwrap().iter().map(Host::listen));
@@ -74,7 +90,7 @@ fn a_bucket_holds_the_archive_and_its_outage_delays_only_pruning() {
         Running(command(&line).spawn().unwrap())
     });
     let first = pay();
-    validator.await_page("/metrics", "switchyard_archive_failing 1");
+    validator.await_page("/metrics", "\nswitchyard_archive_failing 1");
     let store = start_store(disk.path(), &ports);
     await_pruned(&first);
 
