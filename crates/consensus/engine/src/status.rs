@@ -99,6 +99,9 @@ pub struct EngineStatus {
     pub evidence: Vec<Equivocation>,
     /// These are what a decision to recover is drafted from.
     pub frontier: Frontier,
+    /// The next members, if it has sealed a block that changes them and has seen no certificate for that.
+    #[serde(default)]
+    pub sealed_members: Option<ValidatorSet>,
     #[serde(default)]
     pub turn: Option<Turn>,
     pub start: StartId,

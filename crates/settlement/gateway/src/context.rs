@@ -45,7 +45,7 @@ impl Context {
         Self {
             network: sources.genesis.id(),
             view: View::new(history.tip().height, history.handoffs()),
-            errands: Errands::new(&room, crate::errands::members(&sources)),
+            errands: Errands::new(&room, history.handoffs().committee(&sources.genesis)),
             room,
             submit_streams: Arc::new(Semaphore::new(SUBMIT_STREAMS_MAX)),
             door: Door::default(),

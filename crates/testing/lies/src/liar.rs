@@ -105,6 +105,7 @@ impl Liar {
         if self.pen.epoch.id != engine.epochs().current().id {
             self.pen.epoch = engine.epochs().current().clone();
         }
+        self.pen.cast.committee = self.pen.epoch.committee();
         // A new engine, as after a snapshot, starts a new clock.
         if self.is_lying && (now >= self.next_tick || now + TICK < self.next_tick) {
             self.next_tick = now + TICK;
@@ -125,7 +126,8 @@ impl Liar {
         let (pen, status) = (&mut self.pen, engine.status(now));
         let mut round_trips: Vec<_> = status.peers.iter().map(|peer| peer.round_trip_us).collect();
         round_trips.sort_by_key(|round_trip| round_trip.unwrap_or(u64::MAX));
-        pen.round_trip = Duration::from_micros(round_trips[status.quorum - 1].unwrap_or_default());
+        pen.round_trip =
+            Duration::from_micros(round_trips[status.quorum.min(round_trips.len()) - 1].unwrap_or_default());
         (pen.leader, pen.round, pen.network_time) = (status.leader, status.round, status.network_time);
         self.lie.tick(pen);
     }

@@ -46,6 +46,9 @@ struct Args {
     /// Runs the seeds in which liars with no script try to hold up payments.
     #[arg(long)]
     improvised: bool,
+    /// Runs the seeds in which members are admitted and retired amid the faults.
+    #[arg(long, conflicts_with = "improvised")]
+    changing: bool,
     /// Lets the liars of each seed try this many changes of their habits, and keep those that hurt.
     #[arg(long, default_value_t = 0, requires = "improvised")]
     tries: u64,
@@ -188,7 +191,11 @@ fn resident_bytes() -> usize {
 
 fn work(args: &Args, next_run: &AtomicU64, progress: &Sender<Progress>) -> Result<(), SendError<Progress>> {
     let runs = std::iter::repeat_with(|| next_run.fetch_add(1, Relaxed)).take_while(|&run| run < args.runs);
-    let plan = if args.improvised { Plan::improvised } else { Plan::new };
+    let plan = match () {
+        _ if args.improvised => Plan::improvised,
+        _ if args.changing => Plan::changing,
+        _ => Plan::new,
+    };
     let plans = runs.map(|run| plan(args.seed.wrapping_add(run), args.validators.map(usize::from)));
     let is_wanted = |plan: &Plan| {
         args.protocol.as_ref().is_none_or(|name| plan.protocols().any(|protocol| protocol.name == name))

@@ -131,6 +131,7 @@ fn cause_of_stall(committee: Committee, view: &EngineStatus) -> String {
 #[cfg(test)]
 pub fn sample_status() -> EngineStatus {
     EngineStatus {
+        sealed_members: None,
         frontier: Frontier {
             round: Round(0),
             sequence: Sequence(0),

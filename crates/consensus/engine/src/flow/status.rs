@@ -49,6 +49,7 @@ impl Core {
             peers,
             evidence: self.evidence.clone(),
             frontier: self.frontier(),
+            sealed_members: self.sealed_members(),
             turn: self.chain.turn_at(self.frontier()),
             start: self.recovery.id,
             uptime_us: Some(self.recovery.uptime(now).as_micros() as u64),

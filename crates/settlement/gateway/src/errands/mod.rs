@@ -51,12 +51,6 @@ impl Errands {
     }
 }
 
-pub fn members(sources: &crate::Sources) -> Committee {
-    let handoffs = sources.reader.history().handoffs();
-    let newest = handoffs.last().and_then(|newest| newest.header.next_epoch.as_ref());
-    newest.map_or_else(|| sources.genesis.committee(), |epoch| epoch.committee())
-}
-
 /// Where a reply ends that would `usually` end at so many bytes. One that is carried must fit in a peer's share.
 pub fn page_bytes(usually: usize) -> usize {
     if Ration::current().is_some() { CARRIED_REPLY_BYTES } else { usually }
@@ -65,7 +59,7 @@ pub fn page_bytes(usually: usize) -> usize {
 /// The unchecked answer of the validator with this `number`.
 pub async fn ask(context: &Arc<Context>, number: u32, question: &[u8]) -> tonic::Result<Testimony> {
     let unknown = || context.refusal(Cause::Malformed, format!("there is no validator {number}"));
-    let members = members(&context.sources);
+    let members = context.sources.reader.history().handoffs().committee(&context.sources.genesis);
     let asked =
         number.try_into().ok().map(ValidatorId).filter(|&its| members.has(its)).ok_or_else(unknown)?;
     let peer = context.errands.peer(asked);

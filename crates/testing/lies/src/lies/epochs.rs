@@ -34,7 +34,7 @@ impl Lie for Rekeying {
     fn tick(&mut self, pen: &mut Pen) {
         if self.0.beats(pen.now, GAP) {
             let member = pen.cast.me;
-            let has_own_key = pen.epoch.config.validators[member.index()] == pen.key.public_key();
+            let has_own_key = pen.epoch.key_of(member) == Ok(&pen.key.public_key());
             let key = if has_own_key { SecretKey::from_seed(&pen.dice.bytes()) } else { pen.key.clone() };
             let order = MemberOrder::rekey_validator(&pen.network, member, &key);
             let batch =

@@ -41,7 +41,7 @@ impl Forge {
             0 => signatures = vec![own; pen.epoch.quorum()],
             1 => signatures = vec![own],
             2 => signatures = pen.cast.committee.validators().map(|signer| (signer, own.1)).collect(),
-            3 => signatures.push((ValidatorId(pen.cast.committee.size() as u16), own.1)),
+            3 => signatures.push((ValidatorId(pen.cast.committee.numbers() as u16), own.1)),
             _ => {}
         }
         Quorum { statement, signatures }

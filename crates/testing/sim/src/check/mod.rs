@@ -26,7 +26,6 @@ pub struct Witness {
     pub faulty: ValidatorSet,
     /// False for a run that loses more disks than the protocol can spare, and so has no room for a liar as well.
     pub presumes_liars: bool,
-    validators: usize,
     /// What each honest validator has let out.
     signed: BTreeMap<(EpochNumber, ValidatorId, Slot), Vote>,
     sealers: HashMap<(EpochNumber, Statement), ValidatorSet>,
@@ -41,7 +40,6 @@ impl Witness {
             books: Books::new(genesis, accounts),
             faulty: ValidatorSet::default(),
             presumes_liars: true,
-            validators: genesis.members.len(),
             signed: BTreeMap::new(),
             sealers: HashMap::new(),
             holders: BTreeMap::new(),
@@ -114,6 +112,9 @@ impl Witness {
         if self.faulty.contains(signer) {
             return Ok(());
         }
+        if !self.members_of(epoch).contains(signer) {
+            return Err(Violation::BadCertificate { epoch, error: ProofError::UnknownSigner { signer } });
+        }
         match self.signed.insert((epoch, signer, statement.slot), vote) {
             Some(first) if first.statement == statement => return Ok(()),
             Some(first) => {
@@ -143,7 +144,7 @@ impl Witness {
         let sealers = self.sealers.entry((epoch, *seal)).or_default();
         sealers.insert(signer);
         let honest = sealers.iter().filter(|&sealer| !self.faulty.contains(sealer)).count();
-        let liars = if self.presumes_liars { self.liars_max() } else { 0 };
+        let liars = if self.presumes_liars { liars_max(self.members_of(epoch).len()) } else { 0 };
         if honest + liars >= needed { self.chain.finalise(epoch, seal) } else { Ok(()) }
     }
 
@@ -161,7 +162,11 @@ impl Witness {
 
     fn check_durable(&self, epoch: EpochNumber, seal: &Statement) -> Result<(), Violation> {
         let holders = self.holders.get(&seal.subject).copied().unwrap_or_default();
-        let holders = holders.iter().chain(self.faulty.iter()).collect::<ValidatorSet>().len();
+        let holders = self
+            .members_of(epoch)
+            .iter()
+            .filter(|&its| holders.contains(its) || self.faulty.contains(its))
+            .count();
         let needed = self.signers_needed(epoch, seal);
         if holders < needed {
             return Err(Violation::CommittedBeforeDurable { proposal: seal.subject, holders, needed });
@@ -171,20 +176,25 @@ impl Witness {
 
     /// The arithmetic is done afresh here, so that a mistake in the production code's shows.
     fn signers_needed(&self, epoch: EpochNumber, seal: &Statement) -> usize {
+        let all = self.members_of(epoch).len();
         let epoch =
             self.chain.epochs().signers(epoch).expect("an epoch starts only after its handoff is committed");
         let ends_in_byzantine = matches!(seal.claim, Claim::Block { needs: FaultModel::Byzantine, .. });
         if ends_in_byzantine && epoch.model == FaultModel::Crash && epoch.version >= FormatVersion::V2 {
-            let (all, majority) = (self.validators, self.validators / 2 + 1);
-            return (all + self.liars_max() - majority + 1).max((all + self.liars_max()) / 2 + 1);
+            let majority = all / 2 + 1;
+            return (all + liars_max(all) - majority + 1).max((all + liars_max(all)) / 2 + 1);
         }
         let byzantine = ends_in_byzantine || epoch.model == FaultModel::Byzantine;
-        (self.validators + if byzantine { self.liars_max() } else { 0 }) / 2 + 1
+        (all + if byzantine { liars_max(all) } else { 0 }) / 2 + 1
     }
 
-    fn liars_max(&self) -> usize {
-        (self.validators - 1) / 3
+    fn members_of(&self, epoch: EpochNumber) -> ValidatorSet {
+        self.chain.epochs().signers(epoch).iter().flat_map(|its| its.committee().validators()).collect()
     }
+}
+
+fn liars_max(members: usize) -> usize {
+    (members - 1) / 3
 }
 
 fn votes_of(quorum: &Quorum) -> impl Iterator<Item = Vote> {

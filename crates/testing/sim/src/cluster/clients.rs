@@ -174,21 +174,21 @@ impl Cluster {
             height: Height(self.newest().height.0 + blocks),
         };
         let motion = Motion { number: self.newest().motions, switch, cancel: false };
-        self.order(0, MemberOrder::Switch(self.approved(motion)))
+        self.order(self.members()[0], MemberOrder::Switch(self.approved(motion)))
     }
 
     /// Signs a motion, approved by all, to activate the next version.
     pub fn activation_order(&mut self, threshold: Threshold) -> Submission {
         let (number, version) = (self.newest().motions, self.epoch().version.next());
         let motion = Activation { number, version, threshold: Some(threshold) };
-        self.order(0, MemberOrder::Activate(self.approved(motion)))
+        self.order(self.members()[0], MemberOrder::Activate(self.approved(motion)))
     }
 
-    fn approved<M: Approvable>(&self, motion: M) -> Box<Approved<M>> {
+    pub(super) fn approved<M: Approvable>(&self, motion: M) -> Box<Approved<M>> {
         let operator = |member| self.clients.keys.key(TestKey::Operator(member));
         let generation = self.epoch().config.generation.unwrap_or(Generation::first(&self.network_id));
         let approve = |member| (member, motion.approve(generation, &operator(member)));
-        let approvals = self.genesis.committee().validators().map(approve).collect();
+        let approvals = self.epoch().committee().validators().map(approve).collect();
         Box::new(Approved { motion, approvals })
     }
 

@@ -32,6 +32,7 @@ impl Cluster {
                 self.note_readmission(machine);
                 self.give(machine, Input::WallClock(self.wall_clock(machine)));
                 self.schedule(machine, self.now() + TICK, Job::Tick);
+                self.stop_if_dismissed(machine);
             }
             Job::Links => self.update_links(machine),
             Job::Door => self.cut_batches(machine),
@@ -195,6 +196,7 @@ impl Cluster {
                 Detail::Events,
                 format_args!("{machine} enters epoch {} ({})", next.number, next.protocol),
             );
+            self.pin_members(machine);
             if self.epoch().config.model == FaultModel::Crash {
                 self.retire_twins();
             }

@@ -47,6 +47,7 @@ impl Cluster {
             gateway: Gateway::new(),
             limited: None,
             schemer: None,
+            pinned: engine.epochs().clone(),
             engine,
             memory,
             remembered: EpochNumber(0),

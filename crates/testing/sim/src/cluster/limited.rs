@@ -169,7 +169,9 @@ impl Cluster {
         let (now, mut samples) = (self.now(), Vec::new());
         let process = self.machines[machine].process.as_mut().expect("the process is running");
         let uplink = &mut process.limited.as_mut().expect("only a limited process samples").uplink;
-        for peer in self.genesis.committee().validators().filter(|peer| process.links[peer.index()] != 0) {
+        for peer in
+            Committee::new(process.links.len()).validators().filter(|peer| process.links[peer.index()] != 0)
+        {
             samples.push((peer, uplink.sample(now - Time(0), peer.index(), &self.downlinks[peer.index()])));
         }
         self.give(machine, Input::Deliveries(samples));

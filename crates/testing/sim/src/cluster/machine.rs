@@ -91,6 +91,8 @@ pub(super) struct Process {
     pub unsynced: Vec<Record>,
     /// By peer: the lives of its machines that the link leads to, added up. Zero while the link is down.
     pub links: Vec<u64>,
+    /// The epochs by whose members its links go.
+    pub pinned: EpochChain,
     /// By token: the newest acknowledged block when the read arrived.
     pub reads: BTreeMap<u64, Height>,
     pub height: Height,

@@ -10,6 +10,7 @@ mod jobs;
 mod lifecycle;
 mod limited;
 mod machine;
+mod members;
 mod progress;
 mod schemers;
 mod wires;
@@ -23,6 +24,7 @@ pub use crowds::{Crowd, CrowdId, Figures, Tally, Usage};
 pub use faults::Backup;
 use machine::{Job, Process};
 pub use machine::{Machine, MachineId};
+pub use members::Change;
 use switchyard_engine::budget::{Budget, usual_cap_bytes};
 use switchyard_engine::{EngineStatus, Input, Phase};
 use switchyard_protocol::Protocol;
@@ -41,6 +43,8 @@ const GENESIS_TIME: Timestamp = Timestamp(1_800_000_000_000_000);
 pub struct Setup {
     pub seed: u64,
     pub validators: usize,
+    /// So many of the last validators are no founders. They run from the start, and wait to be admitted.
+    pub newcomers: usize,
     pub protocol: &'static str,
     /// That of the genesis. The validators upgrade an older one.
     pub version: FormatVersion,
@@ -70,6 +74,7 @@ impl Setup {
         Self {
             seed: 0,
             validators,
+            newcomers: 0,
             protocol,
             version: FormatVersion::NEWEST,
             delay_max: Duration::from_millis(20),
@@ -96,6 +101,10 @@ impl Setup {
             snapshot_every_transfers: u64::MAX,
             ..Self::new(protocol, validators)
         }
+    }
+
+    pub fn founders(&self) -> Committee {
+        Committee::new(self.validators - self.newcomers)
     }
 
     pub fn budget(&self) -> Budget {
@@ -158,7 +167,7 @@ impl Cluster {
         switchyard_crypto::remember_good_signatures();
         let (committee, model) = (Committee::new(setup.validators), protocol(setup.protocol).model);
         let keys = TestNetwork::new(0, ACCOUNTS, OPENING_BALANCE);
-        let genesis = keys.genesis(committee, setup.protocol, model, GENESIS_TIME);
+        let genesis = keys.genesis(setup.founders(), setup.protocol, model, GENESIS_TIME);
         let genesis = Genesis { version: setup.version.0.into(), ..genesis };
         let accounts: Vec<_> =
             (0..ACCOUNTS).filter_map(|account| genesis.account(AccountId(account))).collect();

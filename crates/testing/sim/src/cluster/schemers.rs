@@ -34,7 +34,10 @@ impl Cluster {
         }
         let (me, committee) = (self.machines[machine].validator, self.genesis.committee());
         let keys = self.genesis.test.expect("simulated networks are test networks");
-        let honest = committee.validators().filter(|&other| !self.witness.faulty.contains(other)).collect();
+        let honest = switchyard_types::Committee::new(self.setup.validators)
+            .validators()
+            .filter(|&other| !self.witness.faulty.contains(other))
+            .collect();
         let cast = Cast {
             me,
             key_seed: keys.key_seed(TestKey::Validator(me)),

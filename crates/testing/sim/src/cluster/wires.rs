@@ -70,7 +70,7 @@ impl Cluster {
                 .for_each(|(to, frame)| self.send(machine, Recipient::One(to), Lane::Pieces, frame.clone()));
         }
         let mut liar = self.machines[machine].liar.take().expect("only a liar lies");
-        let (network, committee, mut pen) = (self.network_id, self.genesis.committee(), self.pen(machine));
+        let (network, committee, mut pen) = (self.network_id, self.epoch().committee(), self.pen(machine));
         let version =
             |to| (to, Duration::ZERO, messages().flat_map(|inner| liar(&mut pen, to, inner)).collect());
         let versions = committee.validators().filter(|&to| to != validator).map(version).collect();
@@ -203,10 +203,11 @@ impl Cluster {
 
     pub(super) fn update_links(&mut self, machine: MachineId) {
         let me = self.machines[machine].validator;
-        for peer in self.genesis.committee().validators().filter(|&peer| peer != me) {
+        for peer in Committee::new(self.setup.validators).validators().filter(|&peer| peer != me) {
             let reachable =
                 |&end: &MachineId| self.machines[end].is_running() && self.network.connects(machine, end);
             let link = self.machines_of(peer).filter(reachable).map(|end| self.machines[end].life).sum();
+            let link = if link != 0 && self.shake_hands(machine, peer.index(), link) { link } else { 0 };
             let before = std::mem::replace(&mut self.process(machine).links[peer.index()], link);
             if link != before && before != 0 {
                 self.drop_queued_frames(machine, peer);

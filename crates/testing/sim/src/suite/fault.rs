@@ -197,10 +197,13 @@ impl Sequel {
     }
 }
 
-/// Whether a quorum of honest validators with whole disks is left without this one.
+/// Whether a quorum of honest validators with whole disks is left without this one, whoever the members are.
 fn can_spare(cluster: &Cluster, plan: &Plan, machine: MachineId) -> bool {
     let sound = |&other: &MachineId| other != machine && !cluster.machines[other].is_harmed();
-    cluster.honest().into_iter().filter(sound).count() >= plan.quorum()
+    plan.committees().all(|members| {
+        let honest = members.validators().map(|member| member.index()).filter(|&its| cluster.is_honest(its));
+        honest.filter(sound).count() >= members.quorum(plan.model())
+    })
 }
 
 fn weather(dice: &mut Dice) -> Weather {
@@ -248,9 +251,10 @@ fn skew(cluster: &mut Cluster, plan: &Plan, machine: MachineId) {
             || cluster.machines[other].skew_us.abs() > SKEW_SMALL_US as i64
     };
     let wrong = cluster.everyone().into_iter().filter(|&other| is_wrong(other)).count();
-    let skew_us = if wrong <= cluster.genesis.committee().liars_max() {
+    let fewest = plan.committees().min_by_key(|members| members.size()).expect("there are founders");
+    let skew_us = if wrong <= fewest.liars_max() {
         let skew_us = cluster.dice.pick(&SKEWS_LARGE_US);
-        if 2 * wrong < plan.quorum() { skew_us } else { skew_us.abs() }
+        if 2 * wrong < fewest.quorum(plan.model()) { skew_us } else { skew_us.abs() }
     } else {
         cluster.dice.below(2 * SKEW_SMALL_US) as i64 - SKEW_SMALL_US as i64
     };

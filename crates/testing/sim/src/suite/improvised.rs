@@ -45,6 +45,7 @@ impl Plan {
                 .map(|liar| (liar, Lie::Conspire))
                 .collect(),
             conspiracy: Vec::new(),
+            changes: Vec::new(),
             habits: Habit::draw_several(&mut dice),
             faults: [vec![Fault::Deafen], dice.sample(Fault::ALL, kinds)].concat(),
             muted_percent: 0,

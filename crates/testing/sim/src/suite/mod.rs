@@ -1,5 +1,6 @@
 //! The conformance suite: for each seed, a spell of faults, then a demand for progress.
 
+mod changing;
 mod fault;
 mod improvised;
 mod operators;
@@ -37,6 +38,11 @@ pub fn run(plan: &Plan, trace: Option<Trace>) -> Cluster {
         return cluster;
     }
     turmoil::run(&mut cluster, plan, &mut operators);
+    if !plan.changes.is_empty() {
+        changing::finish(&mut cluster, plan, &mut operators);
+        cluster.audit();
+        return cluster;
+    }
     cluster.set_load(None);
     stand_still(&mut cluster, plan);
 

@@ -1,4 +1,4 @@
-//! The members' operators, who keep asking for the plan's switch until it has happened.
+//! The members' operators, who keep asking for the plan's switch and changes until they have happened.
 
 use std::time::Duration;
 
@@ -16,6 +16,9 @@ pub(super) struct Operators {
     next_request: Time,
     /// The newest block at the last request.
     height: Option<Height>,
+    changes: Vec<(Change, Duration)>,
+    /// The last change that they asked for, and when.
+    asked: Option<(Change, Time)>,
 }
 
 impl Operators {
@@ -26,12 +29,28 @@ impl Operators {
             second,
             next_request: Time(0) + delay.unwrap_or_default(),
             height: None,
+            changes: plan.changes.clone(),
+            asked: None,
         }
     }
 
     pub fn are_done(&self, cluster: &Cluster) -> bool {
         let EpochConfig { number, protocol, .. } = &cluster.epoch().config;
         self.second.is_none_or(|second| number.0 > 1 && protocol == second)
+    }
+
+    /// Asks one of the `machines` for the next change, if that is due. False once all are made.
+    pub fn change_members(&mut self, cluster: &mut Cluster, machines: &[MachineId]) -> bool {
+        let Some(&(change, due)) = self.changes.iter().find(|(change, _)| !cluster.has_made(*change)) else {
+            return false;
+        };
+        let (now, last) = (cluster.now(), self.asked.filter(|(last, _)| *last == change));
+        if now >= last.map_or(Time(0) + due, |(_, then)| then + ASK_AGAIN_AFTER) {
+            (self.asked, self.height) = (Some((change, now)), None);
+            let (order, machine) = (cluster.change_order(change), cluster.dice.pick(machines));
+            cluster.submit(machine, &order);
+        }
+        true
     }
 
     /// Submits to `machine`, or with none, to any. A protocol follows itself by way of a rejoin, since the

@@ -50,6 +50,8 @@ pub struct Plan {
     /// The protocol of the next epoch, and when the operators ask for it.
     pub switch: Option<(&'static str, Duration)>,
     pub liars: Vec<(MachineId, Lie)>,
+    /// The members that come and go, in order, and when the operators ask for each. Only a [changing](Self::changing) run has any.
+    pub changes: Vec<(Change, Duration)>,
     /// The lies that all the liars of [`Lie::Conspire`] tell together.
     pub conspiracy: Vec<Kind>,
     /// What they do instead in an [improvised](Self::improvised) run. Empty in any other.
@@ -95,6 +97,7 @@ impl Plan {
             setup: Setup { seed, ..machines(&mut dice, Setup::new(first, validators)) },
             switch: second.map(|second| (second, dice.up_to(turmoil / 2))),
             liars: Vec::new(),
+            changes: Vec::new(),
             conspiracy: Vec::new(),
             habits: Vec::new(),
             faults: dice.sample(Fault::ALL, kinds),
@@ -141,8 +144,13 @@ impl Plan {
     }
 
     pub fn replay_command(&self) -> String {
-        let Setup { seed, validators, .. } = self.setup;
-        let family = if self.habits.is_empty() { "" } else { " --improvised" };
+        let Setup { seed, validators, newcomers, .. } = self.setup;
+        let family = match () {
+            _ if !self.habits.is_empty() => " --improvised",
+            _ if !self.changes.is_empty() => " --changing",
+            _ => "",
+        };
+        let validators = validators - newcomers;
         format!("scripts/simulate.sh{family} --seed {seed} --validators {validators} --trace messages")
     }
 }
@@ -160,6 +168,7 @@ impl fmt::Display for Plan {
         if self.setup.is_gullible {
             write!(f, ", gullible")?;
         }
+        self.changes.iter().try_for_each(|(change, _)| write!(f, ", {change:?}"))?;
         self.conspiracy.iter().try_for_each(|kind| write!(f, " {kind:?}"))?;
         self.habits.iter().try_for_each(|Habit { deed, aim, when }| write!(f, "; {when:?} {aim:?} {deed:?}"))
     }
@@ -186,7 +195,7 @@ pub(super) fn machines(dice: &mut Dice, setup: Setup) -> Setup {
 }
 
 /// As many as the network tolerates. In half the runs they are the first to lead.
-fn liars(dice: &mut Dice, committee: Committee) -> Vec<(MachineId, Lie)> {
+pub(super) fn liars(dice: &mut Dice, committee: Committee) -> Vec<(MachineId, Lie)> {
     let among = dice.pick(&[committee.liars_max(), committee.size()]);
     let lies = [
         Lie::Twin,
@@ -201,7 +210,7 @@ fn liars(dice: &mut Dice, committee: Committee) -> Vec<(MachineId, Lie)> {
     machines.into_iter().map(|machine| (machine, dice.pick(lies))).collect()
 }
 
-fn conspiracy(dice: &mut Dice, plan: &Plan) -> Vec<Kind> {
+pub(super) fn conspiracy(dice: &mut Dice, plan: &Plan) -> Vec<Kind> {
     let setup = &plan.setup;
     let count = 1 + dice.below(5);
     let mut kinds = dice.sample(Kind::LAWFUL.iter().copied(), count);

@@ -66,6 +66,7 @@ pub(super) fn run(cluster: &mut Cluster, plan: &Plan, operators: &mut Operators)
             Some(Step::Glance) => {
                 steps.at(now + GLANCE, Step::Glance);
                 operators.act(cluster, None);
+                operators.change_members(cluster, &cluster.members());
                 start_twins(cluster, &mut twins);
                 continue;
             }

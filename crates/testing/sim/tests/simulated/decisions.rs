@@ -24,14 +24,14 @@ pub fn decide(cluster: &Cluster, asked: &[MachineId]) -> Verified<Decision> {
 
 pub fn approve(cluster: &Cluster, motion: Decision) -> Verified<Decision> {
     let (network, keys) = (cluster.genesis.id(), cluster.genesis.test.unwrap());
-    let members = cluster.genesis.committee().validators();
+    let members = cluster.epoch().committee().validators();
     let approvals = members
         .map(|member| {
             (member, motion.approve(Generation::first(&network), &keys.key(TestKey::Operator(member))))
         })
         .collect();
     Approved { motion, approvals }
-        .into_verified(Generation::first(&network), &EpochChain::new(&cluster.genesis).electorate())
+        .into_verified(Generation::first(&network), &cluster.witness.chain.epochs().electorate())
         .unwrap()
 }
 

@@ -29,9 +29,9 @@ pub fn run(setup: Setup, scenario: impl FnOnce(&mut Cluster)) {
     let detail =
         std::env::var("TRACE").map_or(Ok(Detail::Events), |name| clap::ValueEnum::from_str(&name, true));
     let mut cluster = Cluster::start(setup, Some(Trace::new(detail.unwrap(), |line| println!("{line}"))));
-    let everyone = cluster.everyone();
-    cluster.expect_voting(&everyone, SOON);
-    cluster.settle(1, &everyone, SOON);
+    let founders = cluster.members();
+    cluster.expect_voting(&founders, SOON);
+    cluster.settle(1, &founders, SOON);
     scenario(&mut cluster);
     cluster.audit();
 }

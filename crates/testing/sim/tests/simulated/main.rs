@@ -31,6 +31,7 @@ mod laggards;
 mod leaders;
 mod lone_signers;
 mod manifests;
+mod members;
 mod memory;
 mod order;
 mod outrunning;

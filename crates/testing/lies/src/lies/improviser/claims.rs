@@ -102,7 +102,7 @@ impl Claim {
             Self::Distances(camps) => {
                 let Some(ping) = &mut heartbeat.ping else { return };
                 let [to_liars, least] = camps[usize::from(pen.liars()[0] == pen.cast.me)];
-                for (peer, distance) in pen.cast.committee.validators().zip(&mut ping.distances) {
+                for (peer, distance) in (0..).map(ValidatorId).zip(&mut ping.distances) {
                     if pen.cast.honest.contains(peer) {
                         *distance = least.and((*distance).max(least));
                     } else if peer != pen.cast.me {

@@ -1,0 +1,243 @@
+//! Members that are admitted and retired.
+
+use switchyard_sim::Change::{Admit, Retire};
+use switchyard_sim::suite::{self, Plan};
+
+use crate::decisions::{approve, decide, deliver, lose_disks};
+use crate::fixture::*;
+
+fn with_newcomers(founders: usize, newcomers: usize, scenario: impl Fn(&mut Cluster)) {
+    for protocol in switchyard_modules::all() {
+        run(Setup { newcomers, seed: seed(), ..Setup::new(protocol.name, founders + newcomers) }, &scenario);
+    }
+}
+
+fn make(cluster: &mut Cluster, change: Change) {
+    let order = cluster.change_order(change);
+    cluster.members().into_iter().for_each(|member| cluster.submit(member, &order));
+    cluster.insist(&order);
+    cluster.expect(&format!("{change:?} is made"), SOON, |cluster| cluster.has_made(change));
+}
+
+fn expect_latest_read(cluster: &mut Cluster, reader: MachineId) {
+    let read = cluster.read(reader);
+    cluster.expect("a read is proved", SOON, |cluster| matches!(cluster.answer(read), Some(Answer::At(_))));
+}
+
+/// A bare quorum with these members in it pays and reads, and one fewer does neither.
+fn expect_exact_quorum(cluster: &mut Cluster, needed: &[MachineId]) {
+    let mut quorum = cluster.members();
+    quorum.sort_by_key(|member| !needed.contains(member));
+    quorum.split_off(cluster.epoch().quorum()).into_iter().for_each(|spare| cluster.kill(spare));
+    cluster.serve(&quorum, millis(0), SOON * 2);
+    expect_latest_read(cluster, quorum[0]);
+    cluster.kill(quorum[1]);
+    let (payment, read) = (cluster.pay(quorum[0]), cluster.read(quorum[0]));
+    cluster.run_for(seconds(3));
+    assert!(!cluster.is_final(&payment) && cluster.answer(read) == Some(Answer::Behind));
+}
+
+#[test]
+fn a_newcomer_with_a_blank_disk_rejoins_and_counts_towards_the_quorum() {
+    with_newcomers(4, 1, |cluster| {
+        cluster.wipe_data(4);
+        cluster.wipe_mark(4);
+        cluster.restart(4);
+        cluster.run_for(seconds(1));
+        assert_eq!(cluster.height(4), Some(Height(0)));
+        make(cluster, Admit(4));
+        cluster.expect_voting(&[4], SOON);
+        assert_eq!(cluster.epoch().config.rejoined[0].validator, id(4));
+        expect_exact_quorum(cluster, &[4]);
+    });
+}
+
+#[test]
+fn a_leader_that_retires_answers_all_its_clients_and_stops() {
+    with_newcomers(5, 0, |cluster| {
+        let leaver = cluster.leader().unwrap();
+        cluster.set_load(Some(millis(5)));
+        make(cluster, Retire(leaver));
+        cluster.set_load(None);
+        cluster.expect("it has sent its clients elsewhere", millis(200), |cluster| {
+            !cluster.owes_answer(leaver) && !cluster.takes_submissions(leaver)
+        });
+        cluster.expect("it stops", SOON, |cluster| cluster.is_dismissed(leaver));
+        expect_exact_quorum(cluster, &[]);
+    });
+}
+
+/// The three that are left are a quorum of the new members, but cannot make the old members' certificate again.
+#[test]
+fn a_leaver_that_alone_holds_its_handoff_hands_it_on_after_a_power_cut() {
+    for protocol in ["pbft", "panel", "hotstuff"] {
+        run(Setup::new(protocol, 5), |cluster| {
+            let (everyone, rest) = (cluster.everyone(), [0, 1, 2]);
+            cluster.kill(3);
+            let order = cluster.change_order(Retire(4));
+            cluster.submit(0, &order);
+            cluster.impose(Rule::one_way(&[4], &rest, Effect::Lose).only(&[Topic::Seal, Topic::Other]));
+            assert!(cluster.run_until(SOON, |cluster| cluster.has_made(Retire(4))));
+            everyone.iter().for_each(|&machine| cluster.cut_power(machine));
+            rest.iter().for_each(|&machine| cluster.restart(machine));
+            cluster.run_for(seconds(3));
+            assert!(rest.iter().all(|&machine| cluster.status(machine).unwrap().epoch == EpochNumber(1)));
+            cluster.restart(4);
+            cluster.expect_voting(&rest, SOON);
+            all_settle(cluster, &rest);
+        });
+    }
+}
+
+/// Machine 0 sleeps while all the other founders are replaced.
+#[test]
+fn a_founder_that_knows_none_of_the_members_catches_up_by_blocks_or_by_snapshot() {
+    let cases = [(false, false), (false, true), (true, false), (true, true)];
+    for (protocol, (is_wiped, prunes)) in
+        switchyard_modules::all().iter().flat_map(|protocol| cases.map(|case| (protocol.name, case)))
+    {
+        let retain = prunes.then(|| millis(0));
+        run(Setup { newcomers: 4, retain, segment_bytes: 4 << 10, ..Setup::new(protocol, 8) }, |cluster| {
+            cluster.kill(0);
+            cluster.set_load(Some(millis(60)));
+            for change in [Admit(4), Retire(1), Admit(5), Retire(2), Admit(6), Admit(7), Retire(3)] {
+                make(cluster, change);
+                cluster.expect_voting(&cluster.members()[1..], SOON * 4);
+            }
+            cluster.run_for(seconds(3));
+            if is_wiped {
+                cluster.wipe_data(0);
+                cluster.wipe_mark(0);
+            }
+            cluster.restart(0);
+            cluster.expect_voting(&[0], SOON * 4);
+            assert_eq!(cluster.machines[0].downloads > 0, prunes);
+            cluster.set_load(None);
+            expect_exact_quorum(cluster, &[0]);
+        });
+    }
+}
+
+/// Thirteen founders could have four liars, which is more than it has peers.
+#[test]
+fn a_new_disk_believes_the_few_members_that_are_left() {
+    run(Setup { retain: Some(millis(0)), segment_bytes: 4 << 10, ..Setup::new("panel", 13) }, |cluster| {
+        cluster.wipe_data(0);
+        cluster.wipe_mark(0);
+        cluster.kill(12);
+        cluster.set_load(Some(millis(60)));
+        (4..13).rev().for_each(|leaver| make(cluster, Retire(leaver)));
+        cluster.run_for(seconds(3));
+        cluster.restart(0);
+        cluster.restart(12);
+        cluster.expect_voting(&[0], SOON * 2);
+        cluster.expect("the sleeper learns that it has retired", SOON, |cluster| cluster.is_dismissed(12));
+    });
+}
+
+#[test]
+fn changed_members_recover_by_decision_from_a_newcomers_disk() {
+    with_newcomers(4, 2, |cluster| {
+        for change in [Admit(4), Retire(0), Admit(5)] {
+            make(cluster, change);
+            cluster.expect_voting(&cluster.members(), SOON);
+        }
+        let members = cluster.members();
+        lose_disks(cluster, &[1, 2, 3, 4]);
+        deliver(cluster, &decide(cluster, &members), &members);
+        cluster.expect_voting(&members, SOON);
+        make(cluster, Retire(2));
+        expect_exact_quorum(cluster, &[5]);
+    });
+}
+
+/// Only machine 0 has seen the certificate that changed the members, and it loses its disk.
+#[test]
+fn a_decision_keeps_a_change_whose_only_certificate_is_lost() {
+    for change in [Admit(5), Retire(1)] {
+        with_newcomers(5, 1, |cluster| {
+            cluster.kill(5);
+            let (founders, order) = (cluster.members(), cluster.change_order(change));
+            let before = cluster.witness.chain.epochs().clone();
+            cluster.impose(Rule::one_way(&founders, &founders[1..], Effect::Lose).only(&[Topic::Seal]));
+            cluster.submit(0, &order);
+            assert!(cluster.run_until(SOON, |cluster| cluster.has_made(change)));
+            let cut = cluster.isolate(&[0]);
+            (0..3).for_each(|machine| cluster.wipe_data(machine));
+            cluster.wipe_mark(0);
+            cluster.run_for(millis(200));
+            cluster.lift(cut);
+            cluster.heal_network();
+            lose_disks(cluster, &[0, 1, 2]);
+            let motion = Decision {
+                validators: before.current().keys.to_vec(),
+                ..decide(cluster, &founders).into_inner()
+            };
+            assert_eq!(
+                cluster.status(4).unwrap().sealed_members,
+                Some(cluster.epoch().committee().validators().collect())
+            );
+            // It first gets that block certified again, and then ends the epoch after it.
+            for _ in 0..2 {
+                deliver(cluster, &approve(cluster, motion.clone()), &founders);
+                cluster.run_for(seconds(1));
+            }
+            cluster.restart(5);
+            cluster.expect_voting(&cluster.members(), SOON * 2);
+            all_settle(cluster, &cluster.members());
+        });
+    }
+}
+
+/// Returns the slowest payment's wait while a member is admitted, and then the leader retired.
+fn slowest_wait(protocol: &'static str, members: usize, rate: u64) -> std::time::Duration {
+    let hardware = Setup::on(Hardware::new(8.0, 1_000.0), protocol, members + 1);
+    let setup = Setup { newcomers: 1, seed: seed(), map: Some(Map::new(wan5())), ..hardware };
+    let mut cluster = Cluster::start(setup, None);
+    cluster.wipe_mark(members);
+    cluster.restart(members);
+    cluster.expect_voting(&cluster.members(), SOON);
+    let crowd = cluster.add_crowd(Crowd::at(&cluster.members()), rate);
+    cluster.run_for(seconds(6));
+    let mut slowest = millis(0);
+    for change in [None, Some(Admit(members)), cluster.leader().map(Retire)] {
+        if let Some(change) = change {
+            let order = cluster.change_order(change);
+            cluster.submit(1, &order);
+        }
+        let figures = cluster.measure(seconds(4));
+        let waits = [50, 99, 100].map(|percent| figures.of(crowd).wait(percent).unwrap());
+        println!(
+            "{protocol}, {change:?}: {} a second, waits {waits:?}, epoch {}",
+            figures.committed_per_second(),
+            cluster.epoch().epoch
+        );
+        assert!(
+            change.is_none_or(|change| cluster.has_made(change))
+                && figures.committed_per_second() > rate * 8 / 10
+        );
+        slowest = slowest.max(waits[2]);
+    }
+    slowest
+}
+
+#[test]
+fn no_payment_waits_a_second_for_a_change() {
+    assert!(slowest_wait("panel", 16, 500) < seconds(1));
+}
+
+#[test]
+#[ignore = "slow"]
+fn no_payment_waits_a_second_for_a_change_among_49() {
+    for protocol in switchyard_modules::all() {
+        assert!(slowest_wait(protocol.name, 49, 2_000) < seconds(1));
+    }
+}
+
+#[test]
+fn the_first_seeds_with_changes_pass() {
+    for plan in (0..40).map(|seed| Plan::changing(seed, None)) {
+        let passed = std::panic::catch_unwind(|| suite::run(&plan, None)).is_ok();
+        assert!(passed, "replay: {}", plan.replay_command());
+    }
+}
