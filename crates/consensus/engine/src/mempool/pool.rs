@@ -104,12 +104,18 @@ impl Pool {
             held: Map::default(),
             pins: Map::default(),
             vouched: Set::default(),
-            shares: vec![Share::default(); committee.size()],
+            shares: vec![Share::default(); committee.numbers()],
             credit: Credit::new(committee),
             committed: Map::default(),
             committed_order: VecDeque::new(),
             turn_served: 0,
         }
+    }
+
+    pub fn reseat(&mut self, committee: Committee, share_bytes: usize) {
+        self.shares.resize_with(committee.numbers(), Default::default);
+        (self.share_bytes, self.short_queue_max) = (share_bytes, short_queue_max(committee));
+        self.credit.reseat(committee);
     }
 
     pub fn get(&self, id: BatchId) -> Option<&Pooled> {

@@ -49,7 +49,12 @@ pub struct Quarantine {
 
 impl Quarantine {
     pub fn new(committee: Committee) -> Self {
-        Self { committee, senders: vec![Sender::default(); committee.size()], anybody_until: Time(0) }
+        Self { committee, senders: vec![Sender::default(); committee.numbers()], anybody_until: Time(0) }
+    }
+
+    pub fn reseat(&mut self, committee: Committee) {
+        self.committee = committee;
+        self.senders.resize_with(committee.numbers(), Default::default);
     }
 
     /// Whether to overlook that a batch has committed which `origin` had not sent here. A sender that pauses leaves
@@ -103,7 +108,7 @@ impl Quarantine {
     /// Quarantines the senders that more than f of the `live` name, and at most f of them. A quarantine goes on
     /// for as long as it keeps out a batch that does not become available.
     pub fn review(&mut self, now: Time, live: ValidatorSet, pool: &Pool) {
-        for (validator, sender) in self.committee.validators().zip(&mut self.senders) {
+        for (validator, sender) in (0..).map(ValidatorId).zip(&mut self.senders) {
             if live.contains(validator) {
                 sender.was_ever_live = true;
             } else if sender.was_ever_live {
@@ -111,7 +116,7 @@ impl Quarantine {
             }
         }
         let liars_max = self.committee.liars_max();
-        let mut names = vec![0; self.committee.size()];
+        let mut names = vec![0; self.committee.numbers()];
         for named in live.iter().flat_map(|voter| self.senders[voter.index()].names.iter()) {
             names[named.index()] += 1;
         }

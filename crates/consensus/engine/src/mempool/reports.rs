@@ -90,11 +90,17 @@ impl Reports {
     pub fn new(committee: Committee) -> Self {
         Self {
             committee,
-            lists: vec![Default::default(); committee.size()],
+            lists: vec![Default::default(); committee.numbers()],
             counts: Map::default(),
             asked: Map::default(),
             manifests: Manifests::new(committee),
         }
+    }
+
+    pub fn reseat(&mut self, committee: Committee) {
+        self.committee = committee;
+        self.lists.resize_with(committee.numbers(), Default::default);
+        self.manifests.reseat(committee);
     }
 
     fn list_len_max(&self) -> usize {
