@@ -101,8 +101,9 @@ pub(crate) fn machine_cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from).min(CORES_MAX)
 }
 
+/// Signatures are about half of a busy validator's work.
 fn verifiers_default() -> NonZeroUsize {
-    NonZeroUsize::new(3).expect("3 is not zero")
+    NonZeroUsize::MIN.saturating_add(machine_cores().max(4) / 2)
 }
 
 impl Config {

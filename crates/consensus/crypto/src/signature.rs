@@ -1,11 +1,9 @@
 use commonware_codec::DecodeExt;
-use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing;
-use commonware_parallel::Sequential;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 
-use crate::Digest;
 use crate::bytes::byte_string;
+use crate::{Arithmetic, Digest};
 
 byte_string!(
     /// An Ed25519 public key.
@@ -43,7 +41,7 @@ pub enum Purpose {
 /// The prefix of all signed bytes: the byte 37 (its own length), `SWY1`, the purpose, and the id of
 /// the network or the epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Context([u8; 37]);
+pub struct Context(pub(crate) [u8; 37]);
 
 impl Context {
     pub fn new(purpose: Purpose, scope: &Digest) -> Self {
@@ -117,35 +115,22 @@ impl<'a> SignatureBatch<'a> {
     pub fn all_valid(&self) -> bool {
         all_valid(&self.context, &self.items)
     }
+
+    /// The same verdict as [`Self::all_valid`], as another kind of processor would reach it.
+    #[must_use]
+    pub fn all_valid_by(&self, arithmetic: Arithmetic) -> bool {
+        arithmetic.check(&self.context, &self.items)
+    }
 }
 
 fn all_valid(context: &Context, items: &[Signed]) -> bool {
+    let check = |context: &Context, items: &[Signed]| Arithmetic::quickest().check(context, items);
     #[cfg(feature = "memo")]
     return crate::memo::all_valid(context, items, check);
     #[cfg(not(feature = "memo"))]
     check(context, items)
 }
 
-fn check(context: &Context, items: &[Signed]) -> bool {
-    let namespace = &context.0[..];
-    match items {
-        [] => true,
-        [one] => decode::<signing::VerifyingKey>(&one.key.0).verify(
-            namespace,
-            one.message,
-            &decode(&one.signature.0),
-        ),
-        _ => signing::VerifyingKey::verify_batch(
-            &mut rand::rng(),
-            &Vec::from_iter(
-                items.iter().map(|its| (decode(&its.key.0), decode(&its.signature.0), its.message)),
-            ),
-            |_, (public_key, signature, message)| BatchEntry { namespace, message, public_key, signature },
-            &Sequential,
-        ),
-    }
-}
-
-fn decode<T: DecodeExt<()>>(bytes: &[u8]) -> T {
+pub(crate) fn decode<T: DecodeExt<()>>(bytes: &[u8]) -> T {
     T::decode(commonware_codec::Copying(bytes)).expect("the length is fixed by the type")
 }

@@ -1,4 +1,4 @@
-//! One verdict on every path: alone, in batches of any size, and by an independent library.
+//! One verdict on every path: alone, in batches of any size, and by both libraries.
 
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::edwards::CompressedEdwardsY;
@@ -31,7 +31,9 @@ fn signature(r: [u8; 32], s: [u8; 32]) -> Signature {
 fn batch_accepts<'a>(items: impl IntoIterator<Item = &'a Signed>) -> bool {
     let mut batch = SignatureBatch::new(context(), 0);
     items.into_iter().for_each(|(key, signature)| batch.push(key, MESSAGE, signature));
-    batch.all_valid()
+    let verdict = batch.all_valid_by(Arithmetic::Commonware);
+    assert_eq!(batch.all_valid_by(Arithmetic::Zebra), verdict);
+    verdict
 }
 
 fn assert_verdicts(cases: &[Signed], expected: bool) {
