@@ -61,6 +61,9 @@ impl Monitor {
                     .into(),
             );
         }
+        if self.archive.lock().trouble.is_some() {
+            warnings.push("its archive fails, so pruning waits: its log says why".into());
+        }
         Health {
             hung: self.fault().is_some(),
             problems,

@@ -230,3 +230,6 @@ impl Archive {
         found.filter(|found| found.next() >= first).ok_or(ArchiveError::Gap { after, before: first })
     }
 }
+
+#[cfg(test)]
+mod tests;
