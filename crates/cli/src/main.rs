@@ -24,6 +24,9 @@ use crate::failure::Failure;
 #[global_allocator]
 static ALLOCATOR: switchyard_node::Counting<mimalloc::MiMalloc> =
     switchyard_node::Counting(mimalloc::MiMalloc);
+/// The allocator gives free memory back after four times this. With its own second, it gave back what a busy validator needed again
+/// a moment later, and each huge page that was taken anew stalled a thread (journal/the-nights-roofline.md).
+const PURGE_DELAY_MS: std::ffi::c_long = 15_000;
 
 /// A consensus engine for settlement networks, whose protocol can be switched while it runs.
 #[derive(Parser)]
@@ -40,6 +43,7 @@ const EXIT_STATUSES: &str = "Exit status: 0 done; 1 refused or wrong; 2 bad usag
     3 not now, and nothing was sent; 4 the outcome is unknown, or the output could not be written.";
 
 fn main() -> ExitCode {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     output::survive_file_size_limit();
     switchyard_node::allow_many_files();
     let cli = match Cli::try_parse() {
