@@ -114,6 +114,23 @@ impl Client {
                 },
             )
         };
+        self.find_line(height, position_in).await
+    }
+
+    /// The line that has this `index` in the block at `height`, if there is one.
+    pub async fn line_at(&self, height: Height, index: u32) -> Result<Option<ProvedLine>, Error> {
+        let position_in = move |entry: &Entry| {
+            Some(index.checked_sub(entry.index)? as usize)
+                .filter(|position| *position < entry.submission.content.lines().count())
+        };
+        self.find_line(height, position_in).await
+    }
+
+    async fn find_line(
+        &self,
+        height: Height,
+        position_in: impl Fn(&Entry) -> Option<usize> + Copy + Send + Sync + 'static,
+    ) -> Result<Option<ProvedLine>, Error> {
         let find = move |link: Arc<Link>| async move {
             let FinalBlock { block, finality, .. } = history::block(&link, height).await?;
             let found = (0..)

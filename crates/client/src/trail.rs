@@ -119,6 +119,17 @@ impl Trail {
     }
 }
 
+impl Client {
+    /// The bookmark of the block that stands at `height`, for a feed that begins after it.
+    pub async fn bookmark(&self, height: Height) -> Result<Bookmark, Error> {
+        let ask = || async {
+            let (header, _) = self.header(height).await?;
+            bookmark_of(self, &header, header.hash()).await
+        };
+        self.standing(None, ask).await
+    }
+}
+
 pub(crate) async fn bookmark_of(client: &Client, header: &Header, block: Digest) -> Result<Bookmark, Error> {
     if header.next_epoch.is_some() && header.entries == 0 {
         // It may itself be the block of a recovery.

@@ -56,11 +56,16 @@ impl LineReceipt {
     /// Takes what the checker knows already: the genesis, or a checkpoint.
     pub fn check_from(&self, epochs: EpochChain) -> Result<Provenance, ProofError> {
         let (finality, provenance) = prove_final(epochs, &self.handoffs, &self.finality)?;
+        self.check_in(&finality).map(|()| provenance)
+    }
+
+    /// For a checker that has verified the block's certificate already.
+    pub fn check_in(&self, finality: &Verified<Finality>) -> Result<(), ProofError> {
         let Self { height, position, head, .. } = *self;
-        check_leaf(&finality, height, head.id, head.hash(), position, &self.path)?;
+        check_leaf(finality, height, head.id, head.hash(), position, &self.path)?;
         let leaf = line_hash(&self.salt, self.line.as_ref(), self.outcome);
         match MerkleTree::root_from(leaf, self.number, head.lines, &self.line_path) == Some(head.lines_root) {
-            true => Ok(provenance),
+            true => Ok(()),
             false => Err(ProofError::NotIncluded { height }),
         }
     }

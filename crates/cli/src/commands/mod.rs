@@ -1,6 +1,7 @@
 //! One file for each command: its `Args`, whose comment is its help, and `run(Args)`.
 
 mod account;
+mod adapter;
 mod audit;
 mod balance;
 mod bench;
@@ -52,6 +53,7 @@ pub enum Command {
     Bench(Box<bench::Args>),
     Audit(audit::Args),
     // Using a network.
+    Adapter(adapter::Args),
     Transfer(transfer::Args),
     Hold(hold::Args),
     Deal(deal::Args),
@@ -94,6 +96,7 @@ impl Command {
             Self::Status(args) => block_on(status::run(args)),
             Self::Bench(args) => bench::run(*args),
             Self::Audit(args) => block_on(audit::run(args)),
+            Self::Adapter(args) => block_on_threads(adapter::threads(), adapter::run(args, json)),
             Self::Transfer(args) => block_on(transfer::run(args)),
             Self::Hold(args) => block_on(hold::run(args)),
             Self::Deal(args) => block_on(deal::run(args)),

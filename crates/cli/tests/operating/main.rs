@@ -1,5 +1,6 @@
 //! The operators' commands, on real processes.
 
+mod adapter;
 mod audit;
 mod bench;
 mod checkpoints;

@@ -1,6 +1,7 @@
 //! The commands of those who pay and govern, on real processes.
 
 mod accounts;
+mod adapter;
 mod bad_disks;
 mod calendar;
 mod clocks;

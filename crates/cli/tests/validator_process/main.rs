@@ -4,6 +4,7 @@
 mod careless_clients;
 mod durability;
 mod endings;
+mod generated_client;
 mod live_files;
 mod probes;
 

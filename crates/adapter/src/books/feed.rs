@@ -1,0 +1,156 @@
+//! A caller's entries: in the order of the chain, or by tag. A cursor names a block, so it outlasts the database.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use futures_util::future::try_join_all;
+use switchyard_client::{Error, Holder, Row};
+use switchyard_types::Height;
+use tokio::time::{Instant, timeout_at};
+
+use super::booked::Booked;
+use super::index::{Cursor, Index};
+use crate::caller::Caller;
+use crate::money::Unit;
+use crate::problem::{Kind, Problem, Result, require};
+use crate::service::Adapter;
+use crate::tag::Tag;
+
+/// A page looks at about so many of the member's lines.
+const PAGE_LINES_AMPLE: u32 = 5_000;
+/// So long a request may pass over other callers' lines, beyond the wait that it has asked for.
+const SEARCH_MAX: Duration = Duration::from_secs(1);
+
+/// One effect of a line on one of the caller's accounts.
+pub struct Entry {
+    pub row: Row,
+    pub unit: Unit,
+}
+
+pub struct Page {
+    pub entries: Vec<Entry>,
+    pub cursor: Cursor,
+    /// It ends before the newest block.
+    pub more: bool,
+}
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{}", self.height)?;
+        self.bookmark.iter().try_for_each(|bookmark| write!(out, "-{bookmark}"))
+    }
+}
+
+impl Cursor {
+    fn parse(text: &str) -> Option<Self> {
+        let Some((height, bookmark)) = text.split_once('-') else { return (text == "0").then(Self::default) };
+        Some(Self { height: height.parse().ok()?, bookmark: Some(bookmark.parse().ok()?) })
+    }
+}
+
+impl Adapter {
+    /// The caller's next entries `after` a cursor or `now`, or else its oldest. It waits up to `wait` for the first.
+    pub async fn feed(&self, caller: &Caller, after: Option<&str>, wait: Duration) -> Result<Page> {
+        let deadline = Instant::now() + wait;
+        loop {
+            let generation = self.client.generation();
+            let mut read = self.in_time(self.feed_start(after)).await?;
+            let page = loop {
+                let tip = self.index.span()?.tip;
+                let (lines, last) = self.index.page(read, tip.height, PAGE_LINES_AMPLE)?;
+                let base = self.index.span()?.base;
+                require!(
+                    read >= base || after.is_none(),
+                    TooOld,
+                    "the adapter keeps only the blocks after block {base}. A statement has the earlier ones"
+                );
+                let (entries, more) = (self.entries(caller, &lines).await?, last < tip.height);
+                let goes_on = match more {
+                    _ if !entries.is_empty() => false,
+                    true => Instant::now() < deadline + SEARCH_MAX,
+                    false if Instant::now() >= deadline => false,
+                    false => timeout_at(deadline, self.reach(generation, last.next()))
+                        .await
+                        .unwrap_or(Ok(false))?,
+                };
+                if !goes_on {
+                    let bookmark = if more { self.index.bookmark(last)? } else { tip.bookmark };
+                    break Page { entries, cursor: Cursor { height: last, bookmark }, more };
+                }
+                read = last;
+                tokio::task::yield_now().await;
+            };
+            if self.client.generation() == generation {
+                return Ok(page);
+            }
+        }
+    }
+
+    /// The height of the block that `after` names, if that block stands.
+    async fn feed_start(&self, after: Option<&str>) -> Result<Height> {
+        let span = self.read_fresh(Index::span).await?;
+        let foreign = || Kind::Malformed.because("`after` is not a cursor of this network");
+        let Cursor { height, bookmark } = match after {
+            None => return Ok(span.base),
+            Some("now") => return Ok(span.tip.height),
+            Some(text) => Cursor::parse(text).ok_or_else(foreign)?,
+        };
+        let fits = match &bookmark {
+            None => return Ok(height),
+            _ if height == span.tip.height && bookmark == span.tip.bookmark => return Ok(height),
+            _ if height >= span.tip.height => false,
+            Some(given) => match self.client.bookmark(height).await {
+                Err(Error::Pruned { .. } | Error::MaybePruned { .. }) => true,
+                standing => standing? == *given,
+            },
+        };
+        let feed =
+            self.client.feed(Holder::Member(self.options.member), height.next(), None, bookmark).await?;
+        match feed.confirm().await {
+            Err(Error::GivenUp { kept_height: height, kept_block, .. }) => {
+                let kept = Some((height.0, Cursor { height, bookmark: Some(kept_block) }.to_string()));
+                let advice =
+                    format!("a recovery has undone the blocks after block {height}. Undo their entries");
+                Err(Problem { kept, ..Kind::GivenUp.because(advice) })
+            }
+            Err(error) => Err(error.into()),
+            Ok(()) => fits.then_some(height).ok_or_else(foreign),
+        }
+    }
+
+    /// The caller's entries with `tag`: those of the payment, of the end of its hold, and of its returns.
+    pub async fn tagged(&self, caller: &Caller, tag: Tag) -> Result<Vec<Entry>> {
+        let read = |index: &Index| {
+            let mut lines = Vec::new();
+            for first in index.with_tag(tag)? {
+                let payment = index.complete(first)?;
+                lines.extend([payment.first].into_iter().chain(payment.end));
+            }
+            lines.sort_by_key(|booked| (booked.height, booked.index));
+            Ok(lines)
+        };
+        self.entries(caller, &self.in_time(self.read_fresh(read)).await?).await
+    }
+
+    async fn entries(&self, caller: &Caller, lines: &[Booked]) -> Result<Vec<Entry>> {
+        let named = lines.iter().flat_map(|booked| booked.line.as_ref().accounts());
+        let listed: BTreeSet<_> = named.filter(|account| caller.lists(*account)).collect();
+        let found = try_join_all(listed.iter().map(|account| self.find_own(caller, *account))).await?;
+        let mut units = HashMap::default();
+        for (account, own) in listed.into_iter().zip(found) {
+            if let Some(own) = own {
+                units.insert(account, self.unit(own.currency).await?);
+            }
+        }
+        let mut entries = Vec::new();
+        for booked in lines {
+            for effect in booked.line.as_ref().effects(booked.outcome, |account| units.contains_key(&account))
+            {
+                entries.push(Entry { row: booked.row(effect), unit: units[&effect.posting.account] });
+            }
+        }
+        Ok(entries)
+    }
+}

@@ -1,0 +1,154 @@
+//! Keeps the index on the chain that stands, and lets a request wait until the index is good enough for it.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use switchyard_client::{Error, Feed, FeedBlock, Holder};
+use switchyard_types::{Generation, Height};
+use tokio::task::block_in_place;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::index::{Cursor, Index, IndexWriter};
+use crate::config::{DAY, HISTORY_DAYS};
+use crate::problem::{Kind, Problem, Result};
+use crate::service::Adapter;
+use crate::time;
+
+/// Each run of blocks costs the validators a proof, and the adapter a commit.
+const RUN_INTERVAL_MIN: Duration = Duration::from_millis(4);
+const GENERATION_LOOK_INTERVAL: Duration = Duration::from_millis(200);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+#[derive(Clone, PartialEq)]
+pub enum Progress {
+    /// The index may hold blocks that have been given up.
+    Checking,
+    /// The index holds the chain of this generation, up to this block.
+    At(Generation, Height),
+    Stuck(Problem),
+}
+
+/// Why the follower has to begin again.
+enum Stop {
+    Recovery,
+    Network(Error),
+    Own(Problem),
+}
+
+impl Adapter {
+    pub async fn follow(self: Arc<Self>, mut writer: IndexWriter) -> Infallible {
+        loop {
+            let Err(stop) = self.follow_generation(&mut writer).await;
+            self.progress.send_if_modified(|progress| {
+                matches!(progress, Progress::At(..)).then(|| *progress = Progress::Checking).is_some()
+            });
+            let mended = match stop {
+                Stop::Recovery => Ok(()),
+                Stop::Network(Error::GivenUp { kept_height, kept_block, .. }) => {
+                    (self.options.log)(&format!(
+                        "a recovery has undone the blocks after block {kept_height}"
+                    ));
+                    block_in_place(|| writer.go_back(kept_height, &kept_block))
+                }
+                Stop::Network(pruned @ (Error::Pruned { .. } | Error::MaybePruned { .. })) => {
+                    match self.skip_old_blocks(&mut writer).await {
+                        Ok(false) => Err(pruned.into()),
+                        skipped => skipped.map(drop),
+                    }
+                }
+                Stop::Network(error) => Err(error.into()),
+                Stop::Own(problem) => Err(problem),
+            };
+            if let Err(problem) = mended {
+                self.progress.send_replace(match problem.kind {
+                    Kind::Unavailable | Kind::Unknown => Progress::Checking,
+                    Kind::TooOld => Progress::Stuck(Kind::HistoryMissing.because(format!(
+                        "the adapter cannot read the last {HISTORY_DAYS} days of the chain, so it cannot tell what has \
+                         been paid. Restore its database, or give it an --observer that has them ({problem})"
+                    ))),
+                    _ => Progress::Stuck(problem),
+                });
+                sleep(RETRY_PAUSE).await;
+            }
+        }
+    }
+
+    async fn follow_generation(&self, writer: &mut IndexWriter) -> Result<Infallible, Stop> {
+        let tip = || self.index.span().map(|span| span.tip).map_err(Stop::Own);
+        if tip()?.bookmark.is_none() {
+            self.skip_old_blocks(writer).await.map_err(Stop::Own)?;
+        }
+        self.client.latest_header().await.map_err(Stop::Network)?;
+        let (generation, Cursor { height, bookmark }) = (self.client.generation(), tip()?);
+        let feed = self.client.feed(Holder::Member(self.options.member), height.next(), None, bookmark);
+        let mut feed = feed.await.map_err(Stop::Network)?;
+        feed.confirm().await.map_err(Stop::Network)?;
+        if self.client.generation() != generation {
+            return Err(Stop::Recovery);
+        }
+        let mut due = Instant::now();
+        loop {
+            self.progress.send_replace(Progress::At(generation, Height(feed.next_height().0 - 1)));
+            sleep_until(due).await;
+            due = Instant::now() + RUN_INTERVAL_MIN;
+            let blocks = self.next_blocks(&mut feed, generation).await?;
+            let newest = blocks.iter().rev().find_map(|block| block.rows.first());
+            let keep_from = newest.map(|row| time::ago(self.config.keeping(), row.time));
+            block_in_place(|| writer.extend(&blocks, keep_from)).map_err(Stop::Own)?;
+        }
+    }
+
+    async fn next_blocks(&self, feed: &mut Feed, generation: Generation) -> Result<Vec<FeedBlock>, Stop> {
+        let mut next = pin!(feed.next());
+        loop {
+            match timeout(GENERATION_LOOK_INTERVAL, &mut next).await {
+                _ if self.client.generation() != generation => return Err(Stop::Recovery),
+                Ok(blocks) => return Ok(blocks.map_err(Stop::Network)?.expect("the feed has no end")),
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// Moves the index on to the oldest block that it needs. False if it has come that far already.
+    async fn skip_old_blocks(&self, writer: &mut IndexWriter) -> Result<bool> {
+        // The last block of an idle chain may be days old.
+        let newest = self.client.close_period(self.client.latest_header().await?.time.next()).await?;
+        let base = self.client.height_before(time::ago(DAY * HISTORY_DAYS, newest.time), &newest).await?;
+        if base <= self.index.span()?.tip.height {
+            return Ok(false);
+        }
+        let bookmark = self.client.bookmark(base).await?;
+        block_in_place(|| writer.begin_after(base, &bookmark)).map(|()| true)
+    }
+
+    /// Waits until the index has the block at `height` of `generation`. False if that generation has ended.
+    pub async fn reach(&self, generation: Generation, height: Height) -> Result<bool> {
+        let mut progress = self.progress.subscribe();
+        loop {
+            match &*progress.borrow_and_update() {
+                Progress::At(its, tip) if *its == generation && *tip >= height => return Ok(true),
+                Progress::Stuck(problem) => return Err(problem.clone()),
+                _ if self.client.generation() != generation => return Ok(false),
+                _ => {}
+            }
+            progress.changed().await.expect("the adapter holds the sender");
+        }
+    }
+
+    /// Reads the index once it has everything that was final when this call began, and nothing that has been given up.
+    pub async fn read_fresh<T>(&self, read: impl Fn(&Index) -> Result<T>) -> Result<T> {
+        loop {
+            let generation = self.client.generation();
+            let latest = Box::pin(self.client.latest_header()).await?;
+            if self.reach(generation, latest.height).await? {
+                let answer = read(&self.index);
+                // The index goes back only after the client has left the generation.
+                if self.client.generation() == generation {
+                    return answer;
+                }
+            }
+        }
+    }
+}

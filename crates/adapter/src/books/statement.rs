@@ -1,0 +1,59 @@
+//! An account's statement, which the client reads from the network and checks.
+
+use switchyard_client::{Balance, Holder, Position, Row};
+use switchyard_types::{AccountId, Height, Timestamp};
+
+use crate::caller::Caller;
+use crate::money::Unit;
+use crate::problem::{Result, require};
+use crate::service::Adapter;
+use crate::time;
+
+/// A statement is known to be right only at its end, so it is held whole before any of it is sent.
+const ROWS_MAX: usize = 100_000;
+
+pub struct Statement {
+    pub account: AccountId,
+    pub unit: Unit,
+    pub opening: Standing,
+    pub closing: Standing,
+    pub rows: Vec<Row>,
+}
+
+/// The account's money at one end of the period.
+pub struct Standing {
+    pub time: Timestamp,
+    pub height: Height,
+    pub money: Balance,
+}
+
+impl Adapter {
+    pub async fn statement(
+        &self,
+        caller: &Caller,
+        account: AccountId,
+        since: &str,
+        until: Option<&str>,
+    ) -> Result<Statement> {
+        let (since, until) =
+            (time::parse(since)?, until.filter(|text| *text != "now").map(time::parse).transpose()?);
+        let currency = self.own(caller, account).await?.currency;
+        let (mut statement, mut rows) =
+            (self.client.statement(Holder::Account(account), since, until).await?, Vec::new());
+        while let Some(page) = statement.next().await? {
+            rows.extend(page.into_iter().map(|one| one.row));
+            require!(
+                rows.len() <= ROWS_MAX,
+                TooLarge,
+                "the period has over {ROWS_MAX} entries, so ask for it in parts"
+            );
+        }
+        let standing = |Position { time, height, balances }| Standing {
+            time,
+            height,
+            money: balances.into_values().next().unwrap_or_default(),
+        };
+        let (opening, closing) = (standing(statement.opening), standing(statement.closing));
+        Ok(Statement { account, unit: self.unit(currency).await?, opening, closing, rows })
+    }
+}

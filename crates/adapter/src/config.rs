@@ -1,0 +1,98 @@
+//! The file `adapter.toml`, which an adapter on a test network can do without.
+
+use std::fmt::Display;
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use switchyard_client::FileError;
+use switchyard_types::AccountId;
+
+pub const DAY: Duration = Duration::from_secs(24 * 3600);
+/// For so many days a key pays only once, whatever becomes of the database.
+pub const HISTORY_DAYS: u32 = 5;
+
+#[derive(Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    #[serde(skip)]
+    folder: PathBuf,
+    keep_days: u32,
+    pub keys: Vec<KeyEntry>,
+    pub tls: Option<TlsEntry>,
+    pub callers: Vec<CallerEntry>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KeyEntry {
+    pub file: PathBuf,
+    /// Any one account that has the key. The ledger finds a fence by an account.
+    pub account: AccountId,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsEntry {
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CallerEntry {
+    pub token_file: PathBuf,
+    pub accounts: String,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            folder: PathBuf::new(),
+            // That outlasts the longest hold.
+            keep_days: 35,
+            keys: Vec::new(),
+            tls: None,
+            callers: Vec::new(),
+        }
+    }
+}
+
+impl Config {
+    const FILE: &str = "adapter.toml";
+
+    pub fn load(folder: &Path, listen: SocketAddr) -> Result<Self, FileError> {
+        let config = Self { folder: folder.into(), ..read_optional(&folder.join(Self::FILE))? };
+        if config.keep_days < HISTORY_DAYS {
+            return Err(config.error(format!("keep_days must be at least {HISTORY_DAYS}")));
+        }
+        if !listen.ip().is_loopback() && (config.tls.is_none() || config.callers.is_empty()) {
+            return Err(config.error(format!("to listen at {listen}, this file needs [tls] and [[callers]]")));
+        }
+        Ok(config)
+    }
+
+    pub fn keeping(&self) -> Duration {
+        DAY * self.keep_days
+    }
+
+    pub fn path(&self, file: impl AsRef<Path>) -> PathBuf {
+        self.folder.join(file)
+    }
+
+    pub fn error(&self, reason: impl Display) -> FileError {
+        FileError::new(&self.path(Self::FILE), reason)
+    }
+}
+
+/// A missing file counts as an empty one.
+pub fn read_optional<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
+    let text = match std::fs::read_to_string(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound && !path.is_symlink() => String::new(),
+        read => read.map_err(|error| FileError::new(path, error))?,
+    };
+    toml::from_str(&text).map_err(|error| FileError::new(path, error))
+}

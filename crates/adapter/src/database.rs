@@ -1,0 +1,92 @@
+//! What the adapter's SQLite files share. Each has one writer, so that a slow commit of one holds up no other.
+
+use std::fs::{DirBuilder, File};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+
+use borsh::BorshDeserialize;
+use parking_lot::Mutex;
+use rusqlite::types::Type;
+use rusqlite::{Connection, OpenFlags, Row};
+use switchyard_client::FileError;
+
+const FORMAT: u32 = 1;
+/// So many items share one commit at most, which bounds the wait of the first.
+const GROUP_ITEMS_MAX: usize = 2_000;
+
+/// Makes the folder of the databases, and keeps any other adapter out of it until the file is dropped.
+pub fn lock_folder(folder: &Path) -> Result<(PathBuf, File), FileError> {
+    let data = folder.join("data");
+    let made = DirBuilder::new().recursive(true).mode(0o700).create(&data);
+    let lock = made.and_then(|()| File::open(&data)).map_err(|error| FileError::new(&data, error))?;
+    lock.try_lock().map_err(|_| FileError::new(&data, "another adapter is using this folder"))?;
+    Ok((data, lock))
+}
+
+/// Opens the file's one writer, and runs the statements of `setup`.
+pub fn open(path: &Path, setup: &str) -> Result<Connection, FileError> {
+    let connection = Connection::open(path).map_err(damaged(path))?;
+    let format: u32 =
+        connection.query_row("PRAGMA user_version", [], |row| row.get(0)).map_err(damaged(path))?;
+    if format > FORMAT {
+        return Err(FileError::new(path, "a later release has written this database"));
+    }
+    let statements = format!("PRAGMA journal_mode = WAL; {setup}; PRAGMA user_version = {FORMAT}");
+    connection.execute_batch(&statements).map_err(damaged(path))?;
+    Ok(connection)
+}
+
+pub fn damaged(path: &Path) -> impl Fn(rusqlite::Error) -> FileError {
+    move |error| {
+        FileError::new(path, format!("{error}. If it is damaged, remove its folder: nothing is paid twice"))
+    }
+}
+
+/// Decodes the Borsh in a column.
+pub fn decode<T: BorshDeserialize>(row: &Row, column: usize) -> rusqlite::Result<T> {
+    borsh::from_slice(row.get_ref(column)?.as_blob()?)
+        .map_err(|error| rusqlite::Error::FromSqlConversionFailure(column, Type::Blob, error.into()))
+}
+
+/// Starts a thread that gives `commit` all the items which have arrived during its last call, so that they share one sync.
+pub fn group_commit<T: Send + 'static>(
+    name: &str,
+    mut commit: impl FnMut(Vec<T>) + Send + 'static,
+) -> mpsc::Sender<T> {
+    let (sender, receiver) = mpsc::channel();
+    let work = move || {
+        while let Ok(first) = receiver.recv() {
+            commit([first].into_iter().chain(receiver.try_iter()).take(GROUP_ITEMS_MAX).collect());
+        }
+    };
+    std::thread::Builder::new().name(name.into()).spawn(work).expect("the system has refused a thread");
+    sender
+}
+
+/// Connections that only read. There are as many as threads have ever read at once.
+pub struct Readers {
+    path: PathBuf,
+    idle: Mutex<Vec<Connection>>,
+}
+
+impl Readers {
+    pub fn of(path: PathBuf) -> Self {
+        Self { path, idle: Mutex::default() }
+    }
+
+    /// Runs one query. Its rows are few and it never waits for the writer, so it may run on a thread of the runtime.
+    pub fn query<T>(
+        &self,
+        sql: &str,
+        values: impl rusqlite::Params,
+        read: impl FnMut(&Row) -> rusqlite::Result<T>,
+    ) -> rusqlite::Result<Vec<T>> {
+        let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+        let idle = self.idle.lock().pop();
+        let connection = idle.map_or_else(|| Connection::open_with_flags(&self.path, flags), Ok)?;
+        let rows = connection.prepare_cached(sql)?.query_map(values, read)?.collect();
+        self.idle.lock().push(connection);
+        rows
+    }
+}

@@ -1,0 +1,41 @@
+//! HTTP: connections, callers, bodies, and the description of the routes.
+
+mod body;
+mod gate;
+mod reply;
+mod server;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::routing::get;
+use bytes::Bytes;
+use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa_axum::router::OpenApiRouter;
+
+pub use self::body::BodyRule;
+pub use self::gate::{Path, Query};
+pub use self::reply::{Error, Json};
+pub use self::server::Server;
+use crate::problem::Kind;
+use crate::service::Adapter;
+
+pub type Shared = axum::extract::State<Arc<Adapter>>;
+pub type Routes = OpenApiRouter<Arc<Adapter>>;
+
+#[derive(OpenApi)]
+#[openapi(info(title = "Switchyard adapter"), security(("token" = [])))]
+struct Description;
+
+pub fn router(adapter: Arc<Adapter>) -> Router {
+    let routes = Routes::with_openapi(Description::openapi()).merge(crate::json::routes());
+    let (router, mut description) = routes.split_for_parts();
+    let token = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    description.components.get_or_insert_default().add_security_scheme("token", token);
+    let description = Bytes::from(description.to_pretty_json().expect("a description is plain data"));
+    router
+        .route("/openapi.json", get(([("content-type", reply::JSON)], description)))
+        .fallback(async || Kind::NoSuchRoute.because("there is no such route. /openapi.json lists them"))
+        .with_state(adapter)
+}

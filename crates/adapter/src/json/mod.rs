@@ -1,0 +1,26 @@
+//! The routes that speak JSON. Their comments, and those of their types, make up `/openapi.json`.
+
+mod accounts;
+mod entries;
+mod holds;
+mod payments;
+mod receipts;
+mod status;
+
+use utoipa_axum::routes;
+
+use crate::http::Routes;
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(payments::pay, payments::get_payment))
+        .routes(routes!(holds::get_hold))
+        .routes(routes!(holds::accept_hold))
+        .routes(routes!(holds::reject_hold))
+        .routes(routes!(accounts::get_account))
+        .routes(routes!(accounts::get_statement))
+        .routes(routes!(entries::get_feed))
+        .routes(routes!(entries::get_tagged))
+        .routes(routes!(receipts::get_receipt))
+        .routes(routes!(status::get_status))
+}

@@ -1,0 +1,191 @@
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use serde::{Deserialize, Serialize};
+use switchyard_types::limits::HOLD_LIFE_MAX;
+use switchyard_types::{AccountId, Line, Operation, Transfer};
+use utoipa::ToSchema;
+
+use crate::books::payment as books;
+use crate::caller::Caller;
+use crate::http::{Error, Json, Path, Shared};
+use crate::money::Unit;
+use crate::problem::{Result, require};
+use crate::tag::Tag;
+use crate::time;
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PaymentOrder {
+    /// One of your accounts.
+    from: u32,
+    to: u32,
+    /// A decimal, with no more places than the currency has.
+    #[schema(example = "10.50")]
+    amount: String,
+    /// It must be the currency of both accounts.
+    #[schema(example = "EUR")]
+    currency: String,
+    /// Up to 35 bytes, which every member can read.
+    reference: Option<String>,
+    /// Only hold the amount, and give the payee so many seconds to accept it.
+    hold_seconds: Option<u32>,
+    /// The tag of a payment from `to` to `from`, of which this one returns all or a part.
+    returns: Option<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Status {
+    Settled,
+    Held,
+    Rejected,
+}
+
+/// What has become of a payment or a hold. Only `held` can still change.
+#[derive(Serialize, ToSchema)]
+pub struct Verdict {
+    status: Status,
+    /// What the payee got, which is less than `amount` if it has accepted only a part of a hold.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    settled_amount: Option<String>,
+    /// Why it was rejected, such as `insufficient_funds`, `rejected_by_payee` or `expired`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cause: Option<&'static str>,
+    /// ISO 20022's code for the cause, or the one that the payee gave.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<String>,
+}
+
+impl Verdict {
+    pub fn of(state: books::State, unit: Unit) -> Self {
+        let held = Self { status: Status::Held, settled_amount: None, cause: None, reason: None };
+        match state {
+            books::State::Held => held,
+            books::State::Settled { amount } => {
+                Self { status: Status::Settled, settled_amount: Some(unit.show(amount)), ..held }
+            }
+            books::State::Rejected { cause, reason } => Self {
+                status: Status::Rejected,
+                cause: Some(cause),
+                reason: Some(reason.escape_ascii().to_string()),
+                ..held
+            },
+        }
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Payment {
+    #[serde(flatten)]
+    verdict: Verdict,
+    /// An earlier request made the payment, and this one has moved nothing.
+    repeat: bool,
+    from: u32,
+    to: u32,
+    amount: String,
+    currency: String,
+    reference: String,
+    /// The UUID by which both parties can look it up. A return has that of its original.
+    tag: String,
+    /// The id of its hold.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    hold: Option<String>,
+    /// The deadline of its hold. Go by `status`, and never by your clock.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    expires_at: Option<String>,
+    /// The block of the line that has decided the status.
+    height: u64,
+    /// That line's place in its block.
+    index: u32,
+    /// That block's time.
+    time: String,
+}
+
+impl Payment {
+    fn of(payment: books::Payment, unit: Unit, repeat: bool) -> Self {
+        let (Line { transfer, detail }, last, hold) =
+            (&payment.first.line, payment.last(), payment.first.placed_hold());
+        Self {
+            verdict: Verdict::of(payment.state(), unit),
+            repeat,
+            from: transfer.from.0,
+            to: transfer.to.0,
+            amount: unit.show(transfer.amount),
+            currency: unit.code().into(),
+            reference: transfer.reference.clone(),
+            tag: Tag(detail.tag.unwrap_or_default()).to_string(),
+            hold: hold.map(|(id, _)| id.to_string()),
+            expires_at: hold.map(|(_, until)| time::show(until)),
+            height: last.height.0,
+            index: last.index,
+            time: time::show(last.time),
+        }
+    }
+}
+
+/// Pay, hold or return an amount, exactly once.
+///
+/// After any error or a lost answer, send the same request again. A key is remembered for at least five days.
+#[utoipa::path(put, path = "/v1/payments/{key}", tag = "payments", request_body = PaymentOrder,
+    params(("key" = String, Path, description = "Your own name for the payment, of up to 200 bytes. A UUID is also its tag")),
+    responses(
+        (status = 200, description = "It is settled or held", body = Payment),
+        (status = 422, description = "It is rejected, for good", body = Payment),
+        (status = "default", description = "The request is refused, or from 500 on its result is unknown", body = Error),
+    ),
+)]
+pub async fn pay(
+    State(adapter): Shared,
+    caller: Caller,
+    Path(key): Path<String>,
+    Json(order): Json<PaymentOrder>,
+) -> Result<(StatusCode, Json<Payment>)> {
+    let (from, to, reference) =
+        (AccountId(order.from), AccountId(order.to), order.reference.unwrap_or_default());
+    require!(!reference.contains(char::is_control), Malformed, "a reference has no control characters");
+    let operation = match order.hold_seconds.map(|seconds| Duration::from_secs(seconds.into())) {
+        Some(life) => {
+            require!(order.returns.is_none(), Malformed, "a return cannot be a hold");
+            require!(
+                !life.is_zero() && life <= HOLD_LIFE_MAX,
+                Malformed,
+                "a hold lasts from a second to 31 days"
+            );
+            Operation::Hold { until: adapter.client.id_time() + life }
+        }
+        None => Operation::Pay,
+    };
+    let detail =
+        Tag::of_key(&key)?.stamp(order.returns.as_deref().map(Tag::of_key).transpose()?, None, operation);
+    let pay = async {
+        let unit = adapter.unit_named(&caller, from, &order.currency).await?;
+        let line =
+            Line { transfer: Transfer { from, to, amount: unit.parse(&order.amount)?, reference }, detail };
+        let paid = adapter.pay(&caller, &line, unit).await?;
+        Ok(Payment::of(paid.payment, unit, paid.receipt.is_none()))
+    };
+    let payment = adapter.in_time(pay).await?;
+    let is_rejected = payment.verdict.status == Status::Rejected;
+    Ok((if is_rejected { StatusCode::UNPROCESSABLE_ENTITY } else { StatusCode::OK }, Json(payment)))
+}
+
+/// Look a payment up by its key.
+#[utoipa::path(get, path = "/v1/payments/{key}", tag = "payments",
+    params(("key" = String, Path, description = "The key under which you paid")),
+    responses(
+        (status = 200, description = "The payment, whatever its status is", body = Payment),
+        (status = 404, description = "There is none in the last five days, and none is on its way", body = Error),
+        (status = "default", description = "No result", body = Error),
+    ),
+)]
+pub async fn get_payment(
+    State(adapter): Shared,
+    caller: Caller,
+    Path(key): Path<String>,
+) -> Result<Json<Payment>> {
+    let payment = adapter.in_time(adapter.payment(&caller, Tag::of_key(&key)?)).await?;
+    let unit = adapter.unit(adapter.own(&caller, payment.first.line.transfer.from).await?.currency).await?;
+    Ok(Json(Payment::of(payment, unit, true)))
+}

@@ -1,0 +1,26 @@
+//! A member's own service for paying by HTTP. It leaves signing, sending and checking to the client, and adds one rule: a
+//! caller's idempotency key pays once, although the ledger does not know such keys.
+//!
+//! That rests on the chain, and on nothing that the adapter has stored:
+//!
+//! 1. Every payment carries its key on the chain ([`tag`]).
+//! 2. The index lists the member's lines of the last five days, from the chain that stands ([`books::follower`]).
+//! 3. The adapter pays only during a [tenure](paying::tenure), which begins once it has raised the fences of all its keys and
+//!    the index has reached that block. Whatever was signed before is then either in the index or dead.
+//! 4. Within a tenure, a key is [claimed](paying::claims) from before it is looked up until its line is in the index or dead.
+
+mod accounts;
+mod books;
+mod caller;
+mod config;
+mod database;
+mod http;
+mod json;
+mod money;
+mod paying;
+mod problem;
+mod service;
+mod tag;
+mod time;
+
+pub use service::{Options, Service, StartError};

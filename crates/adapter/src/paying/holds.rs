@@ -1,0 +1,119 @@
+//! Holds by their ids, and a payee's answers. The ledger ends a hold only once, so an answer needs neither key nor tenure.
+
+use switchyard_client::{Hold, HoldAnswer};
+use switchyard_types::*;
+
+use crate::books::booked::Booked;
+use crate::books::index::Index;
+use crate::caller::Caller;
+use crate::money::Unit;
+use crate::problem::{Kind, Result, require};
+use crate::service::Adapter;
+
+#[derive(Clone)]
+pub struct KnownHold {
+    pub hold: Hold,
+    /// The line that has placed it, unless that is older than the index.
+    pub line: Option<Line>,
+}
+
+impl KnownHold {
+    /// The hold as `booked` has placed it.
+    pub fn placed_by(booked: &Booked) -> Option<Self> {
+        let ((id, until), Transfer { from: payer, to: payee, amount, .. }) =
+            (booked.placed_hold()?, booked.line.transfer.clone());
+        let hold = Hold {
+            id,
+            payer,
+            payee,
+            amount,
+            until,
+            state: HoldState::Open,
+            placed: booked.height,
+            ended: None,
+        };
+        Some(Self { hold, line: Some(booked.line.clone()) })
+    }
+}
+
+impl Index {
+    fn hold(&self, id: HoldId) -> Result<Option<KnownHold>> {
+        let lines = self.of_hold(id)?;
+        let mut known = lines.iter().find_map(KnownHold::placed_by);
+        if let Some((known, end)) = known.as_mut().zip(lines.last())
+            && let Some(state) = end.hold_end()
+        {
+            (known.hold.state, known.hold.ended) = (state, Some(end.height));
+        }
+        Ok(known)
+    }
+}
+
+impl Adapter {
+    /// The latest state of a hold to which the caller is a party.
+    pub async fn hold(&self, caller: &Caller, id: HoldId) -> Result<(KnownHold, Unit)> {
+        let known = match self.read_fresh(|index| index.hold(id)).await? {
+            Some(known) => known,
+            None => KnownHold { hold: Box::pin(self.client.hold(id)).await?, line: None },
+        };
+        self.as_party(caller, known).await
+    }
+
+    /// As [`Self::hold`], but its state may be out of date. That spares an answer a round trip.
+    pub async fn hold_to_answer(&self, caller: &Caller, id: HoldId) -> Result<(KnownHold, Unit)> {
+        match self.index.hold(id)? {
+            Some(known) => self.as_party(caller, known).await,
+            None => self.hold(caller, id).await,
+        }
+    }
+
+    async fn as_party(&self, caller: &Caller, known: KnownHold) -> Result<(KnownHold, Unit)> {
+        let own = self.any_own(caller, &[known.hold.payee, known.hold.payer]).await?;
+        let own =
+            own.ok_or_else(|| Kind::Forbidden.because("none of your accounts is a party to this hold"))?;
+        Ok((known, self.unit(own.currency).await?))
+    }
+
+    /// Gives the state in which the hold has ended, which need not be that of `answer`, and whether this call has ended it.
+    pub async fn answer(
+        &self,
+        caller: &Caller,
+        known: &KnownHold,
+        answer: HoldAnswer,
+    ) -> Result<(HoldState, bool)> {
+        let Hold { id, payee, amount, state, .. } = known.hold;
+        let signer = &*self.keys.get(self.key_for(caller, payee).await?).signer;
+        let fits = !matches!(answer, HoldAnswer::Accept(Some(part)) if part > amount);
+        require!(fits, ExceedsOriginal, "no more than the held amount can be accepted");
+        let latest = || async { Box::pin(self.hold(caller, id)).await.map(|(known, _)| known.hold.state) };
+        if state != HoldState::Open
+            && let ended = latest().await?
+            && ended != HoldState::Open
+        {
+            return Ok((ended, false));
+        }
+        let answered = Box::pin(self.client.answer_hold(signer, id, known.line.clone(), answer)).await;
+        if let Some(done) = answered.as_ref().ok().filter(|answered| answered.outcome.is_success()) {
+            return Ok((answer.end(amount), !done.repeat));
+        }
+        self.accounts.forget(payee);
+        match (latest().await?, answered.map(|answered| answered.outcome)) {
+            (HoldState::Open, Ok(Outcome::DeadlinePassed)) => Ok((HoldState::Expired, false)),
+            (HoldState::Open, Ok(Outcome::Frozen)) => {
+                Err(Kind::Frozen.because("the payer or the payee is frozen"))
+            }
+            (HoldState::Open, Ok(Outcome::Paused)) => Err(Kind::Paused.because("the currency is paused")),
+            (HoldState::Open, outcome) => {
+                Err(Kind::Unknown.because(format!("the ledger says {}", outcome?.name())))
+            }
+            (ended, _) => Ok((ended, false)),
+        }
+    }
+}
+
+pub fn rejection(reason: &str) -> Result<HoldAnswer> {
+    let is_code = |code: &[u8; 4]| code.iter().all(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit());
+    let code = reason.as_bytes().try_into().ok().filter(is_code);
+    code.map(HoldAnswer::Reject)
+        .ok_or_else(|| Kind::Malformed.because("a reason code is four capital letters or digits"))
+}

@@ -1,0 +1,69 @@
+//! The keys with which the adapter signs.
+
+use std::sync::Arc;
+
+use foldhash::{HashMap, HashSet};
+use switchyard_client::{FileError, Keys, key_file};
+use switchyard_types::*;
+
+use crate::config::Config;
+
+/// A key's place in the [`KeySet`].
+pub type KeyNumber = u32;
+
+pub struct Key {
+    pub public: PublicKey,
+    pub signer: Arc<dyn Keys>,
+    /// One of the accounts that have it.
+    pub account: AccountId,
+}
+
+#[derive(Default)]
+pub struct KeySet {
+    pub all: Vec<Key>,
+    /// They are a test network's founding keys, some of which may have been replaced since.
+    pub is_derived: bool,
+    numbers: HashMap<PublicKey, KeyNumber>,
+}
+
+impl KeySet {
+    /// The keys that `config` lists, or else those of the member's founding accounts on a test network.
+    pub fn load(config: &Config, genesis: &Genesis, member: ValidatorId) -> Result<Self, FileError> {
+        let mut set = Self::default();
+        for entry in &config.keys {
+            set.add(key_file::read(&config.path(&entry.file))?, entry.account);
+        }
+        if let Some(test) = genesis.test.filter(|_| set.all.is_empty()) {
+            // Members and keys both go round, so later accounts bring no new pair.
+            let round = test.accounts.min(test.key_count().saturating_mul(genesis.members.len() as u32));
+            let mut seen = HashSet::default();
+            for account in
+                (0..round).map(AccountId).filter(|account| genesis.member_of(*account) == Some(member))
+            {
+                if seen.insert(account.0 % test.key_count()) {
+                    set.add(test.key(TestKey::Account(account)), account);
+                }
+            }
+            set.is_derived = true;
+        }
+        Some(set)
+            .filter(|set| !set.all.is_empty())
+            .ok_or_else(|| config.error("list the accounts' keys under [[keys]]"))
+    }
+
+    fn add(&mut self, key: SecretKey, account: AccountId) {
+        let public = key.public_key();
+        self.numbers.entry(public).or_insert_with(|| {
+            self.all.push(Key { public, signer: Arc::new(key), account });
+            self.all.len() as KeyNumber - 1
+        });
+    }
+
+    pub fn find(&self, key: &PublicKey) -> Option<KeyNumber> {
+        self.numbers.get(key).copied()
+    }
+
+    pub fn get(&self, number: KeyNumber) -> &Key {
+        &self.all[number as usize]
+    }
+}

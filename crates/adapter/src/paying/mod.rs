@@ -1,0 +1,8 @@
+//! All that the adapter signs.
+
+pub mod claims;
+pub mod holds;
+pub mod keys;
+pub mod payments;
+pub mod sender;
+pub mod tenure;

@@ -1,0 +1,111 @@
+//! Paying once under a key.
+
+use std::sync::Arc;
+
+use switchyard_client::Confirmation;
+use switchyard_types::limits::REFERENCE_BYTES_MAX;
+use switchyard_types::*;
+
+use super::claims::Subject;
+use super::sender::Included;
+use crate::books::payment::Payment;
+use crate::caller::Caller;
+use crate::config::HISTORY_DAYS;
+use crate::money::Unit;
+use crate::problem::{Kind, Result, require};
+use crate::service::Adapter;
+use crate::tag::Tag;
+
+pub struct Paid {
+    pub payment: Payment,
+    /// That of the payment's submission, if this request has made it. Otherwise the request is a repeat.
+    pub receipt: Option<Arc<Confirmation>>,
+}
+
+impl Adapter {
+    /// Has `line` included, unless the caller has used its key before. The line has been [stamped](Tag::stamp), and `unit` is
+    /// that of its payer.
+    pub async fn pay(self: &Arc<Self>, caller: &Caller, line: &Line, unit: Unit) -> Result<Paid> {
+        let is_short = line.transfer.reference.len() <= REFERENCE_BYTES_MAX;
+        require!(is_short, Malformed, "a reference has at most {REFERENCE_BYTES_MAX} bytes");
+        let key = Tag::key_of(&line.detail).expect("the line has been stamped");
+        loop {
+            let mut claims = vec![self.claims.take(Subject::Key(key)).await?];
+            // Only a look-up during the tenure shows that the key is unused.
+            let tenure = self.tenure().await;
+            if tenure.is_err() || self.index.payment(caller, key)?.is_some() {
+                drop(claims);
+                if let Some(payment) = self.read_fresh(|index| index.payment(caller, key)).await? {
+                    let is_repeat = is_same(&payment.first.line, line);
+                    require!(
+                        is_repeat,
+                        Conflict,
+                        "another payment has this key or UETR, so this one was not made"
+                    );
+                    return Ok(Paid { payment, receipt: None });
+                }
+                tenure?;
+                continue;
+            }
+            let (tenure, signing_key) = (tenure?, self.key_for(caller, line.transfer.from).await?);
+            if let Some(original) = line.detail.tag.filter(|_| line.detail.is_return).map(Tag) {
+                claims.push(self.claims.take(Subject::ReturnsOf(original)).await?);
+                match self.require_returnable(original, &line.transfer, unit).await {
+                    // A successor may have made this very return.
+                    Err(_) if !self.lasts(&tenure, None).await? => continue,
+                    verdict => verdict?,
+                }
+            }
+            if let Some(Included { booked, receipt }) =
+                self.send(tenure, signing_key, line.clone(), claims).await?
+            {
+                let moves = booked.outcome != Outcome::Paused;
+                require!(
+                    moves,
+                    Paused,
+                    "{} is paused after a recovery. Send the same request later",
+                    unit.code()
+                );
+                return Ok(Paid { payment: Payment { first: booked, end: None }, receipt: Some(receipt) });
+            }
+        }
+    }
+
+    async fn require_returnable(&self, original: Tag, transfer: &Transfer, unit: Unit) -> Result<()> {
+        let &Transfer { from, to, amount, .. } = transfer;
+        let left = self.read_fresh(|index| index.returnable(original, to, from)).await?.ok_or_else(|| {
+            Kind::NotFound
+                .because(format!("the adapter knows no settled payment {original} from {to} to {from}"))
+        })?;
+        require!(
+            amount <= left,
+            ExceedsOriginal,
+            "only {} {} is left to return",
+            unit.show(left),
+            unit.code()
+        );
+        Ok(())
+    }
+
+    /// The caller's payment under `key`. It is not found only if none is on its way either, from any adapter.
+    pub async fn payment(&self, caller: &Caller, key: Tag) -> Result<Payment> {
+        loop {
+            drop(self.claims.take(Subject::Key(key)).await?);
+            let tenure = self.tenure().await;
+            if let Some(payment) = self.read_fresh(|index| index.payment(caller, key)).await? {
+                return Ok(payment);
+            }
+            require!(
+                !self.lasts(&*tenure?, None).await?,
+                NotFound,
+                "no payment of the last {HISTORY_DAYS} days has this key or UETR, and none is on its way"
+            );
+        }
+    }
+}
+
+/// A repeat of a hold has a later deadline, and the first one stands.
+fn is_same(first: &Line, repeat: &Line) -> bool {
+    let action = |line: &Line| Action::Lines(vec![line.clone()]).without_deadlines().into_owned();
+    action(first) == action(repeat)
+}

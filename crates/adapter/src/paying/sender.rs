@@ -1,0 +1,205 @@
+//! Signs the lines that are waiting, stores the signed bytes, and only then sends them. The lines that arrive during one
+//! sync share the next, and those of one key share a submission.
+
+use std::path::Path;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use rusqlite::Connection;
+use switchyard_client::{Client, Confirmation, Error, FileError, Movement};
+use switchyard_types::*;
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+
+use super::claims::Claim;
+use super::keys::KeyNumber;
+use super::tenure::{Ending, Tenure};
+use crate::books::booked::Booked;
+use crate::database::{self, decode};
+use crate::problem::{Kind, Problem, Result};
+use crate::service::Adapter;
+
+const SETUP: &str = "PRAGMA synchronous = FULL;
+    CREATE TABLE IF NOT EXISTS signed (number INTEGER PRIMARY KEY, submissions BLOB NOT NULL)";
+/// A longer submission saves little more, and the receipt of each of its lines takes longer to make.
+const SUBMISSION_LINES_MAX: usize = 100;
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+const EARLIER_RUN_WAIT: Duration = Duration::from_secs(2);
+
+pub struct Sender {
+    queue: mpsc::Sender<Order>,
+    client: Client,
+    /// What the last run stored, and did not see to its end.
+    unfinished: Mutex<Vec<Submission>>,
+}
+
+/// A line whose key has been claimed, and has been found unused during `tenure`.
+struct Order {
+    adapter: Arc<Adapter>,
+    tenure: Arc<Tenure>,
+    key: KeyNumber,
+    line: Line,
+    claims: Vec<Claim>,
+    reply: oneshot::Sender<Result<Included>>,
+}
+
+pub struct Included {
+    pub booked: Booked,
+    pub receipt: Arc<Confirmation>,
+}
+
+/// A stored row, which the next commit deletes once all its submissions have ended.
+struct Stored(i64, mpsc::Sender<i64>);
+
+impl Drop for Stored {
+    fn drop(&mut self) {
+        self.1.send(self.0).ok();
+    }
+}
+
+impl Sender {
+    pub fn open(data: &Path, client: Client) -> Result<Self, FileError> {
+        let path = data.join("signed.db");
+        let mut connection = database::open(&path, SETUP)?;
+        let (runtime, (finish, finished)) = (Handle::current(), mpsc::channel());
+        let mut unfinished = Vec::new();
+        for (number, submissions) in read_all(&connection).map_err(database::damaged(&path))? {
+            unfinished.extend(submissions);
+            finish.send(number).ok();
+        }
+        let queue = database::group_commit("signer", move |orders| {
+            let (submissions, groups) = sign_all(orders);
+            match store(&mut connection, &submissions, finished.try_iter()) {
+                Ok(number) => {
+                    let stored = Arc::new(Stored(number, finish.clone()));
+                    for (submission, orders) in submissions.into_iter().zip(groups) {
+                        runtime.spawn(see_through(submission, orders, stored.clone()));
+                    }
+                }
+                Err(error) => {
+                    // The bytes may be on the disk all the same, and the next run would send them. New fences prevent that.
+                    groups.iter().for_each(|orders| orders[0].tenure.end(Ending::Interrupted));
+                    fail(groups.into_iter().flatten(), &error.into());
+                }
+            }
+        });
+        Ok(Self { queue, client, unfinished: unfinished.into() })
+    }
+
+    /// Sends the last run's bytes once more before new fences shut them out, so that a quick restart drops no payment.
+    pub async fn finish_earlier_run(&self) {
+        let (client, mut unfinished) =
+            (self.client.with_timeout(EARLIER_RUN_WAIT), std::mem::take(&mut *self.unfinished.lock()));
+        unfinished.retain(|submission| submission.content.last_time() > client.id_time());
+        join_all(unfinished.iter().map(|submission| client.submit(submission, None))).await;
+    }
+}
+
+impl Adapter {
+    /// Has `line` included, and keeps the `claims` until the index has it, even if this call is dropped. It gives None once
+    /// the line is dead or the tenure has ended. The caller then looks its key up again.
+    pub async fn send(
+        self: &Arc<Self>,
+        tenure: Arc<Tenure>,
+        key: KeyNumber,
+        line: Line,
+        claims: Vec<Claim>,
+    ) -> Result<Option<Included>> {
+        let (reply, answer) = oneshot::channel();
+        let order = Order { adapter: self.clone(), tenure, key, line, claims, reply };
+        self.sender.queue.send(order).expect("the signer runs as long as the adapter");
+        answer.await.ok().transpose()
+    }
+}
+
+fn sign_all(mut orders: Vec<Order>) -> (Vec<Submission>, Vec<Vec<Order>>) {
+    orders.retain(|order| !order.tenure.has_ended());
+    // The sort is stable, so an account's lines keep the order of their requests.
+    orders.sort_by_key(|order| order.key);
+    let (mut orders, mut signed) = (orders.into_iter().peekable(), (Vec::new(), Vec::new()));
+    while let Some(first) = orders.next() {
+        let (key, tenure, mut group) = (first.key, first.tenure.clone(), vec![first]);
+        let fits = |next: &Order| next.key == key && Arc::ptr_eq(&next.tenure, &tenure);
+        group.extend(std::iter::from_fn(|| orders.next_if(fits)).take(SUBMISSION_LINES_MAX - 1));
+        match sign(&group) {
+            Ok(submission) if submission.content.terms.generation == Some(tenure.generation.mark()) => {
+                signed.extend([(submission, group)]);
+            }
+            // The client has signed for a newer generation than the one in which the keys were looked up.
+            Ok(_) => tenure.end(Ending::Interrupted),
+            Err(problem) => fail(group, &problem),
+        }
+    }
+    signed
+}
+
+fn sign(group: &[Order]) -> Result<Submission> {
+    let Order { adapter, tenure, key, .. } = &group[0];
+    let unfenced =
+        || Kind::WrongKey.because("the account's key was not in use when the adapter started, so restart it");
+    let action = Action::Lines(group.iter().map(|order| order.line.clone()).collect());
+    Ok(adapter.client.try_sign(
+        tenure.terms(*key).ok_or_else(unfenced)?,
+        &*adapter.keys.get(*key).signer,
+        None,
+        action,
+    )?)
+}
+
+fn fail(orders: impl IntoIterator<Item = Order>, problem: &Problem) {
+    orders.into_iter().for_each(|order| drop(order.reply.send(Err(problem.clone()))));
+}
+
+fn read_all(connection: &Connection) -> rusqlite::Result<Vec<(i64, Vec<Submission>)>> {
+    connection
+        .prepare("SELECT * FROM signed")?
+        .query_map([], |row| Ok((row.get(0)?, decode(row, 1)?)))?
+        .collect()
+}
+
+fn store(
+    connection: &mut Connection,
+    signed: &[Submission],
+    finished: impl Iterator<Item = i64>,
+) -> rusqlite::Result<i64> {
+    let transaction = connection.transaction()?;
+    for number in finished {
+        transaction.prepare_cached("DELETE FROM signed WHERE number = ?")?.execute([number])?;
+    }
+    let number =
+        transaction.prepare_cached("INSERT INTO signed VALUES (NULL, ?)")?.insert([encode(&signed)])?;
+    transaction.commit().map(|()| number)
+}
+
+/// Once the tenure has ended, the claims can go: the next one begins only when the index shows what became of these lines.
+async fn see_through(submission: Submission, orders: Vec<Order>, _stored: Arc<Stored>) {
+    let (adapter, tenure, key) = (orders[0].adapter.clone(), orders[0].tenure.clone(), orders[0].key);
+    let settle = async {
+        let receipt = loop {
+            match adapter.client.submit(&submission, None).await {
+                Ok(receipt) => break Arc::new(receipt),
+                Err(Error::Refused { .. }) => {
+                    submission.content.lines().for_each(|line| adapter.accounts.forget(line.actor()));
+                    adapter.lasts(&tenure, Some(key)).await.ok();
+                    return sleep(RETRY_PAUSE).await;
+                }
+                Err(_) => sleep(RETRY_PAUSE).await,
+            }
+        };
+        let mut claims = Vec::with_capacity(orders.len());
+        for (order, movement) in orders.into_iter().zip(Movement::all_in(receipt.entry(), receipt.header())) {
+            order.reply.send(Ok(Included { booked: movement.into(), receipt: receipt.clone() })).ok();
+            claims.push(order.claims);
+        }
+        if adapter.reach(tenure.generation, receipt.height()).await != Ok(true) {
+            tenure.end(Ending::Interrupted);
+        }
+    };
+    tokio::select! {
+        () = settle => {}
+        _ = tenure.ended() => {}
+    }
+}

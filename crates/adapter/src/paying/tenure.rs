@@ -1,0 +1,182 @@
+//! The time during which this process alone can pay with its keys.
+//!
+//! A tenure begins at a block in whose state every key has the fence that this process has just raised, once the index has
+//! that block. Its submissions sign those fences and that block's generation. So the tenures of all adapters follow each
+//! other on the chain, and none of one's submissions is included after the next has begun.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use switchyard_client::Proofs;
+use switchyard_types::{CurrencyId, Generation, Height, Terms};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::keys::KeyNumber;
+use crate::problem::{Kind, Problem, Result, require};
+use crate::service::Adapter;
+
+const RAISES_AT_ONCE: usize = 2_000;
+const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+/// Two adapters that start together can each get some of the fences. Pauses of different lengths let one get them all.
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
+const SUPERSEDED: &str = "another adapter has taken over, or somebody has raised the fence of one of the keys or replaced it. \
+    This adapter pays no more until it is restarted";
+
+#[derive(Clone)]
+pub enum Phase {
+    Starting,
+    Paying(Arc<Tenure>),
+    Refusing(Problem),
+}
+
+pub struct Tenure {
+    pub generation: Generation,
+    fences: Fences,
+    ending: watch::Sender<Option<Ending>>,
+}
+
+type Fences = HashMap<KeyNumber, u64>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Ending {
+    /// This process begins another tenure.
+    Interrupted,
+    /// It does not, or two adapters would shut out each other's payments by turns.
+    Superseded,
+}
+
+impl Tenure {
+    /// None for a key that no account had when the tenure began.
+    pub fn terms(&self, key: KeyNumber) -> Option<Terms> {
+        self.fences.get(&key).map(|fence| Terms { fence: Some(*fence), ..Terms::of(self.generation) })
+    }
+
+    pub fn end(&self, ending: Ending) {
+        self.ending.send_modify(|first| *first = first.or(Some(ending)));
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.ending.borrow().is_some()
+    }
+
+    pub async fn ended(&self) -> Ending {
+        let ending = self.ending.subscribe().wait_for(Option::is_some).await.map(|ending| *ending);
+        ending.ok().flatten().expect("the tenure holds the sender")
+    }
+}
+
+impl Adapter {
+    /// Waits while the adapter is starting.
+    pub async fn tenure(&self) -> Result<Arc<Tenure>> {
+        let mut phase = self.phase.subscribe();
+        loop {
+            match &*phase.borrow_and_update() {
+                Phase::Paying(tenure) if !tenure.has_ended() => return Ok(tenure.clone()),
+                Phase::Refusing(problem) => return Err(problem.clone()),
+                _ => {}
+            }
+            phase.changed().await.expect("the adapter holds the sender");
+        }
+    }
+
+    /// Whether `tenure` lasts now, by a proof of the fence of `key`. Any one will do, since a successor has raised them all.
+    pub async fn lasts(&self, tenure: &Tenure, key: Option<KeyNumber>) -> Result<bool> {
+        let number = key.or(tenure.fences.keys().next().copied()).expect("a tenure has a key");
+        let key = self.keys.get(number);
+        let read = Box::pin(self.client.latest_account(key.account, Proofs::Checked)).await;
+        let is_recovered = self.client.generation() != tenure.generation;
+        match read.map(|(_, account)| (account.key == key.public).then_some(account.fence)) {
+            Ok(Some(fence)) if fence > tenure.fences[&number] => tenure.end(Ending::Superseded),
+            _ if is_recovered => tenure.end(Ending::Interrupted),
+            Ok(None) => tenure.end(Ending::Superseded),
+            read => drop(read?),
+        }
+        Ok(!tenure.has_ended())
+    }
+
+    pub async fn keep_tenure(&self) -> Infallible {
+        self.sender.finish_earlier_run().await;
+        let (log, mut reported) = (self.options.log, None);
+        loop {
+            match self.begin_tenure().await {
+                Ok(Some(tenure)) => {
+                    log("ready to pay");
+                    reported = None;
+                    self.phase.send_replace(Phase::Paying(tenure.clone()));
+                    if self.watch(&tenure).await == Ending::Superseded {
+                        break;
+                    }
+                    self.phase.send_replace(Phase::Starting);
+                }
+                Ok(None) => {}
+                Err(problem) => {
+                    if reported.replace(problem.kind) != Some(problem.kind) {
+                        log(&format!("not paying yet: {problem}"));
+                    }
+                    let may_pass = matches!(problem.kind, Kind::Unavailable | Kind::Unknown)
+                        || problem.kind.is_refusal();
+                    self.phase.send_replace(if may_pass {
+                        Phase::Starting
+                    } else {
+                        Phase::Refusing(problem)
+                    });
+                }
+            }
+            sleep(RETRY_PAUSE_MAX.mul_f64(rand::random())).await;
+        }
+        log(SUPERSEDED);
+        self.phase.send_replace(Phase::Refusing(Kind::Superseded.because(SUPERSEDED)));
+        std::future::pending().await
+    }
+
+    async fn watch(&self, tenure: &Tenure) -> Ending {
+        loop {
+            match timeout(WATCH_INTERVAL, tenure.ended()).await {
+                Ok(ending) => return ending,
+                Err(_) => drop(self.lasts(tenure, None).await),
+            }
+        }
+    }
+
+    /// None if a recovery or another adapter has come in between.
+    async fn begin_tenure(&self) -> Result<Option<Arc<Tenure>>> {
+        // An adapter that is still running goes on paying while this one catches up, and for good if this one cannot.
+        self.read_fresh(|_| Ok(())).await?;
+        self.read_unit(CurrencyId(0)).await?;
+        let generation = self.client.generation();
+        let raise = |number| async move {
+            let key = self.keys.get(number);
+            self.client.raise_fence(&*key.signer, key.account).await.map(|(fence, _)| (number, fence))
+        };
+        let numbers = Vec::from_iter(self.read_fences().await?.1.into_keys());
+        let raised: Fences =
+            stream::iter(numbers).map(raise).buffer_unordered(RAISES_AT_ONCE).try_collect().await?;
+        let (height, fences) = self.read_fences().await?;
+        let has_begun = fences == raised
+            && self.reach(generation, height).await?
+            && self.client.generation() == generation;
+        Ok(has_begun.then(|| Arc::new(Tenure { generation, fences, ending: watch::Sender::new(None) })))
+    }
+
+    /// The latest fences, all at one height.
+    async fn read_fences(&self) -> Result<(Height, Fences)> {
+        let ids = Vec::from_iter(self.keys.all.iter().map(|key| key.account));
+        let (read, mut fences) =
+            (self.client.accounts(&ids, None, Proofs::Checked).await?, Fences::default());
+        for ((number, key), account) in (0..).zip(&self.keys.all).zip(read.accounts) {
+            let (id, fits) = (key.account, account.key == key.public);
+            require!(
+                fits || self.keys.is_derived,
+                WrongKey,
+                "account {id} does not have the key that adapter.toml gives"
+            );
+            fences.extend(fits.then_some((number, account.fence)));
+        }
+        require!(!fences.is_empty(), WrongKey, "the accounts have new keys, so list them in adapter.toml");
+        Ok((read.height, fences))
+    }
+}

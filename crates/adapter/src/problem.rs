@@ -1,0 +1,97 @@
+//! Why a request has no result.
+
+use std::fmt::Display;
+
+use switchyard_client::{Cause, Error};
+
+pub type Result<T, E = Problem> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{message}")]
+pub struct Problem {
+    pub kind: Kind,
+    pub message: String,
+    /// Where a feed goes on after [`Kind::GivenUp`].
+    pub kept: Option<(u64, String)>,
+}
+
+macro_rules! kinds {
+    ($($kind:ident = $status:literal $name:literal $reason:literal,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Kind { $($kind),* }
+
+        impl Kind {
+            pub fn http_status(self) -> u16 { match self { $(Self::$kind => $status),* } }
+            pub fn name(self) -> &'static str { match self { $(Self::$kind => $name),* } }
+            /// ISO 20022's status reason code.
+            pub fn reason(self) -> &'static str { match self { $(Self::$kind => $reason),* } }
+        }
+    };
+}
+
+kinds! {
+    Malformed = 400 "malformed" "FF01",
+    NoSuchRoute = 400 "no_such_route" "FF01",
+    BadAmount = 400 "bad_amount" "AM12",
+    ZeroAmount = 400 "zero_amount" "AM01",
+    TooManyDecimals = 400 "too_many_decimals" "CH20",
+    WrongCurrency = 400 "wrong_currency" "AM03",
+    Unauthenticated = 401 "unauthenticated" "AG01",
+    Forbidden = 403 "forbidden" "AG01",
+    NotFound = 404 "not_found" "NOOR",
+    Conflict = 409 "conflict" "AM05",
+    GivenUp = 409 "given_up" "NARR",
+    Frozen = 409 "frozen" "AC06",
+    ExceedsOriginal = 409 "exceeds_original" "AM09",
+    TooOld = 410 "too_old" "NARR",
+    TooLarge = 413 "too_large" "FF01",
+    WrongContentType = 415 "wrong_content_type" "FF01",
+    Database = 500 "database" "NARR",
+    Unavailable = 503 "unavailable" "NARR",
+    Paused = 503 "paused" "NARR",
+    Superseded = 503 "superseded" "NARR",
+    HistoryMissing = 503 "history_missing" "NARR",
+    WrongKey = 503 "wrong_key" "NARR",
+    Unknown = 504 "unknown" "NARR",
+}
+
+impl Kind {
+    pub fn because(self, message: impl Display) -> Problem {
+        Problem { kind: self, message: message.to_string(), kept: None }
+    }
+
+    /// Whether the request itself is at fault. Any other problem leaves open whether a payment has been made.
+    pub fn is_refusal(self) -> bool {
+        self.http_status() < 500
+    }
+}
+
+/// Ends the function with a problem of this kind and this message, unless the condition holds.
+macro_rules! require {
+    ($condition:expr, $kind:ident, $($message:tt)*) => {
+        let holds: bool = $condition;
+        if !holds {
+            return Err($crate::problem::Kind::$kind.because(format_args!($($message)*)));
+        }
+    };
+}
+pub(crate) use require;
+
+impl From<Error> for Problem {
+    fn from(error: Error) -> Self {
+        let kind = match &error {
+            Error::Invalid(_) => Kind::Malformed,
+            Error::Refused { cause: Cause::NotFound, .. } => Kind::NotFound,
+            Error::Pruned { .. } => Kind::TooOld,
+            Error::Unknown { .. } | Error::UnknownHold { .. } => Kind::Unknown,
+            _ => Kind::Unavailable,
+        };
+        kind.because(error)
+    }
+}
+
+impl From<rusqlite::Error> for Problem {
+    fn from(error: rusqlite::Error) -> Self {
+        Kind::Database.because(format_args!("the adapter's database has failed: {error}"))
+    }
+}

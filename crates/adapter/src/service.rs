@@ -1,0 +1,112 @@
+//! The adapter's parts, and its start.
+
+use std::convert::Infallible;
+use std::fs::File;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use switchyard_client::{Client, FileError};
+use switchyard_types::ValidatorId;
+use tokio::sync::watch;
+
+use crate::accounts::Accounts;
+use crate::books::follower::Progress;
+use crate::books::index::{Index, IndexWriter};
+use crate::caller::Callers;
+use crate::config::Config;
+use crate::database;
+use crate::http::Server;
+use crate::paying::claims::Claims;
+use crate::paying::keys::KeySet;
+use crate::paying::sender::Sender;
+use crate::paying::tenure::Phase;
+use crate::problem::{Kind, Result};
+
+pub struct Options {
+    pub member: ValidatorId,
+    pub folder: PathBuf,
+    pub listen: SocketAddr,
+    /// How long a request waits for its result.
+    pub timeout: Duration,
+    /// Takes a line for the operator whenever the adapter starts or stops paying.
+    pub log: fn(&str),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error("cannot listen at {address}: {cause}")]
+    Listen { address: SocketAddr, cause: std::io::Error },
+}
+
+/// What requests share. Its calls are in the other files, by subject.
+pub(crate) struct Adapter {
+    pub options: Options,
+    pub config: Config,
+    pub callers: Callers,
+    pub client: Client,
+    pub keys: KeySet,
+    pub accounts: Accounts,
+    pub index: Index,
+    pub progress: watch::Sender<Progress>,
+    pub phase: watch::Sender<Phase>,
+    pub claims: Claims,
+    pub sender: Sender,
+}
+
+/// An adapter that holds its folder and its port.
+pub struct Service {
+    adapter: Arc<Adapter>,
+    server: Server,
+    writer: IndexWriter,
+    _lock: File,
+}
+
+impl Service {
+    /// Asks nothing of the network, which may be down. It must run on a runtime with several threads.
+    pub async fn open(client: Client, options: Options) -> Result<Self, StartError> {
+        let config = Config::load(&options.folder, options.listen)?;
+        let client = client.starting_at(options.member).map_err(|error| config.error(error))?;
+        let (data, lock) = database::lock_folder(&options.folder)?;
+        let (index, writer) = Index::open(&data, client.network_id(), options.member)?;
+        let server = Server::bind(options.listen, &config).await?;
+        let adapter = Adapter {
+            callers: Callers::load(&config)?,
+            keys: KeySet::load(&config, &client.network().genesis, options.member)?,
+            accounts: Accounts::default(),
+            progress: watch::Sender::new(Progress::Checking),
+            phase: watch::Sender::new(Phase::Starting),
+            claims: Claims::default(),
+            sender: Sender::open(&data, client.clone())?,
+            index,
+            options,
+            config,
+            client,
+        };
+        Ok(Self { adapter: Arc::new(adapter), server, writer, _lock: lock })
+    }
+
+    pub fn url(&self) -> String {
+        self.server.url()
+    }
+
+    pub async fn run(self) -> Infallible {
+        let (adapter, follower) = (self.adapter, self.writer);
+        tokio::select! {
+            ended = tokio::spawn(adapter.clone().follow(follower)) => ended.expect("the follower has panicked"),
+            never = adapter.keep_tenure() => never,
+            never = self.server.serve(crate::http::router(adapter.clone())) => never,
+        }
+    }
+}
+
+impl Adapter {
+    /// Gives `work` the time that a request may take.
+    pub async fn in_time<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let late = |_| Kind::Unknown.because("no result came in time. Send the same request again");
+        tokio::time::timeout(self.options.timeout, work).await.map_err(late)?
+    }
+}

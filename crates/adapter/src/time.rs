@@ -1,0 +1,25 @@
+//! Moments as callers write them.
+
+use std::time::Duration;
+
+use switchyard_types::Timestamp;
+
+use crate::problem::{Kind, Result};
+
+/// A date stands for its first moment in UTC.
+pub fn parse(text: &str) -> Result<Timestamp> {
+    let time = text.parse().or_else(|_| format!("{text}T00:00:00Z").parse());
+    let time: jiff::Timestamp =
+        time.map_err(|_| Kind::Malformed.because("write a time as 2027-01-31 or 2027-01-31T17:00:00Z"))?;
+    Ok(Timestamp(time.as_microsecond().try_into().unwrap_or(0)))
+}
+
+pub fn show(time: Timestamp) -> String {
+    let time = i64::try_from(time.0).ok().and_then(|time| jiff::Timestamp::from_microsecond(time).ok());
+    format!("{:.6}", time.unwrap_or(jiff::Timestamp::MAX))
+}
+
+/// The moment that is at least `span` ago by both this machine's clock and a recent block's time, since either may be fast.
+pub fn ago(span: Duration, block_time: Timestamp) -> Timestamp {
+    Timestamp(block_time.min(switchyard_client::now()).0.saturating_sub((Timestamp(0) + span).0))
+}

@@ -1,0 +1,43 @@
+//! An adapter on a network that prunes its history.
+
+use serde_json::json;
+
+use super::service::Adapter;
+use crate::calendar::{Calendar, DAY, OPENING};
+
+#[test]
+fn an_adapter_pays_only_if_it_has_the_last_five_days() {
+    let mut calendar = Calendar::start(Some(3600));
+    let start = |calendar: &Calendar, dir: &str| {
+        Adapter::start(calendar.command(&format!("adapter --member 2 --dir {dir} --listen 127.0.0.1:0")))
+    };
+    let order = json!({"from": 2, "to": 3, "amount": "1", "currency": "XXX"});
+    start(&calendar, "stale").pay("old", &order).json(200);
+    calendar.pass(DAY);
+    let kept = start(&calendar, "kept");
+    kept.pay("new", &order).json(200);
+    calendar.pass_busy_days();
+    calendar.await_answer("statement --account 3 --since 2020-01-01 --until now", |ran| {
+        ran.json["error"] == "pruned"
+    });
+
+    for dir in ["lost", "stale"] {
+        let blind = start(&calendar, dir);
+        blind.pay("new", &order).fails(503, "history_missing");
+        blind.get("/v1/payments/new").fails(503, "history_missing");
+    }
+    assert_eq!(kept.pay("old", &order).json(200)["repeat"], true);
+    assert_eq!(kept.follow(&mut "0".into()).len(), 2);
+    kept.get("/v1/payments/none").fails(404, "not_found");
+    drop(kept);
+
+    calendar.pass(5 * DAY + DAY / 24);
+    calendar.net.folder.write("kept/adapter.toml", "keep_days = 5");
+    for dir in ["lost", "stale", "kept"] {
+        let adapter = start(&calendar, dir);
+        assert_eq!(adapter.pay("newest", &order).json(200)["repeat"], dir != "lost");
+        adapter.get("/v1/feed?after=0").fails(410, "too_old");
+        assert_eq!(adapter.get("/v1/feed").json(200)["entries"].as_array().unwrap().len(), 1);
+    }
+    assert_eq!(calendar.balance(3), OPENING + 3);
+}

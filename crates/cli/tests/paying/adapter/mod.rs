@@ -1,0 +1,27 @@
+//! A bank's adapter, as its callers meet it.
+
+mod access;
+mod crashes;
+mod history;
+mod json;
+mod service;
+
+use switchyard_harness::testnet::Spec;
+use switchyard_types::FaultModel;
+
+use self::service::Adapter;
+use crate::OPENING;
+use crate::fixture::{Folder, Net};
+
+/// Accounts 0 to 3 have euros, 4 to 7 dollars, 8 to 11 euros again, and so on. Account `a` is held at member `a % 4`.
+fn start_net() -> Net {
+    let mut spec = Spec::local(4, 40, "pbft", FaultModel::Byzantine).unwrap();
+    (spec.test.opening_balance, spec.currencies) = (OPENING, vec![("EUR".into(), 2), ("USD".into(), 2)]);
+    let mut net = Net::write(&spec);
+    net.start_all();
+    net
+}
+
+fn start_adapter(folder: &Folder, member: u16, dir: &str) -> Adapter {
+    Adapter::start(folder.command(&format!("adapter --member {member} --dir {dir} --listen 127.0.0.1:0")))
+}

@@ -1,0 +1,137 @@
+//! A running adapter, and the least that it takes to call one.
+
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustls::pki_types::CertificateDer;
+use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+use serde_json::Value;
+
+pub struct Adapter {
+    pub process: Child,
+    pub http: Http,
+}
+
+impl Adapter {
+    /// Returns as soon as it listens, which is before it can pay.
+    pub fn start(mut command: Command) -> Self {
+        let mut process = command.arg("--json").stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+        let line = BufReader::new(process.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+        let said: Value = serde_json::from_str(&line).unwrap();
+        let (_, address) = said["url"].as_str().unwrap_or_else(|| panic!("{said}")).split_once("//").unwrap();
+        Self { process, http: Http { address: address.into(), headers: Vec::new(), tls: None } }
+    }
+}
+
+impl std::ops::Deref for Adapter {
+    type Target = Http;
+
+    fn deref(&self) -> &Http {
+        &self.http
+    }
+}
+
+impl Drop for Adapter {
+    fn drop(&mut self) {
+        self.process.kill().and_then(|()| self.process.wait()).ok();
+    }
+}
+
+#[derive(Clone)]
+pub struct Http {
+    pub address: String,
+    headers: Vec<(&'static str, String)>,
+    tls: Option<Arc<ClientConfig>>,
+}
+
+#[derive(Debug)]
+pub struct Reply {
+    pub status: u16,
+    pub head: String,
+    pub body: String,
+}
+
+impl Reply {
+    #[track_caller]
+    pub fn json(&self, status: u16) -> Value {
+        assert_eq!(self.status, status, "{}", self.body);
+        serde_json::from_str(&self.body).unwrap()
+    }
+
+    #[track_caller]
+    pub fn fails(&self, status: u16, error: &str) {
+        assert_eq!(self.json(status)["error"], error, "{}", self.body);
+    }
+}
+
+impl Http {
+    pub fn with(&self, name: &'static str, value: &str) -> Self {
+        Self { headers: [&self.headers[..], &[(name, value.into())]].concat(), ..self.clone() }
+    }
+
+    pub fn trusting(&self, certificate: &CertificateDer) -> Self {
+        let mut roots = RootCertStore::empty();
+        roots.add(certificate.clone()).unwrap();
+        let builder = ClientConfig::builder_with_provider(switchyard_trust::PROVIDER.clone());
+        let tls = builder.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
+        Self { tls: Some(tls.with_no_client_auth().into()), ..self.clone() }
+    }
+
+    pub fn get(&self, path: &str) -> Reply {
+        self.call("GET", path, b"").unwrap()
+    }
+
+    pub fn put(&self, path: &str, body: &Value) -> Reply {
+        self.call("PUT", path, body.to_string().as_bytes()).unwrap()
+    }
+
+    pub fn pay(&self, key: &str, order: &Value) -> Reply {
+        self.put(&format!("/v1/payments/{key}"), order)
+    }
+
+    /// Reads the feed to its end, and moves the `cursor` there.
+    pub fn follow(&self, cursor: &mut String) -> Vec<Value> {
+        let mut entries = Vec::new();
+        loop {
+            let page = self.get(&format!("/v1/feed?after={cursor}")).json(200);
+            entries.extend(page["entries"].as_array().unwrap().iter().cloned());
+            *cursor = page["cursor"].as_str().unwrap().into();
+            if page["more"] == false {
+                return entries;
+            }
+        }
+    }
+
+    pub fn call(&self, method: &str, path: &str, body: &[u8]) -> io::Result<Reply> {
+        let kind = if method == "POST" { "application/xml" } else { "application/json" };
+        let usual = [("host", "localhost"), ("connection", "close"), ("content-type", kind)];
+        let mut headers = std::collections::BTreeMap::from(usual);
+        headers.extend(self.headers.iter().map(|(name, value)| (*name, value.as_str())));
+        let headers = String::from_iter(headers.iter().map(|(name, value)| format!("{name}: {value}\r\n")));
+        let head = format!("{method} {path} HTTP/1.1\r\n{headers}content-length: {}\r\n\r\n", body.len());
+        let (request, socket) = ([head.as_bytes(), body].concat(), TcpStream::connect(&self.address)?);
+        socket.set_read_timeout(Some(Duration::from_secs(120)))?;
+        match &self.tls {
+            None => exchange(socket, &request),
+            Some(tls) => {
+                let session = ClientConnection::new(tls.clone(), "localhost".try_into().unwrap()).unwrap();
+                exchange(StreamOwned::new(session, socket), &request)
+            }
+        }
+    }
+}
+
+/// The adapter may answer and hang up before it has read a request that it refuses.
+fn exchange(mut stream: impl Read + Write, request: &[u8]) -> io::Result<Reply> {
+    let mut bytes = Vec::new();
+    drop((stream.write_all(request), stream.read_to_end(&mut bytes)));
+    let text = String::from_utf8(bytes).map_err(io::Error::other)?;
+    let whole = text
+        .split_once("\r\n\r\n")
+        .filter(|(head, body)| head.contains(&format!("length: {}\r", body.len())));
+    let (head, body) = whole.ok_or(io::ErrorKind::UnexpectedEof)?;
+    Ok(Reply { status: head[9..12].parse().unwrap(), head: head.into(), body: body.into() })
+}
