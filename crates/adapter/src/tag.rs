@@ -64,7 +64,7 @@ mod tests {
     #[test]
     fn a_key_always_has_the_same_tag() {
         let tag = Tag::of_key("invoice-17").unwrap();
-        assert_eq!(tag.to_string(), "PIN");
+        assert_eq!(tag.to_string(), "e66d5788-1ec5-4843-b177-fc8384b415b2");
         assert_eq!(Tag::of_key(&tag.to_string().to_uppercase()), Ok(tag));
         for original in [None, Some(Tag([7; 16]))] {
             assert_eq!(Tag::key_of(&tag.stamp(original, Some(Digest([1; 32])), Operation::Pay)), Some(tag));

@@ -13,7 +13,7 @@ mod revocation;
 
 pub use certificate::Fingerprint;
 pub use clients::{Admission, Clients, Role};
-pub use handshake::{client_config, server_config};
+pub use handshake::{PROVIDER, client_config, server_config};
 pub use identity::{Chain, Identity};
 pub use list::TrustList;
 

@@ -7,16 +7,16 @@ use crate::calendar::{Calendar, DAY, OPENING};
 
 #[test]
 fn an_adapter_pays_only_if_it_has_the_last_five_days() {
-    let mut calendar = Calendar::start(Some(3600));
+    let mut calendar = Calendar::start(Some(1));
     let start = |calendar: &Calendar, dir: &str| {
         Adapter::start(calendar.command(&format!("adapter --member 2 --dir {dir} --listen 127.0.0.1:0")))
     };
     let order = json!({"from": 2, "to": 3, "amount": "1", "currency": "XXX"});
     start(&calendar, "stale").pay("old", &order).json(200);
-    calendar.pass(DAY);
     let kept = start(&calendar, "kept");
     kept.pay("new", &order).json(200);
-    calendar.pass_busy_days();
+    (0..2).for_each(|_| calendar.pass_busy_days());
+    calendar.run("transfer --from 8 --to 9 --amount 1").done();
     calendar.await_answer("statement --account 3 --since 2020-01-01 --until now", |ran| {
         ran.json["error"] == "pruned"
     });
