@@ -113,7 +113,7 @@ impl Reports {
         let shift = heartbeat_interval(self.committee) * HEARTBEATS_PER_SHIFT;
         let shifts = (time.0 / shift.as_micros() as u64) as usize;
         let first = if room < size { shifts * (room - 1) % size } else { 0 };
-        (origin.index() + size - first) % size
+        (self.committee.place_of(origin) + size - first) % size
     }
 
     /// For how many of `origin`'s batches the others' lists have room. Where that may be none, it must first have

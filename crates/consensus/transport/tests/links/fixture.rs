@@ -56,32 +56,45 @@ impl Network {
         let mut chain = EpochChain::new(&self.genesis);
         let validators = self.genesis.committee().validators();
         for number in 1..newest {
-            let epoch = chain.current();
-            let key = |validator: ValidatorId, epoch| SecretKey::from_seed(&key_seed(validator.0, epoch));
-            let mut next = EpochConfig {
-                number: EpochNumber(number + 1),
-                validators: validators.clone().map(|id| key(id, number + 1).public_key()).collect(),
-                ..epoch.config.clone()
-            };
-            next.follow_by(&epoch.config, &self.genesis.id(), round.is_decided().then(Recovery::default));
-            let generation = epoch.config.generation;
-            let (height, next_epoch) = (Height(number), Some(Box::new(next)));
-            let (epoch_number, state_root) = (EpochNumber(number), Digest([round.is_decided().into(); 32]));
-            let header = Header {
-                height,
-                epoch: epoch_number,
-                generation,
-                next_epoch,
-                state_root,
-                ..self.genesis.header()
-            };
-            let slot = Slot { kind: SEAL, round, sequence: Sequence(0) };
-            let statement = Statement { slot, subject: Digest::ZERO, claim: epoch.claim_of(&header) };
-            let seal = |id| (id, epoch.sign(id, &key(id, number), statement).signature);
-            let certificate = Certificate { statement, signatures: validators.clone().map(seal).collect() };
-            chain.extend(&Handoff { header, certificate }).unwrap();
+            let key = |id: ValidatorId| SecretKey::from_seed(&key_seed(id.0, number + 1)).public_key();
+            self.end_epoch(&mut chain, round, number, |next| {
+                next.validators = validators.clone().map(key).collect()
+            });
         }
         chain
+    }
+
+    /// Its members seal with the [seeds](key_seed) of the epoch `keys`.
+    pub fn end_epoch(
+        &self,
+        chain: &mut EpochChain,
+        round: Round,
+        keys: u64,
+        change: impl FnOnce(&mut EpochConfig),
+    ) {
+        let (epoch, number) = (chain.current(), chain.current().epoch.0);
+        let mut next = EpochConfig { number: EpochNumber(number + 1), ..epoch.config.clone() };
+        change(&mut next);
+        next.follow_by(&epoch.config, &self.genesis.id(), round.is_decided().then(Recovery::default));
+        let generation = epoch.config.generation;
+        let (height, next_epoch) = (Height(number), Some(Box::new(next)));
+        let (epoch_number, state_root) = (EpochNumber(number), Digest([round.is_decided().into(); 32]));
+        let header = Header {
+            height,
+            epoch: epoch_number,
+            generation,
+            next_epoch,
+            state_root,
+            ..self.genesis.header()
+        };
+        let slot = Slot { kind: SEAL, round, sequence: Sequence(0) };
+        let statement = Statement { slot, subject: Digest::ZERO, claim: epoch.claim_of(&header) };
+        let seal = |id: ValidatorId| {
+            (id, epoch.sign(id, &SecretKey::from_seed(&key_seed(id.0, keys)), statement).signature)
+        };
+        let certificate =
+            Certificate { statement, signatures: epoch.committee().validators().map(seal).collect() };
+        chain.extend(&Handoff { header, certificate }).unwrap();
     }
 }
 
@@ -91,6 +104,7 @@ pub fn key_seed(validator: u16, epoch: u64) -> [u8; 32] {
 
 pub struct Node {
     pub transport: Transport,
+    pub proved: Option<Committee>,
     pub links: Vec<(u16, bool)>,
     pub frames: Vec<(u16, Vec<u8>)>,
 }
@@ -102,7 +116,7 @@ impl Node {
 
     pub fn start_on(options: Options, wan: Option<Wan>) -> Self {
         let transport = Transport::start(options, OUTBOUND_BYTES_PER_PEER, wan).unwrap();
-        Self { transport, links: Vec::new(), frames: Vec::new() }
+        Self { transport, proved: None, links: Vec::new(), frames: Vec::new() }
     }
 
     pub fn turn(&mut self) {
@@ -110,7 +124,7 @@ impl Node {
         let note = |event: Event<'_>| match event {
             Event::Frame { from, frame } => self.frames.push((from.0, frame.to_vec())),
             Event::Link { peer, wire } => self.links.push((peer.0, wire.is_some())),
-            Event::Proved(_) => {}
+            Event::Proved(epochs) => self.proved = Some(epochs.current().committee()),
         };
         self.transport.poll(Instant::now() + Duration::from_millis(1), note).unwrap();
     }

@@ -1,6 +1,7 @@
 mod datagrams;
 mod dialling;
 mod fixture;
+mod members;
 
 use std::io::Read;
 use std::net::TcpStream;

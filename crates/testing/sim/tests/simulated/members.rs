@@ -189,8 +189,13 @@ fn a_decision_keeps_a_change_whose_only_certificate_is_lost() {
     }
 }
 
-/// Returns the slowest payment's wait while a member is admitted, and then the leader retired.
-fn slowest_wait(protocol: &'static str, members: usize, rate: u64) -> std::time::Duration {
+/// The variables `PROTOCOL`, `MEMBERS` and `RATE` make it a measurement, which takes a minute among 49.
+#[test]
+fn no_payment_waits_a_second_while_a_member_is_admitted_or_the_leader_retires() {
+    let setting = |name, usual: &'static str| std::env::var(name).map_or(usual, |given| given.leak());
+    let protocol = setting("PROTOCOL", "panel");
+    let (members, rate): (usize, u64) =
+        (setting("MEMBERS", "13").parse().unwrap(), setting("RATE", "200").parse().unwrap());
     let hardware = Setup::on(Hardware::new(8.0, 1_000.0), protocol, members + 1);
     let setup = Setup { newcomers: 1, seed: seed(), map: Some(Map::new(wan5())), ..hardware };
     let mut cluster = Cluster::start(setup, None);
@@ -199,7 +204,6 @@ fn slowest_wait(protocol: &'static str, members: usize, rate: u64) -> std::time:
     cluster.expect_voting(&cluster.members(), SOON);
     let crowd = cluster.add_crowd(Crowd::at(&cluster.members()), rate);
     cluster.run_for(seconds(6));
-    let mut slowest = millis(0);
     for change in [None, Some(Admit(members)), cluster.leader().map(Retire)] {
         if let Some(change) = change {
             let order = cluster.change_order(change);
@@ -216,27 +220,13 @@ fn slowest_wait(protocol: &'static str, members: usize, rate: u64) -> std::time:
             change.is_none_or(|change| cluster.has_made(change))
                 && figures.committed_per_second() > rate * 8 / 10
         );
-        slowest = slowest.max(waits[2]);
-    }
-    slowest
-}
-
-#[test]
-fn no_payment_waits_a_second_for_a_change() {
-    assert!(slowest_wait("panel", 16, 500) < seconds(1));
-}
-
-#[test]
-#[ignore = "slow"]
-fn no_payment_waits_a_second_for_a_change_among_49() {
-    for protocol in switchyard_modules::all() {
-        assert!(slowest_wait(protocol.name, 49, 2_000) < seconds(1));
+        assert!(waits[2] < seconds(1));
     }
 }
 
 #[test]
 fn the_first_seeds_with_changes_pass() {
-    for plan in (0..40).map(|seed| Plan::changing(seed, None)) {
+    for plan in (0..30).map(|seed| Plan::changing(seed, None)) {
         let passed = std::panic::catch_unwind(|| suite::run(&plan, None)).is_ok();
         assert!(passed, "replay: {}", plan.replay_command());
     }

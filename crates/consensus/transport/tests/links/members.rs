@@ -1,0 +1,63 @@
+//! Links across changes of members.
+
+use switchyard_transport::{Noticer, Options};
+use switchyard_types::*;
+
+use crate::fixture::*;
+
+fn retire(member: u16) -> impl FnOnce(&mut EpochConfig) {
+    move |next| next.retire(ValidatorId(member))
+}
+
+#[test]
+fn a_newcomer_gets_links_once_it_is_admitted_and_the_others_keep_theirs() {
+    let mut network = Network::new(3);
+    let Member { validator_key, operator_key, .. } = network.genesis.members.pop().unwrap();
+    let founder = |me| Node::start(Options { peers: network.peers[..2].to_vec(), ..network.options(me) });
+    let mut nodes = [founder(0), founder(1), network.start(2)];
+    run_until(&mut nodes, |[a, b, new]| {
+        a.is_linked(1) && b.is_linked(0) && new.fails_with(0, "not its key in epoch 1")
+    });
+
+    let mut epochs = EpochChain::new(&network.genesis);
+    network.end_epoch(&mut epochs, Round(0), 1, |next| _ = next.admit(validator_key, operator_key));
+    nodes[0].transport.pin(&epochs);
+    // Validator 1 can learn of the admission only from the newcomer itself.
+    run_until(&mut nodes, |[a, b, new]| a.is_linked(2) && b.is_linked(2) && new.is_linked(1));
+    assert!(nodes.iter().all(|node| node.proved == Some(Committee::new(3))));
+    assert_eq!(nodes[0].links, [(1, true), (2, true)]);
+}
+
+#[test]
+fn a_leaver_is_cut_off_and_told_why_but_dismissed_only_by_a_quorum_that_has_saved_it() {
+    let network = Network::new(3);
+    let (founding, mut epochs) = (network.epochs(1), network.epochs(1));
+    network.end_epoch(&mut epochs, Round(0), 1, retire(0));
+    let start = |me, known: &EpochChain| {
+        let node = Node::start(Options { epochs: known.clone(), ..network.options(me) });
+        let noticer = Noticer { decision: Box::new(|_| None), take: Box::new(drop) };
+        node.transport.connector().exchange_notices(&founding, noticer);
+        node
+    };
+    let mut nodes = [start(0, &founding), start(1, &founding), start(2, &epochs)];
+    nodes[1].transport.pin(&epochs);
+    run_until(&mut nodes, |[leaver, ..]| {
+        leaver.proved.is_some() && [1, 2].iter().all(|&peer| leaver.fails_with(peer, "member 0 has retired"))
+    });
+    assert!(!nodes[0].transport.connector().is_dismissed() && !nodes[1].is_linked(0));
+    nodes[2].transport.pin(&epochs);
+    run_until(&mut nodes, |[leaver, ..]| leaver.transport.connector().is_dismissed());
+}
+
+#[test]
+fn a_retirement_that_a_recovery_gave_up_neither_counts_nor_prevents_a_link() {
+    let network = Network::new(3);
+    let (mut standing, mut given_up) = (network.epochs(1), network.epochs(1));
+    network.end_epoch(&mut standing, Round(1 << 63), 1, |_| {});
+    network.end_epoch(&mut given_up, Round(0), 1, retire(2));
+    network.end_epoch(&mut given_up, Round(0), 1, |_| {});
+    let mut nodes = [(0, standing), (1, given_up)]
+        .map(|(me, epochs)| Node::start(Options { epochs, ..network.options(me) }));
+    link(&mut nodes);
+    assert_eq!(nodes[0].proved, None);
+}
