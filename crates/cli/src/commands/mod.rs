@@ -3,6 +3,7 @@
 mod account;
 mod adapter;
 mod audit;
+pub mod audit;
 mod balance;
 mod bench;
 mod block;

@@ -14,12 +14,13 @@ fn an_adapter_pays_only_if_it_has_the_last_five_days() {
     let order = json!({"from": 2, "to": 3, "amount": "1", "currency": "XXX"});
     start(&calendar, "stale").pay("old", &order).json(200);
     let kept = start(&calendar, "kept");
-    kept.pay("new", &order).json(200);
-    (0..2).for_each(|_| calendar.pass_busy_days());
-    calendar.run("transfer --from 8 --to 9 --amount 1").done();
-    calendar.await_answer("statement --account 3 --since 2020-01-01 --until now", |ran| {
-        ran.json["error"] == "pruned"
-    });
+    let height = kept.pay("new", &order).json(200)["height"].take();
+    calendar.write_file("others.csv", (0..130_000).map(|_| (8, 9, 1)));
+    while (0..4).any(|validator| {
+        calendar.run(&format!("block {height} --validator {validator}")).json["error"] != "pruned"
+    }) {
+        calendar.run("submit others.csv --results others-results.csv").done();
+    }
 
     for dir in ["lost", "stale"] {
         let blind = start(&calendar, dir);
