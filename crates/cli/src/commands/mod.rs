@@ -2,7 +2,6 @@
 
 mod account;
 mod adapter;
-mod audit;
 pub mod audit;
 mod balance;
 mod bench;
