@@ -12,6 +12,7 @@
 //! | `history` | answers peers from disk |
 //! | `archive` | reads blocks back from the archive before they are pruned |
 //! | `monitor` | HTTP |
+//! | `pager` | takes the page faults of a growing heap |
 //! | `watcher` | follows changes to files, and the room on the disks |
 //!
 //! The gateway has its own. An [`observer`] is made of the same parts, without the engine and the links.
@@ -31,6 +32,7 @@ mod listen;
 mod mailbox;
 mod monitor;
 pub mod observer;
+mod pager;
 mod release;
 mod replies;
 mod signals;

@@ -26,6 +26,7 @@ use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
 use self::allocations::Allocations;
 pub use self::http::serve;
+pub(crate) use self::metrics::resident_bytes;
 pub use self::progress::Progress;
 pub use self::recorder::Recorder;
 use crate::{Config, LogLevel};
