@@ -8,6 +8,8 @@ use crate::LinkError;
 
 /// The most that an item with a payload adds to it.
 pub(crate) const ITEM_OVERHEAD_BYTES: usize = 15;
+/// What a frame or a call adds, whose head is only its kind.
+pub(crate) const BARE_ITEM_BYTES: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Reliable {
@@ -98,8 +100,7 @@ impl Packet {
 
     /// Fills the packet to its last byte with a call.
     pub fn pad(&mut self) {
-        const CALL_BYTES: usize = 3;
-        self.put(Head::Call, &vec![0; self.bytes_max - self.bytes.len() - CALL_BYTES]);
+        self.put(Head::Call, &vec![0; self.bytes_max - self.bytes.len() - BARE_ITEM_BYTES]);
     }
 
     /// Returns whether the item fitted.

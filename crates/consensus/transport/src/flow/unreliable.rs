@@ -7,7 +7,7 @@ use bytes::Bytes;
 use switchyard_types::link::{Lane, UNRELIABLE_WAIT_MAX};
 
 use super::ENTRY_BYTES;
-use super::packet::{Head, Packet, cut};
+use super::packet::{BARE_ITEM_BYTES, Head, ITEM_OVERHEAD_BYTES, Packet, cut};
 
 #[derive(Default)]
 pub(super) struct Queue {
@@ -55,7 +55,7 @@ impl Queue {
         while let Some((_, frame)) = self.frames.front() {
             let mut parts = cut(frame.len(), payload_bytes_max);
             let count = parts.len();
-            if count > 1 {
+            if frame.len() + BARE_ITEM_BYTES > payload_bytes_max + ITEM_OVERHEAD_BYTES {
                 let (number, sent) = self.parts_sent.get_or_insert_with(|| {
                     *splits = splits.wrapping_add(1);
                     (*splits, 0)
@@ -105,5 +105,24 @@ impl Joiner {
         self.bytes = 0;
         let whole = Vec::from_iter(std::mem::take(&mut self.parts).into_values()).concat();
         (whole.len() <= Lane::Signals.frame_bytes_max()).then_some(whole)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use switchyard_types::link::PIECE_FRAME_BYTES;
+
+    use super::*;
+    use crate::envelope::ENVELOPE_BYTES;
+    use crate::flow::{STAMP_BYTES, payload_bytes_max};
+
+    #[test]
+    fn a_whole_piece_fits_a_datagram_over_ipv6_too() {
+        const DATAGRAM_BYTES: usize = 1_440;
+        let (mut queue, mut packet) = (Queue::default(), Packet::default());
+        queue.push(Instant::now(), vec![1; PIECE_FRAME_BYTES].into());
+        packet.begin(DATAGRAM_BYTES - ENVELOPE_BYTES - STAMP_BYTES);
+        queue.fill(&mut packet, payload_bytes_max(DATAGRAM_BYTES), &mut 0);
+        assert!(queue.is_empty());
     }
 }
