@@ -90,3 +90,43 @@ fn the_cores_largest_messages_fit_their_frames() {
         assert_fits(committee, "a heartbeat", &Message::Heartbeat(Box::new(heartbeat)));
     }
 }
+
+/// A third each of payments, holds and acceptances, under 1,000 keys and among 300 million accounts. Every free bit is random.
+fn retail_submission(number: u64) -> Submission {
+    let draw = |field: u8| switchyard_crypto::HashDomain::new("noise").hash_value(&(number, field));
+    let below = |field, end: u32| u32::from_le_bytes(*draw(field).0.first_chunk().unwrap()) % end;
+    let [from, to] = [0, 1].map(|field| AccountId(below(field, 300_000_000)));
+    let (amount, time) = (below(2, 10_000).into(), Timestamp(1_800_000_000_000_000 + 25 * number));
+    let mut line = Line::from(Transfer { from, to, amount, reference: String::new() });
+    (line.detail.tag, line.detail.digest) = (draw(3).0.first_chunk().copied(), Some(draw(4)));
+    line.detail.operation = match below(5, 3) {
+        0 => Operation::Pay,
+        1 => Operation::Hold { until: time },
+        _ => Operation::Accept { hold: borsh::from_slice(&draw(6).0).unwrap(), held: amount },
+    };
+    let id = SubmissionId::new(time, draw(7).0.first_chunk().unwrap());
+    let terms = Terms { generation: borsh::from_slice(&[1; 9]).unwrap(), ..Terms::VERSION_2 };
+    Submission {
+        key: PublicKey(switchyard_crypto::HashDomain::new("key").hash_value(&(from.0 % 1_000)).0),
+        signature: Signature([draw(8).0, draw(9).0].as_flattened().try_into().unwrap()),
+        content: Content { id, terms, name: None, action: Action::Lines(vec![line]) },
+    }
+}
+
+#[test]
+fn a_dealt_submission_weighs_little_more_than_its_145_random_bytes() {
+    const SUBMISSIONS: u64 = 400;
+    let (mut abridger, mut sums) = (Abridger::default(), [0; 3]);
+    for turn in 0..200 {
+        let submissions = (turn * SUBMISSIONS..).take(SUBMISSIONS as usize).map(retail_submission);
+        let batch = Batch::of(&Vec::from_iter(submissions)).unwrap();
+        let alone = Message::Batch(batch.clone(), BatchNumber(turn)).encode();
+        let dealt =
+            Parcel::Batch(batch.clone(), BatchNumber(turn)).contents(Time(10_000 * turn), &mut abridger);
+        let sizes = [batch.bytes().len(), alone.len(), dealt.len()];
+        sums.iter_mut().zip(sizes).filter(|_| turn >= 100).for_each(|(sum, bytes)| *sum += bytes as u64);
+    }
+    let [plain, alone, dealt] = sums.map(|sum| sum / (100 * SUBMISSIONS));
+    println!("{plain} {alone} {dealt}");
+    assert!(dealt <= 155, "{dealt} bytes, of {plain} unpacked and {alone} in a batch that travels alone");
+}
