@@ -27,11 +27,16 @@ impl Cluster {
         let (height, amnesia) =
             (recovered.tip.header.height, recovered.amnesia.as_deref().unwrap_or("intact"));
         self.log(Detail::Events, format_args!("{machine} starts at height {height}, {amnesia}"));
-        self.enforce(machine, self.check_recovered(machine, &recovered));
-        self.machines[machine].saved.adopt(&recovered);
         let (witnessed, found) = (self.epoch().config.number, recovered.epochs.current().config.number);
         let logged = self.machines[machine].logged_handoff.take();
         let unwitnessed = logged.filter(|last| last.epoch == witnessed && found > witnessed);
+        if let Some(last) = &unwitnessed {
+            let Machine { validator, saved, .. } = &self.machines[machine];
+            let verdict = self.witness.saw_commit(*validator, saved, last);
+            self.enforce(machine, verdict);
+        }
+        self.enforce(machine, self.check_recovered(machine, &recovered));
+        self.machines[machine].saved.adopt(&recovered);
         self.machines[machine].failure = None;
         self.machines[machine].life += 1;
         let Machine { data_disk, epochs_disk, .. } = &self.machines[machine];
