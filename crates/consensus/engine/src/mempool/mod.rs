@@ -33,7 +33,7 @@ use self::reports::Reports;
 use self::window::Window;
 use crate::budget::PIPELINE_BYTES_MAX;
 use crate::tuning::{BURST_MEMORY, LATE_BATCH_INTERVAL_MAX, QUEUEING_MAX, REPORT_AFTER};
-use crate::wire::{BatchNumber, Heartbeat, Holdings, Overdue, Request};
+use crate::wire::{BatchNumber, DEALT_BYTES_MIN, Heartbeat, Holdings, Overdue, Request};
 use crate::{Room, Set};
 
 const PIPELINE_BYTES_MIN: usize = 1 << 20;
@@ -101,6 +101,8 @@ pub struct Mempool {
     pub detour: Duration,
     /// When this validator's clients last sent far more than usual, in more than one batch.
     surged: Option<Time>,
+    /// When each peer last sent a batch that was worth dealing.
+    last_large_batches: BTreeMap<ValidatorId, Time>,
     rations: Rations,
     pub load: Load,
     /// How many other origins report a batch of their own, as of the last review.
@@ -122,6 +124,7 @@ impl Mempool {
             own_window: Window::default(),
             detour: Duration::ZERO,
             surged: None,
+            last_large_batches: BTreeMap::new(),
             rations: Rations::new(committee),
             load: Load::default(),
             others_waiting: 0,
@@ -144,7 +147,8 @@ impl Mempool {
         let parts = self.load.bytes_per_own_byte().clamp(1, self.committee.size());
         let spare = spare.max(PIPELINE_BYTES_MIN / 2 / parts);
         let brief = self.load.capacity_bytes(QUEUEING_MAX).map(|bytes| bytes / (1 + self.others_waiting));
-        let window = self.own_window.bytes(spare.clamp(OWN_SPARE_BYTES_MIN, 2 * BATCH_BYTES_MAX), brief);
+        let spare = spare.clamp(OWN_SPARE_BYTES_MIN, 2 * BATCH_BYTES_MAX) + self.vacated_bytes(now);
+        let window = self.own_window.bytes(spare, brief);
         let used = self.pool.queue(self.me).map(|queued| queued.id.bytes as usize).sum();
         let bytes = (window + BATCH_BYTES_MAX + Room::RESERVED_BYTES).saturating_sub(used);
         Room {
@@ -152,6 +156,16 @@ impl Mempool {
             window_bytes: window.saturating_sub(used),
             line_bytes: usize::MAX,
         }
+    }
+
+    /// The room that a busy origin has left, if it has just stopped. Its clients go to a single stand-in, whose window
+    /// would take most of a second to grow to their load.
+    fn vacated_bytes(&self, now: Time) -> usize {
+        let has_stopped = |(&origin, &last): (&ValidatorId, &Time)| {
+            (QUEUEING_MAX..BURST_MEMORY).contains(&(now - last)) && self.pool.credit.is_busy(origin)
+        };
+        let bytes = self.load.bytes_per_second(now) * QUEUEING_MAX.as_secs_f64();
+        if self.last_large_batches.iter().any(has_stopped) { bytes as usize } else { 0 }
     }
 
     /// While this validator's batches are late, or will be by their detour, it makes no more of them than it can report.
@@ -209,6 +223,8 @@ impl Mempool {
         let id = batch.id();
         let arrival = self.pool.add(now, batch, origin);
         if arrival == Arrival::New {
+            let large_from = origin.filter(|_| id.bytes as usize >= DEALT_BYTES_MIN);
+            self.last_large_batches.extend(large_from.map(|origin| (origin, now)));
             if self.pool.checked(id).is_none() {
                 let turn = origin.map_or(0, |origin| self.pool.last_turn(origin));
                 self.checker.add(Unchecked { id, from, turn });
