@@ -29,8 +29,7 @@ impl Core {
     /// Whether this machine is slow, and its clients would wait far less at any other. A busy origin keeps them for
     /// longer, since the leader must carry their load in small batches once they have scattered.
     fn is_straggling(&self) -> bool {
-        let borne = SLOW_TRAILING
-            * if self.router.busy.contains(self.me()) && !switchyard_protocol::x('B') { 4 } else { 1 };
+        let borne = SLOW_TRAILING * if self.router.busy.contains(self.me()) { 4 } else { 1 };
         self.peers[self.me()].slow && self.trailing() > borne
     }
 
@@ -167,8 +166,7 @@ impl Core {
         } else {
             self.own_batches.last_carried.is_none_or(settled)
         };
-        let has_alibi = self.router.busy.contains(source)
-            && (switchyard_protocol::x('A') || self.router.has_blamed_lately(self.now));
+        let has_alibi = self.router.busy.contains(source) && self.router.has_blamed_lately(self.now);
         if was_linked
             && should_have_sent
             && !self.is_behind()
@@ -177,16 +175,6 @@ impl Core {
             && !(has_alibi && self.mempool.quarantine.excuses_for_relays(self.now, source))
             && self.mempool.quarantine.name(self.now, source)
         {
-            if switchyard_protocol::x('d') {
-                eprintln!(
-                    "{:?} {} names {source} lag {:?} busy {} blamed {}",
-                    self.now - Time(0),
-                    self.me(),
-                    self.trailing(),
-                    self.router.busy.contains(source),
-                    self.router.has_blamed_lately(self.now)
-                );
-            }
             // The next leader should hear of it before it proposes.
             self.timers.heartbeat = self.now;
         }

@@ -331,8 +331,7 @@ impl Peers {
     pub fn judge_own_speed(&mut self, now: Time, trailing: Duration) {
         let usual_strain = self.usual_strain(now);
         let own = &mut self.peers[self.me.index()];
-        own.slow =
-            !switchyard_protocol::x('N') && self.slowness.judge(now, own.strain, usual_strain, trailing);
+        own.slow = self.slowness.judge(now, own.strain, usual_strain, trailing);
     }
 
     /// A silent peer's last sample is left out, since it may have been long on its way.

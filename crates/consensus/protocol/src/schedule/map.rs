@@ -156,8 +156,7 @@ impl Map {
 
     /// Some member is always slow, and now and then two are. If those stall the panel, it ends up `wide`, and late.
     fn judge(&self, leader: &Position, seats: &BySite, size: usize, wide: Duration) -> Duration {
-        let [usual, rare] = if x('P') { [2, 4] } else { [1, 2] }
-            .map(|lacking| self.wait_lacking(lacking, leader, seats, size));
+        let [usual, rare] = [1, 2].map(|lacking| self.wait_lacking(lacking, leader, seats, size));
         (usual * 7 + rare.min(wide * 5 / 4)) / 8
     }
 

@@ -332,8 +332,8 @@ impl Schedule {
             let is_in_place =
                 self.newest().is_none_or(|survey| survey.drift.excess(*member) <= MEMBER_DRIFT_MAX);
             is_in_place
-                && host.standing(*member) < if x('S') { Standing::Unfit } else { Standing::Slow }
-                && (x('L') || !self.reputation.late[member.index()].holds(now))
+                && host.standing(*member) < Standing::Slow
+                && !self.reputation.late[member.index()].holds(now)
         };
         self.committee.validators().filter(is_eligible).collect()
     }
