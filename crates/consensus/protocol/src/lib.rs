@@ -188,8 +188,11 @@ pub enum Standing {
     /// It has missed a heartbeat, answers sluggishly, or lately seemed to withhold batches. An honest validator may
     /// do any of those, so this only makes it a worse choice to lead.
     Doubtful,
-    /// It says that its machine is much slower than the others. It should neither lead nor sit on a panel.
+    /// It says that its machine is much slower than the others. It should not lead, but it keeps its seat on a panel
+    /// for as long as its votes come sooner than a spare's.
     Slow,
+    /// It is so far behind the others that its votes come too late for any panel.
+    Trailing,
     /// Unreachable, silent, not seen voting, or lately caught lying or neglecting work.
     Unfit,
 }

@@ -88,7 +88,8 @@ impl Replica {
         let furthest =
             quorum.signatures.iter().map(|(signer, _)| distance(*signer)).max().unwrap_or_default();
         for (member, overtaken) in (0..).map(ValidatorId).zip(&mut self.chair.overtaken) {
-            if signers.contains(member) || !members.contains(member) || host.is_congested() {
+            let is_excused = || host.is_congested() && host.standing(member) < Standing::Slow;
+            if signers.contains(member) || !members.contains(member) || is_excused() {
                 *overtaken = None;
             } else if distance(member) + OVERTAKING < furthest {
                 let (since, count) = overtaken.get_or_insert((now, 0));

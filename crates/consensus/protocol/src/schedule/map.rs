@@ -99,6 +99,11 @@ impl Map {
         Some(Self { committee, quorum, sites, delays, sizes, positions })
     }
 
+    /// Such validators then get a panel's seats only where their site has no others.
+    pub(super) fn seat_last(&mut self, is_slow: impl Fn(ValidatorId) -> bool) {
+        self.sites.iter_mut().for_each(|members| members.sort_by_cached_key(|member| is_slow(*member)));
+    }
+
     pub fn sites(&self) -> &[Vec<ValidatorId>] {
         &self.sites
     }

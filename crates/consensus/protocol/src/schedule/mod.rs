@@ -236,7 +236,7 @@ impl Schedule {
             tenure.ends_at = (tolerated.is_some() && delivered > tolerated).then_some(ends_at);
         }
         let is_over = self.tenure.insert(tenure).ends_at.is_some_and(|end| now >= end);
-        let is_slow = || host.standing(leader) == Standing::Slow && self.least_wait(now, host).is_some();
+        let is_slow = || matches!(host.standing(leader), Standing::Slow | Standing::Trailing) && self.least_wait(now, host).is_some();
         (is_over || is_slow()) && self.reputation.do_places_count(now)
     }
 
@@ -263,7 +263,8 @@ impl Schedule {
         let validators: Vec<_> = fit.iter().copied().filter(is_measured).collect();
         let drift = Drift::measure(self.committee, &validators, host);
         let distance = |one, other| Some(drift.believe(host.distance(one, other)?));
-        let map = Map::draw(self.committee, self.model, &validators, distance)?;
+        let mut map = Map::draw(self.committee, self.model, &validators, distance)?;
+        map.seat_last(|member| host.standing(member) >= Standing::Slow);
         Some(Survey { map, drift, sites_done: 0, waits: vec![None; self.committee.numbers()] })
     }
 
@@ -316,7 +317,7 @@ impl Schedule {
         let merit = |validator| match host.standing(validator) {
             Standing::Unfit => Merit::Unfit,
             _ if self.reputation.is_benched(now, validator) => Merit::Benched,
-            Standing::Slow => Merit::Slow,
+            Standing::Slow | Standing::Trailing => Merit::Slow,
             Standing::Doubtful => Merit::Doubtful,
             Standing::Fit if self.wait_under(validator).is_some_and(|wait| Some(wait) <= near_enough) => {
                 Merit::WellPlaced
@@ -332,7 +333,7 @@ impl Schedule {
             let is_in_place =
                 self.newest().is_none_or(|survey| survey.drift.excess(*member) <= MEMBER_DRIFT_MAX);
             is_in_place
-                && host.standing(*member) < Standing::Slow
+                && host.standing(*member) < Standing::Trailing
                 && !self.reputation.late[member.index()].holds(now)
         };
         self.committee.validators().filter(is_eligible).collect()
