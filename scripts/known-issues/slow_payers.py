@@ -1,4 +1,4 @@
-"""Payers on slow lines fetch the receipt of 2,000 transfers. Its bytes keep coming, so they wait for it."""
+"""Payers on slow lines fetch the receipt of 2,000 transfers. They get it, or are told of their line."""
 
 import os
 import subprocess
@@ -22,7 +22,9 @@ def run_behind(line, payer, command):
         queue = ("root", "tbf", "rate", line, "burst", "3k", "latency", "300ms")
         run("tc", *side, "qdisc", "add", "dev", device, *queue)
     run("ip", "-n", space, "route", "add", "default", "via", f"{subnet}.1")
-    return subprocess.Popen(["ip", "netns", "exec", space, *command], stdout=subprocess.DEVNULL)
+    return subprocess.Popen(
+        ["ip", "netns", "exec", space, *command], stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True
+    )
 
 
 def expect_receipts(validators, lines, command):
@@ -45,4 +47,5 @@ def expect_receipts(validators, lines, command):
     while None in (exits := [call.poll() for call in calls]) and not any(exits):
         time.sleep(0.2)
     need(set(exits) <= {None, 0, 3}, exits)
-    expect(not any(exits), f"on lines of {lines}, `receipt` exited with {exits}")
+    errors = [call.stderr.read() for call, status in zip(calls, exits, strict=True) if status]
+    expect(all("1 Mbit/s" in error for error in errors), f"on lines of {lines}, `receipt` said {errors}")

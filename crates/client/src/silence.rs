@@ -47,7 +47,7 @@ pub(crate) fn with_pulses<T>(mut request: Request<T>) -> Request<T> {
 pub(crate) struct Lookout {
     /// Of all validators, in order.
     apis: Arc<[Api]>,
-    health: Arc<Health>,
+    pub health: Arc<Health>,
     /// Reads have no pulses, and would take far longer to find the silence.
     reads: Arc<Health>,
     /// How many there were at the last one, and when that was.

@@ -41,6 +41,9 @@ pub(crate) async fn run(
         if let (Some(shortest), Some(since)) = (&mut round_trip, link.debt_since()) {
             *shortest = since.elapsed().min(*shortest);
         }
+        if let Some(lookout) = link.lookout.as_ref().filter(|_| reply.slow) {
+            lookout.health.relieve(link.validator);
+        }
         answered += reply.answers.len() as u64;
         if answered > link.sent() || reply.finalities.len() > reply.answers.len() {
             return Err(Setback::lie("it answers what was not sent"));

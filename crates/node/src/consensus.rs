@@ -94,6 +94,7 @@ impl<R: Interposer> Consensus<'_, R> {
             self.transport.flush();
             self.announce_room();
             self.gateway.set_batch_interval(self.engine.batch_interval());
+            self.gateway.set_slow(self.engine.is_slow());
             self.gateway.set_line_queueing(self.engine.is_line_queueing());
             self.record();
             awake += self.transport.woke().max(began).elapsed();

@@ -10,12 +10,13 @@ use rand::seq::IteratorRandom;
 use switchyard_types::{ValidatorId, ValidatorSet};
 use tokio::time::Instant;
 
-use super::{Health, OVERTAKING_MARGIN};
+use super::{Health, OVERTAKING_MARGIN, RELAPSE_MEMORY};
 
 /// Validators are equally good if their waits differ by less than this, or their round trips by less than half of it.
 const EQUAL_WAITS: Duration = Duration::from_millis(30);
 /// A stand-in begins with a backlog, so its waits count only after this time.
 const TERM_MIN: Duration = Duration::from_secs(2);
+const STAND_INS_BY_NUMBER: u32 = 3;
 
 /// What a request looks for in a validator.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,6 +31,8 @@ pub(crate) enum Want {
 pub(super) struct StandIn {
     validator: ValidatorId,
     since: Instant,
+    /// How many have had the office before it.
+    predecessors: u32,
 }
 
 /// What speaks against a validator, the gravest first.
@@ -96,18 +99,43 @@ impl Health {
 
     /// Who takes the submissions that `absent` does not, unless all others are suspects.
     ///
-    /// The first stand-in is the next by number among the best, so that all of a member's clients choose the same one. Any
+    /// The first stand-ins are the next by number among the best, so that all of a member's clients choose the same. Any
     /// later one is drawn by chance, or liars could line up behind each other.
     pub fn stand_in_for(&self, absent: ValidatorId, now: Instant) -> Option<ValidatorId> {
         let stand_in = &mut *self.standings[absent.index()].stand_in.lock();
-        let start = match *stand_in {
+        let predecessors = match *stand_in {
             Some(StandIn { validator, .. }) if !self.is_suspected(validator) => return Some(validator),
-            Some(_) => rand::random_range(0..self.committee.size()),
-            None => absent.index(),
+            last => last.map_or(0, |last| last.predecessors + 1),
         };
+        let is_by_number = predecessors < STAND_INS_BY_NUMBER;
+        let start = if is_by_number { absent.index() } else { rand::random_range(0..self.committee.size()) };
         let best = self.pick_from(start, &[absent].into_iter().collect(), Want::Speed, now);
         let validator = best.filter(|best| !self.is_suspected(*best))?;
-        Some(stand_in.insert(StandIn { validator, since: now }).validator)
+        Some(stand_in.insert(StandIn { validator, since: now, predecessors }).validator)
+    }
+
+    /// Goes round a validator that calls itself slow, for as long as it does, if another is known to be about as near.
+    pub fn relieve(&self, slow: ValidatorId) {
+        let Some(round_trip) = self.distances.to(slow) else { return };
+        let is_near = |other| self.distances.to(other).is_some_and(|its| its <= round_trip + EQUAL_WAITS / 2);
+        if self
+            .committee
+            .validators()
+            .any(|other| other != slow && !self.is_suspected(other) && is_near(other))
+        {
+            self.suspect(slow);
+            self.record_probe(slow, false, 1);
+        }
+    }
+
+    /// Only a preferred validator is probed, so former stand-ins would stay suspects until no near one was left.
+    pub(super) fn forget_old_suspicions(&self, now: Instant) {
+        for validator in self.committee.validators() {
+            let suspicion = self.standings[validator.index()].suspicion.lock();
+            if suspicion.as_ref().is_some_and(|its| now - its.probed_at > RELAPSE_MEMORY) {
+                self.pardon(validator);
+            }
+        }
     }
 
     /// Whom to send a spare copy, so that the stand-in's waits can be compared with another's.
@@ -121,13 +149,14 @@ impl Health {
     pub fn review_stand_in(&self, absent: ValidatorId, rival: ValidatorId, wait: Duration, now: Instant) {
         self.record_answer(rival, wait);
         let stand_in = &mut *self.standings[absent.index()].stand_in.lock();
-        if let Some(StandIn { validator, since }) = *stand_in
+        if let Some(StandIn { validator, since, predecessors }) = *stand_in
             && now - since >= TERM_MIN
             && Duration::from_nanos(self.standings[validator.index()].wait_ns.load(Relaxed))
                 > wait + OVERTAKING_MARGIN
         {
             let best = self.pick(&[absent, validator].into_iter().collect(), Want::Speed, now);
-            *stand_in = best.map(|validator| StandIn { validator, since: now });
+            *stand_in =
+                best.map(|validator| StandIn { validator, since: now, predecessors: predecessors + 1 });
         }
     }
 }

@@ -180,7 +180,9 @@ impl Health {
             let recent = suspicion.as_ref().filter(|last| now - last.since < RELAPSE_MEMORY);
             let relapses = recent.map_or(0, |last| RELAPSES_MAX.min(last.relapses + 1));
             *suspicion = Some(Suspicion { since: now, relapses, probed_at: now, probes_passed: 0 });
+            drop(suspicion);
             *standing.stand_in.lock() = None;
+            self.forget_old_suspicions(now);
         }
     }
 

@@ -173,6 +173,7 @@ impl Client {
                 break;
             }
         }
+        race.tally.was_arriving = !race.running.is_empty() && race.copies.is_slow(race.began);
         Err(race.tally.give_up(race.kind, race.running.validators().next()))
     }
 }

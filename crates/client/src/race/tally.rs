@@ -17,6 +17,8 @@ pub(super) struct Tally {
     setbacks: Vec<(ValidatorId, Setback)>,
     /// A copy may have left this process.
     pub sent: bool,
+    /// Its time ran out while bytes were still arriving.
+    pub was_arriving: bool,
     /// Those whose good answers did not settle the matter.
     pub answered: ValidatorSet,
 }
@@ -59,6 +61,7 @@ impl Tally {
             sole_source,
             setbacks: Vec::new(),
             sent: false,
+            was_arriving: false,
             answered: ValidatorSet::default(),
         }
     }
@@ -197,6 +200,9 @@ impl Tally {
                 detail += &format!("; {heard} answered, and it takes the word of {needed}");
             }
             (heard, needed) => detail += &format!("; {heard} answered, but no {needed} of them agree"),
+        }
+        if self.was_arriving {
+            detail += "; bytes were still arriving, so this client's line may be slower than the 1 Mbit/s that it needs";
         }
         if kind == Kind::Submit {
             let last = spoken.and_then(|(_, setback)| setback.cause()).filter(|cause| !is_for_now(*cause));

@@ -28,6 +28,7 @@ pub enum Conduct {
     FallsSilent,
     /// As `FallsSilent`, but answers the first submission of a stream.
     AnswersOnce,
+    CallsItselfSlow,
     /// Breaks its streams.
     Down,
     Refuses(Cause),
@@ -234,7 +235,7 @@ impl Fake {
         };
         let copies = if conduct == Conduct::Floods { 1000 } else { 1 };
         let answers = vec![Answer { number, result: Some(result) }; copies];
-        Some(Ok(Answers { finalities, answers, pulse: false }))
+        Some(Ok(Answers { finalities, answers, pulse: false, slow: conduct == Conduct::CallsItselfSlow }))
     }
 
     /// The recovery that it knows of.

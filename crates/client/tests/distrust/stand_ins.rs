@@ -105,3 +105,16 @@ async fn a_stand_in_that_answers_just_in_time_or_takes_nothing_is_replaced() {
         assert!(before > 0 && net.received()[1] <= before + 1, "{conduct:?}: {:?}", net.received());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_validator_that_calls_itself_slow_loses_only_the_clients_that_have_a_near_stand_in() {
+    tick_while_idle();
+    let (net, [client, _]) = busy_member().await;
+    let light = client.separate().unwrap();
+    net.set(0, CallsItselfSlow);
+    assert_eq!(receipts(&net, &client, 1).await[0], 1);
+    for _ in 0..20 {
+        assert_eq!([receipts(&net, &client, 1).await[3], receipts(&net, &light, 1).await[0]], [1, 1]);
+        sleep(Duration::from_millis(100)).await;
+    }
+}

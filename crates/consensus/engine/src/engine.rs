@@ -134,6 +134,11 @@ impl Engine {
         self.core.intake()
     }
 
+    /// Whether this machine is much slower than the others.
+    pub fn is_slow(&self) -> bool {
+        self.core.peers[self.core.config.me].slow
+    }
+
     /// Whether this validator's traffic has lately filled its line to the others.
     pub fn is_line_full(&self) -> bool {
         self.core.peers.line.is_full()

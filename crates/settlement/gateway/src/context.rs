@@ -1,7 +1,7 @@
 //! What the gateway's threads share.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
 use switchyard_api::{Cause, Refusal};
@@ -27,6 +27,7 @@ pub struct Context {
     pub submit_streams: Arc<Semaphore>,
     pub door: Door<Ticket>,
     pub batch_interval_us: AtomicU64,
+    pub is_slow: AtomicBool,
     pub pending: Pending,
     pub waiting: Waiting,
     pub freshness: Freshness,
@@ -50,6 +51,7 @@ impl Context {
             submit_streams: Arc::new(Semaphore::new(SUBMIT_STREAMS_MAX)),
             door: Door::default(),
             batch_interval_us: AtomicU64::new(0),
+            is_slow: AtomicBool::new(false),
             pending: Pending::default(),
             waiting: Waiting::new(),
             turns: Turns::new(),

@@ -161,6 +161,11 @@ impl Gateway {
         self.context.errands.set_link(peer, is_up);
     }
 
+    /// Call it with the engine's `is_slow()` after every flush.
+    pub fn set_slow(&self, is_slow: bool) {
+        self.context.is_slow.store(is_slow, std::sync::atomic::Ordering::Relaxed);
+    }
+
     /// Call it with the engine's `batch_interval()` after every flush.
     pub fn set_batch_interval(&self, interval: Duration) {
         self.context

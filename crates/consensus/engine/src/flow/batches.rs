@@ -26,11 +26,9 @@ impl Core {
         self.lag() + self.peers.queueing(self.now)
     }
 
-    /// Whether this machine is slow, and its clients would wait far less at any other. A busy origin keeps them for
-    /// longer, since the leader must carry their load in small batches once they have scattered.
+    /// Whether this machine is slow, and its clients would wait far less at any other.
     fn is_straggling(&self) -> bool {
-        let borne = SLOW_TRAILING * if self.router.busy.contains(self.me()) { 4 } else { 1 };
-        self.peers[self.me()].slow && self.trailing() > borne
+        self.peers[self.me()].slow && self.trailing() > SLOW_TRAILING
     }
 
     /// Whether this validator takes a batch of its own at all. The gateway keeps to the window.

@@ -236,7 +236,10 @@ impl Schedule {
             tenure.ends_at = (tolerated.is_some() && delivered > tolerated).then_some(ends_at);
         }
         let is_over = self.tenure.insert(tenure).ends_at.is_some_and(|end| now >= end);
-        let is_slow = || matches!(host.standing(leader), Standing::Slow | Standing::Trailing) && self.least_wait(now, host).is_some();
+        let is_slow = || {
+            matches!(host.standing(leader), Standing::Slow | Standing::Trailing)
+                && self.least_wait(now, host).is_some()
+        };
         (is_over || is_slow()) && self.reputation.do_places_count(now)
     }
 

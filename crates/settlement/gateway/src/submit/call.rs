@@ -55,7 +55,7 @@ async fn serve(
     let (replies, mut received) = mpsc::unbounded_channel();
     let mut entrance =
         Some(Entrance::new(&context, &outlet.caller, Some(context.door.new_stream()), replies));
-    let mut writer = Writer::new(&outlet, shortener);
+    let mut writer = Writer::new(&context, &outlet, shortener);
     if has_pulses {
         writer.pulse().await?;
     }
@@ -173,6 +173,7 @@ impl<'a> Entrance<'a> {
 
 /// Packs answers into messages.
 struct Writer<'a> {
+    context: &'a Context,
     outlet: &'a Outlet<Answers>,
     /// The last height of each finality that the client still keeps, oldest first.
     carried: VecDeque<Height>,
@@ -186,9 +187,9 @@ struct Writer<'a> {
 }
 
 impl<'a> Writer<'a> {
-    fn new(outlet: &'a Outlet<Answers>, shortener: Option<Shortener>) -> Self {
+    fn new(context: &'a Context, outlet: &'a Outlet<Answers>, shortener: Option<Shortener>) -> Self {
         let (carried, message) = Default::default();
-        Self { outlet, carried, message, shortener, bytes: 0, owed: 0, sent_at: Instant::now() }
+        Self { context, outlet, carried, message, shortener, bytes: 0, owed: 0, sent_at: Instant::now() }
     }
 
     async fn write(&mut self, reply: Reply) -> Result<(), Status> {
@@ -236,7 +237,7 @@ impl<'a> Writer<'a> {
     }
 
     async fn send(&mut self, message: Answers) -> Result<(), Status> {
-        self.outlet.send(vec![message]).await?;
+        self.outlet.send(vec![Answers { slow: self.context.is_slow.load(Relaxed), ..message }]).await?;
         self.sent_at = Instant::now();
         Ok(())
     }

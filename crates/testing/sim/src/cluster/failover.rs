@@ -50,7 +50,10 @@ impl Failover {
             process.is_none_or(|its| its.paused_since.is_some_and(|since| now - since > SILENCE))
         };
         let turns_away = |machine: MachineId| {
-            cluster.machines[machine].process.as_ref().is_some_and(|its| its.gateway.door.room().is_none())
+            cluster.machines[machine]
+                .process
+                .as_ref()
+                .is_some_and(|its| its.gateway.door.room().is_none() || its.engine.is_slow())
         };
         let unwell =
             cluster.everyone().into_iter().filter(|&machine| is_gone(machine) || turns_away(machine));

@@ -28,6 +28,7 @@ mod fuzz;
 mod growth;
 mod hard_times;
 mod laggards;
+mod late_machines;
 mod leaders;
 mod lone_signers;
 mod manifests;

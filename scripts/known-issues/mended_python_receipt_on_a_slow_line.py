@@ -9,7 +9,8 @@ import pathlib, sys, switchyard
 network = switchyard.Network.load(pathlib.Path(sys.argv[1]))
 try:
     switchyard.Client(network, timeout_seconds={TIMEOUT}).receipt(5, "day")
-except switchyard.Unanswered:
+except switchyard.Unanswered as error:
+    print(error, file=sys.stderr)
     sys.exit(3)
 """
 

@@ -1,0 +1,69 @@
+//! Machines that lose processor time, and busy members whose clients move to a stand-in.
+
+use std::time::Duration;
+
+use crate::fixture::*;
+
+const VALIDATORS: usize = 19;
+const STUTTER: Theft = Theft::Stutter { pause: millis(20), period: millis(60) };
+
+/// The crowd sends its payments of so many `transfers` to the `homes`.
+fn paying(homes: &[MachineId], transfers: usize) -> (Cluster, CrowdId) {
+    let setup = Setup::on(Hardware::new(8.0, 5_000.0), "panel", VALIDATORS);
+    let mut cluster = quiet(Setup { seed: seed(), map: Some(Map::new(wan5())), ..setup });
+    let crowd =
+        Crowd { fails_over: true, is_tagged: true, transfers_per_payment: transfers, ..Crowd::at(homes) };
+    let crowd = cluster.add_crowd(crowd, 500);
+    cluster.run_for(seconds(5));
+    (cluster, crowd)
+}
+
+fn wait(cluster: &mut Cluster, crowd: CrowdId, span: Duration, percent: usize) -> Duration {
+    let figures = cluster.measure(span);
+    let wait = figures.of(crowd).wait(percent).unwrap();
+    println!("{percent}% waited up to {wait:?}");
+    assert_eq!((figures.view_changes, figures.of(crowd).refused), (0, 0));
+    wait
+}
+
+#[test]
+fn members_of_the_panel_that_stutter_add_little_to_the_wait() {
+    let (mut cluster, crowd) = paying(&Vec::from_iter(0..VALIDATORS), 1);
+    let (usual, leader) = (wait(&mut cluster, crowd, seconds(2), 99), cluster.leader().unwrap());
+    let panel = cluster.status(leader).unwrap().panel.unwrap().into_iter().map(ValidatorId::index);
+    panel.filter(|&member| member != leader).take(5).for_each(|member| cluster.rob(member, Some(STUTTER)));
+    cluster.run_for(seconds(2));
+    assert!(wait(&mut cluster, crowd, seconds(4), 99) < usual + millis(25));
+}
+
+/// The member sends about 7 MB a second, and its validator is in Frankfurt.
+fn busy_member() -> (Cluster, CrowdId, MachineId) {
+    let (mut cluster, crowd) = paying(&[3], 100);
+    cluster.set_rate(crowd, 90_000);
+    cluster.run_for(millis(1_500));
+    (cluster, crowd, 3)
+}
+
+#[test]
+fn a_stand_in_takes_a_busy_members_whole_load_at_once_and_deals_it() {
+    let (mut cluster, crowd, home) = busy_member();
+    let (dealt, carried) = (cluster.overheard.batches_dealt, cluster.overheard.batches_carried);
+    cluster.pause(home);
+    assert!(wait(&mut cluster, crowd, seconds(1), 100) < millis(600));
+    assert!(cluster.overheard.batches_dealt - dealt > 3 * (cluster.overheard.batches_carried - carried));
+}
+
+/// Nobody can tell those from batches that it has withheld, and most validators must fetch them.
+#[test]
+fn a_busy_origin_goes_on_dealing_although_a_few_of_its_batches_have_been_late() {
+    let (mut cluster, _, home) = busy_member();
+    let leader = cluster.leader().unwrap();
+    let abroad = Vec::from_iter(cluster.others(&[leader]).into_iter().filter(|other| other % 5 != home));
+    let rule = cluster.impose(Rule::one_way(&[3, 8, 13, 18], &abroad, Effect::Lose).only(&[Topic::Batch]));
+    cluster.run_for(millis(300));
+    cluster.lift(rule);
+    cluster.run_for(millis(1_200));
+    let dealt = cluster.overheard.batches_dealt;
+    cluster.run_for(millis(200));
+    assert!(cluster.overheard.batches_dealt > dealt, "the origin is in quarantine");
+}
