@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::*;
 use crate::mempool::pool::Arrival;
-use crate::tuning::{LINK_SETTLED, SLOW_TRAILING, WITHHELD_SLACK};
+use crate::tuning::{LINK_SETTLED, PIECES_FIRST, SLOW_TRAILING, WITHHELD_SLACK};
 use crate::wire::{BatchNumber, DEALT_BYTES_MIN};
 
 /// Further behind its peers than this, a validator sends its clients elsewhere.
@@ -164,13 +164,15 @@ impl Core {
         } else {
             self.own_batches.last_carried.is_none_or(settled)
         };
-        let has_alibi = self.router.busy.contains(source) && self.router.has_blamed_lately(self.now);
+        let is_busy = self.router.busy.contains(source);
+        let has_alibi = is_busy || self.router.has_blamed_lately(self.now);
         if was_linked
             && should_have_sent
             && !self.is_behind()
+            && self.lag() < PIECES_FIRST
             && !self.peers[self.me()].slow
             && !(age.is_some() && self.mempool.quarantine.excuses(self.now, source))
-            && !(has_alibi && self.mempool.quarantine.excuses_for_relays(self.now, source))
+            && !(has_alibi && self.mempool.quarantine.excuses_lateness(self.now, is_busy.then_some(source)))
             && self.mempool.quarantine.name(self.now, source)
         {
             // The next leader should hear of it before it proposes.

@@ -74,7 +74,7 @@ impl Core {
         self.peers[me].sync_time = sync_time;
         self.peers.liars_max = self.outlook().liars_max;
         self.peers.refresh(now, voting);
-        self.peers.judge_own_speed(now, self.trailing());
+        self.peers.judge_speeds(now, self.trailing(), self.mempool.do_proposals_queue(now));
         let fan_out = self.router.fan_out().filter(|_| self.has_steady_leader());
         let slowdown = self.heartbeats.slowdown.follow(self.peers.committee(), self.peers.usual_strain(now));
         self.pace = Pace::new(self.peers.committee(), fan_out, slowdown, self.mempool.load.weight(now));

@@ -19,10 +19,10 @@ use crate::tuning::{
 /// While anybody is in quarantine, so are everybody's batches beyond this size: it may have accomplices, and a
 /// proposal full of batches that only its leader holds takes seconds to fetch.
 const LARGE_BATCH_BYTES: u32 = 64 << 10;
-/// Failing relays excuse a sender for long enough to bench them, and for one part in so many of all time. Its
-/// accomplices could otherwise cover for it for ever.
-const RELAYS_EXCUSE_MAX: Duration = Duration::from_secs(3);
-const RELAYS_EXCUSE_RARITY: u32 = 100;
+/// An honest sender's batches are late when it or its relays pause. That is excused for long enough to bench those, and for
+/// one part in so many of all time, since a withholder looks just the same.
+const LATENESS_EXCUSE_MAX: Duration = Duration::from_secs(3);
+const LATENESS_EXCUSE_RARITY: u32 = 100;
 
 #[derive(Clone, Default)]
 struct Sender {
@@ -33,7 +33,7 @@ struct Sender {
     absent: Option<Time>,
     /// The last commit of a batch that it had not sent here.
     missed: Option<Time>,
-    /// For the time in which relays have excused it, and when that ends.
+    /// For the time in which its lateness has been excused, and when that ends.
     excused: (Debt, Time),
     /// Holds while this validator names it.
     named: Probation,
@@ -45,11 +45,18 @@ pub struct Quarantine {
     committee: Committee,
     senders: Vec<Sender>,
     anybody_until: Time,
+    /// As a sender's, but for all that are not busy together, since any liar can be one of those.
+    others_excused: (Debt, Time),
 }
 
 impl Quarantine {
     pub fn new(committee: Committee) -> Self {
-        Self { committee, senders: vec![Sender::default(); committee.numbers()], anybody_until: Time(0) }
+        Self {
+            committee,
+            senders: vec![Sender::default(); committee.numbers()],
+            anybody_until: Time(0),
+            others_excused: Default::default(),
+        }
     }
 
     pub fn reseat(&mut self, committee: Committee) {
@@ -66,10 +73,11 @@ impl Quarantine {
         sender.absent.is_some_and(is_recent) && !is_relapse
     }
 
-    /// Whether to overlook that a batch of `origin`'s is missing while relays fail.
-    pub fn excuses_for_relays(&mut self, now: Time, origin: ValidatorId) -> bool {
-        let (debt, until) = &mut self.senders[origin.index()].excused;
-        let [price, burst] = [TICK, RELAYS_EXCUSE_MAX].map(|time| time * RELAYS_EXCUSE_RARITY);
+    /// Whether to overlook that a batch is missing, of this `busy` origin or of one that is not busy.
+    pub fn excuses_lateness(&mut self, now: Time, busy: Option<ValidatorId>) -> bool {
+        let (debt, until) =
+            busy.map_or(&mut self.others_excused, |origin| &mut self.senders[origin.index()].excused);
+        let [price, burst] = [TICK, LATENESS_EXCUSE_MAX].map(|time| time * LATENESS_EXCUSE_RARITY);
         if now >= *until && debt.try_charge(now, price, burst) {
             *until = now + TICK;
         }

@@ -50,6 +50,9 @@ pub struct Peer {
     pub cramped: bool,
     /// By its own word.
     pub slow: bool,
+    /// Proposals have queued since it called itself slow. It may then be unable to catch up between its pauses, and a panel
+    /// that needs it would set everybody to its pace.
+    is_overtaxed: bool,
     /// How late its timers have lately been.
     pub strain: Duration,
     /// How long its writes have lately taken.
@@ -328,10 +331,13 @@ impl Peers {
         self.peers[self.me.index()].voting = voting;
     }
 
-    pub fn judge_own_speed(&mut self, now: Time, trailing: Duration) {
+    pub fn judge_speeds(&mut self, now: Time, trailing: Duration, do_proposals_queue: bool) {
         let usual_strain = self.usual_strain(now);
         let own = &mut self.peers[self.me.index()];
         own.slow = self.slowness.judge(now, own.strain, usual_strain, trailing);
+        for peer in &mut self.peers {
+            peer.is_overtaxed = peer.slow && (peer.is_overtaxed || do_proposals_queue);
+        }
     }
 
     /// A silent peer's last sample is left out, since it may have been long on its way.
@@ -420,6 +426,7 @@ impl Peers {
         let is_quiet = |heard: Time| now - heard > heartbeat_interval(self.committee) * 9 / 4;
         match self.is_fit(now, validator) {
             false => Standing::Unfit,
+            true if self[validator].is_overtaxed => Standing::Trailing,
             true if self[validator].slow => Standing::Slow,
             true if self[validator].heard.is_some_and(is_quiet) => Standing::Doubtful,
             true if self[validator].lag > self.usual_lag * 2 + LAG_SLACK => Standing::Doubtful,
