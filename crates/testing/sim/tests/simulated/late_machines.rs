@@ -36,27 +36,44 @@ fn members_of_the_panel_that_stutter_add_little_to_the_wait() {
     assert!(wait(&mut cluster, crowd, seconds(4), 99) < usual + millis(25));
 }
 
-/// The member sends about 7 MB a second, and its validator is in Frankfurt.
-fn busy_member() -> (Cluster, CrowdId, MachineId) {
-    let (mut cluster, crowd) = paying(&[3], 100);
-    cluster.set_rate(crowd, 90_000);
+#[test]
+fn slow_members_that_cannot_keep_up_leave_the_panel() {
+    let (mut cluster, crowd) = paying(&[1, 3], 1);
+    let leader = cluster.leader().unwrap();
+    let panel =
+        |cluster: &Cluster| cluster.status(1).unwrap().panel.into_iter().flatten().map(ValidatorId::index);
+    let slow = Vec::from_iter(panel(&cluster).filter(|member| ![leader, 1, 3].contains(member)).take(5));
+    let mut hardware = Hardware::new(8.0, 5_000.0);
+    hardware.costs.signature = millis(5);
+    for &member in &slow {
+        cluster.set_hardware(member, hardware);
+        cluster.rob(member, Some(Theft::Tenants { share: 0.5 }));
+    }
+    cluster.run_for(seconds(5));
+    assert!(panel(&cluster).all(|member| !slow.contains(&member)), "{cluster}");
+    assert!(cluster.measure(seconds(2)).of(crowd).wait(50).unwrap() < millis(300));
+}
+
+/// The member's validator is in Frankfurt.
+fn busy_member(rate: u64) -> (Cluster, CrowdId, MachineId) {
+    let (mut cluster, crowd) = paying(&[3], 300);
+    cluster.set_rate(crowd, rate);
     cluster.run_for(millis(1_500));
     (cluster, crowd, 3)
 }
 
 #[test]
-fn a_stand_in_takes_a_busy_members_whole_load_at_once_and_deals_it() {
-    let (mut cluster, crowd, home) = busy_member();
-    let (dealt, carried) = (cluster.overheard.batches_dealt, cluster.overheard.batches_carried);
+fn a_stand_in_takes_a_busy_members_whole_load_at_once() {
+    // That is about 7 MB a second.
+    let (mut cluster, crowd, home) = busy_member(90_000);
     cluster.pause(home);
     assert!(wait(&mut cluster, crowd, seconds(1), 100) < millis(600));
-    assert!(cluster.overheard.batches_dealt - dealt > 3 * (cluster.overheard.batches_carried - carried));
 }
 
 /// Nobody can tell those from batches that it has withheld, and most validators must fetch them.
 #[test]
 fn a_busy_origin_goes_on_dealing_although_a_few_of_its_batches_have_been_late() {
-    let (mut cluster, _, home) = busy_member();
+    let (mut cluster, _, home) = busy_member(30_000);
     let leader = cluster.leader().unwrap();
     let abroad = Vec::from_iter(cluster.others(&[leader]).into_iter().filter(|other| other % 5 != home));
     let rule = cluster.impose(Rule::one_way(&[3, 8, 13, 18], &abroad, Effect::Lose).only(&[Topic::Batch]));

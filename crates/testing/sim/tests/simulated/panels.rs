@@ -152,11 +152,12 @@ fn slow_disks_everywhere_cost_the_panel_but_not_the_leader() {
     });
 }
 
-/// Takes the cores from these machines for 20 ms in every 30, while others take payments.
-fn starve(cluster: &mut Cluster, machines: &[MachineId], span: Duration) {
-    let (end, payer) = (cluster.now() + span, cluster.others(machines)[0]);
+/// Takes the cores from these machines for 20 ms in every 30, while others take payments. Returns the most
+/// payments that were open at once, each of which stands for a wait of 30 ms.
+fn starve(cluster: &mut Cluster, machines: &[MachineId], payer: MachineId, span: Duration) -> usize {
+    let (end, mut open, mut most) = (cluster.now() + span, Vec::new(), 0);
     while cluster.now() < end {
-        cluster.pay(payer);
+        open.push(cluster.pay(payer));
         machines.iter().for_each(|&machine| cluster.pause(machine));
         cluster.run_for(millis(20));
         for &machine in machines {
@@ -164,17 +165,21 @@ fn starve(cluster: &mut Cluster, machines: &[MachineId], span: Duration) {
             cluster.give(machine, Input::Processor { awake: millis(30), running: millis(10) });
         }
         cluster.run_for(millis(10));
+        open.retain(|payment| !cluster.is_final(payment));
+        most = open.len().max(most);
     }
+    most
 }
 
 #[test]
-fn slow_machines_neither_lead_nor_sit_on_the_panel() {
+fn slow_machines_do_not_lead_and_hold_up_no_panel() {
     with_a_panel("panel", |cluster, members| {
         let slow = [cluster.leader().unwrap(), members[0], members[1]];
-        starve(cluster, &slow, seconds(6));
-        let status = cluster.status(cluster.others(&slow)[0]).unwrap();
-        let mut in_office = status.leader.into_iter().chain(status.panel.into_iter().flatten());
-        assert!(in_office.all(|validator| !slow.contains(&validator.index())), "{cluster}");
+        let payer = cluster.others(&slow)[0];
+        let usual = starve(cluster, &[], payer, seconds(1));
+        starve(cluster, &slow, payer, seconds(6));
+        assert!(!slow.contains(&cluster.status(payer).unwrap().leader.unwrap().index()), "{cluster}");
+        assert!(starve(cluster, &slow, payer, seconds(2)) <= usual + 1, "{cluster}");
         cluster.serve(&cluster.everyone(), seconds(1), PROMPTLY);
     });
 }
