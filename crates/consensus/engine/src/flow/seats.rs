@@ -33,9 +33,9 @@ impl Core {
     pub(super) fn sealed_members(&self) -> Option<ValidatorSet> {
         let own = self.chain.epochs.current();
         let sealed = self.chain.sealed().iter().filter_map(|(id, _)| self.chain.newest_after(*id));
-        let next =
+        let mut next =
             sealed.filter_map(|newest| Some(newest.next_epoch.as_ref()?.committee().validators().collect()));
-        next.filter(|members| *members != own.committee().validators().collect()).last()
+        next.rfind(|members| *members != own.committee().validators().collect())
     }
 
     /// Takes the certificate that has cost a member its links. A liar may have shown the only copy, and the rest may be too
