@@ -67,8 +67,8 @@ pub(super) fn commits_after(
         Ok(Some(archive)) => {
             let check = |range: Result<Range, ArchiveError>| {
                 let (range, network) = (range?, archive.epochs().network());
-                let check = |commit| SignedCommit::check(commit, network).map_err(|flaw| range.flaw(flaw));
-                range.commits()?.into_iter().map(check).collect()
+                let verdicts = SignedCommit::check_all(range.commits()?, network).into_iter();
+                verdicts.map(|verdict| verdict.map_err(|flaw| range.flaw(flaw))).collect()
             };
             let ranges = archive.ranges_after(height, archive.tip().height);
             _ = in_order(ranges, RANGES_AT_ONCE, check, |commits| {

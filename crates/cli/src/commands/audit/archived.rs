@@ -144,8 +144,8 @@ fn audit(offline: &Offline, &Stretch { ref snapshot, first, last }: &Stretch) ->
 }
 
 fn check<'a>(range: Range<'a>, network: &NetworkId) -> Result<(Range<'a>, Vec<Counted>), Setback> {
-    let check = |commit| SignedCommit::check(commit, network).map(Counted::from);
-    match range.commits()?.into_iter().map(check).collect() {
+    let verdicts = SignedCommit::check_all(range.commits()?, network);
+    match verdicts.into_iter().map(|verdict| verdict.map(Counted::from)).collect() {
         Ok(commits) => Ok((range, commits)),
         Err(unsound) => {
             Err(range.prove(|_, _| {}).map_or_else(Setback::Unread, |()| Setback::Flaw(unsound.into())))

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use switchyard_api::{Cause, Refusal, Span};
 use switchyard_client::Client;
-use switchyard_node::commits::EncodedCommit;
+use switchyard_node::commits::{CHECK_BYTES_AMPLE, EncodedCommit, SignedCommit, Unsound};
 use switchyard_types::*;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -14,6 +14,7 @@ use super::auditor::{Auditor, Counted, Flaw};
 use super::sources::Stop;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+const GROUP_COMMITS_MAX: usize = 64;
 /// A liar may serve true commits as slowly as it likes.
 pub const TURN_MAX: Duration = Duration::from_secs(30);
 
@@ -36,22 +37,32 @@ pub async fn replay(
         .into_inner();
     let (network, threads) = (*client.network_id(), switchyard_harness::cores());
     let (mut checks, mut stop, began, mut shown) = (VecDeque::new(), None, Instant::now(), Instant::now());
+    let mut checked = VecDeque::new();
     let release = switchyard_node::release(&client.network().genesis);
     while auditor.newest().height < until {
         release.require(auditor.epochs.current().version).map_err(|_| Stop::Done)?;
         while stop.is_none() && checks.len() < threads {
-            let next = timeout(commit_wait_max, served(client, source, EncodedCommit::receive(&mut commits)));
-            match next.await.unwrap_or(Err(Stop::Silent)) {
-                Ok(commit) => {
-                    checks.push_back(spawn_blocking(move || commit.check(&network).map(Counted::from)));
-                    stop =
-                        (began.elapsed() > TURN_MAX).then(|| Stop::Unserved("it sends nothing new".into()));
+            let (mut group, mut bytes) = (Vec::new(), 0);
+            while stop.is_none() && bytes < CHECK_BYTES_AMPLE && group.len() < GROUP_COMMITS_MAX {
+                let next =
+                    timeout(commit_wait_max, served(client, source, EncodedCommit::receive(&mut commits)));
+                match next.await.unwrap_or(Err(Stop::Silent)) {
+                    Ok(commit) => {
+                        bytes += commit.bytes();
+                        group.push(commit);
+                        stop = (began.elapsed() > TURN_MAX)
+                            .then(|| Stop::Unserved("it sends nothing new".into()));
+                    }
+                    Err(its) => stop = Some(its),
                 }
-                Err(its) => stop = Some(its),
             }
+            checks.extend((!group.is_empty()).then(|| spawn_blocking(move || check(group, &network))));
         }
-        let check = checks.pop_front().ok_or_else(|| stop.take().expect("only that leaves no check"))?;
-        let commit = check.await.expect("a check does not panic");
+        if checked.is_empty() {
+            let check = checks.pop_front().ok_or_else(|| stop.take().expect("only that leaves no check"))?;
+            checked = check.await.expect("a check does not panic");
+        }
+        let commit = checked.pop_front().expect("no group is empty");
         commit.map_err(Flaw::from).and_then(|commit| auditor.apply(commit)).map_err(|flaw| match flaw {
             // Its history may begin after commits without blocks.
             Flaw::Gap => Stop::Pruned,
@@ -63,6 +74,15 @@ pub async fn replay(
         }
     }
     Ok(())
+}
+
+/// A verdict for each commit, up to the first that cannot be decoded.
+fn check(group: Vec<EncodedCommit>, network: &NetworkId) -> VecDeque<Result<Counted, Unsound>> {
+    let mut malformed = None;
+    let commits =
+        group.into_iter().map_while(|commit| commit.decode().map_err(|flaw| malformed = Some(flaw)).ok());
+    let verdicts = SignedCommit::check_all(commits.collect(), network).into_iter();
+    verdicts.map(|verdict| verdict.map(Counted::from)).chain(malformed.map(Err)).collect()
 }
 
 async fn served<T>(
