@@ -150,6 +150,7 @@ fn validators_prune_behind_two_archivers_that_are_killed_and_then_the_archive_an
     newcomer.await_metric("observer_height", |height| height >= number(&paid["height"]) as f64);
     newcomer.await_ready(true);
     assert_eq!(newcomer.read(&net.folder, "balance 1").done()["balance"], number(&balance["balance"]) + 1);
+    assert_ne!(newcomer.read(&net.folder, "block 1").exit, 0, "it has begun with a snapshot");
 }
 
 #[test]
