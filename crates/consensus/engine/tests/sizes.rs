@@ -127,6 +127,5 @@ fn a_dealt_submission_weighs_little_more_than_its_145_random_bytes() {
         sums.iter_mut().zip(sizes).filter(|_| turn >= 100).for_each(|(sum, bytes)| *sum += bytes as u64);
     }
     let [plain, alone, dealt] = sums.map(|sum| sum / (100 * SUBMISSIONS));
-    println!("{plain} {alone} {dealt}");
     assert!(dealt <= 155, "{dealt} bytes, of {plain} unpacked and {alone} in a batch that travels alone");
 }
