@@ -46,9 +46,10 @@ impl Engine {
         let unnamed = || invalid("a client without `cross_check` needs a `validator`");
         let only = (!self.cross_check).then(|| validator.ok_or_else(unnamed)).transpose()?;
         let client = Client::new(self.network.clone(), Options { only, timeout: self.timeout });
-        let client = client.and_then(|client| match validator {
-            Some(validator) => client.starting_at(validator),
-            None => Ok(client),
+        let client = client.map(|client| match validator {
+            // It may be a newcomer of whom the client has yet to hear.
+            Some(validator) => client.starting_at(validator).unwrap_or(client),
+            None => client,
         });
         Ok(Arc::clone(session.insert(OfRuntime::new(Session::new(client.map_err(invalid)?, self.timeout)))))
     }
@@ -71,7 +72,7 @@ impl Engine {
             member.map(arguments::member).transpose()?,
         ) {
             (Some(account), None) => (Holder::Account(account), Scope::Account(account)),
-            (None, Some(member)) if member.index() < self.network.validators.len() => {
+            (None, Some(member)) if member.index() < limits::VALIDATORS_MAX => {
                 (Holder::Member(member), Scope::Member(member))
             }
             (None, Some(member)) => return Err(invalid(format!("there is no member {member}"))),
@@ -133,7 +134,7 @@ impl Engine {
         cross_check: bool,
     ) -> PyResult<Self> {
         let (network, validator) = (network::network(network)?, validator.map(member).transpose()?);
-        let validators = network.validators.len();
+        let validators = network.newest_addresses().len();
         if let Some(validator) = validator.filter(|validator| validator.index() >= validators) {
             return Err(invalid(Error::NoSuchValidator { validator, validators }));
         }

@@ -120,17 +120,26 @@ impl Epochs {
 }
 
 /// The fields of the dataclass `Network`.
-type NetworkFields = (PyGenesis, Vec<String>, Option<PathBuf>, Option<PathBuf>, Vec<String>);
+type NetworkFields =
+    (PyGenesis, Vec<String>, Option<PathBuf>, Option<PathBuf>, Vec<String>, Option<PathBuf>, Option<u16>);
 
 #[pyfunction]
 pub fn load_network(py: Python, folder: PathBuf) -> PyResult<NetworkFields> {
     py.detach(|| {
         let folder = std::path::absolute(folder)?;
-        let Network { genesis, validators, observers, tls, checkpoint, .. } =
+        let Network { genesis, validators, observers, tls, checkpoint, roster, local, .. } =
             Network::load(&folder).map_err(file_error)?;
         let addresses = validators.into_iter().map(|validator| validator.api).collect();
         let checkpoint = checkpoint.map(|_| folder.join(Network::CHECKPOINT_FILE));
-        Ok((PyGenesis::of(genesis), addresses, tls.map(|_| folder), checkpoint, observers))
+        Ok((
+            PyGenesis::of(genesis),
+            addresses,
+            tls.map(|_| folder),
+            checkpoint,
+            observers,
+            roster,
+            local.map(|local| local.0),
+        ))
     })
 }
 
@@ -139,7 +148,7 @@ pub fn network(value: &Object) -> PyResult<Network> {
     let address = |api: &Object| Ok(Addresses { api: text(api)?, peer: String::new(), http: String::new() });
     let validators = each(field!(value.addresses), address)?;
     let (listed, members) = (validators.len(), genesis.members.len());
-    if listed != members {
+    if listed < members {
         return Err(invalid(format!(
             "{listed} validators are listed, and the genesis has {members} members"
         )));
@@ -157,6 +166,8 @@ pub fn network(value: &Object) -> PyResult<Network> {
         reads_from_validators,
         tls: tls.as_deref().map(Credentials::in_folder),
         checkpoint,
+        roster: field!(value.roster).extract()?,
+        local: field!(value.local).extract::<Option<u16>>()?.map(ValidatorId),
     })
 }
 

@@ -10,6 +10,10 @@ pub const UNFINISHED_AT_UPGRADE: &str = "unfinished_at_upgrade";
 const ACCOUNTS_READ_QUICKLY_MAX: usize = 100_000;
 
 impl NetOptions {
+    pub fn of_folder(net: std::path::PathBuf) -> Self {
+        Self { net, validator: None, observer: Vec::new(), timeout: Options::default().timeout }
+    }
+
     pub fn network(&self) -> Result<Network, Failure> {
         let network = Network::load(&self.net)?;
         Ok(if self.observer.is_empty() { network } else { network.through(&self.observer) })

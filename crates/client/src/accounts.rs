@@ -10,6 +10,7 @@ use switchyard_types::*;
 use tokio::time::Instant;
 
 use crate::link::Link;
+use crate::members::Witnesses;
 use crate::observers::Route;
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::{Setback, decode};
@@ -140,7 +141,8 @@ impl Client {
         let (client, ids) = (self.for_accounts(accounts.len()), Arc::<[_]>::from(accounts));
         let ask =
             |validator| ask(client.clone(), client.link(validator).clone(), ids.clone(), height, proofs);
-        let mut words = Words::new(if proofs == Proofs::Skipped { 1 } else { self.witnesses() });
+        let mut words =
+            Words::new(if proofs == Proofs::Skipped { Witnesses::ONE } else { self.live_witnesses() });
         let judge =
             move |answer: Accounts| if answer.proved { Verdict::Done(answer) } else { words.hear(answer) };
         client.race(Plan { kind: Kind::Read, prefer, width: 1, queues: false }, ask, judge).await

@@ -7,10 +7,10 @@ use std::time::Duration;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryFutureExt};
 use switchyard_api::{StatusRequest, Testimony, WitnessRequest};
-use switchyard_types::{Committee, ValidatorId, ValidatorSet};
+use switchyard_types::{ValidatorId, ValidatorSet};
 use tokio::time::{Instant, sleep};
 
-use crate::channel::Api;
+use crate::channel::{Api, Channels};
 use crate::observers::put;
 
 /// Behind a firewall, an address is silent for seconds before it fails. One that has never answered is doubted after this long.
@@ -19,8 +19,7 @@ const SURVEY_WAIT_MAX: Duration = Duration::from_secs(1);
 const SURVEY_LIFE: Duration = Duration::from_secs(10);
 
 pub(crate) struct Carriers {
-    /// By validator.
-    apis: Arc<[Api]>,
+    channels: Arc<Channels>,
     /// Those that have given their testimony themselves.
     heard: parking_lot::Mutex<ValidatorSet>,
     /// Who answered, and when.
@@ -29,8 +28,8 @@ pub(crate) struct Carriers {
 }
 
 impl Carriers {
-    pub fn new(apis: Arc<[Api]>) -> Self {
-        Self { apis, heard: Default::default(), survey: None.into(), surveying: ().into() }
+    pub fn new(channels: Arc<Channels>) -> Self {
+        Self { channels, heard: Default::default(), survey: None.into(), surveying: ().into() }
     }
 
     /// The testimony of `validator`, and the connection that has brought it. If there is none, the error is its own.
@@ -39,7 +38,7 @@ impl Carriers {
         validator: ValidatorId,
         request: WitnessRequest,
     ) -> tonic::Result<(Testimony, Api)> {
-        let own = std::slice::from_ref(&self.apis[validator.index()]);
+        let own = &[self.channels.api(validator)];
         let direct = put(own, WitnessRequest { validator: None, ..request.clone() });
         let mut direct = std::pin::pin!(direct.inspect_ok(|_| _ = self.heard.lock().insert(validator)));
         let is_unheard = !self.heard.lock().contains(validator);
@@ -69,9 +68,7 @@ impl Carriers {
 
     async fn carry(&self, validator: ValidatorId, request: WitnessRequest) -> Option<(Testimony, Api)> {
         let reached = Some(self.reached().await).filter(|reached| self.needs_carrier(validator, reached))?;
-        put(&Vec::from_iter(reached.iter().map(|carrier| self.apis[carrier.index()].clone())), request)
-            .await
-            .ok()
+        put(&Vec::from_iter(reached.iter().map(|carrier| self.channels.api(carrier))), request).await.ok()
     }
 
     fn needs_carrier(&self, validator: ValidatorId, reached: &ValidatorSet) -> bool {
@@ -84,7 +81,7 @@ impl Carriers {
 
     /// So many validators include all the honest witnesses that any answer takes.
     fn enough(&self) -> usize {
-        2 * Committee::new(self.apis.len()).liars_max() + 1
+        2 * self.channels.committee().liars_max() + 1
     }
 
     fn last_survey(&self) -> Option<(ValidatorSet, Instant)> {
@@ -96,10 +93,10 @@ impl Carriers {
         if let Some((reached, _)) = self.last_survey().filter(|(_, at)| at.elapsed() < SURVEY_LIFE) {
             return reached;
         }
-        let call = |(validator, mut api): (_, Api)| async move {
-            api.get_status(StatusRequest {}).await.is_ok().then_some(ValidatorId(validator))
+        let call = |validator| async move {
+            self.channels.api(validator).get_status(StatusRequest {}).await.is_ok().then_some(validator)
         };
-        let calls: FuturesUnordered<_> = (0..).zip(self.apis.iter().cloned()).map(call).collect();
+        let calls: FuturesUnordered<_> = self.channels.committee().validators().map(call).collect();
         let answers =
             calls.filter_map(std::future::ready).take(self.enough()).take_until(sleep(SURVEY_WAIT_MAX));
         let reached = ValidatorSet::from_iter(answers.collect::<Vec<_>>().await);

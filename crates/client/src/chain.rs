@@ -4,20 +4,26 @@ use std::collections::VecDeque;
 use std::convert::identity;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use foldhash::HashMap;
+use futures_util::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
-use switchyard_api::{Cause, HandoffsReply, HandoffsRequest};
+use switchyard_api::{Cause, HandoffsReply, HandoffsRequest, RosterRequest};
 use switchyard_types::*;
 
 use crate::Network;
 use crate::channel::Api;
+use crate::directory::Directory;
+use crate::members::Seats;
 use crate::setback::{Setback, decode};
 use crate::standing::fetch_proof;
 
 /// Enough for the slowest validator's answers to find a header that the fastest has proved.
 const HEADERS_KEPT: usize = 4096;
 const CHECKING_LOCKS: usize = 31;
+/// An answer that shows the roster to have changed waits this long for it, so that even a short-lived client keeps it.
+const ROSTER_WAIT_MAX: Duration = Duration::from_secs(1);
 
 /// A header that is final, and the proof of it.
 #[derive(Debug)]
@@ -46,6 +52,8 @@ struct Recent {
 
 pub(crate) struct Chain {
     epochs: RwLock<EpochChain>,
+    pub seats: Seats,
+    pub directory: Directory,
     /// The checkpoint, or else the genesis.
     root: EpochChain,
     /// The genesis, if there is a checkpoint.
@@ -64,6 +72,8 @@ impl Chain {
         let root = network.checkpoint.clone().unwrap_or_else(|| EpochChain::new(&network.genesis));
         Self {
             epochs: RwLock::new(root.clone()),
+            seats: root.current().committee().into(),
+            directory: Directory::new(network),
             root,
             below_root: network.checkpoint.as_ref().map(|_| EpochChain::new(&network.genesis)),
             recent: RwLock::default(),
@@ -119,10 +129,10 @@ impl Chain {
         }
     }
 
-    /// The network's id, and the validator's key in the newest epoch that is proved.
-    pub fn key_of(&self, validator: ValidatorId) -> (NetworkId, PublicKey) {
+    /// The network's id, and the validator's key in the newest epoch that is proved. None if it has no seat there.
+    pub fn key_of(&self, validator: ValidatorId) -> Option<(NetworkId, PublicKey)> {
         let epochs = self.epochs.read();
-        (*epochs.network(), epochs.current().config.validators[validator.index()])
+        Some((*epochs.network(), *epochs.current().key_of(validator).ok()?))
     }
 
     /// The headers of the recoveries that are proved, oldest first.
@@ -173,10 +183,40 @@ impl Chain {
             return Ok(known);
         }
         self.learn_epoch(last.epoch, source).await?;
-        match check(self, &last, finality.clone()) {
-            Err(_) if self.take_recovery(source).await? => check(self, &last, finality),
-            proved => proved,
+        let proved = match check(self, &last, finality.clone()) {
+            Err(_) if self.take_recovery(source).await? => check(self, &last, finality)?,
+            proved => proved?,
+        };
+        self.follow_roster(&last, source).await;
+        Ok(proved)
+    }
+
+    /// Fetches the roster if a proved `header` shows that it has changed.
+    async fn follow_roster(&self, header: &Header, source: &Api) {
+        if self.directory.wants_roster(header, &self.epochs.read()) {
+            tokio::time::timeout(ROSTER_WAIT_MAX, self.fetch_roster(source)).await.ok();
         }
+    }
+
+    /// Takes the newest roster of `source`, and the epoch that follows its block.
+    pub fn fetch_roster<'a>(&'a self, source: &'a Api) -> BoxFuture<'a, Result<(), Setback>> {
+        Box::pin(async move {
+            let reply = source.clone().get_roster(RosterRequest::default()).await?.into_inner();
+            let Some(block) = reply.block.filter(|block| block.height > 0) else { return Ok(()) };
+            let sealed = self.prove_at(Height(block.height), &block.finality, source).await?;
+            self.take_roster(&reply.roster, sealed.header(), false)?;
+            self.learn_epoch(sealed.header().epoch_after(), source).await
+        })
+    }
+
+    /// Checks an encoded roster against a final `header`, which the caller may have proved to be the latest.
+    pub fn take_roster(&self, roster: &[u8], header: &Header, is_latest: bool) -> Result<Roster, Setback> {
+        let roster: Roster = decode(roster)?;
+        if roster.digest() != header.roster().digest {
+            return Err(ProofError::WrongState { height: header.height }.into());
+        }
+        self.directory.take(&roster, header, &self.epochs(), is_latest);
+        Ok(roster)
     }
 
     fn check(&self, last: &Header, finality: Finality) -> Result<Vec<Arc<Sealed>>, Setback> {
@@ -252,6 +292,10 @@ impl Chain {
                 return self.take_recovery(source).await?.then_some(reply).ok_or(error.into());
             }
         }
+        let newest = self.epochs.read().handoffs().last().map(|handoff| handoff.header.clone());
+        if let Some(header) = newest {
+            self.follow_roster(&header, source).await;
+        }
         Ok(reply)
     }
 
@@ -259,6 +303,7 @@ impl Chain {
         let mut epochs = self.epochs.write();
         if handoff.header.epoch >= epochs.current().config.number {
             epochs.extend(handoff)?;
+            self.seats.set(epochs.current().committee());
             self.forget_given_up(handoff);
         }
         Ok(())
@@ -295,6 +340,11 @@ impl Chain {
             let (before, is_last) = (theirs.current().epoch, handoffs.epoch().0 >= page.epoch);
             let is_passed = |recovery| self.epochs.read().handoffs().has_passed(recovery);
             if is_last && handoffs.iter().filter_map(Handoff::recovery).all(is_passed) {
+                // A new client's first look ends here. It must not go on counting the founders if the members have changed.
+                let newest = handoffs.last().and_then(|newest| Epoch::after(&newest.header));
+                if newest.is_some_and(|newest| newest.committee() != self.seats.get()) {
+                    handoffs.iter().try_for_each(|handoff| self.extend(handoff)).ok();
+                }
                 break;
             }
             handoffs.after(before).iter().try_for_each(|handoff| theirs.extend(handoff))?;
@@ -313,6 +363,7 @@ impl Chain {
             let partings = epochs.missed_recoveries(&theirs).chain(theirs.missed_recoveries(&epochs));
             partings.for_each(|recovery| self.forget_given_up(recovery));
             *epochs = adopt(theirs);
+            self.seats.set(epochs.current().committee());
         }
         Ok(epochs.newest_recovery() != known)
     }

@@ -1,22 +1,29 @@
 //! Connections to the validators' client APIs. Each opens on first use and reopens by itself.
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioIo;
 use switchyard_api::{REPLY_HANDOFFS_MAX, ValidatorClient};
-use switchyard_types::ValidatorId;
 use switchyard_types::limits::VALIDATORS_MAX;
+use switchyard_types::{Committee, ValidatorId};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::runtime::Handle;
+use tokio::time::timeout;
 use tokio_rustls::rustls::pki_types::ServerName;
-use tonic::transport::{Channel, Endpoint};
-use tower::{BoxError, ServiceExt};
+use tonic::transport::{Channel, Endpoint, Uri};
+use tower::{BoxError, ServiceExt, service_fn};
 
+use crate::chain::Chain;
 use crate::line::{Line, Watched};
 use crate::tls::Tls;
 use crate::{Error, Network};
 
+/// The library wants an address for each channel. It is never dialled.
+const NOWHERE: &str = "http://validator.invalid";
 const CONNECT_WAIT_MAX: Duration = Duration::from_secs(5);
 /// Only clears away connections to machines that have vanished: failing over does not wait for it.
 const KEEP_ALIVE: Duration = Duration::from_secs(10);
@@ -34,74 +41,136 @@ const HANDOFF_PAGE_BYTES_PER_VALIDATOR: usize = REPLY_HANDOFFS_MAX * 192;
 
 pub(crate) type Api = ValidatorClient<Channel>;
 
-/// One for each validator, and then for each observer. Needs a Tokio runtime.
-pub(crate) fn open_all(network: &Network) -> Result<Vec<(Api, Arc<Line>)>, Error> {
-    let tls = network.tls.as_ref().map(Tls::new).transpose()?;
-    let reply_bytes_max =
-        SHORT_REPLY_BYTES_MAX.max(HANDOFF_PAGE_BYTES_PER_VALIDATOR * network.committee().size());
-    let addresses = network.validators.iter().map(|validator| &validator.api).chain(&network.observers);
-    let open = |(validator, address): (ValidatorId, &String)| {
-        let unusable = |reason| Error::Address {
-            validator: if validator.index() < network.validators.len() {
-                validator
-            } else {
-                ValidatorId::OBSERVER
-            },
-            address: address.clone(),
-            reason,
-        };
-        if validator.index() >= VALIDATORS_MAX {
-            return Err(unusable(format!(
-                "a client takes at most {VALIDATORS_MAX} validators and observers"
-            )));
-        }
-        let (api, line) = open(address, tls.clone()).map_err(unusable)?;
-        Ok((api.max_decoding_message_size(reply_bytes_max), line))
-    };
-    (0..).map(ValidatorId).zip(addresses).map(open).collect()
+/// One for each validator and observer.
+pub(crate) struct Channels {
+    pub chain: Arc<Chain>,
+    observers: BTreeMap<ValidatorId, String>,
+    tls: Option<Arc<Tls>>,
+    runtime: Handle,
+    opened: Box<[OnceLock<Box<Opened>>]>,
 }
 
-fn open(address: &str, tls: Option<Arc<Tls>>) -> Result<(Api, Arc<Line>), String> {
-    // The dialler adds TLS itself, because the library's settings for it are fixed when a channel is made.
-    let endpoint = Endpoint::from_shared(format!("http://{address}"))
-        .ok()
-        .filter(|endpoint| endpoint.uri().port().is_some())
-        .ok_or("it is not of the form host:port")?
-        .connect_timeout(CONNECT_WAIT_MAX)
-        .initial_stream_window_size(STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-        .http2_keep_alive_interval(KEEP_ALIVE)
-        .keep_alive_timeout(KEEP_ALIVE);
-    let host = endpoint.uri().host().unwrap_or_default().trim_matches(['[', ']']).to_owned();
-    let (mut dialler, line) = (HttpConnector::new(), Arc::<Line>::default());
-    dialler.enforce_http(false);
-    dialler.set_nodelay(true);
-    // It shares this time among a name's addresses.
-    dialler.set_connect_timeout(Some(CONNECT_WAIT_MAX));
-    let watched = line.clone();
-    let dialler = dialler
-        .map_response(move |socket: TokioIo<_>| Watched { socket: socket.into_inner(), line: watched });
-    let channel = match tls {
-        Some(tls) => {
-            let name = ServerName::try_from(host).map_err(|error| error.to_string())?;
-            let secure = move |socket| async move {
-                Ok::<_, BoxError>(TokioIo::new(tls.connector()?.connect(name, socket).await?))
-            };
-            let origin = format!("https://{address}").parse().expect("only the scheme differs");
-            endpoint
-                .origin(origin)
-                .connect_with_connector_lazy(dialler.map_err(BoxError::from).and_then(secure))
+type Opened = (Api, Arc<Line>);
+
+impl Channels {
+    /// Needs a Tokio runtime. It fails if a listed address cannot be used.
+    pub fn new(network: &Network, chain: Arc<Chain>) -> Result<Arc<Self>, Error> {
+        let tls = network.tls.as_ref().map(Tls::new).transpose()?;
+        let validators =
+            (0..).map(ValidatorId).zip(network.validators.iter().map(|validator| &validator.api));
+        let is_needed =
+            |(validator, address): &(_, &String)| network.committee().has(*validator) || !address.is_empty();
+        let observers = network.observers.iter().map(|address| (ValidatorId::OBSERVER, address));
+        for (validator, address) in validators.filter(is_needed).chain(observers) {
+            let unusable = |reason| Error::Address { validator, address: address.clone(), reason };
+            if network.validators.len() + network.observers.len() > VALIDATORS_MAX {
+                return Err(unusable(format!(
+                    "a client takes at most {VALIDATORS_MAX} validators and observers"
+                )));
+            }
+            parse(address, tls.is_some()).map_err(unusable)?;
         }
-        None if is_loopback(&host) => {
-            endpoint.connect_with_connector_lazy(dialler.map_response(TokioIo::new))
+        let observers = network.observer_numbers().zip(network.observers.clone()).collect();
+        let opened = (0..VALIDATORS_MAX).map(|_| OnceLock::new()).collect();
+        Ok(Self { chain, observers, tls, runtime: Handle::current(), opened }.into())
+    }
+
+    pub fn committee(&self) -> Committee {
+        self.chain.seats.get()
+    }
+
+    pub fn is_observer(&self, source: ValidatorId) -> bool {
+        self.observers.contains_key(&source)
+    }
+
+    pub fn api(&self, source: ValidatorId) -> Api {
+        self.get(source).0.clone()
+    }
+
+    pub fn get(&self, source: ValidatorId) -> &Opened {
+        self.opened[source.index()].get_or_init(|| self.open(source).into())
+    }
+
+    /// The dialler finds the address and adds TLS itself, because the library's settings are fixed when a channel is made.
+    fn open(&self, source: ValidatorId) -> Opened {
+        let (observer, line) = (self.observers.get(&source).cloned(), Arc::<Line>::default());
+        let dialler = Arc::new(Dialler {
+            source,
+            observer,
+            chain: self.chain.clone(),
+            tls: self.tls.clone(),
+            line: line.clone(),
+        });
+        let scheme = if self.tls.is_some() { "https" } else { "http" };
+        let origin =
+            dialler.addresses().iter().find_map(|address| format!("{scheme}://{address}").parse().ok());
+        let _entered = self.runtime.enter();
+        let channel = Endpoint::from_static(NOWHERE)
+            .origin(origin.unwrap_or(Uri::from_static(NOWHERE)))
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .http2_keep_alive_interval(KEEP_ALIVE)
+            .keep_alive_timeout(KEEP_ALIVE)
+            .connect_with_connector_lazy(service_fn(move |_| dialler.clone().connect()));
+        let reply_bytes_max =
+            SHORT_REPLY_BYTES_MAX.max(HANDOFF_PAGE_BYTES_PER_VALIDATOR * self.chain.directory.numbers());
+        (ValidatorClient::new(channel).max_decoding_message_size(reply_bytes_max), line)
+    }
+}
+
+trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
+
+struct Dialler {
+    source: ValidatorId,
+    /// Its address, if it is one.
+    observer: Option<String>,
+    chain: Arc<Chain>,
+    tls: Option<Arc<Tls>>,
+    line: Arc<Line>,
+}
+
+impl Dialler {
+    fn addresses(&self) -> Vec<String> {
+        self.observer
+            .clone()
+            .map_or_else(|| self.chain.directory.addresses(self.source), |address| vec![address])
+    }
+
+    /// If no address will do, the error is that of the first.
+    async fn connect(self: Arc<Self>) -> Result<TokioIo<Box<dyn Socket>>, BoxError> {
+        let mut failure = None;
+        for address in self.addresses() {
+            let timed_out = |_| Err(std::io::Error::from(std::io::ErrorKind::TimedOut).into());
+            match timeout(CONNECT_WAIT_MAX, self.connect_to(&address)).await.unwrap_or_else(timed_out) {
+                Ok(socket) => return Ok(TokioIo::new(socket)),
+                Err(error) => failure = failure.or(Some(error)),
+            }
         }
-        None => {
-            return Err(
-                "off loopback, the network's folder needs api-ca.pem, client.pem and client.key".into()
-            );
-        }
-    };
-    Ok((ValidatorClient::new(channel), line))
+        Err(failure.unwrap_or_else(|| "this client has yet to learn its address".into()))
+    }
+
+    async fn connect_to(&self, address: &str) -> Result<Box<dyn Socket>, BoxError> {
+        let ((uri, name), mut dialler) = (parse(address, self.tls.is_some())?, HttpConnector::new());
+        dialler.set_nodelay(true);
+        // It shares this time among a name's addresses.
+        dialler.set_connect_timeout(Some(CONNECT_WAIT_MAX));
+        let socket = Watched { socket: dialler.oneshot(uri).await?.into_inner(), line: self.line.clone() };
+        let Some(tls) = &self.tls else { return Ok(Box::new(socket)) };
+        let posted = self.chain.directory.contact(self.source).api_certificates.unwrap_or_default();
+        Ok(Box::new(tls.connector(&posted)?.connect(name, socket).await?))
+    }
+}
+
+fn parse(address: &str, has_tls: bool) -> Result<(Uri, ServerName<'static>), String> {
+    let uri = format!("http://{address}").parse().ok().filter(|uri: &Uri| uri.port().is_some());
+    let uri = uri.ok_or("it is not of the form host:port")?;
+    let host = uri.host().unwrap_or_default().trim_matches(['[', ']']).to_owned();
+    if !has_tls && !is_loopback(&host) {
+        return Err("off loopback, the network's folder needs api-ca.pem, client.pem and client.key".into());
+    }
+    Ok((uri, ServerName::try_from(host).map_err(|error| error.to_string())?))
 }
 
 fn is_loopback(host: &str) -> bool {
@@ -112,12 +181,12 @@ fn is_loopback(host: &str) -> bool {
 mod tests {
     use super::*;
 
-    #[tokio::test]
-    async fn plain_text_is_for_loopback_only() {
+    #[test]
+    fn plain_text_is_for_loopback_only() {
         for address in ["127.0.0.1:7001", "localhost:7001", "[::1]:7001"] {
-            assert!(open(address, None).is_ok(), "{address}");
+            assert!(parse(address, false).is_ok(), "{address}");
         }
-        assert!(open("validator.invalid:7001", None).unwrap_err().contains("api-ca.pem"));
-        assert!(open("127.0.0.1", None).unwrap_err().contains("host:port"));
+        assert!(parse("validator.invalid:7001", false).unwrap_err().contains("api-ca.pem"));
+        assert!(parse("127.0.0.1", false).unwrap_err().contains("host:port"));
     }
 }

@@ -14,15 +14,15 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
 use crate::backlog::Backlog;
-use crate::carriers::Carriers;
 use crate::chain::Chain;
+use crate::channel::Channels;
 use crate::distances::Distances;
 use crate::first_look::FirstLook;
 use crate::health::Health;
 use crate::latest::LatestReads;
 use crate::line::{Line, TRANSFER_MAX, TRICKLE_MAX};
 use crate::link::Link;
-use crate::observers::Route;
+use crate::links::Links;
 use crate::overtime::{REVIEW_INTERVAL, first_review};
 use crate::payment_status::StatusReads;
 use crate::race::{Kind, Plan, Verdict};
@@ -70,8 +70,8 @@ pub(crate) struct Shared {
     network: Network,
     id: NetworkId,
     pub chain: Arc<Chain>,
-    pub links: Vec<Arc<Link>>,
-    bulk_links: Vec<Arc<Link>>,
+    pub links: Links,
+    bulk_links: Links,
     /// Asked first when nothing speaks for another.
     pub home: ValidatorId,
     pub in_flight: Semaphore,
@@ -98,7 +98,7 @@ pub(crate) struct Shared {
 impl Drop for Shared {
     fn drop(&mut self) {
         let closed = Setback::unreachable("the client has closed");
-        self.links.iter().chain(&self.bulk_links).for_each(|link| link.end(&closed));
+        self.links.made().chain(self.bulk_links.made()).for_each(|link| link.end(&closed));
     }
 }
 
@@ -115,31 +115,15 @@ impl Client {
 
     /// A client with connections of its own, which adds what it proves to `chain`.
     pub(crate) fn proving(chain: Arc<Chain>, network: Network, options: Options) -> Result<Self, Error> {
-        let committee = network.committee();
-        let distances = Distances::new(committee);
-        let submissions = Arc::new(Health::new(committee, distances.clone(), SUBMIT_WAIT_ASSUMED));
-        let reads = Arc::new(
-            Health::new(committee, distances, READ_WAIT_ASSUMED).with_observers(network.observers.len()),
-        );
+        let (committee, distances) = (chain.seats.get(), Distances::new());
+        let submissions = Arc::new(Health::new(chain.seats.clone(), distances.clone(), SUBMIT_WAIT_ASSUMED));
+        let reads = Arc::new(Health::new(chain.seats.clone(), distances, READ_WAIT_ASSUMED));
         let links = |is_watched: bool| {
-            let channels = channel::open_all(&network)?;
-            let apis: Arc<[_]> = channels.iter().map(|(api, _)| api.clone()).collect();
-            let (apis, observers): (Arc<[_]>, Arc<[_]>) =
-                (apis[..committee.size()].into(), apis[committee.size()..].into());
-            let lookout =
-                || is_watched.then(|| Lookout::new(apis.clone(), submissions.clone(), reads.clone()));
-            let carriers = Arc::new(Carriers::new(apis.clone()));
-            let route = |source: ValidatorId| match source.index() < committee.size() {
-                true if network.reads_from_validators || observers.is_empty() => {
-                    Route::Validator(carriers.clone())
-                }
-                true => Route::Through(observers.clone()),
-                false => Route::Observer,
+            let (submissions, reads) = (submissions.clone(), reads.clone());
+            let lookout = move |channels| {
+                is_watched.then(|| Lookout::new(channels, submissions.clone(), reads.clone()))
             };
-            let link = |(source, channel)| {
-                Arc::new(Link::new(source, channel, chain.clone(), lookout(), route(source)))
-            };
-            Ok::<_, Error>((0..).map(ValidatorId).zip(channels).map(link).collect())
+            Ok::<_, Error>(Links::new(Channels::new(&network, chain.clone())?, &network, Box::new(lookout)))
         };
         let shared = Shared {
             id: network.genesis.id(),
@@ -147,7 +131,7 @@ impl Client {
             // Pulses would pass for a long message that is still arriving.
             bulk_links: links(false)?,
             chain,
-            home: ValidatorId(rand::random_range(0..committee.size() as u16)),
+            home: committee.in_turn(rand::random()),
             in_flight: Semaphore::new(IN_FLIGHT_MAX),
             backlog: Backlog::new(),
             standing: Standing::default(),
@@ -186,7 +170,7 @@ impl Client {
     /// A clone that asks `validator` [alone](Options::only). Panics if the network has no such validator.
     #[must_use]
     pub fn only(&self, validator: ValidatorId) -> Self {
-        assert!(validator.index() < self.network().validators.len(), "there is no validator {validator}");
+        assert!(validator.index() < self.members_ever(), "there is no validator {validator}");
         Self { only: Some(validator), ..self.clone() }
     }
 
@@ -260,10 +244,7 @@ impl Client {
     /// Those that this client may ask.
     pub fn validators(&self) -> impl Iterator<Item = ValidatorId> + use<> {
         let only = self.only;
-        self.network()
-            .committee()
-            .validators()
-            .filter(move |validator| only.is_none_or(|only| only == *validator))
+        only.into_iter().chain(self.committee().validators().filter(move |_| only.is_none()))
     }
 
     /// The highest block that this client has seen proved.
@@ -295,21 +276,19 @@ impl Client {
     }
 
     pub(crate) fn checked_link(&self, validator: ValidatorId) -> Result<&Arc<Link>, Error> {
-        let links = &self.links()[..self.network().validators.len()];
-        links.get(validator.index()).ok_or(Error::NoSuchValidator { validator, validators: links.len() })
+        if self.committee().has(validator) || validator.index() < self.members_ever() {
+            return Ok(self.link(validator));
+        }
+        Err(Error::NoSuchValidator { validator, validators: self.members_ever() })
     }
 
     /// As [`Self::checked_link`], but it may be an observer's.
     pub(crate) fn source_link(&self, source: ValidatorId) -> Result<&Arc<Link>, Error> {
-        self.links().get(source.index()).map_or_else(|| self.checked_link(source), Ok)
+        if self.is_observer(source) { Ok(self.link(source)) } else { self.checked_link(source) }
     }
 
     pub(crate) fn link(&self, validator: ValidatorId) -> &Arc<Link> {
-        &self.links()[validator.index()]
-    }
-
-    fn links(&self) -> &[Arc<Link>] {
-        if self.is_bulk { &self.shared.bulk_links } else { &self.shared.links }
+        if self.is_bulk { &self.shared.bulk_links } else { &self.shared.links }.get(validator)
     }
 
     pub(crate) fn health(&self, kind: Kind) -> &Arc<Health> {
@@ -320,7 +299,7 @@ impl Client {
     }
 
     pub(crate) fn any_validator(&self) -> ValidatorId {
-        ValidatorId(rand::random_range(0..self.network().validators.len() as u16))
+        self.committee().in_turn(rand::random())
     }
 
     /// A source for a stream, by chance, and not one that has `failed` unless all have. A suspect gets its turn too.
@@ -333,11 +312,6 @@ impl Client {
             .filter(|one| failed.contains(*one))
             .for_each(|one| self.health(Kind::Read).suspect(one));
         drawn
-    }
-
-    /// How many validators' word this client takes for what has no proof.
-    pub fn witnesses(&self) -> usize {
-        if self.only.is_some() { 1 } else { self.network().committee().liars_max() + 1 }
     }
 
     /// The first good answer to `ask`.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use switchyard_types::*;
 
 use crate::chain::Sealed;
+use crate::members::Witnesses;
 use crate::race::Verdict;
 use crate::setback::Setback;
 
@@ -83,7 +84,9 @@ impl Confirmation {
 
 /// Takes the first receipt that is proved. One from before the checkpoint must instead come from so many
 /// `witnesses`, in answers that they have signed with their present keys.
-pub(crate) fn judge_receipts(witnesses: usize) -> impl FnMut(Confirmation) -> Verdict<Confirmation> + Clone {
+pub(crate) fn judge_receipts(
+    witnesses: Witnesses,
+) -> impl FnMut(Confirmation) -> Verdict<Confirmation> + Clone {
     let mut vouchers = HashMap::<Digest, ValidatorSet>::new();
     move |receipt| {
         if !receipt.sealed.is_before_checkpoint {
@@ -91,7 +94,7 @@ pub(crate) fn judge_receipts(witnesses: usize) -> impl FnMut(Confirmation) -> Ve
         }
         let agreeing = vouchers.entry(receipt.block_hash()).or_default();
         agreeing.insert(receipt.validator);
-        match witnesses.saturating_sub(agreeing.len()) {
+        match witnesses.needed().saturating_sub(agreeing.len()) {
             0 => Verdict::Done(receipt),
             more => Verdict::Needs(more),
         }

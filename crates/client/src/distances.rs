@@ -10,10 +10,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use switchyard_api::HandoffsRequest;
-use switchyard_types::{Committee, ValidatorId};
+use switchyard_types::ValidatorId;
+use switchyard_types::limits::VALIDATORS_MAX;
 use tokio::time::{Instant, timeout};
 
 use crate::link::Link;
+use crate::links::Links;
 
 /// A client is busy if it begins so many requests within this time.
 const BUSY_REQUESTS: u64 = 256;
@@ -34,9 +36,9 @@ pub(crate) struct Distances {
 }
 
 impl Distances {
-    pub fn new(committee: Committee) -> Arc<Self> {
+    pub fn new() -> Arc<Self> {
         Arc::new(Self {
-            round_trips_ns: committee.validators().map(|_| AtomicU64::new(0)).collect(),
+            round_trips_ns: (0..VALIDATORS_MAX).map(|_| AtomicU64::new(0)).collect(),
             requests: AtomicU64::new(1),
             times: Mutex::new((Instant::now(), Instant::now())),
         })
@@ -54,17 +56,14 @@ impl Distances {
     }
 
     /// Starts a survey on the validators' `links` if one is due.
-    pub fn count_request(self: &Arc<Self>, now: Instant, links: &[Arc<Link>]) {
+    pub fn count_request(self: &Arc<Self>, now: Instant, links: &Links) {
         if !self.requests.fetch_add(1, Relaxed).is_multiple_of(BUSY_REQUESTS) {
             return;
         }
         let (counted_at, survey_at) = &mut *self.times.lock();
         if now - std::mem::replace(counted_at, now) < BUSY_SPAN && now >= *survey_at {
             *survey_at = now + SURVEY_INTERVAL;
-            links
-                .iter()
-                .take(self.round_trips_ns.len().min(SURVEYED_MAX))
-                .for_each(|link| self.measure(link));
+            links.to_members().take(SURVEYED_MAX).for_each(|link| self.measure(link));
         }
     }
 

@@ -1,4 +1,4 @@
-//! A new client asks every address that it has whether there has been a recovery, once, before its first answer.
+//! A new client asks every address that it has whether there has been a recovery or a change of members, once, before its first answer.
 //!
 //! A proof of freshness is only as good as its keys. If the old machines of a whole quorum run on after a recovery, cut off
 //! from the new ones, the same keys attest both chains. One outdated address must not then decide what a client believes.
@@ -56,7 +56,11 @@ impl Client {
             let ask = |link: Arc<Link>| async move {
                 link.chain.take_recovery(&link.api).await.ok().and(link.require_validator().ok())
             };
-            let answers: FuturesUnordered<_> = self.shared.links.iter().cloned().map(ask).collect();
+            let answers: FuturesUnordered<_> = self
+                .validators()
+                .chain(self.observers())
+                .map(|source| ask(self.shared.links.get(source).clone()))
+                .collect();
             let counted = tokio::spawn(timeout(self.timeout, answers.filter_map(ready).take(needed).count()));
             counted.map(move |count| matches!(count, Ok(Ok(count)) if count == needed)).boxed().shared()
         };

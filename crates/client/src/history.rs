@@ -129,7 +129,7 @@ impl Client {
         let plan = Plan { kind: Kind::Read, prefer: self.validator_for(scope), width: 1, queues: false };
         let client = self.for_bulk();
         let ask = |validator| receipt(client.link(validator).clone(), scope, lookup.clone());
-        self.standing(plan.prefer, || client.race(plan, ask, judge_receipts(self.witnesses()))).await
+        self.standing(plan.prefer, || client.race(plan, ask, judge_receipts(self.live_witnesses()))).await
     }
 
     /// Proves the chain of epochs as far as `epoch`, and says whose signatures count in it.

@@ -22,12 +22,12 @@ pub enum Holder {
 impl Client {
     /// Fails unless there is such a member, and the genesis gives it the right founding accounts.
     pub(crate) async fn confirm_member(&self, member: ValidatorId) -> Result<(), Error> {
-        if member.index() >= self.network().genesis.members.len() {
-            return Err(Error::Refused {
-                cause: Cause::NotFound,
-                detail: format!("there is no member {member}"),
-            });
-        }
+        self.require_member(member).await.map_err(|error| match error {
+            Error::NoSuchValidator { .. } => {
+                Error::Refused { cause: Cause::NotFound, detail: format!("there is no member {member}") }
+            }
+            error => error,
+        })?;
         self.confirm_founding_accounts(member).await
     }
 
@@ -68,7 +68,7 @@ impl Client {
                 is_within.then_some(bounds).ok_or_else(|| Setback::lie("it answers another question"))
             }
         };
-        let mut words = Words::new(self.witnesses());
+        let mut words = Words::new(self.live_witnesses());
         let plan = Plan { kind: Kind::Read, prefer: None, width: self.witnesses(), queues: false };
         let bounds: Vec<u32> = client.race(plan, ask, move |bounds| words.hear(bounds)).await?;
         Ok(bounds.as_chunks().0.iter().flat_map(|&[first, end]| first..end).map(AccountId).collect())

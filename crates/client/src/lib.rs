@@ -12,6 +12,7 @@ mod client;
 mod confirmation;
 mod currencies;
 mod deals;
+mod directory;
 mod distances;
 mod error;
 mod feed;
@@ -30,6 +31,8 @@ mod keys;
 mod latest;
 mod line;
 mod link;
+mod links;
+mod members;
 mod movements;
 mod name_proof;
 mod names;
@@ -87,6 +90,7 @@ pub use stopwatch::Stopwatch;
 pub use submit::IN_FLIGHT_MAX;
 pub use switch::Support;
 pub use switchyard_api::{Cause, StatusReply};
+pub use tls::certificate_fingerprint;
 
 /// Compiles the program in the manual.
 #[cfg(doctest)]

@@ -228,7 +228,7 @@ impl Client {
             let (link, request) = (self.link(validator).clone(), request.clone());
             async move { link.witness(Call::GetMovementsDigest(request)).await }
         };
-        let mut words = Words::new(self.witnesses());
+        let mut words = Words::new(self.live_witnesses());
         let plan = Plan { kind: Kind::Read, prefer: None, width: self.witnesses(), queues: false };
         self.race(plan, ask, move |digest| words.hear(digest)).await
     }

@@ -110,9 +110,10 @@ impl Client {
         };
         let mut request = NamesRequest::default();
         request.queries.extend(queries.iter().map(query));
-        let (witnesses, mut answers) = (self.witnesses(), Vec::new());
+        let (witnesses, mut answers) = (self.live_witnesses(), Vec::new());
         let judge = move |answer| {
             answers.push(answer);
+            let witnesses = witnesses.needed();
             match agreed(&answers, witnesses) {
                 agreed if agreed.is_empty() => Verdict::Needs(witnesses.saturating_sub(answers.len()).max(1)),
                 agreed => Verdict::Done(agreed),
@@ -121,7 +122,7 @@ impl Client {
         let plan = Plan {
             kind: Kind::Read,
             prefer: self.validator_for(queries[0].0),
-            width: witnesses,
+            width: self.witnesses(),
             queues: false,
         };
         self.race(plan, |validator| ask(self.link(validator).clone(), request.clone()), judge).await

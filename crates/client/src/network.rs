@@ -11,7 +11,7 @@ use crate::file::{FileError, Placement, read_text, write_file};
 use crate::genesis_file::{read_genesis, write_genesis};
 
 /// Where one validator listens, each as `host:port`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Addresses {
     pub peer: String,
@@ -66,7 +66,7 @@ struct LocalFile {
 #[derive(Clone, Debug)]
 pub struct Network {
     pub genesis: Genesis,
-    /// One for each member of the genesis, in its order.
+    /// By member's number, for the founders at least. An address that a member has posted on the chain is tried first.
     pub validators: Vec<Addresses>,
     /// The client APIs of observers, each as `host:port`. Reads go to them first.
     pub observers: Vec<String>,
@@ -76,6 +76,10 @@ pub struct Network {
     pub tls: Option<Credentials>,
     /// Present if the folder holds `checkpoint.json`. Proofs then start from it.
     pub checkpoint: Option<EpochChain>,
+    /// The file in which clients keep the newest records of the members that they have proved.
+    pub roster: Option<PathBuf>,
+    /// The validator that is reached at its listed address, whatever it has posted.
+    pub local: Option<ValidatorId>,
 }
 
 impl Network {
@@ -83,9 +87,10 @@ impl Network {
     pub const ADDRESS_FILE: &str = "network.toml";
     pub const LOCAL_FILE: &str = "local.toml";
     pub const CHECKPOINT_FILE: &str = "checkpoint.json";
+    pub const ROSTER_FILE: &str = "members.json";
 
     pub fn new(genesis: Genesis, validators: Vec<Addresses>) -> Self {
-        assert_eq!(genesis.members.len(), validators.len(), "each member has one validator");
+        assert!(validators.len() >= genesis.members.len(), "each founder has a validator");
         Self {
             genesis,
             validators,
@@ -93,6 +98,8 @@ impl Network {
             reads_from_validators: true,
             tls: None,
             checkpoint: None,
+            roster: None,
+            local: None,
         }
     }
 
@@ -111,19 +118,22 @@ impl Network {
         let path = folder.join(Self::ADDRESS_FILE);
         let AddressFile { mut validators, observers } = read_toml(&path)?;
         let (listed, members) = (validators.len(), genesis.members.len());
-        if listed != members {
+        if listed < members {
             let reason = format!("it lists {listed} validators, and the genesis has {members} members");
             return Err(FileError::new(&path, reason));
         }
+        let mut local = None;
         if let Some(path) = Some(folder.join(Self::LOCAL_FILE)).filter(|path| path.exists()) {
             let LocalFile { validator, api } = read_toml(&path)?;
             let unknown = || FileError::new(&path, format!("there is no validator {validator}"));
             validators.get_mut(validator.index()).ok_or_else(unknown)?.api = api;
+            local = Some(validator);
         }
         let tls = Some(Credentials::in_folder(folder)).filter(|tls| tls.ca.exists());
         let checkpoint = Some(folder.join(Self::CHECKPOINT_FILE)).filter(|path| path.exists());
         let checkpoint = checkpoint.map(|path| read_checkpoint(&path, &genesis)).transpose()?;
-        Ok(Self { observers, tls, checkpoint, ..Self::new(genesis, validators) })
+        let roster = Some(folder.join(Self::ROSTER_FILE));
+        Ok(Self { observers, tls, checkpoint, roster, local, ..Self::new(genesis, validators) })
     }
 
     /// Writes the genesis and the addresses into an existing folder.
@@ -139,6 +149,13 @@ impl Network {
         write_toml(&folder.join(Self::LOCAL_FILE), &LocalFile { validator, api })
     }
 
+    /// Observers have the highest numbers, which leaves those after the members' to newcomers.
+    pub(crate) fn observer_numbers(&self) -> impl Iterator<Item = ValidatorId> + Clone + use<> {
+        (limits::VALIDATORS_MAX.saturating_sub(self.observers.len()) as u16..limits::VALIDATORS_MAX as u16)
+            .map(ValidatorId)
+    }
+
+    /// The founders. [`Client::committee`](crate::Client::committee) follows the chain.
     pub fn committee(&self) -> Committee {
         self.genesis.committee()
     }

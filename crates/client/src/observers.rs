@@ -1,4 +1,4 @@
-//! Reading from observers. Their links are numbered after the validators', so a race treats one like any other source.
+//! Reading from observers. Their links are numbered beside the validators', so a race treats one like any other source.
 //! But an observer is never a witness: it gives only what has a proof, and passes other questions on.
 
 use std::sync::Arc;
@@ -28,14 +28,13 @@ pub(crate) enum Route {
 }
 
 impl Client {
-    /// The numbers by which [`Self::api`] knows the network's observers, which follow those of the validators.
+    /// The numbers by which [`Self::api`] knows the network's observers, which lie above those of the validators.
     pub fn observers(&self) -> impl Iterator<Item = ValidatorId> + Clone + use<> {
-        let first = self.network().validators.len() as u16;
-        (first..first + self.network().observers.len() as u16).map(ValidatorId)
+        self.network().observer_numbers()
     }
 
     pub(crate) fn is_observer(&self, source: ValidatorId) -> bool {
-        source.index() >= self.network().validators.len()
+        self.observers().any(|observer| observer == source)
     }
 
     /// All observers, from the one that stands in for `validator`. That spreads reads as they are spread over validators.
@@ -70,8 +69,10 @@ impl Client {
             async move { Ok((link.validator, answer.await?)) }
         };
         // A read starts at the observer that stands in for the validator which it prefers.
-        let validators = self.network().validators.len() as u16;
-        self.read(first.map(|first| first.0.checked_sub(validators).map_or(first, ValidatorId)), ask).await
+        let stood_in_for = |first| {
+            self.observers().position(|one| one == first).map_or(first, |nth| ValidatorId(nth as u16))
+        };
+        self.read(first.map(stood_in_for), ask).await
     }
 
     /// Adds the epochs and the recoveries that a validator or an observer can prove to [`Self::epochs`].

@@ -204,7 +204,8 @@ async fn request_witnesses(client: Client, queries: Vec<Query>) -> Result<Found,
         }
     };
     let race = || {
-        let (mut agreed, mut missing) = (vec![Some(PaymentStatus::Pending); queries.len()], width);
+        let mut agreed = vec![Some(PaymentStatus::Pending); queries.len()];
+        let (witnesses, mut answers) = (client.live_witnesses(), 0);
         let judge = move |heard: Statuses| {
             for (agreed, heard) in agreed.iter_mut().zip(heard) {
                 if !matches!(
@@ -214,10 +215,11 @@ async fn request_witnesses(client: Client, queries: Vec<Query>) -> Result<Found,
                     *agreed = heard;
                 }
             }
-            missing -= 1;
+            answers += 1;
+            let missing = witnesses.needed().saturating_sub(answers);
             if missing == 0 { Verdict::Done(std::mem::take(&mut agreed)) } else { Verdict::Needs(missing) }
         };
-        client.run_race(Plan { kind: Kind::Read, prefer, width, queues: false }, ask, judge)
+        client.race(Plan { kind: Kind::Read, prefer, width, queues: false }, ask, judge)
     };
     let statuses = client.standing(prefer, race).await?;
     Ok(Found { queries, statuses })

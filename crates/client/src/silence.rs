@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::Request;
 use tonic::metadata::MetadataValue;
 
-use crate::channel::Api;
+use crate::channel::Channels;
 use crate::health::Health;
 use crate::link::Link;
 
@@ -45,8 +45,7 @@ pub(crate) fn with_pulses<T>(mut request: Request<T>) -> Request<T> {
 
 /// Watches one link.
 pub(crate) struct Lookout {
-    /// Of all validators, in order.
-    apis: Arc<[Api]>,
+    channels: Arc<Channels>,
     health: Arc<Health>,
     /// Reads have no pulses, and would take far longer to find the silence.
     reads: Arc<Health>,
@@ -55,8 +54,8 @@ pub(crate) struct Lookout {
 }
 
 impl Lookout {
-    pub fn new(apis: Arc<[Api]>, health: Arc<Health>, reads: Arc<Health>) -> Self {
-        Self { apis, health, reads, alarms: Mutex::new((0, Instant::now())) }
+    pub fn new(channels: Arc<Channels>, health: Arc<Health>, reads: Arc<Health>) -> Self {
+        Self { channels, health, reads, alarms: Mutex::new((0, Instant::now())) }
     }
 
     /// Returns once the link's validator is found silent, and is a suspect. Drop it when a message comes.
@@ -102,17 +101,16 @@ impl Lookout {
     /// The first to accept an empty stream, which are likely to be near ones. To replace a validator whose first pulse is
     /// missing, each must also send its own.
     async fn call_others(&self, silent: ValidatorId, needs_pulse: bool) -> Option<Vec<ValidatorId>> {
-        let others = (0..).map(ValidatorId).zip(self.apis.iter());
-        let others = others.filter(|(other, _)| *other != silent);
-        let (suspects, sound): (Vec<_>, _) = others.partition(|(other, _)| self.health.is_suspected(*other));
+        let others = self.channels.committee().validators().filter(|other| *other != silent);
+        let (suspects, sound): (Vec<_>, _) = others.partition(|other| self.health.is_suspected(*other));
         // After an outage all others may still be suspects, since only a preferred validator is probed.
         let mut others = if sound.is_empty() { suspects } else { sound };
-        let distance = |(other, _): &(ValidatorId, _)| self.health.distances.to(*other);
+        let distance = |other: &ValidatorId| self.health.distances.to(*other);
         others.sort_by_cached_key(|other| distance(other).unwrap_or(Duration::MAX));
         let rest = others.split_off(others.iter().map_while(distance).take(CALLED_NEAREST).count());
         others.extend(rest.into_iter().sample(&mut rand::rng(), CALLED_BY_CHANCE));
-        let call = |(other, api): (ValidatorId, &Api)| {
-            let mut api = api.clone();
+        let call = |other| {
+            let mut api = self.channels.api(other);
             async move {
                 let request = with_pulses(Request::new(stream::empty::<Submissions>()));
                 let mut replies = api.submit_stream(request).await.ok()?.into_inner();

@@ -217,14 +217,22 @@ impl Client {
         choice.map(|validator| self.checked_link(validator).map(|_| validator)).transpose()
     }
 
-    /// Where requests about `scope` start. Unless the client was told, that is its member's validator, if the genesis says.
+    /// Where requests about `scope` start. Unless the client was told, that is its member's validator, if the genesis says,
+    /// or its successor's.
     pub fn validator_for(&self, scope: Scope) -> Option<ValidatorId> {
         match scope {
             _ if self.first.is_some() => self.first,
             Scope::Account(account) => self.network().member_of(account),
             Scope::Member(member) => Some(member),
         }
-        .filter(|validator| validator.index() < self.shared.links.len())
+        .map(|member| {
+            if self.committee().has(member) {
+                member
+            } else {
+                self.known_roster().keeper(member).unwrap_or(member)
+            }
+        })
+        .filter(|validator| self.checked_link(*validator).is_ok())
     }
 
     /// A refusal for now is final once its submission has expired. A caller that only signed anew would never end.
@@ -349,7 +357,7 @@ impl Client {
                 }
                 // Calls of their own are slow, so they go on sharing in case the witnesses can tell later.
                 Some(true) = async move { Some(is_in_no_block(outlived_actor?).await) } => Err(expired()),
-                answer = self.race(plan, ask, judge_receipts(self.witnesses())) => answer,
+                answer = self.race(plan, ask, judge_receipts(self.live_witnesses())) => answer,
             };
             let answer = match answer {
                 Err(error) => {

@@ -72,6 +72,15 @@ impl Client {
         Ok(self.survey(needed, |peer| peer.validator != absent).await)
     }
 
+    /// The same for the members that `motion` leaves. A newcomer is not among the able, since the others must readmit it.
+    pub async fn support_after(&self, motion: &MembershipMotion, newest: &Header) -> Result<Support, Error> {
+        let signers = self.epoch_after(&self.await_new_keys(newest).await?).await?;
+        let size = motion.size_after(signers.committee().validators().collect());
+        Ok(self
+            .survey(Committee::new(size).quorum(signers.model), |peer| peer.validator != motion.member)
+            .await)
+    }
+
     /// A header from after any new keys that `newest` has ordered. Their validators vote until then, and no longer.
     async fn await_new_keys(&self, newest: &Header) -> Result<Header, Error> {
         let (deadline, mut header) = (Instant::now() + self.timeout, newest.clone());
@@ -99,8 +108,8 @@ impl Client {
         loop {
             let views = join_all(self.validators().map(|validator| hasty.overview(validator))).await;
             let mut views: Vec<_> = views.into_iter().flatten().collect();
-            let size = self.network().committee().size();
-            views.iter_mut().for_each(|view| view.peers.retain(|peer| peer.validator.index() < size));
+            let members = self.committee();
+            views.iter_mut().for_each(|view| view.peers.retain(|peer| members.has(peer.validator)));
             for peer in views.iter_mut().flat_map(|view| &mut view.peers) {
                 peer.voting &= Some(peer.height) >= era_began;
             }
@@ -119,7 +128,7 @@ impl Client {
         let (test, generation) =
             (self.network().genesis.test.ok_or(Error::NotTestNetwork)?, self.generation());
         let approve = |member| (member, motion.approve(generation, &test.key(TestKey::Operator(member))));
-        let approvals = self.network().committee().validators().map(approve).collect();
+        let approvals = self.committee().validators().map(approve).collect();
         Ok(Approved { motion, approvals })
     }
 

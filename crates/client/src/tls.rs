@@ -5,38 +5,55 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use switchyard_trust::{Chain, TrustList, Unusable, client_config, now};
+use switchyard_types::Digest;
 use tokio_rustls::TlsConnector;
 
 use crate::{Credentials, FileError};
 
 pub(crate) struct Tls {
     files: Credentials,
-    /// The files' contents as last read, and what was made of them. It spares parsing them for each validator.
-    last: Mutex<Option<([Vec<u8>; 3], TlsConnector)>>,
+    /// The contents of `api-ca.pem` as last read, and the list in them. It spares parsing that for each validator.
+    last: Mutex<Option<(Vec<u8>, TrustList)>>,
 }
 
 impl Tls {
     pub fn new(files: &Credentials) -> Result<Arc<Self>, FileError> {
         let tls = Self { files: files.clone(), last: Mutex::default() };
-        tls.connector().map(|_| tls.into())
+        tls.connector(&[]).map(|_| tls.into())
     }
 
-    pub fn connector(&self) -> Result<TlsConnector, FileError> {
-        let Credentials { ca, certificate, key } = &self.files;
-        let contents = [read(ca)?, read(certificate)?, read(key)?];
-        let mut last = self.last.lock();
-        if let Some((_, connector)) = last.as_ref().filter(|(known, _)| *known == contents) {
-            return Ok(connector.clone());
+    /// For one validator, whose member has `posted` these certificates.
+    pub fn connector(&self, posted: &[Digest]) -> Result<TlsConnector, FileError> {
+        let Credentials { certificate, key, .. } = &self.files;
+        let validators = self.validators()?.with_posted(posted.iter().map(|fingerprint| fingerprint.0));
+        let chain = Chain::parse_for_client(&read(certificate)?).map_err(blame(certificate))?;
+        Ok(Arc::new(client_config(chain.with_key(&read(key)?).map_err(blame(key))?, validators)).into())
+    }
+
+    fn validators(&self) -> Result<TrustList, FileError> {
+        let (ca, mut last) = (&self.files.ca, self.last.lock());
+        let contents = read(ca)?;
+        if let Some((_, list)) = last.as_ref().filter(|(known, _)| *known == contents) {
+            return Ok(list.clone());
         }
-        let [validators, chain, secret] = &contents;
-        let validators = TrustList::parse(validators).map_err(blame(ca))?;
-        if validators.is_empty() {
+        let list = TrustList::parse(&contents).map_err(blame(ca))?;
+        if list.is_empty() {
             return Err(FileError::new(ca, "it holds no certificate in PEM"));
         }
-        let chain = Chain::parse_for_client(chain).map_err(blame(certificate))?;
-        let config = client_config(chain.with_key(secret).map_err(blame(key))?, validators);
-        Ok(last.insert((contents, Arc::new(config).into())).1.clone())
+        Ok(last.insert((contents, list)).1.clone())
     }
+}
+
+/// That of the first certificate in a PEM file, by which a member's [record](switchyard_types::Contact) lists it.
+pub fn certificate_fingerprint(path: &Path) -> Result<Digest, FileError> {
+    let chain = Chain::parse(&read(path)?).map_err(blame(path))?;
+    if chain.is_authority() {
+        return Err(FileError::new(
+            path,
+            "it is an authority's (CA:TRUE), and a record lists only single certificates",
+        ));
+    }
+    Ok(Digest(chain.fingerprint()))
 }
 
 impl Credentials {

@@ -10,6 +10,7 @@ use switchyard_api::{Cause, HandoffsRequest, Question, Refusal, Testimony};
 use switchyard_types::{EpochNumber, Height, ValidatorId};
 
 use crate::link::Link;
+use crate::members::Witnesses;
 use crate::observers::Route;
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::{Setback, decode};
@@ -27,7 +28,7 @@ impl Client {
     {
         loop {
             let (asking, floor, mut words) =
-                (self.asking(), self.height_seen(), Words::new(self.witnesses()));
+                (self.asking(), self.height_seen(), Words::new(self.live_witnesses()));
             let judge = move |answer| match answer {
                 Backing::Proof(proved) => Verdict::Done(proved),
                 Backing::Word(word) => words.hear(word),
@@ -116,8 +117,8 @@ impl Link {
         self.check_identity(testimony.validator)?;
         self.chain.learn_epoch(EpochNumber(testimony.epoch), way).await?;
         let is_signed = || {
-            let (network, key) = self.chain.key_of(self.validator);
-            testimony.is_signed_by(&key, &network, &question)
+            let key = self.chain.key_of(self.validator);
+            key.is_some_and(|(network, key)| testimony.is_signed_by(&key, &network, &question))
         };
         // A recovery may have brought back its earlier key.
         if !(is_signed() || self.chain.take_recovery(way).await.is_ok() && is_signed()) {
@@ -169,22 +170,24 @@ impl Link {
 /// The signed answers to one question so far, each from another validator.
 #[derive(Clone)]
 pub(crate) struct Words<T> {
-    witnesses: usize,
+    witnesses: Witnesses,
     heard: Vec<T>,
 }
 
 impl<T: PartialEq> Words<T> {
-    pub fn new(witnesses: usize) -> Self {
+    pub fn new(witnesses: Witnesses) -> Self {
         Self { witnesses, heard: Vec::new() }
     }
 
     /// An answer stands once all the witnesses needed have given it.
     pub fn hear(&mut self, answer: T) -> Verdict<T> {
-        if self.giving(&answer) + 1 >= self.witnesses {
+        let needed = self.witnesses.needed();
+        if self.giving(&answer) + 1 >= needed {
             return Verdict::Done(answer);
         }
         self.heard.push(answer);
-        Verdict::Needs(self.witnesses - self.heard.iter().map(|word| self.giving(word)).max().unwrap_or(0))
+        let most = self.heard.iter().map(|word| self.giving(word)).max().unwrap_or(0);
+        Verdict::Needs(needed.saturating_sub(most).max(1))
     }
 
     fn giving(&self, answer: &T) -> usize {

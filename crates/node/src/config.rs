@@ -135,9 +135,14 @@ impl Config {
 
     /// Reads the file and resolves its paths.
     pub fn load(path: &Path) -> Result<Self, NodeError> {
-        let text = std::fs::read_to_string(path).map_err(NodeError::file("read the configuration", path))?;
-        let config: Self = toml::from_str(&text).map_err(NodeError::content("configuration", path))?;
+        let config = Self::as_written(path)?;
         Ok(Self { file: Some(path.into()), ..config.within(path.parent().expect("a file has a folder")) })
+    }
+
+    /// Its relative paths stay as they are.
+    pub fn as_written(path: &Path) -> Result<Self, NodeError> {
+        let text = std::fs::read_to_string(path).map_err(NodeError::file("read the configuration", path))?;
+        toml::from_str(&text).map_err(NodeError::content("configuration", path))
     }
 
     /// Never replaces a file.

@@ -1,5 +1,6 @@
 //! What validators say of themselves, in full. None of it is proved.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use switchyard_client::{Client, Error, StatusReply};
@@ -40,12 +41,28 @@ pub fn is_over_releases(error: &Error) -> bool {
 
 /// Asks every validator at once, and gives each `patience`. The answers are in the order of the validators.
 pub async fn survey(client: &Client, patience: Duration) -> Vec<Result<View, Error>> {
+    survey_by_member(client, patience).await.into_values().collect()
+}
+
+/// If the answers bring news of the members or of their addresses, it asks once more.
+pub async fn survey_by_member(
+    client: &Client,
+    patience: Duration,
+) -> BTreeMap<ValidatorId, Result<View, Error>> {
+    let client = &client.with_timeout(patience);
+    let (known, answers) = ((client.committee(), client.known_roster()), ask_all(client).await);
+    let mut views = Vec::from_iter(answers.values().flatten());
+    views.sort_by_key(|view| view.engine.height);
+    if let Some(median) = views.get(views.len() / 2) {
+        tokio::time::timeout(patience, client.surveying(median.validator).learn_members()).await.ok();
+    }
+    if known == (client.committee(), client.known_roster()) { answers } else { ask_all(client).await }
+}
+
+async fn ask_all(client: &Client) -> BTreeMap<ValidatorId, Result<View, Error>> {
     let ask = |validator| {
-        let client = client.with_timeout(patience);
+        let client = client.clone();
         async move { (validator, View::of(&client, validator).await) }
     };
-    let asked: JoinSet<_> = client.network().committee().validators().map(ask).collect();
-    let mut answers = asked.join_all().await;
-    answers.sort_by_key(|(validator, _)| *validator);
-    answers.into_iter().map(|(_, answer)| answer).collect()
+    JoinSet::from_iter(client.validators().map(ask)).join_all().await.into_iter().collect()
 }

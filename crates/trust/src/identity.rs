@@ -39,6 +39,10 @@ impl Chain {
         Some(Self::parse(file)?).filter(|chain| !chain.is_authority).ok_or_else(|| Unusable(cause.into()))
     }
 
+    pub fn is_authority(&self) -> bool {
+        self.is_authority
+    }
+
     /// That of its own certificate.
     pub fn fingerprint(&self) -> Fingerprint {
         certificate::fingerprint(&self.certificates[0])

@@ -100,6 +100,12 @@ impl MembershipMotion {
         }
     }
 
+    /// How many members it leaves of the `present` ones, within what a network can have.
+    pub fn size_after(&self, present: ValidatorSet) -> usize {
+        let others = present.iter().filter(|member| *member != self.member).count();
+        (others + usize::from(self.application().is_some())).clamp(1, VALIDATORS_MAX)
+    }
+
     /// Gives or takes the seat. The motion must have no [flaw](Self::flaw) in that epoch.
     pub fn apply_to(&self, epoch: &mut EpochConfig) {
         match self.application().map(MemberApplication::keys) {

@@ -12,7 +12,7 @@ from ._native import Genesis, check_network, load_network
 class Network:
     genesis: Genesis
     addresses: tuple[str, ...]
-    """Each validator's client API, as `host:port`."""
+    """Each validator's client API, as `host:port`. An address that its member has posted comes first."""
     tls_folder: Path | None = None
     """Holds `api-ca.pem`, `client.pem` and `client.key`. Without it, all addresses must be loopback."""
     checkpoint: Path | None = None
@@ -21,14 +21,18 @@ class Network:
     """The client APIs of observers, each as `host:port`. Reads go to them first."""
     reads_from_validators: bool = True
     """Whether reads go to the validators when the observers fail."""
+    roster: Path | None = None
+    """The file in which clients keep the addresses and certificates that members have posted."""
+    local: int | None = None
+    """The validator that is reached at its listed address, whatever it has posted."""
 
     def __post_init__(self) -> None:
         check_network(self)
 
     @classmethod
     def load(cls, folder: str | PathLike[str]) -> Self:
-        genesis, addresses, tls_folder, checkpoint, observers = load_network(folder)
-        return cls(genesis, tuple(addresses), tls_folder, checkpoint, tuple(observers))
+        genesis, addresses, tls_folder, checkpoint, observers, roster, local = load_network(folder)
+        return cls(genesis, tuple(addresses), tls_folder, checkpoint, tuple(observers), True, roster, local)
 
     def through(self, *observers: str) -> Self:
         """Sends every read through `observers`. Only payments then connect to validators."""

@@ -50,7 +50,7 @@ pub async fn run(args: Args, json: bool) -> Result<Report, Failure> {
 
 async fn follow(args: Args, json: bool) -> Result<(), Failure> {
     let client = args.net.connect()?;
-    let holder = args.holder.holder(&client.network().genesis)?;
+    let holder = args.holder.holder(&client).await?;
     let start = (args.from_height.max(Height(1)), args.last_block.clone());
     let mut feed = client.feed(holder, start.0, args.until_height, args.last_block).await?;
     let (mut printed, mut gathered) = (start.clone(), SpooledList::new());

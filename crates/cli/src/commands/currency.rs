@@ -13,7 +13,7 @@ use crate::user::motion_file::{ApproveArgs, Business, MotionFile};
 use crate::user::payment::SignerOptions;
 use crate::user::receipts::{Run, Summary, describe_currency_motion};
 use crate::user::sending::{require_owner, send};
-use crate::user::signing::check_member;
+use crate::user::signing::require_seat;
 use crate::user::{currencies, values};
 
 /// List the currencies, or add one or name its issuer by a motion that members approve
@@ -84,8 +84,7 @@ impl MotionOptions {
         newest: &Header,
         key: PublicKey,
     ) -> Result<CurrencyMotion, Failure> {
-        let (issuer, (code, exponent)) =
-            (check_member(&client.network().genesis, self.issuer)?, self.code.clone());
+        let (issuer, (code, exponent)) = (require_seat(client, self.issuer).await?, self.code.clone());
         let all = client.currencies().await?;
         let place = match all.iter().position(|currency| currency.code == code) {
             Some(place) if all[place].exponent != exponent => Err(format!(

@@ -102,7 +102,7 @@ fn check(genesis: &Genesis, file: &EvidenceFile) -> Result<Report, Failure> {
     let mut lies = Vec::new();
     for Equivocation { epoch, first, .. } in &file.evidence {
         let (validator, Slot { kind, round, sequence }) = (first.signer, first.statement.slot);
-        let member = &genesis.members[validator.index()].name;
+        let member = genesis.members.get(validator.index()).map_or("admitted later", |founder| &founder.name);
         text += &format!(
             "the key of validator {validator} ({member}) signed two different statements of kind {kind} for \
              round {round}, sequence {sequence} of epoch {epoch}\n"

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use serde_json::json;
 use switchyard_client::{
-    Credentials, Network, Placement, create_folder, key_file, write_file, write_genesis,
+    Addresses, Credentials, Network, Placement, create_folder, key_file, write_file, write_genesis,
 };
 use switchyard_harness::ports::Host;
 use switchyard_node::{ApiTls, CONFIG_FILE, Config, Listen};
@@ -34,31 +34,51 @@ pub struct Args {
     /// network has readmitted it
     #[arg(long, value_name = "MEMBER")]
     replace: Option<ValidatorId>,
-    /// Where to listen for peers [default: the member's port, on every interface]
-    #[arg(long, value_name = "IP:PORT")]
-    listen_peer: Option<SocketAddr>,
-    /// Where to listen for clients [default: the next port, on loopback]
-    #[arg(long, value_name = "IP:PORT")]
-    listen_api: Option<SocketAddr>,
-    /// Where to serve metrics and the status page [default: the port after that, on loopback]
-    #[arg(long, value_name = "IP:PORT")]
-    listen_http: Option<SocketAddr>,
+    /// With --replace, where peers reach the new machine [default: where they reached the old one]
+    #[arg(long, value_name = "HOST:PORT", requires = "replace")]
+    address: Option<Host>,
+    #[command(flatten)]
+    listen: ListenOptions,
     /// Admit only authorised clients, over TLS, even if the whole network is on loopback
     #[arg(long)]
     tls: bool,
 }
 
+#[derive(clap::Args)]
+pub struct ListenOptions {
+    /// Where to listen for peers [default: the member's port, on every interface]
+    #[arg(long, value_name = "IP:PORT")]
+    listen_peer: Option<SocketAddr>,
+    /// Where to listen for clients [default: the next port, on loopback for `init` and on every interface for a newcomer]
+    #[arg(long, value_name = "IP:PORT")]
+    listen_api: Option<SocketAddr>,
+    /// Where to serve metrics and the status page [default: the port after that, on loopback]
+    #[arg(long, value_name = "IP:PORT")]
+    listen_http: Option<SocketAddr>,
+}
+
 pub fn run(args: Args) -> Result<Report, Failure> {
-    let (network, config_path) = (args.draft.load_signed()?, args.dir.join(CONFIG_FILE));
+    let (mut network, config_path) = (args.draft.load_signed()?, args.dir.join(CONFIG_FILE));
     if config_path.exists() {
         return Err(Failure::file(&config_path, "a validator is set up here already"));
     }
-    let parse = |peer: &str| peer.parse().map_err(|error| Failure::input("bad_address", error));
-    let hosts: Vec<Host> = network.validators.iter().map(|of| parse(&of.peer)).collect::<Result<_, _>>()?;
     let member = args.member(&network.genesis)?;
+    network.validators = network.newest_addresses();
+    network.validators.resize(network.validators.len().max(member.index() + 1), Addresses::default());
+    let own = &mut network.validators[member.index()];
+    args.address.iter().for_each(|host| *own = host.addresses());
+    if own.peer.is_empty() {
+        return Err(Failure::input(
+            "usage",
+            format!("there is no member {member} among the founders: for a later one, give --address"),
+        ));
+    }
+    let parse = |peer: &String| peer.parse::<Host>().map_err(|error| Failure::input("bad_address", error));
     let (host, peers) =
-        (&hosts[member.index()], network.validators.iter().map(|of| of.peer.clone()).collect());
-    let mut config = Config::new(member, Network::GENESIS_FILE.into(), peers, args.listen(host));
+        (&parse(&own.peer)?, Vec::from_iter(network.validators.iter().map(|of| of.peer.clone())));
+    let hosts: Vec<Host> =
+        peers.iter().filter(|peer| !peer.is_empty()).map(parse).collect::<Result<_, _>>()?;
+    let mut config = Config::new(member, Network::GENESIS_FILE.into(), peers, args.listen.private_at(host));
     if let Some(key) = &args.key {
         config.key = fs::canonicalize(key).map_err(|error| Failure::file(key, error))?;
     }
@@ -66,7 +86,7 @@ pub fn run(args: Args) -> Result<Report, Failure> {
     let clients = write_client_folder(&args.dir, &network, &config)?;
     write_genesis(&args.dir.join(&config.genesis), &network.genesis)?;
     if args.tls || !config.listen.api.ip().is_loopback() || !hosts.iter().all(Host::is_loopback) {
-        config.api_tls = Some(write_credentials(&args.dir, member, host)?);
+        config.api_tls = Some(write_credentials(&args.dir, &format!("validator {member}"), host)?);
     }
     if args.replace.is_some() {
         // A mark and a first record would claim that this validator has never voted.
@@ -95,7 +115,7 @@ impl Args {
             genesis.committee().validators().find(|id| genesis.members[id.index()].validator_key == key);
         match (self.replace, owner) {
             (None, None) => Err(Failure::file(&path, "it is no member's validator key in this genesis")),
-            (Some(member), _) if member.index() >= genesis.members.len() => {
+            (Some(member), _) if member.index() >= limits::VALIDATORS_MAX => {
                 Err(Failure::input("usage", format!("there is no member {member}: they count from 0")))
             }
             (Some(member), Some(owner)) if member != owner => {
@@ -104,8 +124,15 @@ impl Args {
             (Some(member), _) | (None, Some(member)) => Ok(member),
         }
     }
+}
 
-    fn listen(&self, host: &Host) -> Listen {
+impl ListenOptions {
+    /// For a member that has posted the address of its client API.
+    pub fn open_at(&self, host: &Host) -> Listen {
+        Listen { api: self.listen_api.unwrap_or(host.listen().api), ..self.private_at(host) }
+    }
+
+    fn private_at(&self, host: &Host) -> Listen {
         let Listen { peer, api, http } = host.listen();
         let on_loopback = |address: SocketAddr| match address.ip().is_loopback() {
             true => address,
@@ -124,23 +151,31 @@ fn write_client_folder(home: &Path, network: &Network, config: &Config) -> Resul
     let (folder, api) = (home.join(CLIENT_FOLDER), config.listen.api);
     create_folder(&folder)?;
     Network::new(genesis, network.validators.clone()).save(&folder)?;
+    if let Some(roster) = network.roster.as_ref().filter(|path| path.exists()) {
+        copy(roster, &folder.join(Network::ROSTER_FILE))?;
+    }
     if api.ip().is_loopback() && network.validators[config.validator.index()].api != api.to_string() {
         Network::save_local(&folder, config.validator, api.to_string())?;
     }
     Ok(folder)
 }
 
-/// The validator admits the member's first client, which trusts the validator. Others are added by appending
-/// their certificates to the lists.
-fn write_credentials(home: &Path, member: ValidatorId, host: &Host) -> Result<ApiTls, Failure> {
-    let tls = ApiTls {
+/// Within the validator's folder.
+pub fn own_tls_files() -> ApiTls {
+    ApiTls {
         certificate: "api.pem".into(),
         key: "api.key".into(),
         client_authority: "clients.pem".into(),
         reader_authority: Some(READERS_FILE.into()),
-    };
+    }
+}
+
+/// The validator admits the member's first client, which trusts the validator. Others are added by appending
+/// their certificates to the lists.
+pub fn write_credentials(home: &Path, owner: &str, host: &Host) -> Result<ApiTls, Failure> {
+    let tls = own_tls_files();
     let files = ApiTls { certificate: home.join(&tls.certificate), key: home.join(&tls.key), ..tls.clone() };
-    write_api_identity(home, &files, member, &[host.bare_name()])?;
+    write_api_identity(home, &files, owner, &[host.bare_name()])?;
     // A set-up that was cut short may have made the client's identity already.
     let Credentials { certificate, key, .. } = Credentials::in_folder(&home.join(CLIENT_FOLDER));
     if !(certificate.exists() && key.exists()) {
@@ -155,7 +190,7 @@ fn write_credentials(home: &Path, member: ValidatorId, host: &Host) -> Result<Ap
     Ok(tls)
 }
 
-fn copy(from: &Path, to: &Path) -> Result<(), Failure> {
+pub fn copy(from: &Path, to: &Path) -> Result<(), Failure> {
     let contents = fs::read(from).map_err(|error| Failure::file(from, error))?;
     Ok(write_file(to, contents, Placement::Replace)?)
 }

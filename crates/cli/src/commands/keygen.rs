@@ -6,7 +6,6 @@ use switchyard_harness::ports::Host;
 use switchyard_harness::tls::{Identity, KeySource, write_identity};
 use switchyard_node::observer::tls_files;
 use switchyard_node::{ApiTls, CONFIG_FILE, Config};
-use switchyard_types::ValidatorId;
 
 use super::init::{CLIENT_FOLDER, READERS_FILE};
 use crate::failure::Failure;
@@ -28,6 +27,10 @@ pub struct Args {
     /// Replace the TLS identity of the client API of the validator in this folder, which may be running
     #[arg(long, value_name = "DIR", groups = ["kind", "server"], requires = "host")]
     api_tls: Option<PathBuf>,
+    /// With --api-tls, write the new files beside those in use, with .next after their names, so that you can post the
+    /// certificate before the validator shows it
+    #[arg(long, requires = "api_tls")]
+    stage: bool,
     /// Write or replace the TLS identity of the observer in this folder, which is made if it is missing
     #[arg(long, value_name = "DIR", groups = ["kind", "server"], requires = "host")]
     observer_tls: Option<PathBuf>,
@@ -40,18 +43,27 @@ pub fn run(args: Args) -> Result<Report, Failure> {
     let key = match args {
         Args { out: Some(path), .. } => key_file::generate(&path)?,
         Args { show: Some(path), .. } => key_file::read(&path)?,
-        Args { api_tls: Some(home), host, .. } => {
+        Args { api_tls: Some(home), host, stage, .. } => {
             let config_path = home.join(CONFIG_FILE);
             let Config { validator, api_tls, .. } = Config::load(&config_path)?;
-            let files = api_tls.ok_or_else(|| Failure::file(&config_path, "it has no [api_tls]"))?;
+            let mut files = api_tls.ok_or_else(|| Failure::file(&config_path, "it has no [api_tls]"))?;
+            if stage {
+                [&mut files.certificate, &mut files.key]
+                    .into_iter()
+                    .for_each(|path| path.as_mut_os_string().push(".next"));
+            }
             write_api_identity(
                 &home,
                 &files,
-                validator,
+                &format!("validator {validator}"),
                 &host.iter().map(String::as_str).collect::<Vec<_>>(),
             )?;
             let certificate = files.certificate.display().to_string();
-            let text = format!("give {certificate} to each member whose clients use this validator");
+            let in_use = certificate.strip_suffix(".next").filter(|_| stage);
+            let listed = Vec::from_iter(in_use.into_iter().chain([&certificate[..]])).join(" ");
+            let text = format!(
+                "clients trust it once you have run: switchyard member post --api-certificates {listed}"
+            );
             return Ok(Report::new(text, json!({ "certificate": certificate })));
         }
         Args { observer_tls: Some(home), host, .. } => return write_observer_identity(&home, &host),
@@ -71,12 +83,7 @@ fn write_observer_identity(home: &Path, hosts: &[String]) -> Result<Report, Fail
     }
     create_folder(home)?;
     let files = tls_files(home);
-    write_api_identity(
-        home,
-        &files,
-        ValidatorId::OBSERVER,
-        &Vec::from_iter(hosts.iter().map(String::as_str)),
-    )?;
+    write_api_identity(home, &files, "observer", &Vec::from_iter(hosts.iter().map(String::as_str)))?;
     // An observer follows only the lists that are there when it starts.
     for list in [&files.client_authority, &home.join(READERS_FILE)].into_iter().filter(|list| !list.exists())
     {
@@ -96,15 +103,8 @@ pub fn write_client_identity(net: &Path) -> Result<PathBuf, Failure> {
 }
 
 /// Replaces any that is there. The clients in the validator's folder trust the new one before it is shown.
-pub fn write_api_identity(
-    home: &Path,
-    files: &ApiTls,
-    member: ValidatorId,
-    hosts: &[&str],
-) -> Result<(), Failure> {
+pub fn write_api_identity(home: &Path, files: &ApiTls, owner: &str, hosts: &[&str]) -> Result<(), Failure> {
     let hosts = [hosts, &["localhost", "127.0.0.1", "::1"]].concat();
-    let owner =
-        if member == ValidatorId::OBSERVER { "observer".into() } else { format!("validator {member}") };
     let Identity { certificate, key } =
         Identity::new(&format!("switchyard {owner}"), &hosts, KeySource::Random)
             .map_err(|error| Failure::file(&files.certificate, error))?;

@@ -17,6 +17,7 @@ mod hold;
 mod init;
 mod issue;
 mod keygen;
+mod member;
 mod node;
 mod observer;
 mod old_names;
@@ -68,6 +69,7 @@ pub enum Command {
     Account(account::Args),
     Validator(validator::Args),
     Operator(operator::Args),
+    Member(member::Args),
     Order(order::Args),
     Submit(submit::Args),
     Statement(statement::Args),
@@ -110,6 +112,7 @@ impl Command {
             Self::Account(args) => block_on(account::run(args)),
             Self::Validator(args) => block_on(validator::run(args)),
             Self::Operator(args) => block_on(operator::run(args)),
+            Self::Member(args) => block_on(member::run(args)),
             Self::Order(args) => block_on(order::run(args)),
             Self::Submit(args) => block_on_threads(submit::threads(), submit::run(args)),
             Self::Statement(args) => block_on(statement::run(args, json)),

@@ -9,7 +9,7 @@ use crate::options::NetOptions;
 use crate::report::Report;
 use crate::user::motion_file::{ApproveArgs, Business, MotionFile};
 use crate::user::receipts::describe_operator_change;
-use crate::user::signing::{check_member, operators_after};
+use crate::user::signing::{operators_after, require_seat};
 use crate::user::values;
 
 /// Replace a member's operator key, by a motion that members approve. It does not take the old key
@@ -57,7 +57,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     match args.step {
         Step::Propose { file, member, public_key, net } => {
             let client = net.connect()?;
-            let member = check_member(&client.network().genesis, member)?;
+            let member = require_seat(&client, member).await?;
             let newest = client.latest_header().await?;
             let change = OperatorChange { number: newest.motions, member, key: public_key };
             require_open(&client, &change, &newest).await?;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use switchyard_client::{Client, Network, read_checkpoint, read_genesis};
 use switchyard_types::*;
 
-use super::{operator, switch, upgrade, validator};
+use super::{member, operator, switch, upgrade, validator};
 use crate::failure::{Exit, Failure};
 use crate::options::NetOptions;
 use crate::report::Report;
@@ -95,10 +95,15 @@ impl OrderOptions {
         file.into_approved(&genesis)
     }
 
+    fn offline_epochs(&self, genesis: &Genesis) -> Result<EpochChain, Failure> {
+        let path = self.net.net.join(Network::CHECKPOINT_FILE);
+        Ok(if path.exists() { read_checkpoint(&path, genesis)? } else { EpochChain::new(genesis) })
+    }
+
     /// A motion's own, or else the newest that the folder proves.
     fn offline_generation(&self, genesis: &Genesis) -> Result<Generation, Failure> {
         let path = self.net.net.join(Network::CHECKPOINT_FILE);
-        let epochs = if path.exists() { read_checkpoint(&path, genesis)? } else { EpochChain::new(genesis) };
+        let epochs = self.offline_epochs(genesis)?;
         let advice = "signing offline takes a checkpoint from after this network's upgrade to version 3. Write one with \
                       `switchyard checkpoint`, and copy it here";
         self.approved_in.or(epochs.current().config.generation).ok_or_else(|| Failure::file(&path, advice))
@@ -119,7 +124,11 @@ impl OrderOptions {
     ) -> Result<Report, Failure> {
         if let Some(path) = &self.sign_to {
             let genesis = self.genesis()?;
-            let (member, key) = self.operator.operator(&genesis, &genesis.operators(), implied(&genesis))?;
+            let (member, key) = self.operator.operator(
+                &genesis,
+                self.offline_epochs(&genesis)?.operators(),
+                implied(&genesis),
+            )?;
             let (network, valid) = (genesis.id(), Duration::from_secs(self.valid_hours * 3600));
             let chain = (network, self.offline_generation(&genesis)?);
             return OrderFile::sign(chain, &key, member, make(&network, member), self.name, valid).save(path);
@@ -233,6 +242,7 @@ async fn check(
         MemberOrder::ChangeOperator(approved) => {
             operator::require_open(client, &approved.motion, &client.latest_header().await?).await
         }
+        MemberOrder::ChangeMembers(approved) => member::require_ready(client, &approved.motion).await,
         MemberOrder::Activate(approved) => {
             upgrade::require_open(client, &approved.motion, &client.latest_header().await?).await
         }

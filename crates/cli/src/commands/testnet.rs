@@ -10,7 +10,7 @@ use switchyard_client::{Client, Network, Options};
 use switchyard_engine::budget::Budget;
 use switchyard_harness::ports::{Host, PORTS_PER_VALIDATOR};
 use switchyard_harness::processes::{ProcessError, Processes};
-use switchyard_harness::testnet::{OPENING_BALANCE_DEFAULT, Spec, WriteError};
+use switchyard_harness::testnet::{OPENING_BALANCE_DEFAULT, Spec, WriteError, validators_in};
 use switchyard_types::limits::VALIDATORS_MAX;
 use switchyard_types::*;
 
@@ -88,7 +88,7 @@ pub async fn run(args: Args, json: bool) -> Result<Report, Failure> {
     };
     let (genesis, folder) = (&network.genesis, args.dir.display());
     let test = genesis.test.ok_or(switchyard_client::Error::NotTestNetwork)?;
-    let (validators, accounts) = (genesis.members.len(), test.accounts);
+    let (validators, accounts) = (network.newest_size(), test.accounts);
     let report = |state: &str| {
         let text = format!(
             "{state}: a test network of {validators} validators and {accounts} accounts in {folder}; \
@@ -96,7 +96,7 @@ pub async fn run(args: Args, json: bool) -> Result<Report, Failure> {
         );
         let json = json!({
             "state": state, "dir": folder.to_string(), "network": genesis.id(), "seed": test.seed,
-            "accounts": accounts, "validators": network.validators,
+            "accounts": accounts, "validators": network.newest_addresses(),
         });
         Report::new(text, json)
     };
@@ -104,10 +104,12 @@ pub async fn run(args: Args, json: bool) -> Result<Report, Failure> {
         return Ok(report("written"));
     }
     let mut processes = own_processes(&args.dir, network.committee())?;
+    validators_in(&args.dir).iter().for_each(|validator| _ = processes.add(validator));
+    let _supervising = File::open(&args.dir).inspect(|folder| _ = folder.try_lock_shared());
     let outcome = tokio::select! {
         biased;
         () = signals.received() => Ok(Report::printed()),
-        Err(failure) = supervise(&mut processes, &network, report("ready"), json) => Err(failure),
+        Err(failure) = supervise(&mut processes, (&args.dir, &network), report("ready"), json) => Err(failure),
     };
     processes.stop_all().await;
     outcome
@@ -136,6 +138,11 @@ fn write(spec: &Spec, folder: &Path) -> Result<Network, Failure> {
     Ok(Network::load(folder)?)
 }
 
+/// Whether a `testnet` command runs the network in `folder`. It then starts any validator that is added there.
+pub fn is_supervised(folder: &Path) -> bool {
+    File::open(folder).is_ok_and(|folder| folder.try_lock().is_err())
+}
+
 /// Validators that run this very executable.
 pub fn own_processes(folder: &Path, committee: Committee) -> Result<Processes, Failure> {
     let binary = std::env::current_exe().map_err(|error| Failure::not_now("system", error))?;
@@ -145,7 +152,7 @@ pub fn own_processes(folder: &Path, committee: Committee) -> Result<Processes, F
 /// Ends only if the network does not start. It stays when validators die, since they may be restarted by hand.
 async fn supervise(
     processes: &mut Processes,
-    network: &Network,
+    (folder, network): (&Path, &Network),
     ready: Report,
     json: bool,
 ) -> Result<std::convert::Infallible, Failure> {
@@ -157,6 +164,13 @@ async fn supervise(
     loop {
         tokio::time::sleep(WATCH_INTERVAL).await;
         processes.reap().iter().for_each(|exited| note!("{exited}"));
+        for newcomer in validators_in(folder).iter() {
+            if processes.add(newcomer)
+                && let Err(error) = processes.start(newcomer)
+            {
+                note!("{error}");
+            }
+        }
     }
 }
 

@@ -159,7 +159,7 @@ async fn now(client: &Client, target: &Target) -> Result<Report, Failure> {
 
 /// A validator that has just been upgraded takes a moment to say so.
 async fn once_ready(client: &Client, target: &Target, deadline: Instant) -> Result<Activation, Failure> {
-    let needed = target.threshold().among(client.network().committee());
+    let needed = target.threshold().among(client.committee());
     loop {
         let newest = client.latest_header().await?;
         let (motion, ready) = (target.motion(&newest), newest.rollout().ready.len());

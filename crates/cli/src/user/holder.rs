@@ -1,6 +1,6 @@
 //! Whose money a statement or a feed of credits is about.
 
-use switchyard_client::Holder;
+use switchyard_client::{Client, Holder};
 use switchyard_types::*;
 
 use crate::failure::Failure;
@@ -19,9 +19,14 @@ pub struct HolderOptions {
 }
 
 impl HolderOptions {
-    pub fn holder(&self, genesis: &Genesis) -> Result<Holder, Failure> {
+    pub async fn holder(&self, client: &Client) -> Result<Holder, Failure> {
         match (self.member, self.account) {
-            (Some(member), _) => check_member(genesis, member).map(Holder::Member),
+            (Some(member), _) => {
+                if member.index() >= client.committee().numbers() {
+                    client.latest_header().await?;
+                }
+                check_member(client.committee().numbers(), member).map(Holder::Member)
+            }
             (None, account) => Ok(Holder::Account(account.expect("the group is required"))),
         }
     }

@@ -1,6 +1,6 @@
 //! A motion on its way round the members, whatever it moves.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
@@ -25,6 +25,11 @@ pub trait Business: Approvable + Serialize + DeserializeOwned + Clone + PartialE
     /// Completes "the motion to".
     fn describe(&self) -> String;
 
+    /// What those who approve it among these `members` should know.
+    fn consequences(&self, _members: ValidatorSet) -> Option<Report> {
+        None
+    }
+
     fn to_json(&self) -> Value {
         json!(self)
     }
@@ -43,6 +48,9 @@ pub struct MotionFile<M> {
     /// offline, and count for nothing more: validators know the keys for themselves.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     operators: Option<Vec<PublicKey>>,
+    /// Those of them whose approvals no longer count.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    retired: BTreeSet<ValidatorId>,
 }
 
 impl<M: Business> Document for MotionFile<M> {
@@ -61,10 +69,6 @@ pub struct ApproveArgs {
     net: PathBuf,
 }
 
-pub fn approvals_needed(genesis: &Genesis) -> usize {
-    genesis.committee().quorum(FaultModel::Byzantine)
-}
-
 impl<M: Business> MotionFile<M> {
     /// Writes a file without approvals, for the members as they are after the block `newest`.
     pub async fn propose(
@@ -73,24 +77,26 @@ impl<M: Business> MotionFile<M> {
         motion: M,
         path: &Path,
     ) -> Result<Report, Failure> {
-        let operators = operators_after(client, newest).await?;
-        Self::draft(client, motion, (client.epochs().generation(), operators), path)
+        operators_after(client, newest).await?;
+        let epochs = client.epochs();
+        Self::draft(client, motion, (epochs.generation(), &epochs), path)
     }
 
-    /// Writes a file without approvals, for the members with these keys in this generation.
+    /// Writes a file without approvals, for the newest members of these epochs in this generation.
     pub fn draft(
         client: &Client,
         motion: M,
-        (generation, operators): (Generation, Vec<PublicKey>),
+        (generation, epochs): (Generation, &EpochChain),
         path: &Path,
     ) -> Result<Report, Failure> {
         if path.exists() {
             return Err(Failure::file(path, "it exists, and may hold approvals: name a new file"));
         }
         let genesis = &client.network().genesis;
-        let operators = Some(operators).filter(|keys| *keys != genesis.operators());
+        let retired = epochs.current().committee().retired().iter().collect();
+        let operators = Some(epochs.operators().to_vec()).filter(|keys| *keys != genesis.operators());
         let (network, generation) = (*client.network_id(), Some(generation));
-        let file = Self { network, generation, motion, approvals: BTreeMap::new(), operators };
+        let file = Self { network, generation, motion, approvals: BTreeMap::new(), operators, retired };
         file.write(path)?;
         Ok(file.report(format!("wrote {}: the motion to", path.display()), genesis))
     }
@@ -106,9 +112,15 @@ impl<M: Business> MotionFile<M> {
     ) -> Result<Report, Failure> {
         let genesis = read_genesis(&args.net.join(Network::GENESIS_FILE))?;
         let mut file = Self::load(&args.file, &genesis)?;
-        let operators = file.operators(&genesis);
-        let (member, key) = args.operator.operator(&genesis, &operators, None)?;
-        if operators.get(member.index()) != Some(&key.public_key()) {
+        let electorate = file.electorate(&genesis);
+        let (member, key) = args.operator.operator(&genesis, &electorate.keys, None)?;
+        let retired = || {
+            Failure::input(
+                "usage",
+                format!("member {member} has retired, so its approval counts for nothing"),
+            )
+        };
+        if *electorate.key_of(member).ok_or_else(retired)? != key.public_key() {
             return Err(Failure::input("usage", format!("that is not the operator key of member {member}")));
         }
         confirm(&file.motion)?;
@@ -121,19 +133,29 @@ impl<M: Business> MotionFile<M> {
         self.generation.unwrap_or(Generation::first(&self.network))
     }
 
-    fn operators(&self, genesis: &Genesis) -> Vec<PublicKey> {
-        self.operators.clone().unwrap_or_else(|| genesis.operators())
+    fn members(&self, genesis: &Genesis) -> Electorate {
+        let retired = self.retired.iter().copied().filter(|member| member.index() < limits::VALIDATORS_MAX);
+        Electorate::new(&self.operators.clone().unwrap_or_else(|| genesis.operators()), retired.collect())
+    }
+
+    fn electorate(&self, genesis: &Genesis) -> Electorate {
+        self.motion.electorate(&self.members(genesis))
+    }
+
+    /// How many approvals count, and how many it needs.
+    pub fn count(&self, genesis: &Genesis) -> (usize, usize) {
+        self.electorate(genesis).count(self.approvals.keys().copied())
     }
 
     pub fn report(&self, opening: String, genesis: &Genesis) -> Report {
-        let (approvals, needed, mut json) =
-            (self.approvals.len(), approvals_needed(genesis), self.motion.to_json());
+        let ((approvals, needed), mut json) = (self.count(genesis), self.motion.to_json());
         (json["approvals"], json["approvals_needed"]) = (approvals.into(), needed.into());
         let motion = self.motion.describe();
-        Report::new(
+        let report = Report::new(
             format!("{opening} {motion}\nit has {approvals} of the {needed} approvals that it needs"),
             json,
-        )
+        );
+        self.motion.consequences(self.members(genesis).sets[0]).into_iter().fold(report, Report::followed_by)
     }
 
     /// Reads a file and checks every approval in it.
@@ -142,9 +164,9 @@ impl<M: Business> MotionFile<M> {
         if file.network != genesis.id() {
             return Err(Failure::file(path, "the motion is for a network with another genesis"));
         }
-        let operators = file.operators(genesis);
+        let electorate = file.electorate(genesis);
         for (member, approval) in &file.approvals {
-            let operator = operators.get(member.index());
+            let operator = electorate.key_of(*member);
             if !operator
                 .is_some_and(|operator| file.motion.is_approved_by(file.generation(), operator, approval))
             {
@@ -161,8 +183,8 @@ impl<M: Business> MotionFile<M> {
         let mut all = Self::load(&paths[0], genesis)?;
         for path in &paths[1..] {
             let copy = Self::load(path, genesis)?;
-            if (&copy.motion, &copy.operators, copy.generation)
-                != (&all.motion, &all.operators, all.generation)
+            if (&copy.motion, &copy.operators, &copy.retired, copy.generation)
+                != (&all.motion, &all.operators, &all.retired, all.generation)
             {
                 return Err(Failure::file(
                     path,
@@ -176,7 +198,7 @@ impl<M: Business> MotionFile<M> {
 
     /// Refuses a motion that lacks approvals.
     pub fn into_approved(self, genesis: &Genesis) -> Result<Approved<M>, Failure> {
-        let (approvals, needed) = (self.approvals.len(), approvals_needed(genesis));
+        let (approvals, needed) = self.count(genesis);
         if approvals < needed {
             let message = format!("the motion has {approvals} of the {needed} approvals that it needs");
             return Err(Failure::refused(Outcome::NotApproved.name(), message));

@@ -41,14 +41,14 @@ impl OperatorOptions {
                 .zip(operators)
                 .find(|(_, listed)| **listed == key.public_key())
                 .map(|(member, _)| ValidatorId(member));
-            let unlisted = "it is no member's operator key. To sign offline with one that has replaced another, give --member";
+            let unlisted = "it is no member's operator key. To sign offline with one that the genesis lacks, put a new checkpoint.json in --net, or give --member";
             let member = self.member.or(holder).ok_or_else(|| Failure::file(path, unlisted))?;
-            return Ok((check_member(genesis, member)?, key));
+            return Ok((check_member(operators.len(), member)?, key));
         }
         let test = test_keys(genesis, "--key")?;
         let member =
             self.member.or(implied).ok_or_else(|| Failure::input("usage", "give --key or --member"))?;
-        Ok((check_member(genesis, member)?, test.key(TestKey::Operator(member))))
+        Ok((check_member(operators.len(), member)?, test.key(TestKey::Operator(member))))
     }
 
     /// The same, but asks the network about a key that the genesis does not list.
@@ -60,11 +60,22 @@ impl OperatorOptions {
         let genesis = &client.network().genesis;
         let (key, mut operators) =
             (self.key.as_deref().map(key_file::read).transpose()?, genesis.operators());
-        if self.member.is_none() && key.is_some_and(|key| !operators.contains(&key.public_key())) {
+        let is_unlisted = match self.member {
+            Some(member) => member.index() >= operators.len(),
+            None => key.is_some_and(|key| !operators.contains(&key.public_key())),
+        };
+        if is_unlisted {
             operators = operators_after(client, &client.latest_header().await?).await?;
         }
-        self.operator(genesis, &operators, implied)
+        // Only a test network implies a member, and that one may have retired.
+        self.operator(genesis, &operators, implied.map(|member| present(client, member)))
     }
+}
+
+/// `member`, or else one that has a seat, as far as the client's folder knows.
+fn present(client: &Client, member: ValidatorId) -> ValidatorId {
+    let (roster, numbers) = (client.known_roster(), (0..client.members_ever() as u16).map(ValidatorId));
+    [member].into_iter().chain(numbers).find_map(|member| roster.keeper(member)).unwrap_or(member)
 }
 
 /// The members' operator keys once the block `newest` is final, as the chain proves them.
@@ -79,8 +90,18 @@ pub async fn live_generation(client: &Client) -> Result<Generation, Failure> {
     Ok(client.epochs().generation())
 }
 
-pub fn check_member(genesis: &Genesis, member: ValidatorId) -> Result<ValidatorId, Failure> {
-    let members = genesis.members.len();
+/// Refuses a member that has no seat now.
+pub async fn require_seat(client: &Client, member: ValidatorId) -> Result<ValidatorId, Failure> {
+    client.latest_header().await?;
+    check_member(client.committee().numbers(), member)?;
+    client
+        .committee()
+        .has(member)
+        .then_some(member)
+        .ok_or_else(|| Failure::input("usage", format!("member {member} has retired")))
+}
+
+pub fn check_member(members: usize, member: ValidatorId) -> Result<ValidatorId, Failure> {
     let message =
         || format!("there is no member {member}: they count from 0, and this network has {members}");
     (member.index() < members).then_some(member).ok_or_else(|| Failure::input("usage", message()))

@@ -10,6 +10,7 @@ mod fixture;
 mod founding;
 mod given_up;
 mod losses;
+mod members;
 mod night;
 mod observers;
 mod old_jobs;

@@ -55,7 +55,7 @@ enum Evidence {
 impl Health {
     /// The most promising validator not in `asked`; among equals, a random one, which spreads the load.
     pub fn pick(&self, asked: &ValidatorSet, want: Want, now: Instant) -> Option<ValidatorId> {
-        self.pick_from(rand::random_range(0..self.committee.size()), asked, want, now)
+        self.pick_from(rand::random_range(0..self.seats.get().size()), asked, want, now)
     }
 
     /// Among equals it takes the first, counting round from the validator with the index `start`.
@@ -81,7 +81,8 @@ impl Health {
             };
             (doubts, wait)
         };
-        let in_turn = self.committee.validators().cycle().skip(start).take(self.committee.size());
+        let committee = self.seats.get();
+        let in_turn = committee.validators().cycle().skip(start).take(committee.size());
         let judged = Vec::from_iter(in_turn.filter(|one| !asked.contains(*one)).map(|one| (judge(one), one)));
         let &((fewest, shortest), _) = judged.iter().min()?;
         judged
@@ -101,9 +102,13 @@ impl Health {
     pub fn stand_in_for(&self, absent: ValidatorId, now: Instant) -> Option<ValidatorId> {
         let stand_in = &mut *self.standings[absent.index()].stand_in.lock();
         let start = match *stand_in {
-            Some(StandIn { validator, .. }) if !self.is_suspected(validator) => return Some(validator),
-            Some(_) => rand::random_range(0..self.committee.size()),
-            None => absent.index(),
+            Some(StandIn { validator, .. })
+                if !self.is_suspected(validator) && self.seats.get().has(validator) =>
+            {
+                return Some(validator);
+            }
+            Some(_) => rand::random_range(0..self.seats.get().size()),
+            None => self.seats.get().place_of(absent),
         };
         let best = self.pick_from(start, &[absent].into_iter().collect(), Want::Speed, now);
         let validator = best.filter(|best| !self.is_suspected(*best))?;
@@ -112,7 +117,7 @@ impl Health {
 
     /// Whom to send a spare copy, so that the stand-in's waits can be compared with another's.
     pub fn rival_of(&self, stand_in: ValidatorId) -> Option<ValidatorId> {
-        let sound = self.committee.validators().filter(|&one| one != stand_in && !self.is_suspected(one));
+        let sound = self.seats.get().validators().filter(|&one| one != stand_in && !self.is_suspected(one));
         sound.choose(&mut rand::rng())
     }
 

@@ -9,12 +9,14 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use switchyard_types::{Committee, ValidatorId};
+use switchyard_types::ValidatorId;
+use switchyard_types::limits::VALIDATORS_MAX;
 use tokio::time::Instant;
 
 use self::choice::StandIn;
 pub(crate) use self::choice::Want;
 use crate::distances::Distances;
+use crate::members::Seats;
 
 const PATIENCE_MIN: Duration = Duration::from_millis(250);
 const PATIENCE_MAX: Duration = Duration::from_secs(3);
@@ -40,8 +42,9 @@ const SENIORITY_MAX: Duration = Duration::from_secs(16);
 const UNANSWERED_SHARE: f64 = 0.05;
 
 pub(crate) struct Health {
-    committee: Committee,
+    seats: Seats,
     began: Instant,
+    /// By number, those of observers and of later members too.
     standings: Vec<Standing>,
     pub distances: Arc<Distances>,
     answers: AtomicU64,
@@ -76,24 +79,18 @@ struct Suspicion {
 }
 
 impl Health {
-    pub fn new(committee: Committee, distances: Arc<Distances>, assumed_wait: Duration) -> Self {
+    pub fn new(seats: Seats, distances: Arc<Distances>, assumed_wait: Duration) -> Self {
         Self {
-            committee,
+            seats,
             distances,
             began: Instant::now(),
-            standings: committee.validators().map(|_| Standing::default()).collect(),
+            standings: (0..VALIDATORS_MAX).map(|_| Standing::default()).collect(),
             answers: AtomicU64::new(0),
             normal_wait_ns: AtomicU64::new(assumed_wait.as_nanos() as u64),
             silence_ns: AtomicU64::new(0),
             hedges: Mutex::new(Bucket::new(HEDGES)),
             retries: Mutex::new(Bucket::new(RETRIES)),
         }
-    }
-
-    /// Also keeps the standing of so many observers, which [`Self::pick`] never picks.
-    pub fn with_observers(mut self, count: usize) -> Self {
-        self.standings.extend((0..count).map(|_| Standing::default()));
-        self
     }
 
     /// How long to wait for one validator before asking another too.
@@ -152,7 +149,11 @@ impl Health {
     /// How many validators have answered a request that was sent after `time`.
     pub fn count_beyond(&self, time: Instant) -> usize {
         let time_ns = self.clock_ns(time);
-        self.standings.iter().filter(|standing| standing.reached_ns.load(Relaxed) > time_ns).count()
+        self.seats
+            .get()
+            .validators()
+            .filter(|one| self.standings[one.index()].reached_ns.load(Relaxed) > time_ns)
+            .count()
     }
 
     /// Whether it has answered since `lately`, and nothing newer than a request that was `sent` then. So it has a queue.
@@ -269,12 +270,13 @@ impl Bucket {
 
 #[cfg(test)]
 mod tests {
+    use switchyard_types::Committee;
     use switchyard_types::ValidatorSet;
 
     use super::*;
 
     fn among_four(assumed_wait: Duration) -> Health {
-        Health::new(Committee::new(4), Distances::new(Committee::new(4)), assumed_wait)
+        Health::new(Committee::new(4).into(), Distances::new(), assumed_wait)
     }
 
     #[test]

@@ -28,7 +28,7 @@ where
         let heard = self.tally.refusers().chain(self.tally.answered.iter());
         let (now, passed): (_, ValidatorSet) =
             (Instant::now(), heard.chain(self.running.validators()).collect());
-        for validator in self.client.network().committee().validators().filter(|one| !passed.contains(*one)) {
+        for validator in self.client.committee().validators().filter(|one| !passed.contains(*one)) {
             self.launch(validator, now);
         }
         let end = deadline.min(now + self.health.patience() * PATIENCES);

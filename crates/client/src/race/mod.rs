@@ -82,7 +82,7 @@ pub(crate) enum Verdict<T> {
 }
 
 impl Client {
-    /// `ask` starts an attempt at a validator, and `judge` sees each good answer. After news of a recovery all may be asked
+    /// `ask` starts an attempt at a validator, and `judge` sees each good answer. After news of a recovery or of other members, all may be asked
     /// again, so each round has a new copy of `judge`, which would otherwise count one validator's word twice.
     pub(crate) async fn race<T: Send + 'static, U, F>(
         &self,
@@ -95,19 +95,25 @@ impl Client {
     {
         let mut has_raced = false;
         loop {
-            let has_sent = std::mem::replace(&mut has_raced, true);
+            let (has_sent, members) = (std::mem::replace(&mut has_raced, true), self.committee());
             let (asking, race) = (self.asking(), pin!(self.run_race(plan, &mut ask, judge.clone())));
             let result = match plan.kind {
                 Kind::Read => self.beside_first_look(race).await,
                 Kind::Submit => race.await.map_err(|error| error.after_sending(has_sent)),
             };
+            // Witnesses count only if they have a seat in the newest epoch. A receipt proves itself.
+            let may_rest_on_witnesses =
+                plan.kind == Kind::Read || matches!(result, Err(Error::Refused { .. }));
+            if may_rest_on_witnesses && self.only.is_none() && self.committee() != members {
+                continue;
+            }
             let refusal = match result {
                 Err(refusal @ Error::Refused { cause, .. }) if rests_on_chain(cause) => refusal,
                 result => return result,
             };
             match (self.stands(asking).await, plan.kind) {
-                (Ok(true), _) => return Err(refusal),
-                (Ok(false), _) => {}
+                (Ok(true), _) if self.committee() == members => return Err(refusal),
+                (Ok(_), _) => {}
                 (Err(error), Kind::Read) => return Err(error),
                 (Err(error), Kind::Submit) => {
                     return Err(Error::Unknown { last: None, detail: error.to_string() });
@@ -240,7 +246,7 @@ where
             look_at: None,
             review_at: (kind == Kind::Read || client.is_bulk).then(|| began + first_review(client.timeout)),
             is_passed: false,
-            tally: Tally::new(client.network().committee(), client.only.is_some()),
+            tally: Tally::new(client.committee(), client.observers().next(), client.only.is_some()),
             // One validator's outage must not hold up what can go to others.
             queues: plan.queues && client.only.is_none(),
             place: None,
@@ -262,7 +268,7 @@ where
         let may_observe = self.kind == Kind::Read && plan.width == 1 && self.client.only.is_none();
         let observer = self.client.observers_for(preferred).next().filter(|_| may_observe);
         self.spared = observer.map(|_| preferred);
-        let preferred = observer.unwrap_or(preferred);
+        let preferred = observer.or(self.client.only).unwrap_or_else(|| self.client.seated(preferred));
         let first = if self.health.is_suspected(preferred) { self.pick() } else { None }.unwrap_or(preferred);
         let now = Instant::now();
         self.launch(first, now);
@@ -432,7 +438,7 @@ where
     /// Rule 5. It takes two looks, since after a stall the others may only just have answered.
     fn compare_with_others(&mut self, now: Instant) {
         let Some(Attempt { validator, started, .. }) = self.running.iter().last() else { return };
-        let liars_max = self.client.network().committee().liars_max();
+        let liars_max = self.client.committee().liars_max();
         let is_passed = self.health.count_beyond(started + OVERTAKING_MARGIN) > liars_max
             && !self.health.is_on_its_way(validator, started, now - OVERTAKING_MARGIN);
         if std::mem::replace(&mut self.is_passed, is_passed) && is_passed {
@@ -477,7 +483,7 @@ where
             && self.tally.has_heard_honest_one()
             && !self.tally.has_heard_pruned()
             && self.arriving_until() <= now
-            && self.running.len() <= self.client.network().committee().liars_max()
+            && self.running.len() <= self.client.committee().liars_max()
     }
 
     /// Rule 3.

@@ -23,8 +23,8 @@ where
         let is_validators_turn = self.client.network().reads_from_validators
             && (self.asked.is_empty() || unasked.clone().next().is_none());
         // A stream's source is drawn by chance, since the quickest may be a liar that opens streams and sends nothing.
-        let spared =
-            Some(spared).filter(|one| !(self.asked.contains(*one) || self.health.is_suspected(*one)));
+        let spared = Some(self.client.seated(spared))
+            .filter(|one| !(self.asked.contains(*one) || self.health.is_suspected(*one)));
         sound.or_else(|| if is_validators_turn { spared.or_else(validator) } else { unasked.next() })
     }
 
@@ -32,7 +32,7 @@ where
         let is_fit = |one: &ValidatorId| {
             !(self.client.is_observer(*one) || self.asked.contains(*one) || self.health.is_suspected(*one))
         };
-        if let Some(preferred) = self.spared.take().filter(is_fit) {
+        if let Some(preferred) = self.spared.take().map(|spared| self.client.seated(spared)).filter(is_fit) {
             self.launch(preferred, Instant::now());
         }
         self.widen(self.needed);

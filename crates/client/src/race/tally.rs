@@ -11,6 +11,7 @@ pub(super) struct Tally {
     /// One more than can lie.
     witnesses: usize,
     committee: Committee,
+    first_observer: Option<ValidatorId>,
     /// The user has chosen the one validator to ask.
     sole_source: bool,
     /// Each validator's latest, the newest last.
@@ -52,10 +53,11 @@ pub(crate) fn is_for_now(cause: Cause) -> bool {
 }
 
 impl Tally {
-    pub fn new(committee: Committee, sole_source: bool) -> Self {
+    pub fn new(committee: Committee, first_observer: Option<ValidatorId>, sole_source: bool) -> Self {
         Self {
             witnesses: committee.liars_max() + 1,
             committee,
+            first_observer,
             sole_source,
             setbacks: Vec::new(),
             sent: false,
@@ -179,10 +181,11 @@ impl Tally {
 
     /// `silent` is a validator whose answer is still outstanding.
     pub fn give_up(&self, kind: Kind, silent: Option<ValidatorId>) -> Error {
-        let name = |source: ValidatorId| match source.index().checked_sub(self.committee.size()) {
-            Some(observer) => format!("observer {observer}"),
-            None => format!("validator {source}"),
-        };
+        let name =
+            |source: ValidatorId| match self.first_observer.and_then(|first| source.0.checked_sub(first.0)) {
+                Some(observer) => format!("observer {observer}"),
+                None => format!("validator {source}"),
+            };
         let describe = |(source, setback): &(ValidatorId, Setback)| format!("{} {setback}", name(*source));
         let spoken =
             self.setbacks.iter().rfind(|(_, setback)| !matches!(setback, Setback::Unreachable { .. }));

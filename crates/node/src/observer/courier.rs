@@ -6,6 +6,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use switchyard_api::{Cause, Refusal, Testimony, WitnessRequest};
 use switchyard_client::Client;
+use switchyard_types::limits::VALIDATORS_MAX;
 use tokio::sync::Semaphore;
 
 /// Further questions for one validator's testimony wait, which bounds what a liar's answers can fill.
@@ -33,7 +34,7 @@ impl Drop for OpenQuestion<'_> {
 impl Courier {
     pub fn new(client: Client) -> Self {
         let desk = |_| Desk { places: Semaphore::new(TESTIMONIES_OPEN_MAX), open: Mutex::default() };
-        Self { desks: client.validators().map(desk).collect(), client }
+        Self { desks: (0..VALIDATORS_MAX).map(desk).collect(), client }
     }
 
     /// Each question has a random challenge, so one that is open already has come round a circle of observers. Its refusal

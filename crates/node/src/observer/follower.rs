@@ -108,13 +108,18 @@ impl<'a> Follower<'a> {
 
     pub async fn run(mut self) -> Halt {
         let Observer { client, progress, .. } = self.observer;
-        let mut sources = self.observer.sources.clone();
+        let mut sources = self.observer.sources();
         sources.shuffle(&mut rand::rng());
         // The first source may have missed a recovery. Without a quorum's word, any other may tell of it.
         if client.latest_header().await.is_err() {
             futures_util::future::join_all(sources.iter().map(|source| client.learn_from(*source))).await;
         }
         loop {
+            let present = self.observer.sources();
+            if ValidatorSet::from_iter(present.clone()) != sources.iter().copied().collect() {
+                sources = present;
+                sources.shuffle(&mut rand::rng());
+            }
             let (source, name) = (sources[0], self.observer.name_of(sources[0]));
             sources.rotate_left(1);
             progress.note_source(name.clone());
@@ -185,7 +190,8 @@ impl<'a> Follower<'a> {
     }
 
     fn upkeep(&mut self) {
-        let (Observer { client, sources, progress, .. }, now) = (self.observer, Instant::now());
+        let (Observer { client, progress, .. }, now) = (self.observer, Instant::now());
+        let sources = self.observer.sources();
         if now < self.upkeep_due {
             return;
         }
@@ -195,7 +201,7 @@ impl<'a> Follower<'a> {
             self.workers.write(Vec::new(), Some(0));
         }
         let is_pruned = self.pruned.len() >= client.witnesses()
-            || !self.pruned.is_empty() && self.failed.len() == sources.len();
+            || !self.pruned.is_empty() && sources.iter().all(|source| self.failed.contains(*source));
         if now >= self.reminder_due && (is_pruned || progress.blocks_behind() > REPLAY_BLOCKS_MAX) {
             self.reminder_due = now + SNAPSHOT_REMINDER;
             self.workers.want_snapshot(client.validators().take(sources.len()).collect(), is_pruned);

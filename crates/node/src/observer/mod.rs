@@ -86,8 +86,6 @@ struct Observer {
     config: Config,
     genesis: Arc<Genesis>,
     client: Client,
-    /// The client's numbers for the observers that it follows, or else for all the validators.
-    sources: Vec<ValidatorId>,
     budget: Budget,
     connections: Connections,
     live: Arc<Live>,
@@ -154,9 +152,7 @@ impl Observer {
     fn new(config: Config, genesis: Genesis, client: Client) -> Result<Self, NodeError> {
         let (committee, genesis, progress) =
             (genesis.committee(), Arc::new(genesis), Arc::<Progress>::default());
-        let observers: Vec<_> = client.observers().collect();
         Ok(Self {
-            sources: if observers.is_empty() { client.validators().collect() } else { observers },
             budget: Budget::new(config.buffer_cap_bytes(committee), committee)?,
             connections: Connections::allowed(committee)?,
             live: Arc::new(Live::new(&config)?),
@@ -230,9 +226,15 @@ impl Observer {
         Ok((Gateway::start(self.api_listener.try_clone()?, config, sources)?, questions))
     }
 
+    /// The client's numbers for the observers that it follows, or else for the present members' validators.
+    fn sources(&self) -> Vec<ValidatorId> {
+        let observers: Vec<_> = self.client.observers().collect();
+        if observers.is_empty() { self.client.validators().collect() } else { observers }
+    }
+
     fn name_of(&self, source: ValidatorId) -> String {
-        let Network { validators, observers, .. } = self.client.network();
-        match source.index().checked_sub(validators.len()) {
+        let observers = &self.client.network().observers;
+        match self.client.observers().position(|observer| observer == source) {
             Some(observer) => format!("the observer at {}", observers[observer]),
             None => format!("validator {source}"),
         }

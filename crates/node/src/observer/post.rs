@@ -69,7 +69,8 @@ impl Post {
 
 /// The chores know only of validators. If the sources are fewer, each stands in for several.
 async fn fetch(observer: &Observer, workers: &Workers, peer: ValidatorId, frame: Bytes) {
-    let source = observer.sources[peer.index() % observer.sources.len()];
+    let sources = observer.sources();
+    let source = sources[observer.client.committee().place_of(peer) % sources.len()];
     let api = observer.client.for_bulk().api(source).expect("it is one of the client's");
     let mut api = api.max_decoding_message_size(REPLY_BYTES_MAX);
     if let Ok(Ok(reply)) = timeout(FETCH_WAIT_MAX, api.fetch(FetchRequest { frame })).await {

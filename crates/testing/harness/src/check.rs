@@ -244,7 +244,7 @@ impl Checker {
                 Ok::<_, Error>((validator, header, holdings(read.accounts)))
             })
         };
-        self.client.network().committee().validators().map(ask).collect()
+        self.client.committee().validators().map(ask).collect()
     }
 
     /// The newest block's hash covers all the blocks before it, and the state.

@@ -33,8 +33,7 @@ impl Nearby {
             let client = client.only(validator);
             async move { client.accounts(&[], None, Proofs::Checked).await.map(|read| (validator, read.height)) }
         };
-        let mut asked: JoinSet<_> =
-            client.network().committee().validators().take(ASKED_MAX).map(ask).collect();
+        let mut asked: JoinSet<_> = client.committee().validators().take(ASKED_MAX).map(ask).collect();
         let mut near = loop {
             match asked.join_next().await.expect("a network has a validator").expect("a read does not panic")
             {

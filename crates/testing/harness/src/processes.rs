@@ -10,11 +10,12 @@ use rustix::process::{Pid, Signal, kill_process};
 use switchyard_client::{Client, FileError};
 use switchyard_engine::{EngineStatus, Phase};
 use switchyard_node::{CONFIG_FILE, Config, NodeError};
-use switchyard_types::{Committee, ValidatorId};
+use switchyard_types::limits::VALIDATORS_MAX;
+use switchyard_types::{Committee, ValidatorId, ValidatorSet};
 
 use crate::ports::busy_address;
 use crate::testnet::validator_folder;
-use switchyard_node::survey::View;
+use switchyard_node::survey::{View, survey};
 
 const POLL: Duration = Duration::from_millis(50);
 /// How long validators have to stop in order before they are killed.
@@ -46,15 +47,31 @@ pub struct Exited {
 pub struct Processes {
     binary: PathBuf,
     net: PathBuf,
-    committee: Committee,
+    validators: ValidatorSet,
     children: Vec<Option<Child>>,
 }
 
 impl Processes {
     /// Starts nothing yet. `binary` is a `switchyard` executable.
     pub fn new(binary: &Path, net: &Path, committee: Committee) -> Self {
-        let children = committee.validators().map(|_| None).collect();
-        Self { binary: binary.into(), net: net.into(), committee, children }
+        let children = (0..VALIDATORS_MAX).map(|_| None).collect();
+        Self {
+            binary: binary.into(),
+            net: net.into(),
+            validators: committee.validators().collect(),
+            children,
+        }
+    }
+
+    /// Takes charge of a newcomer's validator too. False if it has that already.
+    pub fn add(&mut self, validator: ValidatorId) -> bool {
+        self.validators.insert(validator)
+    }
+
+    /// Starts a validator that outlives this process, and returns its id.
+    pub fn start_detached(mut self, validator: ValidatorId) -> Result<u32, ProcessError> {
+        self.start(validator)?;
+        Ok(self.children[validator.index()].take().expect("it has just started").id())
     }
 
     pub fn folder(&self, validator: ValidatorId) -> PathBuf {
@@ -67,12 +84,12 @@ impl Processes {
 
     /// Those that were started and not killed, paused ones included.
     pub fn running(&self) -> Vec<ValidatorId> {
-        self.committee.validators().filter(|&validator| self.pid(validator).is_some()).collect()
+        self.validators.iter().filter(|&validator| self.pid(validator).is_some()).collect()
     }
 
     /// Starts none unless all their ports are free.
     pub fn start_all(&mut self) -> Result<(), ProcessError> {
-        let stopped: Vec<_> = self.committee.validators().filter(|&id| self.pid(id).is_none()).collect();
+        let stopped: Vec<_> = self.validators.iter().filter(|&id| self.pid(id).is_none()).collect();
         for &validator in &stopped {
             let config = Config::load(&self.folder(validator).join(CONFIG_FILE))?;
             if let Some((address, cause)) = busy_address(&config.listen) {
@@ -153,19 +170,29 @@ impl Processes {
         running.into_iter().filter_map(exited).collect()
     }
 
-    /// Waits until every running validator votes, knows the leader and is in touch with all the others.
+    /// Waits until every running validator votes, knows the leader and is in touch with all the others. One whose member
+    /// has retired stops instead.
     pub async fn wait_ready(&mut self, client: &Client, patience: Duration) -> Result<(), ProcessError> {
-        let (began, running) = (Instant::now(), self.running());
-        let ready = |status: &EngineStatus| {
+        let began = Instant::now();
+        let ready = |status: &EngineStatus, running: usize| {
             status.phase == Phase::Voting
                 && status.leader.is_some()
-                && status.voters >= running.len()
+                && status.voters >= running
                 && !status.is_before_upgrade
         };
-        for &validator in &running {
-            while !View::of(client, validator).await.is_ok_and(|view| ready(&view.engine)) {
-                if let Some(exited) = self.reap().into_iter().next() {
-                    return Err(exited.into());
+        for validator in self.running() {
+            while self.pid(validator).is_some()
+                && !View::of(client, validator)
+                    .await
+                    .is_ok_and(|view| ready(&view.engine, self.running().len()))
+            {
+                for exited in self.reap() {
+                    if !(exited.status.success() && has_retired(client, exited.validator).await) {
+                        return Err(exited.into());
+                    }
+                }
+                if validator.index() >= client.members_ever() {
+                    survey(client, STOP_GRACE).await;
                 }
                 if began.elapsed() > patience {
                     let log = self.log_path(validator);
@@ -188,6 +215,11 @@ impl Processes {
             let _ = kill_process(Pid::from_child(child), signal);
         }
     }
+}
+
+async fn has_retired(client: &Client, member: ValidatorId) -> bool {
+    survey(client, STOP_GRACE).await;
+    client.committee().retired().contains(member)
 }
 
 impl Drop for Processes {

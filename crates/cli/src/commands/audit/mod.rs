@@ -153,7 +153,7 @@ pub async fn audit(
         totals: auditor.totals,
         operations: auditor.operations.clone(),
         currencies,
-        not_compared: client.network().committee().validators().filter(|id| !agreeing.contains(id)).collect(),
+        not_compared: client.committee().validators().filter(|id| !agreeing.contains(id)).collect(),
         agreeing,
         problems,
         warnings,

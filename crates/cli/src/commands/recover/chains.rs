@@ -54,12 +54,29 @@ async fn pages(client: &Client, validator: ValidatorId, remembered: bool) -> Opt
     None
 }
 
+/// Retired members too, since a recovery may give them their seats back.
+pub fn everyone(client: &Client) -> impl Iterator<Item = ValidatorId> {
+    let is_unbound = client.validators().count() == client.committee().size();
+    let numbers = (0..client.members_ever() as u16).map(ValidatorId);
+    numbers.filter(move |validator| is_unbound || client.validators().any(|only| only == *validator))
+}
+
 /// Those of the validators that answer, the highest first, and apart from them the validators whose handoffs do not hold.
 pub async fn answers(client: &Client, without: &[ValidatorId]) -> (Vec<Answer>, Vec<ValidatorId>) {
     let hasty = client.with_timeout(ANSWER_WAIT_MAX);
-    let look = async |validator| View::of(&hasty, validator).await.ok();
-    let heeded = client.validators().filter(|validator| !without.contains(validator));
-    let mut views: Vec<_> = join_all(heeded.map(look)).await.into_iter().flatten().collect();
+    let look = async |validator| {
+        let view = View::of(&hasty, validator).await.ok()?;
+        timeout(ANSWER_WAIT_MAX, hasty.surveying(validator).learn_members()).await.ok();
+        Some(view)
+    };
+    let survey = async || {
+        let heeded = everyone(client).filter(|validator| !without.contains(validator));
+        Vec::from_iter(join_all(heeded.map(look)).await.into_iter().flatten())
+    };
+    let (known, mut views) = (client.known_roster(), survey().await);
+    if client.known_roster() != known {
+        views = survey().await;
+    }
     views.sort_by_key(|view| std::cmp::Reverse(view.engine.height));
     let both = async |view: &View| {
         Some((pages(client, view.validator, false).await?, pages(client, view.validator, true).await?))
@@ -167,12 +184,22 @@ pub fn places(answers: &[Answer], checkpoint: Option<&EpochChain>) -> Vec<Place>
 /// trusts every member with more than this.
 pub fn is_past_remembered(answers: &[Answer], checkpoint: Option<&EpochChain>, model: FaultModel) -> bool {
     let known = answers.iter().flat_map(|answer| [&answer.chain, &answer.remembered]).chain(checkpoint);
-    let Some(weakest) = known.min_by_key(|chain| chain.least_quorum()) else { return false };
     // One that remembers a recovery which its data lacks attests no chain.
     let remembers = |answer: &&Answer| answer.view.engine.attests || !answer.remembered.handoffs().is_empty();
-    let committee = weakest.current().committee();
-    let liars = if model == FaultModel::Crash { 0 } else { committee.liars_max() };
-    answers.iter().filter(remembers).count() > committee.size() - weakest.least_quorum() + liars
+    let is_covered = |chain: &EpochChain| {
+        let committee = chain.current().committee();
+        let liars = if model == FaultModel::Crash { 0 } else { committee.liars_max() };
+        let members = answers.iter().filter(|answer| committee.has(answer.view.validator));
+        members.filter(remembers).count() > committee.size() - chain.least_quorum() + liars
+    };
+    // A laggard's members may long have been replaced.
+    let is_passed = |chain: &EpochChain| {
+        let era = chain.current().era();
+        known
+            .clone()
+            .any(|other| other.has_era(era) && other.current().committee() != chain.current().committee())
+    };
+    !answers.is_empty() && known.clone().all(|chain| is_covered(chain) || is_passed(chain))
 }
 
 /// Those of the `known` chains that have gone where `kept` does not: to another recovery, or beyond its `epoch`. The one

@@ -227,6 +227,18 @@ fn undone_text(Decision { accepts_loss, undone, .. }: &Decision) -> String {
             );
         }
     }
+    for set in &undone.member_sets {
+        let members = list(&Vec::from_iter(set.iter()));
+        text += &format!(
+            "\nmembers     a change is undone, so a quorum of these must approve too, and stop any validator that runs on: {members}"
+        );
+    }
+    if !undone.member_sets.is_empty() {
+        text += &format!(
+            "\nmembers     leavers have their seats again, and newcomers lose theirs. The next member is number {}",
+            undone.next_member
+        );
+    }
     if let Some(version) = undone.version {
         text += &format!("\nversion     a lost block has activated version {version}, and it stays active");
     }
@@ -260,11 +272,10 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
                 findings.require_numbers_known(&decision)?;
             }
             let found = asking.with_holds(&client, findings.report(&decision), &findings, &decision).await;
-            let operators = findings.epochs.operators().to_vec();
             let report = MotionFile::draft(
                 &client,
                 decision,
-                (Generation::first(client.network_id()), operators),
+                (Generation::first(client.network_id()), &findings.epochs),
                 &file,
             )?;
             Ok(report.followed_by(found))
@@ -334,7 +345,8 @@ async fn submit(
             }
         }
         let hasty = client.with_timeout(DELIVERY_INTERVAL);
-        let answers = join_all(client.validators().map(|validator| hasty.recover(validator, approved))).await;
+        let answers =
+            join_all(chains::everyone(client).map(|validator| hasty.recover(validator, approved))).await;
         summonses.follow_up(&answers);
         if !is_recovered && Instant::now() > deadline {
             let refusals = answers.iter().enumerate().filter_map(|(validator, answer)| {

@@ -45,7 +45,7 @@ fn until(text: &str) -> Result<Until, String> {
 
 pub async fn run(args: Args, json: bool) -> Result<Report, Failure> {
     let (client, Until(until)) = (args.net.connect()?, args.until);
-    let holder = args.holder.holder(&client.network().genesis)?;
+    let holder = args.holder.holder(&client).await?;
     let mut sink = Sink::new(args.out.as_deref(), json)?;
     let mut statement = client.statement(holder, args.since, until).await.map_err(|error| match error {
         Error::Invalid(_) => {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use serde::Serialize;
 use switchyard_client::{Client, Error, StatusReply};
 use switchyard_engine::{Counters, PeerStatus, Phase, VOUCH_ADVICE, Versions};
-use switchyard_node::survey::{View, is_over_releases, survey};
+use switchyard_node::survey::{View, is_over_releases, survey_by_member};
 use switchyard_types::*;
 
 #[cfg(test)]
@@ -98,9 +98,9 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let mut answers = BTreeMap::new();
     if let Some(validator) = args.net.validator {
         answers.insert(validator, Ok(View::of(&client, validator).await?));
+        tokio::time::timeout(SURVEY_PATIENCE_MAX, client.learn_members()).await.ok();
     } else {
-        let all = survey_until_one_answers(&client, args.net.timeout).await;
-        answers.extend(client.network().committee().validators().zip(all));
+        answers = survey_until_one_answers(&client, args.net.timeout).await;
     }
     let views: Vec<_> = answers.values().flatten().collect();
     let Some(viewer) = typical(&views) else {
@@ -125,12 +125,15 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
 }
 
 /// If all are slow, the cause is likely to be here, as with a name server that takes seconds.
-async fn survey_until_one_answers(client: &Client, timeout: Duration) -> Vec<Result<View, Error>> {
+async fn survey_until_one_answers(
+    client: &Client,
+    timeout: Duration,
+) -> BTreeMap<ValidatorId, Result<View, Error>> {
     let deadline = Instant::now() + timeout;
     loop {
         let began = Instant::now();
-        let all = survey(client, SURVEY_PATIENCE_MAX.min(deadline - began)).await;
-        if all.iter().any(Result::is_ok)
+        let all = survey_by_member(client, SURVEY_PATIENCE_MAX.min(deadline - began)).await;
+        if all.values().any(Result::is_ok)
             || began.elapsed() < SURVEY_PATIENCE_MAX
             || Instant::now() >= deadline
         {
@@ -206,16 +209,17 @@ impl Status {
         evidence: Vec<Equivocation>,
     ) -> Self {
         let (genesis, View { validator, node, engine }) = (&client.network().genesis, viewer);
-        let row = |(id, member): (ValidatorId, &Member)| {
+        let (committee, roster) = (client.committee(), client.known_roster());
+        let row = |id| {
             let seen = engine.peers.iter().find(|peer| peer.validator == id);
-            Row::new(id, member, answers.get(&id), seen, &node)
+            Row::new(id, roster.name(&genesis.members, id).unwrap_or_default(), answers.get(&id), seen, &node)
         };
         Self {
             network: *client.network_id(),
             name: genesis.name.clone(),
             test_network: genesis.test.is_some(),
-            validators: genesis.committee().validators().zip(&genesis.members).map(row).collect(),
-            diagnosis: Diagnosis::of(validator, genesis.committee(), &engine, node.hung),
+            validators: committee.validators().map(row).collect(),
+            diagnosis: Diagnosis::of(validator, committee, &engine, node.hung),
             warnings: warnings(answers.values().flatten()),
             validator,
             version: node.version,
@@ -245,7 +249,7 @@ impl Status {
 impl Row {
     fn new(
         validator: ValidatorId,
-        member: &Member,
+        name: &str,
         answer: Option<&Result<View, Error>>,
         seen: Option<&PeerStatus>,
         viewer: &StatusReply,
@@ -279,7 +283,7 @@ impl Row {
         };
         Self {
             validator,
-            name: member.name.clone(),
+            name: name.into(),
             answered: answer.map(Result::is_ok),
             state,
             detail,

@@ -62,7 +62,7 @@ pub async fn require_support(
     newest: &Header,
     leave_behind: bool,
 ) -> Result<(), Failure> {
-    refusal(client.network().committee(), switch, &client.support(switch, newest).await?, leave_behind)
+    refusal(client.committee(), switch, &client.support(switch, newest).await?, leave_behind)
         .map_or(Ok(()), Err)
 }
 

@@ -12,7 +12,7 @@ use crate::commands::order::{OrderOptions, Risks};
 use crate::failure::Failure;
 use crate::options::NetOptions;
 use crate::report::Report;
-use crate::user::motion_file::{MotionFile, OTHER_GENERATION, approvals_needed};
+use crate::user::motion_file::{MotionFile, OTHER_GENERATION};
 use crate::user::receipts::describe_motion;
 use crate::user::signing::live_generation;
 use crate::user::values::show_time;
@@ -45,8 +45,8 @@ pub async fn show(args: ShowArgs) -> Result<Report, Failure> {
     let genesis = &client.network().genesis;
     let file = MotionFile::<Motion>::load_all(&args.files, genesis)?;
     let is_current = file.generation() == live_generation(&client).await?;
-    let MotionFile { motion, approvals, .. } = file;
-    let (switch, needed) = (&motion.switch, approvals_needed(genesis));
+    let ((_, needed), MotionFile { motion, approvals, .. }) = (file.count(genesis), file);
+    let switch = &motion.switch;
     let newest = client.latest_header().await?;
     let support = client.support(switch, &newest).await?;
     let (state, comment) =
@@ -59,13 +59,13 @@ pub async fn show(args: ShowArgs) -> Result<Report, Failure> {
             None if approvals.len() < needed => ("open", "it needs more approvals".into()),
             None => ("approved", "any member can submit it".into()),
         };
-    let missing = genesis.committee().validators().filter(|member| !approvals.contains_key(member));
+    let missing = client.committee().validators().filter(|member| !approvals.contains_key(member));
     let mut text = format!(
         "motion      {}\nstate       {state}: {comment}\napprovals   {} of the {needed} needed{}\nvalidators  {}\n",
         describe_motion(&motion),
         approvals.len(),
         prospects::listed("missing", missing),
-        prospects::describe_support(genesis.committee(), switch, &support),
+        prospects::describe_support(client.committee(), switch, &support),
     );
     let mut json = json!({
         "protocol": switch.protocol, "model": switch.model, "height": switch.height, "cancel": motion.cancel,

@@ -74,6 +74,16 @@ impl Findings {
                 views.extract_if(.., |view| view.engine.height > certified.height).map(|view| view.validator),
             );
             unproved.sort();
+            // One without a seat counts towards no quorum.
+            let unseated =
+                Vec::from_iter(views.extract_if(.., |view| !signers.committee().has(view.validator)));
+            if !unseated.is_empty() && views.iter().all(|view| view.engine.height < certified.height) {
+                let message = format!(
+                    "only validators without a seat hold block {}, such as {holder}: start a member on a copy of its data",
+                    certified.height
+                );
+                return Err(Failure::not_now("not_enough_validators", message));
+            }
             views.sort_by_key(|view| view.validator);
             let strays = those(Place::GivenUp).map(|answer| answer.view.validator).collect::<BTreeSet<_>>();
             let known = answers.iter().flat_map(|answer| [&answer.chain, &answer.remembered]);

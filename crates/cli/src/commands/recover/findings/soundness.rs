@@ -139,7 +139,13 @@ impl Findings {
     fn sealers_needed(&self, base: Frontier) -> usize {
         let next = self.model_after(base);
         let exit = self.gives_up_crash_epoch(base).then(|| self.signers.committee().exit_quorum());
-        let others = self.lost.iter().map(EpochChain::least_quorum).chain(exit);
+        // The newcomers of a lost chain have no seat here, so their approvals must stand for them.
+        let committee = self.signers.committee();
+        let newcomers = |lost: &EpochChain| {
+            lost.current().committee().validators().filter(|its| !committee.has(*its)).count()
+        };
+        let others =
+            self.lost.iter().map(|lost| lost.least_quorum().saturating_sub(newcomers(lost))).chain(exit);
         others.fold(self.signers.sealers_needed(next), usize::max)
     }
 

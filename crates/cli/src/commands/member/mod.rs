@@ -1,0 +1,42 @@
+mod list;
+mod motion;
+mod newcomer;
+mod now;
+mod post;
+
+pub use self::motion::require_ready;
+use crate::failure::Failure;
+use crate::report::Report;
+use crate::user::motion_file::{ApproveArgs, MotionFile};
+
+/// Admit or retire a member by motion, list the members, or post your addresses and certificates
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    step: Step,
+}
+
+#[derive(clap::Subcommand)]
+enum Step {
+    List(list::Args),
+    Post(post::Args),
+    Apply(newcomer::ApplyArgs),
+    Propose(motion::ProposeArgs),
+    Approve(ApproveArgs),
+    Submit(motion::SubmitArgs),
+    Join(newcomer::JoinArgs),
+    Now(now::Args),
+}
+
+pub async fn run(args: Args) -> Result<Report, Failure> {
+    match args.step {
+        Step::List(args) => list::run(args).await,
+        Step::Post(args) => post::run(args).await,
+        Step::Apply(args) => newcomer::apply(args),
+        Step::Propose(args) => motion::propose(args).await,
+        Step::Approve(args) => MotionFile::<switchyard_types::MembershipMotion>::approve(args),
+        Step::Submit(args) => motion::submit(args).await,
+        Step::Join(args) => newcomer::join(args).await,
+        Step::Now(args) => now::run(args).await,
+    }
+}

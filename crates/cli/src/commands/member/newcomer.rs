@@ -1,0 +1,165 @@
+//! A newcomer's two steps: its application, and setting up its validator once it is admitted.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use switchyard_client::{
+    Credentials, Network, certificate_fingerprint, create_folder, key_file, write_genesis,
+};
+use switchyard_harness::ports::Host;
+use switchyard_node::{CONFIG_FILE, Config};
+use switchyard_types::*;
+
+use super::motion::await_epoch_end;
+use super::post::contact_at;
+use crate::commands::init::{CLIENT_FOLDER, ListenOptions, copy, own_tls_files, write_credentials};
+use crate::failure::Failure;
+use crate::options::NetOptions;
+use crate::report::Report;
+use crate::user::document::Document;
+
+const KEY_FILE: &str = "validator.key";
+
+/// As a newcomer, make your TLS identities and sign your application. Works offline
+#[derive(clap::Args)]
+pub struct ApplyArgs {
+    /// The file to write
+    file: PathBuf,
+    /// Your name among the members
+    #[arg(long)]
+    name: String,
+    /// Where peers will reach your validator. Clients use the next port
+    #[arg(long, value_name = "HOST:PORT")]
+    address: Host,
+    /// Your validator's folder, which holds validator.key
+    #[arg(long, value_name = "DIR")]
+    dir: PathBuf,
+    /// Your operator key
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// The public files of a member's client folder: genesis.json, network.toml, and any api-ca.pem, members.json and checkpoint.json
+    #[arg(long, value_name = "DIR", env = "SWITCHYARD_NET")]
+    net: PathBuf,
+}
+
+/// As a newcomer that has been admitted, set up your validator
+#[derive(clap::Args)]
+pub struct JoinArgs {
+    /// The folder that you gave to `member apply`
+    #[arg(long, value_name = "DIR")]
+    dir: PathBuf,
+    /// Take over the data of the stopped observer in this folder, instead of downloading the state
+    #[arg(long, value_name = "DIR")]
+    observer: Option<PathBuf>,
+    #[command(flatten)]
+    listen: ListenOptions,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ApplicationFile {
+    pub application: MemberApplication,
+}
+
+impl Document for ApplicationFile {
+    const FORMAT: &str = "switchyard application";
+    const VERSION: u32 = 1;
+}
+
+pub fn apply(ApplyArgs { file, name, address, dir, key, net }: ApplyArgs) -> Result<Report, Failure> {
+    require_no_validator(&dir)?;
+    let (validator, operator) = (key_file::read(&dir.join(KEY_FILE))?, key_file::read(&key)?);
+    let (network, clients, mut contact) =
+        (Network::load(&net)?, dir.join(CLIENT_FOLDER), contact_at(&address));
+    let (fingerprint, own) = (network.genesis.id(), Credentials::in_folder(&clients));
+    let sign = |contact| MemberApplication::sign(&fingerprint, name.clone(), contact, &validator, &operator);
+    if let Some(flaw) = sign(contact.clone()).flaw() {
+        return Err(Failure::input("usage", flaw));
+    }
+    create_folder(&clients)?;
+    for name in [Network::ADDRESS_FILE, Network::ROSTER_FILE, Network::CHECKPOINT_FILE, Network::GENESIS_FILE]
+    {
+        Some(net.join(name))
+            .filter(|path| path.exists())
+            .map(|path| copy(&path, &clients.join(name)))
+            .transpose()?;
+    }
+    if let Some(theirs) = &network.tls {
+        copy(&theirs.ca, &own.ca)?;
+        let api_certificate = dir.join(own_tls_files().certificate);
+        // An earlier application may be on its way round the members, and must stay true.
+        if !(api_certificate.exists() && dir.join(own_tls_files().client_authority).exists()) {
+            write_credentials(&dir, "validator", &address)?;
+        }
+        contact.api_certificates = Some(vec![certificate_fingerprint(&api_certificate)?]);
+        contact.client_certificates = Some(vec![certificate_fingerprint(&own.certificate)?]);
+    }
+    ApplicationFile { application: sign(contact) }.write(&file)?;
+    let mut text = format!(
+        "wrote {} for the network {fingerprint}: give it to a member, who proposes it",
+        file.display()
+    );
+    if network.tls.is_some() {
+        text += &format!(
+            "\nuntil you are admitted, your observer needs {} in a member's readers.pem",
+            own.certificate.display()
+        );
+    }
+    Ok(Report::new(text, json!({ "fingerprint": fingerprint, "net": clients.display().to_string() })))
+}
+
+pub async fn join(JoinArgs { dir, observer, listen }: JoinArgs) -> Result<Report, Failure> {
+    require_no_validator(&dir)?;
+    let (key, clients) = (key_file::read(&dir.join(KEY_FILE))?.public_key(), dir.join(CLIENT_FOLDER));
+    let client = NetOptions::of_folder(clients.clone()).connect()?;
+    await_epoch_end(&client).await?;
+    client.roster().await?;
+    let (epochs, addresses) = (client.epochs(), client.network().newest_addresses());
+    let member = client.committee().validators().find(|member| epochs.current().key_of(*member) == Ok(&key));
+    let member =
+        member.ok_or_else(|| Failure::not_now("not_admitted", "no member has this validator key yet"))?;
+    let host = addresses.get(member.index()).and_then(|own| own.peer.parse::<Host>().ok());
+    let host = host.ok_or_else(|| {
+        Failure::file(&clients.join(Network::ROSTER_FILE), "it lacks this member's address")
+    })?;
+    let peers = addresses.into_iter().map(|addresses| addresses.peer).collect();
+    let mut config = Config::new(member, Network::GENESIS_FILE.into(), peers, listen.open_at(&host));
+    config.api_tls = client.network().tls.as_ref().map(|_| own_tls_files());
+    match observer.as_ref().map(|folder| folder.join(Network::GENESIS_FILE)).filter(|path| path.exists()) {
+        Some(fetched) => copy(&fetched, &dir.join(&config.genesis))?,
+        None => write_genesis(&dir.join(&config.genesis), &client.whole_genesis().await?)?,
+    }
+    observer.map(|folder| take_data(&folder, &dir.join(&config.data))).transpose()?;
+    // There is no mark, so the validator rejoins before it votes. That is safe even if this has run on another machine too.
+    config.create(&dir.join(CONFIG_FILE))?;
+    let (config, net) = (dir.join(CONFIG_FILE).display().to_string(), clients.display().to_string());
+    let text = format!(
+        "validator {member} is set up\nstart it with: switchyard node --config {config}\nits clients use: --net {net}"
+    );
+    Ok(Report::new(text, json!({ "validator": member, "config": config, "net": net })))
+}
+
+fn require_no_validator(folder: &Path) -> Result<(), Failure> {
+    let path = folder.join(CONFIG_FILE);
+    if path.exists() { Err(Failure::file(&path, "a validator is set up here already")) } else { Ok(()) }
+}
+
+/// A run that was cut short may have moved the data already.
+fn take_data(observer: &Path, destination: &Path) -> Result<(), Failure> {
+    require_no_validator(observer)?;
+    let (lock, data) =
+        (File::open(observer).map_err(|error| Failure::file(observer, error))?, observer.join("data"));
+    lock.try_lock().map_err(|_| Failure::file(observer, "its observer is running: stop it first"))?;
+    if destination.exists() && !data.exists() {
+        return Ok(());
+    }
+    let unmoved = |error| {
+        Failure::file(
+            &data,
+            format!("{error}: move it to {} yourself, and run this again", destination.display()),
+        )
+    };
+    fs::rename(&data, destination).map_err(unmoved)
+}

@@ -1,0 +1,129 @@
+//! A change of members in one step, on a test network.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use serde_json::json;
+use switchyard_client::{Client, certificate_fingerprint};
+use switchyard_engine::Phase;
+use switchyard_harness::ports::{Host, PORTS_PER_VALIDATOR};
+use switchyard_harness::testnet::{add_validator, validator_folder};
+use switchyard_node::CONFIG_FILE;
+use switchyard_node::survey::View;
+use switchyard_types::*;
+use tokio::time::sleep;
+
+use super::motion::*;
+use super::post::contact_at;
+use crate::commands::testnet::{is_supervised, own_processes};
+use crate::failure::Failure;
+use crate::options::NetOptions;
+use crate::report::Report;
+use crate::user::motion_file::Business;
+use crate::user::sending::send;
+
+/// On a test network, approve and carry out a change of members, and start a newcomer's validator
+#[derive(clap::Args)]
+pub struct Args {
+    /// Admit a member with this name
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["retire", "successor"], required_unless_present = "retire")]
+    admit: Option<String>,
+    /// The first of the newcomer's three ports [default: the next free ones on loopback]
+    #[arg(long, value_name = "HOST:PORT", conflicts_with = "retire")]
+    address: Option<Host>,
+    #[command(flatten)]
+    leaving: Leaving,
+    #[command(flatten)]
+    net: NetOptions,
+}
+
+pub async fn run(Args { admit, address, leaving, net }: Args) -> Result<Report, Failure> {
+    let client = net.connect()?;
+    let test = client.network().genesis.test.ok_or(switchyard_client::Error::NotTestNetwork)?;
+    let newest = await_epoch_end(&client).await?;
+    let Some(name) = admit else { return carry(&client, test, leaving.motion(&newest)).await };
+    let (member, host) = (next_member(&client), address.map_or_else(|| free_host(&client), Ok)?);
+    let mut contact = contact_at(&host);
+    match &client.network().tls {
+        // All of a test network's validators show the one certificate in that file.
+        Some(files) => contact.api_certificates = Some(vec![certificate_fingerprint(&files.ca)?]),
+        None if !host.is_loopback() => {
+            return Err(Failure::input("usage", "this test network has no TLS, so it stays on loopback"));
+        }
+        None => {}
+    }
+    let [validator, operator] = [TestKey::Validator, TestKey::Operator].map(|kind| test.key(kind(member)));
+    let application = MemberApplication::sign(client.network_id(), name, contact, &validator, &operator);
+    let report = carry(&client, test, admission(&client, &newest, application)).await?;
+    add_validator(&net.net, client.network(), member, &host)?;
+    Ok(report.followed_by(start(&client, &net.net, (member, &host), net.timeout).await?))
+}
+
+async fn carry(client: &Client, test: TestNetwork, motion: MembershipMotion) -> Result<Report, Failure> {
+    require_ready(client, &motion).await?;
+    let (member, members) = (client.committee().in_turn(0), client.committee().validators().collect());
+    let order = MemberOrder::ChangeMembers(client.approved_by_all(motion.clone())?.into());
+    let summary =
+        send(client, &test.key(TestKey::Operator(member)), None, Action::Member { member, order }).await?;
+    if !summary.success {
+        return Err(Failure::refused(Outcome::Lapsed.name(), "another motion has just come first"));
+    }
+    let epoch = await_epoch_end(client).await?.epoch_after();
+    client.roster().await?;
+    let text = format!("in force in epoch {epoch}: the motion to {}", motion.describe());
+    let report = Report::new(text, json!({ "member": motion.member, "epoch": epoch }));
+    Ok(motion.consequences(members).into_iter().fold(report, Report::followed_by))
+}
+
+/// A stopped validator's ports are free too, so the search begins after those of all the members.
+fn free_host(client: &Client) -> Result<Host, Failure> {
+    let hosts = Vec::from_iter(
+        client.network().newest_addresses().iter().filter_map(|its| its.peer.parse::<Host>().ok()),
+    );
+    if !hosts.iter().all(Host::is_loopback) {
+        return Err(Failure::input("usage", "this test network is not on loopback, so give --address"));
+    }
+    let last = hosts.iter().map(|host| host.port).max().unwrap_or_default();
+    let free = Host::first_free(1, (last..u16::MAX).step_by(PORTS_PER_VALIDATOR.into()).skip(1));
+    free.and_then(|mut hosts| hosts.pop())
+        .ok_or_else(|| Failure::not_now("port_busy", "no three ports in a row are free"))
+}
+
+/// Returns once the newcomer votes, if it runs on this machine.
+async fn start(
+    client: &Client,
+    net: &Path,
+    (member, host): (ValidatorId, &Host),
+    patience: Duration,
+) -> Result<Report, Failure> {
+    let home = validator_folder(net, member);
+    if !host.is_loopback() {
+        let config = home.join(CONFIG_FILE);
+        let text = format!(
+            "copy the network's folder to {}, and run there: switchyard node --config {}",
+            host.name,
+            config.display()
+        );
+        return Ok(Report::new(text, json!({ "state": "written" })));
+    }
+    let pid = (!is_supervised(net))
+        .then(|| Ok::<_, Failure>(own_processes(net, client.committee())?.start_detached(member)?));
+    let (pid, deadline) = (pid.transpose()?, Instant::now() + patience);
+    let runner = pid.map_or("`testnet` runs it".into(), |pid| {
+        format!("it runs as process {pid}, which is yours to stop")
+    });
+    while !View::of(client, member).await.is_ok_and(|view| view.engine.phase == Phase::Voting) {
+        if Instant::now() > deadline {
+            let message = format!(
+                "member {member} is admitted and {runner}, but it does not vote yet: see {}",
+                home.join("log").display()
+            );
+            return Err(Failure::not_now("not_ready", message).with("pid", pid));
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+    Ok(Report::new(
+        format!("validator {member} votes, and {runner}"),
+        json!({ "state": "voting", "pid": pid }),
+    ))
+}

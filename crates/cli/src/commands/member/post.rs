@@ -1,0 +1,52 @@
+use std::path::PathBuf;
+
+use switchyard_client::certificate_fingerprint;
+use switchyard_harness::ports::Host;
+use switchyard_types::*;
+
+use crate::commands::order::OrderOptions;
+use crate::failure::Failure;
+use crate::report::Report;
+
+/// Put your validator's addresses or your certificates on the chain, where every validator and client follows them. What
+/// you leave out stays as it is
+#[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("parts").required(true).multiple(true)))]
+pub struct Args {
+    /// Where peers reach your validator. Clients use the next port
+    #[arg(long, value_name = "HOST:PORT", group = "parts")]
+    address: Option<Host>,
+    /// Where clients reach it, if that is elsewhere
+    #[arg(long, value_name = "HOST:PORT", group = "parts")]
+    api_address: Option<String>,
+    /// All the certificates that your validator may show to clients. List the old and the new one during a renewal
+    #[arg(long, value_name = "FILE", num_args = 0.., group = "parts")]
+    api_certificates: Option<Vec<PathBuf>>,
+    /// Those of all your own clients, which every validator then admits. Without a file, none is admitted this way
+    #[arg(long, value_name = "FILE", num_args = 0.., group = "parts")]
+    client_certificates: Option<Vec<PathBuf>>,
+    #[command(flatten)]
+    options: OrderOptions,
+}
+
+pub async fn run(args: Args) -> Result<Report, Failure> {
+    let fingerprints = |files: Option<Vec<PathBuf>>| {
+        files.map(|files| files.iter().map(|file| certificate_fingerprint(file)).collect()).transpose()
+    };
+    let mut contact = args.address.as_ref().map(contact_at).unwrap_or_default();
+    contact.update(Contact {
+        peer: None,
+        api: args.api_address,
+        api_certificates: fingerprints(args.api_certificates)?,
+        client_certificates: fingerprints(args.client_certificates)?,
+    });
+    if let Some(flaw) = contact.flaw() {
+        return Err(Failure::input("usage", flaw));
+    }
+    args.options.give(MemberOrder::PostContact(contact.into()), None).await
+}
+
+pub fn contact_at(host: &Host) -> Contact {
+    let addresses = host.addresses();
+    Contact { peer: Some(addresses.peer), api: Some(addresses.api), ..Contact::default() }
+}

@@ -1,0 +1,169 @@
+//! The steps of docs/membership.md, on a founded network with TLS. No member ever edits another's address or certificate.
+
+use std::fs;
+
+use switchyard_harness::processes::Processes;
+use switchyard_types::*;
+
+use super::{eventually, free_address, voters};
+use crate::fixture::*;
+
+/// Runs a command as a member's own client.
+fn run(folder: &Folder, member: u16, line: &str) -> Ran {
+    folder.run(&format!("{line} --net HOME/client").replace("HOME", &format!("validator-{member}")))
+}
+
+fn post(folder: &Folder, member: u16, parts: &str) {
+    run(folder, member, &format!("member post {parts} --key HOME/operator.key")).done();
+}
+
+fn keygen(folder: &Folder, member: u16) -> [String; 2] {
+    fs::create_dir(folder.path(format!("validator-{member}"))).unwrap();
+    ["validator", "operator"].map(|role| {
+        folder.run(&format!("keygen --out validator-{member}/{role}.key")).done()["public_key"]
+            .as_str()
+            .unwrap()
+            .into()
+    })
+}
+
+#[track_caller]
+fn await_voters(folder: &Folder, viewer: u16, expected: &[u64]) {
+    eventually(|| voters(&run(folder, viewer, "status").json) == expected);
+}
+
+fn found() -> Net {
+    let folder = Folder::new();
+    for member in 0..3 {
+        let [validator, operator] = keygen(&folder, member);
+        let first = if member == 0 { "--network-name example" } else { "" };
+        let keys = format!("--validator-key {validator} --operator-key {operator}");
+        folder
+            .run(&format!(
+                "genesis add --net draft --name m{member} --address {} {keys} {first}",
+                free_address()
+            ))
+            .done();
+    }
+    for step in [
+        "genesis sign --net draft --key HOME/operator.key --no-accounts",
+        "init --net draft --dir HOME --tls",
+    ] {
+        (0..3)
+            .for_each(|member| _ = folder.run(&step.replace("HOME", &format!("validator-{member}"))).done());
+    }
+    let mut processes = Processes::new(BINARY.as_ref(), &folder.path(""), Committee::new(3));
+    processes.start_all().unwrap();
+    for member in 0..3 {
+        eventually(|| run(&folder, member, "status").json["voters"] == 3);
+        post(&folder, member, "--api-certificates HOME/api.pem --client-certificates HOME/client/client.pem");
+    }
+    await_voters(&folder, 0, &[0, 1, 2]);
+    Net { processes, folder }
+}
+
+fn admit(Net { processes, folder }: &mut Net) {
+    let newcomer = ValidatorId(3);
+    keygen(folder, 3);
+    let apply = format!("member apply elm.json --name elm --address {} --dir validator-3", free_address());
+    run(folder, 0, &format!("{apply} --key validator-3/operator.key")).done();
+    folder.write("validator-0/readers.pem", &folder.read("validator-3/client/client.pem"));
+    let listen = format!("--listen-api {} --listen-http {}", free_address(), free_address());
+    processes.add(newcomer);
+    processes
+        .start_as(
+            newcomer,
+            folder.command(&format!("observer --net validator-3/client --dir observer {listen}")),
+        )
+        .unwrap();
+    eventually(|| run(folder, 3, "member list").exit == 0);
+    folder.run("member join --dir validator-3").fails(3, "no member has this validator key yet");
+
+    folder.write("forged.json", &folder.read("elm.json").replace("\"elm\"", "\"oak\""));
+    run(folder, 1, "member propose admit.json --admit forged.json")
+        .fails(1, "not signed by both of its keys");
+    run(folder, 1, "member propose admit.json --admit elm.json").done();
+    (0..3).for_each(|member| {
+        _ = run(folder, member, "member approve admit.json --key HOME/operator.key").done()
+    });
+    run(folder, 1, "member submit admit.json --key HOME/operator.key").done();
+
+    folder.run("member join --dir validator-3 --observer observer").fails(2, "its observer is running");
+    processes.kill(newcomer);
+    folder.run("member join --dir validator-3 --observer observer").done();
+    processes.start(newcomer).unwrap();
+    folder.write("validator-0/readers.pem", "");
+    [3, 2].into_iter().for_each(|viewer| await_voters(folder, viewer, &[0, 1, 2, 3]));
+}
+
+/// Member 3 posts its next certificate before it shows it. A client that has slept since learns of it from the others.
+fn renew(folder: &Folder) {
+    folder.run("keygen --api-tls validator-3 --host elsewhere.invalid --stage").done();
+    post(folder, 3, "--api-certificates HOME/api.pem HOME/api.pem.next");
+    run(folder, 2, "status --validator 3").done();
+    for file in ["validator-3/api.key", "validator-3/api.pem"] {
+        fs::rename(folder.path(format!("{file}.next")), folder.path(file)).unwrap();
+    }
+    eventually(|| folder.read("validator-3/log").contains("took a change to its files"));
+    run(folder, 2, "status --validator 3").done();
+    post(folder, 3, "--api-certificates HOME/api.pem");
+    assert_eq!(voters(&run(folder, 0, "status").json), [0, 1, 2, 3]);
+}
+
+/// Member 1 moves. Then member 2's machine is replaced at a new address, from the founders' draft.
+fn move_and_replace(Net { processes, folder }: &mut Net) {
+    let (path, host) =
+        (folder.path("validator-1/config.toml"), free_address().parse::<super::Host>().unwrap());
+    post(folder, 1, &format!("--address {}", host.addresses().peer));
+    processes.kill(ValidatorId(1));
+    let config = switchyard_node::Config {
+        listen: host.listen(),
+        ..switchyard_node::Config::as_written(&path).unwrap()
+    };
+    fs::remove_file(&path).unwrap();
+    config.create(&path).unwrap();
+    processes.start(ValidatorId(1)).unwrap();
+    await_voters(folder, 0, &[0, 1, 2, 3]);
+
+    processes.kill(ValidatorId(2));
+    fs::rename(folder.path("validator-2"), folder.path("dead")).unwrap();
+    let address = free_address();
+    folder.run(&format!("init --net draft --dir validator-2 --key dead/validator.key --replace 2 --address {address} --tls")).done();
+    processes.start(ValidatorId(2)).unwrap();
+    // Nobody knows its address yet, so it has found the mover and the newcomer by itself.
+    eventually(|| run(folder, 2, "status --validator 2").json["voters"] == 4);
+    let certificates = "--api-certificates HOME/api.pem --client-certificates HOME/client/client.pem";
+    run(folder, 2, &format!("member post --address {address} {certificates} --key dead/operator.key")).done();
+    await_voters(folder, 3, &[0, 1, 2, 3]);
+    eventually(|| {
+        folder.run("status --net dead/client --timeout 2").json["message"]
+            .as_str()
+            .is_some_and(|text| text.contains("no validator answers"))
+    });
+}
+
+#[test]
+fn a_founded_network_admits_renews_moves_replaces_and_retires() {
+    let net = &mut found();
+    admit(net);
+    renew(&net.folder);
+    move_and_replace(net);
+    let folder = &net.folder;
+    run(folder, 3, "member propose retire.json --retire 0 --successor 3").done();
+    (1..4).for_each(|member| {
+        _ = run(
+            folder,
+            member,
+            &format!(
+                "member approve retire.json --key {}/operator.key",
+                if member == 2 { "dead" } else { "HOME" }
+            ),
+        )
+        .done()
+    });
+    run(folder, 3, "checkpoint --out HOME/client/checkpoint.json").done();
+    run(folder, 3, "member submit retire.json --key HOME/operator.key --sign-to order.json").done();
+    run(folder, 1, "order send order.json").done();
+    await_voters(folder, 3, &[1, 2, 3]);
+    eventually(|| run(folder, 0, "status --validator 1 --timeout 2").exit != 0);
+}

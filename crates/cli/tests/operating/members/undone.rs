@@ -1,0 +1,71 @@
+//! Recoveries after a change of members, and across one.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use switchyard_types::ValidatorId;
+
+use super::{admit, eventually, voters};
+use crate::fixture::*;
+use crate::given_up::copy;
+
+fn start(net: &mut Net, validators: &[u16]) {
+    validators.iter().for_each(|&validator| net.processes.start(ValidatorId(validator)).unwrap());
+}
+
+/// It waits for all the `validators`, since a decision readmits only those that have answered.
+fn propose(folder: &Folder, file: &str, validators: usize) -> Value {
+    let mut proposed = Value::Null;
+    eventually(|| {
+        fs::remove_file(folder.path(file)).ok();
+        let Ran { exit, json } = folder.run(&format!("recover propose {file} --accept-loss"));
+        proposed = json;
+        exit == 0
+            && serde_json::from_str::<Value>(&folder.read(file)).unwrap()["motion"]["starts"][validators - 1]
+                .is_array()
+    });
+    proposed
+}
+
+fn approve(folder: &Folder, file: &str, members: &[u16]) {
+    members.iter().for_each(|member| {
+        _ = folder.run(&format!("recover approve {file} --member {member} --accept-risk")).done()
+    });
+}
+
+#[test]
+fn undoing_changes_takes_a_quorum_of_every_set_and_retires_the_newcomers_number() {
+    let net = &mut Net::start(1000);
+    net.folder.run("transfer --from 0 --to 1 --amount 1").done();
+    net.processes.kill_all();
+    let paths = |validator| [format!("validator-{validator}/data"), format!("backup-{validator}")];
+    (0..4).map(paths).for_each(|[data, backup]| copy(&net.folder, &data, &backup));
+    net.start_all();
+    admit(net, 4);
+    net.folder.run("member now --retire 0").done();
+    eventually(|| !net.processes.reap().is_empty());
+
+    net.processes.kill_all();
+    for [data, backup] in (0..4).map(|validator| paths(validator).map(|name| net.folder.path(name))) {
+        fs::remove_dir_all(&data).and_then(|()| fs::rename(backup, data)).unwrap();
+    }
+    start(net, &[0, 1, 2, 3]);
+    let undone = &propose(&net.folder, "undo.json", 4)["undone"];
+    assert_eq!((undone["member_sets"].as_array().unwrap().len(), &undone["next_member"]), (2, &json!(5)));
+    approve(&net.folder, "undo.json", &[0, 1, 2]);
+    net.folder.run("recover submit undo.json").fails(1, "approvals that it needs");
+    approve(&net.folder, "undo.json", &[4]);
+    net.folder.run("recover submit undo.json").done();
+    net.folder.run("transfer --from 0 --to 1 --amount 1").done();
+    net.folder.await_status(|status| voters(status) == [0, 1, 2, 3]);
+    admit(net, 5);
+
+    // A recovery that keeps the change counts the newcomer like any other member.
+    net.processes.kill_all();
+    (0..2).for_each(|validator| fs::remove_dir_all(net.folder.path(&paths(validator)[0])).unwrap());
+    start(net, &[0, 1, 2, 3, 5]);
+    assert_eq!(propose(&net.folder, "keep.json", 5)["approvals_needed"], 4);
+    approve(&net.folder, "keep.json", &[0, 1, 2, 5]);
+    net.folder.run("recover submit keep.json").done();
+    assert_eq!(net.folder.run("balance 1").done()["balance"], 1002);
+}

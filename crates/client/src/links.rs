@@ -1,0 +1,60 @@
+//! A client's links to validators and observers. Each is made on first use, so a newcomer gets one like any other.
+
+use std::sync::{Arc, OnceLock};
+
+use switchyard_types::ValidatorId;
+use switchyard_types::limits::VALIDATORS_MAX;
+
+use crate::Network;
+use crate::carriers::Carriers;
+use crate::channel::{Api, Channels};
+use crate::link::Link;
+use crate::observers::Route;
+use crate::silence::Lookout;
+
+type MakeLookout = Box<dyn Fn(Arc<Channels>) -> Option<Lookout> + Send + Sync>;
+
+pub(crate) struct Links {
+    channels: Arc<Channels>,
+    carriers: Arc<Carriers>,
+    /// The observers, if all reads go through them.
+    through: Option<Arc<[Api]>>,
+    lookout: MakeLookout,
+    made: Box<[OnceLock<Arc<Link>>]>,
+}
+
+impl Links {
+    pub fn new(channels: Arc<Channels>, network: &Network, lookout: MakeLookout) -> Self {
+        let observers: Arc<[_]> = network.observer_numbers().map(|observer| channels.api(observer)).collect();
+        Self {
+            carriers: Carriers::new(channels.clone()).into(),
+            through: Some(observers)
+                .filter(|observers| !network.reads_from_validators && !observers.is_empty()),
+            made: (0..VALIDATORS_MAX).map(|_| OnceLock::new()).collect(),
+            channels,
+            lookout,
+        }
+    }
+
+    pub fn get(&self, source: ValidatorId) -> &Arc<Link> {
+        self.made[source.index()].get_or_init(|| {
+            let route = match &self.through {
+                _ if self.channels.is_observer(source) => Route::Observer,
+                Some(observers) => Route::Through(observers.clone()),
+                None => Route::Validator(self.carriers.clone()),
+            };
+            let (channel, lookout) =
+                (self.channels.get(source).clone(), (self.lookout)(self.channels.clone()));
+            Link::new(source, channel, self.channels.chain.clone(), lookout, route).into()
+        })
+    }
+
+    /// Those of the present members.
+    pub fn to_members(&self) -> impl Iterator<Item = &Arc<Link>> {
+        self.channels.committee().validators().map(|member| self.get(member))
+    }
+
+    pub fn made(&self) -> impl Iterator<Item = &Arc<Link>> {
+        self.made.iter().filter_map(OnceLock::get)
+    }
+}
