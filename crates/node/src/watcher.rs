@@ -137,6 +137,8 @@ impl Live {
                 }
                 taken = Some(files);
             }
+            self.take_roster();
+            let roster = self.sources.lock().roster.clone();
             let folders = [("data", &config.data), ("mark", &config.mark_folder)];
             let tls = self.tls.as_ref().map(|tls| tls.borrow().clone());
             monitor.set_surroundings(Surroundings {
@@ -145,6 +147,7 @@ impl Live {
                 listed_valid_seconds: tls.as_ref().and_then(Tls::listed_valid_seconds),
                 access_warnings: tls.iter().flat_map(Tls::warnings).collect(),
                 file_trouble: trouble.clone(),
+                roster,
             });
             if !monitor.health().hung {
                 sd_notify::notify(&[NotifyState::Ready, NotifyState::Watchdog]).ok();

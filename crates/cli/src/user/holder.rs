@@ -19,14 +19,18 @@ pub struct HolderOptions {
 }
 
 impl HolderOptions {
+    /// It asks the network only about a member that the client has not heard of.
     pub async fn holder(&self, client: &Client) -> Result<Holder, Failure> {
+        if self.member.is_some_and(|member| member.index() >= client.committee().numbers()) {
+            client.latest_header().await?;
+        }
+        self.among(client.committee())
+    }
+
+    /// A retired member still has its accounts.
+    pub fn among(&self, members: Committee) -> Result<Holder, Failure> {
         match (self.member, self.account) {
-            (Some(member), _) => {
-                if member.index() >= client.committee().numbers() {
-                    client.latest_header().await?;
-                }
-                check_member(client.committee().numbers(), member).map(Holder::Member)
-            }
+            (Some(member), _) => check_member(members.numbers(), member).map(Holder::Member),
             (None, account) => Ok(Holder::Account(account.expect("the group is required"))),
         }
     }

@@ -15,9 +15,21 @@ pub async fn recover(context: &Arc<Context>, request: RecoverRequest) -> Result<
         .map_err(|error| context.refusal(Cause::Malformed, error.to_string()))?;
     let (handoffs, Decision { epoch, base, .. }) = (context.view.handoffs(), &approved.motion);
     let height = context.view.height();
-    let decision = approved
-        .clone()
-        .into_verified(Generation::first(&context.network), &handoffs.electorate(&context.sources.genesis));
+    let verify = |handoffs: &Handoffs| {
+        approved.clone().into_verified(
+            Generation::first(&context.network),
+            &handoffs.electorate(&context.sources.genesis),
+        )
+    };
+    // A decision whose base has changed the members goes on to end the next epoch too, on the approvals that it had before.
+    let decision = verify(&handoffs).or_else(|error| match handoffs.last() {
+        Some(last) if last.header.hash() == base.block && last.header.epoch == *epoch => {
+            let mut before = Handoffs::default();
+            before.extend(handoffs.between(EpochNumber(1), *epoch).to_vec());
+            verify(&before)
+        }
+        _ => Err(error),
+    });
     // It serves a laggard too, which may be holding back from that chain, and one that has just seen it certified.
     let taken = decision.map(|decision| {
         context.sources.memory.note_decision(approved.clone());
