@@ -37,13 +37,13 @@ def test_a_running_client_finds_a_newcomer_and_no_leaver_may_sign(tmp_path: Path
         addresses = (cluster.network.addresses[0], nowhere, nowhere, nowhere)
         with Client(replace(Network.load(tmp_path), addresses=addresses), validator=4) as newcomers:
             assert newcomers.receipt(1, "after").outcomes == ("settled",)
-        cluster.run("receipt --from 1 --name after --out paid.json")
-        cluster.run(f"receipt --member 0 --id {admission['id']} --out admitted.json")
+        cluster.run("receipt --from 1 --name after --receipt paid.json")
+        cluster.run(f"receipt --member 0 --id {admission['id']} --receipt admitted.json")
         cluster.run("checkpoint --out pinned.json")
 
     genesis = Genesis(json.loads((tmp_path / "genesis.json").read_text()))
     for name in ("paid.json", "admitted.json"):
-        receipt = bytes.fromhex(json.loads((tmp_path / name).read_text())["proof"])
+        receipt = bytes.fromhex(json.loads((tmp_path / name).read_text())["receipt"])
         assert check_receipt(genesis, receipt).outcomes == ("settled",)
 
     pinned = json.loads((tmp_path / "pinned.json").read_text())["handoffs"]

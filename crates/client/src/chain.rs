@@ -70,10 +70,11 @@ pub(crate) struct Chain {
 impl Chain {
     pub fn new(network: &Network) -> Self {
         let root = network.checkpoint.clone().unwrap_or_else(|| EpochChain::new(&network.genesis));
+        let directory = Directory::new(network);
         Self {
             epochs: RwLock::new(root.clone()),
-            seats: root.current().committee().into(),
-            directory: Directory::new(network),
+            seats: directory.members(&root).into(),
+            directory,
             root,
             below_root: network.checkpoint.as_ref().map(|_| EpochChain::new(&network.genesis)),
             recent: RwLock::default(),
@@ -303,7 +304,7 @@ impl Chain {
         let mut epochs = self.epochs.write();
         if handoff.header.epoch >= epochs.current().config.number {
             epochs.extend(handoff)?;
-            self.seats.set(epochs.current().committee());
+            self.seats.set(self.directory.members(&epochs));
             self.forget_given_up(handoff);
         }
         Ok(())
@@ -363,7 +364,7 @@ impl Chain {
             let partings = epochs.missed_recoveries(&theirs).chain(theirs.missed_recoveries(&epochs));
             partings.for_each(|recovery| self.forget_given_up(recovery));
             *epochs = adopt(theirs);
-            self.seats.set(epochs.current().committee());
+            self.seats.set(self.directory.members(&epochs));
         }
         Ok(epochs.newest_recovery() != known)
     }

@@ -17,17 +17,33 @@ use crate::{Addresses, Network};
 const ASKING_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The roster at one block. A folder keeps the newest that its clients have proved, so the next one finds the members even
-/// after all have moved. It decides nothing but where to connect.
+/// after all the founders have moved or retired. Keys still come from proofs alone.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Edition {
     network: NetworkId,
     /// How many generations the chain had passed. A recovery may go back to a lower height.
     generations: usize,
     height: Height,
+    /// That of the next block.
+    epoch: EpochNumber,
     roster: Roster,
 }
 
 impl Edition {
+    /// Those that have a name and have not left.
+    fn members(&self, genesis: &Genesis) -> Option<Committee> {
+        let Roster { names, departures, .. } = &self.roster;
+        let numbers = names
+            .last_key_value()
+            .map_or(genesis.members.len(), |(last, _)| last.index() + 1)
+            .min(limits::VALIDATORS_MAX);
+        let is_gone = |member: &ValidatorId| {
+            self.roster.name(&genesis.members, *member).is_none()
+                || departures.iter().any(|its| its.member == *member)
+        };
+        Committee::without(numbers, (0..numbers as u16).map(ValidatorId).filter(is_gone).collect())
+    }
+
     /// A file that is damaged, or another network's, is as good as none, and is written again.
     fn kept(path: Option<&Path>, genesis: &Genesis) -> Self {
         let kept = path.and_then(|path| serde_json::from_str::<Self>(&read_text(path).ok()?).ok());
@@ -70,6 +86,8 @@ pub(crate) struct Directory {
     listed: Vec<String>,
     local: Option<ValidatorId>,
     file: Option<PathBuf>,
+    /// The members that the file gave, after so many generations and in that epoch.
+    kept_members: Option<((usize, EpochNumber), Committee)>,
     known: RwLock<Known>,
     /// When a roster was asked for that has not come.
     asked_at: Mutex<Option<Instant>>,
@@ -77,16 +95,27 @@ pub(crate) struct Directory {
 
 impl Directory {
     pub fn new(network: &Network) -> Self {
-        let Edition { generations, height, roster, .. } =
-            Edition::kept(network.roster.as_deref(), &network.genesis);
+        let kept = Edition::kept(network.roster.as_deref(), &network.genesis);
+        let kept_members =
+            kept.members(&network.genesis).map(|members| ((kept.generations, kept.epoch), members));
+        let Edition { generations, height, roster, .. } = kept;
         Self {
             listed: network.validators.iter().map(|addresses| addresses.api.clone()).collect(),
             local: network.local,
             file: network.roster.clone(),
+            kept_members,
             known: Known { rank: (generations, height), digest: roster.digest(), roster: roster.into() }
                 .into(),
             asked_at: Mutex::default(),
         }
+    }
+
+    /// The newest members of `epochs`, unless an earlier client of this folder has proved later ones.
+    pub fn members(&self, epochs: &EpochChain) -> Committee {
+        let proved = (epochs.handoffs().generations_passed().count(), epochs.current().epoch);
+        self.kept_members
+            .filter(|(kept, _)| *kept > proved)
+            .map_or(epochs.current().committee(), |(_, members)| members)
     }
 
     pub fn roster(&self) -> Arc<Roster> {
@@ -140,7 +169,13 @@ impl Directory {
         drop(known);
         *self.asked_at.lock() = None;
         if let Some(path) = self.file.as_ref().filter(|_| is_news) {
-            let edition = Edition { network: *epochs.network(), generations, height, roster: roster.clone() };
+            let edition = Edition {
+                network: *epochs.network(),
+                generations,
+                height,
+                epoch: header.epoch_after(),
+                roster: roster.clone(),
+            };
             let text = serde_json::to_string_pretty(&edition).expect("a roster is plain data") + "\n";
             // The folder may be read-only. Each of its clients then asks again.
             write_file(path, text, Placement::Replace).ok();
