@@ -68,6 +68,14 @@ impl Live {
         self.take_roster();
     }
 
+    /// Dials the addresses in a peer's `roster`, for want of one of its own. It admits no client on that word.
+    pub fn take_directions(&self, roster: &Roster) {
+        let sources = self.sources.lock();
+        if sources.roster.contacts.is_empty() {
+            self.send_peers(roster);
+        }
+    }
+
     /// A ledger that is hung must not stop the watcher, which reports that.
     fn take_roster(&self) {
         let sources = &mut *self.sources.lock();

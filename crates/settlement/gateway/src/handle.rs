@@ -156,6 +156,11 @@ impl Gateway {
         errands::take(&self.context, peer, bytes);
     }
 
+    /// Until this validator has a block, it gives `take` the unchecked roster of one peer after another.
+    pub fn ask_for_directions(&self, take: impl Fn(Roster) + Send + 'static) {
+        self.context.threads.readers.spawn(errands::ask_for_directions(self.context.clone(), take));
+    }
+
     /// Call it whenever the link to a peer comes up or goes down.
     pub fn set_link(&self, peer: ValidatorId, is_up: bool) {
         self.context.errands.set_link(peer, is_up);

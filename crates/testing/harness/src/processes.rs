@@ -18,6 +18,8 @@ use crate::testnet::validator_folder;
 use switchyard_node::survey::{View, survey};
 
 const POLL: Duration = Duration::from_millis(50);
+/// While a validator is not ready, the members are looked up this often.
+const SURVEY_INTERVAL: Duration = Duration::from_secs(3);
 /// How long validators have to stop in order before they are killed.
 const STOP_GRACE: Duration = Duration::from_secs(5);
 
@@ -171,9 +173,9 @@ impl Processes {
     }
 
     /// Waits until every running validator votes, knows the leader and is in touch with all the others. One whose member
-    /// has retired stops instead.
+    /// has retired is stopped instead.
     pub async fn wait_ready(&mut self, client: &Client, patience: Duration) -> Result<(), ProcessError> {
-        let began = Instant::now();
+        let (began, mut surveyed) = (Instant::now(), Instant::now());
         let ready = |status: &EngineStatus, running: usize| {
             status.phase == Phase::Voting
                 && status.leader.is_some()
@@ -181,18 +183,24 @@ impl Processes {
                 && !status.is_before_upgrade
         };
         for validator in self.running() {
-            while self.pid(validator).is_some()
-                && !View::of(client, validator)
+            while self.pid(validator).is_some() {
+                if View::of(client, validator)
                     .await
                     .is_ok_and(|view| ready(&view.engine, self.running().len()))
-            {
-                for exited in self.reap() {
-                    if !(exited.status.success() && has_retired(client, exited.validator).await) {
-                        return Err(exited.into());
-                    }
+                {
+                    break;
                 }
-                if validator.index() >= client.members_ever() {
-                    survey(client, STOP_GRACE).await;
+                let exited = self.reap();
+                // An early leaver would wait for ever to be dismissed, if those that it knows have left too.
+                if surveyed.elapsed() > SURVEY_INTERVAL || exited.iter().any(|exited| exited.status.success())
+                {
+                    survey(client, SURVEY_INTERVAL).await;
+                    surveyed = Instant::now();
+                }
+                let retired = client.committee().retired();
+                retired.iter().for_each(|leaver| self.kill(leaver));
+                if let Some(exited) = exited.into_iter().find(|exited| !retired.contains(exited.validator)) {
+                    return Err(exited.into());
                 }
                 if began.elapsed() > patience {
                     let log = self.log_path(validator);
@@ -215,11 +223,6 @@ impl Processes {
             let _ = kill_process(Pid::from_child(child), signal);
         }
     }
-}
-
-async fn has_retired(client: &Client, member: ValidatorId) -> bool {
-    survey(client, STOP_GRACE).await;
-    client.committee().retired().contains(member)
 }
 
 impl Drop for Processes {

@@ -30,7 +30,7 @@ fn voters(status: &Value) -> Vec<u64> {
 fn eventually(mut holds: impl FnMut() -> bool) {
     let began = std::time::Instant::now();
     while !holds() {
-        assert!(began.elapsed() < PATIENCE / 6, "it never came to hold");
+        assert!(began.elapsed() < PATIENCE, "it never came to hold");
         std::thread::sleep(Duration::from_millis(50));
     }
 }

@@ -3,6 +3,7 @@
 //!
 //! A peer may make questions up, so each has its own [memory] and its own [ration](Ration) of time.
 
+mod directions;
 mod exchange;
 mod memory;
 mod ration;
@@ -16,6 +17,7 @@ use switchyard_types::limits::VALIDATORS_MAX;
 use switchyard_types::{Committee, ValidatorId};
 use tokio::time::timeout;
 
+pub use self::directions::ask_for_directions;
 use self::exchange::{Exchange, Peer};
 use self::memory::Share;
 pub use self::ration::Ration;
