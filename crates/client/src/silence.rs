@@ -46,7 +46,7 @@ pub(crate) fn with_pulses<T>(mut request: Request<T>) -> Request<T> {
 /// Watches one link.
 pub(crate) struct Lookout {
     channels: Arc<Channels>,
-    health: Arc<Health>,
+    pub health: Arc<Health>,
     /// Reads have no pulses, and would take far longer to find the silence.
     reads: Arc<Health>,
     /// How many there were at the last one, and when that was.
