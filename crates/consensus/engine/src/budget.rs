@@ -56,7 +56,7 @@ pub const PIECES_BYTES_MAX: usize = 12 << 20;
 /// The same for all authors together.
 pub const ALL_PIECES_BYTES_MAX: usize = 16 << 20;
 /// What busy origins' unproposed batches may take beyond their shares of the pool.
-pub const LENT_BYTES_MAX: usize = 8 << 20;
+pub const LENT_BYTES_MAX: usize = 16 << 20;
 /// Pieces that have overtaken their author's plan.
 pub const PIECES_EARLY_BYTES_MAX: usize = 512 << 10;
 /// Replies being read from disk for peers.

@@ -136,6 +136,7 @@ impl Core {
     pub(super) fn commit_batches(&mut self, step: &Step, before: Height) {
         let used = &step.proposal.batches[..step.execution.batches_used as usize];
         used.iter().for_each(|batch| self.own_batches.commit(self.now, batch.id));
+        self.mempool.pool.credit.pass_time(step.proposal.time);
         used.iter().for_each(|&batch| self.mempool.pool.credit.note_commit(batch));
         let age = self.peers.network_time(self.now) - step.proposal.time;
         let fetched = self.mempool.commit(&self.outlook(), step, age, before);

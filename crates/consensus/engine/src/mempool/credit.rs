@@ -1,54 +1,109 @@
 //! The room that a busy origin may borrow beyond its share of the pool.
 //!
-//! An origin's batches stay unproposed for a round trip to the leader, so an equal share would cap its rate. It may
-//! borrow as many bytes as it had among the last [`LENT_BYTES_MAX`] that were committed. Every validator works that out
-//! from the same chain, so the origin knows what its peers will take.
+//! An origin's batches stay unproposed for a round trip to the leader, so an equal share would cap its rate. But a leader
+//! owes only what a quorum holds, so the bound on a censor's delay needs room at every peer for all that an origin admits.
+//!
+//! 1. An origin *earns* as many bytes as it had among the last [`EARNING_BYTES`] that were committed.
+//! 2. It gets *leases* on that much room, if so much is free. No room is leased twice.
+//! 3. It admits payments only for room that it has both earned and leased.
+//! 4. A lease ends a payment's lifetime after it was last earned. So a leader can stop an origin from admitting more, but
+//!    cannot take the room of what it has admitted.
+//!
+//! Every validator works this out from the same chain and its times, so the origin knows what its peers will take.
 
 use std::collections::VecDeque;
 
-use switchyard_types::{BatchRef, Committee, ValidatorId};
+use switchyard_types::limits::{ID_EARLY_MAX, ID_LATE_MAX};
+use switchyard_types::{BatchRef, Committee, Timestamp, ValidatorId};
 
 use super::pool::cost;
 use crate::budget::LENT_BYTES_MAX;
 
-/// A busy origin has at least one part in so many of the credit.
+/// Half of the room, so that the other half is free for those who take over the clients of failed origins.
+const EARNING_BYTES: usize = LENT_BYTES_MAX / 2;
+/// A busy origin has earned at least one part in so many.
 const BUSY_ORIGINS_MAX: usize = 8;
+/// An origin that has earned less than one lease gets none, since its share is enough for so small a part of the load.
+const LEASE_BYTES: usize = 512 << 10;
+/// Room for over 150,000 plain transfers a second, 150 ms from the leader.
+const LEASES_PER_ORIGIN_MAX: usize = 8;
+
+struct Lease {
+    origin: ValidatorId,
+    /// Its place among its origin's leases, of which the last end first.
+    rank: usize,
+    earned: Timestamp,
+}
 
 pub struct Credit {
     /// Each batch's origin and cost, oldest first.
     committed: VecDeque<(ValidatorId, u32)>,
-    bytes_of: Vec<usize>,
+    earned_bytes: Vec<usize>,
     bytes: usize,
+    leases: Vec<Lease>,
+    time: Timestamp,
+}
+
+fn leases_for(earned_bytes: usize) -> usize {
+    if earned_bytes < LEASE_BYTES { 0 } else { earned_bytes.div_ceil(LEASE_BYTES).min(LEASES_PER_ORIGIN_MAX) }
 }
 
 impl Credit {
     pub fn new(committee: Committee) -> Self {
-        Self { committed: VecDeque::new(), bytes_of: vec![0; committee.size()], bytes: 0 }
+        let (committed, bytes, leases) = Default::default();
+        Self { committed, earned_bytes: vec![0; committee.size()], bytes, leases, time: Timestamp(0) }
     }
 
+    /// Rule 4. Call it with the `time` of each committed proposal, before its batches are noted.
+    pub fn pass_time(&mut self, time: Timestamp) {
+        self.time = self.time.max(time);
+        self.leases.retain_mut(|lease| {
+            if lease.rank < leases_for(self.earned_bytes[lease.origin.index()]) {
+                lease.earned = self.time;
+            }
+            self.time - lease.earned <= ID_EARLY_MAX + ID_LATE_MAX
+        });
+    }
+
+    /// Rules 1 and 2.
     pub fn note_commit(&mut self, BatchRef { id, source }: BatchRef) {
         // A proposal that an older release certified may name a stranger.
-        let Some(earned) = self.bytes_of.get_mut(source.index()) else { return };
+        let Some(earned) = self.earned_bytes.get_mut(source.index()) else { return };
         *earned += cost(id);
         self.bytes += cost(id);
         self.committed.push_back((source, cost(id) as u32));
-        while let Some((origin, bytes)) = self.committed.pop_front_if(|_| self.bytes > LENT_BYTES_MAX) {
-            self.bytes_of[origin.index()] -= bytes as usize;
+        while let Some((origin, bytes)) = self.committed.pop_front_if(|_| self.bytes > EARNING_BYTES) {
+            self.earned_bytes[origin.index()] -= bytes as usize;
             self.bytes -= bytes as usize;
         }
+        let wanted = self.leases_of(source)..leases_for(self.earned_bytes[source.index()]);
+        let granted = wanted.take(LENT_BYTES_MAX / LEASE_BYTES - self.leases.len());
+        self.leases.extend(granted.map(|rank| Lease { origin: source, rank, earned: self.time }));
     }
 
-    pub fn bytes_of(&self, origin: ValidatorId) -> usize {
-        self.bytes_of[origin.index()]
+    fn leases_of(&self, origin: ValidatorId) -> usize {
+        self.leases.iter().filter(|lease| lease.origin == origin).count()
+    }
+
+    /// What every validator takes from `origin` beyond its share.
+    pub fn leased_bytes(&self, origin: ValidatorId) -> usize {
+        self.leases_of(origin) * LEASE_BYTES
+    }
+
+    /// Rule 3: what `origin` may fill beyond its share.
+    pub fn usable_bytes(&self, origin: ValidatorId) -> usize {
+        self.leased_bytes(origin).min(self.earned_bytes[origin.index()])
     }
 
     pub fn is_busy(&self, origin: ValidatorId) -> bool {
-        self.bytes_of(origin) >= LENT_BYTES_MAX / BUSY_ORIGINS_MAX
+        self.earned_bytes[origin.index()] >= EARNING_BYTES / BUSY_ORIGINS_MAX
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use switchyard_types::{Batch, Time};
 
     use super::*;
@@ -60,27 +115,56 @@ mod tests {
         Batch::new(number.to_le_bytes().repeat(25_000).into()).unwrap()
     }
 
-    #[test]
-    fn credit_follows_the_commits_and_all_loans_together_stay_within_their_room() {
-        let mut pool = Pool::new(ValidatorId(0), Committee::new(4), SHARE_BYTES);
-        let mut batches = (0..).map(batch);
-        let id = batches.next().unwrap().id();
-        let mut fill_after = |commits: usize, origin: u16| {
-            let source = ValidatorId(origin);
-            (0..commits).for_each(|_| pool.credit.note_commit(BatchRef { id, source }));
-            let arrivals = batches.by_ref().map(|batch| pool.add(Time(0), batch, Some(source)));
-            arrivals.take_while(|arrival| *arrival == Arrival::New).count()
-        };
-        assert_eq!([fill_after(0, 1), fill_after(30, 1), fill_after(0, 2)], [10, 30, 10]);
-        assert_eq!(fill_after(200, 3), 10 + 83, "a loan has outlasted its credit");
-        assert!(pool.loose_bytes() <= 3 * SHARE_BYTES + LENT_BYTES_MAX);
-        assert_eq!([1, 3].map(|origin| pool.credit.is_busy(ValidatorId(origin))), [false, true]);
+    const LIFETIME: Duration = ID_EARLY_MAX.saturating_add(ID_LATE_MAX);
+
+    /// Commits so many batches of `origin` at that time, and returns how many more of its batches the pool then takes.
+    fn fill_after(pool: &mut Pool, since_start: Duration, commits: usize, origin: u16) -> usize {
+        let (id, source) = (batch(0).id(), ValidatorId(origin));
+        for _ in 0..commits {
+            pool.credit.pass_time(Timestamp(0) + since_start);
+            pool.credit.note_commit(BatchRef { id, source });
+        }
+        let batches = (1000 * u32::from(origin) + pool.queue(source).count() as u32..).map(batch);
+        batches.take_while(|batch| pool.add(Time(0), batch.clone(), Some(source)) == Arrival::New).count()
     }
 
-    /// A known issue. The leader owes only what a quorum holds, so it can serve such a queue one share at a time.
     #[test]
-    #[should_panic(expected = "the queue no longer fits")]
-    fn known_bug_a_censor_that_commits_others_batches_takes_the_room_of_a_busy_origins_queue() {
+    fn credit_follows_the_commits_and_all_loans_together_stay_within_their_room() {
+        let pool = &mut Pool::new(ValidatorId(0), Committee::new(7), SHARE_BYTES);
+        let mut fill = |(commits, origin)| fill_after(pool, Duration::ZERO, commits, origin);
+        assert_eq!([(0, 1), (30, 1), (0, 2)].map(&mut fill), [10, 31, 10]);
+        assert_eq!([(200, 1), (200, 2), (200, 3), (200, 4), (200, 5)].map(fill), [11, 42, 52, 52, 10]);
+        assert_eq!(fill_after(pool, LIFETIME, 1, 5), 0, "a lease has ended before its payments");
+        assert_eq!(pool.credit.usable_bytes(ValidatorId(5)), 0, "it admits what its peers have no room for");
+        assert_eq!(fill_after(pool, LIFETIME + crate::ms(1), 1, 5), 42, "a loan has outlasted its credit");
+        assert!(pool.loose_bytes() <= 5 * SHARE_BYTES + LENT_BYTES_MAX);
+        assert_eq!([1, 5].map(|origin| pool.credit.is_busy(ValidatorId(origin))), [false, true]);
+    }
+
+    #[test]
+    fn those_who_take_over_from_two_busy_origins_get_as_much_room_at_once() {
+        let (mut credit, id) = (Credit::new(Committee::new(49)), batch(0).id());
+        for pair in [[1, 2], [3, 4]] {
+            for light in (5..49).cycle().take(200) {
+                let sources = pair.into_iter().chain(pair).chain([light]).map(ValidatorId);
+                sources.for_each(|source| credit.note_commit(BatchRef { id, source }));
+            }
+            assert!(pair.iter().all(|&origin| credit.usable_bytes(ValidatorId(origin)) > 3 << 20));
+        }
+    }
+
+    #[test]
+    fn liars_that_fill_all_the_room_they_can_earn_leave_that_of_an_admitted_queue() {
+        let pool = &mut Pool::new(ValidatorId(0), Committee::new(49), SHARE_BYTES);
+        let honest = BatchRef { id: batch(0).id(), source: ValidatorId(1) };
+        (0..100).for_each(|_| pool.credit.note_commit(honest));
+        (2..18).for_each(|liar| _ = fill_after(pool, LIFETIME / 17 * liar.into(), 100, liar));
+        assert_eq!(fill_after(pool, LIFETIME, 0, 1), 52);
+    }
+
+    /// The leader owes only what a quorum holds, so it could serve a queue that did not fit one share at a time.
+    #[test]
+    fn a_censor_that_commits_others_batches_leaves_the_room_of_a_busy_origins_queue() {
         let [origin, other] = [1, 2].map(ValidatorId);
         let [mut own, mut peers] =
             [origin, ValidatorId(0)].map(|me| Pool::new(me, Committee::new(4), SHARE_BYTES));

@@ -147,7 +147,8 @@ impl Pool {
 
     /// What more this validator may send. It leaves slack, as peers see proposals at other times.
     pub fn own_room_bytes(&self) -> usize {
-        ((self.share_bytes + self.credit.bytes_of(self.me)) * 3 / 4).saturating_sub(self.own_loose_bytes())
+        ((self.share_bytes + self.credit.usable_bytes(self.me)) * 3 / 4)
+            .saturating_sub(self.own_loose_bytes())
     }
 
     fn fits(&self, origin: ValidatorId, id: BatchId) -> bool {
@@ -160,10 +161,10 @@ impl Pool {
 
     fn has_credit(&self, origin: ValidatorId, more_bytes: usize) -> bool {
         self.shares[origin.index()].loose_bytes + more_bytes
-            <= self.share_bytes + self.credit.bytes_of(origin)
+            <= self.share_bytes + self.credit.leased_bytes(origin)
     }
 
-    /// Makes room for an origin that has credit, from loans whose credit has gone. Liars could otherwise keep theirs for
+    /// Makes room for an origin that has credit, from loans whose leases have ended. Liars could otherwise keep theirs for
     /// ever, and the origin would pass for a withholder.
     fn call_in_loans(&mut self, origin: ValidatorId, id: BatchId) {
         while !self.fits(origin, id) && self.has_credit(origin, cost(id)) {

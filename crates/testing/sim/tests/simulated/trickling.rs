@@ -95,8 +95,11 @@ impl Trickle {
 }
 
 fn gullible(validators: usize) -> Cluster {
-    let setup =
-        Setup { seed: seed(), is_gullible: true, segment_bytes: 16 << 20, ..lean("pbft", validators) };
+    start_gullible(lean("pbft", validators))
+}
+
+fn start_gullible(setup: Setup) -> Cluster {
+    let setup = Setup { seed: seed(), is_gullible: true, segment_bytes: 16 << 20, ..setup };
     let mut cluster = Cluster::start(setup, None);
     let everyone = cluster.everyone();
     cluster.impose(Rule::one_way(&everyone, &everyone, Effect::Delay(ONE_WAY)));
@@ -209,4 +212,51 @@ fn a_leader_that_serves_a_manifest_at_the_last_moment_gains_little() {
 #[ignore = "slow"]
 fn a_leader_that_serves_a_manifest_at_the_last_moment_gains_little_at_49() {
     assert!(longest_wait(at_full_pace(49), 5, true) < seconds(45));
+}
+
+/// The victim earns room beyond its share, and fills it. The leader then commits so much else that the victim has earned none.
+#[test]
+fn a_busy_origins_whole_queue_is_owed_although_the_leader_commits_others_batches() {
+    let mut cluster = start_gullible(Setup { is_cramped: true, ..lean("pbft", 7) });
+    let (everyone, victim) = (cluster.everyone(), 6);
+    for _ in 0..8 {
+        let payments = [(); 5].map(|()| cluster.largest_payment());
+        payments.iter().for_each(|payment| cluster.submit(victim, payment));
+        cluster.expect("it earns room", SOON, |cluster| payments.iter().all(|its| cluster.is_final(its)));
+    }
+    cluster.settle(victim, &everyone, SOON);
+    cluster.run_for(seconds(1));
+    let (available, seal) = (conspire(&mut cluster), last_seal(&cluster));
+    let tip = (seal.subject, seal.slot.sequence);
+    let mut trickle =
+        Trickle { available, due: BTreeMap::new(), served: BTreeSet::new(), tip, listed: BTreeMap::new() };
+    let (began, queue) = (cluster.now(), [(); 100].map(|()| cluster.tagged_payment(320)));
+    for payment in &queue {
+        cluster.submit(victim, payment);
+        cluster.run_for(STEP);
+    }
+    for _ in 0..100 {
+        let batch = batch_of(&cluster.largest_payment());
+        let message = Message::Batch(batch.clone(), Default::default());
+        cluster.others(&[LEADER]).into_iter().for_each(|to| cluster.inject(LEADER, id(to), &message));
+        trickle.propose(&mut cluster, vec![BatchRef { id: batch.id(), source: id(LEADER) }]);
+        cluster.run_for(4 * STEP);
+    }
+    let pooled = |cluster: &Cluster, machine| {
+        let terms = cluster.status(machine).unwrap().buffered_bytes;
+        terms.into_iter().find_map(|(name, bytes)| (name == "pool").then_some(bytes)).unwrap()
+    };
+    while cluster.now() - began < seconds(7) {
+        let batches = trickle.take_due(cluster.now());
+        if !batches.is_empty() {
+            trickle.propose(&mut cluster, batches);
+        }
+        cluster.run_for(4 * STEP);
+    }
+    let queue_bytes = pooled(&cluster, victim);
+    assert!(cluster.is_honest(victim) && queue_bytes > 2 * cluster.setup.budget().pool_bytes_per_peer);
+    for peer in cluster.honest() {
+        assert!(pooled(&cluster, peer) >= queue_bytes, "validator {peer} has no room for the queue");
+    }
+    cluster.expect("the queue settles", seconds(18), |cluster| queue.iter().all(|its| cluster.is_final(its)));
 }

@@ -136,16 +136,18 @@ impl Core {
         // After an outage, old batches commit soon after each other, and need no manifest.
         let has_lasted = |since: &mut Time| now - *since > RESEND_FIRST;
         if manifest.is_none() && showing.served_late.take_if(has_lasted).is_some() && has_liars {
-            let mut batches = Vec::new();
+            let (mut batches, mut reminders) = (Vec::new(), Reminders::default());
             let old = by_age.values_mut().filter(|own| own.is_old(now, committee));
             for own in old.take(manifests::len_max(committee)) {
                 if !own.reach.is_everybody() {
                     (own.reach, own.resend) = (Reach::Everybody, now + RESEND_MAX);
-                    own.send(me, &mut self.outbox);
+                    // A busy origin's queue is longer than a link's, so each peer fetches what it lacks.
+                    reminders.add(own, me, &mut self.outbox);
                 }
                 own.is_listed = true;
                 batches.push(own.batch.id());
             }
+            reminders.send(&mut self.outbox);
             *manifest = (!batches.is_empty()).then_some((batches, now));
         }
         if let Some((batches, resend)) = manifest.as_mut().filter(|(_, resend)| *resend <= now) {
