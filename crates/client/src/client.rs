@@ -21,6 +21,7 @@ use crate::health::Health;
 use crate::latest::LatestReads;
 use crate::line::{Line, TRANSFER_MAX, TRICKLE_MAX};
 use crate::link::Link;
+use crate::names::NameReads;
 use crate::observers::Route;
 use crate::overtime::{REVIEW_INTERVAL, first_review};
 use crate::payment_status::StatusReads;
@@ -79,6 +80,7 @@ pub(crate) struct Shared {
     pub first_look: FirstLook,
     pub latest: LatestReads,
     pub statuses: StatusReads,
+    pub names: NameReads,
     pub unsent: Unsent,
     /// A proof is being fetched for [`Client::overtime_until`].
     pub is_reviewing: AtomicBool,
@@ -148,6 +150,7 @@ impl Client {
             first_look: FirstLook::default(),
             latest: LatestReads::default(),
             statuses: StatusReads::default(),
+            names: NameReads::default(),
             unsent: Unsent::default(),
             is_reviewing: AtomicBool::new(false),
             timeout: options.timeout,

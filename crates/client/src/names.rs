@@ -1,5 +1,5 @@
 //! What the chain has made of a name, even if its blocks are pruned. There is no proof of that, so it rests on
-//! the validators' word.
+//! the validators' word. Concurrent calls about a few names each share their requests.
 
 use std::sync::Arc;
 
@@ -12,6 +12,7 @@ use switchyard_types::*;
 use crate::link::Link;
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::{Setback, decode};
+use crate::sharing::Sharing;
 use crate::{Client, Error};
 
 const REQUESTS_AT_ONCE: usize = 4;
@@ -25,6 +26,9 @@ pub(crate) const HISTORY_UNKNOWN: &str = "an earlier release may have used this 
 
 /// A scope, and the line or old part from which its results are wanted.
 type Query = (Scope, u32);
+
+/// The answer lacks the queries for which a reply had no room.
+pub(crate) type NameReads = Sharing<NameQuery, foldhash::HashMap<NameQuery, NameState>>;
 
 #[derive(Clone, Debug, Default)]
 pub struct FirstUses {
@@ -72,6 +76,19 @@ impl Client {
         Ok(FirstUses { uses: states.into_iter().zip(parts).map(first_use).collect::<Result<_, _>>()? })
     }
 
+    /// Whether no signing of these contents is in a block, nor anything else that has taken their place under the name.
+    pub(crate) async fn is_name_open(&self, content: &Content) -> Result<bool, Error> {
+        let Some(Name { label, job, cut }) = &content.name else { return Ok(true) };
+        let Cut::Offsets(offsets) = cut else { return Ok(false) };
+        let actors = Vec::from_iter(content.action.actors().into_iter().map(|(actor, _)| actor));
+        let is_open = |(state, offset): (&NameState, &Offset)| match state {
+            NameState::Unused => true,
+            NameState::Job(its) => its.job == job_mark(job) && its.done <= offset.first,
+            NameState::Closed(_) | NameState::HistoryUnknown => false,
+        };
+        Ok(self.name_states(label, Some(job), &actors).await?.iter().zip(offsets).all(is_open))
+    }
+
     async fn checked_states(&self, name: &NameQuery, scopes: &[Scope]) -> Result<Vec<NameState>, Error> {
         let mut states = self.whole_states(name, scopes).await?;
         if self.only.is_some() {
@@ -108,8 +125,31 @@ impl Client {
             };
             NameQuery { scope: Some(scope), start, ..name.clone() }
         };
-        let mut request = NamesRequest::default();
-        request.queries.extend(queries.iter().map(query));
+        let (prefer, queries) = (self.validator_for(queries[0].0), Vec::from_iter(queries.iter().map(query)));
+        // A name that is too long must not make the others' request too large.
+        if queries.len() >= BULK_QUERIES_MIN || name.name.len() > limits::NAME_BYTES_MAX {
+            return self.request_states(prefer, queries).await;
+        }
+        let request = move |client: Client, queries: Vec<NameQuery>| async move {
+            let client = if queries.len() >= BULK_QUERIES_MIN { client.for_bulk() } else { client };
+            let states = client.request_states(prefer, queries.clone()).await?;
+            Ok(queries.into_iter().zip(states).collect())
+        };
+        loop {
+            let found = self.shared.names.join(self, None, &queries, request).await?;
+            let states = Vec::from_iter(queries.iter().map_while(|query| found.get(query).cloned()));
+            if !states.is_empty() {
+                return Ok(states);
+            }
+        }
+    }
+
+    async fn request_states(
+        &self,
+        prefer: Option<ValidatorId>,
+        queries: Vec<NameQuery>,
+    ) -> Result<Vec<NameState>, Error> {
+        let request = NamesRequest { queries };
         let (witnesses, mut answers) = (self.witnesses(), Vec::new());
         let judge = move |answer| {
             answers.push(answer);
@@ -118,12 +158,7 @@ impl Client {
                 agreed => Verdict::Done(agreed),
             }
         };
-        let plan = Plan {
-            kind: Kind::Read,
-            prefer: self.validator_for(queries[0].0),
-            width: witnesses,
-            queues: false,
-        };
+        let plan = Plan { kind: Kind::Read, prefer, width: witnesses, queues: false };
         self.race(plan, |validator| ask(self.link(validator).clone(), request.clone()), judge).await
     }
 }

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::try_join;
 use switchyard_api::Cause::{Behind, Expired, HistoryUnknown};
 use switchyard_api::SubmitRequest;
 use switchyard_api::question::Call;
@@ -288,10 +289,9 @@ impl Client {
     }
 
     /// Ends once this client knows that the generation of `content` has ended, and gives the actor by which to look it up.
-    /// A name may have been paid under another id, which only a validator's answer shows, so it never ends for that.
     async fn outlived(&self, content: &Content) -> AccountId {
-        let (Scope::Account(actor), Some(mark), None, None) =
-            (content.scope(), content.terms.generation, &content.name, self.only)
+        let (Scope::Account(actor), Some(mark), None) =
+            (content.scope(), content.terms.generation, self.only)
         else {
             return std::future::pending().await;
         };
@@ -303,12 +303,13 @@ impl Client {
         actor
     }
 
-    /// Whether the witnesses say so. Just after a recovery they may not know yet, and of an old id they never do.
-    async fn is_in_no_block(&self, actor: AccountId, id: SubmissionId) -> bool {
-        while now() < id.time() + limits::ID_LATE_MAX {
-            match self.witnessed_status((actor, id)).await {
-                Ok(Some(status)) => return status == PaymentStatus::Pending,
-                Ok(None) | Err(_) => sleep(GENERATION_LOOK_INTERVAL).await,
+    /// Whether the witnesses say so of its id, and of its name, which another id may have paid. Just after a recovery they
+    /// may not know yet, and of an old id they never do.
+    async fn is_in_no_block(&self, actor: AccountId, content: &Content) -> bool {
+        while now() < content.id.time() + limits::ID_LATE_MAX {
+            match try_join(self.witnessed_status((actor, content.id)), self.is_name_open(content)).await {
+                Ok((Some(status), is_open)) => return status == PaymentStatus::Pending && is_open,
+                Ok((None, _)) | Err(_) => sleep(GENERATION_LOOK_INTERVAL).await,
             }
         }
         false
@@ -328,7 +329,7 @@ impl Client {
             Box::pin(self.require_known_generation(mark)).await?;
         }
         let (mut has_closed, mut has_raced, mut outlived_actor) = (false, false, None);
-        let is_in_no_block = |actor| Box::pin(self.is_in_no_block(actor, outgoing.content.id));
+        let is_in_no_block = |actor| Box::pin(self.is_in_no_block(actor, &outgoing.content));
         let expired = || Error::Refused { cause: Expired, detail: OUTLIVED.into() };
         loop {
             let has_sent = std::mem::replace(&mut has_raced, true);

@@ -334,9 +334,35 @@ async fn they_still_learn_it_together_if_the_witnesses_cannot_tell_for_a_while()
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "each needs calls of its own")]
-async fn known_bug_named_payments_cannot_learn_that_together() {
+async fn named_payments_learn_that_together_too() {
     learn_what_a_recovery_has_expired(crate::submissions::name, Duration::ZERO).await;
+    learn_what_a_recovery_has_expired(invoice, Duration::ZERO).await;
+}
+
+fn invoice(number: u32) -> Option<Name> {
+    let cut = Cut::Offsets(vec![Offset { first: 0, total: 1 }]);
+    Some(Name { label: format!("invoice-{number}"), job: [7; 16], cut })
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_names_take_few_calls_and_one_that_another_id_has_paid_is_not_called_expired() {
+    tick_while_idle();
+    let net = Fakes::start(&[Stalled; VALIDATORS]);
+    let payments = Vec::from_iter((0..1000).map(|number| net.payment(1, invoice(number))));
+    let recover = async {
+        while net.received().iter().sum::<usize>() < payments.len() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        let ordered = [net.payment(1, invoice(0)), net.payment(1, None)];
+        let [_, lost] = ordered.map(|payment| net.chain.lock().order(payment).unwrap());
+        net.chain.lock().give_up_from(lost);
+        net.client.block(Height(1)).await.unwrap();
+    };
+    let client = net.client.with_timeout(Duration::from_secs(10));
+    let (answers, ()) = tokio::join!(join_all(payments.iter().map(|its| client.submit(its, None))), recover);
+    assert!(matches!(answers[0], Err(Error::Unknown { .. })), "{:?}", answers[0]);
+    assert!(answers.into_iter().skip(1).all(|answer| answer.unwrap_err().is_refusal(Cause::Expired)));
+    assert!(net.reads_max() <= payments.len() / 10, "a validator had {} reads", net.reads_max());
 }
 
 #[tokio::test(start_paused = true)]
