@@ -1,8 +1,8 @@
 //! The threads that serve reads. Payments go before them whenever cores are short.
 
-use std::sync::mpsc;
 use std::{io, thread};
 
+use switchyard_replica::Deputy;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
@@ -12,15 +12,13 @@ use crate::limits::{DISK_READS_MAX, FOLLOWER_READS_MAX, LOOKUP_READS_MAX};
 #[cfg(target_os = "linux")]
 const READS_NICENESS: i32 = 10;
 
-type Job = Box<dyn FnOnce() + Send>;
-
 pub struct Threads {
     /// The gateway's own.
     pub payers: Handle,
     /// It runs at a low priority, and so do its blocking threads.
     pub readers: Handle,
     /// Execution waits for whoever holds the ledger's lock, so that thread keeps the normal priority.
-    ledger: mpsc::Sender<Job>,
+    ledger: Deputy,
 }
 
 /// Dropping it ends the tasks of [`Threads::readers`].
@@ -28,11 +26,16 @@ pub struct Running(Option<(oneshot::Sender<()>, thread::JoinHandle<()>)>);
 
 impl Threads {
     pub fn start(payers: Handle) -> io::Result<(Self, Running)> {
-        let give_way = way_giver();
+        let (ledger, lower_priority) = (Deputy::start()?, way_giver());
+        let deputy = ledger.clone();
+        let give_way = move || {
+            deputy.appoint();
+            lower_priority();
+        };
         let runtime = Builder::new_current_thread()
             .enable_all()
             .thread_name("reads")
-            .on_thread_start(give_way)
+            .on_thread_start(give_way.clone())
             .max_blocking_threads(DISK_READS_MAX + FOLLOWER_READS_MAX + LOOKUP_READS_MAX)
             .build()?;
         let (readers, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
@@ -41,10 +44,6 @@ impl Threads {
             runtime.block_on(stopped).ok();
             runtime.shutdown_background();
         })?;
-        let (ledger, jobs) = mpsc::channel::<Job>();
-        thread::Builder::new()
-            .name("ledger-reads".into())
-            .spawn(move || jobs.iter().for_each(|job| job()))?;
         Ok((Self { payers, readers, ledger }, Running(Some((stop, thread)))))
     }
 
@@ -58,7 +57,7 @@ impl Threads {
                 done.send(job()).ok();
             }
         };
-        self.ledger.send(Box::new(job)).ok();
+        self.ledger.run(job);
         result
     }
 }

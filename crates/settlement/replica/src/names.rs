@@ -13,7 +13,8 @@ pub struct CertifiedNames<'a> {
 
 impl Reader {
     pub fn names(&self) -> Result<CertifiedNames<'_>, ReadError> {
-        Ok(CertifiedNames { reader: self, height: self.ledger.read().live()?.certified().height })
+        let height = self.with_ledger(|ledger| ledger.live().map(|ledger| ledger.certified().height))?;
+        Ok(CertifiedNames { reader: self, height })
     }
 }
 
@@ -22,19 +23,20 @@ impl CertifiedNames<'_> {
         self.height
     }
 
-    fn with_ledger<T>(&self, read: impl FnOnce(&Ledger) -> T) -> T {
-        read(self.reader.ledger.read().live().expect("an upgrade is never undone"))
+    fn with_ledger<T: Send + 'static>(&self, read: impl FnOnce(&Ledger) -> T + Send + 'static) -> T {
+        self.reader.with_ledger(|ledger| read(ledger.live().expect("an upgrade is never undone")))
     }
 }
 
 impl Names for CertifiedNames<'_> {
     fn records(&self, keys: &[NameKey]) -> Result<Vec<BookRecord>, Unreadable> {
-        let mut records = self.with_ledger(|ledger| ledger.recall(keys)).records()?;
+        let keys = keys.to_vec();
+        let mut records = self.with_ledger(move |ledger| ledger.recall(&keys)).records()?;
         records.retain(|record| !matches!(record, BookRecord::Cut(later) if later.cut.height > self.height));
         Ok(records)
     }
 
     fn is_history_unknown(&self, scope: Scope) -> bool {
-        self.with_ledger(|ledger| ledger.is_history_unknown(scope))
+        self.with_ledger(move |ledger| ledger.is_history_unknown(scope))
     }
 }

@@ -1,6 +1,6 @@
 //! Reads of the ledger and the history, from any thread.
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 use parking_lot::RwLock;
 use switchyard_ledger::ReadError as LedgerError;
@@ -9,7 +9,7 @@ use switchyard_types::*;
 
 use crate::archive::Archive;
 use crate::snapshot::Catalog;
-use crate::{Activity, AnyLedger, FoundingFile};
+use crate::{Activity, AnyLedger, Deputy, FoundingFile};
 
 /// How many accounts are read before the executor gets the ledger back.
 const ACCOUNTS_PER_LOCK: usize = 256;
@@ -37,9 +37,21 @@ impl Reader {
         &self.activity
     }
 
-    /// Execution waits for as long as a read lock is held.
+    /// Execution waits for as long as a read lock is held, so a thread of low priority must use [`Self::with_ledger`].
     pub fn ledger(&self) -> &Arc<RwLock<AnyLedger>> {
+        debug_assert!(Deputy::of_this_thread().is_none(), "a thread of low priority takes the ledger's lock");
         &self.ledger
+    }
+
+    /// Makes one short `read` under the ledger's lock, on this thread's [`Deputy`] if it has one.
+    pub fn with_ledger<T: Send + 'static>(&self, read: impl FnOnce(&AnyLedger) -> T + Send + 'static) -> T {
+        let Some(deputy) = Deputy::of_this_thread() else { return read(&self.ledger.read()) };
+        let (ledger, (done, result)) = (self.ledger.clone(), mpsc::sync_channel(1));
+        deputy.run(move || {
+            let found = read(&ledger.read());
+            done.send(found).ok();
+        });
+        result.recv().expect("a deputy outlives those that have appointed it")
     }
 
     /// The accounts at any retained height. An old one costs a pass over the blocks since a snapshot, or for
@@ -49,8 +61,10 @@ impl Reader {
             return Ok(self.opening_accounts(ids)?);
         }
         let recent = ids.chunks(ACCOUNTS_PER_LOCK).flat_map(|ids| {
-            let ledger = self.ledger.read();
-            ids.iter().map(|id| ledger.account_at(*id, height)).collect::<Vec<_>>()
+            let ids = ids.to_vec();
+            self.with_ledger(move |ledger| {
+                Vec::from_iter(ids.iter().map(|id| ledger.account_at(*id, height)))
+            })
         });
         match recent.collect() {
             Ok(accounts) => Ok(accounts),

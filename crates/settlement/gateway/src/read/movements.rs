@@ -119,16 +119,14 @@ fn held(context: &Context, block: &Block, holder: Holder) -> Result<HashSet<Acco
         }
     }
     for ids in opened.chunks(LOOKUPS_PER_LOCK_MAX) {
-        let (ledger, mut ids, height) =
-            (context.sources.reader.ledger().clone(), ids.to_vec(), block.header.height);
-        let own = context.threads.on_ledger_thread(move || {
-            let ledger = ledger.read();
+        let (mut ids, height) = (ids.to_vec(), block.header.height);
+        let own = context.sources.reader.with_ledger(move |ledger| {
             let certified = ledger.certified().height;
             let ledger = ledger.live().ok().filter(|_| certified >= height).ok_or(certified)?;
             ids.retain(|id| ledger.member_of(*id) == Some(member));
             Ok(ids)
         });
-        held.extend(own.blocking_recv().map_err(|_| context.stopping())?.map_err(behind)?);
+        held.extend(own.map_err(behind)?);
     }
     Ok(held)
 }

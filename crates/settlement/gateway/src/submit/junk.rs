@@ -47,7 +47,7 @@ impl Junk {
 async fn run(context: Arc<Context>, retries: Retries, mut received: UnboundedReceiver<(Ticket, Charge)>) {
     let mut suspects = Vec::new();
     while received.recv_many(&mut suspects, usize::MAX).await > 0 {
-        let submissions: Vec<_> = suspects.iter().map(|(ticket, _)| ticket.decode()).collect();
+        let submissions: Vec<_> = suspects.iter().map(|(ticket, _)| Arc::new(ticket.decode())).collect();
         let fates = match context.fresh_height().await {
             Ok(fresh) => {
                 let all = move |context: &Context| {
@@ -75,16 +75,18 @@ async fn run(context: Arc<Context>, retries: Retries, mut received: UnboundedRec
 /// if it has since become late or lost its authority.
 fn fate(
     context: &Context,
-    submission: &Submission,
+    submission: &Arc<Submission>,
     fresh: Height,
 ) -> Result<Option<(Fate, Height)>, Refusal> {
-    let (guard, content) = (context.sources.reader.ledger().read(), &submission.content);
-    let ledger = guard.live().map_err(|_| behind(guard.certified().height))?;
-    let (height, fate) = (ledger.certified().height, ledger.junk_fate(submission));
-    let by_id = ledger.find_id(content.scope(), &content.id).map(|first| Fate::Duplicate { first });
-    let is_too_soon =
-        content.terms.after.is_some_and(|after| ledger.find_id(after.scope, &after.id).is_none());
-    drop(guard);
+    let (suspect, content) = (submission.clone(), &submission.content);
+    let (height, fate, by_id, is_too_soon) = context.sources.reader.with_ledger(move |ledger| {
+        let (height, content) = (ledger.certified().height, &suspect.content);
+        let ledger = ledger.live().map_err(|_| behind(height))?;
+        let by_id = ledger.find_id(content.scope(), &content.id).map(|first| Fate::Duplicate { first });
+        let is_too_soon =
+            content.terms.after.is_some_and(|after| ledger.find_id(after.scope, &after.id).is_none());
+        Ok::<_, Refusal>((height, ledger.junk_fate(&suspect), by_id, is_too_soon))
+    })?;
     if height < fresh {
         return Err(behind(height));
     }

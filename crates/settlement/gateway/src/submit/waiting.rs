@@ -128,9 +128,10 @@ fn awaited_from_others(waiters: &[Waiter]) -> HashSet<Fact> {
 fn true_among(context: &Context, facts: &HashSet<Fact>, needed: Height) -> Result<VecDeque<Fact>, Refusal> {
     let names = &context.names(needed)?;
     let holds = |fact: &&Fact| match fact {
-        Fact::Included(After { scope, id }) => {
-            context.sources.reader.ledger().read().live().is_ok_and(|its| its.find_id(*scope, id).is_some())
-        }
+        &&Fact::Included(After { scope, id }) => context
+            .sources
+            .reader
+            .with_ledger(move |ledger| ledger.live().is_ok_and(|its| its.find_id(scope, &id).is_some())),
         Fact::Done(scope, label, lines) => {
             NameReader { names, scope: *scope, label }.is_done(lines - 1) == Ok(true)
         }
