@@ -51,7 +51,7 @@ fn leases_for(earned_bytes: usize) -> usize {
 impl Credit {
     pub fn new(committee: Committee) -> Self {
         let (committed, bytes, leases) = Default::default();
-        Self { committed, earned_bytes: vec![0; committee.size()], bytes, leases, time: Timestamp(0) }
+        Self { committed, earned_bytes: vec![0; committee.numbers()], bytes, leases, time: Timestamp(0) }
     }
 
     /// Rule 4. Call it with the `time` of each committed proposal, before its batches are noted.
