@@ -453,6 +453,32 @@ impl Engine {
         self.call(|session| async move { session.client.currencies().await.map(banking::currencies) })
     }
 
+    /// A motion to add a currency, or to give it a new issuer: an account of the member `issuer` under the public `key`. It sends nothing.
+    #[pyo3(signature = (code, issuer, key, *, exponent=None, existing_money=false))]
+    fn propose_currency(
+        &self,
+        code: &Object,
+        issuer: &Object,
+        key: &Object,
+        exponent: Option<&Object>,
+        existing_money: bool,
+    ) -> PyResult<Call> {
+        self.holder(None, Some(issuer))?;
+        let (code, issuer, key): (_, _, [u8; 32]) = (text(code)?, member(issuer)?, array(key)?);
+        let exponent = exponent.map_or(Ok(2), |places| whole(places, "a number of decimal places"))?;
+        self.call(move |session| async move {
+            let (number, generation) =
+                (session.client.latest_header().await?.motions, session.client.generation());
+            let currency =
+                Currency::number_for(&session.client.currencies().await?, &code, exponent, existing_money);
+            Ok(answer(move |py| {
+                let fields =
+                    (generation.0.0, number, currency.map_err(invalid)?.0, code, exponent, issuer.0, key);
+                values::class!(py, CurrencyMotion).call1(fields)
+            }))
+        })
+    }
+
     /// Lets the issuer's currency move again after an accepted loss. None if it is not paused.
     fn resume_currency(&self, key: &PyKey, issuer: &Object) -> PyResult<Call> {
         let (key, issuer) = (key.key.clone(), account(issuer)?);

@@ -119,10 +119,15 @@ fn credit(row: Row, block: Object) -> PyResult<Object> {
 
 /// `rest` is a tuple of the fields that the `class` adds to those of `Row`.
 fn row_object<'py>(class: &Object<'py>, row: Row, rest: impl IntoPyObject<'py>) -> PyResult<Object<'py>> {
-    let (py, Row { height, time, index, id, line, outcome, hold, effect }) = (class.py(), row);
+    let (py, Row { height, time, index, id, line, outcome, hold, effect, order }) = (class.py(), row);
     let place = (height.0, index, time.0, values::uuid(py, id.0)?).into_pyobject(py)?;
     let effect = (effect.posting.account.0, effect.kind.name(), effect.amount);
-    let cause = (line_object(py, line.as_ref())?, outcome.name(), hold.map(|hold| hold.0));
+    let Transfer { from, to, amount, reference } = &line.transfer;
+    let line = match order {
+        Some(operation) => class!(py, Notice).call1((from.0, to.0, amount, reference, operation))?,
+        None => line_object(py, line.as_ref())?,
+    };
+    let cause = (line, outcome.name(), hold.map(|hold| hold.0));
     class.call1(place.add(effect)?.add(cause)?.add(rest)?.cast_into::<pyo3::types::PyTuple>()?)
 }
 

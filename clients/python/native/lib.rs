@@ -29,7 +29,7 @@ mod _native {
         confirmation::{Confirmation, check_receipt, check_receipt_file},
         engine::Engine,
         feed::Feed,
-        lines::deal_id,
+        lines::{approve_currency, deal_id},
         network::{Epochs, PyGenesis, PyKey, check_network, load_network},
         submission::{PySubmission, name_of_job},
     };

@@ -6,6 +6,7 @@ use switchyard_types::*;
 
 use crate::Object;
 use crate::arguments::*;
+use crate::network::PyKey;
 use crate::values::{self, class};
 
 /// Takes a line, several lines, an order, or an order's encoding.
@@ -79,6 +80,31 @@ pub fn deal_id(deal: &Object) -> PyResult<[u8; 32]> {
     Ok(self::deal(deal)?.id().0)
 }
 
+fn currency_motion(value: &Object) -> PyResult<CurrencyMotion> {
+    Ok(CurrencyMotion {
+        number: whole(field!(value.number), "the number of a motion")?,
+        currency: CurrencyId(whole(field!(value.currency), "the number of a currency")?),
+        code: text(field!(value.code))?,
+        exponent: whole(field!(value.exponent), "a number of decimal places")?,
+        issuer: member(field!(value.issuer))?,
+        key: PublicKey(array(field!(value.key))?),
+    })
+}
+
+#[pyfunction]
+pub fn approve_currency(motion: &Object, operator: &PyKey) -> PyResult<[u8; 64]> {
+    let generation = Generation(Digest(array(field!(motion.generation))?));
+    Ok(currency_motion(motion)?.approve(generation, &operator.key).0)
+}
+
+fn approvals(value: &Object) -> PyResult<Vec<(ValidatorId, Signature)>> {
+    let pairs = value.call_method0("items").map_err(|_| unfit(value, "a mapping of members to approvals"))?;
+    let mut approvals =
+        each(&pairs, |pair| Ok((member(&pair.get_item(0)?)?, Signature(array(&pair.get_item(1)?)?))))?;
+    approvals.sort_by_key(|(member, _)| *member);
+    Ok(approvals)
+}
+
 fn order(value: &Object) -> PyResult<Action> {
     let (py, key) = (value.py(), || array(field!(value.key)).map(PublicKey));
     let account = || account(field!(value.account));
@@ -89,6 +115,10 @@ fn order(value: &Object) -> PyResult<Action> {
         MemberOrder::FreezeAccount { account: account()?, frozen: flag(field!(value.frozen))? }
     } else if value.is_instance(class!(py, RekeyAccount))? {
         MemberOrder::RekeyAccount { account: account()?, key: key()? }
+    } else if value.is_instance(class!(py, SetCurrency))? {
+        let (motion, approvals) =
+            (currency_motion(field!(value.motion))?, approvals(field!(value.approvals))?);
+        MemberOrder::SetCurrency(Box::new(Approved { motion, approvals }))
     } else {
         return Err(unfit(value, "a kind of order"));
     };

@@ -13,12 +13,14 @@ from switchyard import (
     Hold,
     Issue,
     Network,
+    Notice,
     OpenAccounts,
     Redeem,
     Refused,
     RekeyAccount,
     Release,
     SecretKey,
+    SetCurrency,
     Terms,
     Totals,
     Transfer,
@@ -125,6 +127,11 @@ def test_a_member_opens_rekeys_and_freezes_accounts(network: Network, client: Cl
     states = [(account.member, account.key, account.frozen) for account in client.accounts([100, 101])]
     assert states == [(1, new.public_key, False), (1, old.public_key, True)]
     assert client.account(100, opened.height).key == old.public_key
+    notice = Notice(100, 101, 0, operation="open_accounts")
+    assert [(row.account, row.line) for row in client.statement(0, account=101).rows] == [(101, notice)]
+    assert [row.line for row in client.feed(opened.height, opened.height, member=1)] == [notice]
+    assert client.statement(0, member=1).rows[-1].line == notice
+    assert notice not in [row.line for row in client.statement(0, member=2).rows]
 
 
 def test_a_raised_fence_ends_what_was_signed_before(network: Network, client: Client) -> None:
@@ -135,3 +142,31 @@ def test_a_raised_fence_ends_what_was_signed_before(network: Network, client: Cl
         client.submit(in_flight)
     assert client.pay(key, line, "after the restart", terms=Terms(fence=fence))
     assert client.account(10).fence == fence
+    rows = list(client.feed(1, client.height(), account=10))
+    assert [row.kind for row in rows] == ["notice", "notice", "debit"]
+    assert rows[1].line == Notice(10, 10, 0, str(fence), "raise_fence")
+
+
+def test_members_add_a_currency_and_swap_it_against_euros(network: Network, client: Client) -> None:
+    operator, key = network.genesis.test_operator_key, SecretKey(b"3" * 32)
+    for code, exponent in [("yen", 0), ("EUR", 3)]:
+        with pytest.raises(ValueError, match="decimal places"):
+            client.propose_currency(code, 3, key.public_key, exponent=exponent)
+    motion = client.propose_currency("JPY", 3, key.public_key, exponent=0)
+    approvals = {member: motion.approve(operator(member)) for member in (3, 0, 1)}
+    forged = SetCurrency(2, replace(motion, issuer=2), approvals)
+    assert client.pay(operator(2), forged, "forged").outcome == "not_approved"
+    [carried] = client.pay(operator(0), SetCurrency(0, motion, approvals), "yen").results
+    issuer = client.currencies()[motion.currency].issuer
+    [opened] = client.pay(operator(1), OpenAccounts(1, key.public_key, 1, motion.currency), "yen").results
+    assert issuer == carried.account
+    assert issuer is not None
+    assert opened.account is not None
+    assert client.pay(key, Issue(issuer, issuer, 900), "first yen")
+
+    deal = client.make_deal({12: -5, 13: 5, issuer: -800, opened.account: 800}, in_seconds(600))
+    for party, _ in deal.parties:
+        assert client.join_deal(
+            key if party >= issuer else network.genesis.test_account_key(party), deal, party
+        )
+    assert [its.balance for its in client.accounts([13, opened.account])] == [OPENING_BALANCE + 5, 800]

@@ -30,6 +30,27 @@ pub struct Row {
     /// The id of the line's hold or deal, if it has one.
     pub hold: Option<Digest>,
     pub effect: LineEffect,
+    /// For the [notice of an order](OrderNotice), its kind. The `line` then only names the accounts, and nobody has signed it.
+    pub order: Option<&'static str>,
+}
+
+impl Row {
+    /// All that an entry makes for the accounts that are the holder's `own`.
+    pub fn all_in(
+        entry: &Entry,
+        header: &Header,
+        is_own: impl Fn(AccountId) -> bool + Copy,
+    ) -> impl Iterator<Item = Self> {
+        let of_order = entry.notice().and_then(|notice| {
+            let (&Header { height, time, .. }, effect) = (header, notice.effect(is_own)?);
+            let (index, id, outcome) = (entry.index, entry.submission.content.id, entry.outcomes[0]);
+            let (line, order) = (notice.transfer.into(), Some(notice.operation));
+            Some(Self { height, time, index, id, line, outcome, hold: None, effect, order })
+        });
+        // Whether a line names an account is far cheaper to tell than its effects.
+        let naming = Movement::all_in(entry, header).filter(move |its| its.line.accounts().any(is_own));
+        of_order.into_iter().chain(naming.flat_map(move |movement| movement.rows(is_own)))
+    }
 }
 
 impl<'a> Movement<'a> {
@@ -46,7 +67,17 @@ impl<'a> Movement<'a> {
             true => Vec::new(),
             false => line.effects(outcome, is_own),
         };
-        let row = move |effect| Row { height, time, index, id, line: line.to_line(), outcome, hold, effect };
+        let row = move |effect| Row {
+            height,
+            time,
+            index,
+            id,
+            line: line.to_line(),
+            outcome,
+            hold,
+            effect,
+            order: None,
+        };
         effects.into_iter().map(row)
     }
 }

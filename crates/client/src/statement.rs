@@ -8,7 +8,7 @@ use switchyard_types::*;
 
 use crate::movements::{Pages, recovered};
 use crate::standing::Asking;
-use crate::{Client, Error, Holder, Movement, Proofs, Row, now};
+use crate::{Client, Error, Holder, Proofs, Row, now};
 
 /// Gives its rows a page at a time, so it may be of any length. It is complete only once [`Self::next`] has given None.
 pub struct HolderStatement {
@@ -170,8 +170,8 @@ impl HolderStatement {
                 .ok_or(Error::Wrong { detail });
         };
         let (mut rows, mut own) = (Vec::new(), Vec::new());
-        for movement in entries.iter().flat_map(|one| Movement::all_in(one.entry(), one.header())) {
-            own.extend(movement.rows(|account| self.books.contains_key(&account)));
+        for one in &entries {
+            own.extend(Row::all_in(one.entry(), one.header(), |account| self.books.contains_key(&account)));
             rows.extend(own.drain(..).map(|row| self.enter(row)));
         }
         Ok(Some(rows))

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use switchyard_crypto::{HashDomain, Purpose};
 
-use crate::limits::EXPONENT_MAX;
+use crate::limits::{CURRENCIES_MAX, EXPONENT_MAX};
 use crate::*;
 
 const CURRENCIES: HashDomain = HashDomain::new("switchyard 1 currencies");
@@ -28,6 +28,44 @@ impl Currency {
     pub fn is_valid(code: &str, exponent: u8) -> bool {
         code.len() == 3 && code.bytes().all(|letter| letter.is_ascii_uppercase()) && exponent <= EXPONENT_MAX
     }
+
+    /// The number that a motion about `code` must give, among `all` that exist. With `is_existing_money` the code is for the
+    /// money of a network that was founded without currencies.
+    pub fn number_for(
+        all: &[Self],
+        code: &str,
+        exponent: u8,
+        is_existing_money: bool,
+    ) -> Result<CurrencyId, CurrencyError> {
+        let code = code.to_owned();
+        let place = match all.iter().position(|currency| currency.code == code) {
+            _ if !Self::is_valid(&code, exponent) => Err(CurrencyError::Invalid),
+            Some(place) if all[place].exponent != exponent => {
+                Err(CurrencyError::OtherExponent { code, exponent: all[place].exponent })
+            }
+            Some(1..) if is_existing_money => Err(CurrencyError::Taken { code }),
+            Some(place) => Ok(place),
+            None if is_existing_money && all[0].code.is_empty() => Ok(0),
+            None if is_existing_money => Err(CurrencyError::Named { code: all[0].code.clone() }),
+            None if all.len() < CURRENCIES_MAX => Ok(all.len()),
+            None => Err(CurrencyError::TooMany),
+        };
+        place.map(|place| CurrencyId(place as u8))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CurrencyError {
+    #[error("a currency has a code of three capital letters, and at most {EXPONENT_MAX} decimal places")]
+    Invalid,
+    #[error("{code} has {exponent} decimal places for good")]
+    OtherExponent { code: String, exponent: u8 },
+    #[error("{code} is another currency already")]
+    Taken { code: String },
+    #[error("the existing money is {code} for good")]
+    Named { code: String },
+    #[error("a network has at most {CURRENCIES_MAX} currencies")]
+    TooMany,
 }
 
 pub fn currencies_digest(currencies: &[Currency]) -> Digest {

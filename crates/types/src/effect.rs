@@ -1,4 +1,4 @@
-//! What a line means to the holder of an account. Statements and feeds have one row for each effect.
+//! What a line or an order means to the holder of an account. Statements and feeds have one row for each effect.
 
 use crate::*;
 
@@ -48,6 +48,46 @@ impl From<Posting> for LineEffect {
             (0, freed) => (EffectKind::Released, freed),
         };
         Self { kind, amount: amount.unsigned_abs() as u64, posting }
+    }
+}
+
+/// An order that has changed some accounts, and moved no money.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OrderNotice {
+    /// It stands where a line has the name of its [`Operation`].
+    pub operation: &'static str,
+    /// Nothing, from the first of the accounts to the last. They are all one member's. A fence's number is the reference.
+    pub transfer: Transfer,
+}
+
+impl Entry {
+    /// Refused orders have none. Nor have the kinds from before version 3, since the statements of past periods must not change.
+    pub fn notice(&self) -> Option<OrderNotice> {
+        let (action, outcome) = (&self.submission.content.action, *self.outcomes.first()?);
+        let (operation, from, to, reference) = match *action {
+            Action::Account { account, order } if outcome.is_success() => match order {
+                AccountOrder::RaiseFence { number } => ("raise_fence", account, account, number.to_string()),
+                AccountOrder::ResumeCurrency => ("resume_currency", account, account, String::new()),
+            },
+            Action::Member { member, ref order } if !action.is_of_version_2() => {
+                let (opened, _) = order.opened(member, outcome)?;
+                ("open_accounts", opened.start, AccountId(opened.end.0.checked_sub(1)?), String::new())
+            }
+            _ => return None,
+        };
+        Some(OrderNotice { operation, transfer: Transfer { from, to, amount: 0, reference } })
+    }
+}
+
+impl OrderNotice {
+    /// Its one effect, on the first of its accounts that is the holder's `own`.
+    pub fn effect(&self, mut is_own: impl FnMut(AccountId) -> bool) -> Option<LineEffect> {
+        let account = (self.transfer.from.0..=self.transfer.to.0).map(AccountId).find(|its| is_own(*its))?;
+        Some(LineEffect {
+            kind: EffectKind::Notice,
+            amount: 0,
+            posting: Posting { account, balance: 0, held: 0 },
+        })
     }
 }
 

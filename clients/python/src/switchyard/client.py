@@ -88,6 +88,7 @@ class Client(_Signer):
     join_deal = blocking(Engine.join_deal)
     cancel_deal = blocking(Engine.cancel_deal)
     currencies = blocking(Engine.currencies)
+    propose_currency = blocking(Engine.propose_currency)
     resume_currency = blocking(Engine.resume_currency)
 
 
@@ -133,4 +134,5 @@ class AsyncClient(_Signer):
     join_deal = awaitable(Engine.join_deal)
     cancel_deal = awaitable(Engine.cancel_deal)
     currencies = awaitable(Engine.currencies)
+    propose_currency = awaitable(Engine.propose_currency)
     resume_currency = awaitable(Engine.resume_currency)

@@ -91,6 +91,14 @@ class Redeem(Line):
     """The issuer's account, as both payer and payee, destroys the amount out of its own balance."""
 
 
+@dataclass(frozen=True, slots=True)
+class Notice(Line):
+    """An order has changed the accounts from `payer` up to `payee`, and moved nothing. Only rows have it."""
+
+    operation: str = ""
+    """`open_accounts`, `resume_currency`, or `raise_fence` with the fence's number as the reference."""
+
+
 @dataclass(frozen=True, init=False)
 class Deal:
     """Payments among several accounts that settle together, once every party has joined."""
@@ -144,6 +152,33 @@ class RekeyAccount(Order):
     member: int
     account: int
     key: bytes
+
+
+@dataclass(frozen=True)
+class CurrencyMotion:
+    """Makes a new account of the member `issuer` the one that issues a currency. See `propose_currency`."""
+
+    generation: bytes
+    number: int
+    """The motion lapses once the members have carried another, or at a recovery."""
+    currency: int
+    code: str
+    exponent: int
+    issuer: int
+    key: bytes
+
+    def approve(self, operator: "_native.SecretKey") -> bytes:
+        """A member's approval. It needs no network."""
+        return _native.approve_currency(self, operator)
+
+
+@dataclass(frozen=True)
+class SetCurrency(Order):
+    """Carries a motion that a quorum of members have approved. Any member's operator key signs it."""
+
+    member: int
+    motion: CurrencyMotion
+    approvals: Mapping[int, bytes]
 
 
 Lines: TypeAlias = Line | Iterable[Line] | Order

@@ -2,7 +2,6 @@ use std::path::PathBuf;
 
 use serde_json::json;
 use switchyard_client::{Client, Error};
-use switchyard_types::limits::CURRENCIES_MAX;
 use switchyard_types::*;
 
 use super::order::{OrderOptions, Risks};
@@ -87,19 +86,14 @@ impl MotionOptions {
         let (issuer, (code, exponent)) =
             (check_member(&client.network().genesis, self.issuer)?, self.code.clone());
         let all = client.currencies().await?;
-        let place = match all.iter().position(|currency| currency.code == code) {
-            Some(place) if all[place].exponent != exponent => Err(format!(
-                "{code} has {0} decimal places for good: give --code {code}:{0}",
-                all[place].exponent
-            )),
-            Some(1..) if self.existing_money => Err(format!("{code} is another currency already")),
-            Some(place) => Ok(place),
-            None if self.existing_money && all[0].code.is_empty() => Ok(0),
-            None if self.existing_money => Err(format!("the existing money is {} for good", all[0].code)),
-            None if all.len() < CURRENCIES_MAX => Ok(all.len()),
-            None => Err(format!("a network has at most {CURRENCIES_MAX} currencies")),
-        };
-        let currency = CurrencyId(place.map_err(|message| Failure::input("usage", message))? as u8);
+        let currency =
+            Currency::number_for(&all, &code, exponent, self.existing_money).map_err(|error| match &error {
+                CurrencyError::OtherExponent { exponent, .. } => {
+                    format!("{error}: give --code {code}:{exponent}")
+                }
+                _ => error.to_string(),
+            });
+        let currency = currency.map_err(|message| Failure::input("usage", message))?;
         Ok(CurrencyMotion { number: newest.motions, currency, code, exponent, issuer, key })
     }
 }

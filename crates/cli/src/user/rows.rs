@@ -57,7 +57,7 @@ impl<'a> Cells<'a> {
             status: row.outcome.name(),
             reference: &line.transfer.reference,
             account: effect.posting.account,
-            operation: line.detail.operation.name(),
+            operation: row.order.unwrap_or(line.detail.operation.name()),
             hold: row.hold,
             tag: line.detail.tag.as_ref().map(show_tag),
             digest: line.detail.digest,

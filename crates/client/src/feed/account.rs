@@ -16,7 +16,7 @@ use crate::link::Link;
 use crate::movements::{Pages, request};
 use crate::standing::Asking;
 use crate::trail::{Trail, bookmark_of};
-use crate::{Client, Error, Holder, Movement};
+use crate::{Client, Error, Holder, Row};
 
 /// So long a validator may keep quiet before another is drawn.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
@@ -118,10 +118,11 @@ impl Stretch {
         let (last, entries) = self.pages.next().await?.expect("a stretch is dropped at its end");
         let mut blocks = Vec::new();
         for of_block in Vec::from_iter(entries.chunk_by(|a, b| a.height() == b.height())) {
-            let (header, mut rows) = (of_block[0].header(), Vec::new());
-            for movement in of_block.iter().flat_map(|one| Movement::all_in(one.entry(), header)) {
-                rows.extend(movement.rows(|its| its == account));
-            }
+            let header = of_block[0].header();
+            let rows = of_block
+                .iter()
+                .flat_map(|one| Row::all_in(one.entry(), header, |its| its == account))
+                .collect();
             let bookmark = bookmark_of(client, header, of_block[0].block_hash()).await?;
             blocks.push(FeedBlock { height: header.height, bookmark, rows });
         }

@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use switchyard_types::*;
 
 use super::{FeedBlock, Place};
-use crate::{Bookmark, Client, Error, FinalBlock, Follower, Holder, Movement, Proofs};
+use crate::{Bookmark, Client, Error, FinalBlock, Follower, Holder, Movement, Proofs, Row};
 
 pub(super) struct ByBlocks {
     holder: Holder,
@@ -40,7 +40,11 @@ impl ByBlocks {
             }
             let is_own = |account| self.is_own(client, account) == Some(true);
             let of_block = |(FinalBlock { block, .. }, bookmark)| {
-                let rows = naming(&block, is_own).flat_map(|movement| movement.rows(is_own)).collect();
+                let rows = block
+                    .entries
+                    .iter()
+                    .flat_map(|entry| Row::all_in(entry, &block.header, is_own))
+                    .collect();
                 FeedBlock { height: block.header.height, bookmark, rows }
             };
             return Ok(run.into_iter().map(of_block).collect());
@@ -68,6 +72,8 @@ impl ByBlocks {
                 false
             });
         }
+        let notices = run.iter().flat_map(|(one, _)| &one.block.entries).filter_map(Entry::notice);
+        strangers.extend(notices.map(|notice| notice.transfer.from).filter(|first| is_stranger(*first)));
         strangers.into_iter().collect()
     }
 }

@@ -73,6 +73,7 @@ fn members_add_a_currency_and_open_accounts_in_it() {
     };
     pay(0).fails(1, "expired");
     pay(fence).done();
-    assert_eq!(banks.rows(201), ["credit pay 9"]);
+    assert_eq!(banks.rows(201), ["notice open_accounts 0", "notice raise_fence 0", "credit pay 9"]);
+    assert_eq!(banks.rows(450), ["notice open_accounts 0"]);
     assert_eq!(fields(&banks.audit()["currencies"][2], "code supply_text"), format!("JPY {most}"));
 }

@@ -112,7 +112,8 @@ fn held(context: &Context, block: &Block, holder: Holder) -> Result<HashSet<Acco
     };
     let lines = block.entries.iter().flat_map(|entry| entry.submission.content.lines());
     let (mut held, mut opened) = (HashSet::default(), Vec::new());
-    for id in lines.flat_map(LineRef::accounts) {
+    let noticed = block.entries.iter().filter_map(Entry::notice).map(|notice| notice.transfer.from);
+    for id in lines.flat_map(LineRef::accounts).chain(noticed) {
         match context.sources.genesis.member_of(id) {
             Some(its) => held.extend((its == member).then_some(id)),
             None => opened.push(id),
@@ -147,7 +148,7 @@ fn of_block(
     for (position, entry) in entries.iter().enumerate().filter(|(_, entry)| concerns(entry, held)) {
         let reply = reply.get_or_insert_with(|| mark_of(header));
         if !request.without_movements {
-            reply.movements.extend(of_entry(entry, held));
+            reply.movements.extend(of_entry(entry, held).chain(of_order(entry, held)));
         }
         if request.with_proofs {
             reply.inclusions.push(stored.prove(position).inclusion);
@@ -160,6 +161,22 @@ fn of_block(
 fn concerns(entry: &Entry, held: &HashSet<AccountId>) -> bool {
     let mut lines = entry.submission.content.lines().zip(&entry.outcomes);
     lines.any(|(line, outcome)| !line.effects(*outcome, |account| held.contains(&account)).is_empty())
+        || of_order(entry, held).is_some()
+}
+
+fn of_order(entry: &Entry, held: &HashSet<AccountId>) -> Option<Movement> {
+    let notice =
+        entry.notice().filter(|notice| notice.effect(|account| held.contains(&account)).is_some())?;
+    Some(Movement {
+        index: entry.index,
+        id: Bytes::copy_from_slice(&entry.submission.content.id.0),
+        from_account: notice.transfer.from.0,
+        to_account: notice.transfer.to.0,
+        reference: notice.transfer.reference,
+        status: entry.outcomes[0].name().into(),
+        operation: notice.operation.into(),
+        ..Movement::default()
+    })
 }
 
 fn of_entry(entry: &Entry, held: &HashSet<AccountId>) -> impl Iterator<Item = Movement> {
