@@ -36,9 +36,9 @@ pub struct Row {
 
 impl Row {
     /// All that an entry makes for the accounts that are the holder's `own`.
-    pub fn all_in(
-        entry: &Entry,
-        header: &Header,
+    pub fn all_in<'a>(
+        entry: &'a Entry,
+        header: &'a Header,
         is_own: impl Fn(AccountId) -> bool + Copy,
     ) -> impl Iterator<Item = Self> {
         let of_order = entry.notice().and_then(|notice| {
