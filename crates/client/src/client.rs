@@ -81,6 +81,7 @@ pub(crate) struct Shared {
     pub latest: LatestReads,
     pub statuses: StatusReads,
     pub names: NameReads,
+    pub made: tokio::time::Instant,
     pub unsent: Unsent,
     /// A proof is being fetched for [`Client::overtime_until`].
     pub is_reviewing: AtomicBool,
@@ -151,6 +152,7 @@ impl Client {
             latest: LatestReads::default(),
             statuses: StatusReads::default(),
             names: NameReads::default(),
+            made: tokio::time::Instant::now(),
             unsent: Unsent::default(),
             is_reviewing: AtomicBool::new(false),
             timeout: options.timeout,

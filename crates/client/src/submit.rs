@@ -37,6 +37,8 @@ const RECEIPT_DELAY_MAX: Duration = Duration::from_secs(5);
 const GENERATION_LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// After this, a submission that has outlived its generation asks the validators by itself as well.
 const WITNESSES_WAIT_MAX: Duration = Duration::from_secs(5);
+/// Such submissions ask only on this beat, so their requests are full however quick the line is.
+const QUESTION_BEAT: Duration = Duration::from_millis(100);
 const OUTLIVED: &str = "it was signed before a recovery or an upgrade, and no block holds it";
 
 /// A submission within the limits, ready to go to any validator.
@@ -307,6 +309,8 @@ impl Client {
     /// may not know yet, and of an old id they never do.
     async fn is_in_no_block(&self, actor: AccountId, content: &Content) -> bool {
         while now() < content.id.time() + limits::ID_LATE_MAX {
+            let since_beat = self.shared.made.elapsed().as_nanos() % QUESTION_BEAT.as_nanos();
+            sleep(QUESTION_BEAT - Duration::from_nanos(since_beat as u64)).await;
             match try_join(self.witnessed_status((actor, content.id)), self.is_name_open(content)).await {
                 Ok((Some(status), is_open)) => return status == PaymentStatus::Pending && is_open,
                 Ok((None, _)) | Err(_) => sleep(GENERATION_LOOK_INTERVAL).await,

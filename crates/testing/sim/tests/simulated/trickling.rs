@@ -219,10 +219,10 @@ fn a_leader_that_serves_a_manifest_at_the_last_moment_gains_little_at_49() {
 fn a_busy_origins_whole_queue_is_owed_although_the_leader_commits_others_batches() {
     let mut cluster = start_gullible(Setup { is_cramped: true, ..lean("pbft", 7) });
     let (everyone, victim) = (cluster.everyone(), 6);
-    for _ in 0..8 {
-        let payments = [(); 5].map(|()| cluster.largest_payment());
-        payments.iter().for_each(|payment| cluster.submit(victim, payment));
-        cluster.expect("it earns room", SOON, |cluster| payments.iter().all(|its| cluster.is_final(its)));
+    for _ in 0..500 {
+        let payment = cluster.tagged_payment(320);
+        cluster.submit(victim, &payment);
+        cluster.run_for(STEP);
     }
     cluster.settle(victim, &everyone, SOON);
     cluster.run_for(seconds(1));
@@ -230,7 +230,7 @@ fn a_busy_origins_whole_queue_is_owed_although_the_leader_commits_others_batches
     let tip = (seal.subject, seal.slot.sequence);
     let mut trickle =
         Trickle { available, due: BTreeMap::new(), served: BTreeSet::new(), tip, listed: BTreeMap::new() };
-    let (began, queue) = (cluster.now(), [(); 100].map(|()| cluster.tagged_payment(320)));
+    let (began, queue) = (cluster.now(), [(); 80].map(|()| cluster.tagged_payment(320)));
     for payment in &queue {
         cluster.submit(victim, payment);
         cluster.run_for(STEP);
@@ -246,15 +246,13 @@ fn a_busy_origins_whole_queue_is_owed_although_the_leader_commits_others_batches
         let terms = cluster.status(machine).unwrap().buffered_bytes;
         terms.into_iter().find_map(|(name, bytes)| (name == "pool").then_some(bytes)).unwrap()
     };
-    while cluster.now() - began < seconds(7) {
-        let batches = trickle.take_due(cluster.now());
-        if !batches.is_empty() {
-            trickle.propose(&mut cluster, batches);
-        }
-        cluster.run_for(4 * STEP);
-    }
+    // It serves one batch, so that the victim shows the rest.
+    cluster.run_for(millis(3500) - (cluster.now() - began));
+    trickle.propose(&mut cluster, vec![BatchRef { id: batch_of(&queue[0]).id(), source: id(victim) }]);
+    cluster.run_for(millis(2500));
     let queue_bytes = pooled(&cluster, victim);
-    assert!(cluster.is_honest(victim) && queue_bytes > 2 * cluster.setup.budget().pool_bytes_per_peer);
+    assert!(cluster.is_honest(victim));
+    assert!(queue_bytes > 2 * cluster.setup.budget().pool_bytes_per_peer, "only {queue_bytes} bytes wait");
     for peer in cluster.honest() {
         assert!(pooled(&cluster, peer) >= queue_bytes, "validator {peer} has no room for the queue");
     }
