@@ -23,9 +23,10 @@ impl Core {
         ];
         let mut peers: Vec<_> =
             self.peers.committee().validators().map(|v| self.peers.status(now, v)).collect();
-        let own = &mut peers[self.me().index()];
-        (own.height, own.version, own.protocols) =
-            (self.chain.tip.height, env!("CARGO_PKG_VERSION").into(), self.protocol_names());
+        if let Some(own) = peers.iter_mut().find(|peer| peer.validator == self.me()) {
+            (own.height, own.version, own.protocols) =
+                (self.chain.tip.height, env!("CARGO_PKG_VERSION").into(), self.protocol_names());
+        }
         let rollout = self.chain.tip.rollout();
         EngineStatus {
             phase: self.phase(),
@@ -48,6 +49,7 @@ impl Core {
             peers,
             evidence: self.evidence.clone(),
             frontier: self.frontier(),
+            sealed_members: self.sealed_members(),
             turn: self.chain.turn_at(self.frontier()),
             start: self.recovery.id,
             uptime_us: Some(self.recovery.uptime(now).as_micros() as u64),

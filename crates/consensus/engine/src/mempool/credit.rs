@@ -65,6 +65,10 @@ impl Credit {
         });
     }
 
+    pub fn reseat(&mut self, committee: Committee) {
+        self.earned_bytes.resize_with(committee.numbers(), Default::default);
+    }
+
     /// Rules 1 and 2.
     pub fn note_commit(&mut self, BatchRef { id, source }: BatchRef) {
         // A proposal that an older release certified may name a stranger.

@@ -32,6 +32,7 @@ impl Cluster {
                 self.note_readmission(machine);
                 self.give(machine, Input::WallClock(self.wall_clock(machine)));
                 self.schedule(machine, self.now() + TICK, Job::Tick);
+                self.stop_if_dismissed(machine);
             }
             Job::Links => self.update_links(machine),
             Job::Door => self.cut_batches(machine),
@@ -168,6 +169,9 @@ impl Cluster {
             Output::Stored { peer, bytes } => {
                 self.start_job(machine, Job::Download(DownloadInput::Reply { peer, bytes }))
             }
+            Output::Reseated(seating) => {
+                self.run_download(machine, DownloadInput::Reseated(seating.0.into()))
+            }
             Output::Errand { .. } => {}
             Output::Halt(halt) => {
                 if self.is_honest(machine) && !self.is_left_behind(machine, &halt.to_string()) {
@@ -192,6 +196,7 @@ impl Cluster {
                 Detail::Events,
                 format_args!("{machine} enters epoch {} ({})", next.number, next.protocol),
             );
+            self.pin_members(machine);
             if self.epoch().config.model == FaultModel::Crash {
                 self.retire_twins();
             }
