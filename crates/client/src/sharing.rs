@@ -16,6 +16,8 @@ use crate::{Client, Error};
 /// caller that makes one call after another does not wait at all.
 const REQUESTS_PER_ROUND_TRIP: u32 = 8;
 const SPACING_MAX: Duration = Duration::from_millis(50);
+/// Until an answer has shown the round trip. Without it, each call of a first burst would leave by itself.
+const SPACING_FIRST: Duration = Duration::from_millis(5);
 /// A request takes no further calls once it asks for this much.
 const ITEMS_AMPLE: usize = 256;
 
@@ -64,7 +66,7 @@ impl<Q: Clone + Send + 'static, A: Send + Sync + 'static> Sharing<Q, A> {
             let lane = lanes.entry(key).or_insert_with(|| Lane {
                 open: None,
                 leaves_at: Instant::now(),
-                spacing: Duration::ZERO,
+                spacing: SPACING_FIRST,
             });
             let is_full = lane.open.take_if(|open| open.items.lock().len() >= ITEMS_AMPLE).is_some();
             if lane.open.is_none() && !is_full {

@@ -116,7 +116,8 @@ fn a_member_finds_its_accounts_without_reading_those_that_another_has_opened() {
     let page_end = 200 + READ_MEMBERSHIP_MAX;
     banks.run(&format!("transfer --from 5 --to {page_end} --amount 9")).done();
     let statement = banks.statement("--member 2");
-    let rows = statement["rows"].as_array().unwrap().iter().map(|row| fields(row, "operation account"));
+    let rows =
+        statement["rows"].as_array().unwrap().iter().map(|row| super::fields(row, "operation account"));
     let expected = [("open_accounts", 65_736), ("open_accounts", page_end - 1), ("pay", page_end)];
     assert_eq!(Vec::from_iter(rows), expected.map(|(operation, account)| format!("{operation} {account}")));
     tokio::runtime::Runtime::new().unwrap().block_on(async {

@@ -230,26 +230,32 @@ fn a_busy_origins_whole_queue_is_owed_although_the_leader_commits_others_batches
     let tip = (seal.subject, seal.slot.sequence);
     let mut trickle =
         Trickle { available, due: BTreeMap::new(), served: BTreeSet::new(), tip, listed: BTreeMap::new() };
-    let (began, queue) = (cluster.now(), [(); 80].map(|()| cluster.tagged_payment(320)));
+    let queue = [(); 110].map(|()| cluster.tagged_payment(320));
+    // The others get the queue only once the leader has committed the rest.
+    let loss = cluster.impose(Rule::one_way(&[victim], &cluster.others(&[victim, LEADER]), Effect::Lose));
     for payment in &queue {
         cluster.submit(victim, payment);
         cluster.run_for(STEP);
     }
-    for _ in 0..100 {
-        let batch = batch_of(&cluster.largest_payment());
-        let message = Message::Batch(batch.clone(), Default::default());
-        cluster.others(&[LEADER]).into_iter().for_each(|to| cluster.inject(LEADER, id(to), &message));
-        trickle.propose(&mut cluster, vec![BatchRef { id: batch.id(), source: id(LEADER) }]);
+    for step in 0..280 {
+        let mut batches = trickle.take_due(cluster.now());
+        if step < 100 {
+            let batch = batch_of(&cluster.largest_payment());
+            batches.push(BatchRef { id: batch.id(), source: id(LEADER) });
+            let message = Message::Batch(batch, Default::default());
+            cluster.others(&[LEADER]).into_iter().for_each(|to| cluster.inject(LEADER, id(to), &message));
+        } else if step == 100 {
+            cluster.lift(loss);
+        }
+        if !batches.is_empty() {
+            trickle.propose(&mut cluster, batches);
+        }
         cluster.run_for(4 * STEP);
     }
     let pooled = |cluster: &Cluster, machine| {
         let terms = cluster.status(machine).unwrap().buffered_bytes;
         terms.into_iter().find_map(|(name, bytes)| (name == "pool").then_some(bytes)).unwrap()
     };
-    // It serves one batch, so that the victim shows the rest.
-    cluster.run_for(millis(3500) - (cluster.now() - began));
-    trickle.propose(&mut cluster, vec![BatchRef { id: batch_of(&queue[0]).id(), source: id(victim) }]);
-    cluster.run_for(millis(2500));
     let queue_bytes = pooled(&cluster, victim);
     assert!(cluster.is_honest(victim));
     assert!(queue_bytes > 2 * cluster.setup.budget().pool_bytes_per_peer, "only {queue_bytes} bytes wait");
