@@ -142,77 +142,15 @@ pub fn share_id(mut deal: DealId, account: AccountId) -> Digest {
 impl HoldRecord {
     /// None for a free cell.
     #[inline]
-    pub fn id_in(cell: &[u8]) -> Option<Digest> {
-        Some(Digest(*cell.first_chunk()?)).filter(|id| *id != Digest::ZERO)
+    pub fn read(mut cell: &[u8]) -> Option<Self> {
+        if cell.starts_with(&Digest::ZERO.0) { None } else { Self::deserialize(&mut cell).ok() }
     }
 
-    /// None for a free cell. It reads the derived encoding, whose own reader takes several times as long.
-    #[inline(always)]
-    pub fn read(cell: &[u8]) -> Option<Self> {
-        let (id, mut rest) = (Self::id_in(cell)?, CellReader(&cell[size_of::<Digest>()..]));
-        let (until, placed) = (Timestamp(rest.u64()?), Height(rest.u64()?));
-        let ended = if rest.flag()? { Some(Height(rest.u64()?)) } else { None };
-        let (member, is_long, is_pooled) = (ValidatorId(rest.u16()?), rest.flag()?, rest.flag()?);
-        let key = if rest.flag()? { Some(rest.take()?) } else { None };
-        let is_named = rest.flag()?;
-        let kind = match rest.0.split_first()? {
-            (0, hold) => {
-                let mut rest = CellReader(hold);
-                let (payer, payee, amount) = (rest.account()?, rest.account()?, rest.u64()?);
-                let state = match rest.0.split_first()? {
-                    (0, _) => HoldState::Open,
-                    (1, accepted) => HoldState::Accepted { amount: CellReader(accepted).u64()? },
-                    _ => HoldState::deserialize(&mut { rest.0 }).ok()?,
-                };
-                HoldKind::Hold { payer, payee, amount, state }
-            }
-            _ => HoldKind::deserialize(&mut { rest.0 }).ok()?,
-        };
-        Some(Self {
-            id,
-            until,
-            placed,
-            ended,
-            room: HoldRoom { member, is_long, is_pooled, key },
-            is_named,
-            kind,
-        })
-    }
-
-    #[inline(always)]
+    #[inline]
     pub fn bytes(&self) -> [u8; CELL_BYTES] {
         let mut writer = CellWriter { cell: [0; CELL_BYTES], filled: 0 };
         self.serialize(&mut writer).expect("writing to memory cannot fail");
         writer.cell
-    }
-}
-
-struct CellReader<'a>(&'a [u8]);
-
-impl CellReader<'_> {
-    #[inline(always)]
-    fn take<const BYTES: usize>(&mut self) -> Option<[u8; BYTES]> {
-        self.0.split_off(..BYTES)?.try_into().ok()
-    }
-
-    #[inline(always)]
-    fn flag(&mut self) -> Option<bool> {
-        self.take().and_then(|[byte]| (byte <= 1).then_some(byte == 1))
-    }
-
-    #[inline(always)]
-    fn u16(&mut self) -> Option<u16> {
-        self.take().map(u16::from_le_bytes)
-    }
-
-    #[inline(always)]
-    fn u64(&mut self) -> Option<u64> {
-        self.take().map(u64::from_le_bytes)
-    }
-
-    #[inline(always)]
-    fn account(&mut self) -> Option<AccountId> {
-        self.take().map(u32::from_le_bytes).map(AccountId)
     }
 }
 

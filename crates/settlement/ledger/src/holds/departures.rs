@@ -21,7 +21,7 @@ impl Departures {
         };
         let changed = undo.cells.iter().filter(has_other_id);
         let mut gone: Box<[_]> =
-            changed.filter_map(|(cell, old)| Some((start_of(&HoldRecord::id_in(old)?), *cell))).collect();
+            changed.filter_map(|(cell, old)| Some((start_of(&HoldRecord::read(old)?.id), *cell))).collect();
         gone.sort_unstable();
         Self(gone)
     }

@@ -11,8 +11,6 @@ use crate::pages::Page;
 use crate::slots::{Fill, Mark, Slots};
 
 pub const HOLD_CELL_BYTES: usize = Table::Holds.cell_bytes();
-/// How many records ahead of its use one is fetched. A burst of fetches would stall the core, while these overlap its work.
-const AHEAD: usize = 6;
 
 /// What follows from the cells.
 #[derive(Default)]
@@ -84,30 +82,29 @@ impl Holds {
         Self { slots, derived }
     }
 
-    #[inline(always)]
+    #[inline]
     fn at(&self, cell: u32) -> Found {
         Found { cell, record: HoldRecord::read(self.slots.column.get(cell)).expect("the cell is in use") }
     }
 
-    #[inline(always)]
+    #[inline]
     pub fn find(&self, id: &Digest) -> Option<Found> {
         let has_id = |cell: &u32| *id_in(self.slots.column.get(*cell)) == id.0;
         self.derived.index.candidates(&id.0).find(has_id).map(|cell| self.at(cell))
     }
 
-    /// Starts to pull into the cache what the first of these `ids` need, before [`Self::warm_ahead`] can.
-    pub fn warm_first(&self, ids: &[Option<Digest>]) {
-        self.derived.index.warm(ids.iter().take(2 * AHEAD).flatten().map(|id| &id.0));
+    /// Starts to pull the places of these ids in the index into the cache.
+    pub fn warm_index(&self, ids: &[Option<Digest>]) {
+        self.derived.index.warm(ids.iter().flatten().map(|id| &id.0));
     }
 
-    /// For the `ids` from the present line on. A record is found through the index, so its place there is fetched first.
-    #[inline]
-    pub fn warm_ahead(&self, ids: &[Option<Digest>]) {
-        let (index, id_at) = (&self.derived.index, |place: usize| Some(&ids.get(place)?.as_ref()?.0));
-        index.warm(id_at(2 * AHEAD).into_iter());
-        if let Some(cell) = id_at(AHEAD).and_then(|id| index.candidates(id).next()) {
-            prefetch(self.slots.column.get(cell));
-        }
+    /// Then does the same for the records with these ids.
+    pub fn warm_records(&self, ids: &[Digest]) {
+        self.warm_cells(ids.iter().filter_map(|id| self.derived.index.candidates(&id.0).next()));
+    }
+
+    fn warm_cells(&self, numbers: impl Iterator<Item = u32>) {
+        numbers.for_each(|number| prefetch(self.slots.column.get(number)));
     }
 
     pub fn occupancy(&self) -> &Occupancy {
@@ -122,7 +119,7 @@ impl Holds {
     }
 
     /// The `new` record has the id and the room of the old one.
-    #[inline(always)]
+    #[inline]
     pub fn replace(&mut self, Found { cell, record: old }: &Found, new: &HoldRecord) {
         self.derived.queue(old).remove(old.until, *cell);
         self.derived.queue(new).insert(new.until, *cell);
@@ -154,14 +151,15 @@ impl Holds {
     /// Removes up to `count` of the ended records whose deadlines are before `time`, and shows each to `note`.
     pub fn take_ended(&mut self, time: Timestamp, count: usize, mut note: impl FnMut(&HoldRecord)) {
         let cells = Vec::from_iter(std::iter::from_fn(|| self.derived.ended.pop_before(time)).take(count));
-        for (place, &cell) in cells.iter().enumerate() {
-            let ahead = |count: usize| cells.get(place + count).map(|cell| self.slots.column.get(*cell));
-            ahead(2 * AHEAD).into_iter().for_each(prefetch);
-            self.derived.index.warm(ahead(AHEAD).map(id_in).into_iter());
-            let record = self.at(cell).record;
-            self.derived.remove_unqueued(cell, &record);
-            self.slots.remove(cell);
-            note(&record);
+        for cells in cells.chunks(WARMED_MAX) {
+            self.warm_cells(cells.iter().copied());
+            self.derived.index.warm(cells.iter().map(|cell| id_in(self.slots.column.get(*cell))));
+            for &cell in cells {
+                let record = self.at(cell).record;
+                self.derived.remove_unqueued(cell, &record);
+                self.slots.remove(cell);
+                note(&record);
+            }
         }
     }
 
