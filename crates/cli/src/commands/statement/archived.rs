@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use switchyard_archive::ArchiveError;
-use switchyard_client::{Holder, HolderStatement, Holdings, Movement};
+use switchyard_client::{Holder, HolderStatement, Holdings, Row};
 use switchyard_replica::AnyLedger;
 use switchyard_types::*;
 
@@ -49,11 +49,11 @@ pub fn run(
         if header.height == anchor.height && header != anchor {
             return Err(ArchiveError::OtherChain(anchor.height));
         }
-        let movements = entries
+        let rows = entries
             .iter()
             .filter(|_| header.height <= last)
-            .flat_map(|entry| Movement::all_in(entry, &header));
-        Ok(Vec::from_iter(movements.flat_map(|movement| movement.rows(|account| own.contains(&account)))))
+            .flat_map(|entry| Row::all_in(entry, &header, |account| own.contains(&account)));
+        Ok(rows.collect())
     };
     if first < anchor.height {
         archive.scan(first.next()..=anchor.height, rows_in, |rows| {

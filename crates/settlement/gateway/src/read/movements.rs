@@ -9,6 +9,7 @@ use foldhash::HashSet;
 use parking_lot::Mutex;
 use switchyard_api::movements_request::Holder;
 use switchyard_api::{Cause, Movement, Movements, MovementsDigest, MovementsRequest, Refusal};
+use switchyard_replica::Activity;
 use switchyard_types::*;
 
 use super::follow::{each_block, follow};
@@ -98,7 +99,11 @@ fn read_on(
     reply: impl Fn(&StoredBlock, &HashSet<AccountId>) -> Option<Movements>,
 ) -> Result<(Vec<Movements>, Height), Refusal> {
     if let Holder::Account(account) = holder {
-        let quiet_until = context.sources.reader.activity().quiet_until(AccountId(account), *heights.start());
+        let until = |account| context.sources.reader.activity().quiet_until(account, *heights.start());
+        let quiet_until = match account < context.sources.genesis.account_count() {
+            true => until(AccountId(account)),
+            false => until(AccountId(account)).min(until(Activity::OPENED_IN_BULK)),
+        };
         if quiet_until > *heights.start() {
             return Ok((Vec::new(), Height(quiet_until.0 - 1).min(*heights.end())));
         }

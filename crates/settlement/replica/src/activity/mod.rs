@@ -38,6 +38,9 @@ pub struct Activity {
 }
 
 impl Activity {
+    /// Stands for all the accounts that one order opens, in that order's block.
+    pub const OPENED_IN_BULK: AccountId = AccountId(u32::MAX - 1);
+
     pub(crate) fn open(
         disk: Arc<dyn Disk>,
         network: NetworkId,

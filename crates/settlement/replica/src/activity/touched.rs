@@ -2,7 +2,7 @@
 
 use switchyard_types::*;
 
-use super::ANY_ACCOUNT;
+use super::{ANY_ACCOUNT, Activity};
 
 /// Each block of the step, with the accounts that its entries name or open, whatever their outcomes.
 pub(super) fn touched(step: &Step) -> impl Iterator<Item = (&Header, Vec<AccountId>)> {
@@ -26,15 +26,17 @@ pub(super) fn touched(step: &Step) -> impl Iterator<Item = (&Header, Vec<Account
     })
 }
 
-fn amended(order: &Action, outcome: Outcome) -> Option<AccountId> {
+fn amended(order: &Action, outcome: Outcome) -> Vec<AccountId> {
     use MemberOrder::*;
     match (order, outcome) {
-        (Action::Member { order: OpenAccounts { .. }, .. }, Outcome::Opened(_))
-        | (Action::Account { .. }, Outcome::Settled) => Some(ANY_ACCOUNT),
+        (Action::Member { order: OpenAccounts { .. }, .. }, Outcome::Opened(_)) => {
+            vec![ANY_ACCOUNT, Activity::OPENED_IN_BULK]
+        }
+        (&Action::Account { account, .. }, Outcome::Settled) => vec![ANY_ACCOUNT, account],
         (_, Outcome::Opened(account))
         | (&Action::Member { order: FreezeAccount { account, .. } | RekeyAccount { account, .. }, .. }, _) => {
-            Some(account)
+            vec![account]
         }
-        _ => None,
+        _ => Vec::new(),
     }
 }
