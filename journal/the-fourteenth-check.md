@@ -91,4 +91,4 @@ These ran on the build before the mends. The seven scripts that try to pay twice
 | `mended-damage-then-restart` | It expects a read to find damage in a block that now comes from memory | It passed with blocks that were 2.5 s older |
 | `full-disk-of-patches` | Its history is now packed, and did not fill the disk | It passed with more lines and random references |
 | `known-13-scrub-starts-over` | Its lines are all alike, so their packs are mostly padding, where its damage probably fell. The first guess was that the scrub was too slow. But two runs with the damage nearer the start failed too, while the bookmark advanced. | It passed with random references and the damage at 56 MiB instead of 88, in 30 s and four starts |
-| `archive-hides-history` | **The cause is not known.** A lost segment's block was not served again within 60 s. The validator said `busy`, gave no wrong answer, and still served block 1, which the old bug had hidden. | Two runs that kept their logs passed, so they explain nothing. One mended the segment in 11 s. The failure came while the processors were most crowded. |
+| `archive-hides-history` | **The cause is not known.** A lost segment's block was not served again within 60 s. The validator said `busy`, gave no wrong answer, and still served block 1, which the old bug had hidden. | Two runs that kept their logs passed, so they explain nothing. One mended the segment in 11 s. The failure came while the processors were most crowded. Three later runs passed too. The peers in the script prune after 5 s, and a run that made them prune that segment before the restart failed with the very same answers. So the last copies had probably gone. |

@@ -53,7 +53,7 @@ pub fn run(
             .iter()
             .filter(|_| header.height <= last)
             .flat_map(|entry| Row::all_in(entry, &header, |account| own.contains(&account)));
-        Ok(rows.collect())
+        Ok(Vec::from_iter(rows))
     };
     if first < anchor.height {
         archive.scan(first.next()..=anchor.height, rows_in, |rows| {
