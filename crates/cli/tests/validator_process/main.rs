@@ -5,6 +5,7 @@ mod bucket;
 mod careless_clients;
 mod durability;
 mod endings;
+mod generated_client;
 mod live_files;
 mod probes;
 
