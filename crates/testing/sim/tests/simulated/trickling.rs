@@ -231,7 +231,7 @@ fn a_busy_origins_whole_queue_is_owed_although_the_leader_commits_others_batches
     let mut trickle =
         Trickle { available, due: BTreeMap::new(), served: BTreeSet::new(), tip, listed: BTreeMap::new() };
     let queue = [(); 110].map(|()| cluster.tagged_payment(320));
-    // The others get the queue only when it is sent again, after the leader's own batches have committed.
+    // The others get the queue only when it is sent again.
     let loss = cluster.impose(Rule::one_way(&[victim], &cluster.others(&[victim, LEADER]), Effect::Lose));
     for payment in &queue {
         cluster.submit(victim, payment);
@@ -240,7 +240,7 @@ fn a_busy_origins_whole_queue_is_owed_although_the_leader_commits_others_batches
     cluster.lift(loss);
     for step in 0..280 {
         let mut batches = trickle.take_due(cluster.now());
-        for _ in 0..if step < 30 { 3 } else { 0 } {
+        if step < 100 {
             let batch = batch_of(&cluster.largest_payment());
             batches.push(BatchRef { id: batch.id(), source: id(LEADER) });
             let message = Message::Batch(batch, Default::default());
