@@ -28,3 +28,8 @@ A manifest's batches used to be sent whole to everybody. Four MiB would overflow
 - Among 49, each peer's share of the pool and of the links is about 70 KB smaller, and the least buffer cap is 8 MiB higher.
 - If more than four origins are very busy within 65 s, the next is held to its share until a lease ends. A lying leader can bring that about. It cannot take the leases of an origin that was busy already.
 - Leases are not stored. A validator that restarts works them out from the commits that follow, so until then it may have less room for an origin than that origin assumes.
+
+## In the simulator
+
+Two origins among 49 stepped from 100,000 to 250,000 plain transfers a second (`load --cores 8 --mbit 5000 --busy 3,4 --byte-ns 6 --packet-us 4`, one seed). They refused 802 in the
+step's first second, and committed 250,205 in its third, with a p99 of 215 ms. The tests of the pool show the mend. No run of 49 has timed a censor of so long a queue.

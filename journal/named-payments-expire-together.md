@@ -17,3 +17,5 @@ The test counts the reads at the busiest validator, for 1,000 payments with a na
 The beat was a wrong guess at the cause. Requests are spaced by the round trip of the last answer, and before any answer they were not spaced at all. A client that had never asked the
 witnesses before thus sent a request for every two payments until the first answer came, which takes longest on a busy machine. That also concerned payments without a name.
 The beat stays for a client whose last round trip was very short, but its gain is not measured.
+
+The drill `small/banking-snapshots` then kept every promise in one run, with the seed that had failed and with twelve busy loops on its four cores from the recovery on.

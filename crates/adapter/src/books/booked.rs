@@ -31,7 +31,7 @@ impl From<Movement<'_>> for Booked {
 impl Booked {
     pub fn row(&self, effect: LineEffect) -> Row {
         let Self { height, time, index, id, line, outcome, hold } = self.clone();
-        Row { height, time, index, id, line, outcome, hold, effect }
+        Row { height, time, index, id, line, outcome, hold, effect, order: None }
     }
 
     /// The hold that it has placed, with its deadline.

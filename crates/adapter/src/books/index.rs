@@ -137,7 +137,7 @@ impl IndexWriter {
         let (transaction, mut added) = (self.0.transaction()?, 0);
         let mut insert = transaction.prepare_cached("INSERT INTO lines VALUES (?, ?, ?, ?, ?)")?;
         for rows in blocks.iter().flat_map(|block| block.rows.chunk_by(|a, b| a.index == b.index)) {
-            if let Some([key, tag, hold]) = marks(rows) {
+            if let Some([key, tag, hold]) = marks(rows).filter(|_| rows[0].order.is_none()) {
                 let booked = Booked::from(rows[0].clone());
                 added += insert.execute(params![
                     place(booked.height, booked.index),

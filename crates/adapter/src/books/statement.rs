@@ -53,6 +53,8 @@ impl Adapter {
             height,
             money: balances.into_values().next().unwrap_or_default(),
         };
+        // The notice of an order would pass for a payment of nothing.
+        rows.retain(|its: &StatementRow| its.row.order.is_none());
         let (opening, closing) = (standing(statement.opening), standing(statement.closing));
         Ok(Statement { account, unit: self.unit(currency).await?, opening, closing, rows })
     }
