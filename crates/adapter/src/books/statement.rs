@@ -41,7 +41,8 @@ impl Adapter {
         let (mut statement, mut rows) =
             (self.client.statement(Holder::Account(account), since, until).await?, Vec::new());
         while let Some(page) = statement.next().await? {
-            rows.extend(page.into_iter().map(|one| one.row));
+            // The notice of an order would pass for a payment of nothing.
+            rows.extend(page.into_iter().map(|one| one.row).filter(|row| row.order.is_none()));
             require!(
                 rows.len() <= ROWS_MAX,
                 TooLarge,
@@ -53,8 +54,6 @@ impl Adapter {
             height,
             money: balances.into_values().next().unwrap_or_default(),
         };
-        // The notice of an order would pass for a payment of nothing.
-        rows.retain(|its: &StatementRow| its.row.order.is_none());
         let (opening, closing) = (standing(statement.opening), standing(statement.closing));
         Ok(Statement { account, unit: self.unit(currency).await?, opening, closing, rows })
     }
