@@ -20,6 +20,10 @@ impl Caller {
         Self(Arc::new([0..=u32::MAX]))
     }
 
+    pub fn of_account(account: AccountId) -> Self {
+        Self(Arc::new([account.0..=account.0]))
+    }
+
     /// Reads `all`, or a list such as `7, 1000-1999`.
     fn parse(accounts: &str) -> Option<Self> {
         let range = |text: &str| {

@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::io::ErrorKind;
 use std::net::SocketAddr;
+use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -21,6 +22,8 @@ pub struct Config {
     #[serde(skip)]
     folder: PathBuf,
     keep_days: u32,
+    instant_seconds: NonZeroU16,
+    pub salt_file: Option<PathBuf>,
     pub keys: Vec<KeyEntry>,
     pub tls: Option<TlsEntry>,
     pub callers: Vec<CallerEntry>,
@@ -54,6 +57,8 @@ impl Default for Config {
             folder: PathBuf::new(),
             // That outlasts the longest hold.
             keep_days: 35,
+            instant_seconds: NonZeroU16::new(10).expect("it is not zero"),
+            salt_file: None,
             keys: Vec::new(),
             tls: None,
             callers: Vec::new(),
@@ -77,6 +82,11 @@ impl Config {
 
     pub fn keeping(&self) -> Duration {
         DAY * self.keep_days
+    }
+
+    /// How long the payee of a pacs.008 has for its answer.
+    pub fn instant_life(&self) -> Duration {
+        Duration::from_secs(self.instant_seconds.get().into())
     }
 
     pub fn path(&self, file: impl AsRef<Path>) -> PathBuf {

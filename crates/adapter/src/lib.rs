@@ -15,6 +15,7 @@ mod caller;
 mod config;
 mod database;
 mod http;
+mod iso;
 mod json;
 mod money;
 mod paying;

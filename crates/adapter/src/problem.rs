@@ -32,6 +32,12 @@ macro_rules! kinds {
 kinds! {
     Malformed = 400 "malformed" "FF01",
     NoSuchRoute = 400 "no_such_route" "FF01",
+    Incomplete = 400 "incomplete" "CH21",
+    WrongCount = 400 "wrong_count" "AM18",
+    WrongSum = 400 "wrong_sum" "AM10",
+    BadDate = 400 "bad_date" "DT01",
+    UnknownBank = 400 "unknown_bank" "RC01",
+    Mismatch = 400 "mismatch" "AM09",
     BadAmount = 400 "bad_amount" "AM12",
     ZeroAmount = 400 "zero_amount" "AM01",
     TooManyDecimals = 400 "too_many_decimals" "CH20",

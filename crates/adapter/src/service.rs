@@ -12,12 +12,14 @@ use switchyard_types::ValidatorId;
 use tokio::sync::watch;
 
 use crate::accounts::Accounts;
+use crate::books::awaited::Awaited;
 use crate::books::follower::Progress;
 use crate::books::index::{Index, IndexWriter};
 use crate::caller::Callers;
 use crate::config::Config;
 use crate::database;
 use crate::http::Server;
+use crate::iso::Iso;
 use crate::paying::claims::Claims;
 use crate::paying::keys::KeySet;
 use crate::paying::sender::Sender;
@@ -55,6 +57,8 @@ pub(crate) struct Adapter {
     pub phase: watch::Sender<Phase>,
     pub claims: Claims,
     pub sender: Sender,
+    pub awaited: Awaited,
+    pub iso: Iso,
 }
 
 /// An adapter that holds its folder and its port.
@@ -81,6 +85,8 @@ impl Service {
             phase: watch::Sender::new(Phase::Starting),
             claims: Claims::default(),
             sender: Sender::open(&data, client.clone())?,
+            awaited: Awaited::default(),
+            iso: Iso::open(&config, &data, client.network().genesis.test.is_some())?,
             index,
             options,
             config,

@@ -24,6 +24,10 @@ impl Tag {
         text.parse().ok().map(|uuid: uuid::fmt::Hyphenated| Self(uuid.into_uuid().into_bytes()))
     }
 
+    pub fn is_uetr(self) -> bool {
+        uuid::Builder::from_random_bytes(self.0).as_uuid().as_bytes() == &self.0
+    }
+
     pub fn derive(purpose: &str, parts: &[&[u8]]) -> Self {
         let hash = blake3::hash(&switchyard_types::encode(&(purpose, parts)));
         Self(uuid::Builder::from_random_bytes(first_half(hash.as_bytes())).into_uuid().into_bytes())
@@ -38,6 +42,12 @@ impl Tag {
         };
         let (tag, digest) = (Some(original.unwrap_or(self).0), original.map(with_key).or(digest));
         LineDetail { operation, linked: false, tag, digest, is_return: original.is_some() }
+    }
+
+    /// Whether [`Self::stamp`] has put this `digest` in.
+    pub fn has_digest(detail: &LineDetail, digest: Digest) -> bool {
+        let start = if detail.is_return { 16 } else { 0 };
+        detail.digest.is_some_and(|its| its.0[start..] == digest.0[start..])
     }
 
     /// The key that [`Self::stamp`] has put in. An answer to a hold has none, since its payee chooses its tag.

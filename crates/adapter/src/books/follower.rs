@@ -97,6 +97,7 @@ impl Adapter {
             let newest = blocks.iter().rev().find_map(|block| block.rows.first());
             let keep_from = newest.map(|row| time::ago(self.config.keeping(), row.time));
             block_in_place(|| writer.extend(&blocks, keep_from)).map_err(Stop::Own)?;
+            self.awaited.announce(&blocks);
         }
     }
 

@@ -1,9 +1,10 @@
 //! The receipt of one line. Several callers' lines share a submission, so a receipt must show no other.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use switchyard_client::{Client, ProvedLine};
+use switchyard_client::{Client, Confirmation, Movement};
 use switchyard_types::*;
 
+use super::booked::Booked;
 use crate::caller::Caller;
 use crate::problem::{Kind, Result};
 use crate::service::Adapter;
@@ -15,11 +16,53 @@ pub enum Proof {
 }
 
 impl Proof {
-    pub fn of(client: &Client, proved: &ProvedLine) -> Self {
-        let receipt = client.export(&proved.receipt);
+    /// Of the submission's line at `position`.
+    pub fn of(client: &Client, confirmation: &Confirmation, position: u32) -> Self {
+        let receipt = client.export(confirmation);
         receipt
-            .of_line(proved.position)
+            .of_line(position)
             .map_or_else(|| Self::OnlyLine(receipt.into()), |it| Self::OneOfMany(it.into()))
+    }
+
+    /// For a reader that follows the chain, and so has them already.
+    pub fn without_handoffs(mut self) -> Self {
+        match &mut self {
+            Self::OnlyLine(receipt) => receipt.handoffs.clear(),
+            Self::OneOfMany(receipt) => receipt.handoffs.clear(),
+        }
+        self
+    }
+
+    pub fn block(&self) -> (Height, &Finality) {
+        match self {
+            Self::OnlyLine(receipt) => (receipt.inclusion.height, &receipt.finality),
+            Self::OneOfMany(receipt) => (receipt.height, &receipt.finality),
+        }
+    }
+
+    /// The line that it proves, given the `verified` finality of its block.
+    pub fn check(&self, verified: &Verified<Finality>) -> Result<Booked, ProofError> {
+        let (height, _) = self.block();
+        let absent = || ProofError::NotIncluded { height };
+        let header = verified.header(height).ok_or_else(absent)?;
+        match self {
+            Self::OnlyLine(receipt) => {
+                receipt.inclusion.check(verified)?;
+                Movement::all_in(&receipt.inclusion.entry, header).next().map(Booked::from).ok_or_else(absent)
+            }
+            Self::OneOfMany(receipt) => {
+                receipt.check_in(verified)?;
+                let LineReceipt { head: ListHead { id, .. }, number, outcome, .. } = **receipt;
+                let line = receipt.line.clone();
+                let hold = match &line.detail.operation {
+                    Operation::Hold { .. } => {
+                        header.generation.map(|its| hold_id(its.mark(), line.transfer.from, id, number))
+                    }
+                    other => other.record_id(),
+                };
+                Ok(Booked { height, time: header.time, index: receipt.index(), id, line, outcome, hold })
+            }
+        }
     }
 }
 
@@ -32,6 +75,6 @@ impl Adapter {
         }
         let proved = self.client.line_at(height, index).await?.ok_or_else(missing)?;
         self.any_own(caller, &Vec::from_iter(proved.line().accounts())).await?.ok_or_else(missing)?;
-        Ok(Proof::of(&self.client, &proved))
+        Ok(Proof::of(&self.client, &proved.receipt, proved.position))
     }
 }

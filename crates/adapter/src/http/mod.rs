@@ -15,9 +15,9 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::router::OpenApiRouter;
 
 pub use self::body::BodyRule;
-pub use self::gate::{Path, Query};
+pub use self::gate::{Path, Query, is_loopback};
 pub use self::reply::{Error, Json};
-pub use self::server::Server;
+pub use self::server::{Server, read_certificates};
 use crate::problem::Kind;
 use crate::service::Adapter;
 
@@ -29,7 +29,8 @@ pub type Routes = OpenApiRouter<Arc<Adapter>>;
 struct Description;
 
 pub fn router(adapter: Arc<Adapter>) -> Router {
-    let routes = Routes::with_openapi(Description::openapi()).merge(crate::json::routes());
+    let routes =
+        Routes::with_openapi(Description::openapi()).merge(crate::json::routes()).merge(crate::iso::routes());
     let (router, mut description) = routes.split_for_parts();
     let token = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     description.components.get_or_insert_default().add_security_scheme("token", token);

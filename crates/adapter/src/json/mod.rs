@@ -9,6 +9,8 @@ mod status;
 
 use utoipa_axum::routes;
 
+pub use self::accounts::Period;
+pub use self::entries::Following;
 use crate::http::Routes;
 
 pub fn routes() -> Routes {

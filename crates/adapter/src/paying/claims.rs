@@ -17,6 +17,7 @@ pub enum Subject {
     Key(Tag),
     /// It is claimed after the key of the return, so no two requests wait for each other.
     ReturnsOf(Tag),
+    Delivery(Tag),
 }
 
 /// Dropping a subject's sender wakes those who wait. Most subjects never need one.

@@ -3,6 +3,7 @@
 mod access;
 mod crashes;
 mod history;
+mod iso;
 mod json;
 mod service;
 

@@ -50,7 +50,6 @@ pub struct Http {
 #[derive(Debug)]
 pub struct Reply {
     pub status: u16,
-    #[allow(dead_code, reason = "it explains a failure")]
     pub head: String,
     pub body: String,
 }

@@ -1,0 +1,108 @@
+//! The payee's side of a delivery. Its sender needs no credential: the receipt proves the line, and only the line's payer knows
+//! a message and a salt that give its digest.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use switchyard_types::*;
+
+use super::inbox::Letter;
+use super::message::{self, Instruction, Message, Origin};
+use crate::books::booked::Booked;
+use crate::books::proof::Proof;
+use crate::caller::Caller;
+use crate::paying::claims::Subject;
+use crate::paying::holds::{KnownHold, rejection};
+use crate::problem::{Kind, Result, require};
+use crate::service::Adapter;
+use crate::tag::Tag;
+
+const CERTIFIED_BLOCKS_MAX: usize = 1_024;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Delivery {
+    pub proof: Proof,
+    pub salt: [u8; 32],
+    /// It has only this payment.
+    pub message: String,
+}
+
+/// The newest blocks whose certificates have been checked, since many receipts share each.
+#[derive(Default)]
+pub struct Certified(Mutex<BTreeMap<Height, Arc<Verified<Finality>>>>);
+
+impl Adapter {
+    /// Puts the message into the inbox, once. If it is its payer's own but does not fit its hold, that is rejected at once.
+    pub(super) async fn receive(&self, Delivery { proof, salt, message }: Delivery) -> Result<()> {
+        let (booked, anyone) = (self.check_receipt(&proof)?, &Caller::of_all_accounts());
+        require!(booked.outcome.is_success(), Forbidden, "the ledger has refused this payment");
+        self.own(anyone, booked.line.transfer.to).await?;
+        let instruction = match message::decode(message.as_bytes(), &mut Origin::default())? {
+            Message::Payments(mut all) if all.len() == 1 => all.remove(0),
+            _ => return Err(Kind::Malformed.because("a delivery has one payment")),
+        };
+        let is_its_message = Tag::has_digest(&booked.line.detail, instruction.digest(&salt));
+        require!(is_its_message, Forbidden, "the receipt is that of another message");
+        let filed = self.file(&booked, &instruction, &salt).await;
+        if let Some((problem, hold)) = filed.as_ref().err().zip(KnownHold::placed_by(&booked))
+            && problem.kind.is_refusal()
+        {
+            Box::pin(self.answer(anyone, &hold, rejection(problem.kind.reason())?)).await?;
+        }
+        filed
+    }
+
+    async fn file(&self, booked: &Booked, instruction: &Instruction, salt: &[u8; 32]) -> Result<()> {
+        let (payee, tag) = (booked.line.transfer.to, Tag(booked.line.detail.tag.unwrap_or_default()));
+        let _claim = self.claims.take(Subject::Delivery(tag)).await?;
+        let filed = self.iso.inbox.with_tag(tag)?;
+        if filed.contains(booked) {
+            return Ok(());
+        }
+        let unit = self.unit_named(&Caller::of_all_accounts(), payee, &instruction.currency).await?;
+        let (_, until) = booked.placed_hold().unwrap_or_default();
+        let fits = instruction.line(&self.iso.directory, unit, salt, until)? == booked.line;
+        require!(fits, Mismatch, "the line has other accounts or another amount than its message");
+        // A bank answers by UETR, so only one hold may have that. The other may have been undone by a recovery.
+        let is_rival = |other: &Booked| {
+            other != booked && other.placed_hold().is_some() && other.line.transfer.to == payee
+        };
+        if booked.placed_hold().is_some() && filed.iter().chain(&self.index.with_tag(tag)?).any(is_rival) {
+            let standing = self.read_fresh(|index| index.with_tag(tag)).await?;
+            let is_first = |other: &Booked| {
+                filed.contains(other) || (other.height, other.index) < (booked.height, booked.index)
+            };
+            require!(
+                !standing.iter().any(|other| is_rival(other) && is_first(other)),
+                Conflict,
+                "another payment has this UETR"
+            );
+        }
+        self.iso.inbox.add(Letter { booked: booked.clone(), message: instruction.alone() }).await
+    }
+
+    fn check_receipt(&self, proof: &Proof) -> Result<Booked> {
+        let ((height, finality), certified) = (proof.block(), &self.iso.certified.0);
+        let invalid = |error| Kind::Forbidden.because(format!("the receipt is not valid: {error}"));
+        let known = certified
+            .lock()
+            .get(&height)
+            .filter(|known| known.header(height) == finality.header(height))
+            .cloned();
+        if let Some(known) = known {
+            return proof.check(&known).map_err(invalid);
+        }
+        let epochs = self.client.epochs();
+        let is_known = finality.headers.iter().all(|header| header.epoch <= epochs.current().config.number);
+        require!(is_known, Unavailable, "the adapter has not reached the receipt's epoch yet");
+        let verified = Arc::new(finality.clone().check(&epochs).map_err(invalid)?);
+        let (booked, certified) = (proof.check(&verified).map_err(invalid)?, &mut *certified.lock());
+        certified.insert(height, verified);
+        if certified.len() > CERTIFIED_BLOCKS_MAX {
+            certified.pop_first();
+        }
+        Ok(booked)
+    }
+}

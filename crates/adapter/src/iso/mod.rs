@@ -1,0 +1,52 @@
+//! ISO 20022. The ledger carries a payment's amount, its UETR and the salted digest of its message. The message itself goes
+//! from the payer's adapter to the payee's, with the receipt of that line.
+
+mod camt;
+mod courier;
+mod directory;
+mod enquiries;
+mod inbox;
+mod incoming;
+mod message;
+mod outgoing;
+mod routes;
+mod status;
+#[cfg(test)]
+mod tests;
+mod xml;
+
+use std::path::Path;
+
+use switchyard_client::{FileError, key_file};
+
+pub use self::routes::routes;
+use crate::config::Config;
+
+pub struct Iso {
+    directory: directory::Directory,
+    inbox: inbox::Inbox,
+    certified: incoming::Certified,
+    /// Each payment's salt follows from it, so a repeat has the same digest even if the database has been lost.
+    secret: [u8; 32],
+}
+
+impl Iso {
+    pub fn open(config: &Config, data: &Path, is_test_network: bool) -> Result<Self, FileError> {
+        let directory = directory::Directory::load(config)?;
+        let secret = match &config.salt_file {
+            Some(file) => key_file::read_seed(&config.path(file))?,
+            None if is_test_network || directory.is_empty() => [0; 32],
+            None => {
+                return Err(
+                    config.error("ISO 20022 needs a salt_file, which `switchyard keygen --out FILE` makes")
+                );
+            }
+        };
+        Ok(Self {
+            directory,
+            inbox: inbox::Inbox::open(data, config.keeping())?,
+            certified: Default::default(),
+            secret,
+        })
+    }
+}

@@ -1,0 +1,125 @@
+//! The payer's side of a pacs.008, a pacs.009 or a pacs.004.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use switchyard_client::now;
+use switchyard_types::limits::REFERENCE_BYTES_MAX;
+use switchyard_types::*;
+use tokio::time::timeout;
+
+use super::directory::{Bank, Directory};
+use super::incoming::Delivery;
+use super::message::{Form, Ids, Instruction};
+use super::status::Status;
+use crate::books::payment::State;
+use crate::books::proof::Proof;
+use crate::caller::Caller;
+use crate::money::Unit;
+use crate::paying::payments::Paid;
+use crate::problem::{Result, require};
+use crate::service::Adapter;
+use crate::tag::Tag;
+use crate::time;
+
+/// No place on earth is further ahead of UTC.
+const ZONE_AHEAD_MAX: Duration = Duration::from_secs(14 * 3600);
+/// So long the report of a settled payment waits for the payee's adapter to take its message.
+const DELIVERY_WAIT: Duration = Duration::from_secs(5);
+const UNDELIVERED: &str =
+    "undelivered: the payee's adapter has not taken the message. Send it again to deliver it.";
+
+impl Ids {
+    /// A payment without a UETR is known by its `TxId`, which is unique only at its `payer`.
+    pub fn tag(&self, payer: &Bank) -> Tag {
+        let parts = [payer.bic.as_bytes(), self.transaction.as_bytes()];
+        self.uetr.unwrap_or_else(|| Tag::derive("switchyard adapter 1 transaction", &parts))
+    }
+}
+
+pub fn return_key(original: Tag, id: &str) -> Tag {
+    Tag::derive("switchyard adapter 1 return", &[&original.0, id.as_bytes()])
+}
+
+impl Instruction {
+    /// Its idempotency key, and the tag of the payment that it returns.
+    fn identity(&self, directory: &Directory) -> Result<(Tag, Option<Tag>)> {
+        let Form::Return(id) = &self.form else {
+            return Ok((self.ids.tag(directory.bank(&self.payer)?), None));
+        };
+        let original = self.ids.tag(directory.bank(&self.payee)?);
+        Ok((return_key(original, id), Some(original)))
+    }
+
+    pub fn digest(&self, salt: &[u8; 32]) -> Digest {
+        Digest(blake3::keyed_hash(salt, self.contents.as_bytes()).into())
+    }
+
+    /// The line that pays it. The payee's adapter works that out too, and compares it with the receipt's.
+    pub fn line(&self, directory: &Directory, unit: Unit, salt: &[u8; 32], until: Timestamp) -> Result<Line> {
+        let account = |bank| directory.bank(bank)?.account(&self.currency);
+        let reference =
+            self.ids.end_to_end[..self.ids.end_to_end.floor_char_boundary(REFERENCE_BYTES_MAX)].into();
+        let (from, to, amount) =
+            (account(&self.payer)?, account(&self.payee)?, unit.minor_units(self.amount)?);
+        let (key, original) = self.identity(directory)?;
+        let operation = if self.form == Form::Instant { Operation::Hold { until } } else { Operation::Pay };
+        let detail = key.stamp(original, Some(self.digest(salt)), operation);
+        Ok(Line { transfer: Transfer { from, to, amount, reference }, detail })
+    }
+}
+
+impl Adapter {
+    /// Pays, has the message delivered, and waits for any hold to end. A repeat does what is left of that.
+    pub(super) async fn instruct(
+        self: &Arc<Self>,
+        caller: &Caller,
+        instruction: &Instruction,
+    ) -> Result<Status> {
+        let (directory, Instruction { payer, currency, date, .. }) = (&self.iso.directory, instruction);
+        let is_due = date.is_none_or(|date| date.to_string() <= time::show(now() + ZONE_AHEAD_MAX));
+        require!(is_due, BadDate, "IntrBkSttlmDt is still to come, and the adapter pays at once");
+        let unit = self.unit_named(caller, directory.bank(payer)?.account(currency)?, currency).await?;
+        let salt = blake3::keyed_hash(&self.iso.secret, &instruction.identity(directory)?.0.0).into();
+        // The hold's few seconds must not pass while the adapter is starting.
+        self.tenure().await.ok();
+        let line =
+            instruction.line(directory, unit, &salt, self.client.id_time() + self.config.instant_life())?;
+        let mut paid = self.pay(caller, &line, unit).await?;
+        let mut is_undelivered = false;
+        match (paid.payment.state(), paid.payment.first.placed_hold()) {
+            (State::Held, Some((hold, _))) => {
+                let end = tokio::select! {
+                    end = self.await_end(hold) => end?,
+                    never = self.deliver(instruction, &paid, salt).then(|_| pending()) => never,
+                };
+                paid.payment.end = Some(end);
+            }
+            (State::Settled { .. }, None) => {
+                is_undelivered =
+                    timeout(DELIVERY_WAIT, self.deliver(instruction, &paid, salt)).await != Ok(Ok(true));
+            }
+            _ => {}
+        }
+        let mut status =
+            Status::of(paid.payment.state(), line.transfer.amount, unit).decided_by(paid.payment.last());
+        status.notes.extend(is_undelivered.then(|| UNDELIVERED.into()));
+        Ok(status.repeated(paid.receipt.is_none()))
+    }
+
+    async fn deliver(&self, instruction: &Instruction, paid: &Paid, salt: [u8; 32]) -> Result<bool> {
+        let first = &paid.payment.first;
+        let proved = match &paid.receipt {
+            Some(receipt) => Some(Proof::of(&self.client, receipt, first.index - receipt.index())),
+            None => Box::pin(self.client.line_at(first.height, first.index))
+                .await?
+                .map(|line| Proof::of(&self.client, &line.receipt, line.position)),
+        };
+        let Some(proof) = proved else { return Ok(false) };
+        let delivery =
+            encode(&Delivery { proof: proof.without_handoffs(), salt, message: instruction.alone() });
+        Ok(self.iso.directory.bank(&instruction.payee)?.courier.deliver(delivery.into()).await)
+    }
+}

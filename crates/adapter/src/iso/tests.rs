@@ -1,0 +1,138 @@
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::message::{Instruction, Message, Origin, decode};
+use super::status::{Status, Transaction, report};
+use super::xml::{self, Writer};
+use crate::problem::Result;
+
+const PAYMENT: &str = include_str!("../../samples/pacs.008.xml");
+const SAMPLES: [&str; 5] = [
+    PAYMENT,
+    include_str!("../../samples/pacs.009.xml"),
+    include_str!("../../samples/pacs.004.xml"),
+    include_str!("../../samples/pacs.028.xml"),
+    include_str!("../../samples/pacs.002.xml"),
+];
+
+fn payments(message: impl AsRef<[u8]>) -> Result<Vec<Instruction>> {
+    let Message::Payments(all) = decode(message.as_ref(), &mut Origin::default())? else {
+        panic!("no payment")
+    };
+    Ok(all)
+}
+
+fn document() -> &'static str {
+    PAYMENT.strip_prefix(xml::DECLARATION).unwrap()
+}
+
+#[test]
+fn every_spelling_of_a_message_gives_the_same_payment() {
+    let prefixed = document().replace('<', "<p:").replace("<p:/", "</p:").replace("xmlns=", "xmlns:p=");
+    let utf_16 = |bytes: fn(u16) -> [u8; 2]| {
+        format!("\u{feff}{}", PAYMENT.replace("UTF-8", "UTF-16")).encode_utf16().flat_map(bytes).collect()
+    };
+    let spellings: [Vec<u8>; _] = [
+        format!("<Envelope xmlns='urn:bank'><AppHdr><BizMsgIdr>7</BizMsgIdr></AppHdr>{prefixed}</Envelope>")
+            .into(),
+        prefixed.into(),
+        format!("\u{feff}\r\n{}", PAYMENT.replace('\n', "\r\n")).into(),
+        PAYMENT.replace("10.50", "1<!-- ten -->0.<![CDATA[5]]>&#48;").into(),
+        utf_16(u16::to_le_bytes),
+        utf_16(u16::to_be_bytes),
+    ];
+    spellings.iter().for_each(|spelling| assert_eq!(payments(spelling).unwrap(), payments(PAYMENT).unwrap()));
+    let terms =
+        |text: &str| payments(text).unwrap().pop().map(|its| (its.ids, its.payer, its.payee, its.amount));
+    assert_eq!(terms(&PAYMENT.replace("001.08", "001.02").replace("BICFI", "BIC")), terms(PAYMENT));
+    assert_eq!(terms(&PAYMENT.replace("001.08", "001.13").replace("10.50", " 010.50000 ")), terms(PAYMENT));
+}
+
+#[test]
+fn a_faulty_message_gets_its_reason_code() {
+    let nested = |depth| format!("{}{}</Cdtr>", "<a>".repeat(depth), "</a>".repeat(depth));
+    let cases = [
+        ("<NbOfTxs>1", "<NbOfTxs>2", "AM18"),
+        ("</NbOfTxs>", "</NbOfTxs><CtrlSum>10.51</CtrlSum>", "AM10"),
+        ("</NbOfTxs>", "</NbOfTxs><TtlIntrBkSttlmAmt Ccy='EUR'>1050</TtlIntrBkSttlmAmt>", "AM10"),
+        ("</NbOfTxs>", "</NbOfTxs><TtlIntrBkSttlmAmt Ccy='USD'>10.5</TtlIntrBkSttlmAmt>", "AM03"),
+        ("10.50", "10,50", "AM12"),
+        ("10.50", "-10.50", "AM12"),
+        ("10.50", "1<b/>0", "FF01"),
+        ("<ChrgBr>", "<IntrBkSttlmAmt Ccy='EUR'>99</IntrBkSttlmAmt><ChrgBr>", "FF01"),
+        ("<ChrgBr>", "<IntrBkSttlmDt>2027-02-30</IntrBkSttlmDt><ChrgBr>", "DT01"),
+        ("-4f6e-", "-1f6e-", "FF01"),
+        ("UETR>", "Other>", "CH21"),
+        ("INV-17", &"x".repeat(36), "FF01"),
+        ("Flour Mill", &"x".repeat(70_000), "FF01"),
+        ("FIToFICstmrCdtTrf", "CstmrCdtTrfInitn", "FF01"),
+        ("<Document", "<!DOCTYPE d [<!ENTITY a 'b'>]><Document", "FF01"),
+        ("</Cdtr>", &nested(30), "FF01"),
+        ("</Cdtr>", &nested(400_000), "FF01"),
+        (document(), &format!("<Batch>{0}{0}</Batch>", document()), "FF01"),
+    ];
+    for (from, to, reason) in cases {
+        assert_eq!(payments(PAYMENT.replace(from, to)).unwrap_err().kind.reason(), reason, "{to:.80}");
+    }
+}
+
+#[test]
+fn any_text_stays_text() {
+    let read_back = |text: &str| {
+        let written = Writer::document("test", "Nm", |out| out.text(text));
+        xml::Element(Some(xml::parse(&written).unwrap().root_element())).required("Nm").unwrap()
+    };
+    let markup = "</Nm><TxSts>ACSC</TxSts> ]]> &amp; <!-- \"é\" \r\n\t.";
+    assert_eq!(read_back(markup), markup);
+    assert_eq!(read_back("a\0\u{1b}\u{ffff}"), "a\u{fffd}\u{fffd}\u{fffd}");
+}
+
+#[test]
+fn a_damaged_message_is_refused_in_good_xml_or_reaches_the_payee_unchanged() {
+    let scraps = [
+        "<",
+        ">",
+        "&lt;",
+        "&#13;",
+        "&#1;",
+        "\0",
+        "é",
+        " ",
+        ".",
+        "9999999999",
+        "<!---->",
+        "<x xmlns='y' a='&quot;\n'>z</x>",
+        "<x xmlns=''/>",
+    ];
+    let (random, mut accepted) = (&mut ChaCha8Rng::seed_from_u64(0), 0);
+    for _ in 0..20_000 {
+        let mut bytes = SAMPLES.choose(random).unwrap().as_bytes().to_vec();
+        for _ in 0..random.random_range(1..3) {
+            let (at, other) = (random.random_range(0..bytes.len()), SAMPLES.choose(random).unwrap());
+            let scrap = match random.random_range(0..8) {
+                0 => vec![random.random()],
+                1 => Vec::from_iter(other.lines()).choose(random).unwrap().as_bytes().into(),
+                _ => scraps.choose(random).unwrap().as_bytes().into(),
+            };
+            bytes.splice(at..bytes.len().min(at + [0, 0, 1, 9].choose(random).unwrap()), scrap);
+        }
+        let mut origin = Origin::default();
+        let reply = match decode(&bytes, &mut origin) {
+            Ok(Message::Payments(all)) => {
+                assert_eq!(payments(all[0].alone()).unwrap(), all);
+                accepted += 1;
+                let one = Transaction {
+                    origin: origin.clone(),
+                    ids: all[0].ids.clone(),
+                    status: Status::default(),
+                };
+                report(&origin, &Status::default(), &[one])
+            }
+            Ok(_) => continue,
+            Err(problem) => report(&origin, &Status::of_unpaid(problem), &[]),
+        };
+        xml::parse(&reply).unwrap();
+    }
+    assert!(accepted > 500, "only {accepted} damaged payments were whole enough to test");
+}

@@ -1,0 +1,252 @@
+//! ISO 20022 between two banks' adapters, of which the payee's has TLS and a token.
+
+use std::thread::scope;
+
+use switchyard_harness::ports::Host;
+
+use super::access::{bearer, write_credentials};
+use super::service::{Adapter, Http};
+use super::start_net;
+use crate::fixture::Folder;
+use crate::{OPENING, balance};
+
+const SETTLED: &str = "<TxSts>ACSC</TxSts><Fctv";
+const REPEATED: &str = "<TxSts>ACSC</TxSts><StsRsnInf><AddtlInf>This repeats";
+
+/// The sample message of this `kind`, with the UETR that ends in `number`.
+fn message(kind: &str, number: u32) -> String {
+    let sample = std::fs::read_to_string(format!("../adapter/samples/pacs.{kind}.xml")).unwrap();
+    sample.replace("-000000000000", &format!("-{number:012}"))
+}
+
+fn rejected(reason: &str) -> String {
+    format!("Sts>RJCT</TxSts><StsRsnInf><Rsn><Cd>{reason}<")
+}
+
+/// With `ADAPTER_MESSAGES`, each message that an adapter has written is saved in that folder, for a check against ISO's schemas.
+#[track_caller]
+fn expect(written: &str, part: &str) {
+    if let Ok(folder) = std::env::var("ADAPTER_MESSAGES") {
+        std::fs::write(format!("{folder}/{}.xml", rand::random::<u64>()), written).unwrap();
+    }
+    assert!(written.contains(part), "no {part} in {written}");
+}
+
+fn send(to: &Http, message: &str) -> String {
+    to.call("POST", "/v1/iso20022/messages", message.as_bytes()).map(|reply| reply.body).unwrap_or_default()
+}
+
+struct Banks<'a> {
+    folder: &'a Folder,
+    port: u16,
+    adapters: [Option<Adapter>; 2],
+    a: Http,
+    b: Http,
+}
+
+impl<'a> Banks<'a> {
+    fn start(folder: &'a Folder) -> Self {
+        let (port, (certificate, tls)) =
+            (Host::free_on_loopback(1).unwrap()[0].port, write_credentials(folder, "1"));
+        std::fs::create_dir(folder.path("0")).unwrap();
+        folder.write("0/adapter.toml", "instant_seconds = 600");
+        folder.write(
+            "1/adapter.toml",
+            &format!("{tls}\ncallers = [{{ token_file = 'x.token', accounts = '1' }}]"),
+        );
+        let at_b = format!("adapter = 'https://localhost:{}', certificate = '../1/tls.pem'", port + 1);
+        let directory = format!(
+            "banks = [{{ bic = 'AAAADEFF', accounts.EUR = 0, adapter = 'http://127.0.0.1:{port}' }},
+             {{ bic = 'BBBBFRPPXXX', clearing_ids = ['USABA:0210'], accounts.EUR = 1, {at_b} }},
+             {{ bic = 'CCCCITMM', accounts.EUR = 9, {at_b} }}]"
+        );
+        ["0", "1"].iter().for_each(|dir| folder.write(&format!("{dir}/directory.toml"), &directory));
+        let adapters = [0, 1].map(|member| Self::adapter(folder, port, member));
+        let b = adapters[1].trusting(certificate.der()).with("authorization", &bearer("x"));
+        Self { folder, port, a: adapters[0].http.clone(), b, adapters: adapters.map(Some) }
+    }
+
+    fn adapter(folder: &Folder, port: u16, member: u16) -> Adapter {
+        Adapter::start(folder.command(&format!(
+            "adapter --member {member} --dir {member} --listen 127.0.0.1:{}",
+            port + member
+        )))
+    }
+
+    fn lose(&mut self, member: u16) {
+        self.adapters[usize::from(member)] = None;
+        std::fs::remove_dir_all(self.folder.path(format!("{member}/data"))).unwrap();
+    }
+
+    fn restart(&mut self, member: u16) {
+        self.adapters[usize::from(member)] = Some(Self::adapter(self.folder, self.port, member));
+    }
+
+    /// Returns the letter that the payee has read, and both banks' reports.
+    fn pay(&self, payment: &str, answer: &str) -> [String; 3] {
+        let cursor = inbox_end(&self.b);
+        scope(|scope| {
+            let paying = scope.spawn(|| send(&self.a, payment));
+            [next_letter(&self.b, &cursor), send(&self.b, answer), paying.join().unwrap()]
+        })
+    }
+}
+
+fn inbox_end(bank: &Http) -> String {
+    bank.get("/v1/iso20022/inbox").json(200)["cursor"].as_str().unwrap().into()
+}
+
+fn next_letter(bank: &Http, cursor: &str) -> String {
+    let page = bank.get(&format!("/v1/iso20022/inbox?after={cursor}&wait=60")).json(200);
+    assert_eq!(page["letters"].as_array().unwrap().len(), 1);
+    page["letters"][0]["message"].as_str().unwrap().into()
+}
+
+#[test]
+fn an_instant_payment_is_accepted_rejected_timed_out_or_returned() {
+    let net = start_net();
+    let mut banks = Banks::start(&net.folder);
+    it_is_accepted_once(&banks);
+    it_is_rejected(&banks);
+    it_is_returned_once(&banks);
+    an_old_version_pays_by_its_transaction_id(&banks);
+    each_payment_of_a_message_has_its_own_status_and_reader(&banks);
+    it_outlasts_the_loss_of_either_database(&mut banks);
+    it_times_out(&mut banks);
+
+    let statement = banks.b.get("/v1/iso20022/accounts/1/statement?since=2020-01-01").body;
+    expect(&statement, r#"CLBD</Cd></CdOrPrtry></Tp><Amt Ccy="EUR">10031.50<"#);
+    assert_eq!(
+        [0, 1, 9].map(|account| balance(&net.folder, account)),
+        [OPENING - 4200, OPENING + 3150, OPENING + 1050]
+    );
+    let notified = banks.b.get("/v1/iso20022/accounts/1/notifications");
+    assert_eq!([&statement, &notified.body].map(|text| text.matches("<Ntry>").count()), [5, 5]);
+    let cursor = notified.head.lines().find_map(|line| line.strip_prefix("switchyard-cursor: ")).unwrap();
+    let path = format!("/v1/iso20022/accounts/1/notifications?after={cursor}");
+    expect(&banks.b.get(&path).body, "</Acct></Ntfctn>");
+    net.folder.run("transfer --from 2 --to 1 --amount 1").done();
+    net.folder.run("transfer --from 2 --to 1 --amount 1 --reference </Ntry>& --tag 00000000-0000-0000-0000-000000000001").done();
+    expect(&banks.b.get(&path).body, "<EndToEndId>&lt;/Ntry&gt;&amp;</EndToEndId><TxId>0000");
+}
+
+fn it_is_accepted_once(banks: &Banks) {
+    let [letter, payee, payer] = banks.pay(&message("008", 1), &message("002", 1));
+    expect(&letter, "<Nm>Bäckerei &amp; Café</Nm>");
+    expect(&payee, "<TxSts>ACSC</TxSts><OrgnlTxRef>");
+    expect(&payer, SETTLED);
+    expect(&send(&banks.a, &message("008", 1)), REPEATED);
+    expect(&send(&banks.b, &message("002", 1)), REPEATED);
+    expect(&send(&banks.b, &message("002", 1).replace("ACCP", "RJCT")), "<TxSts>ACSC<");
+    expect(&send(&banks.a, &message("008", 1).replace("Flour Mill", "Another")), &rejected("AM05"));
+    expect(&send(&banks.a, &message("028", 1)), SETTLED);
+    let payer = "<OrgnlTxRef><DbtrAgt><FinInstnId><BICFI>AAAADEFF</BICFI></FinInstnId></DbtrAgt></OrgnlTxRef></TxInf>";
+    expect(&send(&banks.b, &message("028", 1).replace("</TxInf>", payer)), SETTLED);
+    expect(&send(&banks.a, &message("028", 99)), "</OrgnlUETR><StsRsnInf><Rsn><Cd>NOOR<");
+}
+
+fn it_is_rejected(banks: &Banks) {
+    let refusal = message("002", 2)
+        .replace("ACCP</TxSts>", "RJCT</TxSts><StsRsnInf><Rsn><Cd>AC04</Cd></Rsn></StsRsnInf>");
+    banks.pay(&message("008", 2), &refusal)[1..].iter().for_each(|report| expect(report, &rejected("AC04")));
+    let cases = [
+        ("10.50", "10.505", "CH20"),
+        ("10.50", "0", "AM01"),
+        ("10.50", "99999", "AM04"),
+        ("EUR", "USD", "AM03"),
+        ("BBBBFRPP", "ZZZZFRPP", "RC01"),
+        ("AAAADEFF", "CCCCITMM", "AG01"),
+        ("<ChrgBr>", "<IntrBkSttlmDt>2999-01-01</IntrBkSttlmDt><ChrgBr>", "DT01"),
+    ];
+    for ((from, to, reason), number) in cases.into_iter().zip(20..) {
+        expect(&send(&banks.a, &message("008", number).replace(from, to)), &rejected(reason));
+    }
+    expect(&send(&banks.a, "<nonsense"), "<GrpSts>RJCT</GrpSts><StsRsnInf><Rsn><Cd>FF01<");
+
+    // The payee's adapter rejects this one itself, or its bank's answer could mean either hold.
+    let tag = "--tag 5b0e7c1a-3d42-4f6e-9a10-000000000030";
+    banks.folder.run(&format!("hold place --from 2 --to 1 --amount 1 --expires-in 600 {tag}")).done();
+    banks.b.follow(&mut "0".into());
+    expect(&send(&banks.a, &message("008", 30)), &rejected("AM05"));
+}
+
+fn it_is_returned_once(Banks { a, b, .. }: &Banks) {
+    expect(&send(b, &message("004", 1).replace("10.50", "31.50")), &rejected("AM09"));
+    expect(&send(b, &message("004", 2)), &rejected("NOOR"));
+    expect(&send(b, &message("004", 1)), SETTLED);
+    expect(&send(b, &message("004", 1)), REPEATED);
+    expect(&send(b, &message("004", 1).replace("R-1", "R-2")), &rejected("AM09"));
+    expect(&next_letter(a, "0"), "<RtrRsnInf><Rsn><Cd>FOCR<");
+    let about =
+        "<OrgnlGrpInf><OrgnlMsgId>M-4</OrgnlMsgId><OrgnlMsgNmId>pacs.004.001.09</OrgnlMsgNmId></OrgnlGrpInf>";
+    expect(
+        &send(
+            b,
+            &message("028", 1)
+                .replace("<OrgnlUETR>", &format!("{about}<OrgnlTxId>R-1</OrgnlTxId><OrgnlUETR>")),
+        ),
+        SETTLED,
+    );
+}
+
+fn an_old_version_pays_by_its_transaction_id(banks: &Banks) {
+    let old = |kind| message(kind, 3).replace("UETR", "TxId").replace("5b0e7c1a-", "");
+    let payer = "<InstdAgt><FinInstnId><BIC>AAAADEFFXXX</BIC></FinInstnId></InstdAgt></GrpHdr>";
+    let member = "<ClrSysMmbId><ClrSysId><Cd>USABA</Cd></ClrSysId><MmbId>0210</MmbId></ClrSysMmbId>";
+    let payment = old("008")
+        .replace("<BICFI>BBBBFRPP</BICFI>", member)
+        .replace("BICFI", "BIC")
+        .replace("001.08", "001.02");
+    expect(&banks.pay(&payment, &old("002").replace("</GrpHdr>", payer))[2], SETTLED);
+    expect(&send(&banks.a, &payment), REPEATED);
+}
+
+fn each_payment_of_a_message_has_its_own_status_and_reader(Banks { a, b, .. }: &Banks) {
+    let transaction = |number, payee| {
+        let whole = message("009", number).replace("BBBBFRPP", payee);
+        whole[whole.find("<CdtTrfTxInf>").unwrap()..whole.find("</FICdtTrf>").unwrap()].to_string()
+    };
+    let others = format!("{}{}</FICdtTrf>", transaction(5, "CCCCITMM"), transaction(6, "ZZZZFRPP"));
+    let three = message("009", 4)
+        .replace("</FICdtTrf>", &others)
+        .replace("1</NbOfTxs>", "3</NbOfTxs><CtrlSum>31.5</CtrlSum>");
+    expect(&send(a, &three.replace("31.5", "31")), "<GrpSts>RJCT</GrpSts><StsRsnInf><Rsn><Cd>AM10<");
+    expect(&send(a, &three.replace("005<", "004<")), "<GrpSts>RJCT</GrpSts><StsRsnInf><Rsn><Cd>AM05<");
+    let (cursor, report) = (inbox_end(b), send(a, &three));
+    expect(&report, "<GrpSts>PART<");
+    assert_eq!(report.matches(SETTLED).count(), 2);
+    let letter = next_letter(b, &cursor);
+    expect(&letter, "<NbOfTxs>1</NbOfTxs><SttlmInf>");
+    assert!(!letter.contains("CCCC"));
+}
+
+fn it_outlasts_the_loss_of_either_database(banks: &mut Banks) {
+    let (cursor, a) = (inbox_end(&banks.b), banks.a.clone());
+    banks.lose(1);
+    scope(|scope| {
+        scope.spawn(|| send(&a, &message("008", 7)));
+        while !send(&a, &message("028", 7)).contains("PDNG") {}
+        banks.lose(0);
+    });
+    banks.restart(0);
+    scope(|scope| {
+        let paying = scope.spawn(|| send(&a, &message("008", 7)));
+        expect(&send(&a, &message("028", 7)), "<TxSts>PDNG<");
+        banks.restart(1);
+        next_letter(&banks.b, &cursor);
+        banks.lose(1);
+        banks.restart(1);
+        expect(&send(&banks.b, &message("002", 7)), "<TxSts>ACSC<");
+        expect(&paying.join().unwrap(), REPEATED);
+    });
+    expect(&send(&a, &message("008", 1)), REPEATED);
+    expect(&send(&banks.b, &message("004", 1)), REPEATED);
+}
+
+fn it_times_out(banks: &mut Banks) {
+    banks.folder.write("0/adapter.toml", "instant_seconds = 4");
+    banks.lose(0);
+    banks.restart(0);
+    expect(&send(&banks.a, &message("008", 8)), &rejected("AB05"));
+    expect(&send(&banks.b, &message("002", 8)), &rejected("AB05"));
+}
