@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.004.001.09">
+<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.004.001.10">
   <PmtRtr>
     <GrpHdr>
       <MsgId>M-4</MsgId>

@@ -15,10 +15,17 @@ fn an_adapter_pays_only_if_it_has_the_last_five_days() {
     start(&calendar, "stale").pay("old", &order).json(200);
     let kept = start(&calendar, "kept");
     let height = kept.pay("new", &order).json(200)["height"].take();
-    calendar.write_file("others.csv", (0..130_000).map(|_| (8, 9, 1)));
-    while (0..4).any(|validator| {
-        calendar.run(&format!("block {height} --validator {validator}")).json["error"] != "pruned"
-    }) {
+    calendar.write_file("others.csv", (0..260_000).map(|_| (8, 9, 1)));
+    for round in 0.. {
+        let is_pruned = |validator| {
+            calendar.run(&format!("block {height} --validator {validator}")).json["error"] == "pruned"
+        };
+        if (0..4).all(is_pruned) {
+            break;
+        }
+        assert!(round < 10, "the validators do not prune");
+        // They prune after a snapshot, which is due only when both time and payments have passed.
+        calendar.pass(DAY / 4);
         calendar.run("submit others.csv --results others-results.csv").done();
     }
 

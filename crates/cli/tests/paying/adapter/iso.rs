@@ -178,7 +178,7 @@ fn it_is_returned_once(Banks { a, b, .. }: &Banks) {
     expect(&send(b, &message("004", 1).replace("R-1", "R-2")), &rejected("AM09"));
     expect(&next_letter(a, "0"), "<RtrRsnInf><Rsn><Cd>FOCR<");
     let about =
-        "<OrgnlGrpInf><OrgnlMsgId>M-4</OrgnlMsgId><OrgnlMsgNmId>pacs.004.001.09</OrgnlMsgNmId></OrgnlGrpInf>";
+        "<OrgnlGrpInf><OrgnlMsgId>M-4</OrgnlMsgId><OrgnlMsgNmId>pacs.004.001.10</OrgnlMsgNmId></OrgnlGrpInf>";
     expect(
         &send(
             b,
