@@ -23,6 +23,7 @@ use crate::latest::LatestReads;
 use crate::line::{Line, TRANSFER_MAX, TRICKLE_MAX};
 use crate::link::Link;
 use crate::links::Links;
+use crate::names::NameReads;
 use crate::overtime::{REVIEW_INTERVAL, first_review};
 use crate::payment_status::StatusReads;
 use crate::race::{Kind, Plan, Verdict};
@@ -80,6 +81,8 @@ pub(crate) struct Shared {
     pub first_look: FirstLook,
     pub latest: LatestReads,
     pub statuses: StatusReads,
+    pub names: NameReads,
+    pub made: tokio::time::Instant,
     pub unsent: Unsent,
     /// A proof is being fetched for [`Client::overtime_until`].
     pub is_reviewing: AtomicBool,
@@ -138,6 +141,8 @@ impl Client {
             first_look: FirstLook::default(),
             latest: LatestReads::default(),
             statuses: StatusReads::default(),
+            names: NameReads::default(),
+            made: tokio::time::Instant::now(),
             unsent: Unsent::default(),
             is_reviewing: AtomicBool::new(false),
             timeout: options.timeout,
