@@ -53,8 +53,9 @@ impl Reader {
             let next = AccountId(next_account(&self.history.step(recovery.header.height)?.0.proposal));
             accounts.range_mut(..next).for_each(|(_, account)| _ = account.get_or_insert(Account::RETIRED));
         }
-        let frozen =
-            self.ledger().read().live().map_or(Vec::new(), |ledger| ledger.roster().frozen_at(height));
+        let frozen = self.with_ledger(move |ledger| {
+            ledger.live().map_or(Vec::new(), |live| live.roster().frozen_at(height))
+        });
         Ok(ids.iter().map(|id| accounts[id].map(|account| account.frozen_with(&frozen))).collect())
     }
 
