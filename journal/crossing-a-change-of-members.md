@@ -40,5 +40,8 @@ An admission ends two epochs, the second by the newcomer's rejoin.
 
 The leaver in the last column is whoever led before the admission, so under `hotstuff` it is any member.
 
+With 16 real processes on four cores, the same map and 1,000 transfers/s under `panel`, an admission and the leader's retirement left all 27,115
+transfers settled. The slowest took 918 ms, but the machine was shared and its load was over 100, so that says little about the change.
+
 **What is left.** The lobby, the shares of errands and the default buffer cap keep their sizes until the next start. A validator on a new disk
 believes the genesis until its first honest handshake, so a quorum of an old epoch's keys could mislead it, as with keys that were replaced.
