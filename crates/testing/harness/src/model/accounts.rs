@@ -1,5 +1,7 @@
 //! The model's accounts. One that is still as it was founded or opened takes no memory.
 
+use std::ops::Range;
+
 use foldhash::HashMap;
 use switchyard_types::*;
 
@@ -16,13 +18,27 @@ pub struct Accounts {
     changed: HashMap<AccountId, Holding>,
     /// The balances of the other changed ones. As bytes they need no alignment, which saves a quarter of the memory.
     balances: HashMap<AccountId, [u8; 8]>,
+    /// The runs of accounts that members have opened, in order.
+    pub(super) opened: Vec<(Range<AccountId>, ValidatorId)>,
+    /// Those that have retired without a successor.
+    pub(super) frozen_members: Vec<ValidatorId>,
 }
 
 impl Accounts {
     pub fn founded(genesis: &Genesis, test: TestNetwork) -> Self {
         let (members, currencies) = (genesis.members.len() as u32, genesis.currencies.len().max(1) as u32);
-        let (added, changed, balances) = Default::default();
-        Self { test, members, currencies, count: test.accounts, added, changed, balances }
+        let (added, changed, balances, opened, frozen_members) = Default::default();
+        Self {
+            test,
+            members,
+            currencies,
+            count: test.accounts,
+            added,
+            changed,
+            balances,
+            opened,
+            frozen_members,
+        }
     }
 
     pub fn count(&self) -> u32 {
@@ -38,13 +54,27 @@ impl Accounts {
     }
 
     pub fn get(&self, account: AccountId) -> Option<Holding> {
+        let is_orphan =
+            !self.frozen_members.is_empty() && self.frozen_members.contains(&self.member_of(account));
+        self.stored(account).map(|holding| Holding { frozen: holding.frozen || is_orphan, ..holding })
+    }
+
+    fn member_of(&self, account: AccountId) -> ValidatorId {
+        match self.opened.get(self.opened.partition_point(|(run, _)| run.end <= account)) {
+            _ if account.0 < self.test.accounts => ValidatorId((account.0 % self.members) as u16),
+            Some((run, member)) if run.contains(&account) => *member,
+            _ => NO_MEMBER,
+        }
+    }
+
+    fn stored(&self, account: AccountId) -> Option<Holding> {
         let unchanged = || (account.0 < self.count).then(|| self.compacted(account));
         self.changed.get(&account).copied().or_else(unchanged)
     }
 
     /// Panics if there is no such account.
     pub fn get_mut(&mut self, account: AccountId) -> &mut Holding {
-        let holding = self.get(account).expect("the account exists");
+        let holding = self.stored(account).expect("the account exists");
         self.changed.entry(account).or_insert(holding)
     }
 
