@@ -98,6 +98,7 @@ pub struct Surroundings {
     pub access_warnings: Vec<String>,
     /// Why the validator's files say something else than it does.
     pub file_trouble: Option<String>,
+    pub roster: Arc<Roster>,
 }
 
 #[derive(Clone, Copy)]
@@ -221,6 +222,15 @@ impl Monitor {
                 None => tracing::info!("the archive works again"),
             }
         }
+    }
+
+    /// By number, those of retired members too.
+    fn member_names(&self) -> Vec<String> {
+        let (roster, founders) = (self.surroundings.lock().roster.clone(), &self.genesis.members);
+        let last = roster.names.last_key_value().map_or(founders.len() as u16 - 1, |(last, _)| last.0);
+        (0..=last)
+            .map(|member| roster.name(founders, ValidatorId(member)).unwrap_or_default().into())
+            .collect()
     }
 
     pub fn set_surroundings(&self, surroundings: Surroundings) {

@@ -31,7 +31,8 @@ pub(super) async fn run(
                 approved.motion.round() == round_of(&recovery)
                     && approved.check(Generation::first(then.network()), &then.electorate()).is_ok()
             };
-            let source = observer.sources[misses % observer.sources.len()];
+            let sources = observer.sources();
+            let source = sources[misses % sources.len()];
             match ask(observer, source, recovery.header.epoch).await.filter(is_its) {
                 Some(approved) => memory.note_decision(approved),
                 None => misses += 1,
@@ -39,7 +40,7 @@ pub(super) async fn run(
         } else {
             misses = 0;
         }
-        sleep(LOOK_INTERVAL * if misses > observer.sources.len() { SLOWING } else { 1 }).await;
+        sleep(LOOK_INTERVAL * if misses > observer.sources().len() { SLOWING } else { 1 }).await;
     }
 }
 

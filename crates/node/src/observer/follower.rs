@@ -112,12 +112,17 @@ impl<'a> Follower<'a> {
 
     pub async fn run(mut self) -> Halt {
         let progress = &self.observer.progress;
-        let mut sources = self.observer.sources.clone();
+        let mut sources = self.observer.sources();
         sources.shuffle(&mut rand::rng());
         self.observer.learn_of_recoveries().await;
         loop {
             if let Err(halt) = self.catch_up_with_archive().await {
                 return halt;
+            }
+            let present = self.observer.sources();
+            if ValidatorSet::from_iter(present.clone()) != sources.iter().copied().collect() {
+                sources = present;
+                sources.shuffle(&mut rand::rng());
             }
             let (source, name) = (sources[0], self.observer.name_of(sources[0]));
             sources.rotate_left(1);
@@ -226,7 +231,8 @@ impl<'a> Follower<'a> {
     }
 
     fn upkeep(&mut self) {
-        let (Observer { client, sources, progress, .. }, now) = (self.observer, Instant::now());
+        let (Observer { client, progress, .. }, now) = (self.observer, Instant::now());
+        let sources = self.observer.sources();
         if now < self.upkeep_due {
             return;
         }
@@ -236,7 +242,7 @@ impl<'a> Follower<'a> {
             self.workers.write(Vec::new(), Some(0));
         }
         let is_pruned = self.pruned.len() >= client.witnesses()
-            || !self.pruned.is_empty() && self.failed.len() == sources.len();
+            || !self.pruned.is_empty() && sources.iter().all(|source| self.failed.contains(*source));
         // An archiver needs every block, so it skips none that it can get.
         let is_far = progress.blocks_behind() > REPLAY_BLOCKS_MAX && !self.observer.writes_archive;
         if now >= self.reminder_due && (is_pruned || is_far) && !self.is_archive_ahead() {
