@@ -279,9 +279,7 @@ mod tests {
         }
     }
 
-    /// A known issue.
     #[test]
-    #[should_panic(expected = "the outage still lengthens waits")]
     fn waits_are_short_again_two_seconds_after_an_outage() {
         let out = (1..=40).map(|step| (0, 0, step));
         let clearing = (0..40).rev().step_by(8).map(|left| (100 * left as u64, 9, left));

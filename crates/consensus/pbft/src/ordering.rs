@@ -7,11 +7,11 @@ use crate::replica::Replica;
 use crate::rules;
 
 impl Replica {
-    pub fn propose(&mut self, host: &mut dyn Host) {
+    pub fn propose(&mut self, now: Time, host: &mut dyn Host) {
         let Some(tip) = self.tip.filter(|_| self.offers.is_empty()) else { return };
         let Some((memo, is_called_for)) = self.next_memo(tip, host) else { return };
         let opens_view = self.is_inherited(tip, host) && !tip.fills_pipeline(self.anchor.sequence);
-        if (opens_view || is_called_for || host.is_due(tip.id))
+        if (opens_view || is_called_for || !self.awaits_panel(now, host) && host.is_due(tip.id))
             && let Some(proposal) = host.propose(tip.id, self.view, memo)
         {
             self.offers.insert(proposal.sequence, proposal.clone());

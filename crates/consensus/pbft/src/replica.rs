@@ -268,7 +268,7 @@ impl Module for Replica {
         if self.leader() == self.me {
             self.open_view(now, host);
             self.review_panel(now, host);
-            self.propose(host);
+            self.propose(now, host);
         }
         self.watch_panel(now, host);
         if self.schedule.wants_better_than(now, Some(self.leader()), self.narrow.panel, host) {

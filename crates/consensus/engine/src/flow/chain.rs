@@ -143,6 +143,10 @@ impl Core {
 
     /// `before` is the height that the commit follows.
     fn on_commit(&mut self, commit: &Commit, before: Height) {
+        let round = commit.certificate.statement.slot.round;
+        if std::mem::replace(&mut self.epoch.committed_round, round) < round && self.has_steady_leader() {
+            self.mempool.end_outage();
+        }
         commit.steps.iter().for_each(|step| self.commit_batches(step, before));
         for step in &commit.steps {
             self.router.note_commit(&step.proposal);

@@ -77,7 +77,7 @@ impl Core {
         self.peers.judge_own_speed(now, self.trailing());
         let fan_out = self.router.fan_out().filter(|_| self.has_steady_leader());
         let slowdown = self.heartbeats.slowdown.follow(self.peers.committee(), self.peers.usual_strain(now));
-        self.pace = Pace::new(self.peers.committee(), fan_out, slowdown, self.mempool.load.weight(now));
+        self.pace = Pace::new(self.peers.committee(), fan_out, slowdown, self.mempool.load.last_weight());
         self.pace
             .slow_to(self.peers.line.proposal_interval(fan_out.unwrap_or(self.peers.committee().size())));
         self.pace.proposal = self.pace.proposal.max(self.config.proposal_interval_min);

@@ -6,7 +6,7 @@ use switchyard_protocol::{Distance, Host, Note, PIPELINE_DEPTH_MAX, Recipient, R
 use switchyard_types::limits::MEMO_BYTES_MAX;
 
 use super::*;
-use crate::tuning::{FREEZE_SLACK, QUEUEING_MAX, STRAIN_IGNORED, TIME_BEHIND_MAX};
+use crate::tuning::{FREEZE_SLACK, PIECES_FIRST, QUEUEING_MAX, STRAIN_IGNORED, TIME_BEHIND_MAX};
 use crate::voting::outbox::Outgoing;
 
 impl Host for Core {
@@ -65,7 +65,8 @@ impl Host for Core {
             memo,
             batches,
         });
-        let dealt_bytes = if self.is_carrying() { proposal.batch_bytes() } else { 0 };
+        let batch_bytes = proposal.batches.iter().map(|batch| self.mempool.dealing_bytes(batch));
+        let dealt_bytes: usize = if self.is_carrying() { batch_bytes.sum() } else { 0 };
         let dealing = Duration::from_secs_f64(dealt_bytes as f64 / self.dealing_bytes_per_second());
         let load = self.mempool.load.weight(self.now);
         let floor =
@@ -108,6 +109,8 @@ impl Host for Core {
     fn standing(&self, validator: ValidatorId) -> Standing {
         match self.peers.standing(self.now, validator) {
             _ if self.epoch.attendance.is_truant(validator) => Standing::Unfit,
+            // Catching up takes all the time that a machine has to spare.
+            standing if self.peers[validator].pursuit.behind > PIECES_FIRST => standing.max(Standing::Slow),
             Standing::Fit if self.mempool.quarantine.is_named(self.now, validator) => Standing::Doubtful,
             standing => standing,
         }

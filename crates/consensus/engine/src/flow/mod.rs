@@ -64,6 +64,7 @@ pub struct EpochState {
     panel_heard: Time,
     /// Of the newest commit.
     last_proposer: Option<ValidatorId>,
+    committed_round: Round,
     /// The proposal that made the last block before it, as long as this validator has signed nothing since.
     opened_by: Option<ProposalId>,
     /// The module's last checkpoint, until the module starts.
@@ -82,6 +83,7 @@ impl EpochState {
             panel: None,
             panel_heard: Time(0),
             last_proposer: None,
+            committed_round: Round(0),
             opened_by: None,
             saved_module: None,
             exit: exit::Exit::new(committee),

@@ -4,6 +4,7 @@ use switchyard_protocol::{Host, Recipient, Standing};
 
 use super::*;
 use crate::routing::{Company, Offence};
+use crate::tuning::PIECE_LIFETIME;
 use crate::wire::{Label, LadenNote, Parcel, Piece, Plan};
 
 /// A leader deals out any note whose copies for everybody would come to more than this, such as a large network's
@@ -22,8 +23,10 @@ impl Core {
 
     pub(super) fn review_routes(&mut self) {
         let (now, peers) = (self.now, &self.peers);
-        let live: ValidatorSet =
-            peers.committee().validators().filter(|&its| peers.is_live(now, its)).collect();
+        // One that is far behind has no room for the newest batches, and will fetch them when it gets there.
+        let has_use =
+            |&its: &ValidatorId| peers.is_live(now, its) && peers[its].pursuit.behind <= PIECE_LIFETIME;
+        let live: ValidatorSet = peers.committee().validators().filter(has_use).collect();
         let at_least = |standing| live.iter().filter(|&its| self.standing(its) <= standing).collect();
         let slow = live.iter().filter(|&its| peers[its].slow).collect();
         let company =

@@ -52,6 +52,8 @@ pub struct Gauge {
     piled_samples: usize,
     /// The longest that frames have lately queued, whatever for.
     pub delay: Duration,
+    /// What that was before an outage, until the frames that waited through it have all arrived.
+    delay_before_outage: Option<Duration>,
     round_trip: Duration,
     /// When this validator's bytes last explained half of that.
     explained: Time,
@@ -70,6 +72,7 @@ impl Gauge {
         let gap = (now - std::mem::replace(&mut self.sampled, now)).max(ms(1));
         self.follow_rates(gap, sample);
         self.follow_delay(gap, sample.time);
+        self.forget_outage(sample, is_full);
         self.follow_pile(sample);
         self.follow_floor(round_trip, sample.unsent_bytes + sample.flying_bytes);
         if !is_full {
@@ -119,6 +122,18 @@ impl Gauge {
             self.delay = self.delay.max(time.min(DELAY_MAX));
         } else if self.delay < DELAY_MIN {
             self.delay = Duration::ZERO;
+        }
+    }
+
+    /// A queue may come back at any moment, but an outage's delay ends with it. On a full line, a sample in which nothing
+    /// arrived is no sign of an outage.
+    fn forget_outage(&mut self, sample: Delivery, is_full: bool) {
+        if is_full {
+            self.delay_before_outage = None;
+        } else if sample.delivered_bytes == 0 {
+            self.delay_before_outage.get_or_insert(self.delay);
+        } else if let Some(before) = self.delay_before_outage.take_if(|_| sample.time <= QUEUEING_MAX) {
+            self.delay = self.delay.min(before);
         }
     }
 

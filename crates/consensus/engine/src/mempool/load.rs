@@ -33,6 +33,16 @@ impl Load {
         self.peak = self.all.max(self.peak * fading.powf(PEAK_FADING));
     }
 
+    /// Leaves `time` out of the gap before the next commit.
+    pub fn skip(&mut self, time: Duration) {
+        self.last_commit = self.last_commit + time;
+    }
+
+    /// The same as [`Self::weight`], but it does not fall while nothing commits.
+    pub fn last_weight(&self) -> f64 {
+        self.weight(self.last_commit)
+    }
+
     fn fading(&self, now: Time) -> f64 {
         (-(now - self.last_commit).div_duration_f64(BURST_MEMORY)).exp()
     }

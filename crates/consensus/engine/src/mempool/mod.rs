@@ -236,7 +236,7 @@ impl Mempool {
     /// carries them gives the bytes that it has time for `dealing`. They cannot be withheld then, so no quarantine applies.
     pub fn select(&self, taken: Set<BatchId>, pinned_bytes: usize, dealing: Option<usize>) -> Vec<BatchRef> {
         let room_bytes = self.pipeline_bytes().saturating_sub(pinned_bytes).min(PROPOSAL_BYTES_MAX);
-        let room_bytes = dealing.map_or(room_bytes, |bytes| room_bytes.min(bytes + BATCH_BYTES_MAX));
+        let room_bytes = dealing.map_or(room_bytes, |bytes| room_bytes.min(2 * bytes + BATCH_BYTES_MAX));
         // The leader's own batches need no check here, and would take the whole processor from those that wait for one.
         let own_turn_max = self.checker.backlog_turn().unwrap_or(u64::MAX);
         let mut selected = self.pool.select(taken, room_bytes, |origin, queued| {
@@ -246,7 +246,7 @@ impl Mempool {
         let mut left_bytes = dealing.unwrap_or(usize::MAX).max(1);
         selected.retain(|batch| {
             let has_time = left_bytes > 0;
-            left_bytes = left_bytes.saturating_sub(batch.id.bytes as usize);
+            left_bytes = left_bytes.saturating_sub(self.dealing_bytes(batch));
             has_time
         });
         selected
@@ -265,6 +265,20 @@ impl Mempool {
         let carried =
             held.filter(|&(source, held)| held.dealt_by != Some(source) || !self.trusts_dealing(now, source));
         carried.map(|(_, held)| held.batch.clone()).collect()
+    }
+
+    /// Call it before a new view's first commit. The pause says nothing of what the network can carry, and windows that
+    /// had faded in it would be at their narrowest just when there is a backlog to work off.
+    pub fn end_outage(&mut self) {
+        self.own_window.skip(BURST_MEMORY);
+        self.pipeline.skip(BURST_MEMORY);
+        self.load.skip(BURST_MEMORY);
+    }
+
+    /// What `batch` takes of a leader's time for dealing. One that its origin has dealt has yet to pass only the ledger.
+    pub fn dealing_bytes(&self, batch: &BatchRef) -> usize {
+        let is_dealt = self.pool.get(batch.id).is_some_and(|held| held.dealt_by == Some(batch.source));
+        batch.id.bytes as usize / if is_dealt { 2 } else { 1 }
     }
 
     /// Drops the batches that `step` has used, and returns those that had to be fetched. It was proposed `age` ago.

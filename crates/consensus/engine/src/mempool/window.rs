@@ -36,6 +36,11 @@ impl Window {
         }
     }
 
+    /// Leaves `time` out of the gap before the next commit.
+    pub fn skip(&mut self, time: Duration) {
+        self.last_commit = self.last_commit + time;
+    }
+
     /// Whether batches have lately queued for longer than a burst or a change of leader explains.
     pub fn is_congested(&self, now: Time) -> bool {
         let (first, last) = self.queued;

@@ -3,6 +3,7 @@
 mod clock;
 pub mod debt;
 mod distances;
+mod pursuit;
 mod slowness;
 #[cfg(test)]
 mod tests;
@@ -16,6 +17,7 @@ use switchyard_types::*;
 use self::clock::{Clock, Reading, offset_us, time_at};
 use self::debt::Debt;
 use self::distances::Distances;
+use self::pursuit::Pursuit;
 use self::slowness::Slowness;
 use crate::PeerStatus;
 use crate::line::Line;
@@ -55,6 +57,7 @@ pub struct Peer {
     /// How long its writes have lately taken.
     pub sync_time: Duration,
     pub position: Position,
+    pub pursuit: Pursuit,
     /// Since when the peer has stayed ahead: each of its heartbeats has found this validator short of the last.
     pub ahead_since: Option<Time>,
     /// When it sent its last heartbeat, if that showed this validator's chain and no later recovery.
@@ -223,9 +226,11 @@ impl Peers {
     pub fn take_heartbeat(&mut self, now: Time, from: ValidatorId, heartbeat: &Heartbeat, own: Position) {
         let travel = self.distance(from) / 2;
         let distance = self.distances.to(from);
+        let news_time = heartbeat_interval(self.committee) + self.round_trip();
         let peer = &mut self[from];
         let still_ahead = peer.ahead_since.filter(|_| peer.position > own);
         peer.ahead_since = (heartbeat.position > own).then(|| still_ahead.unwrap_or(now));
+        peer.pursuit.follow(now, heartbeat.position, own, news_time);
         let is_same_link = peer.echo.map(|(_, arrived)| arrived) >= peer.linked_since;
         if peer.voting && !heartbeat.voting && is_same_link {
             peer.lapsed.sight(now, LAPSE_FIRST, LAPSE_MAX);

@@ -149,6 +149,10 @@ impl Hand {
 
     pub fn add_plan(&mut self, plan: Plan) {
         let own = plan.circle_of(self.me);
+        // What was dealt while this validator was left out is fetched, and not asked for in pieces.
+        if self.plans.back().is_some_and(|(_, circle)| circle.is_none()) {
+            self.newest = self.newest.max(plan.dealt);
+        }
         self.plans.push_back((Arc::new(plan), own));
         if self.plans.len() > PLANS_KEPT {
             self.plans.pop_front();

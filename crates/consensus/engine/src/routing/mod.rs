@@ -237,12 +237,11 @@ impl Router {
         let Company { live, voters, sound, .. } = self.company;
         // Everybody waits for the leader, so an origin spares it.
         let demerit = |member| {
-            let is_spared = !sound.contains(member) || self.leader == Some(member);
-            (!voters.contains(member), self.bench.remaining(now, member), is_spared)
+            (!voters.contains(member), self.bench.remaining(now, member), self.leader == Some(member))
         };
         let mut choices = std::iter::once(&self.sites)
             .chain(&self.rough_sites)
-            .map(|sites| sites.circles(self.me, live, demerit));
+            .map(|sites| sites.circles(self.me, live, sound, demerit));
         choices.find(|circles| !circles.is_empty()).unwrap_or_default()
     }
 
@@ -461,7 +460,8 @@ impl Router {
 
     pub fn take_heartbeat(&mut self, now: Time, from: ValidatorId, heartbeat: &Heartbeat) {
         self.bench.take_blame(from, heartbeat.blamed);
-        if let Some(hand) = self.hands.get_mut(&from) {
+        let is_served = |hand: &&mut Hand| hand.newest_plan().circle_of(self.me).is_some();
+        if let Some(hand) = self.hands.get_mut(&from).filter(is_served) {
             hand.expect(now, heartbeat.dealt);
         }
     }

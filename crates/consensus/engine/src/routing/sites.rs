@@ -87,6 +87,7 @@ impl Sites {
         &self,
         author: ValidatorId,
         live: ValidatorSet,
+        sound: ValidatorSet,
         demerit: impl Fn(ValidatorId) -> D,
     ) -> Vec<Circle> {
         let mut sites = BTreeMap::<_, Vec<_>>::new();
@@ -102,7 +103,7 @@ impl Sites {
                 let members: Vec<_> = members.filter(|&its| its == author || live.contains(its)).collect();
                 let place = if members.contains(&author) { 0 } else { circles.len() };
                 if !members.is_empty() {
-                    circles.insert(place, circle(members, author, &demerit));
+                    circles.insert(place, circle(members, author, sound, &demerit));
                 }
             }
         }
@@ -112,13 +113,20 @@ impl Sites {
 
 /// All with no demerit serve, and those with the least make up half of the circle. The author is busy enough, so it
 /// serves only where it is alone.
+///
+/// A few that are not `sound` are spared too. Many are a sign that the work is too much, and fewer would do it worse.
 fn circle<D: Ord + Default>(
     mut relays: Vec<ValidatorId>,
     author: ValidatorId,
+    sound: ValidatorSet,
     demerit: impl Fn(ValidatorId) -> D,
 ) -> Circle {
+    let is_flawless = |&&member: &&ValidatorId| sound.contains(member) && demerit(member) == D::default();
+    let spares = relays.iter().filter(is_flawless).count() >= relays.len() * 3 / 4;
+    let demerit = |member| (demerit(member), spares && !sound.contains(member));
     relays.sort_by_key(|&member| (member == author, demerit(member)));
-    let able = relays.iter().filter(|&&member| member != author && demerit(member) == D::default()).count();
+    let able =
+        relays.iter().filter(|&&member| member != author && demerit(member) == Default::default()).count();
     let mut rest = relays.split_off(able.max(relays.len().div_ceil(2)));
     // A new order alone should make no new plan.
     relays.sort_unstable();
@@ -142,7 +150,8 @@ mod tests {
                     Some(ms(if one.0 % 4 == other.0 % 4 { within_site } else { 70 }))
                 });
             }
-            sites.circles(ValidatorId(0), committee.validators().collect(), |_| ()).len()
+            let all = committee.validators().collect();
+            sites.circles(ValidatorId(0), all, all, |_| ()).len()
         };
         assert_eq!([circles_after(2, 1), circles_after(20, 60), circles_after(20, 60)], [4, 4, 0]);
     }

@@ -102,6 +102,14 @@ impl Replica {
         checked.into_iter().for_each(|(_, quorum)| self.commit(quorum, host));
     }
 
+    /// Whether the leader should propose nothing until its panel has caught up. More would not hurry a slow panel, and
+    /// behind a stalled one it would take the room that the next view needs.
+    pub fn awaits_panel(&self, now: Time, host: &dyn Host) -> bool {
+        let is_late =
+            |(prepared, _)| self.backlog.age_beyond(now, prepared) > QUORUM_SLACK / 3 + host.round_trip();
+        self.narrow.awaited.is_some_and(is_late)
+    }
+
     /// Complains of a panel that has stopped preparing, and of a leader that narrows before its time.
     pub fn watch_panel(&mut self, now: Time, host: &mut dyn Host) {
         let Some((tip, seating)) = self.tip.and_then(|tip| Some((tip, self.seating_of(tip, host)?))) else {

@@ -24,8 +24,10 @@ const MAP_INTERVAL: Duration = Duration::from_millis(250);
 const STEP_EFFORT: usize = 500;
 /// How long a leader must look misplaced before it is asked to go. It always takes a second map.
 const PATIENCE: Duration = Duration::from_millis(700);
-/// A leader that was well placed gets half that time on top, up to this. Machines are often slow for a moment.
-const PATIENCE_EARNED_MAX: Duration = Duration::from_secs(5);
+/// A change of leader doubles the slowest waits, and its cause is often a machine that is slow for some seconds. So a
+/// leader that was well placed gets half that time on top, up to this times its waits over what another would save.
+/// For example, it stays 20 s more if another would save a quarter.
+const PATIENCE_EARNED: Duration = Duration::from_secs(5);
 /// A large network's leader is so busy that it looks further away than its neighbours, as any successor would. So for
 /// each validator beyond the landmarks it may look this much worse, once it has had time to be found misplaced.
 const ALLOWANCE_PER_VALIDATOR: Duration = Duration::from_micros(250);
@@ -40,7 +42,7 @@ const WIDE_FOR_LONG: Duration = Duration::from_secs(8);
 /// The first probation of each kind.
 const BENCH_FIRST: Duration = Duration::from_secs(10);
 const LATE_FIRST: Duration = Duration::from_secs(1);
-const WIDE_FIRST: Duration = Duration::from_millis(250);
+const WIDE_FIRST: Duration = Duration::from_secs(2);
 const MOVE_FIRST: Duration = Duration::from_millis(250);
 const BACKSTOP_FIRST: Duration = Duration::from_secs(10);
 const BACKSTOP_LONGEST: Duration = Duration::from_secs(640);
@@ -140,8 +142,8 @@ pub struct Schedule {
 struct Tenure {
     leader: ValidatorId,
     since: Time,
-    /// Present while the surveys find it misplaced.
-    ends_at: Option<Time>,
+    /// Since when the surveys have found it misplaced, and when it should go.
+    misplaced: Option<(Time, Time)>,
 }
 
 impl Schedule {
@@ -212,22 +214,28 @@ impl Schedule {
         let is_finished = self.survey(now, host);
         let Some(leader) = leader else { return false };
         let known = self.tenure.take().filter(|tenure| tenure.leader == leader);
-        let mut tenure = known.unwrap_or(Tenure { leader, since: now, ends_at: None });
+        let mut tenure = known.unwrap_or(Tenure { leader, since: now, misplaced: None });
         if is_finished {
-            let least = PATIENCE.max(self.map_interval() * 3 / 2);
-            let patience = least + ((now - tenure.since) / 2).min(PATIENCE_EARNED_MAX);
-            let ends_at = tenure.ends_at.unwrap_or(now + patience);
             let is_excused =
                 now - tenure.since < SEATING_GRACE || self.reputation.wide.may_hold(now, SEATING_GRACE);
             let delivered = if is_excused { self.wait_under(leader) } else { self.wait_with(leader, panel) };
             let crowd = self.committee.size().saturating_sub(LANDMARKS_MAX) as u32;
             let allowance = ALLOWANCE_PER_VALIDATOR * crowd * u32::from(now - tenure.since > ALLOWANCE_AFTER);
-            let tolerated = self
-                .least_wait(now, host)
-                .map(|least| least + (least / 40).max(Duration::from_millis(5)) + allowance);
-            tenure.ends_at = (tolerated.is_some() && delivered > tolerated).then_some(ends_at);
+            let is_worse = |&(delivered, least): &(Duration, Duration)| {
+                delivered > least + (least / 40).max(Duration::from_millis(5)) + allowance
+            };
+            tenure.misplaced =
+                delivered.zip(self.least_wait(now, host)).filter(is_worse).map(|(delivered, least)| {
+                    let from = tenure.misplaced.map_or(now, |(from, _)| from);
+                    let earned_max = PATIENCE_EARNED.mul_f64(delivered.div_duration_f64(delivered - least));
+                    (
+                        from,
+                        from + PATIENCE.max(self.map_interval() * 3 / 2)
+                            + ((from - tenure.since) / 2).min(earned_max),
+                    )
+                });
         }
-        let is_over = self.tenure.insert(tenure).ends_at.is_some_and(|end| now >= end);
+        let is_over = self.tenure.insert(tenure).misplaced.is_some_and(|(_, end)| now >= end);
         let is_slow = || host.standing(leader) == Standing::Slow && self.least_wait(now, host).is_some();
         (is_over || is_slow()) && self.reputation.do_places_count(now)
     }

@@ -1,0 +1,31 @@
+//! How long a peer takes to get where this validator has been. A count of blocks would not tell, since a heavy load or a
+//! backlog makes many at once.
+
+use std::time::Duration;
+
+use switchyard_types::Time;
+
+use crate::wire::Position;
+
+#[derive(Clone, Default)]
+pub struct Pursuit {
+    /// A position that the peer has yet to reach, and when this validator was there.
+    goal: Option<(Position, Time)>,
+    /// It falls only when a goal is reached.
+    pub behind: Duration,
+}
+
+impl Pursuit {
+    /// Takes the position in a heartbeat. A peer that keeps up may need `news_time` to say so.
+    pub fn follow(&mut self, now: Time, its: Position, own: Position, news_time: Duration) {
+        if its >= own {
+            return *self = Self::default();
+        }
+        let (goal, since) = *self.goal.get_or_insert((own, now));
+        let taken = (now - since).saturating_sub(news_time);
+        self.behind = if its >= goal { taken.min(self.behind) } else { taken.max(self.behind) };
+        if its >= goal {
+            self.goal = Some((own, now));
+        }
+    }
+}
