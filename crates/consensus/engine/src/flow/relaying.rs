@@ -26,7 +26,8 @@ impl Core {
         // One that is far behind has no room for the newest batches, and will fetch them when it gets there.
         let has_use =
             |&its: &ValidatorId| peers.is_live(now, its) && peers[its].pursuit.behind <= PIECE_LIFETIME;
-        let live: ValidatorSet = peers.committee().validators().filter(has_use).collect();
+        let live: ValidatorSet =
+            self.chain.epochs.current().committee().validators().filter(has_use).collect();
         let at_least = |standing| live.iter().filter(|&its| self.standing(its) <= standing).collect();
         let slow = live.iter().filter(|&its| peers[its].slow).collect();
         let company =

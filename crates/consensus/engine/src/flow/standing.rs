@@ -85,7 +85,7 @@ impl Core {
     /// The only peers to catch up from, if not all will do. Just after a start there are none, until so many have
     /// been heard that one of them took part in any recovery, and that is proved.
     pub(super) fn guides(&self) -> Option<ValidatorSet> {
-        let (epoch, wary) = (self.chain.epochs.current(), self.recovery.is_young(self.now));
+        let (epoch, wary) = (self.proved_epochs().current(), self.recovery.is_young(self.now));
         let has_heard_enough = || self.heard().count() > epoch.committee().size() - epoch.quorum();
         if self.is_lost() && !self.recovery.is_drafted
             || wary && (!has_heard_enough() || self.lineages.lacks_any_proof(&self.chain.epochs))
@@ -106,7 +106,7 @@ impl Core {
     pub(super) fn is_lost(&self) -> bool {
         self.is_following()
             && !self.lineages.remembers
-            && !self.lineages.is_informed(&self.chain.epochs)
+            && !self.lineages.is_informed(self.proved_epochs())
             && !self.recovery.is_summoned
     }
 
@@ -146,6 +146,11 @@ impl Core {
             self.lineages.remembered.as_ref().and_then(|its| its.version_beyond(own, &decision.base));
         if let Some(version) = activated.filter(|_| activated > decision.undone.version) {
             return Err(Objection::LowerVersion { version });
+        }
+        let mut sets =
+            self.lineages.remembered.iter().flat_map(|its| its.member_sets_beyond(own, &decision.base));
+        if sets.any(|set| !decision.undone.member_sets.contains(&set)) {
+            return Err(Objection::OtherMembers);
         }
         self.lineages.take_decision(decision);
         Ok(())

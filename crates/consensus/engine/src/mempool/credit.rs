@@ -23,7 +23,11 @@ pub struct Credit {
 
 impl Credit {
     pub fn new(committee: Committee) -> Self {
-        Self { committed: VecDeque::new(), bytes_of: vec![0; committee.size()], bytes: 0 }
+        Self { committed: VecDeque::new(), bytes_of: vec![0; committee.numbers()], bytes: 0 }
+    }
+
+    pub fn reseat(&mut self, committee: Committee) {
+        self.bytes_of.resize_with(committee.numbers(), Default::default);
     }
 
     pub fn note_commit(&mut self, BatchRef { id, source }: BatchRef) {

@@ -56,7 +56,7 @@ fn price(bytes: usize) -> Duration {
 
 impl Rations {
     pub fn new(committee: Committee) -> Self {
-        let debts = vec![Debt::default(); committee.size()];
+        let debts = vec![Debt::default(); committee.numbers()];
         Self {
             debts,
             known_to_doors: Timestamp(0),
@@ -66,6 +66,10 @@ impl Rations {
             stale_fences: vec![Time(0); KEY_RECORDS],
             stale_generation: Time(0),
         }
+    }
+
+    pub fn reseat(&mut self, committee: Committee) {
+        self.debts.resize_with(committee.numbers(), Default::default);
     }
 
     fn note_new_keys(&mut self, now: Time, step: &Step) {

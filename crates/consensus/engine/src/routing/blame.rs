@@ -81,9 +81,15 @@ impl Bench {
         let (blame, probations) = (ValidatorSet::default(), Probation::default());
         Self {
             committee,
-            blame: vec![blame; committee.size()],
-            probations: vec![probations; committee.size()],
+            blame: vec![blame; committee.numbers()],
+            probations: vec![probations; committee.numbers()],
         }
+    }
+
+    pub fn reseat(&mut self, committee: Committee) {
+        self.committee = committee;
+        self.blame.resize_with(committee.numbers(), Default::default);
+        self.probations.resize_with(committee.numbers(), Default::default);
     }
 
     pub fn take_blame(&mut self, from: ValidatorId, blamed: ValidatorSet) {
@@ -93,8 +99,12 @@ impl Bench {
     /// Benches each relay that most of its own circle blame, or more validators than can lie. This validator's `own`
     /// blame counts like a peer's.
     pub fn review(&mut self, now: Time, plan: &Plan, own: ValidatorSet) {
-        let blaming: Vec<_> =
-            self.committee.validators().zip(&self.blame).filter(|(_, its)| !its.is_empty()).collect();
+        let blaming: Vec<_> = self
+            .committee
+            .validators()
+            .map(|its| (its, &self.blame[its.index()]))
+            .filter(|(_, its)| !its.is_empty())
+            .collect();
         if blaming.is_empty() {
             return;
         }

@@ -66,8 +66,16 @@ pub struct Reputation {
 impl Reputation {
     pub fn new(committee: Committee) -> Self {
         let (each, wide, moves) =
-            (vec![Probation::default(); committee.size()], Probation::default(), Probation::default());
+            (vec![Probation::default(); committee.numbers()], Probation::default(), Probation::default());
         Self { bench: each.clone(), late: each, wide, moves, backstop: moves, rotation: Rotation::default() }
+    }
+
+    /// A newcomer has failed at nothing.
+    fn among(mut self, committee: Committee) -> Self {
+        for each in [&mut self.bench, &mut self.late] {
+            each.resize(committee.numbers(), Probation::default());
+        }
+        self
     }
 
     pub fn leader_failed(&mut self, now: Time, leader: ValidatorId) {
@@ -149,7 +157,7 @@ struct Tenure {
 impl Schedule {
     pub fn new(start: &Start, protocol: &Protocol) -> Self {
         Self {
-            reputation: start.reputation.clone(),
+            reputation: start.reputation.clone().among(start.committee),
             committee: start.committee,
             model: protocol.model,
             has_panels: !protocol.panel_votes.is_empty(),
@@ -264,7 +272,7 @@ impl Schedule {
         let drift = Drift::measure(self.committee, &validators, host);
         let distance = |one, other| Some(drift.believe(host.distance(one, other)?));
         let map = Map::draw(self.committee, self.model, &validators, distance)?;
-        Some(Survey { map, drift, sites_done: 0, waits: vec![None; self.committee.size()] })
+        Some(Survey { map, drift, sites_done: 0, waits: vec![None; self.committee.numbers()] })
     }
 
     /// True if that was the last of them.
@@ -323,7 +331,7 @@ impl Schedule {
             }
             Standing::Fit => Merit::Fit,
         };
-        self.committee.validators().map(merit).collect()
+        (0..self.committee.numbers() as u16).map(ValidatorId).map(merit).collect()
     }
 
     /// Those that may sit on a panel.
