@@ -4,16 +4,20 @@
 mod checks;
 mod clients;
 mod crowds;
+mod failover;
 mod faults;
 mod gateway;
 mod jobs;
 mod lifecycle;
 mod limited;
 mod machine;
+mod members;
 mod progress;
 mod schemers;
+mod theft;
 mod wires;
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
@@ -23,13 +27,15 @@ pub use crowds::{Crowd, CrowdId, Figures, Tally, Usage};
 pub use faults::Backup;
 use machine::{Job, Process};
 pub use machine::{Machine, MachineId};
+pub use members::Change;
 use switchyard_engine::budget::{Budget, usual_cap_bytes};
 use switchyard_engine::{EngineStatus, Input, Phase};
 use switchyard_protocol::Protocol;
 use switchyard_types::*;
+pub use theft::Theft;
 
 use crate::agenda::Agenda;
-use crate::hardware::Downlink;
+use crate::hardware::{Downlink, Thread};
 use crate::liars::Overheard;
 use crate::*;
 
@@ -41,6 +47,8 @@ const GENESIS_TIME: Timestamp = Timestamp(1_800_000_000_000_000);
 pub struct Setup {
     pub seed: u64,
     pub validators: usize,
+    /// So many of the last validators are no founders. They run from the start, and wait to be admitted.
+    pub newcomers: usize,
     pub protocol: &'static str,
     /// That of the genesis. The validators upgrade an older one.
     pub version: FormatVersion,
@@ -70,6 +78,7 @@ impl Setup {
         Self {
             seed: 0,
             validators,
+            newcomers: 0,
             protocol,
             version: FormatVersion::NEWEST,
             delay_max: Duration::from_millis(20),
@@ -98,6 +107,10 @@ impl Setup {
         }
     }
 
+    pub fn founders(&self) -> Committee {
+        Committee::new(self.validators - self.newcomers)
+    }
+
     pub fn budget(&self) -> Budget {
         let committee = Committee::new(self.validators);
         let least = Budget::new(0, committee).expect_err("nothing fits in no room").needed_bytes;
@@ -121,6 +134,12 @@ enum Event {
     },
     Clients,
     Crowd(CrowdId),
+    /// The thread loses its core, if the theft that `began` then goes on.
+    Theft {
+        machine: MachineId,
+        thread: Thread,
+        began: Time,
+    },
 }
 
 pub struct Cluster {
@@ -140,6 +159,8 @@ pub struct Cluster {
     network_id: NetworkId,
     clients: clients::Clients,
     crowds: Vec<crowds::Paying>,
+    /// For each machine that has ever been robbed, the theft that goes on and when it began.
+    thefts: BTreeMap<MachineId, Option<(Theft, Time)>>,
     checks: checks::Checks,
     /// By machine, with room for twins. Empty on unlimited hardware.
     downlinks: Vec<Downlink>,
@@ -158,7 +179,7 @@ impl Cluster {
         switchyard_crypto::remember_good_signatures();
         let (committee, model) = (Committee::new(setup.validators), protocol(setup.protocol).model);
         let keys = TestNetwork::new(0, ACCOUNTS, OPENING_BALANCE);
-        let genesis = keys.genesis(committee, setup.protocol, model, GENESIS_TIME);
+        let genesis = keys.genesis(setup.founders(), setup.protocol, model, GENESIS_TIME);
         let genesis = Genesis { version: setup.version.0.into(), ..genesis };
         let accounts: Vec<_> =
             (0..ACCOUNTS).filter_map(|account| genesis.account(AccountId(account))).collect();
@@ -177,6 +198,7 @@ impl Cluster {
             network_id: genesis.id(),
             clients: clients::Clients::new(keys),
             crowds: Vec::new(),
+            thefts: BTreeMap::new(),
             checks: Default::default(),
             downlinks: setup.hardware.map(downlinks).unwrap_or_default(),
             usage: Usage::default(),
@@ -221,6 +243,7 @@ impl Cluster {
                 Some(Event::Job { .. }) => {}
                 Some(Event::Clients) => self.run_clients(),
                 Some(Event::Crowd(crowd)) => self.run_crowd(crowd),
+                Some(Event::Theft { machine, thread, began }) => self.run_theft(machine, thread, began),
                 None => return false,
             }
         }
