@@ -6,13 +6,17 @@ use std::time::Duration;
 
 use switchyard_protocol::*;
 
-/// When each sequence beyond the anchor first had a ready proposal of this view.
+/// When each sequence beyond the anchor first had a ready proposal of this view, and the bytes of its batches.
 #[derive(Default)]
-pub struct Backlog(BTreeMap<Sequence, Time>);
+pub struct Backlog(BTreeMap<Sequence, (Time, usize)>);
 
 impl Backlog {
-    pub fn add(&mut self, now: Time, sequence: Sequence) {
-        self.0.entry(sequence).or_insert(now);
+    pub fn add(&mut self, now: Time, ready: &Proposal) {
+        self.0.entry(ready.sequence).or_insert((now, ready.batch_bytes()));
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.values().map(|(_, bytes)| bytes).sum()
     }
 
     pub fn settle(&mut self, certified: Sequence) {
@@ -21,6 +25,6 @@ impl Backlog {
 
     /// How long the first proposal after `reached` has been ready.
     pub fn age_beyond(&self, now: Time, reached: Sequence) -> Duration {
-        self.0.range(reached.next()..).next().map_or(Duration::ZERO, |(_, since)| now - *since)
+        self.0.range(reached.next()..).next().map_or(Duration::ZERO, |(_, (since, _))| now - *since)
     }
 }

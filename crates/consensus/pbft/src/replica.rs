@@ -248,7 +248,7 @@ impl Module for Replica {
                 self.on_prepared(now, quorum, host);
             }
             Event::Certified(anchor) => self.on_certified(now, anchor),
-            Event::Ready(ready) if ready.round == self.view => self.backlog.add(now, ready.sequence),
+            Event::Ready(ready) if ready.round == self.view => self.backlog.add(now, &ready),
             Event::Timer => self.on_timer(now, host),
             Event::Suspect(leader, reason) if leader == self.leader() => {
                 self.backstop.on_suspicion(leader, reason, &mut self.schedule.reputation, host);

@@ -4,9 +4,13 @@ use bytes::Bytes;
 use switchyard_protocol::Recipient;
 
 use super::*;
+use crate::budget::serving_time;
 use crate::sync::fetcher::Fetching;
 use crate::sync::server::answer_from_memory;
 use crate::wire::{Lane, Offer, Position, Request};
+
+/// If a third of 49 validators catch up at once, the others still give each about 160,000 transfers a second.
+const STRAINED_ASKERS_MAX: usize = 4;
 
 impl Core {
     pub(super) fn fetch_missing(&mut self) {
@@ -75,10 +79,24 @@ impl Core {
         }
     }
 
+    /// Any more askers share the rate of so many. After a mass restart the network needs every validator that stayed up, so
+    /// a strained one serves less, and one that is far more strained than the others leaves the work to them.
+    fn askers_served_in_full(&self) -> usize {
+        match self.peers[self.me()].strain {
+            strain if strain <= tuning::STRAIN_IGNORED / 2 => usize::MAX,
+            strain if strain <= tuning::STRAIN_IGNORED.max(self.peers.usual_strain(self.now) * 3 / 2) => {
+                STRAINED_ASKERS_MAX
+            }
+            _ => 1,
+        }
+    }
+
     pub fn on_served(&mut self, peer: ValidatorId, frames: Vec<Bytes>, read_bytes: usize) {
         let bytes = frames.iter().map(Bytes::len).sum();
-        self.server.finish(self.now, peer, read_bytes.max(bytes), |sharers| {
-            self.peers.line.copy_time(bytes * sharers)
+        let (cost_bytes, askers_max) = (read_bytes.max(bytes), self.askers_served_in_full());
+        self.server.finish(self.now, peer, cost_bytes, |sharers| {
+            let processor_time = serving_time(self.peers.committee(), cost_bytes * sharers / askers_max);
+            self.peers.line.copy_time(bytes * sharers).max(processor_time)
         });
         for frame in frames {
             self.outbox.push(Output::Send { to: Recipient::One(peer), lane: Lane::Bulk, frame });

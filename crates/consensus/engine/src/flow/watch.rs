@@ -149,9 +149,15 @@ impl Core {
         Some(silent.max(unproposed.since + self.outlook().trip).max(seated))
     }
 
-    /// The same for a panel: it has made no quorum, and more of its members are silent than it can spare.
+    /// The same for a panel: it has made no quorum, and more of its members are silent than it can spare. Nobody waits for
+    /// members whose links have closed.
     fn panel_frozen_from(&self) -> Option<Time> {
         let (panel, submitted) = (self.epoch.panel?, self.own_batches.oldest()?);
+        let is_linked =
+            |&member: &ValidatorId| member == self.me() || self.peers[member].linked_since.is_some();
+        if panel.iter().filter(is_linked).count() < self.peers.committee().panel_quorum(panel.len()) {
+            return Some(self.now);
+        }
         let heard = |member| if member == self.me() { Some(self.now) } else { self.peers[member].heard };
         let mut heard: Vec<_> = panel.iter().map(heard).collect();
         heard.sort_unstable();

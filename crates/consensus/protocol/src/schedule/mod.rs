@@ -24,10 +24,8 @@ const MAP_INTERVAL: Duration = Duration::from_millis(250);
 const STEP_EFFORT: usize = 500;
 /// How long a leader must look misplaced before it is asked to go. It always takes a second map.
 const PATIENCE: Duration = Duration::from_millis(700);
-/// A change of leader doubles the slowest waits, and its cause is often a machine that is slow for some seconds. So a
-/// leader that was well placed gets half that time on top, up to this times its waits over what another would save.
-/// For example, it stays 20 s more if another would save a quarter.
-const PATIENCE_EARNED: Duration = Duration::from_secs(5);
+/// A leader that was well placed gets half that time on top, up to this. Machines are often slow for a moment.
+const PATIENCE_EARNED_MAX: Duration = Duration::from_secs(5);
 /// A large network's leader is so busy that it looks further away than its neighbours, as any successor would. So for
 /// each validator beyond the landmarks it may look this much worse, once it has had time to be found misplaced.
 const ALLOWANCE_PER_VALIDATOR: Duration = Duration::from_micros(250);
@@ -42,10 +40,13 @@ const WIDE_FOR_LONG: Duration = Duration::from_secs(8);
 /// The first probation of each kind.
 const BENCH_FIRST: Duration = Duration::from_secs(10);
 const LATE_FIRST: Duration = Duration::from_secs(1);
-const WIDE_FIRST: Duration = Duration::from_secs(2);
+const WIDE_FIRST: Duration = Duration::from_millis(250);
 const MOVE_FIRST: Duration = Duration::from_millis(250);
 const BACKSTOP_FIRST: Duration = Duration::from_secs(10);
 const BACKSTOP_LONGEST: Duration = Duration::from_secs(640);
+/// A panel's stall counts once for each so many bytes that it held up, up to so many times.
+const STALL_BYTES: usize = 512 << 10;
+const STALL_WEIGHT_MAX: usize = 8;
 
 /// What has failed lately. It passes from each epoch's module to the next, and is lost in a restart.
 #[derive(Clone, Debug)]
@@ -103,9 +104,10 @@ impl Reputation {
         self.late[member.index()].strike(now, LATE_FIRST);
     }
 
-    /// A panel has stalled its view.
-    pub fn panel_stalled(&mut self, now: Time) {
-        self.wide.strike(now, WIDE_FIRST);
+    /// A panel has stalled its view, with so many bytes of batches behind it. The more they are, the longer the network
+    /// needs to work them off, and a second stall before that would add to the same waits.
+    pub fn panel_stalled(&mut self, now: Time, stalled_bytes: usize) {
+        self.wide.strike(now, WIDE_FIRST * (stalled_bytes / STALL_BYTES).clamp(1, STALL_WEIGHT_MAX) as u32);
     }
 
     pub fn wide(&self) -> Probation {
@@ -232,20 +234,32 @@ impl Schedule {
             let is_worse = |&(delivered, least): &(Duration, Duration)| {
                 delivered > least + (least / 40).max(Duration::from_millis(5)) + allowance
             };
+            let from = tenure.misplaced.map_or(now, |(from, _)| from);
+            let waits = delivered.zip(self.least_wait(now, host)).filter(is_worse);
             tenure.misplaced =
-                delivered.zip(self.least_wait(now, host)).filter(is_worse).map(|(delivered, least)| {
-                    let from = tenure.misplaced.map_or(now, |(from, _)| from);
-                    let earned_max = PATIENCE_EARNED.mul_f64(delivered.div_duration_f64(delivered - least));
-                    (
-                        from,
-                        from + PATIENCE.max(self.map_interval() * 3 / 2)
-                            + ((from - tenure.since) / 2).min(earned_max),
-                    )
-                });
+                waits.map(|waits| (from, from + self.patience(leader, from - tenure.since, waits)));
         }
         let is_over = self.tenure.insert(tenure).misplaced.is_some_and(|(_, end)| now >= end);
         let is_slow = || host.standing(leader) == Standing::Slow && self.least_wait(now, host).is_some();
         (is_over || is_slow()) && self.reputation.do_places_count(now)
+    }
+
+    /// How long a misplaced `leader` stays, after it has `served` well for some time.
+    ///
+    /// A change of leader doubles the slowest waits, and so does the change back. Members that are slow or restart soon
+    /// return. So unless the leader's own round trips have grown, the patience is the longer, the less a change would gain.
+    /// For example, it is four times as long if that is a quarter of the wait.
+    fn patience(
+        &self,
+        leader: ValidatorId,
+        served: Duration,
+        (delivered, least): (Duration, Duration),
+    ) -> Duration {
+        let gain = delivered - least;
+        let is_own_fault =
+            self.finished.as_ref().is_some_and(|survey| survey.drift.excess(leader) * 2 > gain);
+        let weight = if is_own_fault { 1.0 } else { delivered.div_duration_f64(gain) };
+        PATIENCE.max(self.map_interval() * 3 / 2) + (served / 2).min(PATIENCE_EARNED_MAX.mul_f64(weight))
     }
 
     /// What clients would wait under `leader`, if another is better placed.
