@@ -15,8 +15,8 @@ impl Backlog {
         self.0.entry(ready.sequence).or_insert((now, ready.batch_bytes()));
     }
 
-    pub fn bytes(&self) -> usize {
-        self.0.values().map(|(_, bytes)| bytes).sum()
+    pub fn bytes_beyond(&self, reached: Sequence) -> usize {
+        self.0.range(reached.next()..).map(|(_, (_, bytes))| bytes).sum()
     }
 
     pub fn settle(&mut self, certified: Sequence) {

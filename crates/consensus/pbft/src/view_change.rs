@@ -280,7 +280,7 @@ impl Replica {
         if self.narrow.panel.is_some()
             && (self.leader_of(view) == leader || self.complains_of(now, Grievance::PanelStalled))
         {
-            self.schedule.reputation.panel_stalled(now, self.backlog.bytes());
+            self.schedule.reputation.panel_stalled(now, self.backlog.bytes_beyond(self.locked().sequence));
         }
         (self.narrow, self.chair) = (Narrow::default(), Chair::new(self.committee));
         (self.complained, self.late) = Default::default();

@@ -86,7 +86,7 @@ impl Core {
         let (overdue, holdings) = self.overdue();
         let tells =
             self.heartbeats.tells(now, &overdue, &holdings, self.peers.linked().len(), &self.peers.line);
-        let mut heartbeat = Heartbeat {
+        let heartbeat = Heartbeat {
             position: self.chain.position(),
             voting,
             cramped: self.chain.tree.is_cramped(),
@@ -99,8 +99,6 @@ impl Core {
             withholders: self.mempool.quarantine.named(now),
             ..Heartbeat::default()
         };
-        self.router.report(&mut heartbeat);
-        messages::leave_out_newcomers(&mut heartbeat, self.chain.epochs.current().committee());
         let last = std::mem::replace(&mut self.heartbeats.newest, heartbeat);
         let news = |its: &Heartbeat| (its.position.epoch, its.voting, its.cramped, its.withholders);
         let is_urgent = news(&last) != news(&self.heartbeats.newest) || self.heartbeats.newest.has_reports();
@@ -143,7 +141,7 @@ impl Core {
 
     fn send_heartbeat(&mut self, peer: ValidatorId, lane: Lane) {
         let now = self.now;
-        let heartbeat = Heartbeat {
+        let mut heartbeat = Heartbeat {
             position: self.chain.position(),
             lineage: self.lineages.lineage_for(
                 peer,
@@ -159,6 +157,8 @@ impl Core {
             ping: self.peers.distances.ping(now, peer),
             ..self.heartbeats.newest.clone()
         };
+        self.router.report(peer, &mut heartbeat);
+        messages::leave_out_newcomers(&mut heartbeat, self.chain.epochs.current().committee());
         self.outbox.send_on(Recipient::One(peer), lane, &Message::Heartbeat(Box::new(heartbeat)));
         self.send_newest_votes(peer);
     }

@@ -96,8 +96,8 @@ impl Bench {
         self.blame[from.index()] = blamed;
     }
 
-    /// Benches each relay that most of its own circle blame, or more validators than can lie. This validator's `own`
-    /// blame counts like a peer's.
+    /// Benches each relay that most of its own circle blame, and each dealer that more blame than can lie. Other relays
+    /// serve no far validator, so such blame of them proves nothing. This validator's `own` blame counts like a peer's.
     pub fn review(&mut self, now: Time, plan: &Plan, own: ValidatorSet) {
         let blaming: Vec<_> = self
             .committee
@@ -108,14 +108,15 @@ impl Bench {
         if blaming.is_empty() {
             return;
         }
-        for circle in &plan.circles {
+        for (place, circle) in plan.circles.iter().enumerate() {
             let members: ValidatorSet = circle.members().collect();
             for &relay in &circle.relays {
                 let accusers =
                     blaming.iter().filter(|(_, its)| its.contains(relay)).map(|(accuser, _)| *accuser);
                 let all = accusers.clone().count() + usize::from(own.contains(relay));
                 let near = accusers.filter(|&accuser| members.contains(accuser)).count();
-                let is_blamed = all > self.committee.liars_max() || 2 * near >= members.len().max(2) - 1;
+                let is_blamed =
+                    place == 0 && all > self.committee.liars_max() || 2 * near >= members.len().max(2) - 1;
                 if is_blamed {
                     self.probations[relay.index()].sight(now, RELAY_BENCH_FIRST, RELAY_BENCH_MAX);
                 }

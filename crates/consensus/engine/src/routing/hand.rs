@@ -75,6 +75,8 @@ pub struct Hand {
     later: Later,
     wants: BTreeMap<u64, Want>,
     missed: BTreeMap<u64, Miss>,
+    /// How the relays have done for this author alone.
+    pub misses: Misses,
     keys: ToldKeys,
     /// It passes to the same author's next hand.
     pub ration: Ration,
@@ -135,6 +137,7 @@ impl Hand {
             later: Later::default(),
             wants,
             missed: BTreeMap::new(),
+            misses: Misses::default(),
             keys: ToldKeys::default(),
             ration,
         };
@@ -149,6 +152,7 @@ impl Hand {
 
     pub fn add_plan(&mut self, plan: Plan) {
         let own = plan.circle_of(self.me);
+        self.misses.keep_relays_of(&plan);
         // What was dealt while this validator was left out is fetched, and not asked for in pieces.
         if self.plans.back().is_some_and(|(_, circle)| circle.is_none()) {
             self.newest = self.newest.max(plan.dealt);
@@ -399,7 +403,12 @@ impl Hand {
     /// Counts against its relays each piece that has still not come a while after the asking. True if there were any.
     pub fn judge(&mut self, now: Time, misses: &mut Misses) -> bool {
         let due = self.missed.extract_if(.., |_, miss| miss.judged <= now);
-        due.inspect(|(serial, miss)| misses.note(&miss.plan, miss.circle, *serial, &miss.came)).count() > 0
+        let note = |(serial, miss): &(u64, Miss)| {
+            for record in [&mut *misses, &mut self.misses] {
+                record.note(&miss.plan, miss.circle, *serial, &miss.came);
+            }
+        };
+        due.inspect(note).count() > 0
     }
 
     fn is_mender(&self, label: &Label) -> bool {

@@ -184,9 +184,10 @@ impl Router {
     ) {
         self.company = company;
         self.sites.review(now, company.slow, distance);
+        let blamed = self.blamed_before(self.me);
         for hand in self.hands.values_mut() {
             if self.leader == Some(hand.author) || hand.author == self.me {
-                self.bench.review(now, hand.newest_plan(), self.misses.blamed());
+                self.bench.review(now, hand.newest_plan(), blamed);
             }
             hand.forget_old(now);
         }
@@ -463,10 +464,16 @@ impl Router {
         }
     }
 
-    /// Fills in the router's part of this validator's heartbeat.
-    pub fn report(&self, heartbeat: &mut Heartbeat) {
-        heartbeat.dealt = self.dealt;
-        heartbeat.blamed = self.misses.blamed();
+    /// Fills in the router's part of this validator's heartbeat to `peer`.
+    pub fn report(&self, peer: ValidatorId, heartbeat: &mut Heartbeat) {
+        (heartbeat.dealt, heartbeat.blamed) = (self.dealt, self.blamed_before(peer));
+    }
+
+    /// The relays to blame before `peer`. A busy origin hears only of its own pieces. A leader that deals badly could
+    /// otherwise get that origin's honest relays benched, and leave most of the load to liars.
+    fn blamed_before(&self, peer: ValidatorId) -> ValidatorSet {
+        let own = self.hands.get(&peer).filter(|_| self.busy.contains(peer) && self.leader != Some(peer));
+        own.map_or(&self.misses, |hand| &hand.misses).blamed()
     }
 
     pub fn take_heartbeat(&mut self, now: Time, from: ValidatorId, heartbeat: &Heartbeat) {

@@ -57,7 +57,7 @@ impl Network {
         let distance = |one, other| Some(ms(if site(one) == site(other) { 2 } else { 70 }));
         for member in all.iter() {
             let mut heartbeat = Heartbeat::default();
-            self.routers[member.index()].report(&mut heartbeat);
+            self.routers[member.index()].report(LEADER, &mut heartbeat);
             self.routers[member.index()].review(
                 self.now,
                 Company { live: all, voters: all, sound: all, ..Company::default() },
