@@ -166,7 +166,8 @@ impl Core {
         } else {
             self.own_batches.last_carried.is_none_or(settled)
         };
-        let has_alibi = self.router.busy.contains(source) && self.router.has_blamed_lately(self.now);
+        let do_relays_fail = self.router.has_blamed_lately(self.now) || self.mempool.is_congested(self.now);
+        let has_alibi = self.router.busy.contains(source) && do_relays_fail;
         if was_linked
             && should_have_sent
             && !self.is_behind()

@@ -41,6 +41,8 @@ pub struct OwnBatches {
     by_age: BTreeMap<u64, Own>,
     numbers: Map<BatchId, u64>,
     last_number: u64,
+    /// When the newest batch that has committed was submitted.
+    served_through: Time,
     /// It allows five batches for two proposals, and this is how long it has the next one wait.
     floor: Floor,
     pub rest: Duration,
@@ -97,6 +99,7 @@ impl OwnBatches {
 
     pub fn commit(&mut self, now: Time, id: BatchId) {
         if let Some(own) = self.remove(id) {
+            self.served_through = self.served_through.max(own.submitted);
             self.showing.note_commit(now, own.submitted);
         }
     }
@@ -184,9 +187,12 @@ impl Core {
         };
         for own in self.own_batches.by_age.values_mut() {
             if own.reach == Reach::Dealt && (!is_doubted || self.mempool.pool.is_pinned(own.batch.id())) {
+                // A leader that has served much later ones lacks it, perhaps since it had no room for a failed view's batches.
+                let is_passed = self.own_batches.served_through - own.submitted > REPORT_AFTER
+                    && !self.mempool.pool.is_pinned(own.batch.id());
                 // From then on it is resent like any other, before the pools drop it.
-                if self.now - own.submitted > RESEND_MAX {
-                    own.reach = reach;
+                if is_passed || self.now - own.submitted > RESEND_MAX {
+                    (own.reach, own.resend) = (reach, self.now);
                 }
             } else if own.reach != reach && !own.reach.is_everybody() {
                 own.reach = reach;

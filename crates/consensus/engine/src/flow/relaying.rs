@@ -28,10 +28,17 @@ impl Core {
             |&its: &ValidatorId| peers.is_live(now, its) && peers[its].pursuit.behind <= PIECE_LIFETIME;
         let live: ValidatorSet =
             self.chain.epochs.current().committee().validators().filter(has_use).collect();
-        let at_least = |standing| live.iter().filter(|&its| self.standing(its) <= standing).collect();
-        let slow = live.iter().filter(|&its| peers[its].slow).collect();
-        let company =
-            Company { live, slow, voters: at_least(Standing::Doubtful), sound: at_least(Standing::Fit) };
+        let those = |holds: &dyn Fn(ValidatorId) -> bool| live.iter().filter(|&its| holds(its)).collect();
+        // Relays that have too much to do vote late and trail a little, which is no reason to leave the work to fewer.
+        let is_able = |its| {
+            peers.standing(now, its) <= Standing::Doubtful && peers[its].pursuit.behind <= PIECE_LIFETIME / 2
+        };
+        let company = Company {
+            live,
+            slow: those(&|its| peers[its].slow),
+            voters: those(&is_able),
+            sound: those(&|its| self.standing(its) == Standing::Fit),
+        };
         self.router.is_line_narrow = peers.line.is_narrow();
         self.router.busy =
             peers.committee().validators().filter(|&its| self.mempool.pool.credit.is_busy(its)).collect();

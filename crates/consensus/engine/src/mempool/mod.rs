@@ -32,7 +32,9 @@ use self::quarantine::Quarantine;
 use self::reports::Reports;
 use self::window::Window;
 use crate::budget::PIPELINE_BYTES_MAX;
-use crate::tuning::{BURST_MEMORY, LATE_BATCH_INTERVAL_MAX, QUEUEING_MAX, REPORT_AFTER};
+use crate::tuning::{
+    BURST_MEMORY, LATE_BATCH_INTERVAL_MAX, LATENESS_MEMORY, LEADER_SLACK, QUEUEING_MAX, REPORT_AFTER,
+};
 use crate::wire::{BatchNumber, Heartbeat, Holdings, Overdue, Request};
 use crate::{Room, Set};
 
@@ -101,6 +103,8 @@ pub struct Mempool {
     pub detour: Duration,
     /// When this validator's clients last sent far more than usual, in more than one batch.
     surged: Option<Time>,
+    /// Since when this validator has always had a late batch, if it was sending little then.
+    passed_over: Option<Time>,
     rations: Rations,
     pub load: Load,
     /// How many other origins report a batch of their own, as of the last review.
@@ -122,6 +126,7 @@ impl Mempool {
             own_window: Window::default(),
             detour: Duration::ZERO,
             surged: None,
+            passed_over: None,
             rations: Rations::new(committee),
             load: Load::default(),
             others_waiting: 0,
@@ -465,7 +470,20 @@ impl Mempool {
             Excuse::Pause
         };
         let missed = self.deadline.check(now, round_trip, excuse, pending);
-        missed.shown || (missed.own && self.are_many_waiting())
+        let is_passed_over = self.is_passed_over(outlook);
+        missed.shown || ((missed.own || is_passed_over) && self.are_many_waiting())
+    }
+
+    /// Whether this validator's batches have long been late although it sends under half of an equal share. Fair turns
+    /// would put them first, so no load excuses the leader for that.
+    fn is_passed_over(&mut self, &Outlook { now, trip, round_trip, .. }: &Outlook) -> bool {
+        let unproposed = self.pool.queue(self.me).find(|queued| !self.pool.is_pinned(queued.id));
+        let wait = unproposed.map_or(Duration::ZERO, |oldest| now - oldest.since.max(self.deadline.began));
+        let share_bytes = self.load.bytes_per_second(now) * wait.as_secs_f64() / self.committee.size() as f64;
+        let is_light = (self.pool.own_loose_bytes() as f64) < share_bytes / 2.0;
+        let is_late = wait > trip + LEADER_SLACK.max(2 * round_trip);
+        self.passed_over = self.passed_over.or(is_light.then_some(now)).filter(|_| is_late);
+        self.passed_over.is_some_and(|since| now - since > LATENESS_MEMORY / 2)
     }
 
     /// The batches that any honest leader can order.

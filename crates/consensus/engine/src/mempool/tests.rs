@@ -473,3 +473,35 @@ fn missing_pieces_give_a_leader_one_fetch_more_and_no_longer() {
     };
     assert_eq!((missed_after(false), missed_after(true)), (Some(ms(500)), Some(ms(650))));
 }
+
+#[test]
+fn a_change_of_view_leaves_the_windows_and_the_load_as_they_were() {
+    let (mut mempool, later) = (mempool(), Time(0) + ms(700));
+    mempool.own_window.commit(Time(0), 4 << 20, ms(300), false);
+    mempool.load.commit(Time(0), 4 << 20, 4 << 20);
+    let before = (mempool.room(Time(0)), mempool.load.last_weight());
+    mempool.end_outage();
+    mempool.own_window.commit(later, 0, ms(300), true);
+    mempool.load.commit(later, 0, 0);
+    assert_eq!((mempool.room(later), mempool.load.last_weight()), before);
+}
+
+#[test]
+fn a_heavy_load_excuses_a_leader_for_late_batches_only_towards_origins_that_send_much() {
+    let neglected_after = |own_bytes| {
+        let (mut mempool, mut number) = (mempool(), 0);
+        for origin in [ORIGIN, OTHER] {
+            hear(&mut mempool, &[origin], BatchRef { id: batch(origin.0, 3).id(), source: origin }, false);
+        }
+        time_until(|now| {
+            number += 1;
+            mempool.pool.add(now, batch(number, own_bytes), Some(ME));
+            if number > 10 {
+                commit(&mut mempool.pool, BatchRef { id: batch(number - 10, own_bytes).id(), source: ME });
+            }
+            mempool.load.commit(now, 400_000, own_bytes);
+            mempool.is_neglected(&outlook(now), &Progress { ready_bytes: 2 << 20, ..idle() })
+        })
+    };
+    assert_eq!([2_000, 100_000].map(neglected_after), [Some(ms(1450)), None]);
+}

@@ -29,3 +29,23 @@ impl Pursuit {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use switchyard_types::Sequence;
+
+    use super::*;
+    use crate::ms;
+
+    #[test]
+    fn a_peer_that_returns_is_behind_until_it_has_caught_up() {
+        let (mut pursuit, at) =
+            (Pursuit::default(), |time| Position { sequence: Sequence(time), ..Position::default() });
+        let behind = |(now, reached)| {
+            pursuit.follow(Time(0) + ms(now), at(reached), at(now), ms(200));
+            pursuit.behind.as_millis()
+        };
+        let heartbeats = [(100, 20), (200, 120), (5200, 150), (5300, 300), (9000, 8900), (9100, 9020)];
+        assert_eq!(heartbeats.map(behind), [0, 0, 4800, 4800, 3500, 0]);
+    }
+}

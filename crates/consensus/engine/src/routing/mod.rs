@@ -244,10 +244,11 @@ impl Router {
             return Vec::new();
         }
         let Company { live, voters, sound, .. } = self.company;
-        // Everybody waits for the leader and for the busy origins, which have the most to do already.
+        // Everybody waits for the leader and for the busy origins, which have the most to do already. A busy origin still
+        // serves where relays are few, since each of those then has more to do.
+        let sound = sound.iter().filter(|&member| !self.busy.contains(member)).collect();
         let demerit = |member| {
-            let is_spared = self.leader == Some(member) || self.busy.contains(member);
-            (!voters.contains(member), self.bench.remaining(now, member), is_spared)
+            (!voters.contains(member), self.bench.remaining(now, member), self.leader == Some(member))
         };
         let mut choices = std::iter::once(&self.sites)
             .chain(&self.rough_sites)

@@ -600,3 +600,35 @@ fn machines_that_are_starved_from_their_start_get_relays_until_they_are_not() {
     };
     assert_eq!([1, 12, 1].map(circles_at), [0, SITES.into(), 0]);
 }
+
+#[test]
+fn a_few_sluggish_relays_are_spared_but_not_many() {
+    let mut network = Network::new();
+    let router = &mut network.routers[LEADER.index()];
+    let members = router.draw(network.now).remove(1).relays;
+    for (sluggish, spared) in [(2, 2), (5, 0)] {
+        router.company.sound =
+            router.company.live.iter().filter(|its| !members[..sluggish].contains(its)).collect();
+        assert_eq!(router.draw(network.now)[1].relays, members[spared..]);
+    }
+}
+
+#[test]
+fn a_busy_origin_hears_no_blame_for_the_leaders_pieces() {
+    let mut network = Network::new();
+    network.routers[0].busy.insert(ORIGIN);
+    network.deal_batch(ORIGIN, 28_000);
+    network.withholders = (10..26).map(ValidatorId).collect();
+    let is_told =
+        |network: &Network| [LEADER, ORIGIN].map(|peer| !network.routers[0].blamed_before(peer).is_empty());
+    for _ in 0..12 {
+        network.deal(28_000);
+        network.mend();
+    }
+    assert_eq!(is_told(&network), [true, false]);
+    for _ in 0..12 {
+        network.deal_batch(ORIGIN, 28_000);
+        network.mend();
+    }
+    assert_eq!(is_told(&network), [true, true]);
+}

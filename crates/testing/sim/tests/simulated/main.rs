@@ -17,6 +17,7 @@ mod dealing;
 mod decisions;
 mod decoys;
 mod disks;
+mod failures;
 mod far_friends;
 mod far_holders;
 mod fixture;
