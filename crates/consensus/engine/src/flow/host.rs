@@ -112,7 +112,9 @@ impl Host for Core {
         match self.peers.standing(self.now, validator) {
             _ if self.epoch.attendance.is_truant(validator) => Standing::Unfit,
             // Catching up takes all the time that a machine has to spare.
-            standing if self.peers[validator].pursuit.behind > PIECES_FIRST => standing.max(Standing::Slow),
+            standing if self.peers[validator].pursuit.behind > PIECES_FIRST => {
+                standing.max(Standing::Trailing)
+            }
             Standing::Fit if self.mempool.quarantine.is_named(self.now, validator) => Standing::Doubtful,
             standing => standing,
         }

@@ -237,28 +237,30 @@ impl Schedule {
             let from = tenure.misplaced.map_or(now, |(from, _)| from);
             let waits = delivered.zip(self.least_wait(now, host)).filter(is_worse);
             tenure.misplaced =
-                waits.map(|waits| (from, from + self.patience(leader, from - tenure.since, waits)));
+                waits.map(|waits| (from, from + self.patience(now, from - tenure.since, waits, host)));
         }
         let is_over = self.tenure.insert(tenure).misplaced.is_some_and(|(_, end)| now >= end);
-        let is_slow = || host.standing(leader) == Standing::Slow && self.least_wait(now, host).is_some();
+        let is_slow = || {
+            matches!(host.standing(leader), Standing::Slow | Standing::Trailing)
+                && self.least_wait(now, host).is_some()
+        };
         (is_over || is_slow()) && self.reputation.do_places_count(now)
     }
 
-    /// How long a misplaced `leader` stays, after it has `served` well for some time.
+    /// How long a misplaced leader stays, after it has `served` well for some time.
     ///
-    /// A change of leader doubles the slowest waits, and so does the change back. Members that are slow or restart soon
-    /// return. So unless the leader's own round trips have grown, the patience is the longer, the less a change would gain.
-    /// For example, it is four times as long if that is a quarter of the wait.
+    /// A change of leader doubles the slowest waits, and so does the change back. Validators that trail or restart soon
+    /// return. So while there are any, the patience is the longer, the less a change would gain. For example, it is four
+    /// times as long if that is a quarter of the wait.
     fn patience(
         &self,
-        leader: ValidatorId,
+        now: Time,
         served: Duration,
         (delivered, least): (Duration, Duration),
+        host: &dyn Host,
     ) -> Duration {
-        let gain = delivered - least;
-        let is_own_fault =
-            self.finished.as_ref().is_some_and(|survey| survey.drift.excess(leader) * 2 > gain);
-        let weight = if is_own_fault { 1.0 } else { delivered.div_duration_f64(gain) };
+        let is_anybody_away = self.eligible(now, host).len() < self.committee.size();
+        let weight = if is_anybody_away { delivered.div_duration_f64(delivered - least) } else { 1.0 };
         PATIENCE.max(self.map_interval() * 3 / 2) + (served / 2).min(PATIENCE_EARNED_MAX.mul_f64(weight))
     }
 
@@ -285,7 +287,8 @@ impl Schedule {
         let validators: Vec<_> = fit.iter().copied().filter(is_measured).collect();
         let drift = Drift::measure(self.committee, &validators, host);
         let distance = |one, other| Some(drift.believe(host.distance(one, other)?));
-        let map = Map::draw(self.committee, self.model, &validators, distance)?;
+        let mut map = Map::draw(self.committee, self.model, &validators, distance)?;
+        map.seat_last(|member| host.standing(member) >= Standing::Slow);
         Some(Survey { map, drift, sites_done: 0, waits: vec![None; self.committee.numbers()] })
     }
 
@@ -338,7 +341,7 @@ impl Schedule {
         let merit = |validator| match host.standing(validator) {
             Standing::Unfit => Merit::Unfit,
             _ if self.reputation.is_benched(now, validator) => Merit::Benched,
-            Standing::Slow => Merit::Slow,
+            Standing::Slow | Standing::Trailing => Merit::Slow,
             Standing::Doubtful => Merit::Doubtful,
             Standing::Fit if self.wait_under(validator).is_some_and(|wait| Some(wait) <= near_enough) => {
                 Merit::WellPlaced
@@ -354,7 +357,7 @@ impl Schedule {
             let is_in_place =
                 self.newest().is_none_or(|survey| survey.drift.excess(*member) <= MEMBER_DRIFT_MAX);
             is_in_place
-                && host.standing(*member) < Standing::Slow
+                && host.standing(*member) < Standing::Trailing
                 && !self.reputation.late[member.index()].holds(now)
         };
         self.committee.validators().filter(is_eligible).collect()
