@@ -349,7 +349,7 @@ fn a_slow_machine_that_looks_far_from_everybody_is_served_by_the_nearest_site() 
         let queue = if [one, other].contains(&stray) { 40 } else { 0 };
         Some(ms(queue + if site(one) == site(other) { 2 } else { 70 }))
     });
-    let circles = sites.circles(LEADER, all, |member| member == stray);
+    let circles = sites.circles(LEADER, all, all, |member| member == stray);
     assert_eq!(circles.len(), usize::from(SITES));
     assert!(circles.iter().any(|circle| circle.rest == [stray] && site(circle.relays[0]) == site(stray)));
 }

@@ -104,27 +104,31 @@ fn a_leader_that_stays_wide_for_no_reason_is_replaced() {
     assert_eq!((network.leader(5), members(&network).is_some()), (Some(1), true));
 }
 
+fn lengthen_the_leaders_round_trips(network: &mut Network) {
+    let usual = std::mem::replace(&mut network.world.round_trip_ms, Box::new(|_, _| None));
+    network.world.round_trip_ms =
+        Box::new(move |one, other| Some(usual(one, other)? + if one.min(other) == 0 { 40 } else { 0 }));
+}
+
 #[test]
 fn a_settled_leader_outlasts_a_slow_spell_but_not_a_lasting_one() {
     for (spell, stays) in [(3000, true), (8000, false)] {
         let mut network = narrow();
         network.run(20_000);
-        let usual = std::mem::replace(&mut network.world.round_trip_ms, Box::new(|_, _| None));
-        network.world.round_trip_ms =
-            Box::new(move |one, other| Some(usual(one, other)? + if one.min(other) == 0 { 40 } else { 0 }));
+        lengthen_the_leaders_round_trips(&mut network);
         network.run(spell);
         assert_eq!(network.leader(5) == Some(0), stays);
     }
 }
 
 #[test]
-fn a_settled_leader_stays_longer_if_only_its_panel_is_lost() {
+fn a_settled_leader_stays_longer_while_a_validator_is_away() {
     let mut network = narrow();
     network.run(60_000);
-    network.world.unmapped = Some(0);
-    network.world.standings[3] = Standing::Unfit;
+    network.world.standings[SIZE - 1] = Standing::Unfit;
+    lengthen_the_leaders_round_trips(&mut network);
     network.run(8000);
-    assert_eq!((network.leader(5), members(&network)), (Some(0), None));
+    assert_eq!(network.leader(5), Some(0));
     network.run(25_000);
     assert_ne!(network.leader(5), Some(0));
 }

@@ -224,10 +224,13 @@ fn dealt_batches_that_the_leader_has_missed_are_sent_again_once_later_ones_commi
     in_sites(&[FaultModel::Byzantine], |cluster| {
         let (leader, [origin, _]) = (cluster.leader().unwrap(), far_origins(cluster));
         if has_steady_leader(cluster) {
-            let deaf = cluster.impose(Rule::one_way(&[origin], &cluster.others(&[origin]), Effect::Lose));
+            lie_with(cluster, leader, |_, message| matches!(message, Message::Lacking { .. }).then(Vec::new));
+            let deaf = cluster.impose(
+                Rule::one_way(&cluster.others(&[leader]), &[leader], Effect::Lose)
+                    .only(&[Topic::Proposal, Topic::Batch]),
+            );
             let payments = offer(cluster, &[origin], 12);
-            // Its pieces are forgotten by then, so nobody can mend them.
-            cluster.run_for(millis(1100));
+            cluster.run_for(millis(50));
             cluster.lift(deaf);
             offer(cluster, &[origin], 20);
             settle(cluster, &payments, PROMPTLY);

@@ -24,6 +24,7 @@ impl Night {
         let dealt = Crowd { transfers_per_payment: 250, is_tagged: true, ..Crowd::at(&BUSY) };
         let crowds =
             [cluster.add_crowd(dealt, 4_000), cluster.add_crowd(Crowd::at(&cluster.everyone()), 1_000)];
+        cluster.run_for(millis(800));
         let mut night = Self { cluster, crowds };
         night.expect_slowest("nothing has failed", millis(400), millis(230));
         night
