@@ -12,6 +12,8 @@ use crate::replica::Replica;
 const QUORUM_SLACK: Duration = Duration::from_millis(110);
 /// While quorums keep coming, a proposal may wait so many times as long for its own.
 const BACKLOG_STALLS: u32 = 2;
+/// What the leader proposes behind a late quorum. It is a fifth of its widest window.
+const LATE_BYTES_MAX: usize = 2 << 20;
 
 /// The state of one view.
 #[derive(Default)]
@@ -102,12 +104,13 @@ impl Replica {
         checked.into_iter().for_each(|(_, quorum)| self.commit(quorum, host));
     }
 
-    /// Whether the leader should propose nothing until its panel has caught up. More would not hurry a slow panel, and
-    /// behind a stalled one it would take the room that the next view needs.
+    /// Whether the leader should propose nothing until its panel has caught up. A heavy load behind a stalled panel would
+    /// take the room that the next view needs.
     pub fn awaits_panel(&self, now: Time, host: &dyn Host) -> bool {
-        let is_late =
-            |(prepared, _)| self.backlog.age_beyond(now, prepared) > QUORUM_SLACK / 3 + host.round_trip();
-        self.narrow.awaited.is_some_and(is_late)
+        self.narrow.awaited.is_some_and(|(prepared, _)| {
+            self.backlog.age_beyond(now, prepared) > QUORUM_SLACK / 3 + host.round_trip()
+                && self.backlog.bytes_beyond(prepared) > LATE_BYTES_MAX
+        })
     }
 
     /// Complains of a panel that has stopped preparing, and of a leader that narrows before its time.
