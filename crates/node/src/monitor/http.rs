@@ -102,7 +102,7 @@ fn status(monitor: &Monitor) -> String {
         "validator": monitor.observer.is_none().then_some(monitor.me),
         "observer": monitor.observer.as_ref().map(|progress| progress.figures()),
         "network": { "name": monitor.genesis.name, "id": monitor.network },
-        "members": Vec::from_iter(monitor.genesis.members.iter().map(|member| &member.name)),
+        "members": monitor.member_names(),
         "version": env!("CARGO_PKG_VERSION"),
         "reasons": health.problems,
         "warnings": health.warnings,
