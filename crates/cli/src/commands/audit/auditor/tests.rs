@@ -92,3 +92,17 @@ fn steps_without_blocks_give_way_to_those_of_the_chain_that_stands() {
     }
     assert_eq!(auditor.newest().height, Height(2));
 }
+
+#[test]
+fn commits_that_are_checked_together_get_their_own_verdicts() {
+    let commits = Vec::from_iter(steps(&[0, 1, 2]).chunks(2).map(|steps| sealed(steps).commit));
+    let verdicts = |commits, network| {
+        Vec::from_iter(SignedCommit::check_all(commits, &network).into_iter().map(Result::err))
+    };
+    assert!(matches!(verdicts(commits.clone(), genesis().id())[..], [None, None]));
+    let for_another_network = verdicts(commits.clone(), Digest::ZERO);
+    assert!(matches!(for_another_network[..], [Some(Unsound::BadSubmission), Some(Unsound::BadSubmission)]));
+    let mut broken = commits;
+    broken[1].steps[0].batches.clear();
+    assert!(matches!(verdicts(broken, genesis().id())[..], [None, Some(Unsound::BrokenChain)]));
+}
