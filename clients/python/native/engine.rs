@@ -46,9 +46,10 @@ impl Engine {
         let unnamed = || invalid("a client without `cross_check` needs a `validator`");
         let only = (!self.cross_check).then(|| validator.ok_or_else(unnamed)).transpose()?;
         let client = Client::new(self.network.clone(), Options { only, timeout: self.timeout });
-        let client = client.and_then(|client| match validator {
-            Some(validator) => client.starting_at(validator),
-            None => Ok(client),
+        let client = client.map(|client| match validator {
+            // It may be a newcomer of whom the client has yet to hear.
+            Some(validator) => client.starting_at(validator).unwrap_or(client),
+            None => client,
         });
         Ok(Arc::clone(session.insert(OfRuntime::new(Session::new(client.map_err(invalid)?, self.timeout)))))
     }
@@ -71,7 +72,7 @@ impl Engine {
             member.map(arguments::member).transpose()?,
         ) {
             (Some(account), None) => (Holder::Account(account), Scope::Account(account)),
-            (None, Some(member)) if member.index() < self.network.validators.len() => {
+            (None, Some(member)) if member.index() < limits::VALIDATORS_MAX => {
                 (Holder::Member(member), Scope::Member(member))
             }
             (None, Some(member)) => return Err(invalid(format!("there is no member {member}"))),
@@ -133,7 +134,7 @@ impl Engine {
         cross_check: bool,
     ) -> PyResult<Self> {
         let (network, validator) = (network::network(network)?, validator.map(member).transpose()?);
-        let validators = network.validators.len();
+        let validators = network.newest_addresses().len();
         if let Some(validator) = validator.filter(|validator| validator.index() >= validators) {
             return Err(invalid(Error::NoSuchValidator { validator, validators }));
         }
@@ -451,6 +452,32 @@ impl Engine {
     /// The latest state of every currency, by its number.
     fn currencies(&self) -> PyResult<Call> {
         self.call(|session| async move { session.client.currencies().await.map(banking::currencies) })
+    }
+
+    /// A motion to add a currency, or to give it a new issuer: an account of the member `issuer` under the public `key`. It sends nothing.
+    #[pyo3(signature = (code, issuer, key, *, exponent=None, existing_money=false))]
+    fn propose_currency(
+        &self,
+        code: &Object,
+        issuer: &Object,
+        key: &Object,
+        exponent: Option<&Object>,
+        existing_money: bool,
+    ) -> PyResult<Call> {
+        self.holder(None, Some(issuer))?;
+        let (code, issuer, key): (_, _, [u8; 32]) = (text(code)?, member(issuer)?, array(key)?);
+        let exponent = exponent.map_or(Ok(2), |places| whole(places, "a number of decimal places"))?;
+        self.call(move |session| async move {
+            let (number, generation) =
+                (session.client.latest_header().await?.motions, session.client.generation());
+            let currency =
+                Currency::number_for(&session.client.currencies().await?, &code, exponent, existing_money);
+            Ok(answer(move |py| {
+                let fields =
+                    (generation.0.0, number, currency.map_err(invalid)?.0, code, exponent, issuer.0, key);
+                values::class!(py, CurrencyMotion).call1(fields)
+            }))
+        })
     }
 
     /// Lets the issuer's currency move again after an accepted loss. None if it is not paused.

@@ -68,6 +68,14 @@ impl Live {
         self.take_roster();
     }
 
+    /// Dials the addresses in a peer's `roster`, for want of one of its own. It admits no client on that word.
+    pub fn take_directions(&self, roster: &Roster) {
+        let sources = self.sources.lock();
+        if sources.roster.contacts.is_empty() {
+            self.send_peers(roster);
+        }
+    }
+
     /// A ledger that is hung must not stop the watcher, which reports that.
     fn take_roster(&self) {
         let sources = &mut *self.sources.lock();
@@ -137,6 +145,8 @@ impl Live {
                 }
                 taken = Some(files);
             }
+            self.take_roster();
+            let roster = self.sources.lock().roster.clone();
             let folders = [("data", &config.data), ("mark", &config.mark_folder)];
             let tls = self.tls.as_ref().map(|tls| tls.borrow().clone());
             monitor.set_surroundings(Surroundings {
@@ -145,6 +155,7 @@ impl Live {
                 listed_valid_seconds: tls.as_ref().and_then(Tls::listed_valid_seconds),
                 access_warnings: tls.iter().flat_map(Tls::warnings).collect(),
                 file_trouble: trouble.clone(),
+                roster,
             });
             if !monitor.health().hung {
                 sd_notify::notify(&[NotifyState::Ready, NotifyState::Watchdog]).ok();

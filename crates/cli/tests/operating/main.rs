@@ -11,6 +11,7 @@ mod fixture;
 mod founding;
 mod given_up;
 mod losses;
+mod members;
 mod night;
 mod observers;
 mod old_jobs;

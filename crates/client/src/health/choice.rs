@@ -58,7 +58,7 @@ enum Evidence {
 impl Health {
     /// The most promising validator not in `asked`; among equals, a random one, which spreads the load.
     pub fn pick(&self, asked: &ValidatorSet, want: Want, now: Instant) -> Option<ValidatorId> {
-        self.pick_from(rand::random_range(0..self.committee.size()), asked, want, now)
+        self.pick_from(rand::random_range(0..self.seats.get().size()), asked, want, now)
     }
 
     /// Among equals it takes the first, counting round from the validator with the index `start`.
@@ -84,7 +84,8 @@ impl Health {
             };
             (doubts, wait)
         };
-        let in_turn = self.committee.validators().cycle().skip(start).take(self.committee.size());
+        let committee = self.seats.get();
+        let in_turn = committee.validators().cycle().skip(start).take(committee.size());
         let judged = Vec::from_iter(in_turn.filter(|one| !asked.contains(*one)).map(|one| (judge(one), one)));
         let &((fewest, shortest), _) = judged.iter().min()?;
         judged
@@ -104,11 +105,19 @@ impl Health {
     pub fn stand_in_for(&self, absent: ValidatorId, now: Instant) -> Option<ValidatorId> {
         let stand_in = &mut *self.standings[absent.index()].stand_in.lock();
         let predecessors = match *stand_in {
-            Some(StandIn { validator, .. }) if !self.is_suspected(validator) => return Some(validator),
+            Some(StandIn { validator, .. })
+                if !self.is_suspected(validator) && self.seats.get().has(validator) =>
+            {
+                return Some(validator);
+            }
             last => last.map_or(0, |last| last.predecessors + 1),
         };
         let is_by_number = predecessors < STAND_INS_BY_NUMBER;
-        let start = if is_by_number { absent.index() } else { rand::random_range(0..self.committee.size()) };
+        let start = if is_by_number {
+            self.seats.get().place_of(absent)
+        } else {
+            rand::random_range(0..self.seats.get().size())
+        };
         let best = self.pick_from(start, &[absent].into_iter().collect(), Want::Speed, now);
         let validator = best.filter(|best| !self.is_suspected(*best))?;
         Some(stand_in.insert(StandIn { validator, since: now, predecessors }).validator)
@@ -119,7 +128,8 @@ impl Health {
         let Some(round_trip) = self.distances.to(slow) else { return };
         let is_near = |other| self.distances.to(other).is_some_and(|its| its <= round_trip + EQUAL_WAITS / 2);
         if self
-            .committee
+            .seats
+            .get()
             .validators()
             .any(|other| other != slow && !self.is_suspected(other) && is_near(other))
         {
@@ -130,7 +140,7 @@ impl Health {
 
     /// Only a preferred validator is probed, so former stand-ins would stay suspects until no near one was left.
     pub(super) fn forget_old_suspicions(&self, now: Instant) {
-        for validator in self.committee.validators() {
+        for validator in self.seats.get().validators() {
             let suspicion = self.standings[validator.index()].suspicion.lock();
             if suspicion.as_ref().is_some_and(|its| now - its.probed_at > RELAPSE_MEMORY) {
                 self.pardon(validator);
@@ -140,7 +150,7 @@ impl Health {
 
     /// Whom to send a spare copy, so that the stand-in's waits can be compared with another's.
     pub fn rival_of(&self, stand_in: ValidatorId) -> Option<ValidatorId> {
-        let sound = self.committee.validators().filter(|&one| one != stand_in && !self.is_suspected(one));
+        let sound = self.seats.get().validators().filter(|&one| one != stand_in && !self.is_suspected(one));
         sound.choose(&mut rand::rng())
     }
 

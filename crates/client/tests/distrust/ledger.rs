@@ -101,6 +101,19 @@ impl Chain {
         self.recovery = Some(Handoff { header, certificate });
     }
 
+    /// A checkpoint in which `member` has retired. The validators know nothing of it.
+    pub fn without(&self, member: ValidatorId) -> EpochChain {
+        let (first, mut next) = (
+            self.blocks[0].1.header.clone(),
+            EpochConfig { number: EpochNumber(2), ..self.epoch.config.clone() },
+        );
+        next.retire(member);
+        next.follow_by(&self.epoch.config, &first.parent, None);
+        let header = Header { next_epoch: Some(next.into()), ..first };
+        let certificate = self.seal(&header, Round(0), VALIDATORS).certificate;
+        EpochChain::from_checkpoint(&self.genesis, &[Handoff { header, certificate }]).unwrap()
+    }
+
     fn seal(&self, header: &Header, round: Round, signers: usize) -> Finality {
         let slot = Slot { kind: SEAL, round, sequence: self.anchor.sequence };
         let statement = Statement { slot, subject: self.anchor.id, claim: self.epoch.claim_of(header) };
