@@ -36,7 +36,7 @@ fn eventually(mut holds: impl FnMut() -> bool) {
 }
 
 /// It takes the lock that `testnet` does, and so starts the newcomer itself.
-fn admit(Net { processes, folder }: &mut Net, member: u16) {
+pub fn admit(Net { processes, folder }: &mut Net, member: u16) {
     let supervising = std::fs::File::open(folder.path("")).unwrap();
     supervising.lock_shared().unwrap();
     let mut command =

@@ -347,3 +347,32 @@ fn it_has_the_founding_accounts_that_a_short_genesis_omits() {
     let mut newcomer = Observer::start(folder, "--dir new --from-archive vault");
     newcomer.await_metric("observer_height", |height| height >= number(&paid["height"]) as f64);
 }
+
+#[test]
+fn it_goes_on_while_one_member_comes_and_another_goes() {
+    let net = &mut Net::start(1000);
+    net.folder.is_miniature = true;
+    let mut archiver = Observer::ready(&net.folder, "--dir archiver --archive vault");
+    crate::members::admit(net, 4);
+    let Net { folder, processes } = net;
+    folder.await_status(|status| status["voters"] == 5);
+    folder.run("member now --retire 1 --successor 4").done();
+    let (snapshots, mut round) = (|| files_in(&folder.path("vault/snapshots")).len(), 0);
+    await_archived(&mut archiver, &folder.run(PAY).done());
+    let before = snapshots();
+    await_that("it has a snapshot of the new members", || {
+        round += 1;
+        pay_round(folder, &format!("round-{round}"));
+        snapshots() > before
+    });
+    let paid = folder.run(&format!("{PAY} --name rent")).done();
+    await_archived(&mut archiver, &paid);
+    processes.kill_all();
+
+    folder.run(AUDIT).done();
+    folder.run("statement --member 4 --since 2020-01-01 --until now --archive vault").done();
+    folder.run("receipt --from 0 --name rent --archive vault --receipt rent.json").done();
+    folder.run("verify rent.json --genesis genesis.json").done();
+    let mut newcomer = Observer::start(folder, "--dir new --from-archive vault");
+    newcomer.await_metric("observer_height", |height| height >= number(&paid["height"]) as f64);
+}
