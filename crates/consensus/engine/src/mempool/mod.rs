@@ -32,7 +32,9 @@ use self::quarantine::Quarantine;
 use self::reports::Reports;
 use self::window::Window;
 use crate::budget::PIPELINE_BYTES_MAX;
-use crate::tuning::{BURST_MEMORY, LATE_BATCH_INTERVAL_MAX, QUEUEING_MAX, REPORT_AFTER};
+use crate::tuning::{
+    BURST_MEMORY, LATE_BATCH_INTERVAL_MAX, LATENESS_MEMORY, LEADER_SLACK, QUEUEING_MAX, REPORT_AFTER,
+};
 use crate::wire::{BatchNumber, DEALT_BYTES_MIN, Heartbeat, Holdings, Overdue, Request};
 use crate::{Room, Set};
 
@@ -101,6 +103,8 @@ pub struct Mempool {
     pub detour: Duration,
     /// When this validator's clients last sent far more than usual, in more than one batch.
     surged: Option<Time>,
+    /// Since when this validator has always had a late batch, if it was sending little then.
+    passed_over: Option<Time>,
     /// When each peer last sent a batch that was worth dealing.
     last_large_batches: BTreeMap<ValidatorId, Time>,
     rations: Rations,
@@ -124,6 +128,7 @@ impl Mempool {
             own_window: Window::default(),
             detour: Duration::ZERO,
             surged: None,
+            passed_over: None,
             last_large_batches: BTreeMap::new(),
             rations: Rations::new(committee),
             load: Load::default(),
@@ -262,7 +267,7 @@ impl Mempool {
     /// carries them gives the bytes that it has time for `dealing`. They cannot be withheld then, so no quarantine applies.
     pub fn select(&self, taken: Set<BatchId>, pinned_bytes: usize, dealing: Option<usize>) -> Vec<BatchRef> {
         let room_bytes = self.pipeline_bytes().saturating_sub(pinned_bytes).min(PROPOSAL_BYTES_MAX);
-        let room_bytes = dealing.map_or(room_bytes, |bytes| room_bytes.min(bytes + BATCH_BYTES_MAX));
+        let room_bytes = dealing.map_or(room_bytes, |bytes| room_bytes.min(2 * bytes + BATCH_BYTES_MAX));
         // The leader's own batches need no check here, and would take the whole processor from those that wait for one.
         let own_turn_max = self.checker.backlog_turn().unwrap_or(u64::MAX);
         let mut selected = self.pool.select(taken, room_bytes, |origin, queued| {
@@ -272,7 +277,7 @@ impl Mempool {
         let mut left_bytes = dealing.unwrap_or(usize::MAX).max(1);
         selected.retain(|batch| {
             let has_time = left_bytes > 0;
-            left_bytes = left_bytes.saturating_sub(batch.id.bytes as usize);
+            left_bytes = left_bytes.saturating_sub(self.dealing_bytes(batch));
             has_time
         });
         selected
@@ -291,6 +296,20 @@ impl Mempool {
         let carried =
             held.filter(|&(source, held)| held.dealt_by != Some(source) || !self.trusts_dealing(now, source));
         carried.map(|(_, held)| held.batch.clone()).collect()
+    }
+
+    /// Call it before a new view's first commit. The pause says nothing of what the network can carry, and windows that
+    /// had faded in it would be at their narrowest just when there is a backlog to work off.
+    pub fn end_outage(&mut self) {
+        self.own_window.skip(BURST_MEMORY);
+        self.pipeline.skip(BURST_MEMORY);
+        self.load.skip(BURST_MEMORY);
+    }
+
+    /// What `batch` takes of a leader's time for dealing. One that its origin has dealt has yet to pass only the ledger.
+    pub fn dealing_bytes(&self, batch: &BatchRef) -> usize {
+        let is_dealt = self.pool.get(batch.id).is_some_and(|held| held.dealt_by == Some(batch.source));
+        batch.id.bytes as usize / if is_dealt { 2 } else { 1 }
     }
 
     /// Drops the batches that `step` has used, and returns those that had to be fetched. It was proposed `age` ago.
@@ -467,7 +486,20 @@ impl Mempool {
             Excuse::Pause
         };
         let missed = self.deadline.check(now, round_trip, excuse, pending);
-        missed.shown || (missed.own && self.are_many_waiting())
+        let is_passed_over = self.is_passed_over(outlook);
+        missed.shown || ((missed.own || is_passed_over) && self.are_many_waiting())
+    }
+
+    /// Whether this validator's batches have long been late although it sends under half of an equal share. Fair turns
+    /// would put them first, so no load excuses the leader for that.
+    fn is_passed_over(&mut self, &Outlook { now, trip, round_trip, .. }: &Outlook) -> bool {
+        let unproposed = self.pool.queue(self.me).find(|queued| !self.pool.is_pinned(queued.id));
+        let wait = unproposed.map_or(Duration::ZERO, |oldest| now - oldest.since.max(self.deadline.began));
+        let share_bytes = self.load.bytes_per_second(now) * wait.as_secs_f64() / self.committee.size() as f64;
+        let is_light = (self.pool.own_loose_bytes() as f64) < share_bytes / 2.0;
+        let is_late = wait > trip + LEADER_SLACK.max(2 * round_trip);
+        self.passed_over = self.passed_over.or(is_light.then_some(now)).filter(|_| is_late);
+        self.passed_over.is_some_and(|since| now - since > LATENESS_MEMORY / 2)
     }
 
     /// The batches that any honest leader can order.

@@ -44,6 +44,9 @@ const WIDE_FIRST: Duration = Duration::from_millis(250);
 const MOVE_FIRST: Duration = Duration::from_millis(250);
 const BACKSTOP_FIRST: Duration = Duration::from_secs(10);
 const BACKSTOP_LONGEST: Duration = Duration::from_secs(640);
+/// A panel's stall counts once for each so many bytes that it held up, up to so many times.
+const STALL_BYTES: usize = 512 << 10;
+const STALL_WEIGHT_MAX: usize = 8;
 
 /// What has failed lately. It passes from each epoch's module to the next, and is lost in a restart.
 #[derive(Clone, Debug)]
@@ -101,9 +104,10 @@ impl Reputation {
         self.late[member.index()].strike(now, LATE_FIRST);
     }
 
-    /// A panel has stalled its view.
-    pub fn panel_stalled(&mut self, now: Time) {
-        self.wide.strike(now, WIDE_FIRST);
+    /// A panel has stalled its view, with so many bytes of batches behind it. The more they are, the longer the network
+    /// needs to work them off, and a second stall before that would add to the same waits.
+    pub fn panel_stalled(&mut self, now: Time, stalled_bytes: usize) {
+        self.wide.strike(now, WIDE_FIRST * (stalled_bytes / STALL_BYTES).clamp(1, STALL_WEIGHT_MAX) as u32);
     }
 
     pub fn wide(&self) -> Probation {
@@ -148,8 +152,8 @@ pub struct Schedule {
 struct Tenure {
     leader: ValidatorId,
     since: Time,
-    /// Present while the surveys find it misplaced.
-    ends_at: Option<Time>,
+    /// Since when the surveys have found it misplaced, and when it should go.
+    misplaced: Option<(Time, Time)>,
 }
 
 impl Schedule {
@@ -220,27 +224,44 @@ impl Schedule {
         let is_finished = self.survey(now, host);
         let Some(leader) = leader else { return false };
         let known = self.tenure.take().filter(|tenure| tenure.leader == leader);
-        let mut tenure = known.unwrap_or(Tenure { leader, since: now, ends_at: None });
+        let mut tenure = known.unwrap_or(Tenure { leader, since: now, misplaced: None });
         if is_finished {
-            let least = PATIENCE.max(self.map_interval() * 3 / 2);
-            let patience = least + ((now - tenure.since) / 2).min(PATIENCE_EARNED_MAX);
-            let ends_at = tenure.ends_at.unwrap_or(now + patience);
             let is_excused =
                 now - tenure.since < SEATING_GRACE || self.reputation.wide.may_hold(now, SEATING_GRACE);
             let delivered = if is_excused { self.wait_under(leader) } else { self.wait_with(leader, panel) };
             let crowd = self.committee.size().saturating_sub(LANDMARKS_MAX) as u32;
             let allowance = ALLOWANCE_PER_VALIDATOR * crowd * u32::from(now - tenure.since > ALLOWANCE_AFTER);
-            let tolerated = self
-                .least_wait(now, host)
-                .map(|least| least + (least / 40).max(Duration::from_millis(5)) + allowance);
-            tenure.ends_at = (tolerated.is_some() && delivered > tolerated).then_some(ends_at);
+            let is_worse = |&(delivered, least): &(Duration, Duration)| {
+                delivered > least + (least / 40).max(Duration::from_millis(5)) + allowance
+            };
+            let from = tenure.misplaced.map_or(now, |(from, _)| from);
+            let waits = delivered.zip(self.least_wait(now, host)).filter(is_worse);
+            tenure.misplaced =
+                waits.map(|waits| (from, from + self.patience(now, from - tenure.since, waits, host)));
         }
-        let is_over = self.tenure.insert(tenure).ends_at.is_some_and(|end| now >= end);
+        let is_over = self.tenure.insert(tenure).misplaced.is_some_and(|(_, end)| now >= end);
         let is_slow = || {
             matches!(host.standing(leader), Standing::Slow | Standing::Trailing)
                 && self.least_wait(now, host).is_some()
         };
         (is_over || is_slow()) && self.reputation.do_places_count(now)
+    }
+
+    /// How long a misplaced leader stays, after it has `served` well for some time.
+    ///
+    /// A change of leader doubles the slowest waits, and so does the change back. Validators that trail or restart soon
+    /// return. So while there are any, the patience is the longer, the less a change would gain. For example, it is four
+    /// times as long if that is a quarter of the wait.
+    fn patience(
+        &self,
+        now: Time,
+        served: Duration,
+        (delivered, least): (Duration, Duration),
+        host: &dyn Host,
+    ) -> Duration {
+        let is_anybody_away = self.eligible(now, host).len() < self.committee.size();
+        let weight = if is_anybody_away { delivered.div_duration_f64(delivered - least) } else { 1.0 };
+        PATIENCE.max(self.map_interval() * 3 / 2) + (served / 2).min(PATIENCE_EARNED_MAX.mul_f64(weight))
     }
 
     /// What clients would wait under `leader`, if another is better placed.
