@@ -10,6 +10,7 @@ use switchyard_types::*;
 
 use crate::arguments::{self, *};
 use crate::call::{Answer, Call, answer, plain};
+use crate::errors::detached;
 use crate::feed::{self, Feed, Wanted};
 use crate::lines::{self, action};
 use crate::network::{self, PyKey};
@@ -178,8 +179,8 @@ impl Engine {
             self.meet(action.scope());
         }
         let session = self.session()?;
-        let signed = transfers.py().detach(|| session.client.try_sign(terms, &key.key, name, action));
-        signed.map(PySubmission::from).map_err(invalid)
+        detached(transfers.py(), || session.client.try_sign(terms, &key.key, name, action))
+            .map(PySubmission::from)
     }
 
     /// Sends these very bytes until they have a receipt. They settle at most once, so the call is safe to repeat.

@@ -17,6 +17,11 @@ pub fn file_error(error: FileError) -> PyErr {
     }
 }
 
+/// Lets Python's other threads run while `work` waits for a device.
+pub fn detached<T: Send>(py: Python, work: impl FnOnce() -> Result<T, Error> + Send) -> PyResult<T> {
+    py.detach(work).or_else(|error| Err(PyErr::from_value(exception(py, error)?)))
+}
+
 pub fn failure(error: Error) -> Answer {
     answer(move |py| Err(PyErr::from_value(exception(py, error)?)))
 }
@@ -40,6 +45,7 @@ pub fn exception(py: Python, error: Error) -> PyResult<Object> {
         | Error::NotTestNetwork
         | Error::Signing { .. } => Ok(invalid(&message).into_value(py).into_bound(py).into_any()),
         Error::Refused { cause, detail } => refused(&cause.name(), detail),
+        Error::Device { detail, may_pass } => class!(py, DeviceError).call1((detail, may_pass)),
         Error::NotRefused { .. } => refused("not_refused", &message),
         Error::Rejected { outcome } => refused(outcome.name(), &message),
         Error::Pruned { detail } => refused("pruned", detail),

@@ -6,6 +6,7 @@ use switchyard_types::*;
 
 use crate::Object;
 use crate::arguments::*;
+use crate::errors::detached;
 use crate::network::PyKey;
 use crate::values::{self, class};
 
@@ -94,7 +95,8 @@ fn currency_motion(value: &Object) -> PyResult<CurrencyMotion> {
 #[pyfunction]
 pub fn approve_currency(motion: &Object, operator: &PyKey) -> PyResult<[u8; 64]> {
     let generation = Generation(Digest(array(field!(motion.generation))?));
-    Ok(currency_motion(motion)?.approve(generation, &operator.key).0)
+    let (py, motion) = (motion.py(), currency_motion(motion)?);
+    Ok(detached(py, || operator.key.approve(&motion, generation))?.0)
 }
 
 fn approvals(value: &Object) -> PyResult<Vec<(ValidatorId, Signature)>> {

@@ -1,26 +1,30 @@
-//! Keys, the genesis, checkpoints and the network's folder. Nothing here starts the runtime, so a process may fork after it.
+//! Keys, the genesis, checkpoints and the network's folder. Nothing here starts the runtime, so a process may fork after it,
+//! unless it has opened a device.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
+use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::PyType;
+use switchyard_client::key_file::KeySource;
 use switchyard_client::*;
 use switchyard_types::*;
 
 use crate::Object;
 use crate::arguments::*;
-use crate::errors::file_error;
+use crate::errors::{detached, file_error};
 
-/// An Ed25519 private key.
+/// An Ed25519 private key, in memory or in a PKCS#11 device.
 #[pyclass(frozen, name = "SecretKey", module = "switchyard")]
 pub struct PyKey {
-    pub key: SecretKey,
-    seed: [u8; 32],
+    pub key: Signer,
+    /// None for a key in a device.
+    seed: Option<[u8; 32]>,
 }
 
 impl PyKey {
     fn of(seed: [u8; 32]) -> Self {
-        Self { key: SecretKey::from_seed(&seed), seed }
+        Self { key: SecretKey::from_seed(&seed).into(), seed: Some(seed) }
     }
 }
 
@@ -32,10 +36,13 @@ impl PyKey {
         array(seed).map(Self::of).map_err(|_| invalid("a key's seed is 32 bytes"))
     }
 
-    /// Reads a key file, as `switchyard keygen` writes it.
+    /// Reads a key file, or opens the key in a device that the file or a PKCS#11 URI names.
     #[staticmethod]
-    fn load(path: PathBuf) -> PyResult<Self> {
-        key_file::read_seed(&path).map(Self::of).map_err(file_error)
+    fn load(py: Python, path: PathBuf) -> PyResult<Self> {
+        match KeySource::read(Path::new(""), &path).map_err(file_error)? {
+            KeySource::Seed(seed) => Ok(Self::of(seed)),
+            device => Ok(Self { key: detached(py, || Signer::from_source(device))?, seed: None }),
+        }
     }
 
     #[getter]
@@ -43,8 +50,10 @@ impl PyKey {
         self.key.public_key().0
     }
 
-    fn __reduce__<'py>(&self, py: Python<'py>) -> (Bound<'py, PyType>, ([u8; 32],)) {
-        (py.get_type::<Self>(), (self.seed,))
+    fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<(Bound<'py, PyType>, ([u8; 32],))> {
+        let in_device =
+            || PyTypeError::new_err("a key in a device cannot be pickled: load it in each process");
+        Ok((py.get_type::<Self>(), (self.seed.ok_or_else(in_device)?,)))
     }
 }
 

@@ -27,12 +27,12 @@ pub fn job(lines: &Object, name: &Object, terms: Option<&Object>) -> PyResult<Jo
 }
 
 /// Takes one key, or several.
-pub fn keys(value: &Object) -> PyResult<Vec<SecretKey>> {
+pub fn keys(value: &Object) -> PyResult<Vec<Signer>> {
     let key = |value: &Object| Ok(value.cast::<PyKey>()?.get().key.clone());
     key(value).map(|key| vec![key]).or_else(|_| each(value, key))
 }
 
-pub async fn signer(client: &Client, mut keys: Vec<SecretKey>, job: &Job) -> Result<Arc<dyn Keys>, Error> {
+pub async fn signer(client: &Client, mut keys: Vec<Signer>, job: &Job) -> Result<Arc<dyn Keys>, Error> {
     job.check()?;
     Ok(match job.actors().next() {
         Some(Scope::Member(_)) if keys.len() == 1 => Arc::new(keys.remove(0)),
@@ -148,7 +148,7 @@ pub async fn receipt(session: Arc<Session>, scope: Scope, lookup: Lookup) -> Res
 /// A call of `pay_unnamed`. It stops at each new signing, so that `keep` runs on its caller's thread, and then begins again.
 #[derive(Clone)]
 pub struct Unnamed {
-    pub key: SecretKey,
+    pub key: Signer,
     pub terms: Terms,
     pub action: Action,
     pub signings: Vec<Submission>,

@@ -5,11 +5,12 @@ use std::hash::{Hash, Hasher};
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyRange, PyRangeMethods, PyTuple};
-use switchyard_client::Job;
+use switchyard_client::{Job, Keys};
 use switchyard_types::*;
 
 use crate::Object;
 use crate::arguments::*;
+use crate::errors::detached;
 use crate::lines::{action, action_object};
 use crate::network::PyKey;
 use crate::values::{self, class};
@@ -54,7 +55,8 @@ impl PySubmission {
             action: action(field!(content.action))?,
         };
         content.check_limits().map_err(invalid)?;
-        Ok(Submission::sign(&Digest(array(network_id)?), &key.key, content).into())
+        let network = Digest(array(network_id)?);
+        detached(network_id.py(), || key.key.sign_content(&network, content)).map(Self::from)
     }
 
     /// The submission whose `encode()` was stored.

@@ -58,6 +58,7 @@ kinds! {
     Superseded = 503 "superseded" "NARR",
     HistoryMissing = 503 "history_missing" "NARR",
     WrongKey = 503 "wrong_key" "NARR",
+    Device = 503 "device" "NARR",
     Unknown = 504 "unknown" "NARR",
 }
 
@@ -88,6 +89,7 @@ impl From<Error> for Problem {
         let kind = match &error {
             Error::Invalid(_) => Kind::Malformed,
             Error::Refused { cause: Cause::NotFound, .. } => Kind::NotFound,
+            Error::Device { .. } => Kind::Device,
             Error::Pruned { .. } => Kind::TooOld,
             Error::Unknown { .. } | Error::UnknownHold { .. } => Kind::Unknown,
             _ => Kind::Unavailable,

@@ -40,6 +40,8 @@ pub struct Options {
 pub enum StartError {
     #[error(transparent)]
     File(#[from] FileError),
+    #[error(transparent)]
+    Key(switchyard_client::Error),
     #[error("cannot listen at {address}: {cause}")]
     Listen { address: SocketAddr, cause: std::io::Error },
 }
@@ -79,7 +81,9 @@ impl Service {
         let server = Server::bind(options.listen, &config).await?;
         let adapter = Adapter {
             callers: Callers::load(&config)?,
-            keys: KeySet::load(&config, &client.network().genesis, options.member)?,
+            keys: KeySet::load(&config, &client.network().genesis, options.member)
+                .await
+                .map_err(StartError::Key)?,
             accounts: Accounts::default(),
             progress: watch::Sender::new(Progress::Checking),
             phase: watch::Sender::new(Phase::Starting),

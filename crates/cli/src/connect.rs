@@ -42,6 +42,12 @@ impl From<Error> for Failure {
             Error::NoSuchValidator { .. } | Error::NotTestNetwork => Self::input("usage", error),
             Error::Address { .. } => Self::input("bad_address", error),
             Error::Signing { .. } => Self::refused("unauthorised", format!("{error}, so nothing was sent")),
+            Error::Device { may_pass: true, .. } => {
+                Self::not_now("device_unavailable", format!("nothing was sent: {error}"))
+            }
+            Error::Device { may_pass: false, .. } => {
+                Self::input("device_refused", format!("nothing was sent: {error}"))
+            }
             Error::NotRefused { .. } => Self::refused("not_refused", error),
             Error::UnfinishedAtUpgrade { .. } => Self::unknown(UNFINISHED_AT_UPGRADE, error),
             Error::Undecided { .. } => Self::not_now("undecided", error),

@@ -73,7 +73,7 @@ impl Client {
             return Ok(None);
         }
         let order = Action::Account { account: issuer, order: AccountOrder::ResumeCurrency };
-        let receipt = self.submit(&self.sign_with(self.terms(), keys, None, order)?, None).await?;
+        let receipt = self.submit(&self.sign_with(self.terms(), keys, None, order).await?, None).await?;
         match receipt.outcomes()[0] {
             Outcome::Settled => Ok(Some(receipt)),
             outcome => Err(Error::Rejected { outcome }),

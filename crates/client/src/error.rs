@@ -22,9 +22,13 @@ pub enum Error {
     Address { validator: ValidatorId, address: String, reason: String },
     #[error("only a test network's keys can be derived")]
     NotTestNetwork,
-    /// The [`Keys`](crate::Keys) lack a key, or their device has failed.
+    /// The [`Keys`](crate::Keys) lack a key.
     #[error("{detail}")]
     Signing { detail: String },
+    /// A key's device has not signed, and nothing that the call has sent can still take effect. If the trouble `may_pass`, as
+    /// when the device is absent or slow, the same call can succeed later. Otherwise somebody must see to it.
+    #[error("{detail}")]
+    Device { detail: String, may_pass: bool },
     /// A retry has sent nothing, since the chain does not hold the refusal of this `line`, or does not hold the whole job.
     #[error("{}", if *has_succeeded { HAS_SUCCEEDED } else { NO_REFUSAL })]
     NotRefused { line: Option<usize>, has_succeeded: bool },

@@ -1,4 +1,4 @@
-//! A key file holds an Ed25519 seed in hexadecimal and a newline, and is not for other users to read.
+//! A key file holds an Ed25519 seed in hexadecimal or the URI of a key in a device, and is not for other users to read.
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
@@ -6,6 +6,7 @@ use std::path::Path;
 
 use switchyard_types::SecretKey;
 
+use crate::DeviceUri;
 use crate::file::{FileError, Placement, read_text, write_file};
 
 /// Writes a new random key. Never replaces a file.
@@ -23,15 +24,53 @@ pub fn read(path: &Path) -> Result<SecretKey, FileError> {
     read_seed(path).map(|seed| SecretKey::from_seed(&seed))
 }
 
+/// For the keys that cannot be in a device.
 pub fn read_seed(path: &Path) -> Result<[u8; 32], FileError> {
-    let seed = hex::FromHex::from_hex(read_text(path)?.trim())
-        .map_err(|_| FileError::new(path, "not a key file, which holds 64 hexadecimal digits"))?;
+    match KeySource::read(Path::new(""), path)? {
+        KeySource::Seed(seed) => Ok(seed),
+        KeySource::Device(_) => Err(FileError::new(
+            path,
+            "this key must be a file: only the keys of operators, issuers and accounts can be in a device",
+        )),
+    }
+}
+
+pub enum KeySource {
+    Seed([u8; 32]),
+    Device(DeviceUri),
+}
+
+impl KeySource {
+    /// `key` is a URI, or the path of a key file from `folder`.
+    pub fn read(folder: &Path, key: &Path) -> Result<Self, FileError> {
+        let device = |uri: &str, folder: &Path, shown: &Path| {
+            DeviceUri::parse(uri, folder).map(Self::Device).map_err(|reason| FileError::new(shown, reason))
+        };
+        let (name, path) = (key.to_string_lossy(), &folder.join(key));
+        if DeviceUri::is_one(&name) {
+            return device(&name, folder, Path::new("pkcs11"));
+        }
+        let text = read_text(path)?;
+        let text = text.trim();
+        if DeviceUri::is_one(text) {
+            // Whoever can change the URI can have any library loaded.
+            require_private(path)?;
+            return device(text, path.parent().unwrap_or(folder), path);
+        }
+        let seed = hex::FromHex::from_hex(text).map_err(|_| {
+            FileError::new(path, "not a key file, which holds 64 hexadecimal digits or a PKCS#11 URI")
+        })?;
+        require_private(path).map(|()| Self::Seed(seed))
+    }
+}
+
+pub(crate) fn require_private(path: &Path) -> Result<(), FileError> {
     let mode = fs::metadata(path).map_err(|error| FileError::new(path, error))?.permissions().mode();
     // Kubernetes mounts a secret read-only, owned by root, and lets the pod read it through a group.
     if mode & 0o077 != 0 && mode & 0o777 != 0o440 {
         return Err(FileError::new(path, "other users can read or change this key: run `chmod 600` on it"));
     }
-    Ok(seed)
+    Ok(())
 }
 
 #[cfg(test)]

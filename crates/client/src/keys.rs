@@ -1,20 +1,27 @@
 //! The one interface through which the calls that pay have their submissions signed.
 
 use std::collections::HashMap;
+use std::pin::Pin;
 use std::sync::Arc;
 
 use switchyard_types::*;
 
-use crate::{Client, Error, Proofs};
+use crate::{Client, Error, Proofs, Signer};
 
-/// Finds the key of an account or of a member's operator, and signs with it. A hardware device can stand behind it.
-/// Both calls run on the threads of the runtime, so they should return within milliseconds.
+pub type Signing<'a> = Pin<Box<dyn Future<Output = Result<Submission, Error>> + Send + 'a>>;
+
+/// Finds the key of an account or of a member's operator, and signs with it. A [`Signer`] does so with a file or a device.
 pub trait Keys: Send + Sync {
-    /// The key that it would sign with for `actor`, if it has one.
+    /// The key that it would sign with for `actor`, if it has one. It must not block.
     fn key_of(&self, actor: Scope) -> Option<PublicKey>;
 
     /// Signs `content` with the key of its [scope](Content::scope), as [`Submission::sign`] does.
     fn sign_content(&self, network: &NetworkId, content: Content) -> Result<Submission, Error>;
+
+    /// The same, as the client's asynchronous calls use it. Write it too if signing can take more than a millisecond.
+    fn sign_content_async<'a>(&'a self, network: &'a NetworkId, content: Content) -> Signing<'a> {
+        Box::pin(async move { self.sign_content(network, content) })
+    }
 
     fn has_key_of(&self, actor: Scope) -> bool {
         self.key_of(actor).is_some()
@@ -66,6 +73,13 @@ impl Keys for KeyRing {
         let actor = content.scope();
         self.get(&actor).ok_or_else(|| no_key(actor))?.sign_content(network, content)
     }
+
+    fn sign_content_async<'a>(&'a self, network: &'a NetworkId, content: Content) -> Signing<'a> {
+        let actor = content.scope();
+        Box::pin(async move {
+            self.get(&actor).ok_or_else(|| no_key(actor))?.sign_content_async(network, content).await
+        })
+    }
 }
 
 pub(crate) fn no_key(actor: Scope) -> Error {
@@ -83,11 +97,14 @@ impl Client {
     /// Gives each account among `actors` the one of `keys` that owns it now. Accounts that none of them owns are left out.
     pub async fn key_ring(
         &self,
-        keys: impl IntoIterator<Item = SecretKey>,
+        keys: impl IntoIterator<Item = impl Into<Signer>>,
         actors: impl IntoIterator<Item = Scope>,
     ) -> Result<KeyRing, Error> {
-        let keys: HashMap<_, Arc<dyn Keys>> =
-            keys.into_iter().map(|key| (key.public_key(), Arc::new(key) as _)).collect();
+        let keys: HashMap<_, Arc<dyn Keys>> = keys
+            .into_iter()
+            .map(Into::into)
+            .map(|key: Signer| (key.public_key(), Arc::new(key) as _))
+            .collect();
         let account = |actor| if let Scope::Account(account) = actor { Some(account) } else { None };
         let ids: Vec<_> = actors.into_iter().filter_map(account).collect();
         let accounts = self.accounts(&ids, None, Proofs::Witnessed).await?.accounts;

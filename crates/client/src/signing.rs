@@ -42,7 +42,8 @@ impl Client {
         self.sign_under(self.terms(), key, name, action)
     }
 
-    /// As [`Self::sign`], with any signer and the conditions of `terms`. It refuses what is beyond the limits.
+    /// As [`Self::sign`], with any signer and the conditions of `terms`. It refuses what is beyond the limits, and
+    /// blocks while a device signs.
     pub fn try_sign(
         &self,
         terms: Terms,
@@ -51,7 +52,10 @@ impl Client {
         action: Action,
     ) -> Result<Submission, Error> {
         self.block_on_generation();
-        self.sign_with(Terms { generation: Some(self.generation().mark()), ..terms }, keys, name, action)
+        let content =
+            self.content(Terms { generation: Some(self.generation().mark()), ..terms }, name, action);
+        content.check_limits()?;
+        keys.sign_content(self.network_id(), content).inspect(|signed| self.declare_unsent(signed.content.id))
     }
 
     /// Signs `action` under a new id and these `terms`, such as `Terms { not_after, ..client.terms() }`.
@@ -84,7 +88,8 @@ impl Client {
         actions.into_iter().map(sign).collect()
     }
 
-    pub(crate) fn sign_with(
+    /// As [`Self::sign_under`], with any signer. It refuses what is beyond the limits.
+    pub async fn sign_with(
         &self,
         terms: Terms,
         keys: &dyn Keys,
@@ -93,7 +98,8 @@ impl Client {
     ) -> Result<Submission, Error> {
         let content = self.content(terms, name, action);
         content.check_limits()?;
-        keys.sign_content(self.network_id(), content).inspect(|signed| self.declare_unsent(signed.content.id))
+        let signed = keys.sign_content_async(self.network_id(), content).await;
+        signed.inspect(|signed| self.declare_unsent(signed.content.id))
     }
 
     fn content(&self, terms: Terms, name: Option<Name>, action: Action) -> Content {
@@ -138,7 +144,7 @@ impl Client {
             {
                 return Err(expiry);
             }
-            let signing = self.sign_with(terms, keys, None, action.clone())?;
+            let signing = self.sign_with(terms, keys, None, action.clone()).await?;
             keep(&signing)?;
             signings.push(signing);
         }

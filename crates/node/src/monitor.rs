@@ -19,7 +19,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use serde::Serialize;
 use switchyard_engine::EngineStatus;
-use switchyard_gateway::NodeStatus;
+use switchyard_gateway::{ApiFigures, NodeStatus};
 use switchyard_types::*;
 use tracing::Level;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
@@ -165,6 +165,7 @@ pub struct Monitor {
     blocks_owed: Mutex<u64>,
     is_import_pending: Mutex<bool>,
     pub archive: Mutex<ArchiveState>,
+    pub api: Arc<ApiFigures>,
     /// An observer has this in place of snapshots.
     observer: Option<Arc<Progress>>,
 }
@@ -190,6 +191,7 @@ impl Monitor {
                 current_at: config.archive.as_ref().map(|_| Instant::now()),
                 ..Default::default()
             }),
+            api: Arc::default(),
             observer: None,
         }
     }

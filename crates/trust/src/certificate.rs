@@ -29,6 +29,11 @@ pub fn parse(der: &[u8]) -> Result<X509Certificate<'_>, Unusable> {
     Ok(certificate)
 }
 
+/// Such as `CN=alder`. Whoever made the certificate has chosen the text.
+pub fn subject(der: &[u8]) -> String {
+    parse(der).map(|certificate| certificate.subject().to_string()).unwrap_or_default()
+}
+
 pub fn is_authority(certificate: &X509Certificate) -> bool {
     certificate.is_ca()
         && certificate.key_usage().is_ok_and(|usage| usage.is_none_or(|usage| usage.value.key_cert_sign()))

@@ -11,7 +11,7 @@ mod list;
 mod pem;
 mod revocation;
 
-pub use certificate::Fingerprint;
+pub use certificate::{Fingerprint, fingerprint, subject};
 pub use clients::{Admission, Clients, Role};
 pub use handshake::{PROVIDER, client_config, server_config};
 pub use identity::{Chain, Identity};

@@ -16,13 +16,17 @@ pub trait Approvable: BorshSerialize + Sized {
         members.clone()
     }
 
+    fn approval_context(generation: Generation) -> Context {
+        Context::new(Self::PURPOSE, &generation.0)
+    }
+
     fn approve(&self, generation: Generation, operator: &SecretKey) -> Signature {
-        operator.sign(&Context::new(Self::PURPOSE, &generation.0), &encode(self))
+        operator.sign(&Self::approval_context(generation), &encode(self))
     }
 
     #[must_use]
     fn is_approved_by(&self, generation: Generation, operator: &PublicKey, approval: &Signature) -> bool {
-        operator.verifies(&Context::new(Self::PURPOSE, &generation.0), &encode(self), approval)
+        operator.verifies(&Self::approval_context(generation), &encode(self), approval)
     }
 }
 

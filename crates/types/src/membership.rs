@@ -52,8 +52,23 @@ impl MemberApplication {
     ) -> Self {
         let member =
             Member { name, validator_key: validator.public_key(), operator_key: operator.public_key() };
-        let (context, message) = (Context::new(Purpose::Application, network), encode(&(&member, &contact)));
-        Self { member, contact, signatures: [validator, operator].map(|key| key.sign(&context, &message)) }
+        let sign = |context, part: &(Member, Contact)| {
+            Ok::<_, std::convert::Infallible>(operator.sign(&context, &encode(part)))
+        };
+        let Ok(application) = Self::sign_with(network, (member, contact), validator, sign);
+        application
+    }
+
+    /// The same, for an operator whose key signs elsewhere and may fail to.
+    pub fn sign_with<E>(
+        network: &NetworkId,
+        part: (Member, Contact),
+        validator: &SecretKey,
+        operator: impl FnOnce(Context, &(Member, Contact)) -> Result<Signature, E>,
+    ) -> Result<Self, E> {
+        let context = Context::new(Purpose::Application, network);
+        let signatures = [validator.sign(&context, &encode(&part)), operator(context, &part)?];
+        Ok(Self { member: part.0, contact: part.1, signatures })
     }
 
     pub fn keys(&self) -> [PublicKey; 2] {

@@ -4,6 +4,7 @@ from ._native import Confirmation, Epochs, Genesis, SecretKey, Submission, check
 from .client import AsyncClient, Client
 from .errors import (
     AlreadyFinal,
+    DeviceError,
     Error,
     GivenUp,
     ProofError,
@@ -73,6 +74,7 @@ __all__ = [
     "CurrencyMotion",
     "Deal",
     "DealStatus",
+    "DeviceError",
     "Epoch",
     "Epochs",
     "Error",

@@ -22,6 +22,14 @@ class ProofError(Error):
     """The bytes are malformed, or do not prove what they claim."""
 
 
+class DeviceError(Error):
+    """A key's device has not signed, so nothing was sent. If the trouble `may_pass`, try again later."""
+
+    def __init__(self, detail: str, may_pass: bool) -> None:
+        super().__init__(detail)
+        self.may_pass = may_pass
+
+
 class Refused(Error):
     """More validators have signed this cause than can lie, and asking again would not help."""
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
-use switchyard_client::{FileError, Keys, key_file};
+use switchyard_client::{Error, Keys, Signer};
 use switchyard_types::*;
 
 use crate::config::Config;
@@ -28,10 +28,11 @@ pub struct KeySet {
 
 impl KeySet {
     /// The keys that `config` lists, or else those of the member's founding accounts on a test network.
-    pub fn load(config: &Config, genesis: &Genesis, member: ValidatorId) -> Result<Self, FileError> {
+    pub async fn load(config: &Config, genesis: &Genesis, member: ValidatorId) -> Result<Self, Error> {
         let mut set = Self::default();
         for entry in &config.keys {
-            set.add(key_file::read(&config.path(&entry.file))?, entry.account);
+            let key = Signer::open_in(&config.path(""), &entry.file).await?;
+            set.add(key, entry.account);
         }
         if let Some(test) = genesis.test.filter(|_| set.all.is_empty()) {
             // Members and keys both go round, so later accounts bring no new pair.
@@ -41,17 +42,17 @@ impl KeySet {
                 (0..round).map(AccountId).filter(|account| genesis.member_of(*account) == Some(member))
             {
                 if seen.insert(account.0 % test.key_count()) {
-                    set.add(test.key(TestKey::Account(account)), account);
+                    set.add(test.key(TestKey::Account(account)).into(), account);
                 }
             }
             set.is_derived = true;
         }
         Some(set)
             .filter(|set| !set.all.is_empty())
-            .ok_or_else(|| config.error("list the accounts' keys under [[keys]]"))
+            .ok_or_else(|| config.error("list the accounts' keys under [[keys]]").into())
     }
 
-    fn add(&mut self, key: SecretKey, account: AccountId) {
+    fn add(&mut self, key: Signer, account: AccountId) {
         let public = key.public_key();
         self.numbers.entry(public).or_insert_with(|| {
             self.all.push(Key { public, signer: Arc::new(key), account });

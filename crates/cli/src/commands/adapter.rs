@@ -49,6 +49,7 @@ impl From<StartError> for Failure {
     fn from(error: StartError) -> Self {
         match error {
             StartError::File(file) => file.into(),
+            StartError::Key(error) => error.into(),
             StartError::Listen { .. } => Self::not_now("system", error),
         }
     }

@@ -150,7 +150,7 @@ async fn now(client: &Client, terms: &MotionOptions, key: Option<PublicKey>) -> 
 
 async fn resume(client: &Client, code: &str, signer: &SignerOptions) -> Result<Report, Failure> {
     let issuer = currencies::issuer_of(&currencies::look_up(client, Some(code)).await?)?;
-    let (key, destination) = (signer.key_of(client, issuer)?, signer.destination()?);
+    let (key, destination) = (signer.key_of(client, issuer).await?, signer.destination()?);
     require_owner(client, issuer, &key).await?;
     Ok(match client.resume_currency(&key, issuer).await? {
         Some(receipt) => Summary::of(receipt).of_run(Run::First).saved(client, destination),

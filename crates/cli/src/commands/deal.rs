@@ -116,7 +116,7 @@ async fn make(
 
 async fn act(PartyOptions { file, account, signer }: PartyOptions, act: Act) -> Result<Report, Failure> {
     let (client, destination) = (signer.net.connect()?, signer.destination()?);
-    let (deal, key) = (DealFile::load(&file, client.network_id())?, signer.key_of(&client, account)?);
+    let (deal, key) = (DealFile::load(&file, client.network_id())?, signer.key_of(&client, account).await?);
     let net = deal
         .party(account)
         .ok_or_else(|| Failure::file(&file, format!("account {account} is no party to it")))?

@@ -27,7 +27,7 @@ enum Step {
 
 pub async fn run(Args { step: Step::Raise { account, signer } }: Args) -> Result<Report, Failure> {
     let (client, destination) = (signer.net.connect()?, signer.destination()?);
-    let key = signer.key_of(&client, account)?;
+    let key = signer.key_of(&client, account).await?;
     require_owner(&client, account, &key).await?;
     let (fence, receipt) = client.raise_fence(&key, account).await?;
     let mut summary = Summary::of(receipt);

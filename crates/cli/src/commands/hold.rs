@@ -133,7 +133,7 @@ async fn place(Place { from: payer, to: payee, expires_in, payment }: Place) -> 
 async fn answer(Target { hold: id, signer }: Target, answer: HoldAnswer) -> Result<Report, Failure> {
     let (client, destination) = (signer.net.connect()?, signer.destination()?);
     let before = client.hold(id).await?;
-    let key = signer.key_of(&client, before.payee)?;
+    let key = signer.key_of(&client, before.payee).await?;
     if before.state == HoldState::Open {
         require_owner(&client, before.payee, &key).await?;
     }

@@ -1,7 +1,7 @@
 use std::path::{Path, PathBuf};
 
 use serde_json::json;
-use switchyard_client::{Credentials, Placement, create_folder, key_file, write_file};
+use switchyard_client::{Credentials, Placement, Signer, create_folder, key_file, write_file};
 use switchyard_harness::ports::Host;
 use switchyard_harness::tls::{Identity, KeySource, write_identity};
 use switchyard_node::observer::tls_files;
@@ -18,7 +18,7 @@ pub struct Args {
     /// Write a key for a validator, an operator or an account. An existing file is never replaced
     #[arg(long, value_name = "FILE", group = "kind")]
     out: Option<PathBuf>,
-    /// Only print the public key of this existing key
+    /// Only print the public key of this existing key, which may be in a device
     #[arg(long, value_name = "FILE", group = "kind")]
     show: Option<PathBuf>,
     /// Write client.key and client.pem, a client's TLS identity, into this --net folder
@@ -41,8 +41,8 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<Report, Failure> {
     let key = match args {
-        Args { out: Some(path), .. } => key_file::generate(&path)?,
-        Args { show: Some(path), .. } => key_file::read(&path)?,
+        Args { out: Some(path), .. } => key_file::generate(&path)?.into(),
+        Args { show: Some(path), .. } => Signer::open_blocking(path)?,
         Args { api_tls: Some(home), host, stage, .. } => {
             let config_path = home.join(CONFIG_FILE);
             let Config { validator, api_tls, .. } = Config::load(&config_path)?;

@@ -181,7 +181,7 @@ async fn submit(
     let order = Action::Member { member, order: MemberOrder::ImportNames(Box::new(approved)) };
     let pieces = pieces.into_iter().map(|piece| Action::Import { member, step: ImportStep::Piece(piece) });
     for action in std::iter::once(order).chain(pieces) {
-        client.submit(&client.sign(&key, None, action), None).await?;
+        client.submit(&client.sign_with(client.terms(), &key, None, action).await?, None).await?;
     }
     if is_open(client).await? {
         let message = "another motion has been carried, or an operator key replaced, since this one was written: propose it again";

@@ -131,7 +131,8 @@ impl OrderOptions {
             )?;
             let (network, valid) = (genesis.id(), Duration::from_secs(self.valid_hours * 3600));
             let chain = (network, self.offline_generation(&genesis)?);
-            return OrderFile::sign(chain, &key, member, make(&network, member), self.name, valid).save(path);
+            return OrderFile::sign(chain, &key, member, make(&network, member), self.name, valid)?
+                .save(path);
         }
         let client = self.net.connect()?;
         let (member, key) =

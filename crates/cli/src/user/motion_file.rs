@@ -124,7 +124,7 @@ impl<M: Business> MotionFile<M> {
             return Err(Failure::input("usage", format!("that is not the operator key of member {member}")));
         }
         confirm(&file.motion)?;
-        file.approvals.insert(member, file.motion.approve(file.generation(), &key));
+        file.approvals.insert(member, key.approve(&file.motion, file.generation())?);
         file.write(&args.file)?;
         Ok(file.report(format!("member {member} approves the motion to"), &genesis))
     }

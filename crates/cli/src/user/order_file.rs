@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use switchyard_client::{Placement, now};
+use switchyard_client::{Keys, Placement, Signer, now};
 use switchyard_types::limits::ID_LATE_MAX;
 use switchyard_types::*;
 
@@ -52,12 +52,12 @@ impl Document for OrderFile {
 impl OrderFile {
     pub fn sign(
         (network, generation): (NetworkId, Generation),
-        key: &SecretKey,
+        key: &Signer,
         member: ValidatorId,
         order: MemberOrder,
         name: Option<String>,
         valid: Duration,
-    ) -> Signed {
+    ) -> Result<Signed, Failure> {
         let name = name.unwrap_or_else(|| format!("order-{}", hex::encode(rand::random::<[u8; 16]>())));
         let from = Timestamp(0) + (now() - Timestamp(0)).saturating_sub(CLOCK_ERROR_MAX);
         let (encoded, signatures) = (hex::encode(encode(&order)), Vec::new());
@@ -74,9 +74,9 @@ impl OrderFile {
         };
         let steps = 0..(CLOCK_ERROR_MAX + valid).div_duration_f64(ID_STEP) as u32;
         file.signatures = steps
-            .map(|step| Submission::sign(&network, key, file.content(order.clone(), step)).signature)
-            .collect();
-        Signed { file, order }
+            .map(|step| Ok(key.sign_content(&network, file.content(order.clone(), step))?.signature))
+            .collect::<Result<_, Failure>>()?;
+        Ok(Signed { file, order })
     }
 
     fn content(&self, order: MemberOrder, step: u32) -> Content {
@@ -158,7 +158,7 @@ mod tests {
 
     #[test]
     fn orders_that_differ_only_in_name_share_no_id_and_an_older_file_keeps_its_own() {
-        let key = SecretKey::from_seed(&[1; 32]);
+        let key = Signer::from(SecretKey::from_seed(&[1; 32]));
         let order = MemberOrder::OpenAccount { key: key.public_key() };
         let sign = |name: &str| {
             let signed = OrderFile::sign(
@@ -169,7 +169,7 @@ mod tests {
                 Some(name.into()),
                 ID_STEP,
             );
-            OrderFile { from: Timestamp(0), ..signed.file }
+            OrderFile { from: Timestamp(0), ..signed.unwrap().file }
         };
         let id = |file: &OrderFile| file.content(order.clone(), 0).id;
         assert_ne!(id(&sign("till-1")), id(&sign("till-2")));

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use switchyard_client::{Client, key_file};
+use switchyard_client::{Client, Signer};
 use switchyard_types::*;
 
 use crate::failure::Failure;
@@ -27,10 +27,10 @@ pub struct SignerOptions {
 }
 
 impl SignerOptions {
-    pub fn key_of(&self, client: &Client, account: AccountId) -> Result<SecretKey, Failure> {
+    pub async fn key_of(&self, client: &Client, account: AccountId) -> Result<Signer, Failure> {
         match &self.key {
-            Some(path) => Ok(key_file::read(path)?),
-            None => Ok(test_keys(&client.network().genesis, "--key")?.key(TestKey::Account(account))),
+            Some(path) => Ok(Signer::open(path).await?),
+            None => Ok(test_keys(&client.network().genesis, "--key")?.key(TestKey::Account(account)).into()),
         }
     }
 
@@ -89,7 +89,7 @@ impl PaymentOptions {
             (None, _) => test_keys(&client.network().genesis, "--name").map(drop)?,
             (Some(_), _) => {}
         }
-        let key = self.signer.key_of(client, from)?;
+        let key = self.signer.key_of(client, from).await?;
         let transfer =
             Transfer { from, to, amount: self.amount, reference: self.reference.clone().unwrap_or_default() };
         let (tag, is_return) = (self.tag.or(self.returns), self.returns.is_some());

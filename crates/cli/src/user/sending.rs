@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use switchyard_client::{Cause, Client, Confirmation, Error, Job, Payment, refused_label};
+use switchyard_client::{Cause, Client, Confirmation, Error, Job, Payment, Signer, refused_label};
 use switchyard_types::*;
 
 use crate::failure::Failure;
@@ -39,7 +39,7 @@ impl Manner {
 
 pub async fn send(
     client: &Client,
-    key: &SecretKey,
+    key: &Signer,
     label: Option<String>,
     action: Action,
 ) -> Result<Summary, Failure> {
@@ -49,7 +49,7 @@ pub async fn send(
 pub async fn send_as(
     manner: Manner,
     client: &Client,
-    key: &SecretKey,
+    key: &Signer,
     label: Option<String>,
     action: Action,
 ) -> Result<Summary, Failure> {
@@ -138,7 +138,7 @@ pub async fn send_signed(
 }
 
 /// Fails, with nothing sent, unless `key` owns `account`.
-pub async fn require_owner(client: &Client, account: AccountId, key: &SecretKey) -> Result<(), Failure> {
+pub async fn require_owner(client: &Client, account: AccountId, key: &Signer) -> Result<(), Failure> {
     let scope = Scope::Account(account);
     let validator = client.ready(client.validator_for(scope)).await?;
     lack_of_authority(client, validator, scope, key.public_key())

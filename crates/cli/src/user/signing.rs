@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use switchyard_client::{Client, key_file};
+use switchyard_client::{Client, Signer};
 use switchyard_types::*;
 
 use crate::failure::Failure;
@@ -34,9 +34,18 @@ impl OperatorOptions {
         genesis: &Genesis,
         operators: &[PublicKey],
         implied: Option<ValidatorId>,
-    ) -> Result<(ValidatorId, SecretKey), Failure> {
-        if let Some(path) = &self.key {
-            let key = key_file::read(path)?;
+    ) -> Result<(ValidatorId, Signer), Failure> {
+        self.owner(self.key.as_ref().map(Signer::open_blocking).transpose()?, genesis, operators, implied)
+    }
+
+    fn owner(
+        &self,
+        key: Option<Signer>,
+        genesis: &Genesis,
+        operators: &[PublicKey],
+        implied: Option<ValidatorId>,
+    ) -> Result<(ValidatorId, Signer), Failure> {
+        if let Some((path, key)) = self.key.as_ref().zip(key) {
             let holder = (0..)
                 .zip(operators)
                 .find(|(_, listed)| **listed == key.public_key())
@@ -48,7 +57,7 @@ impl OperatorOptions {
         let test = test_keys(genesis, "--key")?;
         let member =
             self.member.or(implied).ok_or_else(|| Failure::input("usage", "give --key or --member"))?;
-        Ok((check_member(operators.len(), member)?, test.key(TestKey::Operator(member))))
+        Ok((check_member(operators.len(), member)?, test.key(TestKey::Operator(member)).into()))
     }
 
     /// The same, but asks the network about a key that the genesis does not list.
@@ -56,19 +65,22 @@ impl OperatorOptions {
         &self,
         client: &Client,
         implied: Option<ValidatorId>,
-    ) -> Result<(ValidatorId, SecretKey), Failure> {
+    ) -> Result<(ValidatorId, Signer), Failure> {
         let genesis = &client.network().genesis;
-        let (key, mut operators) =
-            (self.key.as_deref().map(key_file::read).transpose()?, genesis.operators());
+        let mut operators = genesis.operators();
+        let key = match &self.key {
+            Some(key) => Some(Signer::open(key).await?),
+            None => None,
+        };
         let is_unlisted = match self.member {
             Some(member) => member.index() >= operators.len(),
-            None => key.is_some_and(|key| !operators.contains(&key.public_key())),
+            None => key.as_ref().is_some_and(|key| !operators.contains(&key.public_key())),
         };
         if is_unlisted {
             operators = operators_after(client, &client.latest_header().await?).await?;
         }
         // Only a test network implies a member, and that one may have retired.
-        self.operator(genesis, &operators, implied.map(|member| present(client, member)))
+        self.owner(key, genesis, &operators, implied.map(|member| present(client, member)))
     }
 }
 

@@ -1,5 +1,7 @@
 //! Changes to a validator's files that it takes while it runs.
 
+use switchyard_harness::tls::{KeySource, write_identity};
+
 use super::*;
 
 const BALANCE: &str = "balance 0 --timeout 1";
@@ -211,4 +213,43 @@ fn with_an_expired_certificate_it_is_not_ready_until_that_is_replaced() {
     validator.await_output("status", 3, "expired");
     reissue(&validator);
     validator.await_page("/readyz", "200 OK");
+}
+
+#[test]
+fn the_access_log_and_the_metrics_show_who_was_served_and_who_was_refused() {
+    let (validator, subject) = (with_tls(), "teller\"}\n{\"message\":\"stopped");
+    let [certificate, key] = ["client.pem", "client.key"].map(|name| validator.net.path().join(name));
+    [&certificate, &key].iter().for_each(|path| fs::remove_file(path).unwrap());
+    write_identity(&certificate, &key, subject, &[], KeySource::Random).unwrap();
+    let running = validator.start("");
+    validator.await_output(BALANCE, 3, "does not admit this client");
+    admit(&validator);
+    validator.await_output(BALANCE, 0, "");
+    for _ in 0..3 {
+        assert_eq!(validator.transfer().end().0, Some(0));
+    }
+    assert_eq!(validator.run("balance 999").0, Some(1));
+    let metrics = validator.await_page("/metrics", "\nswitchyard_oldest_height 1");
+    let is_zero =
+        |cause| metrics.contains(&format!("switchyard_api_refusals_total{{cause=\"{cause}\"}} 0\n"));
+    assert_eq!(["not_admitted", "not_found", "bad_signature"].map(is_zero), [false, false, true]);
+
+    running.signal(Signal::TERM);
+    let (_, log) = running.end();
+    let lines =
+        Vec::from_iter(log.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap()));
+    assert_eq!(lines.iter().filter(|line| line["message"] == "stopped").count(), 1);
+    let with =
+        |field: &'static str, value: &'static str| lines.iter().filter(move |line| line[field] == value);
+    let stranger = with("outcome", "not_admitted").next().expect(&log);
+    assert!(stranger["from"] == "127.0.0.1" && stranger["client"].is_null(), "{stranger}");
+    let refused = with("outcome", "not_found").next().expect(&log);
+    assert_eq!(refused["client"], format!("CN={subject}"));
+    assert_eq!(
+        refused["certificate"],
+        switchyard_client::certificate_fingerprint(&certificate).unwrap().to_string()
+    );
+    let paid =
+        with("call", "submission").chain(with("call", "Submit")).filter(|line| line["outcome"] == "ok");
+    assert!(paid.map(|line| line["count"].as_u64().unwrap()).sum::<u64>() >= 3, "{log}");
 }

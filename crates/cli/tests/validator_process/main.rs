@@ -3,11 +3,19 @@
 mod bucket;
 #[cfg(target_os = "linux")]
 mod careless_clients;
+mod dashboard;
+mod devices;
 mod durability;
 mod endings;
+#[allow(dead_code, reason = "the operators' tests use the rest")]
+#[path = "../operating/fixture.rs"]
+mod fixture;
 mod generated_client;
 mod live_files;
 mod probes;
+#[allow(dead_code, reason = "the payers' tests use the rest")]
+#[path = "../paying/adapter/service.rs"]
+mod service;
 
 use std::fs;
 use std::io::{Read, Write};

@@ -59,6 +59,11 @@ impl Client {
                         format!("a recovery may have kept what was sent before it. Since then: {detail}");
                     return Err(Error::Unknown { last: None, detail });
                 }
+                Err(Error::Device { detail, .. }) if !signed.0.lock().is_empty() => {
+                    let detail =
+                        format!("what was sent earlier may have been included. Since then: {detail}");
+                    return Err(Error::Unknown { last: None, detail });
+                }
                 answer => return answer,
             }
         }

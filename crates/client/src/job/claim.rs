@@ -160,7 +160,7 @@ impl Run {
                 let id = SubmissionId::new(Timestamp(0) + ID_PERIOD * period, &label);
                 let content =
                     Content { id, terms: Terms::of(self.generation), name: None, action: claim(payer) };
-                let submission = keys.sign_content(self.client.network_id(), content)?;
+                let submission = keys.sign_content_async(self.client.network_id(), content).await?;
                 match self.client.submit(&submission, None).await {
                     Ok(_) => {}
                     Err(error) if error.is_refusal(Cause::Conflict) => return Ok(false),
@@ -250,7 +250,7 @@ impl Run {
             | Error::Unknown { last: Some(cause @ (Unauthorised | UnknownPayer)), detail } => {
                 Error::Refused { cause, detail: format!("this run has sent no payment: {detail}") }
             }
-            Error::Signing { .. } => error,
+            Error::Signing { .. } | Error::Device { .. } => error,
             error => Error::Unavailable {
                 detail: format!(
                     "this run has sent no payment: {error}. Run it again under the name {:?}",

@@ -165,20 +165,15 @@ impl Lane {
                 return Ok(());
             }
             client.require_generation(generation)?;
-            let sign = |(nth, places)| {
+            let mut cuts = Vec::new();
+            for (nth, places) in job.divide(&open)?.into_iter().enumerate() {
                 let (name, action) = job.cut_at(places);
                 let name = old_lines.into_iter().fold(name, name_of_rest);
                 // The offsets order the later cuts, when the ledger may have forgotten the id that the first one names.
                 let after = job.terms.after.filter(|_| done == old_lines.unwrap_or(0) && nth == 0);
-                client.sign_with(
-                    Terms { generation: Some(generation.mark()), after, ..job.terms },
-                    keys,
-                    Some(name),
-                    action,
-                )
-            };
-            let cuts: Vec<_> =
-                job.divide(&open)?.into_iter().enumerate().map(sign).collect::<Result<_, _>>()?;
+                let terms = Terms { generation: Some(generation.mark()), after, ..job.terms };
+                cuts.push(client.sign_with(terms, keys, Some(name), action).await?);
+            }
             self.signed.add(cuts.iter().map(|cut| cut.content.id));
             let mut note = |receipt: Confirmation| {
                 self.note(job, &receipt);

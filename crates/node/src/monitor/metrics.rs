@@ -1,15 +1,17 @@
 //! `/metrics`, built afresh for each request from the newest snapshot.
 
 use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use rustix::time::{ClockId, clock_gettime};
 use switchyard_engine::{EngineStatus, PeerStatus, Phase, Versions};
+use switchyard_gateway::ApiFigures;
 use switchyard_types::{Committee, Switch};
 
 use super::{ArchiveState, Monitor, Progress, Snapshot, Surroundings};
@@ -24,6 +26,7 @@ pub fn render(monitor: &Monitor) -> String {
     page.gauge("ready", "1 when /readyz answers 200", u8::from(health.problems.is_empty()));
     page.surroundings(&monitor.surroundings.lock().clone());
     page.gauge("blocks_owed", "Older blocks that it has yet to fetch", *monitor.blocks_owed.lock() as f64);
+    page.api(&monitor.api);
     page.archive(&monitor.archive.lock().clone());
     page.gauge("buffer_cap_bytes", "The cap on buffered messages", monitor.buffer_cap_bytes as f64);
     page.0.register("stage_seconds", "Time in each stage of a transfer's path", monitor.stages.clone());
@@ -88,6 +91,24 @@ impl Page<'_> {
         );
         let trouble = u8::from(surroundings.file_trouble.is_some());
         self.gauge("files_not_in_force", "1 if a change to its files has not been taken", trouble);
+    }
+
+    fn api(&mut self, figures: &ApiFigures) {
+        self.gauge(
+            "oldest_height",
+            "The oldest block that it holds",
+            figures.oldest_height.load(Relaxed) as f64,
+        );
+        self.counter("api_calls", "Calls of clients", figures.calls.load(Relaxed));
+        let refusals = Family::<[(&str, String); 1], Counter>::default();
+        for (cause, count) in figures.refusals() {
+            refusals.get_or_create(&[("cause", cause)]).inc_by(count);
+        }
+        self.0.register(
+            "api_refusals",
+            "Clients' calls, submissions and connections that were refused",
+            refusals,
+        );
     }
 
     fn archive(&mut self, ArchiveState { height, current_at, trouble }: &ArchiveState) {

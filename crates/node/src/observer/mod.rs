@@ -272,6 +272,7 @@ impl Observer {
             }),
             status: Box::new(|| None),
             health: Box::new(move || monitor.health()),
+            figures: self.monitor.api.clone(),
             observe: Box::new(|_, _| {}),
         };
         Ok((Gateway::start(self.api_listener.try_clone()?, config, sources)?, questions))

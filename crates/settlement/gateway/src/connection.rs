@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
+use std::net::IpAddr;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -24,6 +25,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use tonic::service::Routes;
 
+use crate::access::{Access, OpenCall, Outcome};
 use crate::limits::*;
 use crate::room::Caller;
 use crate::{Tls, meter};
@@ -33,8 +35,16 @@ use crate::{Tls, meter};
 #[derive(Clone)]
 pub struct Home {
     pub caller: Arc<Caller>,
+    pub address: IpAddr,
+    pub access: Arc<Access>,
     pub payers: Handle,
     pub readers: Handle,
+}
+
+impl Home {
+    fn note_stranger(&self) {
+        self.access.visit(self.address, None).note("handshake", Outcome::NotAdmitted, 1);
+    }
 }
 
 impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Home {
@@ -68,14 +78,18 @@ async fn serve_socket(stream: TcpStream, tls: Option<watch::Receiver<Tls>>, rout
     let flow = Arc::new(Flow { clogged: false.into(), turn_bytes_left: usize::MAX.into() });
     let (stream, thread) = (Some(stream), thread::current().id());
     let socket = Socket { stream, thread, caller: home.caller.clone(), flow: flow.clone() };
-    let Some(mut tls) = tls else { return serve_calls(socket, routes, Role::Writer, &home, &flow).await };
+    let Some(mut tls) = tls else {
+        return serve_calls(socket, routes, (Role::Writer, None), &home, &flow).await;
+    };
     let acceptor = tls.borrow().acceptor.clone();
-    let Ok(Some(secured)) = timeout(HANDSHAKE_TIME_MAX, secure(socket, acceptor)).await else { return };
+    let Ok(Some(secured)) = timeout(HANDSHAKE_TIME_MAX, secure(socket, acceptor, &home)).await else {
+        return;
+    };
     let chain = secured.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
-    let Some(admission) = tls.borrow_and_update().admit(&chain) else { return };
+    let Some(admission) = tls.borrow_and_update().admit(&chain) else { return home.note_stranger() };
     let role = admission.role;
     tokio::select! {
-        () = serve_calls(secured, routes, role, &home, &flow) => {}
+        () = serve_calls(secured, routes, (role, chain.first()), &home, &flow) => {}
         () = lapse(admission, &chain, tls) => {
             tracing::info!(?role, "closed the connection of a client that is no longer admitted in its role");
         }
@@ -101,12 +115,16 @@ async fn lapse(mut admission: Admission, chain: &[CertificateDer<'_>], mut tls: 
     }
 }
 
-async fn secure(socket: Socket, tls: TlsAcceptor) -> Option<TlsStream<Socket>> {
+async fn secure(socket: Socket, tls: TlsAcceptor, home: &Home) -> Option<TlsStream<Socket>> {
     let limit = |session: &mut rustls::ServerConnection| session.set_buffer_limit(Some(TLS_BUFFER_BYTES));
     match tls.accept_with(socket, limit).into_fallible().await {
         Ok(secured) => Some(secured),
         Err((error, mut socket)) => {
             tracing::debug!(%error, "a client was not admitted");
+            // A probe that only connects and leaves has not been refused.
+            if error.kind() == io::ErrorKind::InvalidData {
+                home.note_stranger();
+            }
             // Closing with data unread resets the connection, and the client loses the alert that says why.
             socket.shutdown().await.ok()?;
             tokio::io::copy(&mut socket, &mut tokio::io::sink()).await.ok();
@@ -118,14 +136,16 @@ async fn secure(socket: Socket, tls: TlsAcceptor) -> Option<TlsStream<Socket>> {
 async fn serve_calls(
     io: impl AsyncRead + AsyncWrite + Unpin,
     routes: Routes,
-    role: Role,
+    (role, certificate): (Role, Option<&CertificateDer<'_>>),
     home: &Home,
     flow: &Flow,
 ) {
-    let caller = &home.caller;
+    let (caller, visit) = (&home.caller, home.access.visit(home.address, certificate));
     let service = hyper::service::service_fn(|mut request: hyper::Request<_>| {
         request.extensions_mut().insert(role);
-        let response = meter::serve(routes.clone(), caller, request);
+        request.extensions_mut().insert(visit.clone());
+        let response =
+            meter::serve(routes.clone(), caller, OpenCall::new(&visit, request.uri().path()), request);
         async { Ok::<_, Infallible>(response.await) }
     });
     let mut builder = http2::Builder::new(home.clone());

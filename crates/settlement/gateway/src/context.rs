@@ -9,6 +9,7 @@ use switchyard_door::Door;
 use switchyard_types::{EpochChain, NetworkId};
 use tokio::sync::Semaphore;
 
+use crate::access::Access;
 use crate::errands::Errands;
 use crate::limits::SUBMIT_STREAMS_MAX;
 use crate::read::{BlockCache, Freshness, Turns};
@@ -24,6 +25,7 @@ pub struct Context {
     pub network: NetworkId,
     pub view: View,
     pub room: Arc<Room>,
+    pub access: Arc<Access>,
     pub submit_streams: Arc<Semaphore>,
     pub door: Door<Ticket>,
     pub batch_interval_us: AtomicU64,
@@ -48,6 +50,7 @@ impl Context {
             view: View::new(history.tip().height, history.handoffs()),
             errands: Errands::new(&room, history.handoffs().committee(&sources.genesis)),
             room,
+            access: Access::start(sources.figures.clone(), &threads),
             submit_streams: Arc::new(Semaphore::new(SUBMIT_STREAMS_MAX)),
             door: Door::default(),
             batch_interval_us: AtomicU64::new(0),

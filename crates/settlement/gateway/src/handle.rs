@@ -18,7 +18,7 @@ use crate::context::Context;
 use crate::events::{Event, Events};
 use crate::submit::{Intake, Junk, Retries, Waiting};
 use crate::threads::Threads;
-use crate::{Tls, errands, read, server};
+use crate::{ApiFigures, Tls, errands, read, server};
 
 pub struct Config {
     pub me: ValidatorId,
@@ -42,6 +42,7 @@ pub struct Sources {
     /// None until the engine has first run.
     pub status: Box<dyn Fn() -> Option<NodeStatus> + Send + Sync>,
     pub health: Box<dyn Fn() -> Health + Send + Sync>,
+    pub figures: Arc<ApiFigures>,
     /// Told how long each batch spends in each stage.
     pub observe: Box<dyn Fn(Stage, Duration) + Send + Sync>,
 }
@@ -124,10 +125,12 @@ impl Gateway {
         runtime.spawn(Waiting::run(context.clone()));
         runtime.spawn(read::keep_index(context.clone()));
         context.threads.readers.spawn(read::sweep_cache(context.clone()));
+        let access = context.access.clone();
         let server = thread::Builder::new().name("gateway".into()).spawn(move || {
             runtime.block_on(handler.run(received, asked));
             runtime.shutdown_background();
             drop(readers);
+            access.flush();
         })?;
         let gateway = Self { context: context.clone(), events, server: Some(server) };
         let intake = Intake::new(context, junk)?;

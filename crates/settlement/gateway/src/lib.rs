@@ -10,6 +10,7 @@
 //! | `reads` | read the history, at a low priority |
 //! | `ledger-reads` | reads the ledger |
 
+mod access;
 mod connection;
 mod context;
 mod decision;
@@ -30,5 +31,6 @@ mod threads;
 mod tls;
 mod view;
 
+pub use access::ApiFigures;
 pub use handle::{Config, Gateway, Health, NodeStatus, Seat, Sources, Stage, StartError};
 pub use tls::Tls;

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use switchyard_api::DESCRIPTORS;
 use switchyard_api::validator_server::{SERVICE_NAME, ValidatorServer};
@@ -44,6 +45,7 @@ pub fn prepare(
 async fn report_health(context: &Context, reporter: HealthReporter) {
     let mut reported = None;
     loop {
+        context.sources.figures.oldest_height.store(context.sources.reader.history().oldest().0, Relaxed);
         let is_ready = (context.sources.health)().problems.is_empty();
         if reported.replace(is_ready) != Some(is_ready) {
             let status = if is_ready { ServingStatus::Serving } else { ServingStatus::NotServing };
@@ -58,10 +60,12 @@ async fn report_health(context: &Context, reporter: HealthReporter) {
 async fn accept(listener: TcpListener, routes: Routes, context: &Context) {
     let listener = tokio::net::TcpListener::from_std(listener).expect("a bound listener can be polled");
     loop {
-        match listener.accept().await.and_then(|(socket, _)| configure(socket)) {
-            Ok(socket) => context.room.admit(|caller| {
+        match listener.accept().await.and_then(|(socket, from)| Ok((configure(socket)?, from))) {
+            Ok((socket, from)) => context.room.admit(|caller| {
                 let home = Home {
                     caller,
+                    address: from.ip(),
+                    access: context.access.clone(),
                     payers: context.threads.payers.clone(),
                     readers: context.threads.readers.clone(),
                 };

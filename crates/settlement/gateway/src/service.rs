@@ -59,7 +59,7 @@ impl Validator for Service {
     }
 
     async fn witness(&self, request: Request<WitnessRequest>) -> Reply<Testimony> {
-        Ok(Response::new(read::witness(self, request).await?))
+        read::witness(self, request).await
     }
 
     async fn get_freshness(&self, request: Request<FreshnessRequest>) -> Reply<FreshnessReply> {

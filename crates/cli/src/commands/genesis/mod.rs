@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde_json::json;
-use switchyard_client::{Network, key_file};
+use switchyard_client::{Network, Signer};
 use switchyard_types::*;
 
 use self::holdings::{Holding, Money};
@@ -128,7 +128,7 @@ impl Draft {
 }
 
 fn sign(SignArgs { draft, key, accounts, no_accounts, checks }: &SignArgs) -> Result<Report, Failure> {
-    let (genesis, operator) = (draft.load()?.genesis, key_file::read(key)?);
+    let (genesis, operator) = (draft.load()?.genesis, Signer::open_blocking(key)?);
     let is_ours = |id: &ValidatorId| genesis.members[id.index()].operator_key == operator.public_key();
     let member = genesis.committee().validators().find(is_ours);
     let member =

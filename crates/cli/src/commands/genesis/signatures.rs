@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use switchyard_client::{Placement, create_folder, write_file};
+use switchyard_client::{Placement, Signer, create_folder, write_file};
 use switchyard_crypto::{Context, Purpose};
 use switchyard_types::*;
 
@@ -24,9 +24,9 @@ pub fn write(
     net: &Path,
     genesis: &Genesis,
     member: ValidatorId,
-    operator: &SecretKey,
+    operator: &Signer,
 ) -> Result<PathBuf, Failure> {
-    let (path, signature) = (path(net, member), operator.sign(&context(genesis), &[]));
+    let (path, signature) = (path(net, member), operator.sign(context(genesis), &())?);
     create_folder(&net.join(FOLDER))?;
     write_file(&path, format!("{signature}\n"), Placement::Replace)?;
     Ok(path)

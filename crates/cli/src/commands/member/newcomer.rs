@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use switchyard_client::{
-    Credentials, Network, certificate_fingerprint, create_folder, key_file, write_genesis,
+    Credentials, Network, Signer, certificate_fingerprint, create_folder, key_file, write_genesis,
 };
 use switchyard_harness::ports::Host;
 use switchyard_node::{CONFIG_FILE, Config};
@@ -70,12 +70,21 @@ impl Document for ApplicationFile {
 
 pub fn apply(ApplyArgs { file, name, address, dir, key, net }: ApplyArgs) -> Result<Report, Failure> {
     require_no_validator(&dir)?;
-    let (validator, operator) = (key_file::read(&dir.join(KEY_FILE))?, key_file::read(&key)?);
+    let (validator, operator) = (key_file::read(&dir.join(KEY_FILE))?, Signer::open_blocking(key)?);
     let (network, clients, mut contact) =
         (Network::load(&net)?, dir.join(CLIENT_FOLDER), contact_at(&address));
     let (fingerprint, own) = (network.genesis.id(), Credentials::in_folder(&clients));
-    let sign = |contact| MemberApplication::sign(&fingerprint, name.clone(), contact, &validator, &operator);
-    if let Some(flaw) = sign(contact.clone()).flaw() {
+    let member = Member {
+        name: name.clone(),
+        validator_key: validator.public_key(),
+        operator_key: operator.public_key(),
+    };
+    let sign = |contact| {
+        MemberApplication::sign_with(&fingerprint, (member.clone(), contact), &validator, |context, part| {
+            operator.sign(context, part)
+        })
+    };
+    if let Some(flaw) = sign(contact.clone())?.flaw() {
         return Err(Failure::input("usage", flaw));
     }
     create_folder(&clients)?;
@@ -96,7 +105,7 @@ pub fn apply(ApplyArgs { file, name, address, dir, key, net }: ApplyArgs) -> Res
         contact.api_certificates = Some(vec![certificate_fingerprint(&api_certificate)?]);
         contact.client_certificates = Some(vec![certificate_fingerprint(&own.certificate)?]);
     }
-    ApplicationFile { application: sign(contact) }.write(&file)?;
+    ApplicationFile { application: sign(contact)? }.write(&file)?;
     let mut text = format!(
         "wrote {} for the network {fingerprint}: give it to a member, who proposes it",
         file.display()

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
-use switchyard_client::{Cause, Client, Error, Job, Keys, Run, key_file, now};
+use switchyard_client::{Cause, Client, Error, Job, Keys, Run, Signer, now};
 use switchyard_types::*;
 
 use crate::failure::Failure;
@@ -88,7 +88,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             .map(|_| format!("job-{}-{}", now(), std::process::id()))?,
     };
     let destination = args.results.as_deref().map(|path| reserve_results(path, &args.file)).transpose()?;
-    let held = held_keys(&client, &args.key)?;
+    let held = held_keys(&client, &args.key).await?;
     client.ready(client.validator_for(Scope::Account(transfers[0].from))).await?;
     let has_details = !layout.details.is_empty();
     let records = std::mem::take(&mut layout.details).into_lines(transfers, args.all_or_nothing);
@@ -204,14 +204,18 @@ fn reserve_results(path: &Path, payments: &Path) -> Result<Destination, Failure>
 /// Those that the user has given, or else a test network's.
 enum Held {
     Derived(TestNetwork),
-    Given(Vec<SecretKey>),
+    Given(Vec<Signer>),
 }
 
-fn held_keys(client: &Client, paths: &[PathBuf]) -> Result<Held, Failure> {
+async fn held_keys(client: &Client, paths: &[PathBuf]) -> Result<Held, Failure> {
     if paths.is_empty() {
         return test_keys(&client.network().genesis, "--key").map(Held::Derived);
     }
-    Ok(Held::Given(paths.iter().map(|path| key_file::read(path)).collect::<Result<_, _>>()?))
+    let mut keys = Vec::new();
+    for path in paths {
+        keys.push(Signer::open(path).await?);
+    }
+    Ok(Held::Given(keys))
 }
 
 impl Held {

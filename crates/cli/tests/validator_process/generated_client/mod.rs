@@ -1,19 +1,12 @@
 //! A TypeScript program calls two adapters through types that are generated from `/openapi.json`.
 
-#[allow(dead_code, reason = "the operators' tests use the rest")]
-#[path = "../../operating/fixture.rs"]
-mod fixture;
-#[allow(dead_code, reason = "the payers' tests use the rest")]
-#[path = "../../paying/adapter/service.rs"]
-mod service;
-
 use std::process::Command;
 
 use switchyard_harness::testnet::Spec;
 use switchyard_types::FaultModel;
 
-use self::fixture::Net;
-use self::service::Adapter;
+use crate::fixture::Net;
+use crate::service::Adapter;
 
 #[test]
 #[ignore = "needs npm and curl"]

@@ -94,7 +94,8 @@ async fn answer(mut exchange: Exchange) -> Option<()> {
     // A validator can have anything ordered anyway.
     request.extensions_mut().insert(Role::Writer);
     request.extensions_mut().insert(peer.caller.clone());
-    let testimony = read::witness(&Service(exchange.context.clone()), request).await.ok()?.encode_to_vec();
+    let testimony =
+        read::witness(&Service(exchange.context.clone()), request).await.ok()?.get_ref().encode_to_vec();
     peer.ration.charge_bytes(testimony.len());
     exchange.forget_question();
     let _held = exchange.peer().share.hold(testimony.len())?;

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use http_body_util::BodyExt;
-use hyper::body::Incoming;
+use hyper::body::{Frame, Incoming};
 use parking_lot::Mutex;
 use switchyard_api::{Cause, DESCRIPTORS, REQUEST_BYTES_MAX, Refusal};
 use switchyard_door::Charge;
@@ -19,6 +19,7 @@ use tonic::service::Routes;
 use tower::ServiceExt;
 
 use self::request::RequestBody;
+use crate::access::OpenCall;
 use crate::framed::Framed;
 use crate::limits::*;
 use crate::room::Caller;
@@ -52,6 +53,7 @@ impl Kind {
 pub fn serve(
     routes: Routes,
     caller: &Arc<Caller>,
+    noted: OpenCall,
     mut request: Request<Incoming>,
 ) -> impl Future<Output = Response<Body>> + use<> {
     let method = request.uri().path().strip_prefix("/switchyard.v1.Validator/");
@@ -67,14 +69,25 @@ pub fn serve(
         Box::pin(routes.oneshot(request.map(|body| Body::new(RequestBody::new(body, &call)))))
     });
     async move {
-        let Some(response) = admitted else { return place.map_or_else(crowded, |()| busy()).into_http() };
+        let Some(response) = admitted else { return refuse(noted, place.map_or_else(crowded, |()| busy())) };
         let Ok(response) = response.await;
         if kind == Kind::Read && call.caller.is_greedy(0) {
-            return busy().into_http();
+            return refuse(noted, busy());
         }
         let meter = move |bytes| Bytes::from_owner(Unsent::new(bytes, &call));
-        Framed::take_over(response).map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&meter))))
+        let note_end = noted.answered(&response);
+        let pass = move |frame: Frame<Bytes>| {
+            frame.trailers_ref().into_iter().for_each(&note_end);
+            frame.map_data(&meter)
+        };
+        Framed::take_over(response).map(|body| Body::new(body.map_frame(pass)))
     }
+}
+
+fn refuse(noted: OpenCall, status: Status) -> Response<Body> {
+    let response = status.into_http();
+    drop(noted.answered(&response));
+    response
 }
 
 fn busy() -> Status {

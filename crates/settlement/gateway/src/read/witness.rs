@@ -3,19 +3,35 @@
 use prost::Message;
 use switchyard_api::question::Call;
 use switchyard_api::{HeightAtRequest, Question, Testimony, Witness, WitnessRequest};
-use tonic::Request;
+use tonic::{Request, Response};
 
 use super::quotas::Quota;
+use crate::access::Verdict;
 use crate::service::{Service, caller};
 use crate::{Seat, errands};
 
+pub async fn witness(
+    service: &Service,
+    request: Request<WitnessRequest>,
+) -> tonic::Result<Response<Testimony>> {
+    let is_read = is_read(request.get_ref());
+    let testimony = testimony(service, request, is_read).await?;
+    let (verdict, mut response) = (Verdict::of_testimony(&testimony, is_read), Response::new(testimony));
+    response.extensions_mut().insert(verdict);
+    Ok(response)
+}
+
 /// Signing counts as one read, on top of the call whose answer is signed.
-pub async fn witness(service: &Service, request: Request<WitnessRequest>) -> tonic::Result<Testimony> {
+async fn testimony(
+    service: &Service,
+    request: Request<WitnessRequest>,
+    is_read: bool,
+) -> tonic::Result<Testimony> {
     let Service(context) = service;
     drop(context.turn(&caller(&request), Quota::Other, 1).await?);
     let other = request.get_ref().validator.filter(|named| *named != u32::from(context.config.me.0));
     // The witness sees only who has passed the question on, and that one may be allowed more than the caller.
-    let require_role = || if is_read(request.get_ref()) { Ok(()) } else { service.require_writer(&request) };
+    let require_role = || if is_read { Ok(()) } else { service.require_writer(&request) };
     let key = match (&context.sources.seat, other) {
         (Seat::Validator { key, .. }, None) => key,
         (Seat::Validator { .. }, Some(peer)) => {

@@ -15,6 +15,7 @@ use tonic::{Request, Status, Streaming};
 
 use super::ticket::{Reply, Ticket};
 use super::{BEHIND, BUSY};
+use crate::access::{Outcome, Visit};
 use crate::context::Context;
 use crate::limits::*;
 use crate::outlet::{Outlet, Replies};
@@ -51,11 +52,12 @@ async fn serve(
     outlet: Outlet<Answers>,
 ) -> Result<(), Status> {
     let shortener = request.metadata().contains_key(SHORT_INCLUSIONS_HEADER).then(Shortener::default);
+    let visit = request.extensions().get::<Visit>().expect("only a client opens a stream").clone();
     let (has_pulses, mut requests) = (request.metadata().contains_key(PULSES_HEADER), request.into_inner());
     let (replies, mut received) = mpsc::unbounded_channel();
     let mut entrance =
         Some(Entrance::new(&context, &outlet.caller, Some(context.door.new_stream()), replies));
-    let mut writer = Writer::new(&context, &outlet, shortener);
+    let mut writer = Writer::new(&context, &outlet, visit, shortener);
     if has_pulses {
         writer.pulse().await?;
     }
@@ -175,6 +177,7 @@ impl<'a> Entrance<'a> {
 struct Writer<'a> {
     context: &'a Context,
     outlet: &'a Outlet<Answers>,
+    visit: Visit,
     /// The last height of each finality that the client still keeps, oldest first.
     carried: VecDeque<Height>,
     message: Answers,
@@ -187,9 +190,24 @@ struct Writer<'a> {
 }
 
 impl<'a> Writer<'a> {
-    fn new(context: &'a Context, outlet: &'a Outlet<Answers>, shortener: Option<Shortener>) -> Self {
+    fn new(
+        context: &'a Context,
+        outlet: &'a Outlet<Answers>,
+        visit: Visit,
+        shortener: Option<Shortener>,
+    ) -> Self {
         let (carried, message) = Default::default();
-        Self { context, outlet, carried, message, shortener, bytes: 0, owed: 0, sent_at: Instant::now() }
+        Self {
+            context,
+            outlet,
+            visit,
+            carried,
+            message,
+            shortener,
+            bytes: 0,
+            owed: 0,
+            sent_at: Instant::now(),
+        }
     }
 
     async fn write(&mut self, reply: Reply) -> Result<(), Status> {
@@ -229,6 +247,13 @@ impl<'a> Writer<'a> {
         self.bytes = 0;
         self.shortener = self.shortener.as_ref().map(|_| Shortener::default());
         let message = std::mem::take(&mut self.message);
+        let outcome = |answer: &Answer| match &answer.result {
+            Some(answer::Result::Refusal(refusal)) => Outcome::Refused(refusal.cause()),
+            _ => Outcome::Answered,
+        };
+        for run in message.answers.chunk_by(|one, next| outcome(one) == outcome(next)) {
+            self.visit.note("submission", outcome(&run[0]), run.len() as u64);
+        }
         self.send(message).await
     }
 

@@ -92,6 +92,7 @@ impl Validator {
             }),
             status: Box::new(|| None),
             health: Box::new(Health::default),
+            figures: Arc::default(),
             observe: Box::new(|_, _| {}),
         };
         let gateway = Arc::new(Gateway::start(listener, config, sources)?);
