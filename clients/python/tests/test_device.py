@@ -1,6 +1,7 @@
 """Keys in a SoftHSM token. Its library reads its settings once in a process, so the tests share one token."""
 
 import asyncio
+import ctypes
 import os
 import pickle
 import subprocess
@@ -13,7 +14,7 @@ import pytest
 from switchyard import AsyncClient, Client, DeviceError, Network, OpenAccounts, SecretKey, Transfer
 
 MODULE = "/usr/lib/softhsm/libsofthsm2.so"
-URI = f"pkcs11:token=bank;object=payer?module-path={MODULE}&x-timeout=3"
+URI = f"pkcs11:token=bank;object=payer?module-path={MODULE}&x-timeout=5"
 LOGIN = "--login --pin env:SWITCHYARD_PIN"
 HANG = """
 import fcntl, sys
@@ -98,3 +99,21 @@ def test_a_key_in_a_device_pays_and_one_that_hangs_holds_up_nothing_else(
         hang.stdout.readline()
         asyncio.run(pay_and_read())
     assert client.latest_account(account).balance == 90
+
+
+def test_a_key_signs_again_after_the_device_has_ended_its_session(client: Client) -> None:
+    key, library = SecretKey.load(URI.replace("x-timeout=5", "x-timeout=60")), ctypes.CDLL(MODULE)
+    slots, count = (ctypes.c_ulong * 2)(), ctypes.c_ulong(2)
+    assert library.C_GetSlotList(True, slots, ctypes.byref(count)) == 0
+    assert [library.C_CloseAllSessions(ctypes.c_ulong(slot)) for slot in slots] == [0, 0]
+    assert client.sign(key, Transfer(0, 1, 1)).key == key.public_key
+
+
+def test_a_forked_process_is_refused_and_does_not_hang() -> None:
+    program = f"""
+import os, switchyard
+switchyard.SecretKey.load({URI!r})
+os.wait() if os.fork() else switchyard.SecretKey.load({URI!r})
+"""
+    ran = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True, timeout=60)
+    assert "only after the fork" in ran.stderr

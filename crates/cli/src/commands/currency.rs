@@ -145,7 +145,7 @@ async fn now(client: &Client, terms: &MotionOptions, key: Option<PublicKey>) -> 
     let key = key.unwrap_or(test.key(TestKey::Account(next_account)).public_key());
     let approved = client.approved_by_all(terms.motion(client, &newest, key).await?)?;
     let action = Action::Member { member: terms.issuer, order: MemberOrder::SetCurrency(approved.into()) };
-    Ok(send(client, &test.key(TestKey::Operator(terms.issuer)), None, action).await?.report())
+    Ok(send(client, &test.key(TestKey::Operator(terms.issuer)).into(), None, action).await?.report())
 }
 
 async fn resume(client: &Client, code: &str, signer: &SignerOptions) -> Result<Report, Failure> {

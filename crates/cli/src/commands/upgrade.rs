@@ -135,7 +135,8 @@ async fn now(client: &Client, target: &Target) -> Result<Report, Failure> {
     let motion = once_ready(client, target, deadline).await?;
     let (member, order) = (ValidatorId(0), MemberOrder::Activate(client.approved_by_all(motion)?.into()));
     let summary =
-        send(client, &test.key(TestKey::Operator(member)), None, Action::Member { member, order }).await?;
+        send(client, &test.key(TestKey::Operator(member)).into(), None, Action::Member { member, order })
+            .await?;
     if !summary.success {
         return Ok(summary.report());
     }

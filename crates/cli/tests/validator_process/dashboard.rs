@@ -70,7 +70,7 @@ fn every_query_of_the_dashboard_gets_data() {
     let began = Instant::now();
     while !open.is_empty() {
         assert!(began.elapsed() < PATIENCE, "these have no data: {open:#?}");
-        assert_eq!(folder.run("balance 100000").json["error"], "not_found");
+        assert_eq!(folder.run("receipt --from 0 --name never").json["error"], "not_found");
         std::thread::sleep(Duration::from_millis(500));
         open.retain(|(title, query)| {
             !values(&server, query)

@@ -228,7 +228,7 @@ fn the_access_log_and_the_metrics_show_who_was_served_and_who_was_refused() {
     for _ in 0..3 {
         assert_eq!(validator.transfer().end().0, Some(0));
     }
-    assert_eq!(validator.run("balance 999").0, Some(1));
+    assert_eq!(validator.run("receipt --from 0 --name never").0, Some(1));
     let metrics = validator.await_page("/metrics", "\nswitchyard_oldest_height 1");
     let is_zero =
         |cause| metrics.contains(&format!("switchyard_api_refusals_total{{cause=\"{cause}\"}} 0\n"));
@@ -244,7 +244,7 @@ fn the_access_log_and_the_metrics_show_who_was_served_and_who_was_refused() {
     let stranger = with("outcome", "not_admitted").next().expect(&log);
     assert!(stranger["from"] == "127.0.0.1" && stranger["client"].is_null(), "{stranger}");
     let refused = with("outcome", "not_found").next().expect(&log);
-    assert_eq!(refused["client"], format!("CN={subject}"));
+    assert!(refused["client"].as_str().unwrap().starts_with(&format!("CN={subject} ")), "{refused}");
     assert_eq!(
         refused["certificate"],
         switchyard_client::certificate_fingerprint(&certificate).unwrap().to_string()

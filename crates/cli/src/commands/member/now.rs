@@ -64,7 +64,8 @@ async fn carry(client: &Client, test: TestNetwork, motion: MembershipMotion) -> 
     let (member, members) = (client.committee().in_turn(0), client.committee().validators().collect());
     let order = MemberOrder::ChangeMembers(client.approved_by_all(motion.clone())?.into());
     let summary =
-        send(client, &test.key(TestKey::Operator(member)), None, Action::Member { member, order }).await?;
+        send(client, &test.key(TestKey::Operator(member)).into(), None, Action::Member { member, order })
+            .await?;
     if !summary.success {
         return Err(Failure::refused(Outcome::Lapsed.name(), "another motion has just come first"));
     }

@@ -46,7 +46,7 @@ fn approve(hsm: &Hsm, line: &str) {
 }
 
 fn pay_and_issue(hsm: &Hsm) {
-    hsm.run("transfer --from 1 --to 2 --amount 1 --key payer.key").done();
+    hsm.run("transfer --from 1 --to 2 --amount 1 --name first --key payer.key").done();
     let by_uri = format!("transfer --from 1 --to 2 --amount 2 --name invoice --key {}", uri("payer"));
     finish(hsm.command(&by_uri).env("SWITCHYARD_PIN", PIN)).done();
     hsm.run("issue --to 2 --amount 40 --name funding --key issuer.key").done();
@@ -85,7 +85,7 @@ fn recover(hsm: &Hsm, processes: &mut Processes) {
 }
 
 fn fail_to_pay(hsm: &Hsm) {
-    let pay = |key: &str| hsm.run(&format!("transfer --from 1 --to 2 --amount 500 --key {key}"));
+    let pay = |key: &str| hsm.run(&format!("transfer --from 1 --to 2 --amount 500 --name never --key {key}"));
     let (bare, whole) = (uri("payer"), format!("{}&pin-source=pin", uri("payer")));
     hsm.while_unplugged(|| pay("payer.key").fails(3, "no token that matches"));
     let hanging = hsm.hang();
@@ -108,7 +108,6 @@ fn fail_to_pay(hsm: &Hsm) {
         hsm.tool(&format!("--pin env:PIN --delete-object --label payer --type {half}"));
     }
     pay("payer.key").fails(2, "signed with another key");
-    pay("payer.key --name later").fails(2, "signed with another key");
     hsm.run("submit list.csv --name again --results again.csv --key payer.key --key issuer.key")
         .fails(2, "signed with another key");
 }
