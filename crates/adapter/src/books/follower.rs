@@ -39,6 +39,7 @@ enum Stop {
 
 impl Adapter {
     pub async fn follow(self: Arc<Self>, mut writer: IndexWriter) -> Infallible {
+        let mut reported = None;
         loop {
             let Err(stop) = self.follow_generation(&mut writer).await;
             self.progress.send_if_modified(|progress| {
@@ -62,13 +63,16 @@ impl Adapter {
                 Stop::Own(problem) => Err(problem),
             };
             if let Err(problem) = mended {
-                self.progress.send_replace(match problem.kind {
-                    Kind::Unavailable | Kind::Unknown => Progress::Checking,
+                let failure = Some((problem.kind, self.index.span().ok().map(|span| span.tip.height)));
+                if std::mem::replace(&mut reported, failure) != failure {
+                    (self.options.log)(&format!("cannot follow the chain: {problem}"));
+                }
+                self.progress.send_replace(match problem.kind { Kind::Database => Progress::Stuck(problem),
                     Kind::TooOld => Progress::Stuck(Kind::HistoryMissing.because(format!(
                         "the adapter cannot read the last {HISTORY_DAYS} days of the chain, so it cannot tell what has \
                          been paid. Restore its database, or give it an --observer that has them ({problem})"
                     ))),
-                    _ => Progress::Stuck(problem),
+                    _ => Progress::Checking,
                 });
                 sleep(RETRY_PAUSE).await;
             }

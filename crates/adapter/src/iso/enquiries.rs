@@ -18,7 +18,10 @@ const UNSPECIFIED: &str = "MS03";
 
 impl Adapter {
     pub(super) async fn enquire(&self, caller: &Caller, mention: &Mention) -> Result<Status> {
-        let payment = self.mentioned_payment(caller, mention).await?;
+        self.status_of(caller, &self.mentioned_payment(caller, mention).await?).await
+    }
+
+    pub(super) async fn status_of(&self, caller: &Caller, payment: &Payment) -> Result<Status> {
         let transfer = &payment.first.line.transfer;
         let own = self.any_own(caller, &[transfer.from, transfer.to]).await?;
         let unit =
@@ -51,7 +54,7 @@ impl Adapter {
     fn tag_in(&self, Mention { ids, payer, .. }: &Mention) -> Result<Tag> {
         match (ids.uetr, payer) {
             (Some(uetr), _) => Ok(uetr),
-            (None, Some(payer)) => Ok(ids.tag(self.iso.directory.bank(payer)?)),
+            (None, Some(payer)) => ids.tag(&self.iso.directory, payer),
             (None, None) => Err(Kind::Incomplete.because("without OrgnlUETR, give OrgnlTxRef/DbtrAgt")),
         }
     }

@@ -14,7 +14,7 @@ use super::directory::{Bank, Directory};
 use super::incoming::Delivery;
 use super::message::{Form, Ids, Instruction};
 use super::status::Status;
-use crate::books::payment::State;
+use crate::books::payment::{Payment, State};
 use crate::books::proof::Proof;
 use crate::caller::Caller;
 use crate::money::Unit;
@@ -33,9 +33,14 @@ const UNDELIVERED: &str =
 
 impl Ids {
     /// A payment without a UETR is known by its `TxId`, which is unique only at its `payer`.
-    pub fn tag(&self, payer: &Bank) -> Tag {
-        let parts = [payer.bic.as_bytes(), self.transaction.as_bytes()];
-        self.uetr.unwrap_or_else(|| Tag::derive("switchyard adapter 1 transaction", &parts))
+    pub fn tag(&self, directory: &Directory, payer: &str) -> Result<Tag> {
+        let derive = |bank: &Bank| {
+            Tag::derive(
+                "switchyard adapter 1 transaction",
+                &[bank.bic.as_bytes(), self.transaction.as_bytes()],
+            )
+        };
+        self.uetr.map_or_else(|| directory.bank(payer).map(derive), Ok)
     }
 }
 
@@ -47,14 +52,15 @@ impl Instruction {
     /// Its idempotency key, and the tag of the payment that it returns.
     fn identity(&self, directory: &Directory) -> Result<(Tag, Option<Tag>)> {
         let Form::Return(id) = &self.form else {
-            return Ok((self.ids.tag(directory.bank(&self.payer)?), None));
+            return Ok((self.ids.tag(directory, &self.payer)?, None));
         };
-        let original = self.ids.tag(directory.bank(&self.payee)?);
+        let original = self.ids.tag(directory, &self.payee)?;
         Ok((return_key(original, id), Some(original)))
     }
 
+    /// It covers the banks, since they may stand in the header.
     pub fn digest(&self, salt: &[u8; 32]) -> Digest {
-        Digest(blake3::keyed_hash(salt, self.contents.as_bytes()).into())
+        Digest(blake3::keyed_hash(salt, &encode(&(&self.payer, &self.payee, &self.contents))).into())
     }
 
     /// The line that pays it. The payee's adapter works that out too, and compares it with the receipt's.
@@ -78,11 +84,30 @@ impl Adapter {
         caller: &Caller,
         instruction: &Instruction,
     ) -> Result<Status> {
+        let (key, _) = instruction.identity(&self.iso.directory)?;
+        let salt = blake3::keyed_hash(&self.iso.secret, &key.0).into();
+        let refusal = match self.carry_out(caller, instruction, salt).await {
+            Err(problem) if problem.kind.is_refusal() => problem,
+            result => return result,
+        };
+        // The directory may have changed since this very message was paid.
+        let is_its_own =
+            |payment: &Payment| Tag::has_digest(&payment.first.line.detail, instruction.digest(&salt));
+        let payment =
+            self.read_fresh(|index| index.payment(caller, key)).await?.filter(is_its_own).ok_or(refusal)?;
+        Ok(self.status_of(caller, &payment).await?.repeated(true))
+    }
+
+    async fn carry_out(
+        self: &Arc<Self>,
+        caller: &Caller,
+        instruction: &Instruction,
+        salt: [u8; 32],
+    ) -> Result<Status> {
         let (directory, Instruction { payer, currency, date, .. }) = (&self.iso.directory, instruction);
         let is_due = date.is_none_or(|date| date.to_string() <= time::show(now() + ZONE_AHEAD_MAX));
         require!(is_due, BadDate, "IntrBkSttlmDt is still to come, and the adapter pays at once");
         let unit = self.unit_named(caller, directory.bank(payer)?.account(currency)?, currency).await?;
-        let salt = blake3::keyed_hash(&self.iso.secret, &instruction.identity(directory)?.0.0).into();
         // The hold's few seconds must not pass while the adapter is starting.
         self.tenure().await.ok();
         let line =

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use rusqlite::Connection;
-use switchyard_client::{Client, Confirmation, Error, FileError, Movement};
+use switchyard_client::{Cause, Client, Confirmation, Error, FileError, Movement};
 use switchyard_types::*;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -181,9 +181,13 @@ async fn see_through(submission: Submission, orders: Vec<Order>, _stored: Arc<St
         let receipt = loop {
             match adapter.client.submit(&submission, None).await {
                 Ok(receipt) => break Arc::new(receipt),
-                Err(Error::Refused { .. }) => {
+                Err(Error::Refused { cause, .. }) => {
                     submission.content.lines().for_each(|line| adapter.accounts.forget(line.actor()));
                     adapter.lasts(&tenure, Some(key)).await.ok();
+                    // Only an expiry shows that no block can ever hold these bytes. After any other refusal, new fences see to that.
+                    if cause != Cause::Expired {
+                        tenure.end(Ending::Interrupted);
+                    }
                     return sleep(RETRY_PAUSE).await;
                 }
                 Err(_) => sleep(RETRY_PAUSE).await,

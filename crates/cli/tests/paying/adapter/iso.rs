@@ -2,7 +2,9 @@
 
 use std::thread::scope;
 
+use switchyard_crypto::HashDomain;
 use switchyard_harness::ports::Host;
+use switchyard_types::{Outcome, Receipt, encode};
 
 use super::access::{bearer, write_credentials};
 use super::service::{Adapter, Http};
@@ -109,10 +111,12 @@ fn an_instant_payment_is_accepted_rejected_timed_out_or_returned() {
     it_is_accepted_once(&banks);
     it_is_rejected(&banks);
     it_is_returned_once(&banks);
+    a_delivery_must_agree_with_its_receipt(&banks);
     an_old_version_pays_by_its_transaction_id(&banks);
     each_payment_of_a_message_has_its_own_status_and_reader(&banks);
     it_outlasts_the_loss_of_either_database(&mut banks);
     it_times_out(&mut banks);
+    a_new_directory_changes_no_earlier_status(&mut banks);
 
     let statement = banks.b.get("/v1/iso20022/accounts/1/statement?since=2020-01-01").body;
     expect(&statement, r#"CLBD</Cd></CdOrPrtry></Tp><Amt Ccy="EUR">10031.50<"#);
@@ -168,6 +172,36 @@ fn it_is_rejected(banks: &Banks) {
     banks.folder.run(&format!("hold place --from 2 --to 1 --amount 1 --expires-in 600 {tag}")).done();
     banks.b.follow(&mut "0".into());
     expect(&send(&banks.a, &message("008", 30)), &rejected("AM05"));
+}
+
+fn a_delivery_must_agree_with_its_receipt(Banks { folder, b, .. }: &Banks) {
+    let (inbox, salt) = (b.get("/v1/iso20022/inbox").json(200), HashDomain::new(""));
+    let text = inbox["letters"][0]["message"].as_str().unwrap().replace("000000000001", "000000000040");
+    let contents = &text[text.find("<CdtTrfTxInf>").unwrap()..text.find("</FIToFI").unwrap()];
+    let digest = salt.hash_value(&("AAAADEFF", "BBBBFRPP", contents));
+    let identity = format!("--reference INV-17 --tag 5b0e7c1a-3d42-4f6e-9a10-000000000040 --digest {digest}");
+    let placed =
+        folder.run(&format!("hold place --from 0 --to 1 --amount 1 --expires-in 600 {identity}")).done();
+    let file = b.get(&format!("/v1/receipts/{}/{}", placed["height"], placed["index"])).json(200);
+    let receipt: Receipt =
+        borsh::from_slice(&hex::decode(file["receipt"].as_str().unwrap()).unwrap()).unwrap();
+    let mut altered = receipt.clone();
+    altered.inclusion.entry.outcomes[0] = Outcome::Settled;
+    for (receipt, text, error, status) in [
+        (&altered, &text, "receipt is not valid", "held"),
+        (&receipt, &text.replace("10.50", "0.01"), "another message", "held"),
+        (&receipt, &text, "another amount", "rejected"),
+    ] {
+        let (peer, delivery) =
+            (b.with("content-type", "application/octet-stream"), encode(&(0u8, receipt, [0u8; 32], text)));
+        let reply = peer.call("POST", "/v1/peer/deliveries", &delivery).unwrap();
+        assert!(reply.body.contains(error), "{reply:?}");
+        assert_eq!(
+            b.get(&format!("/v1/holds/{}", placed["hold"].as_str().unwrap())).json(200)["status"],
+            status
+        );
+    }
+    assert_eq!(inbox["cursor"], inbox_end(b));
 }
 
 fn it_is_returned_once(Banks { a, b, .. }: &Banks) {
@@ -249,4 +283,11 @@ fn it_times_out(banks: &mut Banks) {
     banks.restart(0);
     expect(&send(&banks.a, &message("008", 8)), &rejected("AB05"));
     expect(&send(&banks.b, &message("002", 8)), &rejected("AB05"));
+}
+
+fn a_new_directory_changes_no_earlier_status(banks: &mut Banks) {
+    banks.folder.write("0/directory.toml", "");
+    banks.lose(0);
+    banks.restart(0);
+    expect(&send(&banks.a, &message("008", 1)), REPEATED);
 }
