@@ -184,9 +184,10 @@ impl Router {
     ) {
         self.company = company;
         self.sites.review(now, company.slow, distance);
+        let blamed = self.blamed_before(self.me);
         for hand in self.hands.values_mut() {
             if self.leader == Some(hand.author) || hand.author == self.me {
-                self.bench.review(now, hand.newest_plan(), self.misses.blamed());
+                self.bench.review(now, hand.newest_plan(), blamed);
             }
             hand.forget_old(now);
         }
@@ -243,15 +244,15 @@ impl Router {
             return Vec::new();
         }
         let Company { live, voters, sound, .. } = self.company;
-        // Everybody waits for the leader and for the busy origins, which have the most to do already.
+        // Everybody waits for the leader and for the busy origins, which have the most to do already. A busy origin still
+        // serves where relays are few, since each of those then has more to do.
+        let sound = sound.iter().filter(|&member| !self.busy.contains(member)).collect();
         let demerit = |member| {
-            let is_spared =
-                !sound.contains(member) || self.leader == Some(member) || self.busy.contains(member);
-            (!voters.contains(member), self.bench.remaining(now, member), is_spared)
+            (!voters.contains(member), self.bench.remaining(now, member), self.leader == Some(member))
         };
         let mut choices = std::iter::once(&self.sites)
             .chain(&self.rough_sites)
-            .map(|sites| sites.circles(self.me, live, demerit));
+            .map(|sites| sites.circles(self.me, live, sound, demerit));
         let mut circles = choices.find(|circles| !circles.is_empty()).unwrap_or_default();
         self.leader.into_iter().for_each(|leader| sites::single_out(leader, &mut circles));
         circles
@@ -464,15 +465,22 @@ impl Router {
         }
     }
 
-    /// Fills in the router's part of this validator's heartbeat.
-    pub fn report(&self, heartbeat: &mut Heartbeat) {
-        heartbeat.dealt = self.dealt;
-        heartbeat.blamed = self.misses.blamed();
+    /// Fills in the router's part of this validator's heartbeat to `peer`.
+    pub fn report(&self, peer: ValidatorId, heartbeat: &mut Heartbeat) {
+        (heartbeat.dealt, heartbeat.blamed) = (self.dealt, self.blamed_before(peer));
+    }
+
+    /// The relays to blame before `peer`. A busy origin hears only of its own pieces. A leader that deals badly could
+    /// otherwise get that origin's honest relays benched, and leave most of the load to liars.
+    fn blamed_before(&self, peer: ValidatorId) -> ValidatorSet {
+        let own = self.hands.get(&peer).filter(|_| self.busy.contains(peer) && self.leader != Some(peer));
+        own.map_or(&self.misses, |hand| &hand.misses).blamed()
     }
 
     pub fn take_heartbeat(&mut self, now: Time, from: ValidatorId, heartbeat: &Heartbeat) {
         self.bench.take_blame(from, heartbeat.blamed);
-        if let Some(hand) = self.hands.get_mut(&from) {
+        let is_served = |hand: &&mut Hand| hand.newest_plan().circle_of(self.me).is_some();
+        if let Some(hand) = self.hands.get_mut(&from).filter(is_served) {
             hand.expect(now, heartbeat.dealt);
         }
     }

@@ -39,7 +39,7 @@ function showFacts({ engine, members }) {
     Protocol: `${engine.protocol} (${engine.model})`,
     Epoch: count(engine.epoch),
     Leader: members[engine.leader] ?? "none",
-    Voters: `${engine.voters} of ${members.length}, need ${engine.quorum}`,
+    Voters: `${engine.voters} of ${engine.peers.length}, need ${engine.quorum}`,
     "Pending switch": pending ? `${pending.protocol} at ${count(pending.height)}` : "none",
   };
   const card = ([name, value]) => group("div", [element("dt", name), element("dd", value)]);

@@ -128,13 +128,19 @@ impl Model {
             Action::Account { account, order: AccountOrder::ResumeCurrency } => {
                 outcomes.push(self.resume(*account).unwrap_or_else(|cause| cause))
             }
-            Action::Member { order, .. } => outcomes.push(self.obey(order, found(0))),
+            Action::Member { member, order } => {
+                self.accounts
+                    .opened
+                    .extend(order.opened(*member, found(0)).map(|(run, each)| (run, each.member)));
+                outcomes.push(self.obey(order, found(0)));
+            }
             _ => outcomes.push(found(0)),
         }
     }
 
     /// Call it after the entries of `block`. A block that accepts a loss retires numbers and pauses currencies.
     pub fn end_block(&mut self, block: &Header) {
+        self.accounts.frozen_members = block.roster().frozen;
         let Some(loss) = block.next_epoch.as_ref().and_then(|next| next.recovery()?.loss) else { return };
         let retired = Holding { frozen: true, ..Holding::default() };
         self.accounts.extend_to(loss.next_account, retired);
