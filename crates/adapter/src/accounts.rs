@@ -29,8 +29,10 @@ pub struct OwnAccount {
 
 impl Accounts {
     /// The account may have been given another key.
-    pub fn forget(&self, account: AccountId) {
-        self.known.write().remove(&account);
+    pub fn forget_key(&self, account: AccountId) {
+        if let Some(Some(own)) = self.known.write().get_mut(&account) {
+            own.key = None;
+        }
     }
 }
 
@@ -44,18 +46,20 @@ impl Adapter {
         if let Some(known) = self.accounts.known.read().get(&id) {
             return Ok(*known);
         }
-        let Account { member, currency, key, .. } =
-            match Box::pin(self.client.latest_account(id, Proofs::Skipped)).await {
-                Err(error) if error.is_refusal(Cause::NotFound) => return Ok(None),
-                read => read?.1,
-            };
+        match Box::pin(self.client.recent_account(id)).await {
+            Err(error) if error.is_refusal(Cause::NotFound) => Ok(None),
+            read => Ok(self.remember(id, read?)),
+        }
+    }
+
+    fn remember(&self, id: AccountId, Account { member, currency, key, .. }: Account) -> Option<OwnAccount> {
         let own = (member == self.options.member).then(|| OwnAccount { currency, key: self.keys.find(&key) });
         let known = &mut *self.accounts.known.write();
         if known.len() >= REMEMBERED_MAX {
             known.clear();
         }
         known.insert(id, own);
-        Ok(own)
+        own
     }
 
     pub async fn own(&self, caller: &Caller, id: AccountId) -> Result<OwnAccount> {
@@ -79,10 +83,10 @@ impl Adapter {
         if let Some(key) = self.own(caller, id).await?.key {
             return Ok(key);
         }
-        self.accounts.forget(id);
+        let (_, latest) = Box::pin(self.client.latest_account(id, Proofs::Checked)).await?;
         let missing =
             || Kind::Forbidden.because(format!("adapter.toml does not list the key of account {id}"));
-        self.own(caller, id).await?.key.ok_or_else(missing)
+        self.remember(id, latest).and_then(|own| own.key).ok_or_else(missing)
     }
 
     pub async fn unit(&self, currency: CurrencyId) -> Result<Unit> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use switchyard_api::question::Call;
-use switchyard_api::{AccountsRequest, Cause, LatestBlock};
+use switchyard_api::{AccountsRequest, Cause, LatestBlock, checked_by_client};
 use switchyard_types::*;
 use tokio::time::Instant;
 
@@ -15,10 +15,14 @@ use crate::sharing::Sharing;
 use crate::standing::Proved;
 use crate::{Accounts, Client, Error, Proofs};
 
+/// So far behind the newest block that a client has seen, a validator has the state in memory even if it trails a little.
+const RECENT_LAG_BLOCKS: u64 = 32;
+
 #[derive(Default)]
 pub(crate) struct LatestReads {
     proved: Sharing<AccountId, Latest>,
     unproved: Sharing<AccountId, Claimed>,
+    recent: Sharing<AccountId, Claimed>,
 }
 
 /// One validator's word on the accounts that concurrent calls have asked for.
@@ -27,6 +31,12 @@ struct Claimed {
     /// Ascending.
     ids: Arc<[AccountId]>,
     accounts: Vec<Option<Account>>,
+}
+
+impl Claimed {
+    fn account(&self, id: AccountId) -> Option<Account> {
+        self.accounts[self.ids.binary_search(&id).expect("it was asked for")]
+    }
 }
 
 /// The proved answer that concurrent calls share.
@@ -52,13 +62,24 @@ impl Client {
                 .shared
                 .latest
                 .unproved
-                .join(self, self.preferred_for(&[id]), &[id], request_word)
+                .join(self, self.preferred_for(&[id]), &[id], |client, ids| request_word(client, ids, false))
                 .await?;
-            if let Some(account) = word.accounts[word.ids.binary_search(&id).expect("it was asked for")] {
+            if let Some(account) = word.account(id) {
                 return Ok((word.height, account));
             }
         }
         self.latest_accounts(&[id]).await.map(|read| (read.height, read.accounts[0]))
+    }
+
+    /// As [`Self::latest_account`] without proofs, but the state may be a few blocks old or may have been undone. The validator
+    /// then need not ask its peers, so this suits what seldom or never changes, such as the currency.
+    pub async fn recent_account(&self, id: AccountId) -> Result<Account, Error> {
+        let ask = |client, ids| request_word(client, ids, true);
+        let word = self.shared.latest.recent.join(self, self.preferred_for(&[id]), &[id], ask).await?;
+        match word.account(id) {
+            Some(account) => Ok(account),
+            None => Ok(Box::pin(self.latest_accounts(&[id])).await?.accounts[0]),
+        }
     }
 
     /// A caller that skips proofs trusts the validator that it has chosen or that holds the account, and its own observers.
@@ -98,7 +119,7 @@ fn distinct(mut ids: Vec<AccountId>) -> Arc<[AccountId]> {
     ids.into()
 }
 
-async fn request_word(client: Client, ids: Vec<AccountId>) -> Result<Claimed, Error> {
+async fn request_word(client: Client, ids: Vec<AccountId>, may_lag: bool) -> Result<Claimed, Error> {
     let (prefer, ids, floor) = (client.preferred_for(&ids), distinct(ids), client.height_seen());
     let hear = |link: Arc<Link>| {
         let (client, ids) = (client.clone(), ids.clone());
@@ -110,12 +131,16 @@ async fn request_word(client: Client, ids: Vec<AccountId>) -> Result<Claimed, Er
             }
             let request = AccountsRequest {
                 accounts: ids.iter().map(|id| id.0).collect(),
+                height: may_lag.then(|| floor.0.saturating_sub(RECENT_LAG_BLOCKS).max(floor.0.min(1))),
                 without_proofs: true,
                 with_missing: true,
                 ..AccountsRequest::default()
             };
+            let request = if may_lag { checked_by_client(request) } else { tonic::Request::new(request) };
             let reply = link.api.clone().get_accounts(request).await?.into_inner();
-            require_seen(&link, Height(reply.height), floor).await?;
+            if !may_lag {
+                require_seen(&link, Height(reply.height), floor).await?;
+            }
             Ok(Claimed { height: Height(reply.height), accounts: claimed(&ids, &reply)?, ids })
         }
     };

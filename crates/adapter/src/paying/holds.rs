@@ -96,7 +96,7 @@ impl Adapter {
         if let Some(done) = answered.as_ref().ok().filter(|answered| answered.outcome.is_success()) {
             return Ok((answer.end(amount), !done.repeat));
         }
-        self.accounts.forget(payee);
+        self.accounts.forget_key(payee);
         match (latest().await?, answered.map(|answered| answered.outcome)) {
             (HoldState::Open, Ok(Outcome::DeadlinePassed)) => Ok((HoldState::Expired, false)),
             (HoldState::Open, Ok(Outcome::Frozen)) => {

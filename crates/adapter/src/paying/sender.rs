@@ -182,7 +182,7 @@ async fn see_through(submission: Submission, orders: Vec<Order>, _stored: Arc<St
             match adapter.client.submit(&submission, None).await {
                 Ok(receipt) => break Arc::new(receipt),
                 Err(Error::Refused { cause, .. }) => {
-                    submission.content.lines().for_each(|line| adapter.accounts.forget(line.actor()));
+                    submission.content.lines().for_each(|line| adapter.accounts.forget_key(line.actor()));
                     adapter.lasts(&tenure, Some(key)).await.ok();
                     // Only an expiry shows that no block can ever hold these bytes. After any other refusal, new fences see to that.
                     if cause != Cause::Expired {

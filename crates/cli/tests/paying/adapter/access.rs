@@ -54,7 +54,9 @@ fn a_caller_reaches_only_its_own_accounts_and_a_web_page_none() {
         ["x", "y", "z"].map(|name| bank.trusting(certificate.der()).with("authorization", &bearer(name)));
     stranger.pay("k", &order(40, 3, "1")).fails(401, "unauthenticated");
     stranger.get("/v1/feed").fails(401, "unauthenticated");
-    x.pay("k", &order(0, 3, "1")).fails(403, "forbidden");
+    x.pay("rekeyed", &order(8, 1, "1")).fails(403, "forbidden");
+    folder.run(&format!("account rekey 8 --member 0 --public-key {key}")).done();
+    x.pay("rekeyed", &order(8, 1, "1")).json(200);
 
     let paid = x.pay("k", &order(40, 3, "1")).json(200);
     y.pay("k", &order(40, 3, "1")).fails(403, "forbidden");
