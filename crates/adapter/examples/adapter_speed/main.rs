@@ -154,7 +154,7 @@ async fn accept_all(bank: Arc<Bank>) {
     }
 }
 
-/// With the payee's key, it holds the amount and then accepts it.
+/// With the payee's key, it holds the amount, accepts it, and then reads the end as the payer must.
 async fn pay_directly(client: Client, key: Arc<SecretKey>, payee_key: Option<Arc<SecretKey>>) {
     let mut line =
         Line::from(Transfer { from: AccountId(0), to: AccountId(5), amount: 1, reference: String::new() });
@@ -166,5 +166,6 @@ async fn pay_directly(client: Client, key: Arc<SecretKey>, payee_key: Option<Arc
     if let Some((key, hold)) = payee_key.zip(submission.content.record_ids()[0]) {
         let answered = client.answer_hold(&*key, hold, Some(line), HoldAnswer::Accept(None)).await.unwrap();
         assert_eq!(answered.outcome, Outcome::Settled);
+        assert_eq!(client.hold(hold).await.unwrap().state, HoldState::Accepted { amount: 1 });
     }
 }
