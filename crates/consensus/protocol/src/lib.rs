@@ -286,11 +286,3 @@ pub enum Misbehaviour {
     #[error("the note breaks the rule that {rule}")]
     BrokenRule { rule: &'static str },
 }
-
-/// Whether the environment variable `X` names this variant.
-#[allow(clippy::disallowed_methods)]
-pub fn x(variant: char) -> bool {
-    static X: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("X").unwrap_or_default());
-    X.contains(variant)
-}

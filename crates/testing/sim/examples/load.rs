@@ -15,7 +15,7 @@ use switchyard_types::link::Lane;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Lets the validators measure their distances, and settle on a leader and a panel.
-const WARM_UP: Duration = Duration::from_secs(4);
+const WARM_UP: Duration = Duration::from_secs(8);
 const WARM_UP_RATE: u64 = 200;
 const STEP: Duration = Duration::from_secs(20);
 const HEADING: &str = "until s  offered/s  committed/s  refused/s   p50 ms   p99 ms   max ms  bytes each  in batches  views  dropped  cores";
@@ -124,9 +124,6 @@ fn start(args: &Args) -> Cluster {
     let mut hardware = Hardware::new(args.cores, args.mbit);
     hardware.costs.byte = Duration::from_nanos(args.byte_ns);
     hardware.costs.packet = Duration::from_micros(args.packet_us);
-    if switchyard_protocol::x('c') {
-        hardware.costs.vote_signature = Duration::from_micros(7);
-    }
     let setup = Setup {
         seed: args.seed,
         map: Some(Map::new(wan["round_trip_ms"].clone().try_into().expect("the map has round trips"))),
@@ -220,12 +217,6 @@ fn run(args: &Args, Run(steps): &Run) -> String {
                 figures.usage.processor_time.div_duration_f64(figures.span) / args.validators as f64,
             )
             .expect("a string takes anything");
-            let status = cluster.status(cluster.leader().unwrap()).map(|status| status.panel);
-            let mut seats = [0; 7];
-            let sites = if args.wan.is_some() { 7 } else { 5 };
-            status.into_iter().flatten().flatten().for_each(|member| seats[member.index() % sites] += 1);
-            rows.pop();
-            writeln!(rows, " leader {:?} {seats:?}", cluster.leader()).unwrap();
         }
     }
     rows

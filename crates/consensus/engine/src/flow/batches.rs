@@ -133,20 +133,6 @@ impl Core {
     /// `before` is the height that the commit follows.
     pub(super) fn commit_batches(&mut self, step: &Step, before: Height) {
         let used = &step.proposal.batches[..step.execution.batches_used as usize];
-        if switchyard_protocol::x('t')
-            && used.iter().any(|batch| batch.source == self.me())
-            && let Some(oldest) = self.own_batches.oldest()
-        {
-            let age = self.peers.own_clock(self.now) - step.proposal.time;
-            eprintln!(
-                "{} {} commit {} {} {}",
-                self.now.0 / 1000,
-                self.me(),
-                age.as_millis(),
-                (self.now - oldest).saturating_sub(age).as_millis(),
-                self.router.busy.contains(self.me())
-            );
-        }
         used.iter().for_each(|batch| self.own_batches.commit(self.now, batch.id));
         used.iter().for_each(|&batch| self.mempool.pool.credit.note_commit(batch));
         let age = self.peers.network_time(self.now) - step.proposal.time;

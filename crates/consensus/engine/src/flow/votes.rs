@@ -236,20 +236,6 @@ impl Core {
     /// Signs `statement`, and holds the vote until that is on disk.
     pub(super) fn cast(&mut self, statement: Statement) -> bool {
         let Some(vote) = self.guard.sign(self.chain.epochs.current(), statement) else { return false };
-        if switchyard_protocol::x('t')
-            && let Some(node) = self.chain.tree.get(statement.subject)
-        {
-            let at = |time| (self.peers.own_clock(time) - node.proposal.time).as_millis();
-            eprintln!(
-                "{} {} {} {} {} {}",
-                self.now.0 / 1000,
-                self.me(),
-                if statement.slot.kind == SEAL { "seal" } else { "prepare" },
-                at(self.now),
-                at(node.since),
-                self.peers[self.me()].slow
-            );
-        }
         self.epoch.opened_by = None;
         self.outbox.want_checkpoint();
         self.outbox.hold(Outgoing::Vote(vote.into_inner()));

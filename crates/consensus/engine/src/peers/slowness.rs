@@ -47,8 +47,7 @@ impl Slowness {
         follow(&mut self.trailing, trailing);
         let excess = self.strain.saturating_sub(usual_strain * 2);
         let is_late = |parts| {
-            excess > SLOW_STRAIN / if switchyard_protocol::x('T') { 6 } else { 1 } / parts
-                || !excess.is_zero() && self.trailing > SLOW_TRAILING / parts
+            excess > SLOW_STRAIN / parts || !excess.is_zero() && self.trailing > SLOW_TRAILING / parts
         };
         let is_starved = self.awake.saturating_sub(self.running) * 100 > self.awake * WAITING_PERCENT_MAX;
         if is_starved && is_late(1) && self.relief.sight(now, SLOW_FIRST, SLOW_MAX) {

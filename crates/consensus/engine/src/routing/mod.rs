@@ -163,7 +163,7 @@ impl Router {
     /// Where a vote goes, unless to everybody.
     pub fn vote_relays(&self, epoch: EpochNumber, slot: Slot) -> Option<ValidatorSet> {
         let (plan, _) = self.leaders_hand()?.plan_for(epoch, slot)?;
-        let relays = plan.circles.iter().flat_map(|circle| circle.vote_relays(slot.sequence));
+        let relays = plan.circles.iter().map(|circle| circle.vote_relay(slot.sequence));
         Some(relays.filter(|&relay| relay != self.me).collect())
     }
 
@@ -171,7 +171,7 @@ impl Router {
     pub fn served(&self, epoch: EpochNumber, slot: Slot) -> ValidatorSet {
         let plan = self.leaders_hand().and_then(|hand| hand.plan_for(epoch, slot));
         let circle = plan.and_then(|(plan, own)| Some(&plan.circles[own?]));
-        let circle = circle.filter(|circle| circle.vote_relays(slot.sequence).contains(&self.me));
+        let circle = circle.filter(|circle| circle.vote_relay(slot.sequence) == self.me);
         circle.into_iter().flat_map(Circle::members).filter(|&member| member != self.me).collect()
     }
 

@@ -114,10 +114,7 @@ impl Shape {
         let at_depth = |depth: usize| {
             let room = (PIECE_FRAME_BYTES - WRAPPING_BYTES - depth * size_of::<Node>()) / 2 * 2;
             let needed = parcel_bytes.div_ceil(room);
-            let pieces = needed
-                + PARITY_MIN
-                + (needed + needed.min(DENSE_DATA_MAX))
-                    / (2 * (DATA_PER_PARITY / if switchyard_protocol::x('Q') { 2 } else { 1 }));
+            let pieces = needed + PARITY_MIN + (needed + needed.min(DENSE_DATA_MAX)) / (2 * DATA_PER_PARITY);
             let data_bytes = parcel_bytes.div_ceil(needed).next_multiple_of(2);
             (pieces <= 1 << depth).then_some(Self { parcel_bytes, needed, pieces, data_bytes, depth })
         };

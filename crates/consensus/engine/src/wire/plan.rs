@@ -45,11 +45,6 @@ impl Circle {
         self.relays.len() >= DEALERS_MIN && circles <= self.relays.len() * CIRCLES_PER_DEALER_MAX
     }
 
-    pub fn vote_relays(&self, sequence: Sequence) -> [ValidatorId; 2] {
-        let step = if switchyard_protocol::x('V') { self.relays.len() as u64 / 2 } else { 0 };
-        [0, step].map(|step| self.vote_relay(Sequence(sequence.0.wrapping_add(step))))
-    }
-
     /// Who gets from the author the pieces of a parcel that the circle lacks.
     pub fn mender(&self, serial: u64) -> ValidatorId {
         self.vote_relay(Sequence(serial))
