@@ -33,17 +33,19 @@ use self::reports::Reports;
 use self::window::Window;
 use crate::budget::PIPELINE_BYTES_MAX;
 use crate::tuning::{BURST_MEMORY, LATE_BATCH_INTERVAL_MAX, QUEUEING_MAX, REPORT_AFTER};
-use crate::wire::{BatchNumber, DEALT_BYTES_MIN, Heartbeat, Holdings, Overdue, Request};
+use crate::wire::{BatchNumber, Heartbeat, Holdings, Overdue, Request};
 use crate::{Room, Set};
 
 const PIPELINE_BYTES_MIN: usize = 1 << 20;
 /// About 130,000 transfers a second. Four cores check that many with some to spare, and a dealer's link carries them.
 const DEALING_BYTES_PER_SECOND_MIN: f64 = 18e6;
 /// Every origin takes its spare bytes at once when a flood begins. So they are its part of half an idle network's pipeline:
-/// an even one, or as large as its part of the load. They are at least what the network commits in this part of a second,
-/// which has room for the clients of a validator that has failed.
+/// an even one, or as large as its part of the load. They are at least what the network commits in this part of a second.
 const OWN_SPARE_PARTS: f64 = 32.0;
 const OWN_SPARE_BYTES_MIN: usize = 16 << 10;
+/// A member's clients all move to one stand-in, and bring what they sent in this time. Its window would take several commit
+/// times to grow so far.
+const VACATED_SECONDS: f64 = 0.5;
 /// Eight full batches are an origin's whole share of the pool. So even a leader that proposes only reported
 /// batches cannot throttle the origin.
 const REPORTS_PER_ORIGIN_MAX: usize = 8;
@@ -101,8 +103,8 @@ pub struct Mempool {
     pub detour: Duration,
     /// When this validator's clients last sent far more than usual, in more than one batch.
     surged: Option<Time>,
-    /// When each peer last sent a batch that was worth dealing.
-    last_large_batches: BTreeMap<ValidatorId, Time>,
+    /// The part of the load that may be about to move to this validator, as of the last review.
+    pub vacated_share: f64,
     rations: Rations,
     pub load: Load,
     /// How many other origins report a batch of their own, as of the last review.
@@ -124,7 +126,7 @@ impl Mempool {
             own_window: Window::default(),
             detour: Duration::ZERO,
             surged: None,
-            last_large_batches: BTreeMap::new(),
+            vacated_share: 0.0,
             rations: Rations::new(committee),
             load: Load::default(),
             others_waiting: 0,
@@ -147,7 +149,8 @@ impl Mempool {
         let parts = self.load.bytes_per_own_byte().clamp(1, self.committee.size());
         let spare = spare.max(PIPELINE_BYTES_MIN / 2 / parts);
         let brief = self.load.capacity_bytes(QUEUEING_MAX).map(|bytes| bytes / (1 + self.others_waiting));
-        let spare = spare.clamp(OWN_SPARE_BYTES_MIN, 2 * BATCH_BYTES_MAX) + self.vacated_bytes(now);
+        let vacated = self.load.bytes_per_second(now) * self.vacated_share * VACATED_SECONDS;
+        let spare = spare.clamp(OWN_SPARE_BYTES_MIN, 2 * BATCH_BYTES_MAX) + vacated as usize;
         let window = self.own_window.bytes(spare, brief);
         let used = self.pool.queue(self.me).map(|queued| queued.id.bytes as usize).sum();
         let bytes = (window + BATCH_BYTES_MAX + Room::RESERVED_BYTES).saturating_sub(used);
@@ -156,16 +159,6 @@ impl Mempool {
             window_bytes: window.saturating_sub(used),
             line_bytes: usize::MAX,
         }
-    }
-
-    /// The room that a busy origin has left, if it has just stopped. Its clients go to a single stand-in, whose window
-    /// would take most of a second to grow to their load.
-    fn vacated_bytes(&self, now: Time) -> usize {
-        let has_stopped = |(&origin, &last): (&ValidatorId, &Time)| {
-            (QUEUEING_MAX..BURST_MEMORY).contains(&(now - last)) && self.pool.credit.is_busy(origin)
-        };
-        let bytes = self.load.bytes_per_second(now) * QUEUEING_MAX.as_secs_f64();
-        if self.last_large_batches.iter().any(has_stopped) { bytes as usize } else { 0 }
     }
 
     /// While this validator's batches are late, or will be by their detour, it makes no more of them than it can report.
@@ -223,8 +216,6 @@ impl Mempool {
         let id = batch.id();
         let arrival = self.pool.add(now, batch, origin);
         if arrival == Arrival::New {
-            let large_from = origin.filter(|_| id.bytes as usize >= DEALT_BYTES_MIN);
-            self.last_large_batches.extend(large_from.map(|origin| (origin, now)));
             if self.pool.checked(id).is_none() {
                 let turn = origin.map_or(0, |origin| self.pool.last_turn(origin));
                 self.checker.add(Unchecked { id, from, turn });
