@@ -150,15 +150,16 @@ impl Client {
         queries: Vec<NameQuery>,
     ) -> Result<Vec<NameState>, Error> {
         let request = NamesRequest { queries };
-        let (witnesses, mut answers) = (self.witnesses(), Vec::new());
+        let (witnesses, mut answers) = (self.live_witnesses(), Vec::new());
         let judge = move |answer| {
             answers.push(answer);
+            let witnesses = witnesses.needed();
             match agreed(&answers, witnesses) {
                 agreed if agreed.is_empty() => Verdict::Needs(witnesses.saturating_sub(answers.len()).max(1)),
                 agreed => Verdict::Done(agreed),
             }
         };
-        let plan = Plan { kind: Kind::Read, prefer, width: witnesses, queues: false };
+        let plan = Plan { kind: Kind::Read, prefer, width: self.witnesses(), queues: false };
         self.race(plan, |validator| ask(self.link(validator).clone(), request.clone()), judge).await
     }
 }

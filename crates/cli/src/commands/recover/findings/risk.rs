@@ -66,10 +66,17 @@ impl Findings {
     /// The smallest quorum that may have certified a later block. A sealed block may have ended the epoch, and whoever
     /// sealed a block of the next would show its handoff. So no epoch after that counts.
     fn least_quorum(&self) -> usize {
-        match self.turns().any(|(_, turn)| turn == Turn::Sealed) {
-            true => self.signers.committee().quorum(FaultModel::Crash),
-            false => self.signers.quorum(),
-        }
+        let has_turned = self.turns().any(|(_, turn)| turn == Turn::Sealed);
+        let (committee, model) =
+            (self.signers.committee(), if has_turned { FaultModel::Crash } else { self.signers.model });
+        // Only one member can have come or gone, whatever a liar says. A newcomer's seal stands in for a present member's.
+        let among_present = |next: ValidatorSet| match next.len() > committee.size() {
+            true => Committee::new(committee.size() + 1).quorum(model) - 1,
+            false => Committee::new(committee.size().max(2) - 1).quorum(model),
+        };
+        let sealed =
+            self.views.iter().filter_map(|view| self.frontier_of(view).and(view.engine.sealed_members));
+        sealed.map(among_present).fold(committee.quorum(model), usize::min)
     }
 
     /// The stricter of the fault models before and after a decision on `base`.
