@@ -72,7 +72,7 @@ pub(crate) struct Shared {
     id: NetworkId,
     pub chain: Arc<Chain>,
     pub links: Links,
-    bulk_links: Links,
+    pub bulk_links: Links,
     /// Asked first when nothing speaks for another.
     pub home: ValidatorId,
     pub in_flight: Semaphore,

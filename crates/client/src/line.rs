@@ -27,10 +27,8 @@ pub(crate) const TRICKLE_MAX: Duration = Duration::from_secs(30);
 pub(crate) const TRANSFER_MAX: Duration = Duration::from_secs(300);
 /// What a byte takes on the slowest line, if several connections share that.
 const BYTE_TIME: Duration = Duration::from_micros(500);
-/// A client needs a line of 1 Mbit/s.
-const BYTES_PER_SECOND_MIN: f64 = 125e3;
-/// More than a few refusals take.
-const LONG_ANSWER_BYTES: f64 = 4e3;
+/// More than a handshake and a few refusals take.
+const LONG_ANSWER_BYTES: u64 = 4 << 10;
 
 /// One connection to a validator, across its reopenings.
 #[derive(Debug, Default)]
@@ -53,20 +51,10 @@ impl Copies {
         }
     }
 
-    fn arrived_bytes(&self) -> u64 {
-        self.0.iter().map(|(line, before)| line.arrived_bytes.load(Relaxed) - before).sum()
-    }
-
-    /// Whether a long answer is arriving, at less than the rate that a client needs.
-    pub fn is_slow(&self, asked_at: Instant) -> bool {
-        let (now, bytes) = (Instant::now(), self.arrived_bytes() as f64);
-        (LONG_ANSWER_BYTES..BYTES_PER_SECOND_MIN * (now - asked_at).as_secs_f64()).contains(&bytes)
-            && self.0.iter().any(|(line, _)| line.may_pause_until(asked_at) > now)
-    }
-
     /// As [`Line::excuse`].
     pub fn excuse(&self, asked_at: Instant) -> Instant {
-        let busy = BYTE_TIME.saturating_mul(self.arrived_bytes().try_into().unwrap_or(u32::MAX));
+        let bytes: u64 = self.0.iter().map(|(line, before)| line.arrived_bytes.load(Relaxed) - before).sum();
+        let busy = BYTE_TIME.saturating_mul(bytes.try_into().unwrap_or(u32::MAX));
         let until = self.0.iter().map(|(line, _)| line.may_pause_until(asked_at)).max();
         until.unwrap_or(asked_at).min(asked_at + busy.min(TRANSFER_MAX))
     }
@@ -76,6 +64,10 @@ impl Line {
     /// When bytes last came, if that was after `since`.
     pub fn heard_since(&self, since: Instant) -> Option<Instant> {
         self.heard_at.lock().filter(|heard_at| *heard_at > since)
+    }
+
+    pub fn has_carried_long_answer(&self, since: Instant) -> bool {
+        self.heard_since(since).is_some() && self.arrived_bytes.load(Relaxed) > LONG_ANSWER_BYTES
     }
 
     /// Until when the bytes so far show that an answer is on its way, for at most `longest` after it was asked for.

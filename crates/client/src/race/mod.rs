@@ -179,7 +179,9 @@ impl Client {
                 break;
             }
         }
-        race.tally.was_arriving = !race.running.is_empty() && race.copies.is_slow(race.began);
+        race.tally.was_arriving = race.kind == Kind::Read
+            && !race.running.is_empty()
+            && self.shared.bulk_links.made().any(|link| link.line.has_carried_long_answer(race.began));
         Err(race.tally.give_up(race.kind, race.running.validators().next()))
     }
 }
