@@ -27,8 +27,6 @@ pub(crate) const TRICKLE_MAX: Duration = Duration::from_secs(30);
 pub(crate) const TRANSFER_MAX: Duration = Duration::from_secs(300);
 /// What a byte takes on the slowest line, if several connections share that.
 const BYTE_TIME: Duration = Duration::from_micros(500);
-/// More than a handshake and a few refusals take.
-const LONG_ANSWER_BYTES: u64 = 4 << 10;
 
 /// One connection to a validator, across its reopenings.
 #[derive(Debug, Default)]
@@ -64,10 +62,6 @@ impl Line {
     /// When bytes last came, if that was after `since`.
     pub fn heard_since(&self, since: Instant) -> Option<Instant> {
         self.heard_at.lock().filter(|heard_at| *heard_at > since)
-    }
-
-    pub fn has_carried_long_answer(&self, since: Instant) -> bool {
-        self.heard_since(since).is_some() && self.arrived_bytes.load(Relaxed) > LONG_ANSWER_BYTES
     }
 
     /// Until when the bytes so far show that an answer is on its way, for at most `longest` after it was asked for.

@@ -18,7 +18,7 @@ pub(super) struct Tally {
     setbacks: Vec<(ValidatorId, Setback)>,
     /// A copy may have left this process.
     pub sent: bool,
-    /// Its time ran out while a long answer was arriving.
+    /// Its time ran out although bytes had come on a connection for long answers.
     pub was_arriving: bool,
     /// Those whose good answers did not settle the matter.
     pub answered: ValidatorSet,
@@ -205,7 +205,7 @@ impl Tally {
             (heard, needed) => detail += &format!("; {heard} answered, but no {needed} of them agree"),
         }
         if self.was_arriving {
-            detail += "; a long answer was arriving, so this client's line may be slower than the 1 Mbit/s that it needs";
+            detail += "; long answers need a line of at least 1 Mbit/s, so check this client's";
         }
         if kind == Kind::Submit {
             let last = spoken.and_then(|(_, setback)| setback.cause()).filter(|cause| !is_for_now(*cause));
