@@ -116,7 +116,10 @@ impl Recorder {
     ) {
         self.next_snapshot = now + SNAPSHOT_INTERVAL;
         self.allocations.publish();
-        let (peers, connector) = (self.monitor.genesis.committee().validators(), transport.connector());
+        let (members, connector) =
+            (Vec::from_iter(engine.peers.iter().map(|peer| peer.validator)), transport.connector());
+        let (peers, numbers) = (members.iter().copied(), 0..=members.iter().max().map_or(0, |last| last.0));
+        let failure = |peer| connector.failure(peer).filter(|_| members.contains(&peer));
         if engine.network_height <= engine.height {
             self.kept_up = now;
         }
@@ -127,7 +130,7 @@ impl Recorder {
             tip_time: self.tip_time,
             totals: self.totals,
             links: transport.counters(),
-            link_failures: peers.clone().map(|peer| connector.failure(peer)).collect(),
+            link_failures: numbers.map(ValidatorId).map(failure).collect(),
             datagram_bytes: transport.datagram_bytes(),
             other_wire_version: peers.clone().filter(|&peer| connector.speaks_otherwise(peer)).collect(),
             cloned: peers.filter(|&peer| connector.is_cloned(peer)).collect(),

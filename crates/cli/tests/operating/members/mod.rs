@@ -149,6 +149,15 @@ fn members_change_under_pbft_and_panel_unless_the_network_would_stall() {
         folder.run("member submit motion.json").fails(1, "of the 3 approvals");
         folder.run(&format!("member approve motion.json --member {member}")).done();
     }
+    // The files' addresses still serve if the posted ones are wrong at both ends of a link.
+    (2..4).for_each(|member| {
+        _ = folder.run(&format!("member post --member {member} --address {}", free_address())).done()
+    });
+    processes.kill(ValidatorId(3));
+    processes.kill(ValidatorId(2));
+    (2..4).for_each(|validator| processes.start(ValidatorId(validator)).unwrap());
+    eventually(|| folder.run("status --validator 3").json["voters"] == 4);
+
     processes.kill(ValidatorId(5));
     folder.await_status(|status| status["voters"] == 3);
     folder.run("member now --admit elm").fails(3, "the new quorum is 4");

@@ -241,3 +241,27 @@ fn records_are_rationed_and_outlast_a_snapshot() {
     *pieces.last_mut().unwrap() = encode(&Roster::default());
     assert!(chain.restore(&chain.tip(), pieces.into_iter()).is_err());
 }
+
+#[test]
+fn the_fullest_records_of_many_members_take_several_pieces_of_a_snapshot() {
+    let members = TestNetwork::new(1, 1, 1)
+        .genesis(Committee::new(64), "pbft", FaultModel::Byzantine, Timestamp(0))
+        .members;
+    let mut chain = Chain::of(Genesis { members, ..genesis(4) });
+    let list = Some(vec![Digest([7; 32]); limits::CERTIFICATES_MAX]);
+    let fullest =
+        Contact { api_certificates: list.clone(), client_certificates: list, ..contact(&"a".repeat(253)) };
+    assert_eq!(
+        (fullest.flaw(), contact(&"a".repeat(254)).flaw().is_some(), contact("a b").flaw().is_some()),
+        (None, true, true)
+    );
+    let posts = Vec::from_iter(
+        (0..64).map(|member| chain.order(member, MemberOrder::PostContact(fullest.clone().into()))),
+    );
+    posts.chunks(32).for_each(|batch| _ = chain.settle(batch));
+    assert!(encode(&*chain.ledger.roster()).len() > switchyard_ledger::PIECE_BYTES_MAX);
+    assert_eq!(
+        chain.restore(&chain.tip(), pieces_of(&chain.ledger)).unwrap().roster(),
+        chain.ledger.roster()
+    );
+}
