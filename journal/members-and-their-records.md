@@ -35,3 +35,9 @@ reach a command that lives for 40 ms. The header's digest of the roster costs ne
 - A replaced machine was to learn the addresses by catching up. Among four members, with one moved and one admitted later, it heard a single peer. A new machine copies no chain
   on so few peers' word, so it never learnt them. It now asks its peers for directions, one after another.
 - `testnet` waited for ever for an early leaver to stop, because the members that would have dismissed it had retired too.
+
+## One run under load
+
+Seven validators of a test build shared four cores with `bench`, at 2,000 transfers/s for 30 s, on a machine that was busy with other work. One member was admitted, the leader
+was retired without a successor, and its accounts were thawed. None of 59,763 transfers was refused or unanswered, 632 were declined by the ledger, and the replay found no wrong answer.
+The longest wait after the first 5 s was 223 ms. The admission fell within that warm-up, whose worst second had a p99 of 526 ms.

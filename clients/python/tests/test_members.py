@@ -28,9 +28,10 @@ def test_a_running_client_finds_a_newcomer_and_no_leaver_may_sign(tmp_path: Path
         admission = cluster.carry("member", "--admit elm.json")
         cluster.run("member join --dir validator-4")
         cluster.start([4])
+        assert cluster.run("member list")["members"][4]["name"] == "elm"
         cluster.await_epoch_at(4, 4)
         client.pay(key, Transfer(1, 2, 5), "after")
-        assert client.account(3).frozen and not client.account(2).frozen
+        assert [client.account(number).frozen for number in (2, 3)] == [False, True]
 
         # The folder has kept the address, though network.toml lacks it.
         nowhere = f"127.0.0.1:{free_ports(1)}"
@@ -50,7 +51,7 @@ def test_a_running_client_finds_a_newcomer_and_no_leaver_may_sign(tmp_path: Path
     retiring, admitting = (decode(bytes.fromhex(handoff), Handoff.read) for handoff in pinned)
     epochs = Epochs(genesis)
     epochs.extend(retiring)
-    assert (epochs.current().members(), retiring.header.frozen_members()) == ({0, 1, 2}, (3,))
+    assert (sorted(epochs.current().members()), retiring.header.frozen_members()) == ([0, 1, 2], (3,))
     signed = signed_bytes(Purpose.STATEMENT, epochs.get(2)[0], admitting.certificate.statement)
     leavers = 3, SigningKey(digest("test key", uint(0, 8) + b"\0" + uint(3, 2))).sign(signed).signature
     forged = replace(admitting.certificate, signatures=(admitting.certificate.signatures[0], leavers))

@@ -39,7 +39,11 @@ impl From<Error> for Failure {
         match &error {
             Error::File(file) => file.clone().into(),
             Error::Invalid(_) => Self::input("invalid", error),
-            Error::NoSuchValidator { .. } | Error::NotTestNetwork => Self::input("usage", error),
+            Error::NoSuchValidator { .. } => Self::input(
+                "usage",
+                format!("{error}. If it is a newcomer's, run `switchyard member list` first"),
+            ),
+            Error::NotTestNetwork => Self::input("usage", error),
             Error::Address { .. } => Self::input("bad_address", error),
             Error::Signing { .. } => Self::refused("unauthorised", format!("{error}, so nothing was sent")),
             Error::NotRefused { .. } => Self::refused("not_refused", error),
