@@ -4,6 +4,7 @@ use switchyard_protocol::{Host, Recipient, Standing};
 
 use super::*;
 use crate::routing::{Company, Offence};
+use crate::tuning::PIECE_LIFETIME;
 use crate::wire::{Label, LadenNote, Parcel, Piece, Plan};
 
 /// A leader deals out any note whose copies for everybody would come to more than this, such as a large network's
@@ -22,18 +23,22 @@ impl Core {
 
     pub(super) fn review_routes(&mut self) {
         let (now, peers) = (self.now, &self.peers);
-        let live: ValidatorSet = self
-            .chain
-            .epochs
-            .current()
-            .committee()
-            .validators()
-            .filter(|&its| peers.is_live(now, its))
-            .collect();
-        let at_least = |standing| live.iter().filter(|&its| self.standing(its) <= standing).collect();
-        let slow = live.iter().filter(|&its| peers[its].slow).collect();
-        let company =
-            Company { live, slow, voters: at_least(Standing::Doubtful), sound: at_least(Standing::Fit) };
+        // One that is far behind has no room for the newest batches, and will fetch them when it gets there.
+        let has_use =
+            |&its: &ValidatorId| peers.is_live(now, its) && peers[its].pursuit.behind <= PIECE_LIFETIME;
+        let live: ValidatorSet =
+            self.chain.epochs.current().committee().validators().filter(has_use).collect();
+        let those = |holds: &dyn Fn(ValidatorId) -> bool| live.iter().filter(|&its| holds(its)).collect();
+        // Relays that have too much to do vote late and trail a little, which is no reason to leave the work to fewer.
+        let is_able = |its| {
+            peers.standing(now, its) <= Standing::Doubtful && peers[its].pursuit.behind <= PIECE_LIFETIME / 2
+        };
+        let company = Company {
+            live,
+            slow: those(&|its| peers[its].slow),
+            voters: those(&is_able),
+            sound: those(&|its| self.standing(its) == Standing::Fit),
+        };
         self.router.is_line_narrow = peers.line.is_narrow();
         self.router.busy =
             peers.committee().validators().filter(|&its| self.mempool.pool.credit.is_busy(its)).collect();

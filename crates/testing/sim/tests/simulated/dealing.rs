@@ -218,3 +218,23 @@ fn dealing_goes_on_through_the_end_of_an_epoch() {
         assert_eq!((cluster.epoch().config.number, cluster.overheard.batches_dealt), (epoch.next(), 30));
     });
 }
+
+#[test]
+fn dealt_batches_that_the_leader_has_missed_are_sent_again_once_later_ones_commit() {
+    in_sites(&[FaultModel::Byzantine], |cluster| {
+        let (leader, [origin, _]) = (cluster.leader().unwrap(), far_origins(cluster));
+        if has_steady_leader(cluster) {
+            lie_with(cluster, leader, |_, message| matches!(message, Message::Lacking { .. }).then(Vec::new));
+            let deaf = cluster.impose(
+                Rule::one_way(&cluster.others(&[leader]), &[leader], Effect::Lose)
+                    .only(&[Topic::Proposal, Topic::Batch]),
+            );
+            let payments = offer(cluster, &[origin], 12);
+            cluster.run_for(millis(50));
+            cluster.lift(deaf);
+            offer(cluster, &[origin], 20);
+            settle(cluster, &payments, PROMPTLY);
+            assert_eq!(cluster.leader(), Some(leader));
+        }
+    });
+}
