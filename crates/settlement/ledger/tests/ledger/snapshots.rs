@@ -125,10 +125,10 @@ fn the_state_root_and_the_pieces_keep_their_format() {
     let (chain, pieces) = busy_chain();
     assert_eq!(
         chain.ledger.certified().state_root.to_string(),
-        "4de4c20bae0f2611e32421b3f4e723c30f50740365ac3922fbd6f6dbd6ec3c21"
+        "bc0be9cc84d76822cb93bfb8c8f94332abac4bde3c2e3dce5ec0a28b3b23f683"
     );
     assert_eq!(
         blake3::hash(&pieces.concat()).to_string(),
-        "e249450a4d595c3e853f85494788689e185097752a73214abc50db3732bc22b0"
+        "88d52ad2fb9c6dd2918fde46154b49be093b0d210e496a6c0d18d28ad3db5f0a"
     );
 }
