@@ -177,8 +177,7 @@ impl Config {
         if self.peers.len() < members {
             return Err(NodeError::PeerCount { addresses: self.peers.len(), members });
         }
-        let members = self.peers.len().min(VALIDATORS_MAX);
-        if self.validator.index() >= members {
+        if self.validator.index() >= self.peers.len().min(VALIDATORS_MAX) {
             return Err(NodeError::UnknownValidator { validator: self.validator, members });
         }
         let has_port =

@@ -20,7 +20,9 @@ pub enum NodeError {
     Content { kind: &'static str, path: PathBuf, reason: String },
     #[error(transparent)]
     NetworkFile(#[from] switchyard_client::FileError),
-    #[error("`validator` is {validator}, but the genesis and `peers` have {members} members, counted from 0")]
+    #[error(
+        "`validator` is {validator}, but the genesis has {members} members, counted from 0, and `peers` has no place for a newcomer with that number"
+    )]
     UnknownValidator { validator: ValidatorId, members: usize },
     #[error("`validator` is {validator}, but {} holds the key of validator {owner}: mend `validator` or `key`", path.display())]
     OthersKey { validator: ValidatorId, owner: ValidatorId, path: PathBuf },

@@ -175,6 +175,13 @@ impl Live {
         if config.file.is_some() {
             config.check(genesis).map_err(|error| error.to_string())?;
         }
+        // An address that is inserted by mistake would shift all those after it.
+        if config.peers.len() > first.peers.len() {
+            return Err(format!(
+                "`peers` lists {} addresses, and a longer list needs a restart. The chain gives those of newcomers",
+                config.peers.len()
+            ));
+        }
         let sources = &mut *self.sources.lock();
         self.listed_peers.send_replace(config.peers.clone());
         self.send_peers(&sources.roster);
