@@ -39,8 +39,8 @@ use crate::wire::{BatchNumber, DEALT_BYTES_MIN, Heartbeat, Holdings, Overdue, Re
 use crate::{Room, Set};
 
 const PIPELINE_BYTES_MIN: usize = 1 << 20;
-/// About 130,000 transfers a second. Four cores check that many with some to spare, and a dealer's link carries them.
-const DEALING_BYTES_PER_SECOND_MIN: f64 = 18e6;
+/// About 200,000 transfers a second. Four cores check that many, and they take half of a dealer's gigabit line.
+const DEALING_BYTES_PER_SECOND_MIN: f64 = 30e6;
 /// Every origin takes its spare bytes at once when a flood begins. So they are its part of half an idle network's pipeline:
 /// an even one, or as large as its part of the load. They are at least what the network commits in this part of a second,
 /// which has room for the clients of a validator that has failed.
