@@ -3,7 +3,9 @@
 use std::fs;
 
 use serde_json::{Value, json};
-use switchyard_types::ValidatorId;
+use switchyard_client::{Client, Network, Options};
+use switchyard_types::*;
+use tokio::runtime::Runtime;
 
 use super::{admit, eventually, voters};
 use crate::fixture::*;
@@ -33,6 +35,29 @@ fn approve(folder: &Folder, file: &str, members: &[u16]) {
     });
 }
 
+/// The command would not send such a decision, so a client gives it to the validators.
+fn validators_refuse_it_without_the_sets(folder: &Folder, file: &str) {
+    let mut motion: Decision =
+        serde_json::from_value(serde_json::from_str::<Value>(&folder.read(file)).unwrap()["motion"].take())
+            .unwrap();
+    motion.undone.member_sets.clear();
+    let network = Network::load(&folder.path("")).unwrap();
+    let (test, generation) = (network.genesis.test.unwrap(), Generation::first(&network.genesis.id()));
+    let approve = |member| (member, motion.approve(generation, &test.key(TestKey::Operator(member))));
+    let approved = Approved { approvals: (0..3).map(ValidatorId).map(approve).collect(), motion };
+    Runtime::new().unwrap().block_on(async {
+        let client = Client::new(network, Options::default()).unwrap();
+        for validator in (0..4).map(ValidatorId) {
+            client.recover(validator, &approved).await.unwrap();
+        }
+    });
+    eventually(|| {
+        (0..4).all(|validator| {
+            folder.read(&format!("validator-{validator}/log")).contains("undoes a change of members")
+        })
+    });
+}
+
 #[test]
 fn undoing_changes_takes_a_quorum_of_every_set_and_retires_the_newcomers_number() {
     let net = &mut Net::start(1000);
@@ -52,6 +77,7 @@ fn undoing_changes_takes_a_quorum_of_every_set_and_retires_the_newcomers_number(
     start(net, &[0, 1, 2, 3]);
     let undone = &propose(&net.folder, "undo.json", 4)["undone"];
     assert_eq!((undone["member_sets"].as_array().unwrap().len(), &undone["next_member"]), (2, &json!(5)));
+    validators_refuse_it_without_the_sets(&net.folder, "undo.json");
     approve(&net.folder, "undo.json", &[0, 1, 2]);
     net.folder.run("recover submit undo.json").fails(1, "approvals that it needs");
     approve(&net.folder, "undo.json", &[4]);
