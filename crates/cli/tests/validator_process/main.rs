@@ -197,7 +197,7 @@ fn settings_that_do_not_fit_the_network_are_named() {
     let path = validator.home.join("config.toml");
     let good = fs::read_to_string(&path).unwrap();
     for (from, to, words) in [
-        ("validator = 0", "validator = 4", "have 4 members"),
+        ("validator = 0", "validator = 4", "the genesis has 4 members"),
         ("validator = 0", "validator = 2", "holds the key of validator 0"),
         ("peers = [\n", "peers = [#", "lists 3 addresses"),
         ("\",\n]", "x\",\n]", "not host:port"),
