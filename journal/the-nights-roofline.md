@@ -100,10 +100,10 @@ So the limit on dealing set the wait on good machines, and slow ones set their o
 
 ## `bench`
 
-Its profile is flat, and signing and checking are already outside the run. But all its lanes shared one lock. A writer took it to enter each answer into six histograms,
+Its profile is flat, and a short run already signs ahead and checks afterwards. But all its lanes shared one lock. A writer took it to enter each answer into six histograms,
 and a reader held it while it began up to 64 reads. Now one thread records all results, and the lanes share no lock. This was not timed alone.
 
-It now always says how late it sent, and merged results give the latest machine's figure. In the later nights that was 5 to 10 ms at the p99 for writes, and 10 to 22 for reads,
+It now always says how late it sent, and merged results give the latest machine's figure. In the later nights that did not collapse, that was 5 to 18 ms at the p99 for writes, and 10 to 91 for reads,
 with cores stolen from the clients too. At 250,000 plain transfers it was 53 ms, so there it is a part of the wait.
 
 ## Wrong guesses, and what was not built
