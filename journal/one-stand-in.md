@@ -3,7 +3,7 @@
 **Problem.** [The night on separate machines](the-night-on-separate-machines.md) collapsed when a busy member's validator was slow. The client picked a validator by chance for each
 submission that it had to send elsewhere. So 40,000 a second came in small batches from dozens of origins, the leader had to carry them, and the client checked each block's proof on dozens of streams.
 
-**Result.** All the submissions that a validator does not take now go to one near stand-in, whose window opens at once. None of the figures below is from separate machines.
+**Result.** All the submissions that a validator does not take now go to one near stand-in, whose window opens at once. Separate machines then showed a second collapse, in the client itself.
 
 ## The client
 
@@ -52,6 +52,21 @@ Reading showed two more ways. A busy origin had no excuse for its own pauses, si
 Names last for 10 s, so separate mishaps add up. We do not know which of the three it was on the real machines.
 
 **Cost.** A busy liar can withhold for 3 s, and then for 1% of the time, without accomplices among the relays. It could already do so with them.
+
+## A client that is late itself
+
+On 49 separate machines the build with all of the above but the last rule for windows met the targets for a frozen region, with a slowest transfer of 774 ms. But the busy clients collapsed in a flood of reads, and after
+16 validators restarted. They waited 11 s, and never recovered. Every validator's thread for reading the ledger had four to ten times its usual work, while one healthy home validator still seemed to take most of its member's writes.
+So we infer that the reads had scattered, and that their proofs took the clients' processors.
+
+| Mend | Cost |
+|---|---|
+| A copy of a busy client's read takes 16 tokens, and so does leaving a validator that says `busy`. One such read holds up to 256 calls, so the old ration covered the whole load. | A liar that says `busy` delays reads by 2 s |
+| A validator that is working through such reads is suspected only if it trails by a second | Reads stay longer with a validator that lags |
+| A busy client allows 24 times the lateness of its own timers, up to 2 s, before it copies or blames | A liar can delay such a client by that much more |
+| `bench` reads at a lower priority than it writes | |
+
+Tests with fakes show the first and the third. The collapse itself was not reproduced before these mends.
 
 ## Left open
 

@@ -31,8 +31,8 @@ pub(crate) struct Distances {
     /// Zero for a validator that has not answered the last survey.
     round_trips_ns: Vec<AtomicU64>,
     requests: AtomicU64,
-    /// When the count of requests was last full, and when the next survey may begin.
-    times: Mutex<(Instant, Instant)>,
+    /// When the count of requests was last full, and when the last survey began.
+    times: Mutex<(Instant, Option<Instant>)>,
 }
 
 impl Distances {
@@ -40,7 +40,7 @@ impl Distances {
         Arc::new(Self {
             round_trips_ns: (0..VALIDATORS_MAX).map(|_| AtomicU64::new(0)).collect(),
             requests: AtomicU64::new(1),
-            times: Mutex::new((Instant::now(), Instant::now())),
+            times: Mutex::new((Instant::now(), None)),
         })
     }
 
@@ -55,14 +55,21 @@ impl Distances {
         self.round_trips_ns[validator.index()].store(nanos, Relaxed);
     }
 
+    /// Whether this client has been busy within the last minute or two.
+    pub fn is_busy(&self, now: Instant) -> bool {
+        self.times.lock().1.is_some_and(|surveyed_at| now - surveyed_at < 2 * SURVEY_INTERVAL)
+    }
+
     /// Starts a survey on the validators' `links` if one is due.
     pub fn count_request(self: &Arc<Self>, now: Instant, links: &Links) {
         if !self.requests.fetch_add(1, Relaxed).is_multiple_of(BUSY_REQUESTS) {
             return;
         }
-        let (counted_at, survey_at) = &mut *self.times.lock();
-        if now - std::mem::replace(counted_at, now) < BUSY_SPAN && now >= *survey_at {
-            *survey_at = now + SURVEY_INTERVAL;
+        let (counted_at, surveyed_at) = &mut *self.times.lock();
+        if now - std::mem::replace(counted_at, now) < BUSY_SPAN
+            && surveyed_at.is_none_or(|at| now - at >= SURVEY_INTERVAL)
+        {
+            *surveyed_at = Some(now);
             links.to_members().take(SURVEYED_MAX).for_each(|link| self.measure(link));
         }
     }

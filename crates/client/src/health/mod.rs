@@ -2,6 +2,7 @@
 //! traffic the client may cause. Reads and submissions each keep their own.
 
 mod choice;
+mod lateness;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,6 +16,7 @@ use tokio::time::Instant;
 
 use self::choice::StandIn;
 pub(crate) use self::choice::Want;
+use self::lateness::Lateness;
 use crate::distances::Distances;
 use crate::members::Seats;
 
@@ -47,6 +49,7 @@ pub(crate) struct Health {
     /// By number, those of observers and of later members too.
     standings: Vec<Standing>,
     pub distances: Arc<Distances>,
+    pub lateness: Lateness,
     answers: AtomicU64,
     normal_wait_ns: AtomicU64,
     /// When a validator last fell silent, by [`Health::clock_ns`].
@@ -85,6 +88,7 @@ impl Health {
             distances,
             began: Instant::now(),
             standings: (0..VALIDATORS_MAX).map(|_| Standing::default()).collect(),
+            lateness: Lateness::new(),
             answers: AtomicU64::new(0),
             normal_wait_ns: AtomicU64::new(assumed_wait.as_nanos() as u64),
             silence_ns: AtomicU64::new(0),
@@ -212,8 +216,17 @@ impl Health {
         self.hedges.lock().allows(now, now, self.answers.load(Relaxed))
     }
 
-    pub fn take_hedge(&self, now: Instant) -> bool {
-        self.hedges.lock().take(now, now, self.answers.load(Relaxed))
+    /// For a copy that counts as so many.
+    pub fn take_hedge(&self, now: Instant, weight: f64) -> bool {
+        let hedges = &mut *self.hedges.lock();
+        let granted = hedges.allows(now, now, self.answers.load(Relaxed));
+        hedges.tokens -= f64::from(granted) * weight;
+        granted
+    }
+
+    /// By how much one validator's answer must trail another's to count against it.
+    pub fn margin(&self, now: Instant) -> Duration {
+        OVERTAKING_MARGIN + self.lateness.allowance(now)
     }
 
     /// For a request that `began` then.

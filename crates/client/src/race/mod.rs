@@ -20,6 +20,8 @@
 //! 9. An attempt whose bytes are [still arriving](crate::line) is not overdue if it is a bulk one, and outlasts the
 //!    timeout unless it is a single payment, or [no quorum is live](crate::overtime). A short message is
 //!    cheap to ask for again, so a liar cannot delay it.
+//! 10. A busy client allows for its own lateness in rules 4 to 6. Its reads are shared by many calls, and need proofs anywhere
+//!     but at home. So their copies take many tokens, and after `busy` they go elsewhere only with those, or once they are old.
 
 mod attempt;
 mod last_call;
@@ -56,6 +58,8 @@ const HEDGE_RECHECK_MIN: Duration = Duration::from_millis(25);
 /// A validator that is rid of its load soon answers one probe. Reads return after the first even so, since they cost far
 /// more elsewhere.
 const PROBES_FOR_SUBMISSIONS: u32 = 4;
+/// The hedge tokens that a copy of a busy client's read takes.
+const SHARED_READ_WEIGHT: f64 = 16.0;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Kind {
@@ -143,7 +147,7 @@ impl Client {
             if race.queues && race.place.is_none() && !race.take_place(deadline).await {
                 break;
             }
-            let wake_at = race.wake_at(deadline);
+            let wake_at = race.wake_at(deadline).max(Instant::now());
             tokio::select! {
                 biased;
                 (attempt, answer) = race.running.next() => match answer {
@@ -167,6 +171,9 @@ impl Client {
                 },
                 () = sleep_until(wake_at) => {
                     let now = Instant::now();
+                    if race.health.distances.is_busy(now) {
+                        race.health.lateness.note(wake_at, now);
+                    }
                     if now >= deadline {
                         deadline = race.arriving_until();
                     }
@@ -199,6 +206,10 @@ struct Race<'a, T, A> {
     asked: ValidatorSet,
     preferred: ValidatorId,
     want: Want,
+    /// Whether rule 10 applies to it as a read.
+    is_dear: bool,
+    /// Who has last told such a read `busy`.
+    crowded: Option<ValidatorId>,
     /// The validator that would be asked first, for as long as [observers] are asked in its place.
     spared: Option<ValidatorId>,
     /// How many more good answers it takes, at least.
@@ -239,6 +250,11 @@ where
             asked: ValidatorSet::default(),
             preferred: client.only.or(plan.prefer).or(client.first).unwrap_or(client.shared.home),
             want: Want::Speed,
+            is_dear: kind == Kind::Read
+                && plan.width == 1
+                && client.only.is_none()
+                && client.health(kind).distances.is_busy(began),
+            crowded: None,
             spared: None,
             needed: plan.width,
             owed: 0,
@@ -286,8 +302,11 @@ where
 
     /// Rule 6.
     fn probe(&mut self, suspect: ValidatorId, stand_in: ValidatorId) {
-        let (health, patience, is_read) =
-            (self.health.clone(), self.health.patience(), self.kind == Kind::Read);
+        let (health, patience, is_read) = (
+            self.health.clone(),
+            self.health.patience() + self.health.lateness.allowance(Instant::now()),
+            self.kind == Kind::Read,
+        );
         let needed = if is_read { 1 } else { PROBES_FOR_SUBMISSIONS };
         let end = move |wait: Option<_>| health.record_probe(suspect, wait.is_some(), needed);
         run_unwatched((self.ask)(suspect), patience, end);
@@ -390,7 +409,8 @@ where
                     place.withdraw();
                 }
                 self.health.record_rebuff(validator, started.elapsed());
-                self.want = Want::Room;
+                self.crowded = Some(validator).filter(|_| self.is_dear);
+                self.want = if self.is_dear && self.pauses < 2 { Want::Speed } else { Want::Room };
                 self.pause();
             }
             // The height asked for may be at fault, and all may say the same: get through them quickly.
@@ -442,7 +462,7 @@ where
     fn compare_with_others(&mut self, now: Instant) {
         let Some(Attempt { validator, started, .. }) = self.running.iter().last() else { return };
         let liars_max = self.client.committee().liars_max();
-        let is_passed = self.health.count_beyond(started + OVERTAKING_MARGIN) > liars_max
+        let is_passed = self.health.count_beyond(started + self.health.margin(now)) > liars_max
             && !self.health.is_on_its_way(validator, started, now - OVERTAKING_MARGIN);
         if std::mem::replace(&mut self.is_passed, is_passed) && is_passed {
             self.health.suspect(validator);
@@ -453,9 +473,10 @@ where
 
     /// Rule 4.
     fn is_queued(&self, Attempt { validator, started, .. }: Attempt, now: Instant) -> bool {
-        self.kind == Kind::Submit
-            && now - started < QUEUE_MAX
-            && self.health.is_on_its_way(validator, started, now - self.health.patience() / 4)
+        let allowance = self.health.lateness.allowance(now);
+        (self.kind == Kind::Submit || self.is_dear)
+            && now - started < QUEUE_MAX + allowance
+            && self.health.is_on_its_way(validator, started, now - (self.health.patience() + allowance) / 4)
     }
 
     fn waits_on_suspects(&self) -> bool {
@@ -492,11 +513,25 @@ where
     /// Rule 3.
     fn retry(&mut self, now: Instant) {
         while self.owed > 0 {
-            match self.health.take_retry(now, self.began).then(|| self.pick_again()).flatten() {
+            match self.health.take_retry(now, self.began).then(|| self.pick_for_retry(now)).flatten() {
                 Some(next) => self.launch(next, now),
                 None => return self.pause(),
             }
         }
+    }
+
+    /// Rule 10.
+    fn pick_for_retry(&mut self, now: Instant) -> Option<ValidatorId> {
+        let Some(crowded) = self.crowded.take().filter(|one| !self.asked.contains(*one)) else {
+            return self.pick_again();
+        };
+        if now - self.began < QUEUE_MAX && !self.health.take_hedge(now, SHARED_READ_WEIGHT) {
+            return Some(crowded);
+        }
+        self.asked.insert(crowded);
+        let other = self.pick();
+        self.asked.remove(crowded);
+        other.or(Some(crowded))
     }
 
     /// Rule 4. Each overdue attempt gets one companion, so a run of frozen validators is soon passed.
@@ -508,7 +543,9 @@ where
         }
         let on_suspects = self.waits_on_suspects() && !is_queued;
         // Tens of thousands may be overdue at once, so those that get no copy must cost little.
-        if !on_suspects && !self.health.has_hedge(now) {
+        let allowance = self.health.lateness.allowance(now);
+        let may_be_unread = self.running.iter().all(|attempt| now - attempt.started < allowance);
+        if !on_suspects && (may_be_unread || !self.health.has_hedge(now)) {
             return;
         }
         // A liar must leave the next validator time to answer.
@@ -516,9 +553,10 @@ where
         let is_arriving = |attempt: &Attempt| self.client.is_bulk && self.excuse(*attempt, longest) > now;
         let (running, arriving) = (self.running.len(), self.running.iter().filter(is_arriving).count());
         let overdue = if arriving >= self.needed { 0 } else { running - arriving };
+        let weight = if self.is_dear { SHARED_READ_WEIGHT } else { 1.0 };
         for _ in 0..overdue {
             let Some(next) = self.pick_again() else { break };
-            if !((on_suspects && !self.health.is_suspected(next)) || self.health.take_hedge(now)) {
+            if !((on_suspects && !self.health.is_suspected(next)) || self.health.take_hedge(now, weight)) {
                 break;
             }
             self.launch(next, now);
@@ -532,7 +570,10 @@ where
             .refusers()
             .chain(self.tally.laggards())
             .for_each(|validator| self.health.suspect(validator));
-        self.running.blame_overtaken(winner, self.health);
+        let now = Instant::now();
+        let is_dear_queue = self.is_dear && self.running.iter().any(|attempt| self.is_queued(attempt, now));
+        let margin = self.health.margin(now).max(if is_dear_queue { QUEUE_MAX / 2 } else { Duration::ZERO });
+        self.running.blame_overtaken(winner, self.health, margin);
         result
     }
 }

@@ -57,6 +57,8 @@ type UnderWay = JoinSet<(ReadTimes, Answer)>;
 impl Reader {
     /// Sends the part with the number `lane` of so many `lanes`, and waits for its answers.
     pub async fn run(mut self, lane: usize, lanes: usize) {
+        // On Linux this lowers only the lane's own thread, so that payments come first when the machine is full.
+        rustix::process::nice(10).ok();
         let peak = self.workload.shape().peak_reads() * self.workload.share() / lanes as f64;
         let room = OUTSTANDING_READS_MIN.max((peak * OUTSTANDING_MAX.as_secs_f64()) as usize);
         let mut under_way = UnderWay::new();
