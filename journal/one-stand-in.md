@@ -66,7 +66,11 @@ So we infer that the reads had scattered, and that their proofs took the clients
 | A busy client allows 24 times the lateness of its own timers, up to 2 s, before it copies or blames | A liar can delay such a client by that much more |
 | `bench` reads at a lower priority than it writes | |
 
-Tests with fakes show the first and the third. The collapse itself was not reproduced before these mends.
+Tests with fakes show the first and the third. The collapse itself was not reproduced. Among four validators, a `bench` on one core that was stopped for 1.5 s recovered both with and without these mends.
+
+## If the load scatters even so
+
+The simulated network carries 100,000 a second from ten even origins at a p50 / p99 of 147 / 187 ms, and from all 49 at 149 / 188. Its lines had 5 Gbit/s.
 
 ## Left open
 

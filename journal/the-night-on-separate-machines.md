@@ -104,6 +104,8 @@ A signature check took 1.8 ms in C, against 1.2. The 428 is one change of leader
 
 ## Left open
 
+[One stand-in](one-stand-in.md) and [a few late machines](a-few-late-machines.md) take up the first and the third of these.
+
 - **A busy member whose validator is slow.** In the last collapse validator 38 had 2.6 cores stolen, the leader 2.0, and both busy clients over 1. Earlier traces show what follows.
   The client scatters its load, the leader carries it in small batches, and the client needs twice the processor time for each write. In two runs an origin was also put in quarantine.
   A client that moved to one stand-in would keep its batches large enough to deal. No test shows this collapse, since the simulator has no such client.
