@@ -27,3 +27,8 @@ library's destructors. SoftHSM never locks a PIN, so the refusals for a locked P
 A line for each payment would be 100,000 lines and about 25 MB a second at the peak (by arithmetic). Sampling would lose the one odd call that an auditor looks for. So calls are summed
 by client, call and outcome for ten seconds, and a stream takes the lock once for each run of like answers in a message. The price is that the log has no order or exact times within those
 seconds, and names no accounts. Payers and readers have a table each, because the readers' thread has a low priority and must hold no lock that payments need.
+
+In one run on four shared cores, a lone validator was offered 100,000 transfers a second and gave 94,000 receipts a second. The log had 13 lines, and its counts came to exactly
+the 1,003,138 submissions that were sent. The log's functions, with the whole of the stream's `flush`, had 13 of the validator's 24,600 samples in `perf`, or 0.05%.
+
+The dashboard's queries are tested on Prometheus. Its layout has not been opened in Grafana.
