@@ -15,9 +15,10 @@ RETRY_SECONDS = 0.5
 
 
 class Client:
-    def __init__(self, run: Run, net: Path, members: range, saved: Path) -> None:
+    def __init__(self, run: Run, net: Path, members: list[int], saved: Path) -> None:
         """The results for `bench merge` go to the file `saved`, compressed."""
         self.run, self.saved, self.draft, self.log = run, saved, net / "saved.json", net / "log"
+        self.net, self.is_first = net, 0 in members
         command = [
             str(run.binary),
             "bench",
@@ -56,7 +57,15 @@ class Client:
             self.saved.write_bytes(lzma.compress(saved, preset=4))
 
     def measure(self, result: dict[str, Any]) -> None:
-        pid = self.process.pid
+        pid, case = self.process.pid, self.run.case
+        if "clients" in items(case.profile):
+            sleep_until(self.run.measuring_from - usage.PROFILE_SECONDS)
+            result["profile"] = usage.profile(pid, self.net)
+        if case.command and self.is_first:
+            sleep_until(self.run.measuring_from + case.command_at)
+            command = [str(self.run.binary), *items(case.command), "--net", str(self.net)]
+            ran = subprocess.run(command, capture_output=True, text=True, timeout=case.seconds, check=False)
+            result["command"] = f"exit status {ran.returncode}: {(ran.stdout + ran.stderr)[-300:]!r}"
         sleep_until(self.run.measuring_from)
         began, before = time.time(), usage.counters(pid)
         # The sending threads end with the load.

@@ -34,12 +34,24 @@ class Case:
     # One of FAULTS, which strikes so long after the warm-up.
     fault: str = ""
     fault_at: int = 10
-    # A list of validators' numbers, `leader`, or `region` for the leader's whole region.
+    # A list of validators' numbers, `all`, `leader`, or `region` for the leader's whole region.
     victims: str = "leader"
-    # The same kind of list, for those that take a profile with `perf` as the warm-up ends.
+    # Validator n is struck n times this much later, and starts again with this list of NAME=VALUE added.
+    stagger: float = 0.0
+    later_env: str = ""
+    # The victims, which must be given by number, tell this kind of lie. Their members send nothing.
+    liar: str = ""
+    # A list of the words of a command that the first client runs so long after the warm-up.
+    command: str = ""
+    command_at: int = 10
+    # A list like `victims`, or with `clients`, of those that take a profile with `perf` as the warm-up ends.
     profile: str = ""
 
+    def lies(self, validator: int) -> bool:
+        return bool(self.liar) and str(validator) in items(self.victims)
 
+
+SIXTEEN = "+".join(map(str, range(2, 49, 3)))
 NIGHT = Case(load="--night", accounts=300_000_000, keys=1_000, lead=75, tail=75)
 CASES = {
     "reference": Case(),
@@ -57,6 +69,23 @@ CASES = {
     "lose-region": replace(NIGHT, fault="freeze", victims="region"),
     "stutter": replace(NIGHT, fault="stutter", fault_at=0, victims="0+1+2+3+4"),
     "restart": replace(NIGHT, fault="restart", victims="3", seconds=60, tail=120),
+    "restart-16": replace(NIGHT, fault="restart", victims=SIXTEEN, seconds=60, tail=120),
+    # This needs `switchyard-drill` beside the build, as BUILD-drill.
+    "liars": replace(NIGHT, liar="scheme", victims=SIXTEEN, bench="--busy-members=3-4"),
+    "retire": replace(NIGHT, command="member+now+--retire=48"),
+    # This needs a build with the feature `trial-release`.
+    "rolling": replace(
+        NIGHT,
+        fault="restart",
+        victims="all",
+        stagger=3.0,
+        later_env="SWITCHYARD_TRIAL_RELEASE=1",
+        command="upgrade+now+--to=4",
+        command_at=190,
+        seconds=210,
+        prune=60,
+        tail=120,
+    ),
     "wipe": replace(NIGHT, fault="wipe", victims="3", fault_at=300, seconds=1200, prune=60, tail=180),
 }
 
@@ -75,8 +104,8 @@ def parse_case(text: str) -> Case:
     if case.fault not in ("", *FAULTS):
         raise ValueError(f"there is no fault {case.fault!r}, only {', '.join(FAULTS)}")
     for word in items(case.victims) + items(case.profile):
-        if word not in ("leader", "region") and not word.isdigit():
-            raise ValueError(f"{word!r} is not a validator's number, `leader` or `region`")
+        if word not in ("all", "leader", "region", "clients") and not word.isdigit():
+            raise ValueError(f"{word!r} is not a validator's number, `all`, `leader`, `region` or `clients`")
     if "--overload" in case.load and "--capacity" not in case.load + case.bench:
         raise ValueError(f"{name} needs bench=--capacity=RATE")
     return case

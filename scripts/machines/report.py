@@ -161,6 +161,8 @@ def main() -> None:
             back = part.get("back_after_s", "")
             fate = ", and did not come back" if back is None else back and f", and was ready after {back} s"
             print(f"  validator {part['number']} suffered the {part['fault']}{fate}")
+        for part in (part for part in parts if "command" in part):
+            print(f"  the command ended with {part['command']}")
         for trouble in found:
             print(f"  TROUBLE {trouble}")
         for role in ("validator", "client") if options.tables else ():

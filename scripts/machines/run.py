@@ -57,7 +57,8 @@ class Machine:
             http_address = f"{self.me}:{self.port + HTTP_PORT_OFFSET}"
             return Validator(run, net, self.validators.index(self.me), self.regions, http_address)
         members = range(self.clients.index(self.me), len(self.validators), len(self.clients))
-        return Client(run, net, members, self.results / f"{run.start}-{self.me}.saved.xz")
+        honest = [member for member in members if not run.case.lies(member)]
+        return Client(run, net, honest, self.results / f"{run.start}-{self.me}.saved.xz")
 
     def take_part(self, run: Run, template: Path) -> dict[str, Any]:
         role, hosts = (

@@ -12,7 +12,7 @@ Figures = dict[str, float]
 
 SAMPLES_MAX = 30
 PROFILE_SECONDS = 3
-PROFILE_LINES_MAX = 60
+PROFILE_LINES_MAX = 250
 NETWORK_COUNTERS = {
     "Tcp:": ("OutSegs", "RetransSegs"),
     "Udp:": ("OutDatagrams", "InDatagrams", "RcvbufErrors", "SndbufErrors"),
@@ -26,6 +26,7 @@ def counters(pid: int) -> Figures:
         int(n) / os.sysconf("SC_CLK_TCK") for n in ticks
     )
     found = {"cores machine": user + nice + system + interrupts + deferred, "cores stolen": stolen}
+    found["page faults"] = int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[7])
     tables = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines()]
     for names, values in zip(tables[::2], tables[1::2], strict=True):
         for name in NETWORK_COUNTERS.get(names[0], ()):

@@ -24,12 +24,16 @@ class Validator:
         self.run, self.number, self.regions, self.http_address = run, number, regions, http_address
         self.folder = net / f"validator-{number}"
         self.log = net / "log"
-        self.process = self.start()
+        self.process = self.start(run.case.env)
 
-    def start(self) -> subprocess.Popen[bytes]:
-        environment = os.environ | dict(pair.split("=", 1) for pair in items(self.run.case.env))
+    def start(self, variables: str) -> subprocess.Popen[bytes]:
+        case, command = self.run.case, [str(self.run.binary), "node"]
+        if case.lies(self.number):
+            command = [f"{self.run.binary}-drill", "liar", "--kind", case.liar]
+            command += ["--accomplices", ",".join(items(case.victims))]
+        command += ["--config", str(self.folder / "config.toml")]
+        environment = os.environ | dict(pair.split("=", 1) for pair in items(variables))
         with self.log.open("a") as log:
-            command = [str(self.run.binary), "node", "--config", str(self.folder / "config.toml")]
             return subprocess.Popen(command, stdout=log, stderr=log, env=environment)
 
     def stop(self) -> None:
@@ -57,10 +61,11 @@ class Validator:
     def is_among(self, listed: str) -> bool:
         leader = self.metrics()["leader"]
         roles = {
+            "all": True,
             "leader": leader == self.number,
-            "region": leader % self.regions == self.number % self.regions,
+            "region": leader >= 0 and leader % self.regions == self.number % self.regions,
         }
-        return any(word == str(self.number) or (leader >= 0 and roles.get(word)) for word in items(listed))
+        return any(word == str(self.number) or roles.get(word) for word in items(listed))
 
     def measure(self, result: dict[str, Any]) -> None:
         """In a run with a fault, the figures start with the fault."""
@@ -71,7 +76,7 @@ class Validator:
             if self.is_among(case.profile):
                 result["profile"] = usage.profile(pid, self.folder)
         if case.fault:
-            strikes_at = run.measuring_from + case.fault_at
+            strikes_at = run.measuring_from + case.fault_at + case.stagger * self.number
             sleep_until(strikes_at - LOOK_AHEAD_SECONDS)
             result["victim"] = self.is_among(case.victims)
             sleep_until(strikes_at)
@@ -100,7 +105,7 @@ class Validator:
         if fault == "wipe":
             shutil.rmtree(self.folder / "data")
         if fault in ("restart", "wipe"):
-            self.process = self.start()
+            self.process = self.start(f"{self.run.case.env}+{self.run.case.later_env}")
             result["back_after_s"] = self.await_ready(self.run.measuring_until)
 
     def await_ready(self, until: float) -> float | None:
