@@ -1,9 +1,11 @@
 //! One validator as an operator meets it: its start, its stop and its HTTP pages.
 
+mod bucket;
 #[cfg(target_os = "linux")]
 mod careless_clients;
 mod durability;
 mod endings;
+mod generated_client;
 mod live_files;
 mod probes;
 
