@@ -10,6 +10,10 @@ pub const UNFINISHED_AT_UPGRADE: &str = "unfinished_at_upgrade";
 const ACCOUNTS_READ_QUICKLY_MAX: usize = 100_000;
 
 impl NetOptions {
+    pub fn of_folder(net: std::path::PathBuf) -> Self {
+        Self { net, validator: None, observer: Vec::new(), timeout: Options::default().timeout }
+    }
+
     pub fn network(&self) -> Result<Network, Failure> {
         let network = Network::load(&self.net)?;
         Ok(if self.observer.is_empty() { network } else { network.through(&self.observer) })
@@ -35,7 +39,11 @@ impl From<Error> for Failure {
         match &error {
             Error::File(file) => file.clone().into(),
             Error::Invalid(_) => Self::input("invalid", error),
-            Error::NoSuchValidator { .. } | Error::NotTestNetwork => Self::input("usage", error),
+            Error::NoSuchValidator { .. } => Self::input(
+                "usage",
+                format!("{error}. If it is a newcomer's, run `switchyard member list` first"),
+            ),
+            Error::NotTestNetwork => Self::input("usage", error),
             Error::Address { .. } => Self::input("bad_address", error),
             Error::Signing { .. } => Self::refused("unauthorised", format!("{error}, so nothing was sent")),
             Error::NotRefused { .. } => Self::refused("not_refused", error),

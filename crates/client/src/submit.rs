@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::try_join;
 use switchyard_api::Cause::{Behind, Expired, HistoryUnknown};
 use switchyard_api::SubmitRequest;
 use switchyard_api::question::Call;
@@ -36,6 +37,8 @@ const RECEIPT_DELAY_MAX: Duration = Duration::from_secs(5);
 const GENERATION_LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// After this, a submission that has outlived its generation asks the validators by itself as well.
 const WITNESSES_WAIT_MAX: Duration = Duration::from_secs(5);
+/// Such submissions ask only on this beat, so their requests are full however quick the line is.
+const QUESTION_BEAT: Duration = Duration::from_millis(100);
 const OUTLIVED: &str = "it was signed before a recovery or an upgrade, and no block holds it";
 
 /// A submission within the limits, ready to go to any validator.
@@ -217,14 +220,22 @@ impl Client {
         choice.map(|validator| self.checked_link(validator).map(|_| validator)).transpose()
     }
 
-    /// Where requests about `scope` start. Unless the client was told, that is its member's validator, if the genesis says.
+    /// Where requests about `scope` start. Unless the client was told, that is its member's validator, if the genesis says,
+    /// or its successor's.
     pub fn validator_for(&self, scope: Scope) -> Option<ValidatorId> {
         match scope {
             _ if self.first.is_some() => self.first,
             Scope::Account(account) => self.network().member_of(account),
             Scope::Member(member) => Some(member),
         }
-        .filter(|validator| validator.index() < self.shared.links.len())
+        .map(|member| {
+            if self.committee().has(member) {
+                member
+            } else {
+                self.known_roster().keeper(member).unwrap_or(member)
+            }
+        })
+        .filter(|validator| self.checked_link(*validator).is_ok())
     }
 
     /// A refusal for now is final once its submission has expired. A caller that only signed anew would never end.
@@ -288,10 +299,9 @@ impl Client {
     }
 
     /// Ends once this client knows that the generation of `content` has ended, and gives the actor by which to look it up.
-    /// A name may have been paid under another id, which only a validator's answer shows, so it never ends for that.
     async fn outlived(&self, content: &Content) -> AccountId {
-        let (Scope::Account(actor), Some(mark), None, None) =
-            (content.scope(), content.terms.generation, &content.name, self.only)
+        let (Scope::Account(actor), Some(mark), None) =
+            (content.scope(), content.terms.generation, self.only)
         else {
             return std::future::pending().await;
         };
@@ -303,12 +313,15 @@ impl Client {
         actor
     }
 
-    /// Whether the witnesses say so. Just after a recovery they may not know yet, and of an old id they never do.
-    async fn is_in_no_block(&self, actor: AccountId, id: SubmissionId) -> bool {
-        while now() < id.time() + limits::ID_LATE_MAX {
-            match self.witnessed_status((actor, id)).await {
-                Ok(Some(status)) => return status == PaymentStatus::Pending,
-                Ok(None) | Err(_) => sleep(GENERATION_LOOK_INTERVAL).await,
+    /// Whether the witnesses say so of its id, and of its name, which another id may have paid. Just after a recovery they
+    /// may not know yet, and of an old id they never do.
+    async fn is_in_no_block(&self, actor: AccountId, content: &Content) -> bool {
+        while now() < content.id.time() + limits::ID_LATE_MAX {
+            let since_beat = self.shared.made.elapsed().as_nanos() % QUESTION_BEAT.as_nanos();
+            sleep(QUESTION_BEAT - Duration::from_nanos(since_beat as u64)).await;
+            match try_join(self.witnessed_status((actor, content.id)), self.is_name_open(content)).await {
+                Ok((Some(status), is_open)) => return status == PaymentStatus::Pending && is_open,
+                Ok((None, _)) | Err(_) => sleep(GENERATION_LOOK_INTERVAL).await,
             }
         }
         false
@@ -328,7 +341,7 @@ impl Client {
             Box::pin(self.require_known_generation(mark)).await?;
         }
         let (mut has_closed, mut has_raced, mut outlived_actor) = (false, false, None);
-        let is_in_no_block = |actor| Box::pin(self.is_in_no_block(actor, outgoing.content.id));
+        let is_in_no_block = |actor| Box::pin(self.is_in_no_block(actor, &outgoing.content));
         let expired = || Error::Refused { cause: Expired, detail: OUTLIVED.into() };
         loop {
             let has_sent = std::mem::replace(&mut has_raced, true);
@@ -349,7 +362,7 @@ impl Client {
                 }
                 // Calls of their own are slow, so they go on sharing in case the witnesses can tell later.
                 Some(true) = async move { Some(is_in_no_block(outlived_actor?).await) } => Err(expired()),
-                answer = self.race(plan, ask, judge_receipts(self.witnesses())) => answer,
+                answer = self.race(plan, ask, judge_receipts(self.live_witnesses())) => answer,
             };
             let answer = match answer {
                 Err(error) => {

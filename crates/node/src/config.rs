@@ -140,9 +140,14 @@ impl Config {
 
     /// Reads the file and resolves its paths.
     pub fn load(path: &Path) -> Result<Self, NodeError> {
-        let text = std::fs::read_to_string(path).map_err(NodeError::file("read the configuration", path))?;
-        let config: Self = toml::from_str(&text).map_err(NodeError::content("configuration", path))?;
+        let config = Self::as_written(path)?;
         Ok(Self { file: Some(path.into()), ..config.within(path.parent().expect("a file has a folder")) })
+    }
+
+    /// Its relative paths stay as they are.
+    pub fn as_written(path: &Path) -> Result<Self, NodeError> {
+        let text = std::fs::read_to_string(path).map_err(NodeError::file("read the configuration", path))?;
+        toml::from_str(&text).map_err(NodeError::content("configuration", path))
     }
 
     /// Never replaces a file.
@@ -172,8 +177,7 @@ impl Config {
         if self.peers.len() < members {
             return Err(NodeError::PeerCount { addresses: self.peers.len(), members });
         }
-        let members = self.peers.len().min(VALIDATORS_MAX);
-        if self.validator.index() >= members {
+        if self.validator.index() >= self.peers.len().min(VALIDATORS_MAX) {
             return Err(NodeError::UnknownValidator { validator: self.validator, members });
         }
         let has_port =

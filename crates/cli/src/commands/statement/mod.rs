@@ -54,7 +54,7 @@ fn empty_period() -> Failure {
 pub async fn run(args: Args, json: bool) -> Result<Report, Failure> {
     if let Some(url) = &args.source.archive {
         let offline = Offline::open(&args.net.net, url)?;
-        let holder = args.holder.holder(&offline.genesis)?;
+        let holder = args.holder.among(offline.archive.epochs().current().committee())?;
         return archived::run(
             &offline,
             holder,
@@ -63,7 +63,7 @@ pub async fn run(args: Args, json: bool) -> Result<Report, Failure> {
         );
     }
     let (client, Until(until)) = (args.net.connect()?, args.until);
-    let holder = args.holder.holder(&client.network().genesis)?;
+    let holder = args.holder.holder(&client).await?;
     let mut sink = Sink::new(args.out.as_deref(), json)?;
     let mut statement = client.statement(holder, args.since, until).await.map_err(|error| match error {
         Error::Invalid(_) => empty_period(),

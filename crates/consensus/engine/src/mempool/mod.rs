@@ -32,18 +32,22 @@ use self::quarantine::Quarantine;
 use self::reports::Reports;
 use self::window::Window;
 use crate::budget::PIPELINE_BYTES_MAX;
-use crate::tuning::{BURST_MEMORY, LATE_BATCH_INTERVAL_MAX, QUEUEING_MAX, REPORT_AFTER};
-use crate::wire::{BatchNumber, DEALT_BYTES_MIN, Heartbeat, Holdings, Overdue, Request};
+use crate::tuning::{
+    BURST_MEMORY, LATE_BATCH_INTERVAL_MAX, LATENESS_MEMORY, LEADER_SLACK, QUEUEING_MAX, REPORT_AFTER,
+};
+use crate::wire::{BatchNumber, Heartbeat, Holdings, Overdue, Request};
 use crate::{Room, Set};
 
 const PIPELINE_BYTES_MIN: usize = 1 << 20;
 /// About 130,000 transfers a second. Four cores check that many with some to spare, and a dealer's link carries them.
 const DEALING_BYTES_PER_SECOND_MIN: f64 = 18e6;
 /// Every origin takes its spare bytes at once when a flood begins. So they are its part of half an idle network's pipeline:
-/// an even one, or as large as its part of the load. They are at least what the network commits in this part of a second,
-/// which has room for the clients of a validator that has failed.
+/// an even one, or as large as its part of the load. They are at least what the network commits in this part of a second.
 const OWN_SPARE_PARTS: f64 = 32.0;
 const OWN_SPARE_BYTES_MIN: usize = 16 << 10;
+/// A member's clients all move to one stand-in, and bring what they sent in this time. Its window would take several commit
+/// times to grow so far.
+const VACATED_SECONDS: f64 = 0.5;
 /// Eight full batches are an origin's whole share of the pool. So even a leader that proposes only reported
 /// batches cannot throttle the origin.
 const REPORTS_PER_ORIGIN_MAX: usize = 8;
@@ -101,8 +105,10 @@ pub struct Mempool {
     pub detour: Duration,
     /// When this validator's clients last sent far more than usual, in more than one batch.
     surged: Option<Time>,
-    /// When each peer last sent a batch that was worth dealing.
-    last_large_batches: BTreeMap<ValidatorId, Time>,
+    /// The part of the load that may be about to move to this validator, as of the last review.
+    pub vacated_share: f64,
+    /// Since when this validator has always had a late batch, if it was sending little then.
+    passed_over: Option<Time>,
     rations: Rations,
     pub load: Load,
     /// How many other origins report a batch of their own, as of the last review.
@@ -124,7 +130,8 @@ impl Mempool {
             own_window: Window::default(),
             detour: Duration::ZERO,
             surged: None,
-            last_large_batches: BTreeMap::new(),
+            vacated_share: 0.0,
+            passed_over: None,
             rations: Rations::new(committee),
             load: Load::default(),
             others_waiting: 0,
@@ -147,7 +154,8 @@ impl Mempool {
         let parts = self.load.bytes_per_own_byte().clamp(1, self.committee.size());
         let spare = spare.max(PIPELINE_BYTES_MIN / 2 / parts);
         let brief = self.load.capacity_bytes(QUEUEING_MAX).map(|bytes| bytes / (1 + self.others_waiting));
-        let spare = spare.clamp(OWN_SPARE_BYTES_MIN, 2 * BATCH_BYTES_MAX) + self.vacated_bytes(now);
+        let vacated = self.load.bytes_per_second(now) * self.vacated_share * VACATED_SECONDS;
+        let spare = spare.clamp(OWN_SPARE_BYTES_MIN, 2 * BATCH_BYTES_MAX) + vacated as usize;
         let window = self.own_window.bytes(spare, brief);
         let used = self.pool.queue(self.me).map(|queued| queued.id.bytes as usize).sum();
         let bytes = (window + BATCH_BYTES_MAX + Room::RESERVED_BYTES).saturating_sub(used);
@@ -156,16 +164,6 @@ impl Mempool {
             window_bytes: window.saturating_sub(used),
             line_bytes: usize::MAX,
         }
-    }
-
-    /// The room that a busy origin has left, if it has just stopped. Its clients go to a single stand-in, whose window
-    /// would take most of a second to grow to their load.
-    fn vacated_bytes(&self, now: Time) -> usize {
-        let has_stopped = |(&origin, &last): (&ValidatorId, &Time)| {
-            (QUEUEING_MAX..BURST_MEMORY).contains(&(now - last)) && self.pool.credit.is_busy(origin)
-        };
-        let bytes = self.load.bytes_per_second(now) * QUEUEING_MAX.as_secs_f64();
-        if self.last_large_batches.iter().any(has_stopped) { bytes as usize } else { 0 }
     }
 
     /// While this validator's batches are late, or will be by their detour, it makes no more of them than it can report.
@@ -223,8 +221,6 @@ impl Mempool {
         let id = batch.id();
         let arrival = self.pool.add(now, batch, origin);
         if arrival == Arrival::New {
-            let large_from = origin.filter(|_| id.bytes as usize >= DEALT_BYTES_MIN);
-            self.last_large_batches.extend(large_from.map(|origin| (origin, now)));
             if self.pool.checked(id).is_none() {
                 let turn = origin.map_or(0, |origin| self.pool.last_turn(origin));
                 self.checker.add(Unchecked { id, from, turn });
@@ -262,7 +258,7 @@ impl Mempool {
     /// carries them gives the bytes that it has time for `dealing`. They cannot be withheld then, so no quarantine applies.
     pub fn select(&self, taken: Set<BatchId>, pinned_bytes: usize, dealing: Option<usize>) -> Vec<BatchRef> {
         let room_bytes = self.pipeline_bytes().saturating_sub(pinned_bytes).min(PROPOSAL_BYTES_MAX);
-        let room_bytes = dealing.map_or(room_bytes, |bytes| room_bytes.min(bytes + BATCH_BYTES_MAX));
+        let room_bytes = dealing.map_or(room_bytes, |bytes| room_bytes.min(2 * bytes + BATCH_BYTES_MAX));
         // The leader's own batches need no check here, and would take the whole processor from those that wait for one.
         let own_turn_max = self.checker.backlog_turn().unwrap_or(u64::MAX);
         let mut selected = self.pool.select(taken, room_bytes, |origin, queued| {
@@ -272,7 +268,7 @@ impl Mempool {
         let mut left_bytes = dealing.unwrap_or(usize::MAX).max(1);
         selected.retain(|batch| {
             let has_time = left_bytes > 0;
-            left_bytes = left_bytes.saturating_sub(batch.id.bytes as usize);
+            left_bytes = left_bytes.saturating_sub(self.dealing_bytes(batch));
             has_time
         });
         selected
@@ -291,6 +287,20 @@ impl Mempool {
         let carried =
             held.filter(|&(source, held)| held.dealt_by != Some(source) || !self.trusts_dealing(now, source));
         carried.map(|(_, held)| held.batch.clone()).collect()
+    }
+
+    /// Call it before a new view's first commit. The pause says nothing of what the network can carry, and windows that
+    /// had faded in it would be at their narrowest just when there is a backlog to work off.
+    pub fn end_outage(&mut self) {
+        self.own_window.skip(BURST_MEMORY);
+        self.pipeline.skip(BURST_MEMORY);
+        self.load.skip(BURST_MEMORY);
+    }
+
+    /// What `batch` takes of a leader's time for dealing. One that its origin has dealt has yet to pass only the ledger.
+    pub fn dealing_bytes(&self, batch: &BatchRef) -> usize {
+        let is_dealt = self.pool.get(batch.id).is_some_and(|held| held.dealt_by == Some(batch.source));
+        batch.id.bytes as usize / if is_dealt { 2 } else { 1 }
     }
 
     /// Drops the batches that `step` has used, and returns those that had to be fetched. It was proposed `age` ago.
@@ -467,7 +477,20 @@ impl Mempool {
             Excuse::Pause
         };
         let missed = self.deadline.check(now, round_trip, excuse, pending);
-        missed.shown || (missed.own && self.are_many_waiting())
+        let is_passed_over = self.is_passed_over(outlook);
+        missed.shown || ((missed.own || is_passed_over) && self.are_many_waiting())
+    }
+
+    /// Whether this validator's batches have long been late although it sends under half of an equal share. Fair turns
+    /// would put them first, so no load excuses the leader for that.
+    fn is_passed_over(&mut self, &Outlook { now, trip, round_trip, .. }: &Outlook) -> bool {
+        let unproposed = self.pool.queue(self.me).find(|queued| !self.pool.is_pinned(queued.id));
+        let wait = unproposed.map_or(Duration::ZERO, |oldest| now - oldest.since.max(self.deadline.began));
+        let share_bytes = self.load.bytes_per_second(now) * wait.as_secs_f64() / self.committee.size() as f64;
+        let is_light = (self.pool.own_loose_bytes() as f64) < share_bytes / 2.0;
+        let is_late = wait > trip + LEADER_SLACK.max(2 * round_trip);
+        self.passed_over = self.passed_over.or(is_light.then_some(now)).filter(|_| is_late);
+        self.passed_over.is_some_and(|since| now - since > LATENESS_MEMORY / 2)
     }
 
     /// The batches that any honest leader can order.

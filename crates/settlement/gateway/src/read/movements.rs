@@ -9,6 +9,7 @@ use foldhash::HashSet;
 use parking_lot::Mutex;
 use switchyard_api::movements_request::Holder;
 use switchyard_api::{Cause, Movement, Movements, MovementsDigest, MovementsRequest, Refusal};
+use switchyard_replica::Activity;
 use switchyard_types::*;
 
 use super::follow::{each_block, follow};
@@ -98,7 +99,11 @@ fn read_on(
     reply: impl Fn(&StoredBlock, &HashSet<AccountId>) -> Option<Movements>,
 ) -> Result<(Vec<Movements>, Height), Refusal> {
     if let Holder::Account(account) = holder {
-        let quiet_until = context.sources.reader.activity().quiet_until(AccountId(account), *heights.start());
+        let until = |account| context.sources.reader.activity().quiet_until(account, *heights.start());
+        let quiet_until = match account < context.sources.genesis.account_count() {
+            true => until(AccountId(account)),
+            false => until(AccountId(account)).min(until(Activity::OPENED_IN_BULK)),
+        };
         if quiet_until > *heights.start() {
             return Ok((Vec::new(), Height(quiet_until.0 - 1).min(*heights.end())));
         }
@@ -114,23 +119,22 @@ fn held(context: &Context, block: &Block, holder: Holder) -> Result<HashSet<Acco
     };
     let lines = block.entries.iter().flat_map(|entry| entry.submission.content.lines());
     let (mut held, mut opened) = (HashSet::default(), Vec::new());
-    for id in lines.flat_map(LineRef::accounts) {
+    let noticed = block.entries.iter().filter_map(Entry::notice).map(|notice| notice.transfer.from);
+    for id in lines.flat_map(LineRef::accounts).chain(noticed) {
         match context.sources.genesis.member_of(id) {
             Some(its) => held.extend((its == member).then_some(id)),
             None => opened.push(id),
         }
     }
     for ids in opened.chunks(LOOKUPS_PER_LOCK_MAX) {
-        let (ledger, mut ids, height) =
-            (context.sources.reader.ledger().clone(), ids.to_vec(), block.header.height);
-        let own = context.threads.on_ledger_thread(move || {
-            let ledger = ledger.read();
+        let (mut ids, height) = (ids.to_vec(), block.header.height);
+        let own = context.sources.reader.with_ledger(move |ledger| {
             let certified = ledger.certified().height;
             let ledger = ledger.live().ok().filter(|_| certified >= height).ok_or(certified)?;
             ids.retain(|id| ledger.member_of(*id) == Some(member));
             Ok(ids)
         });
-        held.extend(own.blocking_recv().map_err(|_| context.stopping())?.map_err(behind)?);
+        held.extend(own.map_err(behind)?);
     }
     Ok(held)
 }
@@ -151,7 +155,7 @@ fn of_block(
     for (position, entry) in entries.iter().enumerate().filter(|(_, entry)| concerns(entry, held)) {
         let reply = reply.get_or_insert_with(|| mark_of(header));
         if !request.without_movements {
-            reply.movements.extend(of_entry(entry, held));
+            reply.movements.extend(of_entry(entry, held).chain(of_order(entry, held)));
         }
         if request.with_proofs {
             reply.inclusions.push(stored.prove(position).inclusion);
@@ -164,6 +168,22 @@ fn of_block(
 fn concerns(entry: &Entry, held: &HashSet<AccountId>) -> bool {
     let mut lines = entry.submission.content.lines().zip(&entry.outcomes);
     lines.any(|(line, outcome)| !line.effects(*outcome, |account| held.contains(&account)).is_empty())
+        || of_order(entry, held).is_some()
+}
+
+fn of_order(entry: &Entry, held: &HashSet<AccountId>) -> Option<Movement> {
+    let notice =
+        entry.notice().filter(|notice| notice.effect(|account| held.contains(&account)).is_some())?;
+    Some(Movement {
+        index: entry.index,
+        id: Bytes::copy_from_slice(&entry.submission.content.id.0),
+        from_account: notice.transfer.from.0,
+        to_account: notice.transfer.to.0,
+        reference: notice.transfer.reference,
+        status: entry.outcomes[0].name().into(),
+        operation: notice.operation.into(),
+        ..Movement::default()
+    })
 }
 
 fn of_entry(entry: &Entry, held: &HashSet<AccountId>) -> impl Iterator<Item = Movement> {
