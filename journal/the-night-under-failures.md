@@ -8,3 +8,5 @@ So these take 49 machines and five clients.
 1. How much of the night's wait is due to the test machines' tunnels? Large packets take most of their cost away, so what remains is ours.
 2. What happens at that load when the leader dies, freezes or loses its region, or when sixteen validators restart?
 3. Which limit do the step, the flood of reads and 250,000 plain transfers a second meet first?
+
+A fourth question takes one more machine of 32 cores that does nothing else: do the drills among 49 validators pass where nothing competes with them?
