@@ -7,7 +7,6 @@ use switchyard_types::Batch;
 use switchyard_types::limits::BATCH_BYTES_MAX;
 
 use crate::frame::Place;
-thread_local!{pub static ALL: std::cell::RefCell<std::collections::HashMap<switchyard_types::BatchId,Batch>> = Default::default();}
 
 /// Reading one batch unpacks this much at most.
 pub const PACK_BYTES_MAX: usize = 2 * BATCH_BYTES_MAX;
@@ -43,7 +42,6 @@ impl BorshDeserialize for Body {
 
 /// Adds the `batches` to `buffer`, whose end lies at `end`.
 pub fn write(buffer: &mut Vec<u8>, end: Place, mut batches: &[&Batch]) -> Vec<Body> {
-if (*{ static L: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("LAB").is_ok()); &*L }) { ALL.with_borrow_mut(|a| for b in batches { a.entry(b.id()).or_insert_with(|| (*b).clone()); }); return vec![Body{start:end,in_pack:Some(0)}; batches.len()]; }
     let (origin, mut bodies) = (buffer.len(), Vec::with_capacity(batches.len()));
     while !batches.is_empty() {
         let (start, mut bytes) = (end.plus(buffer.len() - origin), 0);

@@ -122,7 +122,6 @@ impl Reader {
         bodies: impl Iterator<Item = (BatchId, Body)>,
     ) -> Result<Vec<Batch>, StoreError> {
         let bodies: Vec<_> = bodies.collect();
-if (*{ static L: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("LAB").is_ok()); &*L }) { return Ok(crate::bodies::ALL.with_borrow(|a| bodies.iter().map(|(id,_)| a[id].clone()).collect())); }
         let (mut batches, mut last_pack) = (Vec::with_capacity(bodies.len()), None::<(Place, Vec<u8>)>);
         let is_before = |(id, body): &(BatchId, Body), (_, next): &(BatchId, Body)| {
             body.in_pack.or(next.in_pack).is_none() && body.start.plus(id.bytes as usize) == next.start

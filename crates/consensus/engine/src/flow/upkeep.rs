@@ -31,8 +31,6 @@ impl Core {
         if now >= self.timers.heartbeat {
             self.timers.heartbeat = self.peers.next_heartbeat(now);
             self.beat();
-if (*{ static L: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("LAB").is_ok()); &*L }) && [0,3,4,37].contains(&self.me().0) && now.0 > 10_500_000 { let me=self.me(); let r=self.mempool.room(now); let p=&self.mempool.pool; let k=|b:usize| b>>10;
-eprintln!("{} v{} room {}/{} loose {} all {} credit {},{} pinned {} cramped {} doubted {} named {:?} congested {} strain {:?}/{:?} pace {:?} full {} dropped {} R {}", now.0/1000, me.0, k(r.bytes), k(r.window_bytes), k(p.own_loose_bytes()), k(p.loose_bytes()), p.credit.is_busy(ValidatorId(3)) as u8, p.credit.is_busy(ValidatorId(4)) as u8, k(self.chain.tree.pinned_bytes()), self.chain.tree.is_cramped() as u8, !self.mempool.trusts_dealing(now,me) as u8, self.mempool.quarantine.named(now).iter().map(|v|v.0).collect::<Vec<_>>(), self.mempool.is_congested(now) as u8, self.peers.others().map(|v| self.peers[v].strain.as_millis()).max().unwrap(), self.peers.usual_strain(now).as_micros(), self.pace.proposal.as_millis(), self.peers.line.is_full() as u8, self.counters.frames_dropped, self.router.lab(now)); }
         }
         if now >= self.timers.sweep {
             self.timers.sweep = now + SWEEP;

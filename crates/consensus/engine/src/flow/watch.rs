@@ -110,7 +110,6 @@ impl Core {
             let [from, to] = [self.leader, status.leader].map(|leader| leader.map(|leader| leader.0));
             tracing::info!(%round, old_leader = from, new_leader = to, "the view has changed, because {reason}");
             self.counters.view_changes += 1;
-eprintln!("VIEW {} v{} {round} {reason:?}", self.now.0/1000, self.me().0);
             self.counters.backstop_turns += u64::from(reason == Reason::Overdue);
         }
         self.observe_leader(status.leader, status.round);

@@ -487,7 +487,6 @@ impl Mempool {
         };
         let missed = self.deadline.check(now, round_trip, excuse, pending);
         let is_passed_over = self.is_passed_over(outlook);
-if missed.shown || missed.own || is_passed_over { eprintln!("NEG {} v{} {missed:?} {is_passed_over} {excuse:?}", now.0/1000, self.me.0); }
         missed.shown || ((missed.own || is_passed_over) && self.are_many_waiting())
     }
 

@@ -106,7 +106,6 @@ pub struct Router {
 }
 
 impl Router {
-pub fn lab(&self, now: Time) -> String { self.hands.get(&self.me).map_or(String::new(), |h| format!("{} {:?}", h.ration.is_ample(now) as u8, h.newest_plan().circles.iter().map(|c| c.relays.len()).collect::<Vec<_>>())) }
     pub fn new(me: ValidatorId, committee: Committee, start: u64) -> Self {
         Self {
             me,

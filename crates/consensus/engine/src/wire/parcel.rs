@@ -193,10 +193,6 @@ impl Piece {
 
     /// The shape and the root that the piece claims. None if it fits no parcel.
     pub fn claim(&self) -> Option<(Shape, Node)> {
-if !(*{ static L: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("LAB").is_ok()); &*L }) { return self.claim2(); }
-thread_local!{static M: std::cell::RefCell<crate::Map<([u8;8],u16,u64,u32,u16,Option<[u8;8]>),Option<(Shape,Node)>>> = Default::default();}
-M.with_borrow_mut(|m| { if m.len()>20000 {m.clear();} *m.entry((*self.signature.0.first_chunk().unwrap(),self.index,self.label.serial,self.parcel_bytes,self.label.author.0,self.data.first_chunk().copied())).or_insert_with(|| self.claim2()) }) }
-fn claim2(&self) -> Option<(Shape, Node)> {
         let (shape, index) = (Shape::of(self.parcel_bytes as usize)?, usize::from(self.index));
         let climb = |below, (level, &beside): (usize, &Node)| {
             branch(if index >> level & 1 == 0 { [below, beside] } else { [beside, below] })

@@ -206,23 +206,6 @@ impl Cluster {
     fn run_ledger(&mut self, machine: MachineId) {
         let process = self.process(machine);
         let job = process.ledger_jobs.pop_front().expect("each job has its turn on the agenda");
-if (*{ static L: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("LAB").is_ok()); &*L }) {
-thread_local!{static X: std::cell::RefCell<(Option<switchyard_replica::Executor>, std::collections::HashMap<ProposalId,std::sync::Arc<Execution>>,(EpochNumber,Sequence),std::collections::HashMap<ProposalId,(Proposal,Vec<Batch>)>,Option<ProposalId>,Option<ProposalId>)> = Default::default();}
-let r = X.with_borrow_mut(|(ex,memo,at,jobs,last,done)| {
- let ex = ex.get_or_insert_with(|| { let d = switchyard_replica::Disks::memory(&Default::default(), &Default::default()); switchyard_replica::set_up(&d,&self.genesis).unwrap();
-   let p: Vec<_> = switchyard_modules::all().iter().map(|m| (m.name, m.model)).collect();
-   switchyard_replica::open(&d,&self.genesis,|| self.machines[0].opening_accounts.iter().copied(),&p,switchyard_replica::Settings{snapshot_every_transfers:u64::MAX,release:self.machines[0].release,..Default::default()}).unwrap().executor });
- match &job {
-  LedgerJob::Execute{proposal,batches} => { let id=proposal.id(); if let Some(e)=memo.get(&id) { return Some(e.clone()); }
- jobs.insert(id,(proposal.clone(),batches.clone()));
- let mut chain: Vec<_> = std::iter::successors(jobs.get(&id), |j| jobs.get(&j.0.parent)).cloned().collect();
- if done.map_or(chain.last().unwrap().0.sequence.0 != 1, |d| d != chain.last().unwrap().0.parent) { return None; }
- if *last==Some(proposal.parent) { chain.truncate(1); } *last=Some(id);
- let mut e=None; for (proposal,batches) in chain.into_iter().rev() { e=ex.run(LedgerJob::Execute{proposal,batches}); } memo.insert(id,e.clone()?); e }
-  LedgerJob::Commit(c) => { let steps: Vec<_> = c.steps.iter().filter(|s| (c.epoch,s.proposal.sequence) > *at).cloned().collect();
-    if let Some(l)=steps.last() { *at=(c.epoch,l.proposal.sequence); for s in &steps { jobs.remove(&s.proposal.id()); } *done=c.handoff().is_none().then(|| l.proposal.id()); ex.run(LedgerJob::Commit(Commit{epoch:c.epoch,steps,certificate:c.certificate.clone()}.into())); } None }
- }});
-if let Some(e)=r { self.give(machine, Input::Executed(e)); } return; }
         if let Some(execution) = process.executor.run(job) {
             self.give(machine, Input::Executed(execution));
         }

@@ -228,7 +228,6 @@ impl Cluster {
     }
 
     fn log_sent(&mut self, machine: MachineId, to: Recipient, message: &Message) {
-if (*{ static L: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("LAB").is_ok()); &*L }) && matches!(message, Message::Piece(_)|Message::Vote{..}|Message::Quorum{..}) { return; }
         let detail = if matches!(message, Message::Heartbeat(_) | Message::Pong { .. }) {
             Detail::Everything
         } else {
