@@ -28,6 +28,8 @@ Cheaper routing and leases landed meanwhile, and the later figures include them.
 | `dead-relay`; `fickle-relay`; `beg` | 1,945; 515; 200 | 209; 202; 198 | 25,000; 0; 0 |
 | `rejoin`; `tardy` | 357; 350 | 197; 347 | 0 |
 | `short-deal`; `false-plan`; `silent`, each with the leader | 1,279; 2,795; 1,514 | 203; 196; 256 | 76,000; 187,000; 68,000 |
+| `censor`; `slow`; `mute`, each with the leader | 1,733; 1,741; 2,702 | 196; 198; 270 | 0; 113,000; 188,000 |
+| `withhold-from-leader` | 221 | 202 | 0 |
 | `scheme`, for 14 s | 1,657 | **1,018** | 90,000 |
 | On `global7.toml`, where a calm transfer takes 340: leader killed; frozen; its region cut off | 953; 829; 1,193 | 348; 368; 461 | 1,200; 1,400; 49,000 |
 
