@@ -1,4 +1,4 @@
-# Prometheus rules for validators scraped under the job `switchyard`. docs/monitoring.md explains the metrics.
+# Prometheus rules for validators scraped under the job `switchyard`. docs/operations/monitoring.md explains the metrics.
 groups:
   - name: switchyard
     rules:

@@ -37,7 +37,7 @@ in the log, which would then grow without bound in place of the tree.
   takes lying leaders in several views with no certificate between them.
 - **The gateway's half-sent requests and unread replies** are bounded for each connection, not by the buffer cap. Only
   clients that the member has authorised can fill them. One shared bound would let one such client starve the others.
-  `docs/api.md` gives the sum.
+  `docs/reference/api.md` gives the sum.
 - **`unauthorised` and `unknown_payer` are not final.** If the account is opened or re-keyed within the id's 60 seconds,
   the same bytes can still settle. A name makes a rerun safe.
 - **`Client::account` without a height** is only as fresh as what that client has seen, if the validator asked lies.

@@ -71,7 +71,7 @@ The first was simulated, and the others are by reading.
 | Claims to be central after a stall | It had been dropped. It is back as "a stall costs one change of leader". |
 | Version 1's quota of names | It had been dropped. It is back, with the real limit. |
 | gRPC health, swapped addresses, places for connections, names that lapse | Yes, under their new rules |
-| A rolled-back validator waits while its witnesses are wiped | **No.** If every peer answers and few enough disks are known lost, it now votes. That is the price of mending such a network without an operator; `docs/promises.md` names it. |
+| A rolled-back validator waits while its witnesses are wiped | **No.** If every peer answers and few enough disks are known lost, it now votes. That is the price of mending such a network without an operator; `docs/concepts/promises.md` names it. |
 | A new leader that sent no complaint | **No.** Only one that has also gone quiet is passed over. One that still sends heartbeats costs a deadline. |
 | What a start must find on disk | **Slightly less.** A proposal that was once abandoned need never be found again. |
 | A patch is written as it always was | Its checksum had been replaced. Version 1 gives the old one, so both are pinned now. |

@@ -1,6 +1,6 @@
 # The check of the promises on the final code of 0.5.0
 
-Made by a language model that wrote none of the validator's code. It read the requirements and `docs/promises.md`, and ran release builds
+Made by a language model that wrote none of the validator's code. It read the requirements and `docs/concepts/promises.md`, and ran release builds
 of ec7656e. Every run is listed.
 
 **Six of the 24 drills at 49 validators on one machine break a limit on time, so the check does not pass as a whole. Everything else was kept, the run on separate
@@ -150,4 +150,4 @@ The drill and its limits have not changed since the seventh check.
 
 - The `long/` drills, and more than 49 validators.
 - On separate machines: 49 validators, 20,000 transfers/s, liars, wrong clocks, slow disks, pruning, and a recovery that accepts a loss or runs under `raft`.
-- The bound on liars' delay, sizes of receipts, members' shares, evidence, admission of clients, data of 0.4.0 and the Python client. They rest on the tests that `docs/promises.md` names.
+- The bound on liars' delay, sizes of receipts, members' shares, evidence, admission of clients, data of 0.4.0 and the Python client. They rest on the tests that `docs/concepts/promises.md` names.

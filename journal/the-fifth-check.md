@@ -1,6 +1,6 @@
 # The check of the promises on version 0.4
 
-Made by a language model that wrote none of the validator's code. It read the requirements and `docs/promises.md`, ran the drills while the
+Made by a language model that wrote none of the validator's code. It read the requirements and `docs/concepts/promises.md`, ran the drills while the
 last changes were made, and repeated them on 0a5a6c6. One constant of the pace then changed, in 983419e, the final code. The drills at 49
 and on separate machines ran on that, and the small ones were not run again. Every run is listed.
 
@@ -34,7 +34,7 @@ fault. *Gap* is the longest time without a receipt. *Changes* are view changes +
 | Overload is answered `busy`; a failed write stops cleanly | `progress`, `survival` |
 | A name, and each line of a file, pays once | **No drill.** Checked [beside one](#names-a-recovery-and-the-upgrade). |
 | The members can recover from too many lost disks; data of 0.3.0 opens whole | **No drill.** Checked [with `record`](#names-a-recovery-and-the-upgrade). |
-| Statements, sizes of receipts, members' shares, wrong clocks, stalls of hours, evidence, admission of clients | **No drill**, and not checked here. They rest on the tests that `docs/promises.md` names. |
+| Statements, sizes of receipts, members' shares, wrong clocks, stalls of hours, evidence, admission of clients | **No drill**, and not checked here. They rest on the tests that `docs/concepts/promises.md` names. |
 
 ### The checker can fail
 

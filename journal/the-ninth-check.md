@@ -1,6 +1,6 @@
 # The check of the promises on 052d5ac and e8c0a90
 
-Made by a language model that wrote none of the code or its tests. It read the requirements and `docs/promises.md`, and ran builds
+Made by a language model that wrote none of the code or its tests. It read the requirements and `docs/concepts/promises.md`, and ran builds
 of 052d5ac until a simulated run stalled. It went on with e8c0a90, the final code, which mends that stall by one condition in `raft`.
 No drill ran twice on one commit, and every run is listed.
 
@@ -44,7 +44,7 @@ Validator 1 has the true log, and is refused votes for it. Validators 2 and 3 wi
 `crates/consensus/raft/src/server.rs` took the certified entry as the log only if it ranked higher, so nothing dropped the rival.
 
 The lie came before any honest validator had left the crash epoch, so it can be argued to be outside what is assumed. But a certificate of the switch had formed, the seeded runs
-allow lies from then on, and `docs/promises.md` says that the sealers make a lost certificate again. The Raft module had not changed since the eighth check.
+allow lies from then on, and `docs/concepts/promises.md` says that the sealers make a lost certificate again. The Raft module had not changed since the eighth check.
 
 The simulator also called seed 99000601 "never ended", after 600 s by the wall clock, for most of which the drills had it paused. Run alone, it passed in 92 s, and is counted as kept.
 
@@ -55,7 +55,7 @@ term than the certified entry that is no longer. An entry has a certificate of i
 leader holds it, and every entry of a later term lies beyond it. Lost disks beyond what the protocol allows are outside this argument.
 
 **It drops only a false log that the certified chain has caught up with.** One that forks below the certified entry and reaches beyond it is kept, and could stall the switch
-in the same way. This is read from the code, and was not run. `docs/promises.md` now admits it. The seeds on the mended code are
+in the same way. This is read from the code, and was not run. `docs/concepts/promises.md` now admits it. The seeds on the mended code are
 [its author's runs](two-stalls-at-a-pilots-end.md), not this check's.
 
 ## Large drills that broke, on 052d5ac
@@ -210,7 +210,7 @@ and do not vote count as votes to spare, so one hasty honest validator can then 
 - On e8c0a90: the simulator, the seeded names and recoveries, 22 of the `full/` drills and 32 of the `small/` ones.
 - On separate machines: 49 validators, 20,000 transfers/s, liars, wrong clocks, slow disks, pruning, and a recovery that accepts a loss or runs under `raft`.
 - The `long/` drills, and more than 49 validators.
-- The bound on liars' delay, sizes of receipts, members' shares, evidence, admission of clients, data of 0.4.0 and the Python client. They rest on the tests that `docs/promises.md` names.
+- The bound on liars' delay, sizes of receipts, members' shares, evidence, admission of clients, data of 0.4.0 and the Python client. They rest on the tests that `docs/concepts/promises.md` names.
 
 ## Afterwards: the failed small drill on an idle machine
 

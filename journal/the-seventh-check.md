@@ -1,6 +1,6 @@
 # The check of the promises on version 0.5, on separate machines
 
-Made by a language model that wrote none of the validator's code. It read the requirements and `docs/promises.md`, and ran release builds
+Made by a language model that wrote none of the validator's code. It read the requirements and `docs/concepts/promises.md`, and ran release builds
 of 21b283d. This is a first pass, to find faults: the check must be repeated on the final code. Every run is listed.
 
 **It does not pass. After a switch out of `raft` that had to wait, a network with no liar reached the backstop, which breaks `progress`.**
@@ -106,7 +106,7 @@ and the script reported the doubled line. The second trial kept every name. In a
 | The drill follows with its last block's hash (4404524) | **Sound**, and no check is weaker. It followed through the recovery above. |
 | No search of the backlog while catching up (e1491d8) | **Sound.** `name_withholder` already did nothing for a validator that is behind, so only the search is saved. Its test counts the searches in all four cases. |
 | A wiped validator beside a survivor (0039d15), and the other tests of recoveries (773ff52) | **The old tests were wrong,** since a second copy of a payment may lawfully make an empty block. The new ones are as strict wherever the old ones could pass, since they then demand the same. They cannot tell when a later, empty block was sealed, only when it was proposed. |
-| `an_oversized_message_ends_only_its_own_call` passes over empty messages | **The old test was wrong, and the new one is as strict.** `docs/api.md` promises an empty message every 100 ms while submissions are arriving. Only a wholly empty one is passed over. An answer, a pulse or an end without `too_large` still fails, and empty messages stop when the bytes do. |
+| `an_oversized_message_ends_only_its_own_call` passes over empty messages | **The old test was wrong, and the new one is as strict.** `docs/reference/api.md` promises an empty message every 100 ms while submissions are arriving. Only a wholly empty one is passed over. An answer, a pulse or an end without `too_large` still fails, and empty messages stop when the bytes do. |
 
 ## Not checked
 

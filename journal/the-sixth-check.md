@@ -1,6 +1,6 @@
 # The check of the promises on version 0.5
 
-Made by a language model that wrote none of the validator's code. It read the requirements and `docs/promises.md`, and ran the drills on
+Made by a language model that wrote none of the validator's code. It read the requirements and `docs/concepts/promises.md`, and ran the drills on
 301cef1. Later commits were not run. Every run is listed.
 
 **The check does not pass. A recovery from backups can be impossible, and all ten drills at 49 validators break limits on time.** No run showed
@@ -76,7 +76,7 @@ since 4404524, the same trial kept every line. No check was changed.
 | An old, empty or damaged disk catches up before it votes; history is mended | `recovery`, `durable` |
 | Overload is answered `busy`; a failed write stops cleanly | `progress`, `survival` |
 | A name pays once; members can recover; nothing undone is shown; credits come in order; data of 0.3.0 opens whole | The model of the [seeded runs](#names-and-recoveries) |
-| The bound on liars' delay, sizes of receipts, members' shares, wrong clocks, stalls of hours, evidence, admission of clients, data of 0.4.0 | **Not checked here.** They rest on the tests that `docs/promises.md` names. |
+| The bound on liars' delay, sizes of receipts, members' shares, wrong clocks, stalls of hours, evidence, admission of clients, data of 0.4.0 | **Not checked here.** They rest on the tests that `docs/concepts/promises.md` names. |
 
 ## Eight more drills at 49 validators
 

@@ -138,7 +138,7 @@ upgrade and junk) have 314. Without both, the two crates still have 10,041, whic
 - **One file of durations.** That is so for the engine. The transport, the schedule and each protocol keep theirs beside their code.
 - **No allocation or spare copy for each inbound frame.** The node no longer copies each frame. But decoding still allocates for a heartbeat, a
   batch or a quorum, choosing the relays allocates twice for each vote sent and each parcel, and a relay copies a parcel to pass it on.
-- **One word for one thing.** The [glossary](../docs/glossary.md) needs thirteen words for what a peer can be held to have done. *Report*, *claim*,
+- **One word for one thing.** The [glossary](../docs/reference/glossary.md) needs thirteen words for what a peer can be held to have done. *Report*, *claim*,
   *checkpoint*, *origin*, *room*, *place* and *hello* each still have two meanings or more, and a batch's origin is also its *source* and its *sender*.
 - **The wide-area emulator** still sits in the transport's write path.
 

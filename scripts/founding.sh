@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Four members found a network, use it and repair it, with public commands only and a folder each.
-# Only public files pass between the folders. See docs/founding.md. Needs Linux and jq.
+# Only public files pass between the folders. See docs/operations/founding.md. Needs Linux and jq.
 #
 # Usage: scripts/founding.sh [BINARY]    BASE_PORT sets the first of 12 ports.
 set -euo pipefail

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Measures cases of docs/performance.md on one machine, each on a new network, and prints a line for each.
+# Measures cases of docs/reference/performance.md on one machine, each on a new network, and prints a line for each.
 #
 # Usage: scripts/measure.sh CASE...
 #   SWITCHYARD  the binary (target/release/switchyard)     SECONDS_EACH  measured time (60)

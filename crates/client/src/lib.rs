@@ -98,5 +98,5 @@ pub use tls::certificate_fingerprint;
 
 /// Compiles the program in the manual.
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/rust-client.md")]
+#[doc = include_str!("../../../docs/guides/rust-client.md")]
 struct Manual;

@@ -37,7 +37,7 @@ const LAST_LINES_WAIT_MAX: Duration = Duration::from_secs(1);
 
 type Label = [(&'static str, &'static str); 1];
 
-/// Where a transfer's time goes. `docs/monitoring.md` says where each starts and ends.
+/// Where a transfer's time goes. `docs/operations/monitoring.md` says where each starts and ends.
 #[derive(Clone, Copy)]
 pub enum Stage {
     Intake,

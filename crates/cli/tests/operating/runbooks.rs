@@ -1,4 +1,4 @@
-//! The procedures of docs/runbooks.md that `scripts/founding.sh` does not go through.
+//! The procedures of docs/operations/runbooks.md that `scripts/founding.sh` does not go through.
 
 use std::process::Command;
 

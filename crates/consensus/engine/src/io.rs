@@ -239,7 +239,7 @@ pub enum Halt {
     Fork { epoch: EpochNumber, certificates: Vec<Certificate> },
     #[error(
         "the network has certified a chain without this validator's block {height}, as after a recovery that it \
-         missed: keep a copy of its data, and see \"A fork\" in docs/runbooks.md"
+         missed: keep a copy of its data, and see \"A fork\" in docs/operations/runbooks.md"
     )]
     Stranded { height: Height },
     #[error("epoch {epoch} runs the protocol {protocol:?}, which this version lacks: upgrade it")]

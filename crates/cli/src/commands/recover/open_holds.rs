@@ -12,7 +12,7 @@ use crate::user::values::show_time;
 
 const SHOWN_MAX: usize = 20;
 const ADVICE: &str = "A payee may have accepted any of these in a block that is given up, and a deal may have settled \
-                      there: see \"After an accepted loss\" in docs/settling.md";
+                      there: see \"After an accepted loss\" in docs/guides/settling.md";
 
 /// No decision rests on the list, so a validator that withholds it must not hold up a recovery.
 pub async fn report(client: &Client, (source, height): (ValidatorId, Height), patience: Duration) -> Report {

@@ -53,7 +53,7 @@ impl Outside {
         } else if !later.is_empty() {
             let message = format!(
                 "{}, and the decision ends with block {}. To keep those payments, give a validator that copy: see \"After a \
-                 loss of validators' disks\" in docs/archive.md. To give them up, accept the loss with --despite-copies",
+                 loss of validators' disks\" in docs/operations/archive.md. To give them up, accept the loss with --despite-copies",
                 later.join(", "),
                 base.height
             );

@@ -1,4 +1,4 @@
-//! The steps of docs/membership.md, on a founded network with TLS. No member ever edits another's address or certificate.
+//! The steps of docs/operations/membership.md, on a founded network with TLS. No member ever edits another's address or certificate.
 
 use std::fs;
 

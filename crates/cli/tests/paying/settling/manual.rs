@@ -8,7 +8,7 @@ use crate::fixture::BINARY;
 fn the_examples_in_the_manual_run() {
     let banks = Banks::start();
     // The first only starts a network.
-    let examples = include_str!("../../../../../docs/settling.md").split("```sh\n").skip(2);
+    let examples = include_str!("../../../../../docs/guides/settling.md").split("```sh\n").skip(2);
     let script: String = examples.map(|rest| rest.split_once("```").unwrap().0).collect();
     let path =
         format!("{}:{}", Path::new(&*BINARY).parent().unwrap().display(), std::env::var("PATH").unwrap());

@@ -1,4 +1,4 @@
-//! Holds, deals and currencies, as docs/settling.md describes them.
+//! Holds, deals and currencies, as docs/guides/settling.md describes them.
 
 mod currencies;
 mod deals;

@@ -1,4 +1,4 @@
-//! The rules of docs/ledger.md in the plainest form: whole values in lists, no hashes, copies to go back.
+//! The rules of docs/reference/ledger.md in the plainest form: whole values in lists, no hashes, copies to go back.
 
 mod bank;
 
