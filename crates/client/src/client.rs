@@ -25,6 +25,7 @@ use crate::link::Link;
 use crate::links::Links;
 use crate::names::NameReads;
 use crate::overtime::{REVIEW_INTERVAL, first_review};
+use crate::pace::Pace;
 use crate::payment_status::StatusReads;
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::Setback;
@@ -77,6 +78,7 @@ pub(crate) struct Shared {
     pub home: ValidatorId,
     pub in_flight: Semaphore,
     pub backlog: Backlog,
+    pub pace: Arc<Pace>,
     pub standing: Standing,
     pub first_look: FirstLook,
     pub latest: LatestReads,
@@ -137,6 +139,7 @@ impl Client {
             home: committee.in_turn(rand::random()),
             in_flight: Semaphore::new(IN_FLIGHT_MAX),
             backlog: Backlog::new(),
+            pace: Pace::new(),
             standing: Standing::default(),
             first_look: FirstLook::default(),
             latest: LatestReads::default(),

@@ -14,6 +14,7 @@ use switchyard_types::ValidatorId;
 use switchyard_types::limits::VALIDATORS_MAX;
 use tokio::time::{Instant, timeout};
 
+use crate::channel::Api;
 use crate::link::Link;
 use crate::links::Links;
 
@@ -26,13 +27,15 @@ const CALLS: usize = 4;
 const CALL_WAIT_MAX: Duration = Duration::from_secs(2);
 /// So many include some near ones, however large the network is.
 const SURVEYED_MAX: usize = 128;
+/// Each longer round trip lengthens the usual one by this much, since a route may change.
+const DRIFT: Duration = Duration::from_micros(100);
 
 pub(crate) struct Distances {
     /// Zero for a validator that has not answered the last survey.
     round_trips_ns: Vec<AtomicU64>,
     requests: AtomicU64,
-    /// When the count of requests was last full, and when the last survey began.
-    times: Mutex<(Instant, Option<Instant>)>,
+    /// When the count of requests was last full, and when the next survey may begin.
+    times: Mutex<(Instant, Instant)>,
 }
 
 impl Distances {
@@ -40,7 +43,7 @@ impl Distances {
         Arc::new(Self {
             round_trips_ns: (0..VALIDATORS_MAX).map(|_| AtomicU64::new(0)).collect(),
             requests: AtomicU64::new(1),
-            times: Mutex::new((Instant::now(), None)),
+            times: Mutex::new((Instant::now(), Instant::now())),
         })
     }
 
@@ -55,9 +58,11 @@ impl Distances {
         self.round_trips_ns[validator.index()].store(nanos, Relaxed);
     }
 
-    /// Whether this client has been busy within the last minute or two.
-    pub fn is_busy(&self, now: Instant) -> bool {
-        self.times.lock().1.is_some_and(|surveyed_at| now - surveyed_at < 2 * SURVEY_INTERVAL)
+    /// By how much this `round_trip` exceeds the usual one, if that is known.
+    pub fn excess(&self, validator: ValidatorId, round_trip: Duration) -> Option<Duration> {
+        let usual = self.to(validator);
+        self.set(validator, Some(usual.map_or(round_trip, |usual| round_trip.min(usual + DRIFT))));
+        usual.map(|usual| round_trip.saturating_sub(usual))
     }
 
     /// Starts a survey on the validators' `links` if one is due.
@@ -65,11 +70,9 @@ impl Distances {
         if !self.requests.fetch_add(1, Relaxed).is_multiple_of(BUSY_REQUESTS) {
             return;
         }
-        let (counted_at, surveyed_at) = &mut *self.times.lock();
-        if now - std::mem::replace(counted_at, now) < BUSY_SPAN
-            && surveyed_at.is_none_or(|at| now - at >= SURVEY_INTERVAL)
-        {
-            *surveyed_at = Some(now);
+        let (counted_at, survey_at) = &mut *self.times.lock();
+        if now - std::mem::replace(counted_at, now) < BUSY_SPAN && now >= *survey_at {
+            *survey_at = now + SURVEY_INTERVAL;
             links.to_members().take(SURVEYED_MAX).for_each(|link| self.measure(link));
         }
     }
@@ -77,14 +80,19 @@ impl Distances {
     fn measure(self: &Arc<Self>, link: &Link) {
         let (distances, validator, mut api) = (self.clone(), link.validator, link.api.clone());
         tokio::spawn(async move {
-            let request = HandoffsRequest { known_epoch: u64::MAX, ..HandoffsRequest::default() };
             let mut round_trips = Vec::new();
             while round_trips.len() < CALLS {
-                let (began, call) = (Instant::now(), api.get_handoffs(request));
-                let Ok(Ok(_)) = timeout(CALL_WAIT_MAX, call).await else { break };
-                round_trips.push(began.elapsed());
+                let Some(round_trip) = time_call(&mut api).await else { break };
+                round_trips.push(round_trip);
             }
             distances.set(validator, round_trips.into_iter().min());
         });
     }
+}
+
+/// The round trip of a call that costs the validator next to nothing.
+pub(crate) async fn time_call(api: &mut Api) -> Option<Duration> {
+    let request = HandoffsRequest { known_epoch: u64::MAX, ..HandoffsRequest::default() };
+    let began = Instant::now();
+    timeout(CALL_WAIT_MAX, api.get_handoffs(request)).await.ok()?.ok().map(|_| began.elapsed())
 }

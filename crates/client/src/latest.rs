@@ -10,6 +10,7 @@ use tokio::time::Instant;
 
 use crate::accounts::{BULK_ACCOUNTS_MIN, check_proofs, claimed, require_seen};
 use crate::link::Link;
+use crate::pace::Load;
 use crate::setback::{Setback, decode};
 use crate::sharing::Sharing;
 use crate::standing::Proved;
@@ -144,15 +145,18 @@ async fn request_word(client: Client, ids: Vec<AccountId>, may_lag: bool) -> Res
             Ok(Claimed { height: Height(reply.height), accounts: claimed(&ids, &reply)?, ids })
         }
     };
-    client.for_accounts(ids.len()).read(prefer, hear).await
+    // Payments wait for what may lag, such as a currency.
+    let load = Load { items: if may_lag { 0 } else { ids.len() }, takes_word: true };
+    client.for_accounts(ids.len()).read_paced(prefer, load, hear).await
 }
 
 async fn request(client: Client, ids: Vec<AccountId>) -> Result<Latest, Error> {
     let (prefer, ids) = (client.preferred_for(&ids), distinct(ids));
-    let client = client.for_accounts(ids.len());
+    let (client, load) = (client.for_accounts(ids.len()), Load { items: ids.len(), takes_word: false });
     loop {
         let (asking, floor) = (client.asking(), client.height_seen());
-        let latest = client.read(prefer, |link| ask(client.clone(), link, ids.clone(), floor)).await;
+        let latest =
+            client.read_paced(prefer, load, |link| ask(client.clone(), link, ids.clone(), floor)).await;
         if !client.has_news(asking) {
             return latest;
         }

@@ -41,6 +41,7 @@ mod network;
 mod observers;
 mod offer;
 mod overtime;
+mod pace;
 mod payment_status;
 mod race;
 mod records;

@@ -15,6 +15,7 @@ use switchyard_api::{Cause, Finding, OutcomesReply, OutcomesRequest, checked_by_
 use switchyard_types::*;
 
 use crate::link::Link;
+use crate::pace::Load;
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::{Setback, decode, undecodable};
 use crate::sharing::Sharing;
@@ -180,7 +181,8 @@ async fn request_word(client: Client, queries: Vec<Query>) -> Result<Found, Erro
     };
     loop {
         let asking = client.asking();
-        let (statuses, is_trusted) = client.read(prefer, ask).await?;
+        let (statuses, is_trusted) =
+            client.read_paced(prefer, Load { items: queries.len(), takes_word: true }, ask).await?;
         if is_trusted || client.stands(asking).await? {
             return Ok(Found { queries, statuses });
         }
@@ -189,8 +191,9 @@ async fn request_word(client: Client, queries: Vec<Query>) -> Result<Found, Erro
 
 async fn request_proofs(client: Client, queries: Vec<Query>) -> Result<Found, Error> {
     let (client, prefer, queries) = prepare(&client, queries);
-    let statuses =
-        client.standing(prefer, || client.read(prefer, |link| ask_for_proofs(link, queries.clone()))).await?;
+    let load = Load { items: queries.len(), takes_word: false };
+    let read = || client.read_paced(prefer, load, |link| ask_for_proofs(link, queries.clone()));
+    let statuses = client.standing(prefer, read).await?;
     Ok(Found { queries, statuses })
 }
 

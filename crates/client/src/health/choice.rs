@@ -10,7 +10,7 @@ use rand::seq::IteratorRandom;
 use switchyard_types::{ValidatorId, ValidatorSet};
 use tokio::time::Instant;
 
-use super::{Health, RELAPSE_MEMORY};
+use super::{Health, OVERTAKING_MARGIN, RELAPSE_MEMORY};
 
 /// Validators are equally good if their waits differ by less than this, or their round trips by less than half of it.
 const EQUAL_WAITS: Duration = Duration::from_millis(30);
@@ -162,7 +162,7 @@ impl Health {
         if let Some(StandIn { validator, since, predecessors }) = *stand_in
             && now - since >= TERM_MIN
             && Duration::from_nanos(self.standings[validator.index()].wait_ns.load(Relaxed))
-                > wait + self.margin(now)
+                > wait + OVERTAKING_MARGIN
         {
             let best = self.pick(&[absent, validator].into_iter().collect(), Want::Speed, now);
             *stand_in =

@@ -2,7 +2,6 @@
 //! traffic the client may cause. Reads and submissions each keep their own.
 
 mod choice;
-mod lateness;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,7 +15,6 @@ use tokio::time::Instant;
 
 use self::choice::StandIn;
 pub(crate) use self::choice::Want;
-use self::lateness::Lateness;
 use crate::distances::Distances;
 use crate::members::Seats;
 
@@ -29,6 +27,7 @@ pub(crate) const OVERTAKING_MARGIN: Duration = Duration::from_millis(100);
 /// A suspect is probed this often at first, and half as often for each relapse.
 const PROBE_INTERVAL_MIN: Duration = Duration::from_millis(250);
 const RELAPSES_MAX: u32 = 6;
+const TRIAL_INTERVAL: Duration = Duration::from_millis(100);
 /// Relapses are forgotten after this long without one.
 const RELAPSE_MEMORY: Duration = Duration::from_secs(60);
 
@@ -49,7 +48,6 @@ pub(crate) struct Health {
     /// By number, those of observers and of later members too.
     standings: Vec<Standing>,
     pub distances: Arc<Distances>,
-    pub lateness: Lateness,
     answers: AtomicU64,
     normal_wait_ns: AtomicU64,
     /// When a validator last fell silent, by [`Health::clock_ns`].
@@ -69,6 +67,9 @@ struct Standing {
     heard_ns: AtomicU64,
     /// When the newest request that it has answered was sent, by the same clock.
     reached_ns: AtomicU64,
+    /// When it last answered after the patience, and when it was last compared with another for that, by the same clock.
+    overdue_ns: AtomicU64,
+    tried_ns: AtomicU64,
     suspicion: Mutex<Option<Suspicion>>,
     stand_in: Mutex<Option<StandIn>>,
 }
@@ -88,7 +89,6 @@ impl Health {
             distances,
             began: Instant::now(),
             standings: (0..VALIDATORS_MAX).map(|_| Standing::default()).collect(),
-            lateness: Lateness::new(),
             answers: AtomicU64::new(0),
             normal_wait_ns: AtomicU64::new(assumed_wait.as_nanos() as u64),
             silence_ns: AtomicU64::new(0),
@@ -116,6 +116,9 @@ impl Health {
 
     /// Two threads may lose each other's sample, which an average can bear.
     pub fn record_answer(&self, validator: ValidatorId, wait: Duration) {
+        if wait > self.patience() {
+            self.standings[validator.index()].overdue_ns.store(self.clock_ns(Instant::now()), Relaxed);
+        }
         let samples = SAMPLES_MAX.min(self.answers.fetch_add(1, Relaxed) + 1);
         let sample = wait.min(2 * self.patience()).as_nanos() as u64;
         self.normal_wait_ns
@@ -195,10 +198,12 @@ impl Health {
         self.standings[validator.index()].suspected.store(false, Relaxed);
     }
 
-    /// Whether it is time to send this suspect a copy of a request, to see if it has recovered.
-    pub fn take_probe(&self, validator: ValidatorId, now: Instant) -> bool {
+    /// Whether it is time to send this suspect a copy of a request, to see if it has recovered. An eager client
+    /// overlooks its relapses.
+    pub fn take_probe(&self, validator: ValidatorId, now: Instant, is_eager: bool) -> bool {
         let mut suspicion = self.standings[validator.index()].suspicion.lock();
-        let due = suspicion.as_mut().filter(|s| now - s.probed_at >= PROBE_INTERVAL_MIN * (1 << s.relapses));
+        let interval = |relapses: u32| PROBE_INTERVAL_MIN * if is_eager { 1 } else { 1 << relapses };
+        let due = suspicion.as_mut().filter(|s| now - s.probed_at >= interval(s.relapses));
         due.map(|suspicion| suspicion.probed_at = now).is_some()
     }
 
@@ -224,9 +229,16 @@ impl Health {
         granted
     }
 
-    /// By how much one validator's answer must trail another's to count against it.
-    pub fn margin(&self, now: Instant) -> Duration {
-        OVERTAKING_MARGIN + self.lateness.allowance(now)
+    /// Whether `validator` has lately outlasted the patience, and it is time to see if another would do better.
+    pub fn take_trial(&self, validator: ValidatorId, now: Instant) -> bool {
+        let Standing { overdue_ns, tried_ns, .. } = &self.standings[validator.index()];
+        let (now_ns, interval_ns) = (self.clock_ns(now), TRIAL_INTERVAL.as_nanos() as u64);
+        let is_recent = |time_ns: &AtomicU64| time_ns.load(Relaxed) > now_ns.saturating_sub(interval_ns);
+        let is_due = is_recent(overdue_ns) && !is_recent(tried_ns);
+        if is_due {
+            tried_ns.store(now_ns, Relaxed);
+        }
+        is_due
     }
 
     /// For a request that `began` then.

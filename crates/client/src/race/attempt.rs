@@ -9,7 +9,7 @@ use futures_util::future::BoxFuture;
 use switchyard_types::ValidatorId;
 use tokio::time::{Instant, timeout};
 
-use crate::health::Health;
+use crate::health::{Health, OVERTAKING_MARGIN};
 use crate::setback::Setback;
 
 #[derive(Clone, Copy)]
@@ -91,13 +91,13 @@ impl<T: Send + 'static> Attempts<T> {
         .await
     }
 
-    /// Suspects those that started before `winner` and have no good answer within `margin` of it.
-    pub fn blame_overtaken(self, winner: Attempt, health: &Arc<Health>, margin: Duration) {
+    /// Suspects those that started before `winner` and have no good answer soon after it.
+    pub fn blame_overtaken(self, winner: Attempt, health: &Arc<Health>) {
         for (attempt, answer) in self.0 {
             if attempt.started < winner.started && !health.is_suspected(attempt.validator) {
                 let health = health.clone();
                 tokio::spawn(async move {
-                    if !matches!(timeout(margin, answer).await, Ok(Ok(_))) {
+                    if !matches!(timeout(OVERTAKING_MARGIN, answer).await, Ok(Ok(_))) {
                         health.suspect(attempt.validator);
                     }
                 });

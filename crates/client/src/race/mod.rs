@@ -20,12 +20,13 @@
 //! 9. An attempt whose bytes are [still arriving](crate::line) is not overdue if it is a bulk one, and outlasts the
 //!    timeout unless it is a single payment, or [no quorum is live](crate::overtime). A short message is
 //!    cheap to ask for again, so a liar cannot delay it.
-//! 10. A busy client allows for its own lateness in rules 4 to 6. Its reads are shared by many calls, and need proofs anywhere
-//!     but at home. So their copies take many tokens, and after `busy` they go elsewhere only with those, or once they are old.
+//! 10. Reads of balances and statuses keep to a [pace](crate::pace). If they are heavy, a validator that has been overdue must
+//!     now and then race another from the start, so one that lags is left by rule 5. They return as soon as it is well.
 
 mod attempt;
 mod last_call;
 mod observers;
+mod paced;
 mod tally;
 
 use std::pin::pin;
@@ -43,6 +44,7 @@ use crate::backlog::Place;
 use crate::health::{Health, OVERTAKING_MARGIN, Want};
 use crate::line::{Copies, TRICKLE_MAX};
 use crate::overtime::{REVIEW_INTERVAL, first_review};
+use crate::pace::{Load, busy};
 use crate::setback::Setback;
 use crate::{Client, Error};
 
@@ -54,12 +56,11 @@ const LOOK_SHARE: f64 = 0.625;
 const LOOK_MAX: Duration = Duration::from_millis(750);
 /// An honest validator refuses what would queue for longer.
 const QUEUE_MAX: Duration = Duration::from_secs(2);
+/// Only an attempt that has started earlier can be overtaken.
+const TRIAL_HEAD_START: Duration = Duration::from_nanos(1);
 const HEDGE_RECHECK_MIN: Duration = Duration::from_millis(25);
-/// A validator that is rid of its load soon answers one probe. Reads return after the first even so, since they cost far
-/// more elsewhere.
-const PROBES_FOR_SUBMISSIONS: u32 = 4;
-/// The hedge tokens that a copy of a busy client's read takes.
-const SHARED_READ_WEIGHT: f64 = 16.0;
+/// A validator that is rid of its load soon answers one probe. Light reads return after the first even so.
+const PROBES_FOR_LOAD: u32 = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Kind {
@@ -88,9 +89,22 @@ pub(crate) enum Verdict<T> {
 impl Client {
     /// `ask` starts an attempt at a validator, and `judge` sees each good answer. After news of a recovery or of other members, all may be asked
     /// again, so each round has a new copy of `judge`, which would otherwise count one validator's word twice.
-    pub(crate) async fn race<T: Send + 'static, U, F>(
+    pub(crate) fn race<T: Send + 'static, U, F>(
         &self,
         plan: Plan,
+        ask: impl FnMut(ValidatorId) -> F,
+        judge: impl FnMut(T) -> Verdict<U> + Clone,
+    ) -> impl Future<Output = Result<U, Error>>
+    where
+        F: Future<Output = Result<T, Setback>> + Send + 'static,
+    {
+        self.race_with(plan, None, ask, judge)
+    }
+
+    async fn race_with<T: Send + 'static, U, F>(
+        &self,
+        plan: Plan,
+        load: Option<Load>,
         mut ask: impl FnMut(ValidatorId) -> F,
         judge: impl FnMut(T) -> Verdict<U> + Clone,
     ) -> Result<U, Error>
@@ -100,7 +114,7 @@ impl Client {
         let mut has_raced = false;
         loop {
             let (has_sent, members) = (std::mem::replace(&mut has_raced, true), self.committee());
-            let (asking, race) = (self.asking(), pin!(self.run_race(plan, &mut ask, judge.clone())));
+            let (asking, race) = (self.asking(), pin!(self.run_race(plan, load, &mut ask, judge.clone())));
             let result = match plan.kind {
                 Kind::Read => self.beside_first_look(race).await,
                 Kind::Submit => race.await.map_err(|error| error.after_sending(has_sent)),
@@ -130,24 +144,30 @@ impl Client {
     pub(crate) async fn run_race<T: Send + 'static, U, F>(
         &self,
         plan: Plan,
+        load: Option<Load>,
         ask: impl FnMut(ValidatorId) -> F,
         mut judge: impl FnMut(T) -> Verdict<U>,
     ) -> Result<U, Error>
     where
         F: Future<Output = Result<T, Setback>> + Send + 'static,
     {
-        let mut race = Race::new(self, &plan, ask);
+        let mut race = Race::new(self, &plan, load, ask);
         let mut deadline = race.began + self.timeout;
         if race.queues && !race.take_place(deadline).await {
             let detail = "busy: this client's older submissions still wait for the network".into();
             return Err(Error::Unavailable { detail });
+        }
+        if let Some(load) = load
+            && timeout_at(deadline, self.shared.pace.await_turn(load.cost(true))).await != Ok(true)
+        {
+            return Err(busy());
         }
         race.start(&plan);
         loop {
             if race.queues && race.place.is_none() && !race.take_place(deadline).await {
                 break;
             }
-            let wake_at = race.wake_at(deadline).max(Instant::now());
+            let wake_at = race.wake_at(deadline);
             tokio::select! {
                 biased;
                 (attempt, answer) = race.running.next() => match answer {
@@ -171,14 +191,15 @@ impl Client {
                 },
                 () = sleep_until(wake_at) => {
                     let now = Instant::now();
-                    if race.health.distances.is_busy(now) {
-                        race.health.lateness.note(wake_at, now);
-                    }
+                    race.allow_for_stall(wake_at, now);
                     if now >= deadline {
                         deadline = race.arriving_until();
                     }
                     if now >= deadline || !race.on_timer(now) {
                         break;
+                    }
+                    if race.has_been_held_long(now) && race.waits_on_suspects() {
+                        return Err(busy());
                     }
                 }
             }
@@ -206,10 +227,6 @@ struct Race<'a, T, A> {
     asked: ValidatorSet,
     preferred: ValidatorId,
     want: Want,
-    /// Whether rule 10 applies to it as a read.
-    is_dear: bool,
-    /// Who has last told such a read `busy`.
-    crowded: Option<ValidatorId>,
     /// The validator that would be asked first, for as long as [observers] are asked in its place.
     spared: Option<ValidatorId>,
     /// How many more good answers it takes, at least.
@@ -226,10 +243,14 @@ struct Race<'a, T, A> {
     review_at: Option<Instant>,
     /// The last look found that others had passed the newest attempt.
     is_passed: bool,
+    has_stalled: bool,
     tally: Tally,
     /// Whether rule 8 applies.
     queues: bool,
     place: Option<Place<'a>>,
+    /// Rule 10.
+    load: Option<Load>,
+    held_since: Option<Instant>,
 }
 
 impl<'a, T: Send + 'static, A, F> Race<'a, T, A>
@@ -237,7 +258,7 @@ where
     A: FnMut(ValidatorId) -> F,
     F: Future<Output = Result<T, Setback>> + Send + 'static,
 {
-    fn new(client: &'a Client, plan: &Plan, ask: A) -> Self {
+    fn new(client: &'a Client, plan: &Plan, load: Option<Load>, ask: A) -> Self {
         let (kind, began) = (plan.kind, Instant::now());
         Self {
             client,
@@ -250,11 +271,6 @@ where
             asked: ValidatorSet::default(),
             preferred: client.only.or(plan.prefer).or(client.first).unwrap_or(client.shared.home),
             want: Want::Speed,
-            is_dear: kind == Kind::Read
-                && plan.width == 1
-                && client.only.is_none()
-                && client.health(kind).distances.is_busy(began),
-            crowded: None,
             spared: None,
             needed: plan.width,
             owed: 0,
@@ -265,10 +281,13 @@ where
             look_at: None,
             review_at: (kind == Kind::Read || client.is_bulk).then(|| began + first_review(client.timeout)),
             is_passed: false,
+            has_stalled: false,
             tally: Tally::new(client.committee(), client.observers().next(), client.only.is_some()),
             // One validator's outage must not hold up what can go to others.
             queues: plan.queues && client.only.is_none(),
             place: None,
+            load,
+            held_since: None,
         }
     }
 
@@ -291,8 +310,14 @@ where
         let first = if self.health.is_suspected(preferred) { self.pick() } else { None }.unwrap_or(preferred);
         let now = Instant::now();
         self.launch(first, now);
-        if first != preferred && self.health.take_probe(preferred, now) {
+        let is_eager = self.is_heavy() && self.load.is_some_and(|load| load.takes_word);
+        if first != preferred && self.health.take_probe(preferred, now, is_eager) {
             self.probe(preferred, first);
+        }
+        if self.is_heavy() && observer.is_none() && self.health.take_trial(first, now) {
+            self.pick()
+                .filter(|rival| !self.health.is_suspected(*rival))
+                .inspect(|rival| self.launch(*rival, now + TRIAL_HEAD_START));
         }
         self.widen(plan.width);
         if self.client.only.is_none() && observer.is_none() && plan.width == 1 {
@@ -302,12 +327,9 @@ where
 
     /// Rule 6.
     fn probe(&mut self, suspect: ValidatorId, stand_in: ValidatorId) {
-        let (health, patience, is_read) = (
-            self.health.clone(),
-            self.health.patience() + self.health.lateness.allowance(Instant::now()),
-            self.kind == Kind::Read,
-        );
-        let needed = if is_read { 1 } else { PROBES_FOR_SUBMISSIONS };
+        let (health, patience, is_read) =
+            (self.health.clone(), self.health.patience(), self.kind == Kind::Read);
+        let needed = if is_read && !self.is_heavy() { 1 } else { PROBES_FOR_LOAD };
         let end = move |wait: Option<_>| health.record_probe(suspect, wait.is_some(), needed);
         run_unwatched((self.ask)(suspect), patience, end);
         self.tally.sent = true;
@@ -352,6 +374,7 @@ where
 
     fn launch(&mut self, validator: ValidatorId, now: Instant) {
         self.asked.insert(validator);
+        self.charge(validator);
         self.health.record_request(validator, now);
         self.owed = self.owed.saturating_sub(1);
         self.hedge_at = now + self.health.patience() * (1 << self.hedges.saturating_sub(2).min(3));
@@ -370,8 +393,8 @@ where
         self.owed = self.owed.max(attempts.saturating_sub(self.running.len()));
         while self.owed > 0 {
             match self.pick().filter(|next| self.kind == Kind::Read || !self.health.is_suspected(*next)) {
-                Some(next) => self.launch(next, Instant::now()),
-                None => return self.pause(),
+                Some(next) if !self.is_held(Instant::now()) => self.launch(next, Instant::now()),
+                _ => return self.pause(),
             }
         }
     }
@@ -409,8 +432,7 @@ where
                     place.withdraw();
                 }
                 self.health.record_rebuff(validator, started.elapsed());
-                self.crowded = Some(validator).filter(|_| self.is_dear);
-                self.want = if self.is_dear && self.pauses < 2 { Want::Speed } else { Want::Room };
+                self.want = Want::Room;
                 self.pause();
             }
             // The height asked for may be at fault, and all may say the same: get through them quickly.
@@ -433,6 +455,13 @@ where
     fn wake_at(&self, deadline: Instant) -> Instant {
         let hedge_at = self.look_at.into_iter().chain([self.hedge_at]).filter(|_| !self.running.is_empty());
         self.retry_at.into_iter().chain(self.review_at).chain(hedge_at).fold(deadline, Instant::min)
+    }
+
+    /// A timer that was `due` long ago shows that this process has not run, so the answers may lie unread.
+    fn allow_for_stall(&mut self, due: Instant, now: Instant) {
+        if now - due > OVERTAKING_MARGIN && !std::mem::replace(&mut self.has_stalled, true) {
+            (self.hedge_at, self.look_at) = (now + self.health.patience().min(now - due), None);
+        }
     }
 
     /// Whether to go on.
@@ -462,7 +491,7 @@ where
     fn compare_with_others(&mut self, now: Instant) {
         let Some(Attempt { validator, started, .. }) = self.running.iter().last() else { return };
         let liars_max = self.client.committee().liars_max();
-        let is_passed = self.health.count_beyond(started + self.health.margin(now)) > liars_max
+        let is_passed = self.health.count_beyond(started + OVERTAKING_MARGIN) > liars_max
             && !self.health.is_on_its_way(validator, started, now - OVERTAKING_MARGIN);
         if std::mem::replace(&mut self.is_passed, is_passed) && is_passed {
             self.health.suspect(validator);
@@ -473,10 +502,9 @@ where
 
     /// Rule 4.
     fn is_queued(&self, Attempt { validator, started, .. }: Attempt, now: Instant) -> bool {
-        let allowance = self.health.lateness.allowance(now);
-        (self.kind == Kind::Submit || self.is_dear)
-            && now - started < QUEUE_MAX + allowance
-            && self.health.is_on_its_way(validator, started, now - (self.health.patience() + allowance) / 4)
+        self.kind == Kind::Submit
+            && now - started < QUEUE_MAX
+            && self.health.is_on_its_way(validator, started, now - self.health.patience() / 4)
     }
 
     fn waits_on_suspects(&self) -> bool {
@@ -513,25 +541,12 @@ where
     /// Rule 3.
     fn retry(&mut self, now: Instant) {
         while self.owed > 0 {
-            match self.health.take_retry(now, self.began).then(|| self.pick_for_retry(now)).flatten() {
+            let may_retry = !self.is_held(now) && self.health.take_retry(now, self.began);
+            match may_retry.then(|| self.pick_again()).flatten() {
                 Some(next) => self.launch(next, now),
                 None => return self.pause(),
             }
         }
-    }
-
-    /// Rule 10.
-    fn pick_for_retry(&mut self, now: Instant) -> Option<ValidatorId> {
-        let Some(crowded) = self.crowded.take().filter(|one| !self.asked.contains(*one)) else {
-            return self.pick_again();
-        };
-        if now - self.began < QUEUE_MAX && !self.health.take_hedge(now, SHARED_READ_WEIGHT) {
-            return Some(crowded);
-        }
-        self.asked.insert(crowded);
-        let other = self.pick();
-        self.asked.remove(crowded);
-        other.or(Some(crowded))
     }
 
     /// Rule 4. Each overdue attempt gets one companion, so a run of frozen validators is soon passed.
@@ -543,9 +558,7 @@ where
         }
         let on_suspects = self.waits_on_suspects() && !is_queued;
         // Tens of thousands may be overdue at once, so those that get no copy must cost little.
-        let allowance = self.health.lateness.allowance(now);
-        let may_be_unread = self.running.iter().all(|attempt| now - attempt.started < allowance);
-        if !on_suspects && (may_be_unread || !self.health.has_hedge(now)) {
+        if !on_suspects && !self.health.has_hedge(now) {
             return;
         }
         // A liar must leave the next validator time to answer.
@@ -553,10 +566,10 @@ where
         let is_arriving = |attempt: &Attempt| self.client.is_bulk && self.excuse(*attempt, longest) > now;
         let (running, arriving) = (self.running.len(), self.running.iter().filter(is_arriving).count());
         let overdue = if arriving >= self.needed { 0 } else { running - arriving };
-        let weight = if self.is_dear { SHARED_READ_WEIGHT } else { 1.0 };
         for _ in 0..overdue {
             let Some(next) = self.pick_again() else { break };
-            if !((on_suspects && !self.health.is_suspected(next)) || self.health.take_hedge(now, weight)) {
+            let is_free = on_suspects && !self.health.is_suspected(next);
+            if self.is_held(now) || !(is_free || self.health.take_hedge(now, self.hedge_weight())) {
                 break;
             }
             self.launch(next, now);
@@ -570,10 +583,7 @@ where
             .refusers()
             .chain(self.tally.laggards())
             .for_each(|validator| self.health.suspect(validator));
-        let now = Instant::now();
-        let is_dear_queue = self.is_dear && self.running.iter().any(|attempt| self.is_queued(attempt, now));
-        let margin = self.health.margin(now).max(if is_dear_queue { QUEUE_MAX / 2 } else { Duration::ZERO });
-        self.running.blame_overtaken(winner, self.health, margin);
+        self.running.blame_overtaken(winner, self.health);
         result
     }
 }

@@ -120,17 +120,24 @@ async fn a_validator_that_calls_itself_slow_loses_only_the_clients_that_have_a_n
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_flood_of_reads_that_a_validator_has_no_room_for_spills_over_only_in_part_until_it_has_waited() {
+async fn a_flood_of_reads_shrinks_while_every_validator_sounds_late_but_not_for_a_few() {
     tick_while_idle();
-    let (net, [client, _]) = busy_member().await;
-    let client = client.starting_at(ValidatorId(0)).unwrap().with_timeout(Duration::from_secs(1));
-    net.set(0, Refuses(Cause::Busy));
-    let ids = [AccountId(0); 500];
-    let reads = join_all((0..200).map(|_| client.latest_accounts(&ids))).await;
-    let served = reads.iter().filter(|read| read.is_ok()).count();
-    assert!((20..60).contains(&served), "{served}");
-    let patient = client.with_timeout(Duration::from_secs(5));
-    assert!(join_all((0..200).map(|_| patient.latest_accounts(&ids))).await.iter().all(Result::is_ok));
+    for (late, items_served) in [(&[0, 1, 2, 3, 4, 5, 6][..], 0..4_000), (&[0], 16_000..16_001)] {
+        let (net, [client, _]) = busy_member().await;
+        let flood = async |requests| {
+            let read = async |number| {
+                sleep(Duration::from_millis(25) * number).await;
+                let began = Instant::now();
+                let read = client.latest_accounts(&Vec::from_iter((0..200).map(AccountId))).await;
+                assert!(began.elapsed() < Duration::from_secs(2));
+                if read.is_err_and(|error| error.to_string().starts_with("busy")) { 0 } else { 200 }
+            };
+            join_all((0..requests).map(read)).await
+        };
+        late.iter().for_each(|one| net.move_away(*one, Duration::from_millis(200)));
+        let served: usize = flood(160).await[80..].iter().sum();
+        assert!(items_served.contains(&served), "{late:?}: {served}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

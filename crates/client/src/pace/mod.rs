@@ -1,0 +1,169 @@
+//! Keeps a client's reads of balances and statuses from queueing in front of its payments' answers.
+//!
+//! 1. One rate covers all their attempts, at whichever validator. An item with a proof counts far more than one without.
+//! 2. An [echo] shows how long answers wait on this client's line and for its processor. While they wait, the rate falls below
+//!    what was sent. Otherwise it grows, but only to twice what is sent.
+//! 3. New requests take turns. One that has waited long is refused if newer ones keep coming, so a single burst is served whole.
+//! 4. Further attempts go before new requests.
+
+mod echo;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use switchyard_types::ValidatorId;
+use tokio::time::{Instant, sleep};
+
+use crate::{Client, Error};
+
+/// Rates and costs are in proved items, and one without a proof counts as this much.
+const WORD_COST: f64 = 1.0 / 16.0;
+const RATE_MIN: f64 = 500.0;
+/// A client that has sent little may send at this rate.
+const RATE_FIRST: f64 = 10_000.0;
+const BURST: Duration = Duration::from_millis(20);
+/// Rule 4.
+const OVERDRAFT: Duration = Duration::from_millis(50);
+/// What was sent is averaged over about this time.
+const USAGE_SPAN: Duration = Duration::from_millis(250);
+/// Growth starts slowly after a late echo, since the limit is near then. After this time, the rate doubles in a third of a second.
+const CAUTION: Duration = Duration::from_secs(4);
+const GROWTH_PER_SECOND_MAX: f64 = 2.0;
+/// Fewer late echoes in a row are a passing burst, or a moment without a processor.
+const LATE_ECHOES_MIN: u32 = 3;
+/// A cut is meant to drain the queue within this time.
+const DRAIN_TIME: Duration = Duration::from_millis(300);
+/// Rule 3.
+pub(crate) const WAIT_MAX: Duration = Duration::from_millis(500);
+/// An echo is sent once so much has been spent since the last, so a client that reads little sends next to none.
+const COST_PER_ECHO: f64 = 64.0;
+
+/// What a request asks for.
+#[derive(Clone, Copy)]
+pub(crate) struct Load {
+    pub items: usize,
+    /// It needs no proofs from a source that the caller [trusts](Client::takes_word_of).
+    pub takes_word: bool,
+}
+
+impl Load {
+    pub fn cost(self, is_trusted: bool) -> f64 {
+        self.items as f64 * if self.takes_word && is_trusted { WORD_COST } else { 1.0 }
+    }
+}
+
+pub(crate) struct Pace {
+    /// Fair, and held by the request that is next.
+    turn: tokio::sync::Mutex<()>,
+    state: Mutex<State>,
+}
+
+struct State {
+    rate: f64,
+    usage: f64,
+    /// Negative after a request that has cost more than there was.
+    credit: f64,
+    updated_at: Instant,
+    late_at: Option<Instant>,
+    late_echoes: u32,
+    /// What has been spent since the last echo. None while one is on its way.
+    unechoed: Option<f64>,
+    /// The cost of old requests that newer ones may displace. None unless the waits are long.
+    surplus: Option<f64>,
+}
+
+impl Pace {
+    pub fn new() -> Arc<Self> {
+        let state = State {
+            rate: RATE_FIRST,
+            usage: 0.0,
+            credit: RATE_FIRST * BURST.as_secs_f64(),
+            updated_at: Instant::now(),
+            late_at: None,
+            late_echoes: 0,
+            unechoed: Some(0.0),
+            surplus: None,
+        };
+        Arc::new(Self { turn: tokio::sync::Mutex::default(), state: state.into() })
+    }
+
+    /// Rule 3. False if the request is refused.
+    pub async fn await_turn(&self, cost: f64) -> bool {
+        let came_at = Instant::now();
+        self.state.lock().surplus.iter_mut().for_each(|surplus| *surplus += 2.0 * cost);
+        let _turn = self.turn.lock().await;
+        if self.state.lock().displaces(cost, came_at.elapsed()) {
+            return false;
+        }
+        while let Some(debt) = Some(self.debt()).filter(|debt| !debt.is_zero()) {
+            sleep(debt.min(OVERDRAFT)).await;
+        }
+        true
+    }
+
+    /// Rule 4.
+    pub fn allows_another_attempt(&self) -> bool {
+        self.debt() <= OVERDRAFT
+    }
+
+    fn debt(&self) -> Duration {
+        let state = &mut *self.state.lock();
+        state.update();
+        Duration::from_secs_f64((-state.credit / state.rate).max(0.0))
+    }
+
+    /// Counts an attempt at `source`.
+    pub fn charge(self: &Arc<Self>, client: &Client, source: ValidatorId, cost: f64) {
+        let mut state = self.state.lock();
+        state.update();
+        state.credit -= cost;
+        state.usage += cost / USAGE_SPAN.as_secs_f64();
+        state.unechoed.iter_mut().for_each(|spent| *spent += cost);
+        if state.usage > RATE_MIN / 2.0 && state.unechoed.take_if(|spent| *spent >= COST_PER_ECHO).is_some() {
+            let (pace, delay) = (self.clone(), echo::send(client, source, state.rate <= 2.0 * RATE_MIN));
+            tokio::spawn(async move {
+                delay.await.inspect(|delay| pace.state.lock().hear(*delay));
+                sleep(echo::INTERVAL_MIN).await;
+                pace.state.lock().unechoed = Some(0.0);
+            });
+        }
+    }
+}
+
+impl State {
+    fn update(&mut self) {
+        let now = Instant::now();
+        let time = now - std::mem::replace(&mut self.updated_at, now);
+        let boldness = self.late_at.map_or(1.0, |at| (now - at).div_duration_f64(CAUTION).min(1.0));
+        let grown = self.rate * (boldness * GROWTH_PER_SECOND_MAX * time.as_secs_f64()).exp();
+        self.usage *= (-time.div_duration_f64(USAGE_SPAN)).exp();
+        self.rate = grown.min(RATE_FIRST.max(2.0 * self.usage));
+        self.credit = (self.credit + self.rate * time.as_secs_f64()).min(self.rate * BURST.as_secs_f64());
+    }
+
+    /// Rule 2.
+    fn hear(&mut self, delay: Duration) {
+        self.update();
+        self.late_echoes = if delay > echo::DELAY_TOLERATED { self.late_echoes + 1 } else { 0 };
+        if self.late_echoes == LATE_ECHOES_MIN {
+            let share = (1.0 - delay.div_duration_f64(DRAIN_TIME)).max(0.5);
+            self.rate = RATE_MIN.max(self.rate.min(self.usage) * share);
+            (self.late_at, self.late_echoes) = (Some(self.updated_at), 0);
+        }
+    }
+
+    /// Rule 3, for a request whose turn has come after this `wait`.
+    fn displaces(&mut self, cost: f64, wait: Duration) -> bool {
+        let surplus = self.surplus.unwrap_or_default();
+        let is_displaced = wait > WAIT_MAX && surplus >= cost;
+        self.surplus = (wait > WAIT_MAX / 2).then_some(if is_displaced { surplus - cost } else { surplus });
+        is_displaced
+    }
+}
+
+pub(crate) fn busy() -> Error {
+    Error::Unavailable {
+        detail: "busy: this client is asked to read more than its line or its processor can take".into(),
+    }
+}

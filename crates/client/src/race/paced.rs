@@ -1,0 +1,61 @@
+//! The part of a race that keeps to the client's [pace](crate::pace).
+
+use std::sync::Arc;
+
+use switchyard_types::ValidatorId;
+use tokio::time::Instant;
+
+use super::{Kind, Plan, Race, Verdict};
+use crate::link::Link;
+use crate::pace::{Load, WAIT_MAX};
+use crate::setback::Setback;
+use crate::{Client, Error};
+
+/// A copy of a shared read takes one hedge token for each so many items.
+const ITEMS_PER_HEDGE: usize = 16;
+
+impl Client {
+    /// As [`Self::read`], for a read that may be one of a flood.
+    pub(crate) async fn read_paced<T: Send + 'static, F>(
+        &self,
+        prefer: Option<ValidatorId>,
+        load: Load,
+        mut ask: impl FnMut(Arc<Link>) -> F,
+    ) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Setback>> + Send + 'static,
+    {
+        let plan = Plan { kind: Kind::Read, prefer, width: 1, queues: false };
+        let load = Some(load).filter(|load| load.items > 0);
+        self.race_with(plan, load, |validator| ask(self.link(validator).clone()), Verdict::Done).await
+    }
+}
+
+impl<T, A> Race<'_, T, A> {
+    pub(super) fn charge(&self, source: ValidatorId) {
+        if let Some(load) = self.load {
+            let cost = load.cost(self.client.takes_word_of(source, Some(self.preferred)));
+            self.client.shared.pace.charge(self.client, source, cost);
+        }
+    }
+
+    /// Whether the pace leaves no room for another attempt now.
+    pub(super) fn is_held(&mut self, now: Instant) -> bool {
+        let is_held = self.load.is_some() && !self.client.shared.pace.allows_another_attempt();
+        self.held_since = is_held.then(|| self.held_since.unwrap_or(now));
+        is_held
+    }
+
+    pub(super) fn has_been_held_long(&self, now: Instant) -> bool {
+        self.held_since.is_some_and(|since| now - since > WAIT_MAX)
+    }
+
+    pub(super) fn hedge_weight(&self) -> f64 {
+        self.load.map_or(1, |load| load.items.div_ceil(ITEMS_PER_HEDGE)) as f64
+    }
+
+    /// Whether many calls share this read, which shows that the client is busy.
+    pub(super) fn is_heavy(&self) -> bool {
+        self.load.is_some() && self.client.is_bulk
+    }
+}

@@ -1,0 +1,62 @@
+"""Measures a busy member at a tenth of the night's load, behind a line of 40 Mbit/s. It prints figures and judges nothing.
+
+HARM is calm, flood, stop (its validator, for 4 s), stutter (the same, 300 ms at a time) or stall (all, for 1.3 s).
+"""
+
+import os
+import signal
+import subprocess
+import time
+
+from lines import CLIENTS, run
+from net import BINARY, Net
+
+HARM, LINE = os.environ.get("HARM", "calm"), os.environ.get("LINE", "40mbit")
+VALIDATORS, MEMBER, WARM_UP, SECONDS, HARM_AT, HARM_SECONDS = 10, 3, 3, 12, 4, 4
+
+
+def start_network():
+    net = Net(VALIDATORS, port=0)
+    addresses = [f"{CLIENTS}.{validator + 1}" for validator in range(VALIDATORS)]
+    for address in addresses:
+        run("ip", "addr", "add", f"{address}/32", "dev", "lo")
+    hosts = net.file("hosts", "".join(f"{address}:{15300 + 10 * n}\n" for n, address in enumerate(addresses)))
+    sizes = ("--accounts", 1_000_000, "--account-keys", 1000, "--verifiers", 1)
+    run(BINARY, "testnet", "--dir", net.dir, "--hosts", hosts, "--wan", "wan5.toml", *sizes)
+    nodes = net.restart(range(VALIDATORS))
+    net.voters(VALIDATORS)
+    return net, nodes
+
+
+def lay_line():
+    run("ip", "netns", "add", "member")
+    run("ip", "link", "add", "port", "type", "veth", "peer", "name", "line", "netns", "member")
+    for side, device, host in ((), "port", 1), (("-n", "member"), "line", 2):
+        run("ip", *side, "addr", "add", f"10.79.0.{host}/24", "dev", device)
+        run("ip", *side, "link", "set", device, "mtu", 9000, "gso_max_segs", 1, "up")
+        queue = ("root", "tbf", "rate", LINE, "burst", "64k", "latency", "2s")
+        run("tc", *side, "qdisc", "add", "dev", device, *queue)
+    run("ip", "-n", "member", "route", "add", "default", "via", "10.79.0.1")
+
+
+def pause(nodes, seconds):
+    for what, rest in (signal.SIGSTOP, seconds), (signal.SIGCONT, 0.1):
+        for node in nodes:
+            node.send_signal(what)
+        time.sleep(rest)
+
+
+net, nodes = start_network()
+lay_line()
+start = int(time.time()) + 5
+load = f"--night --rate 10000 --busy-members {MEMBER},{MEMBER + 1} --members {MEMBER} --seed 1"
+times = f"--start-at {start}000 --warm-up {WARM_UP} --seconds {SECONDS}"
+flood = f"--read-flood 200000 --surge-seconds {HARM_SECONDS}" if HARM == "flood" else ""
+bench = f"ip netns exec member {BINARY} bench --net {net.dir} {load} {times} {flood} --tails {net.tmp}/tails"
+running = subprocess.Popen(bench.split())
+time.sleep(start + WARM_UP + HARM_AT - time.time())
+for seconds in {"stop": [HARM_SECONDS], "stutter": [0.3] * 10, "stall": [1.3]}.get(HARM, []):
+    pause(nodes if HARM == "stall" else [nodes[MEMBER]], seconds)
+running.wait()
+print((net.tmp / "tails").read_text(), flush=True)
+subprocess.run(["tc", "-s", "qdisc", "show", "dev", "port"], check=True)
