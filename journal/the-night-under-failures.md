@@ -10,3 +10,6 @@ So these take 49 machines and five clients.
 3. Which limit do the step, the flood of reads and 250,000 plain transfers a second meet first?
 
 A fourth question takes one more machine of 32 cores that does nothing else: do the drills among 49 validators pass where nothing competes with them?
+
+A fifth takes only ten validators, since each has the same state and bytes however many there are. Over many minutes at full load, does memory stay flat, do snapshots stall blocks, and how soon
+does a wiped or restarted validator vote again?
