@@ -4,7 +4,7 @@
 0.4.0 passed, because their liars only combined moves that somebody had written down after an earlier break.
 
 **Choice.** The liars are true engines behind a few habits that the seed draws, and the one demand is that every honest
-payment settles before it expires. `docs/internals/simulator.md` describes both. The lies are told above the engine, as the scripted ones
+payment settles before it expires. `crates/testing/sim/README.md` describes both. The lies are told above the engine, as the scripted ones
 are, so the liar needs no knowledge of a protocol's states.
 
 | Option | Why not, or what it gave |

@@ -6,7 +6,7 @@ of packets a second and votes in order, so it is nearly always waiting for TCP t
 **Options.** QUIC was not built: it also resends after a round trip, and its independent streams do not help a follower
 that needs every batch. Repeating only votes was not built either, as most of the lost bytes are batches. Only redundancy
 removes the wait. So a lossy link's whole byte stream is *mirrored* in UDP datagrams, each byte twice, and the receiver
-takes each byte from the path that brings it first ([the design](../docs/internals/wire.md#loss)). TCP stays the
+takes each byte from the path that brings it first ([the design](../crates/consensus/transport/README.md#loss)). TCP stays the
 backstop, so the engine, the frames and older releases see no change.
 
 ## Measurements

@@ -39,7 +39,7 @@ Following only as far as an id reaches would let a payer who is ten minutes fast
 **Cost.** Eight more bytes in a heartbeat. One payer whose clock is wrong with the validators', or a liar, can now bear out a leap at once, where
 right payers used to outvote it. No rule can prefer them and also serve right payers beside one that stays slow, since the two cases look the same.
 The third part keeps payments going then. A client library's first submission may be `expired`, and a program with its own gRPC code must date ids as
-`docs/reference/formats.md` says.
+`crates/types/README.md` says.
 
 **Tests.** The tests of clocks that there were are unchanged. In the simulator's `clocks.rs`, these fail without the fix:
 `validators_that_restart_while_the_clocks_are_fast_learn_the_time_from_those_that_did_not`,

@@ -5,7 +5,7 @@ This was the manual's page on performance in that release. Its commands and defa
 
 ## Method
 
-The load is the [reference workload](../docs/internals/benchmarking.md#the-reference-workload): 20,000 signed transfers/s on 49 validators and
+The load is the [reference workload](../crates/testing/harness/README.md#the-reference-workload): 20,000 signed transfers/s on 49 validators and
 2 million accounts, under `pbft` unless a row says otherwise. A wait runs from when a transfer is due until its receipt is
 checked. Each run has a new seed.
 
@@ -31,10 +31,10 @@ Faults are `kill -9`, `kill -STOP`, `switchyard switch now`, and loss in the tun
 
 | Mark | Build |
 |---|---|
-| None | ea00012 with the change of 6d335cd. It lacks 0.3.0's [window under overload](../docs/internals/architecture.md#the-window), the client's backlog and a change to snapshot downloads. |
+| None | ea00012 with the change of 6d335cd. It lacks 0.3.0's [window under overload](../crates/consensus/engine/README.md#the-window), the client's backlog and a change to snapshot downloads. |
 | † | ea00012, in which fewer batches share packets and large networks keep a quicker pace |
 | ‡ | 6b323c8, which is release 0.2.0, on 46 machines |
-| § | 82f0fe4, which precedes 0.2.0 and does not [space its writes](../docs/internals/wire.md#limits). Three clients shared a validator's machine. |
+| § | 82f0fe4, which precedes 0.2.0 and does not [space its writes](../crates/consensus/transport/README.md#limits). Three clients shared a validator's machine. |
 
 The runs of the first row last 60 s, and also give the worst member, processor time and memory. The others last 5 to 15 s.
 
@@ -107,7 +107,7 @@ bucket, so it is up to a fifth too high.
 The consensus thread takes 0.32 of a core, signature checks 0.19, execution 0.07 and the log 0.05.
 
 The furthest clients set the p99. What they wait beyond the network's floor goes on waits for a batch and a proposal, two
-syncs, signature checks and the tunnels. Members near the leader [wait longer than they must](../docs/internals/architecture.md#pace), for the
+syncs, signature checks and the tunnels. Members near the leader [wait longer than they must](../crates/consensus/engine/README.md#pace), for the
 far ones' sake.
 
 ## On one machine
@@ -133,7 +133,7 @@ another, single runs of nearly the same build with no delay gave 109 to 200 ms.
 
 ### Liars and floods
 
-Each figure is from one run of a [drill](../docs/internals/drill.md#the-whole-set). The journal lists [each kind's seed and view changes](the-fourth-check.md).
+Each figure is from one run of a [drill](../crates/testing/drill/README.md#the-whole-set). The journal lists [each kind's seed and view changes](the-fourth-check.md).
 
 | Case | 0.3.0 | [ea00012](the-third-check.md) | [0.2.0](the-second-check.md) | Target |
 |---|---|---|---|---|

@@ -12,7 +12,7 @@ A certificate shows that a block was final once. Release 0.6.0 had three mechani
 ## The choice
 
 One validator hashes its readers' nonces into a probe, and its peers sign that root with their generation and sealed height.
-[Formats](../docs/reference/formats.md#proofs-of-freshness) has the check, and [Architecture](../docs/internals/architecture.md#reads) the path.
+[Formats](../crates/types/README.md#proofs-of-freshness) has the check, and [Architecture](../crates/consensus/engine/README.md#reads) the path.
 Using `CLOCK_BOOTTIME` would have mended the test, but not a paused virtual machine, and none of the cost.
 
 `bench --rate 200 --seconds 6 --reads N` gave the following. There were 16 validators on three processors and the client on a fourth, with 100,000 accounts.

@@ -41,7 +41,7 @@ estimated at 12 s to open and 8 s to catch up, which leaves no margin. A period 
 billion take 3.1 bytes each. With about 2 bytes for a holder and 0.3 GB of ids and holds, a real ledger of this size would take about 1.9 GB. That is 48 MB/s on average, three times the log,
 and 190 MB/s during a validator's turn.
 
-The ledger alone, at the full rate, took 7,192 MB after 200 s of block time and 7,196 MB after 400 s. [The manual](../docs/reference/ledger.md#memory-at-full-size) has the parts. Its slowest proposal took 20 ms, against a mean of 6 to 7 ms in that
+The ledger alone, at the full rate, took 7,192 MB after 200 s of block time and 7,196 MB after 400 s. [The manual](../crates/settlement/ledger/README.md#memory-at-full-size) has the parts. Its slowest proposal took 20 ms, against a mean of 6 to 7 ms in that
 barely optimised build, so no table stalled a block as it grew.
 
 ## What was not built

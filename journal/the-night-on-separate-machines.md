@@ -70,7 +70,7 @@ A trace of each batch and proposal at every validator showed them. It is in 62d2
 
 | Cause | Mend | Gain by itself |
 |---|---|---|
-| In both traced runs the leader was among the six slowest machines, and batches took up to a second to reach it. Congestion then excused it, since any leader looks slow in an overload. Slow members also stalled the panel. | A validator [calls itself slow](../docs/internals/architecture.md#slow-machines), and is spared every duty but voting | p99 from 8,716 to 425 |
+| In both traced runs the leader was among the six slowest machines, and batches took up to a second to reach it. Congestion then excused it, since any leader looks slow in an overload. Slow members also stalled the panel. | A validator [calls itself slow](../crates/consensus/engine/README.md#slow-machines), and is spared every duty but voting | p99 from 8,716 to 425 |
 | Slow machines looked far from everybody, and made sites of their own. That is probably why one busy origin stopped dealing. | The nearest site serves them | Part of the above |
 | One pause of a relay held up many parcels, and got it benched. Within 2 s only five relays of ten were left in each circle, so parity covered just one. | A piece counts against its relays only if it is still missing 40 ms after the asking | From 25 relays to about 42. The effect on waits was lost in the noise. |
 | Laggards stayed 3 to 5 s behind. By arithmetic, they waited 250 ms for pieces before fetching each 12 MB, which leaves nothing to gain on 21 MB/s. | A laggard does not wait for pieces | Timed only together with the next. In D no validator was seconds behind, where one to three had been. |

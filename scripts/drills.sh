@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the drills of docs/internals/drill.md, and fails if any breaks a promise.
+# Runs the drills of crates/testing/drill/README.md, and fails if any breaks a promise.
 #
 #   scripts/drills.sh [PATTERN]   those whose names match; by default, all but long/
 #   scripts/drills.sh --list

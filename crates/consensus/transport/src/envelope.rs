@@ -113,7 +113,7 @@ mod tests {
         sealed
     }
 
-    /// The expected bytes are from another library, following docs/internals/wire.md.
+    /// The expected bytes are from another library, following crates/consensus/transport/README.md.
     #[test]
     fn datagrams_keep_their_layout() {
         assert_eq!(hex::encode(seal(2, &[2])), "02000000000000003dff014f2d95900366d259166f45eea456");

@@ -1,4 +1,4 @@
-//! The hashes of docs/reference/formats.md, written again so that a check does not rest on the code that it checks.
+//! The hashes of crates/types/README.md, written again so that a check does not rest on the code that it checks.
 
 use borsh::BorshSerialize;
 use switchyard_types::{Digest, encode};

@@ -1,6 +1,6 @@
 """Checks receipts and proofs of accounts and of freshness in pure Python, as an independent check.
 
-It is written from docs/reference/formats.md, and shares no code with the validator or with the rest of this package.
+It is written from crates/types/README.md, and shares no code with the validator or with the rest of this package.
 It needs the extra `verifier`.
 """
 

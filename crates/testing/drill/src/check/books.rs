@@ -1,4 +1,4 @@
-//! A replay of the chain by the rules of docs/reference/ledger.md. The model says what each line does, and this file says whether its
+//! A replay of the chain by the rules of crates/settlement/ledger/README.md. The model says what each line does, and this file says whether its
 //! submission may be in the block at all. A drill's network opens and re-keys no account.
 
 use std::collections::BTreeMap;

@@ -1,4 +1,4 @@
-//! The hashes and signatures of docs/reference/formats.md, with another Ed25519 library than the validators use.
+//! The hashes and signatures of crates/types/README.md, with another Ed25519 library than the validators use.
 
 use borsh::BorshSerialize;
 use ed25519_zebra::{SigningKey, VerificationKeyBytes, batch};

@@ -1,6 +1,6 @@
 //! A plain model of what lines do to money, which `bench` and the drill both check the chain against.
 //!
-//! It is written from docs/reference/ledger.md, and must share no rule with the ledger or with the postings of `types`. Each
+//! It is written from crates/settlement/ledger/README.md, and must share no rule with the ledger or with the postings of `types`. Each
 //! operation lists its causes of refusal in the manual's order, and changes nothing until it has passed them all.
 
 mod accounts;

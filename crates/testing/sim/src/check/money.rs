@@ -1,4 +1,4 @@
-//! What each line must do to the money, by the rules of `docs/reference/ledger.md` for one currency and no frozen account.
+//! What each line must do to the money, by the rules of `crates/settlement/ledger/README.md` for one currency and no frozen account.
 
 use std::collections::BTreeMap;
 

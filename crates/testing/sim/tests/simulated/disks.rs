@@ -70,7 +70,7 @@ fn a_validator_with_a_flipped_byte_says_why_it_follows_and_recovers_from_its_pee
     });
 }
 
-/// A byte of each checkpoint in a segment, by the format in `docs/internals/storage.md`.
+/// A byte of each checkpoint in a segment, by the format in `crates/consensus/store/README.md`.
 fn checkpoints(segment: &[u8]) -> Vec<usize> {
     let length = |frame: usize| Some(u32::from_le_bytes(*segment.get(frame + 20..)?.first_chunk()?) as usize);
     let frames = std::iter::successors(Some(48), |&frame| Some(frame + length(frame).filter(|it| *it > 0)?));

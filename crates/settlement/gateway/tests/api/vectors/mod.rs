@@ -1,4 +1,4 @@
-//! The published vectors, which the Python tests check too. They pin the formats of docs/reference/formats.md.
+//! The published vectors, which the Python tests check too. They pin the formats of crates/types/README.md.
 
 mod operations;
 mod write;

@@ -1,4 +1,4 @@
-//! The rules of docs/reference/ledger.md in the plainest form: whole values in lists, no hashes, copies to go back.
+//! The rules of crates/settlement/ledger/README.md in the plainest form: whole values in lists, no hashes, copies to go back.
 
 mod bank;
 
