@@ -27,7 +27,7 @@ a proposal that the module may be locked on, which the module interface cannot e
 Under the rule above, three validators with one wiped disk and one restart waited for `--vouch` for ever, although only one fault had
 happened. That case cannot be told from the unsafe one. A validator now goes on if every peer has answered and no more disks are lost than
 the protocol can spare. A perfect rollback on top of those losses is then one fault too many, and can fork a Raft chain, where 0.3.0 waited.
-[promises.md](../docs/concepts/promises.md) counts such a validator among the faulty.
+[promises.md](../docs/reference/promises.md) counts such a validator among the faulty.
 
 `a_rolled_back_validator_waits_while_all_its_witnesses_are_wiped` changed with the rule, and is less strict. It now holds only the cases in which
 a peer stays silent or too many disks are lost.

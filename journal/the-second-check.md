@@ -201,7 +201,7 @@ sound disks include one from that quorum. For odd n the number is as before.
 
 It relies on a reporter knowing whether its own disk is sound. For even n the old rule had one report to spare against a
 reporter that was itself rolled back with its mark; odd n never had. A peer that answers after enough others have is
-also too late to expose a rollback. [Promises](../docs/concepts/promises.md) now says so.
+also too late to expose a rollback. [Promises](../docs/reference/promises.md) now says so.
 
 ## Not checked here
 

@@ -143,7 +143,7 @@ A reading up to 1cbe56b found nothing that could give a wrong answer, count a fo
 | The overload's sender | As strict: the same answers are recorded, with their times of arrival, and the excused time does not grow. The load rose from 800,000/s to 1,200,000 |
 | `--overload-ratio-min` | Stricter than no ratio, but **it does not prove tenfold**. It divides by what commits during the flood, so a collapse helps: the run above scored 240. Nothing bounds that rate from below, but for the 5 s gap |
 | The ratio of 2 in `small/*-overload` | **A limit lowered after a failure**, at 5.7. It is no weaker than 0.2.0, which had the same load and no ratio, and the failure was of the drill's reach and not of a promise. These drills show `busy` and recovery, and are no evidence of tenfold |
-| The door's `waiting_is_bounded…` | As strict about the new limits, but **the limit is looser**: 3 s, from 250 ms, for a stream that starts with 16 KiB or more. That also holds when the engine has no room, so such a stream hears `busy` later. [The API](../docs/reference/api.md#limits) says so |
+| The door's `waiting_is_bounded…` | As strict about the new limits, but **the limit is looser**: 3 s, from 250 ms, for a stream that starts with 16 KiB or more. That also holds when the engine has no room, so such a stream hears `busy` later. [The API](../crates/api/README.md#limits) says so |
 | `young_requests_cannot_use_up_an_old_ones_retries` | The same property and exact counts, but a request of 2 s may now borrow 125 retries, not 2,000. That is the fix itself, and a new test bounds the debt |
 | `a_validator_with_a_corrupt_state_stops_and_says_where` | Unchanged. After it failed, the message gained the first height that may differ, which is true. The test's `block 1` would also match `block 12` |
 | `new_requests_wait_only_while_old_ones_are_refused_retries` | Came with ea00012, and went with its mechanism in 697a0d9. A test through the whole client replaces it, with 26,000 waiting submissions |
