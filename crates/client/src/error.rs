@@ -12,17 +12,22 @@ const NO_REFUSAL: &str = "the chain holds no such refusal under that name, so no
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
+    /// A file cannot be read, understood or written.
     #[error(transparent)]
     File(#[from] FileError),
+    /// The submission breaks the format or a limit.
     #[error(transparent)]
     Invalid(#[from] SubmissionError),
+    /// The network has no validator with that number.
     #[error("there is no validator {validator}: they count from 0, and this network has {validators}")]
     NoSuchValidator { validator: ValidatorId, validators: usize },
+    /// The address of a validator or an observer cannot be used.
     #[error("the address {address:?} of {} cannot be used: {reason}", owner(*.validator))]
     Address { validator: ValidatorId, address: String, reason: String },
+    /// The call needs a test network's keys.
     #[error("only a test network's keys can be derived")]
     NotTestNetwork,
-    /// The [`Keys`](crate::Keys) lack a key.
+    /// The [`Keys`](crate::Keys) that were given lack a key that is needed.
     #[error("{detail}")]
     Signing { detail: String },
     /// A key's device has not signed, and nothing that the call has sent can still take effect. If the trouble `may_pass`, as
@@ -33,8 +38,8 @@ pub enum Error {
     #[error("{}", if *has_succeeded { HAS_SUCCEEDED } else { NO_REFUSAL })]
     NotRefused { line: Option<usize>, has_succeeded: bool },
 
-    /// More validators say so than can lie. A client bound to one validator takes that one's word for
-    /// every cause but [`Cause::Expired`].
+    /// More validators have signed this refusal than can lie. A client that is bound to one validator takes that one's
+    /// word for every cause but [`Cause::Expired`].
     #[error("{}: {detail}", cause.name())]
     Refused { cause: Cause, detail: String },
     /// The name had the same contents over a week ago, under release 0.3.0, which would have paid them again now.
@@ -56,7 +61,7 @@ pub enum Error {
     /// The ledger's refusal of an order, for calls that go on after its receipt.
     #[error("the ledger refused it: {}", outcome.name())]
     Rejected { outcome: Outcome },
-    /// Every validator has answered, and too few hold it.
+    /// Every validator has answered, and too few hold that height.
     #[error("{detail}")]
     Pruned { detail: String },
     /// A recovery gave up the blocks after `kept_height`, and a follower has read some. Unless `is_certain`, it was
@@ -76,16 +81,16 @@ pub enum Error {
     #[error("{detail}")]
     NewerFormat { detail: String },
 
-    /// Nothing was submitted.
+    /// The validators have not reached what was asked for. Nothing was submitted.
     #[error("{detail}")]
     Behind { detail: String },
-    /// Nothing was submitted.
+    /// No answer can be had now. Nothing was submitted.
     #[error("{detail}")]
     Unavailable { detail: String },
     /// Another list is claiming the same name, and neither has won yet. No line was submitted.
     #[error("{detail}")]
     Undecided { detail: String },
-    /// More validators have pruned it than can lie, but one that gives no answer now may hold it.
+    /// More validators have pruned that height than can lie, but one that gives no answer now may hold it.
     #[error("{detail}")]
     MaybePruned { detail: String },
 
@@ -95,8 +100,10 @@ pub enum Error {
          ended long ago. It may have settled: a statement of that time shows whether it did"
     )]
     UnknownHold { id: Digest },
-    /// The submission has left this process, so it may have settled or may yet. `last` is the cause that
-    /// a validator last gave, if any. See also [`Self::refusal_for_now`].
+    /// The submission has left this process, so it may have settled or may yet. `last` is the cause that a validator
+    /// last gave, if any. The error comes at the timeout, or at once for `unauthorised`, `unknown_payer` and `paused`,
+    /// which [`Self::refusal_for_now`] then gives. After the submission's minute, this client gives [`Self::Refused`]
+    /// for those.
     #[error("no receipt came in time: {detail}")]
     Unknown { last: Option<Cause>, detail: String },
 }

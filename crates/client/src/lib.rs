@@ -96,7 +96,8 @@ pub use switch::Support;
 pub use switchyard_api::{Cause, StatusReply};
 pub use tls::certificate_fingerprint;
 
-/// Compiles the program in the manual.
+/// Compiles the programs in the manual.
 #[cfg(doctest)]
+#[doc = include_str!("../../../docs/start/first-payment.md")]
 #[doc = include_str!("../../../docs/guides/rust-client.md")]
 struct Manual;

@@ -24,44 +24,60 @@ pub struct Config {
     /// Where this was read from. A running validator follows changes to it.
     #[serde(skip)]
     pub file: Option<PathBuf>,
+    /// This member's number. The founders count from 0, in the order of the genesis.
     pub validator: ValidatorId,
+    /// The network's genesis file, in its long form.
     pub genesis: PathBuf,
+    /// The validator's key file. It is refused if other users can read it, except in mode 0440, in which Kubernetes
+    /// mounts a secret for a pod's group.
     pub key: PathBuf,
-    /// Holds the file `mark`: how far this validator has signed. It belongs with the key, not with the data.
+    /// The folder for the files `mark` and `epochs`, by which an old copy of `data` is recognised. Keep it with the
+    /// key, and never restore those files from a backup.
     pub mark_folder: PathBuf,
+    /// The folder for the log and the snapshots.
     pub data: PathBuf,
+    /// The file for the process id. It is written at the start, and removed at a clean stop.
     pub pid: PathBuf,
-    /// Every validator's `host:port` by number, up to this one's at least. A retired member's may be empty.
+    /// Every validator's `host:port` by number, for all the founders and at least up to this one. A retired member's
+    /// may be empty. An address that a member has posted on the chain is tried first.
     pub peers: Vec<String>,
-    /// Without it, the cap suits the number of validators.
+    /// The cap on buffered messages. By default it suits the number of validators.
     pub buffer_cap_mib: Option<u32>,
-    /// Threads that check clients' signatures in peers' batches.
+    /// How many threads check the signatures in peers' batches. The default is 3 on four cores, 5 on eight, and 9 at
+    /// most. One is enough for 20,000 transfers a second.
     #[serde(default = "verifiers_default")]
     pub verifiers: NonZeroUsize,
-    /// How many cores may share the work of a start. Without it, all that the process may use, up to 16.
+    /// How many cores may share the work of a start. The default is all that the process may use, up to 16. Lower it if
+    /// validators share a machine.
     pub cores: Option<NonZeroUsize>,
-    /// The least time between two proposals. At 100, 20,000 transfers a second travel in full blocks, for less
-    /// processor time and disk. It is off because every receipt then waits longer; turn it on, on every validator,
-    /// where machines cost more than time does. See journal/relays.md.
+    /// The least time between two proposals, up to 255. At 100, 20,000 transfers a second travel in full blocks, for
+    /// less processor time and disk. The default is 0, because every receipt would wait longer. Set it, to the same
+    /// value on every validator, where machines cost more than time does. See journal/relays.md.
     #[serde(default)]
     pub proposal_interval_ms: u8,
-    /// Without it, history is kept whole.
+    /// History is deleted once it is this old, and the validator has held it for as long. By default it is kept whole.
     pub prune_after_seconds: Option<NonZeroU64>,
     /// A folder, or `s3://BUCKET/PREFIX`. No block is pruned before it has been read back from there.
     pub archive: Option<String>,
+    /// `"warn"`, `"info"` or `"debug"`. The default is `"info"`. With `"warn"` there is no access log.
     #[serde(default)]
     pub log_level: LogLevel,
+    /// The addresses on which the validator listens. `[::]` means every interface, by IPv4 and IPv6.
     pub listen: Listen,
-    /// Required unless the API listens on loopback.
+    /// The client API's TLS files, in PEM. They are required unless the API listens on loopback.
     pub api_tls: Option<ApiTls>,
+    /// Only a validator of a test network may have these settings.
     pub test: Option<TestSettings>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Listen {
+    /// The address for other validators, by TCP and UDP. The validator also dials from it.
     pub peer: SocketAddr,
+    /// The address for clients. Anything but loopback needs `[api_tls]`.
     pub api: SocketAddr,
+    /// The address for the status page, the metrics and the probes.
     pub http: SocketAddr,
 }
 
@@ -78,11 +94,13 @@ pub enum LogLevel {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ApiTls {
+    /// The certificate that the API presents.
     pub certificate: PathBuf,
+    /// That certificate's private key.
     pub key: PathBuf,
-    /// The clients that are admitted, or their authorities, and any revocation lists.
+    /// The list of clients that may read and submit: their certificates or authorities, and any revocation lists.
     pub client_authority: PathBuf,
-    /// The same for clients that may only read.
+    /// The list of clients that may only read.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reader_authority: Option<PathBuf>,
 }
@@ -91,9 +109,9 @@ pub struct ApiTls {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TestSettings {
-    /// Each account's public key, 32 bytes each. Without it the validator derives them.
+    /// A file with each account's public key, 32 bytes each. Without it the validator derives them at each start.
     pub account_keys: Option<PathBuf>,
-    /// A wide-area network to emulate.
+    /// A file that describes a wide-area network to emulate.
     pub wan: Option<PathBuf>,
 }
 

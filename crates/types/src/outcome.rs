@@ -8,29 +8,38 @@ use crate::AccountId;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
+    /// The money has moved, or the order has taken effect.
     Settled,
+    /// The payer has too little to spend.
     InsufficientFunds,
+    /// The payee, or another account that is named, does not exist.
     UnknownAccount,
+    /// One of the accounts is frozen.
     Frozen,
+    /// The amount is zero.
     ZeroAmount,
+    /// The order has opened one or more accounts.
     Opened(AccountId),
-    /// The key is of small order, or is already a validator's.
+    /// The key is unsafe or invalid, or is already a validator's.
     WeakKey,
     /// The account is another member's.
     NotHeld,
-    /// No more accounts can be opened.
+    /// The member has had its share of accounts or keys.
     LedgerFull,
     /// A Byzantine quorum has not approved the motion.
     NotApproved,
-    /// The motion's number has been used.
+    /// The motion or the order no longer applies, as when another motion has been carried since, or a fence is already
+    /// that high.
     Lapsed,
     /// The protocol is unknown or is running, or has another fault model.
     UnsuitableProtocol,
     /// The switch's height is not far enough ahead.
     HeightPassed,
+    /// Another switch of protocol is pending.
     SwitchPending,
+    /// The switch that was to be cancelled is not pending.
     NoSuchSwitch,
-    /// This validator ended an epoch too recently.
+    /// It is too soon after the last rejoin, new key or refused motion, or a change of members is still waiting.
     TooSoon,
     /// The amount is reserved: a hold is placed, or a party has joined a deal that waits for others.
     Held,
@@ -40,12 +49,15 @@ pub enum Outcome {
     LinkedFailed,
     /// The payer and the payee have different currencies.
     WrongCurrency,
+    /// The currency does not exist.
     UnknownCurrency,
     /// No hold with this id, payer, payee and amount is open or remembered. It may have ended in any way.
     UnknownHold,
     /// An earlier submission with the same id has placed a hold with this line's id.
     DuplicateHold,
+    /// The hold has already been accepted.
     AlreadyAccepted,
+    /// The hold has already been rejected.
     AlreadyRejected,
     /// The deadline of the hold or the deal is before the time of the block.
     DeadlinePassed,
@@ -53,11 +65,15 @@ pub enum Outcome {
     DeadlineTooFar,
     /// The member has had its share of holds and deals.
     TooManyHolds,
+    /// This party has already joined the deal.
     AlreadyJoined,
+    /// The deal has already settled.
     AlreadySettled,
+    /// The deal has already been cancelled.
     AlreadyCancelled,
     /// A deal's amounts do not add up to zero in each currency.
     Unbalanced,
+    /// The account is not the currency's issuer.
     NotIssuer,
     /// The currency's supply would not fit 64 bits.
     SupplyFull,

@@ -1,5 +1,5 @@
 //! A validator's storage: one checksummed, segmented, group-committed log, and the mark that exposes an old
-//! copy of it. `crates/consensus/store/README.md` describes the format.
+//! copy of it. This crate's README describes the format.
 //!
 //! [`set_up`] runs once. Each start makes a [`Scan`] and opens it, which gives a [`Log`] to write to, a
 //! [`History`] to read from any thread, and the [`Upkeep`] that stays off the commit path. What

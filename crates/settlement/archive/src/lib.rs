@@ -1,4 +1,4 @@
-//! The chain's whole history as immutable objects, in a folder or an S3 store. `docs/operations/archive.md` has the format.
+//! The chain's whole history as immutable objects, in a folder or an S3 store. This crate's README has the format.
 //!
 //! Commits and snapshots lie in objects that are named after their hashes. A numbered *index* lists them. An entry of the
 //! index is written last, and only if its number is free. So an archiver that is killed, or that loses a race with

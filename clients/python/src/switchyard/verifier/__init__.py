@@ -1,7 +1,7 @@
 """Checks receipts and proofs of accounts and of freshness in pure Python, as an independent check.
 
-It is written from crates/types/README.md, and shares no code with the validator or with the rest of this package.
-It needs the extra `verifier`.
+It is written from crates/types/README.md, and shares no code with the validator or with the rest
+of this package. It needs the extra `verifier`.
 """
 
 from .encoding import NewerFormat, ProofError

@@ -375,7 +375,7 @@ fn recovered(decision: &Decision, epoch: EpochNumber) -> Report {
     let mut text = format!("the network goes on in epoch {epoch}, with every block up to {height}");
     if decision.accepts_loss {
         text += &undone_text(decision);
-        text += "\nGive those orders and motions again before clients return: see \"Accepting a loss\" in docs/operations/runbooks.md";
+        text += "\nGive those orders and motions again before clients return: see \"After a loss\" in docs/operations/recovering.md";
     }
     Report::new(text, json!({"status": "recovered", "epoch": epoch, "height": height}))
 }

@@ -5,7 +5,6 @@ mod deals;
 mod files;
 mod holds;
 mod library;
-mod manual;
 
 use std::time::{Duration, Instant};
 

@@ -10,7 +10,7 @@ use crate::service::Adapter;
 
 #[test]
 #[ignore = "needs npm and curl"]
-fn a_generated_client_and_the_readme_s_curl_pay_through_the_adapter() {
+fn a_generated_client_and_the_guide_s_curl_pay_through_the_adapter() {
     let mut spec = Spec::local(4, 8, "pbft", FaultModel::Byzantine).unwrap();
     spec.currencies = vec![("EUR".into(), 2)];
     let mut net = Net::write(&spec);
@@ -27,8 +27,8 @@ fn a_generated_client_and_the_readme_s_curl_pay_through_the_adapter() {
         String::from_utf8(output.stdout).unwrap()
     };
 
-    let readme = include_str!("../../../../../README.md");
-    let (curl, _) = readme[readme.find("curl -X PUT").unwrap()..].split_once("```").unwrap();
+    let guide = include_str!("../../../../../docs/guides/adapter.md");
+    let (curl, _) = guide[guide.find("curl -X PUT").unwrap()..].split_once("```").unwrap();
     assert!(run(&curl.replace("localhost:8080", &payer.address)).contains(r#""status":"settled""#));
 
     folder.write("openapi.json", &payer.get("/openapi.json").body);

@@ -132,8 +132,8 @@ impl Findings {
         };
         let message = format!(
             "the decision has been carried out, and the chain that validators show lacks block {height}, which your \
-             receipt proves. Submit again without --receipt for the checkpoint, and see \"Accepting a loss\" in \
-             docs/operations/runbooks.md"
+             receipt proves. Submit again without --receipt for the checkpoint, and see \"After a loss\" in \
+             docs/operations/recovering.md"
         );
         Err(Failure::refused("given_up", message).with("kept_height", decision.base.height))
     }
