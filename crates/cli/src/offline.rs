@@ -46,7 +46,7 @@ impl Offline {
         }
         let archive =
             archive.ok_or_else(|| Failure::not_now("behind", format!("{url} holds no block that stands")))?;
-        switchyard_node::release(&genesis)
+        switchyard_node::release()
             .require(archive.epochs().current().version)
             .map_err(Failure::newer_format)?;
         Ok(Self { scratch: Scratch::new(genesis.id())?, archive, genesis })

@@ -162,7 +162,7 @@ impl Config {
 
     pub(crate) fn settings(&self, genesis: &Genesis) -> Settings {
         let retain = self.prune_after_seconds.map(|seconds| Duration::from_secs(seconds.get()));
-        let (me, release, awaits_archive) = (self.validator, crate::release(genesis), self.archive.is_some());
+        let (me, release, awaits_archive) = (self.validator, crate::release(), self.archive.is_some());
         let sizes = if crate::is_miniature(genesis) { Settings::miniature() } else { Settings::default() };
         Settings { me, retain, release, awaits_archive, ..sizes }
     }

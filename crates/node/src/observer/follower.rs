@@ -221,9 +221,7 @@ impl<'a> Follower<'a> {
 
     fn require_rules(&self) -> Result<(), Stop> {
         let version = self.reached.borrow().epochs.current().version;
-        crate::release(&self.observer.genesis)
-            .require(version)
-            .map_err(|outdated| Stop::Halt(Halt::Outdated(outdated)))
+        crate::release().require(version).map_err(|outdated| Stop::Halt(Halt::Outdated(outdated)))
     }
 
     fn turn(&self) -> Duration {

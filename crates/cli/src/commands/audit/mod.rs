@@ -126,7 +126,7 @@ pub async fn audit(
     // Without a quorum, nobody can say how far the chain reaches.
     let latest = once_caught_up(async || sources.latest_header().await).await.ok();
     let epochs = client.epochs();
-    let release = switchyard_node::release(&genesis);
+    let release = switchyard_node::release();
     let require_rules =
         |epochs: &EpochChain| release.require(epochs.current().version).map_err(Failure::newer_format);
     require_rules(&epochs)?;

@@ -38,7 +38,7 @@ pub async fn replay(
     let (network, threads) = (*client.network_id(), switchyard_harness::cores());
     let (mut checks, mut stop, began, mut shown) = (VecDeque::new(), None, Instant::now(), Instant::now());
     let mut checked = VecDeque::new();
-    let release = switchyard_node::release(&client.network().genesis);
+    let release = switchyard_node::release();
     while auditor.newest().height < until {
         release.require(auditor.epochs.current().version).map_err(|_| Stop::Done)?;
         while stop.is_none() && checks.len() < threads {
