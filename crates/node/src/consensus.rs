@@ -174,6 +174,7 @@ impl<R: Interposer> Consensus<'_, R> {
                 let (company, budget) = *seating;
                 self.transport.set_outbound_bytes_per_peer(budget.outbound_bytes_per_peer);
                 self.workers.reseat(company);
+                self.gateway.reseat(company);
             }
             Output::Halt(halt) => return Err(halt.into()),
         }

@@ -166,6 +166,11 @@ impl Gateway {
         self.context.errands.set_link(peer, is_up);
     }
 
+    /// Call it when the members have changed.
+    pub fn reseat(&self, members: Committee) {
+        self.context.errands.reseat(members);
+    }
+
     /// Call it with the engine's `is_slow()` after every flush.
     pub fn set_slow(&self, is_slow: bool) {
         self.context.is_slow.store(is_slow, std::sync::atomic::Ordering::Relaxed);

@@ -60,10 +60,10 @@ pub struct Peer {
 }
 
 impl Peer {
-    pub fn new(share: Share, committee: Committee) -> Self {
+    pub fn new(share: Share, liars: super::Liars) -> Self {
         Self {
             caller: Caller::new(&Room::new(ERRAND_REPLIES_BYTES_MAX, 0)).into(),
-            ration: Ration::new(committee),
+            ration: Ration::new(liars),
             asking: Semaphore::new(ERRANDS_PER_PEER_MAX),
             answering: Semaphore::new(2 * ERRANDS_PER_PEER_MAX).into(),
             window: Semaphore::new(2 * ERRAND_PIECE_BYTES),

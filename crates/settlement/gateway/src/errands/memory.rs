@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use switchyard_door::{Allowance, Charge};
-use switchyard_types::Committee;
 
+use super::Liars;
 use crate::limits::{ERRAND_PART_OVERHEAD_BYTES, ERRAND_POOL_TENTHS, ERRAND_SPARE_TENTHS};
 
 pub type Held = Vec<Charge>;
@@ -14,52 +14,60 @@ pub type Held = Vec<Charge>;
 pub struct Share {
     own: Arc<Allowance>,
     pool: Arc<Allowance>,
+    pool_bytes: usize,
+    liars: Liars,
     spare: Arc<Allowance>,
     room: Arc<Allowance>,
 }
 
 impl Share {
     /// One validator's, out of the empty `room` of the connections.
-    pub fn first(room: &Arc<Allowance>, committee: Committee) -> Self {
+    pub fn first(room: &Arc<Allowance>, liars: Liars) -> Self {
         let [pool, spare] = [ERRAND_POOL_TENTHS, ERRAND_SPARE_TENTHS]
             .map(|tenths| Allowance::new(room.free_bytes() / 10 * tenths));
-        let bytes = pool.free_bytes() / (committee.liars_max() + 1);
-        Self { own: Allowance::new(bytes), pool, spare, room: room.clone() }
+        let pool_bytes = pool.free_bytes();
+        Self { own: Allowance::new(pool_bytes), pool, pool_bytes, liars, spare, room: room.clone() }
     }
 
-    /// Another validator's, as large as this unused one.
+    /// Another validator's.
     pub fn another(&self) -> Self {
-        Self { own: Allowance::new(self.own.free_bytes()), ..self.clone() }
+        Self { own: Allowance::new(self.pool_bytes), ..self.clone() }
     }
 
     pub fn hold(&self, bytes: usize) -> Option<Held> {
         let take = |all: &[&Arc<Allowance>]| -> Option<Held> {
             all.iter().map(|allowance| allowance.take(bytes + ERRAND_PART_OVERHEAD_BYTES)).collect()
         };
-        take(&[&self.own, &self.pool, &self.room]).or_else(|| take(&[&self.spare, &self.room]))
+        let is_fair = |_: &Held| self.own.held_bytes() <= self.pool_bytes / (self.liars.count() + 1);
+        let from_pool = |own: Held| Some(own.into_iter().chain(take(&[&self.pool, &self.room])?).collect());
+        take(&[&self.own]).filter(is_fair).and_then(from_pool).or_else(|| take(&[&self.spare, &self.room]))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use switchyard_types::Committee;
+
     use super::*;
 
-    fn fits_beside_16_greedy_liars(bytes: usize) -> bool {
-        let first = Share::first(&Allowance::new(16 << 20), Committee::new(49));
+    fn fits_beside_16_greedy_liars(founders: usize, bytes: usize) -> bool {
+        let liars = Liars::among(Committee::new(founders));
+        let first = Share::first(&Allowance::new(16 << 20), liars.clone());
         let shares = Vec::from_iter((0..49).map(|_| first.another()));
+        liars.reseat(Committee::new(49));
         let _held = Vec::from_iter(shares[..16].iter().flat_map(|liar| std::iter::from_fn(|| liar.hold(0))));
         shares[48].hold(bytes).is_some()
     }
 
     #[test]
     fn liars_leave_room_for_the_longest_question_or_page() {
-        assert!(fits_beside_16_greedy_liars(280 << 10));
+        assert!([49, 4].into_iter().all(|founders| fits_beside_16_greedy_liars(founders, 280 << 10)));
     }
 
     /// A known issue.
     #[test]
     #[should_panic(expected = "the liars hold its room")]
     fn liars_leave_room_for_any_answer() {
-        assert!(fits_beside_16_greedy_liars(1 << 20), "the liars hold its room");
+        assert!(fits_beside_16_greedy_liars(49, 1 << 20), "the liars hold its room");
     }
 }

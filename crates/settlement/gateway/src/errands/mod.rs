@@ -8,6 +8,8 @@ mod exchange;
 mod memory;
 mod ration;
 
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use prost::Message;
@@ -31,17 +33,40 @@ pub struct Errands {
     /// By number. Each is made when it is first needed.
     peers: Vec<OnceLock<Box<Peer>>>,
     share: Share,
-    committee: Committee,
+    liars: Liars,
+}
+
+/// How many of the present members can lie. Each peer's memory and time follow from that.
+#[derive(Clone)]
+pub struct Liars(Arc<AtomicUsize>);
+
+impl Liars {
+    fn among(members: Committee) -> Self {
+        Self(Arc::new(members.liars_max().into()))
+    }
+
+    fn reseat(&self, members: Committee) {
+        self.0.store(members.liars_max(), Relaxed);
+    }
+
+    fn count(&self) -> usize {
+        self.0.load(Relaxed)
+    }
 }
 
 impl Errands {
     /// They take their memory from the empty `room` of the connections.
     pub fn new(room: &Room, committee: Committee) -> Self {
+        let liars = Liars::among(committee);
         Self {
             peers: (0..VALIDATORS_MAX).map(|_| OnceLock::new()).collect(),
-            share: Share::first(&room.allowance, committee),
-            committee,
+            share: Share::first(&room.allowance, liars.clone()),
+            liars,
         }
+    }
+
+    pub fn reseat(&self, members: Committee) {
+        self.liars.reseat(members);
     }
 
     pub fn set_link(&self, peer: ValidatorId, is_up: bool) {
@@ -49,7 +74,7 @@ impl Errands {
     }
 
     fn peer(&self, peer: ValidatorId) -> &Peer {
-        self.peers[peer.index()].get_or_init(|| Peer::new(self.share.another(), self.committee).into())
+        self.peers[peer.index()].get_or_init(|| Peer::new(self.share.another(), self.liars.clone()).into())
     }
 }
 

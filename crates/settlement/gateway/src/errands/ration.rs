@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use switchyard_types::Committee;
+
+use super::Liars;
 
 /// A peer that has asked nothing lately may take this much at once.
 const BURST: Duration = Duration::from_secs(1);
@@ -18,14 +19,18 @@ tokio::task_local! {
 }
 
 pub struct Ration {
-    /// The peer gets one part in so many of a thread.
-    parts: u32,
+    liars: Liars,
     paid_at: Mutex<Instant>,
 }
 
 impl Ration {
-    pub(super) fn new(committee: Committee) -> Arc<Self> {
-        Arc::new(Self { parts: 2 * committee.liars_max().max(1) as u32, paid_at: Instant::now().into() })
+    pub(super) fn new(liars: Liars) -> Arc<Self> {
+        Arc::new(Self { liars, paid_at: Instant::now().into() })
+    }
+
+    /// The peer gets one part in so many of a thread.
+    fn parts(&self) -> u32 {
+        2 * self.liars.count().max(1) as u32
     }
 
     /// That of the peer for which this task works, if it works for one.
@@ -39,7 +44,7 @@ impl Ration {
 
     pub fn charge(&self, time: Duration) {
         let paid_at = &mut *self.paid_at.lock();
-        *paid_at = Instant::now().max(*paid_at) + time * self.parts;
+        *paid_at = Instant::now().max(*paid_at) + time * self.parts();
     }
 
     pub(super) fn charge_bytes(&self, bytes: usize) {
@@ -59,7 +64,7 @@ impl Ration {
     }
 
     fn wait(&self, now: Instant) -> Option<Duration> {
-        (*self.paid_at.lock() - now).checked_sub(BURST * self.parts)
+        (*self.paid_at.lock() - now).checked_sub(BURST * self.parts())
     }
 }
 
@@ -69,7 +74,7 @@ mod tests {
 
     #[test]
     fn beyond_its_burst_a_peer_among_49_gets_one_part_in_32() {
-        let ration = Ration::new(Committee::new(49));
+        let ration = Ration::new(Liars::among(switchyard_types::Committee::new(49)));
         ration.charge(BURST / 2);
         assert_eq!(ration.wait(Instant::now()), None);
         let now = *ration.paid_at.lock() - BURST * 16;
