@@ -7,8 +7,8 @@ use std::sync::mpsc::{RecvTimeoutError, TryRecvError, channel};
 use std::time::{Duration, Instant};
 
 use switchyard_archive::{Archive, ArchiveError, ReadBack, Store};
-use switchyard_replica::{Point, Reader};
-use switchyard_types::Genesis;
+use switchyard_replica::{Disks, Point, Reader, Settings, StoreError};
+use switchyard_types::{Genesis, Height};
 
 use crate::monitor::Monitor;
 
@@ -18,6 +18,25 @@ const INTERVAL_IN_MINIATURE: Duration = Duration::from_millis(200);
 /// Adds to the archive for as long as its second argument says so.
 pub(crate) type Write =
     Box<dyn FnMut(Option<&Archive>, &dyn Fn() -> bool) -> Result<(), ArchiveError> + Send>;
+
+/// Lets a replica that prunes behind the archive start from a full disk. With room, it does not look at the archive.
+pub(crate) fn make_room(
+    store: Option<&Store>,
+    disks: &Disks,
+    genesis: &Genesis,
+    settings: &Settings,
+) -> Result<(), StoreError> {
+    let Some(store) = store.filter(|_| settings.retain.is_some()) else { return Ok(()) };
+    let mut seen = None;
+    switchyard_replica::make_room_behind_archive(disks, genesis, settings, |first, own| {
+        tracing::info!(%first, last = %own.height, "the disk is full, so it reads blocks back from the archive");
+        let mut holds = || {
+            seen = Archive::reopen(store, genesis, seen.as_ref())?;
+            seen.as_ref().ok_or(ArchiveError::Ends(Height(0)))?.require_past(first, own)
+        };
+        holds().inspect_err(|error| tracing::warn!(%error, "it may not prune those blocks")).is_ok()
+    })
+}
 
 pub(crate) struct Archivist {
     pub store: Store,

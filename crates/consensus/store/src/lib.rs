@@ -40,4 +40,4 @@ pub use open::{BARRIER_FILE, Store, set_up};
 pub use patch::Patch;
 pub use scan::{Base, Scan};
 pub use search::Search;
-pub use upkeep::{Upkeep, has_room, prune_before_start};
+pub use upkeep::{Upkeep, has_room, oldest_before_start, prune_before_start};

@@ -43,6 +43,20 @@ pub fn prune_before_start(
     Ok(())
 }
 
+/// The closed log holds no block before this one.
+pub fn oldest_before_start(disks: &Disks, network: &NetworkId) -> Result<Height, StoreError> {
+    let reader = || Reader::new(&disks.data);
+    let first =
+        list_segments(&*disks.data)?.into_iter().take(1).map(|number| Ok(reader().summary(number)?.reach));
+    let patches =
+        list_patches(&*disks.data)?.into_iter().map(|number| Ok(reader().extent(number, network)?.from));
+    let starts: Result<Vec<Reach>, StoreError> = first.chain(patches).collect();
+    match starts {
+        Err(error) if error.is_damage() => Ok(Height(1)),
+        starts => Ok(starts?.iter().map(|start| start.height).min().unwrap_or_default().next()),
+    }
+}
+
 /// Whether a few more segments would fit. It finds out by writing them, and removes them again.
 pub fn has_room(disks: &Disks, segment_bytes: u32) -> bool {
     let fill = || {

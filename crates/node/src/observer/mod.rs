@@ -145,7 +145,9 @@ async fn start(options: &Options, mut config: Config, signals: &Signals) -> Resu
             "it is another network's",
         ));
     }
-    switchyard_replica::make_room(&tenancy.disks, &founding.genesis, &config.settings(&founding.genesis))?;
+    let settings = config.settings(&founding.genesis);
+    crate::archive::make_room(archive.as_ref(), &tenancy.disks, &founding.genesis, &settings)?;
+    switchyard_replica::make_room(&tenancy.disks, &founding.genesis, &settings)?;
     tenancy.write_pid_file()?;
     let observer = Observer::new(config, founding.genesis.clone(), client.with_timeout(SOURCE_WAIT_MAX))?;
     let observer = Observer { archive, writes_archive: options.writes_archive, ..observer };

@@ -9,6 +9,21 @@ use crate::{Archive, ArchiveError, Range, in_order};
 /// One range is fetched while another is checked.
 const AT_ONCE: usize = 2;
 
+impl Archive {
+    /// Fails unless it holds the blocks from the `first` to the one after `own` whole, and `own` is among them.
+    pub fn require_past(&self, first: Height, own: &Header) -> Result<(), ArchiveError> {
+        let read = |range: Result<Range, ArchiveError>| {
+            let mut has_own = false;
+            range?.prove(|_, block| has_own |= block.header == *own).map(|()| has_own)
+        };
+        let mut has_own = false;
+        in_order(self.ranges(first..=own.height.next()), AT_ONCE, read, |read| {
+            read.map(|its| has_own |= its)
+        })?;
+        has_own.then_some(()).ok_or(ArchiveError::OtherChain(own.height))
+    }
+}
+
 pub struct ReadBack {
     reader: Reader,
     /// The oldest block that the replica held in the last round.

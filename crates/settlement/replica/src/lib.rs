@@ -42,7 +42,7 @@ pub use founding::FoundingFile;
 pub use import::OldNameList;
 pub use memory::Memory;
 pub use names::CertifiedNames;
-pub use open::{Replica, ReplicaError, make_room, open};
+pub use open::{Replica, ReplicaError, make_room, make_room_behind_archive, open};
 pub use portable::{Export, NamePage, NameShelf, Offer, SnapshotPart, SnapshotSource};
 pub use reader::Reader;
 pub use serve::Served;

@@ -8,13 +8,14 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use switchyard_ledger::Unreadable;
 use switchyard_store::{
-    Base, Disks, History, Point, ReadError, Scan, Store, StoreError, follows, has_room, prune_before_start,
-    tip_after,
+    Base, Disks, History, Point, ReadError, Scan, Store, StoreError, follows, has_room, oldest_before_start,
+    prune_before_start, tip_after,
 };
 use switchyard_types::*;
 
 use crate::archive::{Keeper, Repair};
 use crate::bookmark::Bookmark;
+use crate::custody::Custody;
 use crate::download::Download;
 use crate::import::Importer;
 use crate::mend::{Anchorer, Mender, Scrub};
@@ -22,6 +23,10 @@ use crate::origin::{Origin, Origins};
 use crate::snapshot::{Catalog, Listed, SnapshotFile, Trigger, take_expired};
 use crate::tenure::Tenure;
 use crate::{Activity, AnyLedger, Chores, Executor, FoundingFile, Reader, Settings, Writer};
+
+/// Once a full disk has room again, a start prunes so many stretches between snapshots. That lasts until the running
+/// replica prunes, and does not keep it down for as long as it takes to read back all that is due.
+const ROOMY_STRETCHES: usize = 8;
 
 /// A replay that meets damaged names drops them and is tried again, and each try may meet more.
 const REPLAYS_MAX: usize = 16;
@@ -71,11 +76,40 @@ pub fn make_room(disks: &Disks, genesis: &Genesis, settings: &Settings) -> Resul
     prepare(&Origins { disks, genesis, network: genesis.id(), protocols: &[] }, settings).map(drop)
 }
 
+/// Prunes a full disk as far as an archive allows. `is_archived` must read back the blocks from a height to the one after
+/// a header, and find that header among them.
+pub fn make_room_behind_archive(
+    disks: &Disks,
+    genesis: &Genesis,
+    settings: &Settings,
+    mut is_archived: impl FnMut(Height, &Header) -> bool,
+) -> Result<(), StoreError> {
+    let origins = Origins { disks, genesis, network: genesis.id(), protocols: &[] };
+    let (_, mut listed) = prepare(&origins, settings)?;
+    if has_room(disks, settings.segment_bytes) {
+        return Ok(());
+    }
+    let (mut custody, mut first) = (Custody::default(), oldest_before_start(disks, &origins.network)?);
+    prune(&origins, &mut listed, settings, &mut custody)?;
+    let due =
+        Vec::from_iter(listed.iter().map(|its| its.height).filter(|its| (first..custody.due).contains(its)));
+    let mut roomy_stretches = 0;
+    for height in due {
+        if roomy_stretches == ROOMY_STRETCHES || !is_archived(first, &origins.open(height)?.1.proof.header) {
+            break;
+        }
+        (first, custody.read_back) = (height.next(), height.next());
+        prune(&origins, &mut listed, settings, &mut custody)?;
+        roomy_stretches += usize::from(has_room(disks, settings.segment_bytes));
+    }
+    Ok(())
+}
+
 fn prepare(origins: &Origins, settings: &Settings) -> Result<(Scan, Vec<Listed>), StoreError> {
     crate::version::require(&*origins.disks.data, settings.release)?;
     let (scan, mut listed) = (Scan::new(origins.disks, origins.genesis)?, origins.list()?);
     remove_drafts(origins.disks)?;
-    prune(origins, &mut listed, settings)?;
+    prune(origins, &mut listed, settings, &mut Custody::default())?;
     Ok((scan, listed))
 }
 
@@ -235,6 +269,7 @@ fn prune(
     &Origins { disks, genesis, ref network, .. }: &Origins,
     listed: &mut Vec<Listed>,
     settings: &Settings,
+    custody: &mut Custody,
 ) -> Result<(), StoreError> {
     if settings.retain.is_some() && Importer::may_need_blocks(&*disks.data, genesis)? {
         tracing::info!(
@@ -243,7 +278,7 @@ fn prune(
         return Ok(());
     }
     let tenure = Tenure::open(&disks.data, network)?;
-    let (expired, oldest) = take_expired(listed, settings, &tenure, &mut Default::default());
+    let (expired, oldest) = take_expired(listed, settings, &tenure, custody);
     expired.iter().try_for_each(|old| disks.data.remove(&SnapshotFile::name(old.height)))?;
     if let Some(oldest) = oldest {
         prune_before_start(disks, network, |reach| reach.point < oldest.point)?;

@@ -64,7 +64,7 @@ impl Origins<'_> {
         Ok(Origin { base: Base::genesis(self.genesis), snapshot: None, lacks_names })
     }
 
-    fn open(&self, height: Height) -> Result<(SnapshotFile, Manifest), StoreError> {
+    pub fn open(&self, height: Height) -> Result<(SnapshotFile, Manifest), StoreError> {
         let damaged = || StoreError::Damaged { file: SnapshotFile::name(height), offset: 0 };
         let file = SnapshotFile::open(&*self.disks.data, &self.network, height, &RecentTables::default())?
             .ok_or_else(damaged)?;

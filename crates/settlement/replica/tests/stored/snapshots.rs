@@ -104,6 +104,35 @@ fn turning_pruning_on_starts_a_validator_whose_disk_is_full() {
 }
 
 #[test]
+fn a_full_disk_is_pruned_at_a_start_only_as_far_as_the_archive_has_been_read_back() {
+    let chain = Chain::new(4, 200);
+    let mut machine = Machine::new(&chain, SETTINGS);
+    machine.run_to(chain.turns.len() - 20);
+    machine.data.remove("spare").unwrap();
+    machine.data.set_capacity(Some(machine.data.used() - SETTINGS.segment_bytes as usize));
+    machine.settings =
+        Settings { retain: Some(Duration::from_secs(10)), awaits_archive: true, ..machine.settings };
+    let mut read_back = Height(0);
+    let mut make_room = |archived: Height| {
+        let is_archived = |first: Height, own: &Header| {
+            assert!(first <= read_back.next(), "it has passed over the blocks before {first}");
+            (own.height < archived).then(|| read_back = own.height).is_some()
+        };
+        let disks = switchyard_replica::Disks::memory(&machine.data, &machine.mark);
+        switchyard_replica::make_room_behind_archive(&disks, &chain.genesis, &machine.settings, is_archived)
+            .unwrap();
+    };
+    let used = machine.data.used();
+    make_room(Height(0));
+    assert_eq!(machine.data.used(), used);
+
+    make_room(Height(chain.tip.header.height.0 * 2 / 3));
+    let process = machine.start().unwrap();
+    assert_eq!(process.replica.recovered.amnesia, None);
+    assert!((Height(2)..=read_back.next()).contains(&process.history().oldest()));
+}
+
+#[test]
 fn accounts_are_read_at_every_height_from_thinned_snapshots() {
     let chain = Chain::new(4, 200);
     let (machine, _) = Machine::at_tip(&chain, SETTINGS);
