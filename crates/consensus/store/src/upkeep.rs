@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use switchyard_types::NetworkId;
+use switchyard_types::{Height, NetworkId};
 
 use crate::mark::MarkFile;
 use crate::reader::Reader;
