@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use serde_json::json;
 use switchyard_client::{
-    Addresses, Credentials, Network, Placement, create_folder, key_file, write_file, write_genesis,
+    Credentials, Network, Placement, create_folder, key_file, write_file, write_genesis,
 };
 use switchyard_harness::ports::Host;
 use switchyard_node::{ApiTls, CONFIG_FILE, Config, Listen};
@@ -64,15 +64,15 @@ pub fn run(args: Args) -> Result<Report, Failure> {
     }
     let member = args.member(&network.genesis)?;
     network.validators = network.newest_addresses();
-    network.validators.resize(network.validators.len().max(member.index() + 1), Addresses::default());
-    let own = &mut network.validators[member.index()];
-    args.address.iter().for_each(|host| *own = host.addresses());
-    if own.peer.is_empty() {
+    // The new client folder must know this member, or its clients would never ask the one validator that admits them.
+    let Some(own) = network.validators.get_mut(member.index()).filter(|own| !own.peer.is_empty()) else {
+        let remedy = "for a later one, copy a recent members.json from any member's client folder into --net";
         return Err(Failure::input(
             "usage",
-            format!("there is no member {member} among the founders: for a later one, give --address"),
+            format!("there is no member {member} among the founders: {remedy}"),
         ));
-    }
+    };
+    args.address.iter().for_each(|host| *own = host.addresses());
     let parse = |peer: &String| peer.parse::<Host>().map_err(|error| Failure::input("bad_address", error));
     let (host, peers) =
         (&parse(&own.peer)?, Vec::from_iter(network.validators.iter().map(|of| of.peer.clone())));

@@ -158,6 +158,9 @@ async fn lack_of_authority(
     let is_owner = match scope {
         Scope::Member(member) => {
             let operators = operators_after(client, &client.latest_header().await?).await?;
+            if client.committee().retired().contains(member) {
+                return Ok(refused(Cause::Unauthorised, "its member has retired"));
+            }
             operators.get(member.index()) == Some(&key)
         }
         // One validator's word is enough to go ahead, since the ledger judges again.

@@ -92,6 +92,7 @@ fn a_change_that_cannot_be_taken_is_reported_and_the_old_settings_stay() {
     validator.await_page("/readyz", "200 OK");
     for (file, from, to, words) in [
         ("clients.pem", "-----\nMI", "-----\nXX", "`api_tls.client_authority`"),
+        ("config.toml", "peers = [", "peers = ['a.invalid:1',", "lists 2 addresses"),
         ("config.toml", "peers = [", "peers = ['a.invalid',", "not host:port"),
         ("config.toml", "verifiers =", "buffer_cap_mib = 512\nverifiers =", "needs a restart"),
     ] {

@@ -207,6 +207,7 @@ fn settings_that_do_not_fit_the_network_are_named() {
     for (from, to, words) in [
         ("validator = 0", "validator = 4", "the genesis has 4 members"),
         ("validator = 0", "validator = 2", "holds the key of validator 0"),
+        ("peers = [", "peers = ['a:1',", "lists 5 addresses"),
         ("peers = [\n", "peers = [#", "lists 3 addresses"),
         ("\",\n]", "x\",\n]", "not host:port"),
         ("verifiers =", "buffer_cap_mib = 8\nverifiers =", "set `buffer_cap_mib` to at least"),

@@ -76,6 +76,30 @@ fn submissions_of_every_kind() {
     }
 }
 
+#[test]
+fn orders_of_membership() {
+    let (network, member) = (network(), ValidatorId(4));
+    let (id, [validator, operator]) =
+        (network.genesis.id(), [5, 6].map(|seed| SecretKey::from_seed(&[seed; 32])));
+    let contact = Contact {
+        peer: Some("elm.example:7400".into()),
+        api: Some("[::1]:7401".into()),
+        api_certificates: Some(vec![Digest([7; 32]); 2]),
+        client_certificates: None,
+    };
+    let application = MemberApplication::sign(&id, "elm".into(), contact.clone(), &validator, &operator);
+    fuzz(&application, |application| application.flaw().is_none() && application.is_signed_for(&id));
+    let changes =
+        [MembershipChange::Admit(application.into()), MembershipChange::Retire { successor: Some(member) }];
+    let motions = changes.map(|change| {
+        let motion = MembershipMotion { number: 2, member, change };
+        MemberOrder::ChangeMembers(Approved { motion, approvals: network.motion(3).approvals }.into())
+    });
+    for order in motions.into_iter().chain([MemberOrder::PostContact(contact.into())]) {
+        fuzz_submission(&network, network.submission(0, Action::Member { member, order }).content);
+    }
+}
+
 /// Whatever passes the limits must survive all that a ledger asks of it, since its sender could have signed it.
 fn fuzz_submission(network: &Network, content: Content) {
     let id = network.genesis.id();

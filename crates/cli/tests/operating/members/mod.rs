@@ -1,6 +1,7 @@
 //! Admitting and retiring members.
 
 mod founded;
+mod liars;
 mod undone;
 
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -80,18 +81,29 @@ async fn pay_until(network: Network, is_over: &AtomicBool) -> u64 {
     futures_util::future::join_all((0..4).map(pay)).await.into_iter().sum()
 }
 
-/// Under each of two protocols, a newcomer takes the place and the accounts of a founder.
-fn replace_two_founders(founders: u16, first: &str, second: &str) -> Net {
-    let mut net = Net::write(&Spec::local(founders.into(), 100, first, FaultModel::Byzantine).unwrap());
-    net.start_all();
+/// Makes the `changes` while a client pays, and then audits the chain.
+fn under_load(net: &mut Net, changes: impl FnOnce(&mut Net)) {
     let (network, is_over) = (Network::load(&net.folder.path("")).unwrap(), AtomicBool::new(false));
     let paid = std::thread::scope(|scope| {
         let (payer, stop) = (
             scope.spawn(|| Runtime::new().unwrap().block_on(pay_until(network, &is_over))),
             StopsOnDrop(&is_over),
         );
+        changes(net);
+        drop(stop);
+        payer.join().unwrap()
+    });
+    let audit = net.folder.run("audit").done();
+    assert!(paid > 0 && number(&audit["transfers"]) >= paid, "{audit}");
+}
+
+/// Under each of two protocols, a newcomer takes the place and the accounts of a founder.
+fn replace_two_founders(founders: u16, first: &str, second: &str) -> Net {
+    let mut net = Net::write(&Spec::local(founders.into(), 100, first, FaultModel::Byzantine).unwrap());
+    net.start_all();
+    under_load(&mut net, |net| {
         for leaver in 0..2 {
-            admit(&mut net, founders + leaver);
+            admit(net, founders + leaver);
             net.folder.run(&format!("member now --retire {leaver} --successor {}", founders + leaver)).done();
             eventually(|| {
                 net.processes
@@ -106,11 +118,7 @@ fn replace_two_founders(founders: u16, first: &str, second: &str) -> Net {
                 net.folder.run(&format!("switch now --to {second} --in-blocks 3")).done();
             }
         }
-        drop(stop);
-        payer.join().unwrap()
     });
-    let audit = net.folder.run("audit").done();
-    assert!(paid > 0 && number(&audit["transfers"]) >= paid, "{audit}");
     let status =
         net.folder.await_status(|status| voters(status) == Vec::from_iter(2..u64::from(founders) + 2));
     assert_eq!(status["validators"][usize::from(founders) - 1]["name"], format!("new-{}", founders + 1));
@@ -124,6 +132,7 @@ fn a_running_client_outlasts_all_the_founders_under_hotstuff_and_raft() {
     folder.run("checkpoint --out pinned.json").done();
     folder.run("verify --genesis genesis.json --checkpoint pinned.json paid.json").done();
     assert_eq!(folder.run("account freeze 0 --member 3").json["status"], "not_held");
+    folder.run("account freeze 0 --member 0").fails(1, "its member has retired");
     folder.run("account freeze 0 --member 2").done();
 
     // `testnet` starts the newcomers too, and lets the leavers stop.
@@ -174,4 +183,27 @@ fn members_change_under_pbft_and_panel_unless_the_network_would_stall() {
     );
     folder.run("member propose again.json --retire 2").fails(1, "retired already");
     folder.run("member submit motion.json").done();
+}
+
+#[test]
+fn an_upgraded_network_changes_its_members_and_an_empty_disk_remembers_who_has_left() {
+    let net = &mut Net::unpack_of("0.6.0", "jobs");
+    net.start_all();
+    admit(net, 4);
+    let Net { processes, folder } = net;
+    folder.run("member now --retire 0 --successor 4").done();
+    eventually(|| !processes.reap().is_empty());
+    // No block is final now without the votes of validator 1 and the newcomer.
+    processes.kill(ValidatorId(2));
+    folder.run("account freeze 0 --member 4").done();
+    folder.run("audit").done();
+
+    processes.kill_all();
+    for validator in 0..2 {
+        std::fs::remove_dir_all(folder.path(format!("validator-{validator}/data"))).unwrap();
+    }
+    std::fs::remove_file(folder.path("validator-0/epochs")).unwrap();
+    folder.write("validator-0/log", "");
+    (0..2).for_each(|validator| processes.start(ValidatorId(validator)).unwrap());
+    eventually(|| folder.read("validator-0/log").contains("its member has retired"));
 }

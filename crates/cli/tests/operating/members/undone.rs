@@ -58,9 +58,16 @@ fn validators_refuse_it_without_the_sets(folder: &Folder, file: &str) {
     });
 }
 
-#[test]
-fn undoing_changes_takes_a_quorum_of_every_set_and_retires_the_newcomers_number() {
-    let net = &mut Net::start(1000);
+fn wipe(net: &Net, validators: &[u16]) {
+    for validator in validators {
+        fs::remove_dir_all(net.folder.path(format!("validator-{validator}/data"))).unwrap();
+    }
+}
+
+/// The founders admit member 4 and retire member 0, and then go back to backups from before that. The `wiped` have none.
+fn undo_two_changes(wiped: &[u16]) -> Net {
+    let mut undone = Net::start(1000);
+    let net = &mut undone;
     net.folder.run("transfer --from 0 --to 1 --amount 1").done();
     net.processes.kill_all();
     let paths = |validator| [format!("validator-{validator}/data"), format!("backup-{validator}")];
@@ -74,9 +81,10 @@ fn undoing_changes_takes_a_quorum_of_every_set_and_retires_the_newcomers_number(
     for [data, backup] in (0..4).map(|validator| paths(validator).map(|name| net.folder.path(name))) {
         fs::remove_dir_all(&data).and_then(|()| fs::rename(backup, data)).unwrap();
     }
+    wipe(net, wiped);
     start(net, &[0, 1, 2, 3]);
-    let undone = &propose(&net.folder, "undo.json", 4)["undone"];
-    assert_eq!((undone["member_sets"].as_array().unwrap().len(), &undone["next_member"]), (2, &json!(5)));
+    let lost = &propose(&net.folder, "undo.json", 4)["undone"];
+    assert_eq!((lost["member_sets"].as_array().unwrap().len(), &lost["next_member"]), (2, &json!(5)));
     validators_refuse_it_without_the_sets(&net.folder, "undo.json");
     approve(&net.folder, "undo.json", &[0, 1, 2]);
     net.folder.run("recover submit undo.json").fails(1, "approvals that it needs");
@@ -84,11 +92,27 @@ fn undoing_changes_takes_a_quorum_of_every_set_and_retires_the_newcomers_number(
     net.folder.run("recover submit undo.json").done();
     net.folder.run("transfer --from 0 --to 1 --amount 1").done();
     net.folder.await_status(|status| voters(status) == [0, 1, 2, 3]);
+    undone
+}
+
+#[test]
+fn empty_disks_that_remember_a_retirement_go_back_to_the_leavers_backup() {
+    undo_two_changes(&[1, 2, 3]);
+}
+
+#[test]
+fn empty_two() {
+    undo_two_changes(&[1, 2]);
+}
+
+#[test]
+fn undoing_changes_takes_a_quorum_of_every_set_and_retires_the_newcomers_number() {
+    let net = &mut undo_two_changes(&[]);
     admit(net, 5);
 
     // A recovery that keeps the change counts the newcomer like any other member.
     net.processes.kill_all();
-    (0..2).for_each(|validator| fs::remove_dir_all(net.folder.path(&paths(validator)[0])).unwrap());
+    wipe(net, &[0, 1]);
     start(net, &[0, 1, 2, 3, 5]);
     assert_eq!(propose(&net.folder, "keep.json", 5)["approvals_needed"], 4);
     approve(&net.folder, "keep.json", &[0, 1, 2, 5]);

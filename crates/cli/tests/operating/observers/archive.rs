@@ -215,6 +215,23 @@ fn a_missing_cut_or_altered_object_is_named_and_keeps_validators_from_pruning() 
         .fails(2, "another network");
 }
 
+#[test]
+fn an_empty_folder_in_the_archives_place_is_not_taken_for_a_new_archive() {
+    let net = &mut Net::start(1000);
+    net.folder.is_miniature = true;
+    let (folder, [vault, away]) = (&net.folder, ["vault", "away"].map(|name| net.folder.path(name)));
+    let mut archiver = Observer::start(folder, "--dir archiver --archive vault");
+    await_archived(&mut archiver, &folder.run(PAY).done());
+    fs::rename(&vault, &away).and_then(|()| fs::create_dir_all(&vault)).unwrap();
+    archiver.await_metric("archive_failing", |failing| failing == 1.0);
+    let paid = folder.run(PAY).done();
+    archiver.await_metric("archive_lag_seconds", |lag| lag >= 2.0);
+
+    fs::rename(&vault, folder.path("empty")).and_then(|()| fs::rename(&away, &vault)).unwrap();
+    await_archived(&mut archiver, &paid);
+    folder.run(AUDIT).done();
+}
+
 /// The validators have gone back to a backup, and only an observer and its archive hold the payment of 500.
 fn lose_a_payment() -> (Doomed, Observer, Value) {
     let mut doomed = Doomed::start();

@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use switchyard_api::REQUEST_BYTES_MAX;
 use switchyard_engine::wire::Message;
-use switchyard_types::{Committee, ValidatorId, encode};
+use switchyard_types::{ValidatorId, encode};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::timeout;
 
