@@ -64,8 +64,8 @@ fn wipe(net: &Net, validators: &[u16]) {
     }
 }
 
-/// The founders admit member 4 and retire member 0, and then go back to backups from before that. The `wiped` have none.
-fn undo_two_changes(wiped: &[u16]) -> Net {
+/// The founders admit member 4 and retire member 0, and then go back to backups from before that.
+fn undo_two_changes(before_start: impl FnOnce(&mut Net)) -> Net {
     let mut undone = Net::start(1000);
     let net = &mut undone;
     net.folder.run("transfer --from 0 --to 1 --amount 1").done();
@@ -81,7 +81,7 @@ fn undo_two_changes(wiped: &[u16]) -> Net {
     for [data, backup] in (0..4).map(|validator| paths(validator).map(|name| net.folder.path(name))) {
         fs::remove_dir_all(&data).and_then(|()| fs::rename(backup, data)).unwrap();
     }
-    wipe(net, wiped);
+    before_start(net);
     start(net, &[0, 1, 2, 3]);
     let lost = &propose(&net.folder, "undo.json", 4)["undone"];
     assert_eq!((lost["member_sets"].as_array().unwrap().len(), &lost["next_member"]), (2, &json!(5)));
@@ -96,18 +96,21 @@ fn undo_two_changes(wiped: &[u16]) -> Net {
 }
 
 #[test]
-fn empty_disks_that_remember_a_retirement_go_back_to_the_leavers_backup() {
-    undo_two_changes(&[1, 2, 3]);
-}
-
-#[test]
-fn empty_two() {
-    undo_two_changes(&[1, 2]);
+fn empty_disks_copy_a_leavers_backup_only_once_a_member_has_restored_it() {
+    undo_two_changes(|net| {
+        wipe(net, &[1, 2, 3]);
+        start(net, &[0, 1, 2, 3]);
+        let refusal = || net.folder.run("recover propose early.json --accept-loss").json.to_string();
+        eventually(|| refusal().contains("no link to any that holds it: 1, 2, 3"));
+        net.processes.kill_all();
+        wipe(net, &[1]);
+        copy(&net.folder, "validator-0/data", "validator-1/data");
+    });
 }
 
 #[test]
 fn undoing_changes_takes_a_quorum_of_every_set_and_retires_the_newcomers_number() {
-    let net = &mut undo_two_changes(&[]);
+    let net = &mut undo_two_changes(|_| ());
     admit(net, 5);
 
     // A recovery that keeps the change counts the newcomer like any other member.
