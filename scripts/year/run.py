@@ -32,11 +32,18 @@ class Year:
         self.clients: dict[Machine, list[Folder]] = {}
 
     def status(self) -> Json:
-        return self.cedar.attempt("status")[1]
+        status: Json = {}
+
+        def answers() -> bool:
+            status.update(self.cedar.attempt("status")[1])
+            return "validators" in status
+
+        self.world.wait_until("a validator answers", answers)
+        return status
 
     def await_all_voting(self) -> None:
         def all_vote() -> bool:
-            rows = [(row["answered"], row["state"]) for row in self.status().get("validators", [])]
+            rows = [(row["answered"], row["state"]) for row in self.status()["validators"]]
             return rows == [(True, "voting")] * len(self.members)
 
         self.world.wait_until("all validators vote", all_vote)
@@ -203,9 +210,7 @@ class Year:
             machine.install_next_release()
             self.restart(machine)
         self.carry("upgrade", f"--to {version}")
-        self.world.wait_until(
-            "it is active", lambda: self.status().get("versions", {}).get("active") == version
-        )
+        self.world.wait_until("it is active", lambda: self.status()["versions"]["active"] == version)
         self.await_all_voting()
 
     def rebuild(self) -> None:

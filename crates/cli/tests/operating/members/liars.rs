@@ -10,7 +10,7 @@ use super::{admit, under_load, voters};
 use crate::fixture::*;
 
 /// The first leader lies through an admission and an honest member's retirement, and goes on lying after its own.
-fn outlast(kind: &str, protocol: &str) -> Net {
+fn outlast(kind: &str, protocol: &str) {
     let mut net = Net::write(&Spec::local(5, 100, protocol, FaultModel::Byzantine).unwrap());
     let mut liar =
         Command::new(Path::new(env!("CARGO_BIN_EXE_switchyard")).with_file_name("switchyard-drill"));
@@ -28,7 +28,6 @@ fn outlast(kind: &str, protocol: &str) -> Net {
         let height = number(&net.folder.await_status(|status| voters(status) == [2, 3, 4, 5])["height"]);
         net.folder.await_status(|status| status["height"].as_u64() > Some(height + 10));
     });
-    net
 }
 
 #[test]
@@ -37,7 +36,6 @@ fn no_call_fails_while_members_change_around_an_equivocator() {
 }
 
 #[test]
-#[ignore]
-fn sweep() {
-    outlast(&std::env::var("KIND").unwrap(), &std::env::var("PROTOCOL").unwrap());
+fn no_call_fails_while_members_change_around_a_liar_that_combines_lawful_moves() {
+    outlast("censor+junk+rejoin+parrot", "panel");
 }

@@ -176,6 +176,9 @@ impl Download {
     pub fn step(&mut self, now: Time) -> Result<(), StoreError> {
         // Peers prove the eras before they offer a snapshot, whose pieces this release might take for false.
         self.settings.release.require(self.epochs.current().version)?;
+        if let Phase::Survey(survey) = &mut self.phase {
+            survey.renew_offers(now, self.epochs.current().epoch, &mut self.requests);
+        }
         self.phase = match std::mem::replace(&mut self.phase, Phase::Idle) {
             Phase::Survey(survey) if self.is_over(now, &survey) => {
                 let unheard = self.peers.iter().filter(|peer| survey.is_silent(*peer)).collect();

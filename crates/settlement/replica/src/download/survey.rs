@@ -10,6 +10,9 @@ use super::Requests;
 use super::wire::Reply;
 use crate::snapshot::TipProof;
 
+/// A peer that has not renewed its offer by then is taken at its first one.
+const RENEWAL_WAIT: Duration = Duration::from_secs(1);
+
 pub(super) struct Survey {
     /// Those whose answer is due, with the newest epoch known when they were asked.
     asked: BTreeMap<ValidatorId, EpochNumber>,
@@ -17,6 +20,8 @@ pub(super) struct Survey {
     offers: BTreeMap<ValidatorId, TipProof>,
     /// Those that have said anything.
     heard: ValidatorSet,
+    /// It has given up on the silent, and waits only for renewed offers.
+    is_renewing: bool,
     patience: Duration,
     pub until: Time,
 }
@@ -32,7 +37,7 @@ impl Survey {
         requests: &mut Requests,
     ) -> Self {
         let (asked, offers, heard) = Default::default();
-        let mut survey = Self { asked, offers, heard, patience, until: now + patience };
+        let mut survey = Self { asked, offers, heard, is_renewing: false, patience, until: now + patience };
         peers.iter().for_each(|peer| survey.ask(peer, own, requests));
         survey
     }
@@ -86,6 +91,16 @@ impl Survey {
         }
     }
 
+    /// After waiting out silent peers, it asks the others again. They may have removed the snapshots that they offered,
+    /// and each such failure would make the next wait longer.
+    pub fn renew_offers(&mut self, now: Time, known: EpochNumber, requests: &mut Requests) {
+        if now >= self.until && !std::mem::replace(&mut self.is_renewing, true) {
+            self.until = now + RENEWAL_WAIT;
+            let offerers = ValidatorSet::from_iter(self.offers.keys().copied());
+            offerers.iter().for_each(|peer| self.ask(peer, known, requests));
+        }
+    }
+
     /// Offers go stale, so once one `is_promising` it does not wait for as many peers as may be faulty. It
     /// does wait for an honest one, who would tell of a recovery.
     pub fn is_over(
@@ -96,11 +111,12 @@ impl Survey {
     ) -> bool {
         let will_do =
             self.heard.len() > faulty && self.offers.iter().any(|(peer, proof)| is_promising(*peer, proof));
-        self.asked.len() <= if will_do { faulty } else { 0 } || now >= self.until
+        let is_renewed = self.is_renewing && self.offers.keys().all(|peer| !self.asked.contains_key(peer));
+        self.asked.len() <= if will_do { faulty } else { 0 } || is_renewed || now >= self.until
     }
 
     pub fn is_silent(&self, peer: ValidatorId) -> bool {
-        self.asked.contains_key(&peer)
+        self.asked.contains_key(&peer) && !self.offers.contains_key(&peer)
     }
 
     pub fn into_offers(self) -> Vec<(ValidatorId, TipProof)> {
