@@ -197,14 +197,12 @@ impl<T: Queued> Door<T> {
 
     /// Takes out what the engine has room for, and what has waited too long.
     pub fn cut(&self, now: Instant) -> Cut<T> {
-        self.queues.lock().cut(self.room().unwrap_or_default(), now)
+        self.cut_after(0, now)
     }
 
-    /// One more cut, if a full batch still waits. The `first` has yet to [use its room](Self::use_room).
-    pub fn cut_after(&self, first: &Cut<T>, now: Instant) -> Option<Cut<T>> {
-        let room = self.room()?.less(first.runs.iter().flatten().map(T::bytes).sum());
-        let mut queues = self.queues.lock();
-        queues.has_full_batch().then(|| queues.cut(room, now))
+    /// The same, while earlier cuts of so many `bytes` have yet to [use their room](Self::use_room).
+    pub fn cut_after(&self, bytes: usize, now: Instant) -> Cut<T> {
+        self.queues.lock().cut(self.room().unwrap_or_default().less(bytes), now)
     }
 }
 

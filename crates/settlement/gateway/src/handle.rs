@@ -133,8 +133,7 @@ impl Gateway {
             access.flush();
         })?;
         let gateway = Self { context: context.clone(), events, server: Some(server) };
-        let intake = Intake::new(context, junk)?;
-        thread::Builder::new().name("intake".into()).spawn(move || intake.run())?;
+        Intake::start(context, junk)?;
         Ok(gateway)
     }
 

@@ -1,15 +1,19 @@
-//! The thread that checks submissions and makes batches of them.
+//! The threads that check submissions and make batches of them.
 //!
-//! It makes one batch at a time, so each stream keeps its order. While full batches queue, a helper checks every second one.
+//! One waits at the door while the others each work on a whole batch. The batches reach the engine in the order in which
+//! they were cut, so each stream keeps its order.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
+use std::{io, thread};
 
+use parking_lot::Mutex;
 use switchyard_api::Cause;
-use switchyard_door::{Cut, ROOM_POLL_INTERVAL};
+use switchyard_door::{Cut, Queued, ROOM_POLL_INTERVAL};
 use switchyard_engine::Input;
-use switchyard_parallel::{Helper, Offer};
+use switchyard_parallel::{Turn, Turns};
 use switchyard_types::*;
 
 use super::junk::are_suspect;
@@ -18,74 +22,85 @@ use super::{BEHIND, BUSY, Junk};
 use crate::Stage;
 use crate::context::Context;
 
-/// None if a submission is bad, or if there is none.
-type Checked = Option<Verified<Batch>>;
+/// Without AVX-512, a thread checks about 50,000 submissions a second. More threads would let a flood of bad signatures
+/// take the cores that ordering needs.
+const THREADS_MAX: usize = 3;
 
 pub struct Intake {
     context: Arc<Context>,
     junk: Junk,
-    checker: Helper<Checked>,
+    /// Held by the thread that waits at the door.
+    next: Mutex<NextCut>,
+    /// What has been cut, and is still being worked on.
+    bytes_in_hand: AtomicUsize,
+}
+
+struct NextCut {
+    due: Instant,
+    turns: Turns,
 }
 
 impl Intake {
-    pub fn new(context: Arc<Context>, junk: Junk) -> std::io::Result<Self> {
-        Ok(Self { context, junk, checker: Helper::start("checker")? })
+    /// Its threads end when the door closes.
+    pub fn start(context: Arc<Context>, junk: Junk) -> io::Result<()> {
+        let next = Mutex::new(NextCut { due: Instant::now(), turns: Turns::default() });
+        let intake = Arc::new(Self { context, junk, next, bytes_in_hand: AtomicUsize::new(0) });
+        let threads = thread::available_parallelism().map_or(1, usize::from).min(THREADS_MAX);
+        std::iter::repeat_n(intake, threads).try_for_each(|intake| {
+            thread::Builder::new().name("intake".into()).spawn(move || intake.run()).map(drop)
+        })
     }
 
-    pub fn run(mut self) {
-        let (context, mut due) = (self.context.clone(), Instant::now());
-        while context.door.wait(due) {
-            let now = Instant::now();
-            let first = context.door.cut(now);
-            if first.first_arrival.is_none() {
-                self.handle(first, None);
-                std::thread::sleep(ROOM_POLL_INTERVAL);
-                continue;
-            }
-            due = now + Duration::from_micros(context.batch_interval_us.load(Relaxed));
-            let second = context.door.cut_after(&first, now);
-            let batch = second.as_ref().and_then(|cut| batch_of(cut.runs.iter().flatten()));
-            let network = context.network;
-            let offer = batch.map(|batch| self.checker.offer(move || batch.clone().check(&network)));
-            self.handle(first, None);
-            if let Some(second) = second {
-                self.handle(second, offer);
-            }
+    fn run(&self) {
+        while let Some((runs, first_arrival, turn)) = self.cut() {
+            let bytes = bytes_of(&runs);
+            let suspects = self.admit(runs, &turn);
+            self.bytes_in_hand.fetch_sub(bytes, SeqCst);
+            (self.context.sources.observe)(Stage::Intake, first_arrival.elapsed());
+            self.take(suspects, |_, tickets| {
+                turn.wait();
+                tickets.into_iter().for_each(|ticket| self.junk.push(&self.context, ticket))
+            });
         }
     }
 
-    /// The `offer` is that of the check of all the cut's submissions.
-    fn handle(&mut self, Cut { runs, first_arrival, overdue }: Cut<Ticket>, offer: Option<Offer<Checked>>) {
-        let (cause, detail) =
-            self.context.door.room().map_or((Cause::Behind, BEHIND), |_| (Cause::Busy, BUSY));
-        overdue.into_iter().for_each(|ticket| ticket.refuse(self.context.refusal(cause, detail)));
-        let Some(first_arrival) = first_arrival else { return };
-        let suspects = self.admit(runs, offer);
-        (self.context.sources.observe)(Stage::Intake, first_arrival.elapsed());
-        self.take(suspects, |_, tickets| {
-            tickets.into_iter().for_each(|ticket| self.junk.push(&self.context, ticket))
-        });
+    /// Waits for the next batch's submissions, and tells when the first of them came. None once the door is closed.
+    fn cut(&self) -> Option<(Vec<Vec<Ticket>>, Instant, Turn)> {
+        let (context, mut next) = (&*self.context, self.next.lock());
+        while context.door.wait(next.due) {
+            let now = Instant::now();
+            let Cut { runs, first_arrival, overdue } =
+                context.door.cut_after(self.bytes_in_hand.load(SeqCst), now);
+            let (cause, detail) =
+                context.door.room().map_or((Cause::Behind, BEHIND), |_| (Cause::Busy, BUSY));
+            overdue.into_iter().for_each(|ticket| ticket.refuse(context.refusal(cause, detail)));
+            if let Some(first_arrival) = first_arrival {
+                next.due = now + Duration::from_micros(context.batch_interval_us.load(Relaxed));
+                self.bytes_in_hand.fetch_add(bytes_of(&runs), SeqCst);
+                return Some((runs, first_arrival, next.turns.take()));
+            }
+            thread::sleep(ROOM_POLL_INTERVAL);
+        }
+        None
     }
 
     /// Submits those that a block could include now, and returns those that look like junk.
     ///
     /// The ledger is asked once for the whole batch. If it is executing a block, the signatures are checked meanwhile.
-    fn admit(&mut self, runs: Vec<Vec<Ticket>>, offer: Option<Offer<Checked>>) -> Vec<Vec<Ticket>> {
+    fn admit(&self, runs: Vec<Vec<Ticket>>, turn: &Turn) -> Vec<Vec<Ticket>> {
         let (context, count) = (&*self.context, runs.iter().map(Vec::len).sum());
         let mut submissions = Vec::with_capacity(count);
         let mut runs: Vec<_> = runs.into_iter().map(|run| self.decode(run, &mut submissions)).collect();
-        // Two malformed submissions can make a sound one when they are joined.
-        let offer = offer.filter(|_| submissions.len() == count);
-        let checks_first = offer.is_none() && context.sources.reader.ledger().is_locked_exclusive();
+        let checks_first = context.sources.reader.ledger().is_locked_exclusive();
         let checked = checks_first.then(|| self.check(runs.iter().flatten())).flatten();
         let mut verdicts = are_suspect(context, &submissions).into_iter();
         let take_suspects =
             |run: &mut Vec<_>| Vec::from_iter(run.extract_if(.., |_| verdicts.next() == Some(true)));
         let suspects: Vec<_> = runs.iter_mut().map(take_suspects).collect();
         let is_whole = suspects.iter().all(Vec::is_empty);
-        match is_whole.then(|| checked.or_else(|| self.checker.take(offer?))).flatten() {
-            Some(batch) => self.submit(batch, runs.into_iter().flatten().collect()),
-            None => self.take(runs, |batch, tickets| self.submit(batch, tickets)),
+        match checked.filter(|_| is_whole) {
+            Some(batch) => self.submit(batch, runs.into_iter().flatten().collect(), turn),
+            None => self.take(runs, |batch, tickets| self.submit(batch, tickets, turn)),
         }
         suspects
     }
@@ -131,16 +146,18 @@ impl Intake {
         ticket.refuse(self.context.refusal(cause_of(error), error.to_string()));
     }
 
-    fn check<'a>(&self, tickets: impl Iterator<Item = &'a Ticket>) -> Checked {
+    /// None if a submission is bad, or if there is none.
+    fn check<'a>(&self, tickets: impl Iterator<Item = &'a Ticket>) -> Option<Verified<Batch>> {
         batch_of(tickets)?.check(&self.context.network)
     }
 
-    fn submit(&self, batch: Verified<Batch>, mut tickets: Vec<Ticket>) {
+    fn submit(&self, batch: Verified<Batch>, mut tickets: Vec<Ticket>, turn: &Turn) {
         // So that each submission is held once.
         let mut rest = batch.bytes().clone();
         for ticket in &mut tickets {
             ticket.submission = rest.split_to(ticket.submission.len());
         }
+        turn.wait();
         if self.context.pending.insert(batch.id(), tickets) {
             // In this order, a new word from the engine may count the batch twice for a moment, but cannot miss it.
             let bytes = batch.bytes().len();
@@ -148,6 +165,10 @@ impl Intake {
             self.context.door.use_room(bytes);
         }
     }
+}
+
+fn bytes_of(runs: &[Vec<Ticket>]) -> usize {
+    runs.iter().flatten().map(Ticket::bytes).sum()
 }
 
 fn batch_of<'a>(tickets: impl Iterator<Item = &'a Ticket>) -> Option<Batch> {
