@@ -20,6 +20,7 @@ A run took 40 s on four shared processors, with 655 payments. Three runs at once
    do not prune across it. We left this, since refusing would stop all archiving where nobody has the blocks. The manual gives the order in which to start them.
 6. **A newcomer's observer never got a snapshot,** in one of the three starved runs. Only one validator admitted it, so each survey waited out the other three. By then the offered
    snapshot was gone, and each failure doubled the wait, up to 16 s. Real snapshots can be 10 s apart, so this is not only the miniature's trouble. A survey that times out now asks for fresh offers.
+   In four starts of 6 s each, such an observer had five failed downloads and two good ones before, and four good ones after.
 
 ## What the authors had left
 
@@ -29,7 +30,7 @@ A run took 40 s on four shared processors, with 655 payments. Three runs at once
 | So do the lobby and the default buffer cap | Left. The lobby evicts strangers first and peers dial again. The cap is the same up to 64 members, and rises if it must. |
 | With an archive, a start could not free a full disk | Mended. All disks fill at about the same time when the archive is down, so this was a stall. A start without room now reads back one stretch after another. On a real full file system, the validator stayed down while the archive did, and then went from 1,140 to 504 kB and voted. |
 | An empty disk linked by the founders' keys | Mended where the file `epochs` survives. A new machine still starts from the genesis. |
-| No liars across a change on real processes | `members/liars.rs` has them. It judges by one client's calls and an audit, since the drill's checker knows only the founders. |
+| No liars across a change on real processes | `members/liars.rs` has two, and five more kinds passed it once each. It judges by one client's calls and an audit, since the drill's checker knows only the founders. |
 
 Linking by remembered keys has a price, which a trial showed. If the only backup is a leaver's, empty disks used to copy it, and now `recover propose` says that they have no link to it.
 They cannot tell that leaver from a forger. An operator can, and restores the backup on a present member's machine. We chose that one step over trusting retired keys. Restored backups still link by their own epoch.
