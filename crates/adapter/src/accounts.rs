@@ -3,7 +3,7 @@
 use foldhash::HashMap;
 use parking_lot::RwLock;
 use switchyard_client::{Cause, Proofs};
-use switchyard_types::{Account, AccountId, CurrencyId, Height};
+use switchyard_types::{Account, AccountId, CurrencyId, Generation, Height};
 
 use crate::caller::Caller;
 use crate::money::Unit;
@@ -15,22 +15,38 @@ use crate::service::Adapter;
 const REMEMBERED_MAX: usize = 14_000_000;
 
 #[derive(Default)]
-pub struct Accounts {
+pub struct Accounts(RwLock<Known>);
+
+#[derive(Default)]
+struct Known {
+    generation: Option<Generation>,
     /// None stands for another member's account.
-    known: RwLock<HashMap<AccountId, Option<OwnAccount>>>,
-    units: RwLock<Vec<Unit>>,
+    accounts: HashMap<AccountId, Option<OwnAccount>>,
+    /// The highest block at which one of them was read.
+    read_at: Height,
+    units: Vec<Unit>,
 }
 
 #[derive(Clone, Copy)]
 pub struct OwnAccount {
     pub currency: CurrencyId,
     key: Option<KeyNumber>,
+    /// It was read at a block that the index did not have yet.
+    was_ahead: bool,
 }
 
 impl Accounts {
+    /// A recovery can undo an account, a change of key or a currency. A currency's number then goes to the next one.
+    pub fn enter(&self, generation: Generation) {
+        let known = &mut *self.0.write();
+        if known.generation != Some(generation) {
+            *known = Known { generation: Some(generation), ..Known::default() };
+        }
+    }
+
     /// The account may have been given another key.
     pub fn forget_key(&self, account: AccountId) {
-        if let Some(Some(own)) = self.known.write().get_mut(&account) {
+        if let Some(Some(own)) = self.0.write().accounts.get_mut(&account) {
             own.key = None;
         }
     }
@@ -43,22 +59,33 @@ impl Adapter {
         if !caller.lists(id) {
             return Ok(None);
         }
-        if let Some(known) = self.accounts.known.read().get(&id) {
+        if let Some(known) = self.accounts.0.read().accounts.get(&id) {
             return Ok(*known);
         }
+        let generation = self.client.generation();
         match Box::pin(self.client.recent_account(id)).await {
             Err(error) if error.is_refusal(Cause::NotFound) => Ok(None),
-            read => Ok(self.remember(id, read?)),
+            read => Ok(self.remember(id, generation, read?)),
         }
     }
 
-    fn remember(&self, id: AccountId, Account { member, currency, key, .. }: Account) -> Option<OwnAccount> {
-        let own = (member == self.options.member).then(|| OwnAccount { currency, key: self.keys.find(&key) });
-        let known = &mut *self.accounts.known.write();
-        if known.len() >= REMEMBERED_MAX {
-            known.clear();
+    /// The read has begun in `generation`.
+    fn remember(&self, id: AccountId, generation: Generation, read: (Height, Account)) -> Option<OwnAccount> {
+        let (height, Account { member, currency, key, .. }) = read;
+        let was_ahead = !self.progress.borrow().has(generation, height);
+        let own = (member == self.options.member).then(|| OwnAccount {
+            currency,
+            key: self.keys.find(&key),
+            was_ahead,
+        });
+        let known = &mut *self.accounts.0.write();
+        if known.accounts.len() >= REMEMBERED_MAX {
+            known.accounts.clear();
         }
-        known.insert(id, own);
+        if self.client.generation() == generation {
+            known.accounts.insert(id, own);
+            known.read_at = known.read_at.max(height);
+        }
         own
     }
 
@@ -79,18 +106,27 @@ impl Adapter {
         Ok(None)
     }
 
-    pub async fn key_for(&self, caller: &Caller, id: AccountId) -> Result<KeyNumber> {
-        if let Some(key) = self.own(caller, id).await?.key {
-            return Ok(key);
+    /// The account's key. Unless the index is known to have all that earlier keys have paid, also the block up to which they may have.
+    pub async fn key_for(&self, caller: &Caller, id: AccountId) -> Result<(KeyNumber, Option<Height>)> {
+        let mut own = Some(self.own(caller, id).await?).filter(|own| own.key.is_some());
+        if own.is_none() {
+            let generation = self.client.generation();
+            own = self.remember(
+                id,
+                generation,
+                Box::pin(self.client.latest_account(id, Proofs::Checked)).await?,
+            );
         }
-        let (_, latest) = Box::pin(self.client.latest_account(id, Proofs::Checked)).await?;
-        let missing =
-            || Kind::Forbidden.because(format!("adapter.toml does not list the key of account {id}"));
-        self.remember(id, latest).and_then(|own| own.key).ok_or_else(missing)
+        let Some(OwnAccount { key: Some(key), was_ahead, .. }) = own else {
+            return Err(
+                Kind::Forbidden.because(format!("adapter.toml does not list the key of account {id}"))
+            );
+        };
+        Ok((key, was_ahead.then(|| self.accounts.0.read().read_at)))
     }
 
     pub async fn unit(&self, currency: CurrencyId) -> Result<Unit> {
-        let known = self.accounts.units.read().get(usize::from(currency.0)).copied();
+        let known = self.accounts.0.read().units.get(usize::from(currency.0)).copied();
         match known {
             Some(unit) => Ok(unit),
             None => self.read_unit(currency).await,
@@ -98,9 +134,13 @@ impl Adapter {
     }
 
     pub async fn read_unit(&self, currency: CurrencyId) -> Result<Unit> {
+        let generation = self.client.generation();
         let units: Vec<_> = Box::pin(self.client.currencies()).await?.iter().map(Unit::of).collect();
         let unit = units.get(usize::from(currency.0)).copied();
-        *self.accounts.units.write() = units;
+        let known = &mut *self.accounts.0.write();
+        if self.client.generation() == generation {
+            known.units = units;
+        }
         unit.ok_or_else(|| Kind::Unavailable.because(format!("there is no currency {currency} now")))
     }
 

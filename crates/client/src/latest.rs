@@ -73,12 +73,12 @@ impl Client {
 
     /// As [`Self::latest_account`] without proofs, but the state may be a few blocks old or may have been undone. The validator
     /// then need not ask its peers, so this suits what seldom or never changes, such as the currency.
-    pub async fn recent_account(&self, id: AccountId) -> Result<Account, Error> {
+    pub async fn recent_account(&self, id: AccountId) -> Result<(Height, Account), Error> {
         let ask = |client, ids| request_word(client, ids, true);
         let word = self.shared.latest.recent.join(self, self.preferred_for(&[id]), &[id], ask).await?;
         match word.account(id) {
-            Some(account) => Ok(account),
-            None => Ok(Box::pin(self.latest_accounts(&[id])).await?.accounts[0]),
+            Some(account) => Ok((word.height, account)),
+            None => Box::pin(self.latest_account(id, Proofs::Checked)).await,
         }
     }
 

@@ -30,6 +30,12 @@ pub enum Progress {
     Stuck(Problem),
 }
 
+impl Progress {
+    pub fn has(&self, generation: Generation, height: Height) -> bool {
+        matches!(self, Self::At(its, tip) if *its == generation && *tip >= height)
+    }
+}
+
 /// Why the follower has to begin again.
 enum Stop {
     Recovery,
@@ -92,6 +98,7 @@ impl Adapter {
         if self.client.generation() != generation {
             return Err(Stop::Recovery);
         }
+        self.accounts.enter(generation);
         let mut due = Instant::now();
         loop {
             self.progress.send_replace(Progress::At(generation, Height(feed.next_height().0 - 1)));
@@ -133,7 +140,7 @@ impl Adapter {
         let mut progress = self.progress.subscribe();
         loop {
             match &*progress.borrow_and_update() {
-                Progress::At(its, tip) if *its == generation && *tip >= height => return Ok(true),
+                now if now.has(generation, height) => return Ok(true),
                 Progress::Stuck(problem) => return Err(problem.clone()),
                 _ if self.client.generation() != generation => return Ok(false),
                 _ => {}

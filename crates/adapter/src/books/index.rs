@@ -12,10 +12,11 @@ use crate::database::{self, Readers, decode};
 use crate::problem::Result;
 use crate::tag::Tag;
 
+const SETTINGS: &str =
+    "PRAGMA synchronous = NORMAL; PRAGMA cache_size = -262144; PRAGMA wal_autocheckpoint = 32768";
 /// Keys and tags are random, so each insertion rewrites a page of its index. Hence those hold only 8 bytes of a hash, and a
 /// line is in as few of them as possible.
-const SETUP: &str = "
-    PRAGMA synchronous = NORMAL; PRAGMA cache_size = -262144; PRAGMA wal_autocheckpoint = 32768;
+const TABLES: &str = "
     CREATE TABLE IF NOT EXISTS span (owner TEXT NOT NULL, base INTEGER NOT NULL, tip INTEGER NOT NULL, bookmark TEXT);
     CREATE TABLE IF NOT EXISTS blocks (height INTEGER PRIMARY KEY, bookmark TEXT NOT NULL);
     CREATE TABLE IF NOT EXISTS lines (place INTEGER PRIMARY KEY, key INTEGER, tag INTEGER, hold INTEGER, line BLOB NOT NULL);
@@ -60,10 +61,12 @@ impl Index {
         member: ValidatorId,
     ) -> Result<(Self, IndexWriter), FileError> {
         let (path, owner) = (data.join("index.db"), format!("member {member} of network {network}"));
-        let writer = database::open(&path, SETUP)?;
+        let tables = format!(
+            "{TABLES}; INSERT INTO span SELECT '{owner}', 0, 0, NULL WHERE NOT EXISTS (SELECT * FROM span)"
+        );
+        let writer = database::open(&path, SETTINGS, &tables)?;
         let found: String = writer
-            .execute("INSERT INTO span SELECT ?, 0, 0, NULL WHERE NOT EXISTS (SELECT * FROM span)", [&owner])
-            .and_then(|_| writer.query_row("SELECT owner FROM span", [], |row| row.get(0)))
+            .query_row("SELECT owner FROM span", [], |row| row.get(0))
             .map_err(database::damaged(&path))?;
         if found != owner {
             return Err(FileError::new(data, format!("it belongs to {found}, so give another --dir")));
@@ -208,5 +211,5 @@ fn prune(transaction: &Transaction, keep_from: Timestamp, ample_lines: usize) ->
 fn commit(transaction: Transaction, tip: Height, bookmark: &Bookmark) -> Result<()> {
     let sql = "UPDATE span SET base = min(base, ?1), tip = ?1, bookmark = ?2";
     transaction.prepare_cached(sql)?.execute(params![tip.0 as i64, bookmark.to_string()])?;
-    Ok(transaction.commit()?)
+    Ok(database::commit(transaction)?)
 }

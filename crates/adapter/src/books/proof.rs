@@ -70,7 +70,9 @@ impl Adapter {
     pub async fn proof(&self, caller: &Caller, height: Height, index: u32) -> Result<Proof> {
         let missing =
             || Kind::NotFound.because(format!("block {height} has no line {index} that concerns you"));
-        if height > self.client.height_seen() && height > self.client.latest_header().await?.height {
+        if height == Height(0)
+            || height > self.client.height_seen() && height > self.client.latest_header().await?.height
+        {
             return Err(missing());
         }
         let proved = self.client.line_at(height, index).await?.ok_or_else(missing)?;

@@ -8,13 +8,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use switchyard_types::*;
 
-use super::inbox::Letter;
+use super::inbox::{Letter, Proved};
 use super::message::{self, Instruction, Message, Origin};
 use crate::books::booked::Booked;
 use crate::books::proof::Proof;
 use crate::caller::Caller;
 use crate::paying::claims::Subject;
 use crate::paying::holds::{KnownHold, rejection};
+use crate::paying::payments::is_same;
 use crate::problem::{Kind, Result, require};
 use crate::service::Adapter;
 use crate::tag::Tag;
@@ -36,7 +37,9 @@ pub struct Certified(Mutex<BTreeMap<Height, Arc<Verified<Finality>>>>);
 impl Adapter {
     /// Puts the message into the inbox, once. If it is its payer's own but does not fit its hold, that is rejected at once.
     pub(super) async fn receive(&self, Delivery { proof, salt, message }: Delivery) -> Result<()> {
-        let (booked, anyone) = (self.check_receipt(&proof)?, &Caller::of_all_accounts());
+        let (proved @ Proved { booked, .. }, anyone) =
+            (&self.check_receipt(&proof)?, &Caller::of_all_accounts());
+        require!(proved.stands(&self.client), Forbidden, "a recovery has undone this payment");
         require!(booked.outcome.is_success(), Forbidden, "the ledger has refused this payment");
         self.own(anyone, booked.line.transfer.to).await?;
         let instruction = match message::decode(message.as_bytes(), &mut Origin::default())? {
@@ -45,8 +48,8 @@ impl Adapter {
         };
         let is_its_message = Tag::has_digest(&booked.line.detail, instruction.digest(&salt));
         require!(is_its_message, Forbidden, "the receipt is that of another message");
-        let filed = self.file(&booked, &instruction, &salt).await;
-        if let Some((problem, hold)) = filed.as_ref().err().zip(KnownHold::placed_by(&booked))
+        let filed = self.file(proved, &instruction, &salt).await;
+        if let Some((problem, hold)) = filed.as_ref().err().zip(KnownHold::placed_by(booked))
             && problem.kind.is_refusal()
         {
             Box::pin(self.answer(anyone, &hold, rejection(problem.kind.reason())?)).await?;
@@ -54,10 +57,11 @@ impl Adapter {
         filed
     }
 
-    async fn file(&self, booked: &Booked, instruction: &Instruction, salt: &[u8; 32]) -> Result<()> {
+    async fn file(&self, proved: &Proved, instruction: &Instruction, salt: &[u8; 32]) -> Result<()> {
+        let booked = &proved.booked;
         let (payee, tag) = (booked.line.transfer.to, Tag(booked.line.detail.tag.unwrap_or_default()));
         let _claim = self.claims.take(Subject::Delivery(tag)).await?;
-        let filed = self.iso.inbox.with_tag(tag)?;
+        let filed = Vec::from_iter(self.iso.inbox.with_tag(tag)?.into_iter().map(|its| its.booked));
         if filed.contains(booked) {
             return Ok(());
         }
@@ -65,7 +69,8 @@ impl Adapter {
         let (_, until) = booked.placed_hold().unwrap_or_default();
         let fits = instruction.line(&self.iso.directory, unit, salt, until)? == booked.line;
         require!(fits, Mismatch, "the line has other accounts or another amount than its message");
-        // A bank answers by UETR, so only one hold may have that. The other may have been undone by a recovery.
+        // A bank answers by UETR, so only one hold may have that. One that a recovery has undone may come
+        // again, but unchanged, since the bank may still answer its first message.
         let is_rival = |other: &Booked| {
             other != booked && other.placed_hold().is_some() && other.line.transfer.to == payee
         };
@@ -74,35 +79,51 @@ impl Adapter {
             let is_first = |other: &Booked| {
                 filed.contains(other) || (other.height, other.index) < (booked.height, booked.index)
             };
+            let is_changed = filed.iter().any(|other| is_rival(other) && !is_same(&other.line, &booked.line));
             require!(
-                !standing.iter().any(|other| is_rival(other) && is_first(other)),
+                !is_changed && !standing.iter().any(|other| is_rival(other) && is_first(other)),
                 Conflict,
                 "another payment has this UETR"
             );
         }
-        self.iso.inbox.add(Letter { booked: booked.clone(), message: instruction.alone() }).await
+        self.iso.inbox.add(Letter { proved: proved.clone(), message: instruction.alone() }).await
     }
 
-    fn check_receipt(&self, proof: &Proof) -> Result<Booked> {
+    /// An adapter that has just started knows of none, and so cannot tell which of its letters stand.
+    pub(super) async fn hear_of_recoveries(&self) -> Result<()> {
+        if self.client.height_seen() == Height(0) {
+            Box::pin(self.client.latest_header()).await?;
+        }
+        Ok(())
+    }
+
+    fn check_receipt(&self, proof: &Proof) -> Result<Proved> {
         let ((height, finality), certified) = (proof.block(), &self.iso.certified.0);
         let invalid = |error| Kind::Forbidden.because(format!("the receipt is not valid: {error}"));
+        let check = |verified: &Verified<Finality>| {
+            let booked = proof.check(verified).map_err(invalid)?;
+            let generation = verified.header(height).and_then(|header| header.generation);
+            let generation =
+                generation.ok_or_else(|| Kind::Forbidden.because("the receipt is of an earlier version"))?;
+            Ok(Proved { generation: generation.mark(), booked })
+        };
         let known = certified
             .lock()
             .get(&height)
             .filter(|known| known.header(height) == finality.header(height))
             .cloned();
         if let Some(known) = known {
-            return proof.check(&known).map_err(invalid);
+            return check(&known);
         }
         let epochs = self.client.epochs();
         let is_known = finality.headers.iter().all(|header| header.epoch <= epochs.current().config.number);
         require!(is_known, Unavailable, "the adapter has not reached the receipt's epoch yet");
         let verified = Arc::new(finality.clone().check(&epochs).map_err(invalid)?);
-        let (booked, certified) = (proof.check(&verified).map_err(invalid)?, &mut *certified.lock());
+        let (proved, certified) = (check(&verified)?, &mut *certified.lock());
         certified.insert(height, verified);
         if certified.len() > CERTIFIED_BLOCKS_MAX {
             certified.pop_first();
         }
-        Ok(booked)
+        Ok(proved)
     }
 }

@@ -76,6 +76,7 @@ pub struct Mention {
     pub ids: Ids,
     pub payer: Option<String>,
     pub payee: Option<String>,
+    pub amount: Option<Decimal>,
     pub status: String,
     pub reason: String,
 }
@@ -211,7 +212,9 @@ fn mentions<'a>(root: Element<'a>, are_answers: bool) -> Result<Vec<Mention>> {
     };
     // Several groups say nothing about any one transaction.
     let (header, group) = (root.at("GrpHdr")?, root.at(group).unwrap_or(Element(None)));
-    let (group_origin, group_status) = (origin_in(group)?, id(group, "GrpSts")?);
+    let reason_in = |it: Element| it.all("StsRsnInf").next().map(|first| id(first, "Rsn/Cd")).transpose();
+    let (group_origin, group_status, group_reason) =
+        (origin_in(group)?, id(group, "GrpSts")?, reason_in(group)?);
     let read = |one: Element<'a>| {
         Ok(Mention {
             origin: Some(origin_in(one.at("OrgnlGrpInf")?)?)
@@ -220,8 +223,9 @@ fn mentions<'a>(root: Element<'a>, are_answers: bool) -> Result<Vec<Mention>> {
             ids: ids(one, "Orgnl")?,
             payer: party(one, header, payer_role, &["OrgnlTxRef/DbtrAgt"])?,
             payee: party(one, header, payee_role, &["OrgnlTxRef/CdtrAgt"])?,
+            amount: one.text("OrgnlTxRef/IntrBkSttlmAmt")?.as_deref().map(Decimal::parse).transpose()?,
             status: one.text("TxSts")?.unwrap_or(group_status.clone()),
-            reason: one.all("StsRsnInf").next().map(|its| id(its, "Rsn/Cd")).transpose()?.unwrap_or_default(),
+            reason: reason_in(one)?.or(group_reason.clone()).unwrap_or_default(),
         })
     };
     transactions(root, element)?.into_iter().map(read).collect()

@@ -149,8 +149,9 @@ async fn get_inbox(
             cursor.parse().map_err(|_| Kind::Malformed.because("`after` is not a cursor of the inbox"))?
         }
     };
-    let (letters, cursor) = adapter.iso.inbox.page(&caller, after, query.wait()).await?;
-    let letter = |inbox::Letter { booked, message }| Letter {
+    adapter.hear_of_recoveries().await?;
+    let (letters, cursor) = adapter.iso.inbox.page(&adapter.client, &caller, after, query.wait()).await?;
+    let letter = |inbox::Letter { proved: inbox::Proved { booked, .. }, message }| Letter {
         message,
         tag: Tag(booked.line.detail.tag.unwrap_or_default()).to_string(),
         hold: booked.placed_hold().map(|(id, _)| id.to_string()),

@@ -82,7 +82,7 @@ impl Adapter {
         answer: HoldAnswer,
     ) -> Result<(HoldState, bool)> {
         let Hold { id, payee, amount, state, .. } = known.hold;
-        let signer = &*self.keys.get(self.key_for(caller, payee).await?).signer;
+        let signer = &*self.keys.get(self.key_for(caller, payee).await?.0).signer;
         let fits = !matches!(answer, HoldAnswer::Accept(Some(part)) if part > amount);
         require!(fits, ExceedsOriginal, "no more than the held amount can be accepted");
         let latest = || async { Box::pin(self.hold(caller, id)).await.map(|(known, _)| known.hold.state) };

@@ -7,7 +7,10 @@ use switchyard_types::limits::REFERENCE_BYTES_MAX;
 use switchyard_types::*;
 
 use super::claims::Subject;
+use super::keys::KeyNumber;
 use super::sender::Included;
+use super::tenure::Tenure;
+use crate::books::index::Index;
 use crate::books::payment::Payment;
 use crate::caller::Caller;
 use crate::config::HISTORY_DAYS;
@@ -32,10 +35,13 @@ impl Adapter {
         loop {
             let mut claims = vec![self.claims.take(Subject::Key(key)).await?];
             // Only a look-up during the tenure shows that the key is unused.
-            let tenure = self.tenure().await;
-            if tenure.is_err() || self.index.payment(caller, key)?.is_some() {
+            let licence = self.licence(caller, line.transfer.from, unit).await;
+            if licence.is_err() || self.index.payment(caller, key)?.is_some() {
                 drop(claims);
-                if let Some(payment) = self.read_fresh(|index| index.payment(caller, key)).await? {
+                // A caller that has been given more accounts may find another's payment under the key before its own.
+                let payer = Caller::of_account(line.transfer.from);
+                let earlier = |index: &Index| Ok(index.payment(&payer, key)?.or(index.payment(caller, key)?));
+                if let Some(payment) = self.read_fresh(earlier).await? {
                     let is_repeat = is_same(&payment.first.line, line);
                     require!(
                         is_repeat,
@@ -44,10 +50,10 @@ impl Adapter {
                     );
                     return Ok(Paid { payment, receipt: None });
                 }
-                tenure?;
+                licence?;
                 continue;
             }
-            let (tenure, signing_key) = (tenure?, self.key_for(caller, line.transfer.from).await?);
+            let (tenure, signing_key) = licence?;
             if let Some(original) = line.detail.tag.filter(|_| line.detail.is_return).map(Tag) {
                 claims.push(self.claims.take(Subject::ReturnsOf(original)).await?);
                 match self.require_returnable(original, &line.transfer, unit).await {
@@ -67,6 +73,26 @@ impl Adapter {
                     unit.code()
                 );
                 return Ok(Paid { payment: Payment { first: booked, end: None }, receipt: Some(receipt) });
+            }
+        }
+    }
+
+    /// What it takes to pay from an account. The index then has all that any other adapter has paid from it.
+    async fn licence(
+        &self,
+        caller: &Caller,
+        from: AccountId,
+        unit: Unit,
+    ) -> Result<(Arc<Tenure>, KeyNumber)> {
+        loop {
+            let tenure = self.tenure().await?;
+            let is_unchanged = self.unit_named(caller, from, unit.code()).await? == unit;
+            require!(is_unchanged, Unavailable, "a recovery has changed the currency of account {from}");
+            // The fences say nothing of an adapter that had the account under another key after this tenure began.
+            let (key, since) = self.key_for(caller, from).await?;
+            match since {
+                Some(height) if !self.reach(tenure.generation, height).await? => _ = tenure.ended().await,
+                _ => return Ok((tenure, key)),
             }
         }
     }
@@ -105,7 +131,7 @@ impl Adapter {
 }
 
 /// A repeat of a hold has a later deadline, and the first one stands.
-fn is_same(first: &Line, repeat: &Line) -> bool {
+pub fn is_same(first: &Line, repeat: &Line) -> bool {
     let action = |line: &Line| Action::Lines(vec![line.clone()]).without_deadlines().into_owned();
     action(first) == action(repeat)
 }

@@ -22,8 +22,9 @@ use crate::database::{self, decode};
 use crate::problem::{Kind, Problem, Result};
 use crate::service::Adapter;
 
-const SETUP: &str = "PRAGMA synchronous = FULL;
-    CREATE TABLE IF NOT EXISTS signed (number INTEGER PRIMARY KEY, submissions BLOB NOT NULL)";
+const SETTINGS: &str = "PRAGMA synchronous = FULL";
+const TABLES: &str =
+    "CREATE TABLE IF NOT EXISTS signed (number INTEGER PRIMARY KEY, submissions BLOB NOT NULL)";
 /// A longer submission saves little more, and the receipt of each of its lines takes longer to make.
 const SUBMISSION_LINES_MAX: usize = 100;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -63,7 +64,7 @@ impl Drop for Stored {
 impl Sender {
     pub fn open(data: &Path, client: Client) -> Result<Self, FileError> {
         let path = data.join("signed.db");
-        let mut connection = database::open(&path, SETUP)?;
+        let mut connection = database::open(&path, SETTINGS, TABLES)?;
         let (runtime, (finish, finished)) = (Handle::current(), mpsc::channel());
         let mut unfinished = Vec::new();
         for (number, submissions) in read_all(&connection).map_err(database::damaged(&path))? {
@@ -171,7 +172,7 @@ fn store(
     }
     let number =
         transaction.prepare_cached("INSERT INTO signed VALUES (NULL, ?)")?.insert([encode(&signed)])?;
-    transaction.commit().map(|()| number)
+    database::commit(transaction).map(|()| number)
 }
 
 /// Once the tenure has ended, the claims can go: the next one begins only when the index shows what became of these lines.

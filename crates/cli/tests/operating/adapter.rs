@@ -1,12 +1,17 @@
 //! A bank's adapter across a recovery that undoes its payments and its fences.
 
+#[path = "../paying/adapter/messages.rs"]
+mod messages;
 #[allow(dead_code, reason = "the payers' tests use the rest")]
 #[path = "../paying/adapter/service.rs"]
 mod service;
 
 use serde_json::json;
+use switchyard_harness::ports::Host;
 
+use self::messages::*;
 use self::service::Adapter;
+use crate::fixture::Net;
 use crate::given_up::{ALL, Doomed};
 
 #[test]
@@ -47,4 +52,75 @@ fn an_adapter_forgets_what_a_loss_has_undone_and_pays_it_once_more() {
         assert_eq!(adapter.follow(&mut "0".into()).len(), 3);
     }
     assert_eq!(doomed.run("balance 9").done()["balance"], 1006);
+}
+
+#[test]
+fn messages_and_currencies_that_a_loss_has_undone_are_forgotten_and_a_pause_uses_no_key() {
+    let mut doomed = Doomed::of(Net::start(10_000));
+    doomed.run("currency now --code EUR --issuer 0 --existing-money").done();
+    let port = Host::free_on_loopback(1).unwrap()[0].port;
+    let address = |member: u16| format!("127.0.0.1:{}", port + member - 2);
+    let directory = [(2, "AAAADEFF"), (3, "BBBBFRPP")].map(|(member, bic)| {
+        format!("[[banks]]\nbic = '{bic}'\naccounts.EUR = {member}\nadapter = 'http://{}'\n", address(member))
+    });
+    let start =
+        |doomed: &Doomed, member: u16| {
+            let (folder, address) = (&doomed.net.folder, address(member));
+            std::fs::create_dir_all(folder.path(member.to_string())).unwrap();
+            folder.write(&format!("{member}/directory.toml"), &directory.concat());
+            folder.write(&format!("{member}/adapter.toml"), "instant_seconds = 900");
+            Adapter::start(folder.command(&format!(
+                "adapter --member {member} --dir {member} --listen {address} --timeout 100"
+            )))
+        };
+    let (a, b) = (start(&doomed, 2), start(&doomed, 3));
+    let inbox = |bank: &Adapter, query: &str| bank.get(&format!("/v1/iso20022/inbox?{query}")).json(200);
+    let letters = |bank: &Adapter| inbox(bank, "after=0")["letters"].as_array().unwrap().len();
+    let deliver = |kind, number| {
+        let (payer, cursor) = (a.http.clone(), inbox(&b, "after=0")["cursor"].take());
+        let paying = std::thread::spawn(move || send(&payer, &message(kind, number)));
+        (paying, inbox(&b, &format!("after={}&wait=60", cursor.as_str().unwrap()))["letters"][0].take())
+    };
+    let add_currency = |doomed: &Doomed, code: &str| {
+        let added = doomed.run(&format!("currency now --code {code} --issuer 2")).done();
+        assert_eq!(a.get(&format!("/v1/accounts/{}", added["account"])).json(200)["currency"], code[..3]);
+    };
+
+    let (kept, letter) = deliver("008", 1);
+    doomed.back_up(&letter["height"]);
+    expect(&send(&b, &message("002", 1)), "<TxSts>ACSC<");
+    expect(&kept.join().unwrap(), SETTLED);
+    let (undone, _) = deliver("008", 2);
+    expect(&send(&b, &message("002", 2)), "<TxSts>ACSC<");
+    expect(&undone.join().unwrap(), SETTLED);
+    expect(&deliver("009", 3).0.join().unwrap(), "<TxSts>ACSC<");
+    deliver("008", 4);
+    add_currency(&doomed, "CHF");
+
+    doomed.recover(&ALL);
+    expect(&send(&a, &message("028", 1)), "<TxSts>PDNG<");
+    expect(&send(&a, &message("028", 2)), "</OrgnlUETR><StsRsnInf><Rsn><Cd>NOOR<");
+    expect(&send(&b, &message("004", 1)), &rejected("NOOR"));
+    assert_eq!(letters(&b), 1);
+    expect(&send(&b, &message("002", 1)), "</OrgnlUETR><StsRsnInf><Rsn><Cd>NARR</Cd></Rsn><AddtlInf>paused");
+    expect(&send(&b, &message("002", 2)), "</OrgnlUETR><StsRsnInf><Rsn><Cd>NOOR<");
+    for (kind, number) in [("008", 2), ("009", 3)] {
+        expect(
+            &send(&a, &message(kind, number)),
+            "PDNG</TxSts><StsRsnInf><Rsn><Cd>NARR</Cd></Rsn><AddtlInf>paused",
+        );
+    }
+
+    doomed.run("currency resume EUR").done();
+    expect(&send(&a, &message("008", 4).replace("10.50", "0.01")), &rejected("AM05"));
+    let repeats = [deliver("008", 2).0, deliver("009", 3).0];
+    [1, 2].iter().for_each(|number| expect(&send(&b, &message("002", *number)), "<TxSts>ACSC<"));
+    repeats.into_iter().for_each(|paying| expect(&paying.join().unwrap(), "<TxSts>ACSC<"));
+    expect(&send(&a, &message("008", 1)), REPEATED);
+    assert_eq!(doomed.run("balance 3").done()["balance"], 10_000 + 3 * 1050);
+
+    // It gets the number that the francs had.
+    add_currency(&doomed, "JPY:0");
+    drop(b);
+    assert_eq!(letters(&start(&doomed, 3)), 3);
 }

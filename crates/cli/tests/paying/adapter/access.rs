@@ -62,7 +62,13 @@ fn a_caller_reaches_only_its_own_accounts_and_a_web_page_none() {
     y.pay("k", &order(40, 3, "1")).fails(403, "forbidden");
     y.get("/v1/payments/k").fails(404, "not_found");
     y.get(&format!("/v1/receipts/{}/{}", paid["height"], paid["index"])).fails(404, "not_found");
-    for path in ["/v1/accounts/40", "/v1/accounts/3", "/v1/accounts/40/statement?since=2020-01-01"] {
+    for path in [
+        "/v1/accounts/40",
+        "/v1/accounts/3",
+        "/v1/accounts/40/statement?since=2020-01-01",
+        "/v1/iso20022/accounts/40/statement?since=2020-01-01",
+        "/v1/iso20022/accounts/40/notifications",
+    ] {
         y.get(path).fails(403, "forbidden");
     }
     assert_eq!(y.get("/v1/tags/k").json(200)["entries"], json!([]));
@@ -79,4 +85,10 @@ fn a_caller_reaches_only_its_own_accounts_and_a_web_page_none() {
     let accept = format!("/v1/holds/{}/accept", held["hold"].as_str().unwrap());
     x.put(&accept, &json!({})).fails(403, "forbidden");
     assert_eq!(y.put(&accept, &json!({})).json(200)["status"], "settled");
+
+    drop(bank);
+    folder.write("bank/adapter.toml", &folder.read("bank/adapter.toml").replace("3, 100-999", "all"));
+    let bank = start_adapter(folder, 0, "bank");
+    let widened = bank.trusting(certificate.der()).with("authorization", &bearer("y"));
+    assert_eq!(widened.pay("k", &order(900, 3, "2")).json(200)["repeat"], true);
 }

@@ -7,36 +7,11 @@ use switchyard_harness::ports::Host;
 use switchyard_types::{Outcome, Receipt, encode};
 
 use super::access::{bearer, write_credentials};
+use super::messages::*;
 use super::service::{Adapter, Http};
 use super::start_net;
 use crate::fixture::Folder;
 use crate::{OPENING, balance};
-
-const SETTLED: &str = "<TxSts>ACSC</TxSts><Fctv";
-const REPEATED: &str = "<TxSts>ACSC</TxSts><StsRsnInf><AddtlInf>This repeats";
-
-/// The sample message of this `kind`, with the UETR that ends in `number`.
-fn message(kind: &str, number: u32) -> String {
-    let sample = std::fs::read_to_string(format!("../adapter/samples/pacs.{kind}.xml")).unwrap();
-    sample.replace("-000000000000", &format!("-{number:012}"))
-}
-
-fn rejected(reason: &str) -> String {
-    format!("Sts>RJCT</TxSts><StsRsnInf><Rsn><Cd>{reason}<")
-}
-
-/// With `ADAPTER_MESSAGES`, each message that an adapter has written is saved in that folder, for a check against ISO's schemas.
-#[track_caller]
-fn expect(written: &str, part: &str) {
-    if let Ok(folder) = std::env::var("ADAPTER_MESSAGES") {
-        std::fs::write(format!("{folder}/{}.xml", rand::random::<u64>()), written).unwrap();
-    }
-    assert!(written.contains(part), "no {part} in {written}");
-}
-
-fn send(to: &Http, message: &str) -> String {
-    to.call("POST", "/v1/iso20022/messages", message.as_bytes()).map(|reply| reply.body).unwrap_or_default()
-}
 
 struct Banks<'a> {
     folder: &'a Folder,
@@ -109,6 +84,7 @@ fn an_instant_payment_is_accepted_rejected_timed_out_or_returned() {
     let net = start_net();
     let mut banks = Banks::start(&net.folder);
     it_is_accepted_once(&banks);
+    a_payee_is_never_told_that_its_payment_is_unknown(&banks);
     it_is_rejected(&banks);
     it_is_returned_once(&banks);
     a_delivery_must_agree_with_its_receipt(&banks);
@@ -134,6 +110,23 @@ fn an_instant_payment_is_accepted_rejected_timed_out_or_returned() {
     expect(&banks.b.get(&path).body, "<EndToEndId>&lt;/Ntry&gt;&amp;</EndToEndId><TxId>0000");
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "a delivered message is lost")]
+fn a_delivered_message_outlasts_the_loss_of_the_database() {
+    let net = start_net();
+    let mut banks = Banks::start(&net.folder);
+    while send(&banks.a, &message("009", 1)).contains("undelivered") {}
+    banks.lose(1);
+    banks.restart(1);
+    let is_kept = inbox_end(&banks.b) != "0";
+    // The payer can mend that by a repeat.
+    while send(&banks.a, &message("009", 1)).contains("undelivered") {}
+    expect(&next_letter(&banks.b, "0"), "FUNDING-1");
+    assert_eq!(balance(&net.folder, 1), OPENING + 1050);
+    assert!(is_kept, "a delivered message is lost");
+}
+
 fn it_is_accepted_once(banks: &Banks) {
     let [letter, payee, payer] = banks.pay(&message("008", 1), &message("002", 1));
     expect(&letter, "<Nm>Bäckerei &amp; Café</Nm>");
@@ -141,6 +134,11 @@ fn it_is_accepted_once(banks: &Banks) {
     expect(&payer, SETTLED);
     expect(&send(&banks.a, &message("008", 1)), REPEATED);
     expect(&send(&banks.b, &message("002", 1)), REPEATED);
+    for (amount, reply) in [("10.5", REPEATED), ("9000", "</OrgnlUETR><StsRsnInf><Rsn><Cd>AM09<")] {
+        let named =
+            format!("</TxSts><OrgnlTxRef><IntrBkSttlmAmt Ccy='EUR'>{amount}</IntrBkSttlmAmt></OrgnlTxRef>");
+        expect(&send(&banks.b, &message("002", 1).replace("</TxSts>", &named)), reply);
+    }
     expect(&send(&banks.b, &message("002", 1).replace("ACCP", "RJCT")), "<TxSts>ACSC<");
     expect(&send(&banks.a, &message("008", 1).replace("Flour Mill", "Another")), &rejected("AM05"));
     expect(&send(&banks.a, &message("028", 1)), SETTLED);
@@ -149,10 +147,31 @@ fn it_is_accepted_once(banks: &Banks) {
     expect(&send(&banks.a, &message("028", 99)), "</OrgnlUETR><StsRsnInf><Rsn><Cd>NOOR<");
 }
 
+fn agent(role: &str, bic: &str) -> String {
+    format!("<{role}><FinInstnId><BICFI>{bic}</BICFI></FinInstnId></{role}>")
+}
+
+fn a_payee_is_never_told_that_its_payment_is_unknown(Banks { a, b, .. }: &Banks) {
+    let ask = |whom| {
+        let agents = agent("InstgAgt", "BBBBFRPP") + &agent("InstdAgt", whom);
+        send(b, &message("028", 1).replace("</GrpHdr>", &(agents + "</GrpHdr>")))
+    };
+    expect(&ask("AAAADEFF"), SETTLED);
+    // It may mean the next leg of the chain, which it has not paid.
+    expect(&ask("CCCCITMM"), "</OrgnlUETR><StsRsnInf><Rsn><Cd>CH21<");
+    expect(&send(b, &message("028", 1)), "</OrgnlUETR><StsRsnInf><Rsn><Cd>CH21<");
+    let by_id = message("028", 1).replace("UETR", "TxId").replace("5b0e7c1a-", "");
+    let by_id = by_id.replace("</GrpHdr>", &(agent("InstgAgt", "AAAADEFF") + "</GrpHdr>"));
+    expect(&send(a, &by_id), "</OrgnlTxId><StsRsnInf><Rsn><Cd>CH21<");
+}
+
 fn it_is_rejected(banks: &Banks) {
     let refusal = message("002", 2)
         .replace("ACCP</TxSts>", "RJCT</TxSts><StsRsnInf><Rsn><Cd>AC04</Cd></Rsn></StsRsnInf>");
     banks.pay(&message("008", 2), &refusal)[1..].iter().for_each(|report| expect(report, &rejected("AC04")));
+    let group = "</GrpHdr><OrgnlGrpInfAndSts><GrpSts>RJCT</GrpSts><StsRsnInf><Rsn><Cd>AC01</Cd></Rsn></StsRsnInf></OrgnlGrpInfAndSts>";
+    let refusal = message("002", 9).replace("<TxSts>ACCP</TxSts>", "").replace("</GrpHdr>", group);
+    expect(&banks.pay(&message("008", 9), &refusal)[2], &rejected("AC01"));
     let cases = [
         ("10.50", "10.505", "CH20"),
         ("10.50", "0", "AM01"),
@@ -213,14 +232,10 @@ fn it_is_returned_once(Banks { a, b, .. }: &Banks) {
     expect(&next_letter(a, "0"), "<RtrRsnInf><Rsn><Cd>FOCR<");
     let about =
         "<OrgnlGrpInf><OrgnlMsgId>M-4</OrgnlMsgId><OrgnlMsgNmId>pacs.004.001.10</OrgnlMsgNmId></OrgnlGrpInf>";
-    expect(
-        &send(
-            b,
-            &message("028", 1)
-                .replace("<OrgnlUETR>", &format!("{about}<OrgnlTxId>R-1</OrgnlTxId><OrgnlUETR>")),
-        ),
-        SETTLED,
-    );
+    let enquiry =
+        message("028", 1).replace("<OrgnlUETR>", &format!("{about}<OrgnlTxId>R-1</OrgnlTxId><OrgnlUETR>"));
+    expect(&send(b, &enquiry), SETTLED);
+    expect(&send(a, &enquiry.replace("</GrpHdr>", &(agent("InstgAgt", "BBBBFRPP") + "</GrpHdr>"))), SETTLED);
 }
 
 fn an_old_version_pays_by_its_transaction_id(banks: &Banks) {

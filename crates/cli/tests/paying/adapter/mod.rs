@@ -5,7 +5,9 @@ mod crashes;
 mod history;
 mod iso;
 mod json;
+mod messages;
 mod service;
+mod stale;
 
 use switchyard_harness::testnet::Spec;
 use switchyard_types::FaultModel;

@@ -1,5 +1,7 @@
 //! What the adapter's SQLite files share. Each has one writer, so that a slow commit of one holds up no other.
 
+mod stamp;
+
 use std::fs::{DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
@@ -11,7 +13,10 @@ use rusqlite::types::Type;
 use rusqlite::{Connection, OpenFlags, Row};
 use switchyard_client::FileError;
 
+pub use self::stamp::commit;
+
 const FORMAT: u32 = 1;
+const LOG_PAGES_USUAL: u32 = 1_000;
 /// So many items share one commit at most, which bounds the wait of the first.
 const GROUP_ITEMS_MAX: usize = 2_000;
 
@@ -24,22 +29,40 @@ pub fn lock_folder(folder: &Path) -> Result<(PathBuf, File), FileError> {
     Ok((data, lock))
 }
 
-/// Opens the file's one writer, and runs the statements of `setup`.
-pub fn open(path: &Path, setup: &str) -> Result<Connection, FileError> {
-    let connection = Connection::open(path).map_err(damaged(path))?;
+/// Opens the file's one writer with these `settings`, and runs the statements that make its `tables`.
+pub fn open(path: &Path, settings: &str, tables: &str) -> Result<Connection, FileError> {
+    if !stamp::fits_its_log(path).map_err(|error| FileError::new(path, error))? {
+        return Err(FileError::new(
+            path,
+            "the -wal file beside it is from another time. Restore a backup into an empty folder",
+        ));
+    }
+    let mut connection = Connection::open(path).map_err(damaged(path))?;
     let format: u32 =
         connection.query_row("PRAGMA user_version", [], |row| row.get(0)).map_err(damaged(path))?;
     if format > FORMAT {
         return Err(FileError::new(path, "a later release has written this database"));
     }
-    let statements = format!("PRAGMA journal_mode = WAL; {setup}; PRAGMA user_version = {FORMAT}");
-    connection.execute_batch(&statements).map_err(damaged(path))?;
+    set_up(&mut connection, settings, tables).map_err(damaged(path))?;
     Ok(connection)
+}
+
+fn set_up(connection: &mut Connection, settings: &str, tables: &str) -> rusqlite::Result<()> {
+    // A checkpoint between the next two commits would begin the log with a random stamp.
+    connection.execute_batch("PRAGMA journal_mode = WAL; PRAGMA wal_autocheckpoint = 0")?;
+    let transaction = connection.transaction()?;
+    transaction.execute_batch(&format!("{tables}; PRAGMA user_version = {FORMAT}"))?;
+    commit(transaction)?;
+    stamp::begin_run(connection)?;
+    connection.execute_batch(&format!("PRAGMA wal_autocheckpoint = {LOG_PAGES_USUAL}; {settings}"))
 }
 
 pub fn damaged(path: &Path) -> impl Fn(rusqlite::Error) -> FileError {
     move |error| {
-        FileError::new(path, format!("{error}. If it is damaged, remove its folder: nothing is paid twice"))
+        FileError::new(
+            path,
+            format!("{error}. If it is damaged, remove it and its -wal file: nothing is paid twice"),
+        )
     }
 }
 
