@@ -29,7 +29,7 @@ The price is that an adapter reads every block of the network, and five days of 
 
 Four mechanisms were taken out in turn to try the tests. They failed without the signed fence, with claims that end before the index has the line, and
 without the claim on an original's returns. They **passed** when a tenure did not wait for the index to reach its fences' block, since the index of a short chain
-is there already.
+is there already. [A later trial](adapter-trial.md) added a test for that, and found two ways to pay twice.
 
 ## ISO 20022
 
