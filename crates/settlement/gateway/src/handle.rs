@@ -133,8 +133,7 @@ impl Gateway {
             access.flush();
         })?;
         let gateway = Self { context: context.clone(), events, server: Some(server) };
-        let intake = Intake::new(context, junk)?;
-        thread::Builder::new().name("intake".into()).spawn(move || intake.run())?;
+        Intake::start(context, junk)?;
         Ok(gateway)
     }
 
@@ -167,6 +166,11 @@ impl Gateway {
     /// Call it whenever the link to a peer comes up or goes down.
     pub fn set_link(&self, peer: ValidatorId, is_up: bool) {
         self.context.errands.set_link(peer, is_up);
+    }
+
+    /// Call it when the members have changed.
+    pub fn reseat(&self, members: Committee) {
+        self.context.errands.reseat(members);
     }
 
     /// Call it with the engine's `is_slow()` after every flush.
