@@ -3,10 +3,13 @@
 HARM is calm, flood, stop (its validator, for 4 s), stutter (the same, 300 ms at a time) or stall (all, for 1.3 s).
 """
 
+import json
 import os
 import signal
 import subprocess
+import threading
 import time
+from itertools import pairwise
 
 from lines import CLIENTS, run
 from net import BINARY, Net
@@ -46,6 +49,13 @@ def pause(nodes, seconds):
         time.sleep(rest)
 
 
+def watch_line(samples):
+    while True:
+        shown = subprocess.check_output(["tc", "-s", "-j", "qdisc", "show", "dev", "port"])
+        samples.append(json.loads(shown)[0])
+        time.sleep(1)
+
+
 net, nodes = start_network()
 lay_line()
 start = int(time.time()) + 5
@@ -54,9 +64,13 @@ times = f"--start-at {start}000 --warm-up {WARM_UP} --seconds {SECONDS}"
 flood = f"--read-flood 200000 --surge-seconds {HARM_SECONDS}" if HARM == "flood" else ""
 bench = f"ip netns exec member {BINARY} bench --net {net.dir} {load} {times} {flood} --tails {net.tmp}/tails"
 running = subprocess.Popen(bench.split())
+time.sleep(start - time.time())
+samples = []
+threading.Thread(target=watch_line, args=[samples], daemon=True).start()
 time.sleep(start + WARM_UP + HARM_AT - time.time())
 for seconds in {"stop": [HARM_SECONDS], "stutter": [0.3] * 10, "stall": [1.3]}.get(HARM, []):
     pause(nodes if HARM == "stall" else [nodes[MEMBER]], seconds)
 running.wait()
 print((net.tmp / "tails").read_text(), flush=True)
-subprocess.run(["tc", "-s", "qdisc", "show", "dev", "port"], check=True)
+print("line, kB sent:", *((new["bytes"] - old["bytes"]) // 1000 for old, new in pairwise(samples)))
+print("line, kB queued:", *(sample["backlog"] // 1000 for sample in samples[1:]))

@@ -1,7 +1,8 @@
 //! Measures how long answers wait on this client's own line and for its own processor.
 //!
-//! It makes a short call to several validators. The least by which any exceeds its usual round trip is the client's own delay,
-//! so one prompt validator is enough to keep liars from slowing the reads.
+//! It makes a short call to three validators, and takes the median of what they need beyond their usual round trips. So one that
+//! lies or lags cannot slow the reads. The calls follow the reads on their connections, since a line that is shared fairly
+//! delays only the connections that are busy.
 
 use std::time::Duration;
 
@@ -14,43 +15,57 @@ use crate::distances::time_call;
 use crate::health::Want;
 use crate::race::Kind;
 
-/// It is well under a tenth of a payment's wait in a wide-area network.
+/// It is under a tenth of a payment's wait in a wide-area network.
 pub(super) const DELAY_TOLERATED: Duration = Duration::from_millis(15);
+pub(super) const DELAY_MAX: Duration = Duration::from_millis(120);
 pub(super) const INTERVAL_MIN: Duration = Duration::from_millis(20);
-const DELAY_MAX: Duration = Duration::from_millis(150);
+const CALLED: usize = 3;
+const SOURCE_MEMORY: Duration = Duration::from_secs(1);
 
-/// Calls `source`, which is being read, and a near validator. If the reads are `starved`, it also calls one by chance, which may
-/// be far away. It gives nothing if it has learnt nothing.
-pub(super) fn send(
-    client: &Client,
-    source: ValidatorId,
-    is_starved: bool,
-) -> impl Future<Output = Option<Duration>> + use<> {
-    let (health, mut called) = (client.health(Kind::Read), ValidatorSet::from_iter([source]));
-    if client.only.is_none() && !client.is_observer(source) {
-        for want in [Want::Speed].into_iter().chain(is_starved.then_some(Want::Room)) {
-            health.pick(&called, want, Instant::now()).inspect(|other| _ = called.insert(*other));
-        }
+/// Those that were read last, and when, the newest first.
+#[derive(Default)]
+pub(super) struct Sources(Vec<(ValidatorId, Instant)>);
+
+impl Sources {
+    pub fn note(&mut self, source: ValidatorId, now: Instant) {
+        self.0.retain(|(other, read_at)| *other != source && now - *read_at < SOURCE_MEMORY);
+        self.0.insert(0, (source, now));
+        self.0.truncate(CALLED);
     }
-    let farthest = called.iter().filter_map(|one| health.distances.to(one)).max().unwrap_or_default();
-    let call = |one| {
-        let (mut api, distances) = (client.shared.links.get(one).api.clone(), health.distances.clone());
-        async move { distances.excess(one, time_call(&mut api).await?) }
-    };
-    let mut calls = FuturesUnordered::from_iter(called.iter().map(call));
+
+    /// Near validators make up the number, if the client may ask them.
+    fn to_call(&self, client: &Client) -> ValidatorSet {
+        let mut called = ValidatorSet::from_iter(self.0.iter().map(|(source, _)| *source));
+        let may_add = client.only.is_none() && !called.iter().any(|one| client.is_observer(one));
+        while may_add
+            && called.len() < CALLED
+            && let Some(near) = client.health(Kind::Read).pick(&called, Want::Speed, Instant::now())
+        {
+            called.insert(near);
+        }
+        called
+    }
+}
+
+/// It gives no delay if no byte arrives meanwhile, since an idle line has no queue.
+pub(super) fn send(client: &Client, sources: &Sources) -> impl Future<Output = Option<Duration>> + use<> {
+    let links = Vec::from_iter(sources.to_call(client).iter().map(|one| client.link(one).clone()));
+    let (distances, began) = (client.health(Kind::Read).distances.clone(), Instant::now());
+    let farthest = links.iter().filter_map(|link| distances.to(link.validator)).max();
     async move {
-        let (due, mut least) = (Instant::now() + farthest, None::<Duration>);
-        if farthest.is_zero() {
-            calls.count().await;
-            return None;
+        let mut calls = FuturesUnordered::new();
+        for link in &links {
+            let (mut api, validator, distances) = (link.api.clone(), link.validator, distances.clone());
+            // It outlives the echo, so that the distance of a far validator becomes known.
+            calls.push(tokio::spawn(async move { distances.excess(validator, time_call(&mut api).await?) }));
         }
-        while least.is_none_or(|least| least > DELAY_TOLERATED) {
-            match timeout_at(due + least.unwrap_or(DELAY_MAX), calls.next()).await {
-                Ok(Some(delay)) => least = least.into_iter().chain(delay).min(),
-                Ok(None) => break,
-                Err(_) => return least.or(Some(DELAY_MAX)),
-            }
+        let (mut delays, middle) = (vec![DELAY_MAX; links.len()], (links.len() - 1) / 2);
+        while delays[middle] > DELAY_TOLERATED
+            && let Ok(Some(delay)) = timeout_at(began + farthest? + DELAY_MAX, calls.next()).await
+        {
+            *delays.last_mut()? = delay.ok().flatten().unwrap_or_default().min(DELAY_MAX);
+            delays.sort_unstable();
         }
-        least
+        links.iter().any(|link| link.line.heard_since(began).is_some()).then_some(delays[middle])
     }
 }

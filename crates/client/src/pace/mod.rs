@@ -27,13 +27,13 @@ const BURST: Duration = Duration::from_millis(20);
 const OVERDRAFT: Duration = Duration::from_millis(50);
 /// What was sent is averaged over about this time.
 const USAGE_SPAN: Duration = Duration::from_millis(250);
-/// Growth starts slowly after a late echo, since the limit is near then. After this time, the rate doubles in a third of a second.
-const CAUTION: Duration = Duration::from_secs(4);
-const GROWTH_PER_SECOND_MAX: f64 = 2.0;
+/// Growth starts slowly after a late echo, since the limit is near then. After this time, the rate doubles in a quarter of a second.
+const CAUTION: Duration = Duration::from_secs(2);
+const GROWTH_PER_SECOND_MAX: f64 = 3.0;
 /// Fewer late echoes in a row are a passing burst, or a moment without a processor.
 const LATE_ECHOES_MIN: u32 = 3;
 /// A cut is meant to drain the queue within this time.
-const DRAIN_TIME: Duration = Duration::from_millis(300);
+const DRAIN_TIME: Duration = Duration::from_millis(240);
 /// Rule 3.
 pub(crate) const WAIT_MAX: Duration = Duration::from_millis(500);
 /// An echo is sent once so much has been spent since the last, so a client that reads little sends next to none.
@@ -67,6 +67,7 @@ struct State {
     updated_at: Instant,
     late_at: Option<Instant>,
     late_echoes: u32,
+    sources: echo::Sources,
     /// What has been spent since the last echo. None while one is on its way.
     unechoed: Option<f64>,
     /// The cost of old requests that newer ones may displace. None unless the waits are long.
@@ -82,6 +83,7 @@ impl Pace {
             updated_at: Instant::now(),
             late_at: None,
             late_echoes: 0,
+            sources: echo::Sources::default(),
             unechoed: Some(0.0),
             surplus: None,
         };
@@ -117,11 +119,12 @@ impl Pace {
     pub fn charge(self: &Arc<Self>, client: &Client, source: ValidatorId, cost: f64) {
         let mut state = self.state.lock();
         state.update();
+        state.sources.note(source, Instant::now());
         state.credit -= cost;
         state.usage += cost / USAGE_SPAN.as_secs_f64();
         state.unechoed.iter_mut().for_each(|spent| *spent += cost);
         if state.usage > RATE_MIN / 2.0 && state.unechoed.take_if(|spent| *spent >= COST_PER_ECHO).is_some() {
-            let (pace, delay) = (self.clone(), echo::send(client, source, state.rate <= 2.0 * RATE_MIN));
+            let (pace, delay) = (self.clone(), echo::send(client, &state.sources));
             tokio::spawn(async move {
                 delay.await.inspect(|delay| pace.state.lock().hear(*delay));
                 sleep(echo::INTERVAL_MIN).await;
@@ -146,8 +149,9 @@ impl State {
     fn hear(&mut self, delay: Duration) {
         self.update();
         self.late_echoes = if delay > echo::DELAY_TOLERATED { self.late_echoes + 1 } else { 0 };
-        if self.late_echoes == LATE_ECHOES_MIN {
-            let share = (1.0 - delay.div_duration_f64(DRAIN_TIME)).max(0.5);
+        let is_recurring = self.late_at.is_some_and(|at| self.updated_at - at < CAUTION);
+        if self.late_echoes == LATE_ECHOES_MIN || (is_recurring && delay >= echo::DELAY_MAX) {
+            let share = 1.0 - delay.div_duration_f64(DRAIN_TIME);
             self.rate = RATE_MIN.max(self.rate.min(self.usage) * share);
             (self.late_at, self.late_echoes) = (Some(self.updated_at), 0);
         }
