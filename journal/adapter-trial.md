@@ -50,3 +50,9 @@ With `adapter-pays-early.patch`, that test failed five times of five.
 | 14,430 pacs.002, 3 camt.053 and 4 camt.054, with markup and U+FFFE in references, given to `xmllint --schema` | All were valid. |
 
 Two adapters must still share their keys. One that has a key which the other lacks may not notice that the other has started, and its 404 then says nothing about the other's payments under way.
+
+## What the repairs cost
+
+Five alternating runs of 4 s at 20,000 JSON payments/s had everything on four shared processors. A payment took 54 to 64 µs of the adapter's processor time before, and 49 to 72 µs after.
+The median wait was 45 to 212 ms before, and 36 to 654 ms after. The two worst runs, of 352 and 654 ms, were during a build, and the Rust client was slow in them too.
+So these runs show no cost, but are too noisy to rule a small one out.
