@@ -90,17 +90,17 @@ impl Chores {
             self.mender.rest(now);
         }
         if let DownloadInput::Reply { peer, bytes } = &input
-            && self.mender.awaited() == Some(*peer)
+            && self.mender.awaited().contains(*peer)
             && let Ok(Reply::History(page)) = borsh::from_slice(bytes)
         {
             self.mender.take(now, page)?;
             return self.mender.step(now, &mut self.download.requests);
         }
         if let DownloadInput::Reply { peer, bytes } = &input
-            && self.mender.awaited() == Some(*peer)
+            && self.mender.awaited().contains(*peer)
             && let Ok(Reply::Resumption(end)) = borsh::from_slice(bytes)
         {
-            return self.mender.take_resumption(now, end.as_deref());
+            return self.mender.take_resumption(now, *peer, end.as_deref());
         }
         if let DownloadInput::Reply { peer, bytes } = &input
             && self.repair.awaited() == Some(*peer)
@@ -127,9 +127,10 @@ impl Chores {
 
     /// The peers that have been asked for names or for history, whose replies are wanted even if no snapshot is.
     pub fn awaited(&self) -> ValidatorSet {
-        [self.repair.awaited(), self.mender.awaited()]
+        self.repair
+            .awaited()
             .into_iter()
-            .flatten()
+            .chain(self.mender.awaited().iter())
             .chain(self.anchorer.awaited().iter())
             .collect()
     }

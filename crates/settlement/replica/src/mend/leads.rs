@@ -9,6 +9,7 @@ use std::time::Duration;
 use switchyard_store::{History, Point, Reach};
 use switchyard_types::*;
 
+use super::seek::Seek;
 use super::sources::Sources;
 
 /// A lead ends with the first commit or hole after this time.
@@ -17,14 +18,17 @@ const LEAD_TIME: Duration = Duration::from_secs(10);
 pub(super) enum Hole {
     Damage(Reach),
     Gap(Range<Reach>),
+    /// The one in which the peer was naming places when its last lead ended.
+    Sought(Seek),
 }
 
 /// One peer's way through the holes: damage from the oldest on, and then gaps from the newest back. It goes by places,
 /// so that no hole is passed over when others come and go.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct Sweep {
     last_damage: Option<Point>,
     last_gap: Option<Point>,
+    adjourned: Option<Seek>,
     has_gained: bool,
 }
 
@@ -34,12 +38,22 @@ pub(super) struct Leads {
     /// The leader, while it has only been found to lack what it was asked for.
     searching: Option<ValidatorId>,
     ends: Time,
+    last: ValidatorId,
+    /// How often the lead has passed from the last peer to the first.
+    pub rounds: u64,
 }
 
 impl Leads {
     pub fn new(me: ValidatorId, committee: Committee) -> Self {
         let sweeps = vec![Sweep::default(); committee.numbers()];
-        Self { sources: Sources::new(me, committee), sweeps, searching: None, ends: Time(0) }
+        Self {
+            sources: Sources::new(me, committee),
+            sweeps,
+            searching: None,
+            ends: Time(0),
+            last: me,
+            rounds: 0,
+        }
     }
 
     pub fn reseat(&mut self, committee: Committee) {
@@ -54,8 +68,16 @@ impl Leads {
     pub fn leader(&mut self, now: Time) -> Option<ValidatorId> {
         self.searching.take().filter(|_| !self.is_over(now)).or_else(|| {
             self.ends = now + LEAD_TIME;
-            self.sources.next(now)
+            let next = self.sources.next(now)?;
+            self.rounds += u64::from(next <= std::mem::replace(&mut self.last, next));
+            Some(next)
         })
+    }
+
+    /// The peer's next lead begins with this question.
+    pub fn adjourn(&mut self, seek: Seek) {
+        let sweep = &mut self.sweeps[seek.peer.index()];
+        sweep.adjourned = Some(seek);
     }
 
     /// The leader lacks this hole, and goes on to its next.
@@ -72,6 +94,9 @@ impl Leads {
         gaps: Vec<Range<Reach>>,
     ) -> Option<Hole> {
         let sweep = &mut self.sweeps[peer.index()];
+        if let Some(seek) = sweep.adjourned.take() {
+            return Some(Hole::Sought(seek));
+        }
         if sweep.last_gap.is_none()
             && let Some(damage) = history.next_damage(sweep.last_damage)
         {
@@ -83,7 +108,7 @@ impl Leads {
             sweep.last_gap = Some(gap.start.point);
             return Some(Hole::Gap(gap));
         }
-        let Sweep { last_damage, last_gap, has_gained } = std::mem::take(sweep);
+        let Sweep { last_damage, last_gap, has_gained, .. } = std::mem::take(sweep);
         if last_damage.or(last_gap).is_some() && !has_gained {
             self.sources.shun(now, peer);
         }

@@ -14,6 +14,8 @@ use super::proof::ALLOWED_STEPS;
 
 /// So long after a peer first overran, silent ones get a last turn, and are then done without.
 const SILENCE_MAX: Duration = Duration::from_secs(120);
+/// Liars can make one round of leads last longer than that. So many beginnings have a whole round between them.
+const ROUNDS_MIN: u64 = 2;
 
 /// How often the first allowance is doubled. None is no limit but that of every commit.
 pub(super) type Doublings = Option<u32>;
@@ -23,7 +25,8 @@ pub(super) type Doublings = Option<u32>;
 struct Contest {
     /// How many allowances each has overrun.
     overruns: BTreeMap<ValidatorId, u32>,
-    first_overrun: BTreeMap<ValidatorId, Time>,
+    /// When, and in which round of leads.
+    first_overrun: BTreeMap<ValidatorId, (Time, u64)>,
     /// Those that have waited long enough for the others.
     unrivalled: ValidatorSet,
     /// Those that lack this history and the rest of its gap, or have sent it wrong.
@@ -52,6 +55,10 @@ impl Lengths {
         Self { me, committee, contests: BTreeMap::new() }
     }
 
+    pub fn others(&self, peer: ValidatorId) -> impl Iterator<Item = ValidatorId> {
+        self.committee.validators().filter(move |&its| its != self.me && its != peer)
+    }
+
     pub fn allowed(&self, after: Point, peer: ValidatorId) -> Doublings {
         let Some(Contest { overruns, unrivalled, excused, .. }) = self.contests.get(&after) else {
             return Some(0);
@@ -63,10 +70,7 @@ impl Lengths {
             return None;
         }
         let of = |validator| overruns.get(&validator).copied().unwrap_or(0);
-        let rivals = self
-            .committee
-            .validators()
-            .filter(|&its| its != self.me && its != peer && !excused.contains(its));
+        let rivals = self.others(peer).filter(|&its| !excused.contains(its));
         let shortest_rival = rivals.map(of).min()?;
         let is_honest = |&count: &u32| {
             overruns.values().filter(|&&its| its >= count).count() > self.committee.liars_max()
@@ -84,13 +88,19 @@ impl Lengths {
             .any(|(_, its)| its.overruns.contains_key(&peer) && !its.excused.contains(peer))
     }
 
-    pub fn overrun(&mut self, now: Time, after: Point, peer: ValidatorId, doublings: u32) -> Overrun {
+    pub fn overrun(
+        &mut self,
+        (now, round): (Time, u64),
+        after: Point,
+        peer: ValidatorId,
+        doublings: u32,
+    ) -> Overrun {
         let Contest { overruns, first_overrun, unrivalled, excused } =
             self.contests.entry(after).or_default();
-        let waited = now - *first_overrun.entry(peer).or_insert(now);
+        let (since, first_round) = *first_overrun.entry(peer).or_insert((now, round));
         if overruns.insert(peer, doublings + 1).is_none_or(|before| before <= doublings) {
             Overrun::New
-        } else if waited < SILENCE_MAX {
+        } else if now - since < SILENCE_MAX || round < first_round + ROUNDS_MIN {
             Overrun::Repeated
         } else {
             unrivalled.insert(peer);

@@ -7,6 +7,7 @@ mod anchor;
 mod leads;
 mod lengths;
 mod page;
+mod poll;
 mod proof;
 mod scrub;
 mod seek;
@@ -21,6 +22,7 @@ use leads::{Hole, Leads};
 use lengths::{Lengths, Overrun};
 use page::{PAGE_BYTES_MAX, READS_PER_BYTE_MAX};
 pub(crate) use page::{Page, PageAsk};
+use poll::Poll;
 use proof::{Flaw, Proof};
 pub(crate) use scrub::Scrub;
 use seek::Seek;
@@ -42,8 +44,6 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const BYTES_PER_SECOND_MIN: u64 = 128 << 10;
 /// A peer keeps its turn while it proves history this fast, so that a near one is found and used.
 const BYTES_PER_SECOND_AMPLE: u64 = 2 << 20;
-/// A peer may name so many places in a row within a gap, and send nothing from them.
-const PLACES_NAMED_MAX: u32 = 8;
 
 fn time_for(bytes: usize, bytes_per_second: u64) -> Duration {
     Duration::from_micros(bytes as u64 * 1_000_000 / bytes_per_second)
@@ -94,11 +94,16 @@ struct Turn {
     /// The parts of a page that have come.
     page: Vec<u8>,
     is_asked: bool,
+    /// The turn waits for it.
+    poll: Option<Poll>,
+    /// Where the other peers have said that this commit ends. It has no allowance to keep until there.
+    vouched_end: Option<Sequence>,
 }
 
 impl Turn {
     fn new(now: Time, peer: ValidatorId, after: Reach) -> Self {
-        Self { peer, proof: Proof::after(after), began: now, bytes: 0, page: Vec::new(), is_asked: false }
+        let (bytes, page, is_asked, poll, vouched_end) = Default::default();
+        Self { peer, proof: Proof::after(after), began: now, bytes, page, is_asked, poll, vouched_end }
     }
 
     fn ask(&self) -> PageAsk {
@@ -168,12 +173,12 @@ impl Mender {
         }
     }
 
-    pub fn awaited(&self) -> Option<ValidatorId> {
-        self.job
-            .as_ref()
-            .filter(|job| job.turn.is_asked)
-            .map(|job| job.turn.peer)
-            .or(self.seek.as_ref().map(|seek| seek.peer))
+    pub fn awaited(&self) -> ValidatorSet {
+        match self.job.as_ref().map(|job| &job.turn) {
+            Some(Turn { poll: Some(poll), .. }) => poll.awaited.iter().collect(),
+            Some(turn) => turn.is_asked.then_some(turn.peer).into_iter().collect(),
+            None => self.seek.iter().map(|seek| seek.peer).collect(),
+        }
     }
 
     /// How many blocks of its gaps it has yet to fetch, less the gaps of which every peer has said that it holds nothing.
@@ -195,6 +200,10 @@ impl Mender {
         }
         if let Some(seek) = self.seek.take_if(|seek| seek.asked.is_some_and(|asked| now - asked > PATIENCE)) {
             self.leads.sources.shun(now, seek.peer);
+        }
+        if let Some(poll) = self.job.as_mut().and_then(|job| job.turn.poll.as_mut()) {
+            poll.ask_once(now, requests);
+            return if poll.is_over(now) { self.end_poll(now) } else { Ok(()) };
         }
         // Within a commit the peer's time is running, so a rest there would count against it.
         let rests = now < self.rests_until && self.job.as_ref().is_none_or(|job| job.turn.bytes == 0);
@@ -261,6 +270,10 @@ impl Mender {
             Some(Hole::Damage(from)) => self.begin_patch(now, peer, from, Timestamp(0), None),
             // Only the gap's first commit can show whether that is too old to keep. If it is, a seek follows.
             Some(Hole::Gap(gap)) => self.begin_patch(now, peer, gap.start, self.fetched_since(), None),
+            Some(Hole::Sought(seek)) => {
+                self.seek = Some(seek);
+                Ok(())
+            }
             None => Ok(()),
         }
     }
@@ -280,22 +293,26 @@ impl Mender {
         Ok(())
     }
 
-    /// Takes the answer of the peer that is [awaited](Self::awaited) to a [`Seek`].
+    /// Takes the answer of a peer that is [awaited](Self::awaited) to a [`Seek`] or a [`Poll`].
     pub fn take_resumption(
         &mut self,
         now: Time,
+        peer: ValidatorId,
         end: Option<&(Certificate, Header)>,
     ) -> Result<(), StoreError> {
         self.learn_epochs()?;
-        let Some(seek @ Seek { peer, since, named, .. }) = self.seek.take() else { return Ok(()) };
+        if let Some(poll) = self.job.as_mut().and_then(|job| job.turn.poll.as_mut()) {
+            poll.take(&self.epochs, peer, end);
+        }
+        let Some(seek @ Seek { since, places_left, .. }) = self.seek.take() else { return Ok(()) };
         if let Some(from) = end.and_then(|end| seek.check(&self.epochs, end)) {
-            let seek = Seek { after: from.point, named: named + 1, asked: None, ..seek };
+            let seek = Seek { after: from.point, places_left: places_left - 1, asked: None, ..seek };
             return self.begin_patch(now, peer, from, since, Some(seek));
         }
-        self.lacking.entry(seek.gap.start.point).or_default().insert(peer);
+        self.lacking.entry(seek.hole.start).or_default().insert(peer);
         let gaps = self.gaps();
         self.lacking.retain(|start, _| gaps.iter().any(|gap| gap.start.point == *start));
-        self.pass_hole(now, peer, seek.gap.start.point);
+        self.pass_hole(now, peer, seek.hole.start);
         Ok(())
     }
 
@@ -314,21 +331,24 @@ impl Mender {
         let (after, peer) = (job.patch.reach().point, job.turn.peer);
         let gap = self.gaps().into_iter().find(|gap| (gap.start.point..gap.end.point).contains(&after));
         if peer != job.leader || after != job.from.point {
-            // One that may hold a later part of the gap is still a rival, or a long commit could cover that part.
-            if gap.is_none_or(|gap| self.stands_still() || self.lengths.is_excused(gap.start.point, peer)) {
+            // One that may hold a later part of the hole is still a rival, or a long commit could cover that part.
+            if self.stands_still() || gap.is_some_and(|gap| self.lengths.is_excused(gap.start.point, peer)) {
                 self.lengths.excuse(after, peer);
             }
             return self.fail(now, job);
         }
         self.charge(now, &job);
-        let since = self.fetched_since();
-        let first = |gap| Seek { gap, since, peer, after, named: 0, asked: None };
-        match job.seek.take().or(gap.filter(|gap| gap.start.point == after).map(first)) {
-            // The peer may hold a later part of the gap.
-            Some(seek) if seek.named == 0 || seek.named < PLACES_NAMED_MAX && !self.leads.is_over(now) => {
-                self.seek = Some(seek);
-            }
-            seek => self.pass_hole(now, peer, seek.map_or(after, |seek| seek.gap.start.point)),
+        // The peer may hold a later part of the hole.
+        let seek = job.seek.take().unwrap_or_else(|| match &gap {
+            Some(gap) => Seek::in_gap(peer, after..gap.end.point, self.fetched_since()),
+            None => Seek::in_damage(peer, after..self.history.end()),
+        });
+        if seek.places_left == 0 || self.stands_still() && gap.is_none() {
+            self.pass_hole(now, peer, seek.hole.start);
+        } else if self.leads.is_over(now) {
+            self.leads.adjourn(seek);
+        } else {
+            self.seek = Some(seek);
         }
         self.finish(job)
     }
@@ -340,13 +360,35 @@ impl Mender {
 
     /// Takes a page from the peer that is [awaited](Self::awaited).
     pub fn take(&mut self, now: Time, page: Page) -> Result<(), StoreError> {
-        let Some(mut job) = self.job.take_if(|job| job.turn.ask() == page.ask) else { return Ok(()) };
+        let Some(mut job) = self.job.take_if(|job| job.turn.is_asked && job.turn.ask() == page.ask) else {
+            return Ok(());
+        };
         job.turn.is_asked = false;
         job.turn.bytes += page.bytes.len();
         self.paid_until = self.paid_until.max(job.turn.began) + time_for(page.bytes.len(), BYTES_PER_SECOND);
         self.learn_epochs()?;
+        let passages = page.join(&mut job.turn.page);
+        self.take_passages(now, job, passages)
+    }
+
+    /// The sender goes on, unless that would overrun its allowance after all.
+    fn end_poll(&mut self, now: Time) -> Result<(), StoreError> {
+        let mut job = self.job.take().expect("a poll belongs to a job");
+        let poll = job.turn.poll.take().expect("its turn waits for it");
+        job.turn.began = job.turn.began + (now - poll.asked.unwrap_or(now));
+        job.turn.vouched_end = poll.end(self.committee());
+        let unread = job.turn.vouched_end.map(|_| poll.unread).ok_or(Flaw::Overrun { doublings: 0 });
+        self.take_passages(now, job, unread)
+    }
+
+    fn take_passages(
+        &mut self,
+        now: Time,
+        mut job: Job,
+        passages: Result<Vec<Passage>, Flaw>,
+    ) -> Result<(), StoreError> {
         let before = job.patch.reach().point;
-        let added = self.add(&mut job, page);
+        let added = passages.and_then(|passages| self.add(&mut job, passages));
         let (after, peer) = (job.patch.reach().point, job.turn.peer);
         match added {
             Ok(()) if after == before => self.job = Some(job),
@@ -364,7 +406,12 @@ impl Mender {
     }
 
     fn take_overrun(&mut self, now: Time, job: Job, doublings: u32) -> Result<(), StoreError> {
-        match self.lengths.overrun(now, job.patch.reach().point, job.turn.peer, doublings) {
+        match self.lengths.overrun(
+            (now, self.leads.rounds),
+            job.patch.reach().point,
+            job.turn.peer,
+            doublings,
+        ) {
             Overrun::New => {
                 self.charge(now, &job);
                 self.pass_turn(now, job)
@@ -380,13 +427,32 @@ impl Mender {
         }
     }
 
-    fn add(&mut self, Job { patch, turn, from, since, .. }: &mut Job, page: Page) -> Result<(), Flaw> {
-        for Passage { step, end } in page.join(&mut turn.page)? {
+    fn add(&mut self, job: &mut Job, passages: Vec<Passage>) -> Result<(), Flaw> {
+        let Job { patch, turn, from, since, seek, .. } = job;
+        // Looking notes the damage that it finds. So it waits for a page, or each place that a liar names would be a hole.
+        if let Some(seek) = seek.as_mut().filter(|_| turn.proof.point() == from.point)
+            && !self.is_hole_after(from.point)
+        {
+            seek.places_left = 0;
+            return Err(Flaw::Missing);
+        }
+        let mut passages = passages.into_iter();
+        while let Some(Passage { step, end }) = passages.next() {
             turn.proof.take_step(self.epochs.network(), &step)?;
             patch.push(&step)?;
             let after = patch.reach().point;
-            if end.is_none() {
-                turn.proof.check_length(self.lengths.allowed(after, turn.peer))?;
+            let reached = turn.proof.point().sequence;
+            if end.is_none() && turn.vouched_end.is_none_or(|vouched| reached >= vouched) {
+                let length = turn.proof.check_length(self.lengths.allowed(after, turn.peer));
+                if matches!(length, Err(Flaw::Overrun { doublings: 0 }))
+                    && turn.proof.has_few_steps()
+                    && turn.vouched_end.is_none()
+                {
+                    let others = self.lengths.others(turn.peer).collect();
+                    turn.poll = Some(Poll::new(after, reached, passages.collect(), others));
+                    return Ok(());
+                }
+                length?;
             }
             let Some((certificate, header)) = end.or_else(|| self.own_end(&turn.proof)) else { continue };
             if self.stands_still() && self.is_given_up_by(&header, &certificate) {
@@ -406,7 +472,7 @@ impl Mender {
                 self.take_handoff(&Handoff { header: header.clone(), certificate: certificate.clone() })?;
             }
             patch.commit(certificate, header);
-            turn.proof = Proof::after(patch.reach());
+            (turn.proof, turn.vouched_end) = (Proof::after(patch.reach()), None);
             self.lengths.advance(after, patch.reach().point, turn.peer);
             if !self.is_hole_after(patch.reach().point) {
                 self.lengths.forget(patch.reach().point);

@@ -95,6 +95,10 @@ impl Proof {
         fits.then_some(()).ok_or(Flaw::TooLong)
     }
 
+    pub fn has_few_steps(&self) -> bool {
+        self.steps < ALLOWED_STEPS
+    }
+
     /// For a commit that goes on beyond the steps so far.
     pub fn check_length(&self, allowed: Doublings) -> Result<(), Flaw> {
         let overruns = |&doublings: &u32| {

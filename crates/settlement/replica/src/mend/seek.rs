@@ -1,4 +1,4 @@
-//! Finds a place within a gap from which a peer can fill it, when the gap's start is of no use: no peer holds it, or it
+//! Finds a place within a hole from which a peer can fill it, when the hole's start is of no use: no peer holds it, or it
 //! is older than this validator keeps history for.
 
 use std::ops::Range;
@@ -7,33 +7,45 @@ use switchyard_engine::wire::Request;
 use switchyard_store::{Point, Reach};
 use switchyard_types::*;
 
+/// The end of damage is not known, so a peer may name only so many places after its start, and send nothing from them.
+const PLACES_IN_DAMAGE_MAX: u32 = 8;
+
 /// A question to one peer.
+#[derive(Clone)]
 pub(super) struct Seek {
-    pub gap: Range<Reach>,
+    pub hole: Range<Point>,
     /// Older blocks are not wanted.
     pub since: Timestamp,
     pub peer: ValidatorId,
-    /// The gap's start, or the last place that the peer has named.
+    /// The hole's start, or the last place that the peer has named.
     pub after: Point,
-    /// How many it has named. Damage may follow one.
-    pub named: u32,
+    /// How many more it may name. Damage may follow one.
+    pub places_left: u32,
     pub asked: Option<Time>,
 }
 
 impl Seek {
+    pub fn in_gap(peer: ValidatorId, hole: Range<Point>, since: Timestamp) -> Self {
+        Self { after: hole.start, hole, since, peer, places_left: u32::MAX, asked: None }
+    }
+
+    pub fn in_damage(peer: ValidatorId, hole: Range<Point>) -> Self {
+        Self { places_left: PLACES_IN_DAMAGE_MAX, ..Self::in_gap(peer, hole, Timestamp(0)) }
+    }
+
     pub fn request(&self) -> Request {
         let Point { epoch, sequence: after } = self.after;
         Request::Resumption { epoch, after, since: self.since }
     }
 
-    /// The end of the commit that the peer has named, if that is certified and lies within the gap.
+    /// The end of the commit that the peer has named, if that is certified and lies within the hole.
     pub fn check(&self, epochs: &EpochChain, (certificate, header): &(Certificate, Header)) -> Option<Reach> {
         epochs.check_commit(header.epoch, header, certificate).ok()?;
         let point = match &header.next_epoch {
             Some(next) => Point { epoch: next.number, sequence: Sequence(0) },
             None => Point { epoch: header.epoch, sequence: certificate.statement.slot.sequence },
         };
-        let is_within = self.after < point && point < self.gap.end.point;
+        let is_within = self.after < point && point < self.hole.end;
         is_within.then_some(Reach { point, height: header.height, time: header.time })
     }
 }

@@ -249,10 +249,9 @@ fn a_commit_with_one_full_proposal_is_fetched_only_once() {
     assert_fetched_only_once(1);
 }
 
-/// A known issue. It is longer than the first allowance, so more peers than can lie must each send it first.
+/// It is longer than the first allowance.
 #[test]
-#[should_panic(expected = "it is being sent again")]
-fn known_bug_a_commit_with_two_full_proposals_is_fetched_again_and_again() {
+fn a_commit_with_two_full_proposals_is_fetched_only_once() {
     assert_fetched_only_once(2);
 }
 

@@ -199,10 +199,8 @@ fn a_long_commit_that_only_a_liar_holds_hides_nothing_that_others_hold() {
     }
 }
 
-/// A known issue. A peer that lacks the first damaged commit is not asked for the rest, and is no rival there.
 #[test]
-#[should_panic(expected = "a long commit covers what honest peers hold in short ones")]
-fn known_bug_a_liar_fills_damage_with_one_commit_if_the_others_lack_its_start() {
+fn a_liar_cannot_fill_damage_with_one_commit_if_the_others_lack_its_start() {
     let sound = Machine::at_tip(&CHAIN, SETTINGS).0;
     let (holder, machine, files) = (sound.backup(), sound.backup(), sound.files(".log"));
     holder.data.remove(&files[3]).unwrap();
@@ -280,10 +278,8 @@ fn a_new_disk_gets_the_blocks_that_follow_damage_at_their_only_holder() {
     }
 }
 
-/// A known issue. The wait for rivals also runs while they await their leads.
 #[test]
-#[should_panic(expected = "a long commit covers what honest peers hold in short ones")]
-fn known_bug_sixteen_liars_outlast_the_wait_for_honest_peers_with_shorter_commits() {
+fn sixteen_liars_do_not_outlast_the_wait_for_honest_peers_with_shorter_commits() {
     let chain = Chain::in_one_epoch_among(Committee::new(49), 120);
     let retain = Some((chain.tip.header.time - chain.blocks()[0].header.time) * 2 / 3);
     let [archive, pruned] = [SETTINGS, Settings { retain, ..SETTINGS }]
@@ -340,10 +336,9 @@ fn a_fetched_snapshot_that_balances_are_read_from_outlasts_the_next_although_a_h
     assert!(fetched.len() > 1, "it has fetched only {fetched:?}");
 }
 
-/// A known issue. The holder names the end of one damaged commit after another, and the asker gives up.
+/// The holder names the end of one damaged commit after another.
 #[test]
-#[should_panic(expected = "the blocks after the damage are not fetched")]
-fn known_bug_twelve_damaged_commits_in_a_row_hide_the_blocks_after_them() {
+fn twelve_damaged_commits_in_a_row_hide_no_block_after_them() {
     assert_fetches_what_follows_damaged_commits(12);
 }
 
