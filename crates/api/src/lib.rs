@@ -1,5 +1,6 @@
 //! The gRPC client API, generated from `proto/switchyard/v1/validator.proto`.
 
+mod member_accounts;
 mod movements_digest;
 mod refusal;
 mod short;

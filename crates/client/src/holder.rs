@@ -63,15 +63,14 @@ impl Client {
             async move {
                 let call =
                     Call::GetMemberAccounts(MemberAccountsRequest { member: member.0.into(), first, end });
-                let MemberAccountsReply { bounds } = link.witness(call).await?;
-                let is_within = [first].iter().chain(&bounds).chain([&end]).is_sorted();
-                is_within.then_some(bounds).ok_or_else(|| Setback::lie("it answers another question"))
+                let reply: MemberAccountsReply = link.witness(call).await?;
+                reply.runs(first..end).ok_or_else(|| Setback::lie("it answers another question"))
             }
         };
         let mut words = Words::new(self.live_witnesses());
         let plan = Plan { kind: Kind::Read, prefer: None, width: self.witnesses(), queues: false };
-        let bounds: Vec<u32> = client.race(plan, ask, move |bounds| words.hear(bounds)).await?;
-        Ok(bounds.as_chunks().0.iter().flat_map(|&[first, end]| first..end).map(AccountId).collect())
+        let runs: Vec<Range<u32>> = client.race(plan, ask, move |runs| words.hear(runs)).await?;
+        Ok(runs.into_iter().flatten().map(AccountId).collect())
     }
 
     /// How many accounts there are after the block at `height`. They are numbered densely, so a search finds the first that does not exist. Few are opened after the

@@ -131,10 +131,10 @@ fn a_member_finds_its_accounts_without_reading_those_that_another_has_opened() {
             let request = MemberAccountsRequest { member, first, end };
             let reply = client.api(ValidatorId(0)).unwrap().get_member_accounts(request).await;
             reply
-                .map(|reply| reply.into_inner().bounds)
+                .map(|reply| reply.into_inner().lengths)
                 .map_err(|status| Refusal::from_status(&status).unwrap().cause())
         };
-        assert_eq!(ask(1, 0, 8).await, Ok(vec![1, 2, 5, 6]));
+        assert_eq!(ask(1, 0, 8).await, Ok(vec![1, 1, 3, 1]));
         assert_eq!(ask(4, 0, 8).await, Err(Cause::NotFound));
         assert_eq!([ask(1, 8, 0).await, ask(1, 0, page_end).await], [const { Err(Cause::Malformed) }; 2]);
         assert_eq!(ask(1, u32::MAX - 1, u32::MAX).await, Err(Cause::Behind));

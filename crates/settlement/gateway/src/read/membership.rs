@@ -29,5 +29,5 @@ pub async fn member_accounts(
     let member = ValidatorId(member as u16);
     let list = move |context: &Context| context.with_ledger(|ledger| ledger.accounts_of(member, first..end));
     let runs = context.read(Source::Ledger, list).await?;
-    Ok(MemberAccountsReply { bounds: runs.into_iter().flat_map(|run| [run.start, run.end]).collect() })
+    Ok(MemberAccountsReply::new(first, runs))
 }
