@@ -29,8 +29,8 @@ impl Poll {
         if self.asked.is_none() {
             self.asked = Some(now);
             let Point { epoch, sequence: after } = self.after;
-            let request = Request::Resumption { epoch, after, since: Timestamp(0) };
-            requests.extend(self.awaited.iter().map(|peer| (peer, request.frame())));
+            let frame = Request::Resumption { epoch, after, since: Timestamp(0) }.frame();
+            requests.extend(self.awaited.iter().map(|peer| (peer, frame.clone())));
         }
     }
 
