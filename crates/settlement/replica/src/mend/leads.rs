@@ -9,7 +9,7 @@ use std::time::Duration;
 use switchyard_store::{History, Point, Reach};
 use switchyard_types::*;
 
-use super::seek::Seek;
+use super::seek::{PLACES_MAX, Seek};
 use super::sources::Sources;
 
 /// A lead ends with the first commit or hole after this time.
@@ -77,7 +77,7 @@ impl Leads {
     /// The peer's next lead begins with this question.
     pub fn adjourn(&mut self, seek: Seek) {
         let sweep = &mut self.sweeps[seek.peer.index()];
-        sweep.adjourned = Some(seek);
+        sweep.adjourned = Some(Seek { places_left: PLACES_MAX, ..seek });
     }
 
     /// The leader lacks this hole, and goes on to its next.

@@ -343,8 +343,11 @@ impl Mender {
             Some(gap) => Seek::in_gap(peer, after..gap.end.point, self.fetched_since()),
             None => Seek::in_damage(peer, after..self.history.end()),
         });
-        if seek.places_left == 0 || self.stands_still() && gap.is_none() {
+        if seek.hole.end <= after || !seek.is_gap && (seek.places_left == 0 || self.stands_still()) {
             self.pass_hole(now, peer, seek.hole.start);
+        } else if seek.places_left == 0 {
+            self.lengths.excuse(seek.hole.start, peer);
+            self.leads.adjourn(seek);
         } else if self.leads.is_over(now) {
             self.leads.adjourn(seek);
         } else {
@@ -433,7 +436,7 @@ impl Mender {
         if let Some(seek) = seek.as_mut().filter(|_| turn.proof.point() == from.point)
             && !self.is_hole_after(from.point)
         {
-            seek.places_left = 0;
+            seek.hole.end = from.point;
             return Err(Flaw::Missing);
         }
         let mut passages = passages.into_iter();

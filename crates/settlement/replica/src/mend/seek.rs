@@ -7,13 +7,15 @@ use switchyard_engine::wire::Request;
 use switchyard_store::{Point, Reach};
 use switchyard_types::*;
 
-/// The end of damage is not known, so a peer may name only so many places after its start, and send nothing from them.
-const PLACES_IN_DAMAGE_MAX: u32 = 8;
+/// In one lead a peer may name so many places in a row within a hole, and send nothing from them.
+pub(super) const PLACES_MAX: u32 = 8;
 
 /// A question to one peer.
 #[derive(Clone)]
 pub(super) struct Seek {
     pub hole: Range<Point>,
+    /// The end of damage is not known, so `hole` then reaches to the end of the log.
+    pub is_gap: bool,
     /// Older blocks are not wanted.
     pub since: Timestamp,
     pub peer: ValidatorId,
@@ -26,11 +28,11 @@ pub(super) struct Seek {
 
 impl Seek {
     pub fn in_gap(peer: ValidatorId, hole: Range<Point>, since: Timestamp) -> Self {
-        Self { after: hole.start, hole, since, peer, places_left: u32::MAX, asked: None }
+        Self { after: hole.start, hole, since, peer, is_gap: true, places_left: PLACES_MAX, asked: None }
     }
 
     pub fn in_damage(peer: ValidatorId, hole: Range<Point>) -> Self {
-        Self { places_left: PLACES_IN_DAMAGE_MAX, ..Self::in_gap(peer, hole, Timestamp(0)) }
+        Self { is_gap: false, ..Self::in_gap(peer, hole, Timestamp(0)) }
     }
 
     pub fn request(&self) -> Request {
