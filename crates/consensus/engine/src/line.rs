@@ -69,7 +69,6 @@ pub enum Share {
     Repeats = 16,
 }
 
-pub fn k(name: &str, d: usize) -> usize { static M: std::sync::LazyLock<Vec<(String, usize)>> = std::sync::LazyLock::new(|| std::env::vars().filter_map(|(a, b)| Some((a.strip_prefix("X_")?.to_string(), b.parse().ok()?))).collect()); M.iter().find(|x| x.0 == name).map_or(d, |x| x.1) }
 #[derive(Default)]
 pub struct Line {
     gauge: Gauge,
@@ -87,7 +86,7 @@ pub struct Line {
 impl Line {
     /// Takes the least that pings to a quorum have taken in the last seconds.
     pub fn take_distance(&mut self, distance: Duration) {
-        self.gauge.follow_distance(distance, self.is_tight());
+        self.gauge.follow_distance(distance, self.is_full());
     }
 
     /// Takes a sample of the whole line, whose time is how long frames queue on their way to a quorum. That is a part
@@ -95,31 +94,23 @@ impl Line {
     pub fn sample(&mut self, now: Time, sample: Delivery, round_trip: Duration) {
         let was_wanted = self.is_full() && self.wanted >= self.gauge.sampled;
         self.intake_bytes = self.intake_bytes_at(now).unwrap_or(0.0);
-        self.gauge.sample(now, sample, round_trip, self.is_tight());
+        self.gauge.sample(now, sample, round_trip, self.is_full());
         let (backlog, queueing, peak) = (self.gauge.backlog, self.gauge.queueing(), self.gauge.peak());
-        let is_own = self.is_tight() || self.gauge.is_piled_up() || self.gauge.unsent > CLEAR;
-        if is_own && (backlog > CLEAR || queueing > QUEUEING_MAX) || !self.is_full() {
+        if backlog > CLEAR || queueing > QUEUEING_MAX {
             self.busy = now;
         }
         if self.gauge.is_piled_up() && !self.is_full() {
             let (delay_ms, bytes_per_second) = (sample.time.as_millis() as u64, peak as u64);
             tracing::info!(delay_ms, bytes_per_second, "the line is full, so this validator takes less load");
         }
-        if self.gauge.is_piled_up() || was_wanted || is_own && self.is_backlogged() && queueing > CLEAR {
+        if self.gauge.is_piled_up() || was_wanted || self.is_backlogged() && queueing > CLEAR {
             self.full = Some((now, peak));
         }
-        self.full.take_if(|(backlogged, _)| now - *backlogged >= FULL_MEMORY || k("NOFULL", 0) > 0);
-        if k("TRACE", 0) > 0 { eprintln!("{:p} {now:?} {sample:?} full={} peak={peak:.0} backlog={backlog:?} delay={:?} intake={:.0}", self, self.is_full(), self.gauge.delay, self.intake_bytes); }
+        self.full.take_if(|(backlogged, _)| now - *backlogged >= FULL_MEMORY);
     }
 
     pub fn is_full(&self) -> bool {
         self.full.is_some()
-    }
-
-    /// Whether it has lately had a backlog. Otherwise it has room for the load, and more bytes in flight may only mean
-    /// a longer path.
-    fn is_tight(&self) -> bool {
-        self.is_full() && self.gauge.sampled - self.busy < ms(k("TIGHT", 2000) as u64)
     }
 
     pub fn is_backlogged(&self) -> bool {
@@ -216,7 +207,6 @@ impl Line {
         else {
             return room;
         };
-        if k("NONARROW", 0) > 0 { return room; }
         let waiting_max = self.unpacked(dealing) * (WAITING_MAX + 2 * self.gauge.floor).as_secs_f64();
         let at_leader = waiting_bytes.map_or(f64::MAX, |bytes| waiting_max - (bytes * copies) as f64);
         match (self.unpacked(bytes).min(at_leader) / copies as f64).ceil() as usize {

@@ -64,9 +64,6 @@ pub struct Gauge {
     pub floor: Duration,
     /// How long the line needs at its peak for what is unsent, and for what flies beyond the floor.
     pub backlog: Duration,
-    /// The part of that which is unsent, and for how many samples in a row it has grown while the line worked.
-    pub unsent: Duration,
-    growing_samples: usize,
 }
 
 impl Gauge {
@@ -84,10 +81,8 @@ impl Gauge {
         // A sample's time over TCP is up to a whole interval too short.
         self.floor = self.floor.max(self.distance.min(FLOOR_MAX));
         let at_peak = |bytes: usize| Duration::from_secs_f64(bytes as f64 / self.peak());
-        let unsent = at_peak(sample.unsent_bytes).mul_f64(UNSENT_WEIGHT);
-        self.backlog = unsent + at_peak(sample.flying_bytes).saturating_sub(self.floor);
-        let has_grown = unsent > std::mem::replace(&mut self.unsent, unsent) + PILE_IGNORED;
-        self.growing_samples = if has_grown && sample.delivered_bytes > 0 { self.growing_samples + 1 } else { 0 };
+        self.backlog = at_peak(sample.unsent_bytes).mul_f64(UNSENT_WEIGHT)
+            + at_peak(sample.flying_bytes).saturating_sub(self.floor);
     }
 
     /// Under a floor that is too low, the window lowers the peak that sizes it, without end. But pings on a full line
@@ -95,7 +90,7 @@ impl Gauge {
     /// deliveries have fallen.
     pub fn follow_distance(&mut self, distance: Duration, is_full: bool) {
         self.best_at_distance = self.best_at_distance.max(self.sustained);
-        let has_fallen = self.sustained < self.best_at_distance * super::k("BELOW", (SPARE_BELOW * 100.0) as usize) as f64 / 100.0;
+        let has_fallen = self.sustained < self.best_at_distance * SPARE_BELOW;
         if !is_full || has_fallen && distance > self.distance + DISTANCE_JITTER {
             (self.distance, self.best_at_distance) = (distance, self.sustained);
         }
@@ -145,7 +140,7 @@ impl Gauge {
     /// A sample in which nothing arrived counts neither way.
     fn follow_pile(&mut self, Delivery { time, delivered_bytes, unsent_bytes, flying_bytes }: Delivery) {
         let rate = self.peak().max(self.delivered);
-        let surge = flying_bytes as f64 - self.usual_flying_bytes - rate * super::k("SURGE", SURGE_IGNORED.as_millis() as usize) as f64 / 1e3;
+        let surge = flying_bytes as f64 - self.usual_flying_bytes - rate * SURGE_IGNORED.as_secs_f64();
         let pile = unsent_bytes as f64 + surge.max(0.0);
         if delivered_bytes == 0 {
             self.outage_bytes = pile;
@@ -175,7 +170,7 @@ impl Gauge {
 
     /// Whether this validator's bytes stand in a queue on a line that works.
     pub fn is_piled_up(&self) -> bool {
-        self.piled_samples >= super::k("PILED", 3) || self.piled_samples > 0 && self.growing_samples >= super::k("GROW", 3)
+        self.piled_samples >= STANDING_SAMPLES
     }
 
     /// How much longer than the floor the last sample's round trip was.

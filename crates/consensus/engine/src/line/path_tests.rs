@@ -143,9 +143,3 @@ fn pings_that_wait_in_the_validators_own_queue_do_not_lengthen_it() {
         }
     }
 }
-
-#[test]
-fn xprobe() {
-    for s in [1, 5, 12] { let taken = |r| { let mut path = Path::after_a_dip(40); path.run(1, 40, WIDE); path.run(s, r, WIDE); path.run(10, r, WIDE) };
-    println!("xprobe {s} {}", (50..600).step_by(10).map(taken).fold(1.0, f64::min)); }
-}

@@ -156,7 +156,7 @@ impl Mempool {
         let brief = self.load.capacity_bytes(QUEUEING_MAX).map(|bytes| bytes / (1 + self.others_waiting));
         let vacated = self.load.bytes_per_second(now) * self.vacated_share * VACATED_SECONDS;
         let spare = spare.clamp(OWN_SPARE_BYTES_MIN, 2 * BATCH_BYTES_MAX) + vacated as usize;
-        let window = self.own_window.bytes(spare.min(crate::line::k("SPARE", usize::MAX)), brief);
+        let window = self.own_window.bytes(spare, brief);
         let used = self.pool.queue(self.me).map(|queued| queued.id.bytes as usize).sum();
         let bytes = (window + BATCH_BYTES_MAX + Room::RESERVED_BYTES).saturating_sub(used);
         Room {

@@ -63,7 +63,7 @@ impl RequestBody {
         if bytes > request.bytes() && *kind != Kind::Stream && caller.is_greedy(bytes) {
             return Err(busy());
         }
-        request.raise_to(bytes * std::env::var("X_W").map_or(1, |w| w.parse().unwrap()));
+        request.raise_to(bytes);
         Ok(())
     }
 }

@@ -194,7 +194,6 @@ fn waits_are_short_while_load_first_fills_the_lines() {
     let crowd = cluster.add_crowd(Crowd::at(&cluster.everyone()), 4_000);
     let first = cluster.measure(seconds(8));
     let (wait, changes) = (first.of(crowd).wait(99).unwrap(), first.view_changes);
-    println!("XW {} {changes} {}", wait.as_millis(), first.committed_per_second());
     assert!(wait < seconds(3), "payments pause for {wait:?}, with {changes} changes of view");
 }
 
