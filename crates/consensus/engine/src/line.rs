@@ -40,6 +40,8 @@ const TRICKLE: f64 = 1.0 / 16.0;
 const CLEAR: Duration = ms(50);
 const WINDOW_DOUBLING: Duration = ms(400);
 const WINDOW_DOUBLINGS_MAX: f64 = 10.0;
+/// A line that stays clear for so long has room for its load, since even a trickle of its window is then twice the peak.
+const TIGHT_MEMORY: Duration = ms(2000);
 /// So much of their rate is saved up for new batches. It is the longest time between two of them.
 const INTAKE_BURST: Duration = ms(250);
 /// Room comes a little at a time. A batch for each little would pack badly, and late ones would be too many to report.
@@ -86,7 +88,7 @@ pub struct Line {
 impl Line {
     /// Takes the least that pings to a quorum have taken in the last seconds.
     pub fn take_distance(&mut self, distance: Duration) {
-        self.gauge.follow_distance(distance, self.is_full());
+        self.gauge.follow_distance(distance, self.is_tight());
     }
 
     /// Takes a sample of the whole line, whose time is how long frames queue on their way to a quorum. That is a part
@@ -94,16 +96,17 @@ impl Line {
     pub fn sample(&mut self, now: Time, sample: Delivery, round_trip: Duration) {
         let was_wanted = self.is_full() && self.wanted >= self.gauge.sampled;
         self.intake_bytes = self.intake_bytes_at(now).unwrap_or(0.0);
-        self.gauge.sample(now, sample, round_trip, self.is_full());
+        self.gauge.sample(now, sample, round_trip, self.is_tight());
         let (backlog, queueing, peak) = (self.gauge.backlog, self.gauge.queueing(), self.gauge.peak());
-        if backlog > CLEAR || queueing > QUEUEING_MAX {
+        let is_own = self.is_tight() || self.gauge.is_piled_up() || self.gauge.unsent > CLEAR;
+        if is_own && (backlog > CLEAR || queueing > QUEUEING_MAX) {
             self.busy = now;
         }
         if self.gauge.is_piled_up() && !self.is_full() {
             let (delay_ms, bytes_per_second) = (sample.time.as_millis() as u64, peak as u64);
             tracing::info!(delay_ms, bytes_per_second, "the line is full, so this validator takes less load");
         }
-        if self.gauge.is_piled_up() || was_wanted || self.is_backlogged() && queueing > CLEAR {
+        if self.gauge.is_piled_up() || was_wanted || is_own && self.is_backlogged() && queueing > CLEAR {
             self.full = Some((now, peak));
         }
         self.full.take_if(|(backlogged, _)| now - *backlogged >= FULL_MEMORY);
@@ -111,6 +114,12 @@ impl Line {
 
     pub fn is_full(&self) -> bool {
         self.full.is_some()
+    }
+
+    /// Whether it has lately had a backlog. Otherwise more bytes in flight may only mean a longer path, so they must
+    /// pile up before they count, as on a line that was never full.
+    fn is_tight(&self) -> bool {
+        self.is_full() && self.gauge.sampled - self.busy < TIGHT_MEMORY
     }
 
     pub fn is_backlogged(&self) -> bool {
@@ -277,6 +286,25 @@ mod tests {
             let steps: Vec<_> = out.chain(clearing).collect();
             assert!((0..=steps.len()).all(|end| limits_no_traffic(after(steps[..end].to_vec()))), "{length}");
         }
+    }
+
+    #[test]
+    fn a_flood_fills_a_narrow_line_at_its_first_delay_and_a_brief_outage_does_not() {
+        assert!(!limits_no_traffic(after([(60, 1, 1), (130, 1, 2)])));
+        let mut line = after([]);
+        for (delay, loads) in [(60, 1), (130, 2)] {
+            let (delivered_bytes, unsent_bytes) = (LOAD_BYTES / 4, loads * LOAD_BYTES);
+            let sample = Delivery { time: ms(delay), delivered_bytes, unsent_bytes, flying_bytes: 0 };
+            line.sample(line.gauge.sampled + STEP, sample, sample.time);
+        }
+        assert!(limits_nothing(line));
+    }
+
+    /// A known issue.
+    #[test]
+    #[should_panic(expected = "readers of history are not slowed")]
+    fn history_gives_way_to_a_standing_queue_of_a_tenth_of_a_second() {
+        assert!(after([(100, 1, 0); 50]).is_queueing(), "readers of history are not slowed");
     }
 
     #[test]

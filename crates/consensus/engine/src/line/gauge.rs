@@ -5,11 +5,14 @@ use std::time::Duration;
 use switchyard_types::Time;
 use switchyard_types::link::Delivery;
 
+use super::NARROW_BYTES_PER_SECOND;
 use crate::ms;
 use crate::tuning::QUEUEING_MAX;
 
 /// One pause, or one lost packet, holds up fewer samples in a row.
 const STANDING_SAMPLES: usize = 3;
+/// Neither of those leaves deliveries as they were while unsent bytes grow, so fewer samples show a flood.
+const FLOODED_SAMPLES: usize = 2;
 const DELAY_MIN: Duration = ms(20);
 const DELAY_MAX: Duration = ms(3000);
 const DELIVERY_MEMORY: Duration = ms(400);
@@ -50,6 +53,8 @@ pub struct Gauge {
     /// For how many samples in a row frames have queued, and bytes have been piled up.
     queued_samples: usize,
     piled_samples: usize,
+    /// The same for unsent bytes that have grown, on a narrow line that delivered no less than usual.
+    flooded_samples: usize,
     /// The longest that frames have lately queued, whatever for.
     pub delay: Duration,
     /// What that was before an outage, until the frames that waited through it have all arrived.
@@ -64,34 +69,45 @@ pub struct Gauge {
     pub floor: Duration,
     /// How long the line needs at its peak for what is unsent, and for what flies beyond the floor.
     pub backlog: Duration,
+    /// The first part of that.
+    pub unsent: Duration,
 }
 
 impl Gauge {
     /// See [`super::Line::sample`]. On a full line pings wait in this validator's own queue, and so tell no floor.
-    pub fn sample(&mut self, now: Time, sample: Delivery, round_trip: Duration, is_full: bool) {
+    pub fn sample(&mut self, now: Time, sample: Delivery, round_trip: Duration, is_tight: bool) {
         let gap = (now - std::mem::replace(&mut self.sampled, now)).max(ms(1));
         self.follow_rates(gap, sample);
         self.follow_delay(gap, sample.time);
-        self.forget_outage(sample, is_full);
+        self.forget_outage(sample, is_tight);
         self.follow_pile(sample);
         self.follow_floor(round_trip, sample.unsent_bytes + sample.flying_bytes);
-        if !is_full {
+        if !is_tight {
             self.floor = round_trip.saturating_sub(sample.time).min(FLOOR_MAX);
         }
         // A sample's time over TCP is up to a whole interval too short.
         self.floor = self.floor.max(self.distance.min(FLOOR_MAX));
         let at_peak = |bytes: usize| Duration::from_secs_f64(bytes as f64 / self.peak());
-        self.backlog = at_peak(sample.unsent_bytes).mul_f64(UNSENT_WEIGHT)
-            + at_peak(sample.flying_bytes).saturating_sub(self.floor);
+        let unsent = at_peak(sample.unsent_bytes).mul_f64(UNSENT_WEIGHT);
+        self.backlog = unsent + at_peak(sample.flying_bytes).saturating_sub(self.floor);
+        self.follow_flood(unsent, sample.delivered_bytes as f64 / gap.as_secs_f64());
+    }
+
+    /// On a narrow line, each further sample of a flood takes several to drain. A wide one can wait to be sure.
+    fn follow_flood(&mut self, unsent: Duration, carried: f64) {
+        let has_grown = unsent > std::mem::replace(&mut self.unsent, unsent) + PILE_IGNORED;
+        let is_narrow = carried.max(self.peak()) < NARROW_BYTES_PER_SECOND;
+        let is_flooded = has_grown && is_narrow && carried > self.delivered * SPARE_BELOW;
+        self.flooded_samples = if is_flooded { self.flooded_samples + 1 } else { 0 };
     }
 
     /// Under a floor that is too low, the window lowers the peak that sizes it, without end. But pings on a full line
     /// may wait in this validator's own queue. Such a queue keeps the line busy, so a longer `distance` counts once
     /// deliveries have fallen.
-    pub fn follow_distance(&mut self, distance: Duration, is_full: bool) {
+    pub fn follow_distance(&mut self, distance: Duration, is_tight: bool) {
         self.best_at_distance = self.best_at_distance.max(self.sustained);
         let has_fallen = self.sustained < self.best_at_distance * SPARE_BELOW;
-        if !is_full || has_fallen && distance > self.distance + DISTANCE_JITTER {
+        if !is_tight || has_fallen && distance > self.distance + DISTANCE_JITTER {
             (self.distance, self.best_at_distance) = (distance, self.sustained);
         }
         self.distance = self.distance.min(distance);
@@ -127,8 +143,8 @@ impl Gauge {
 
     /// A queue may come back at any moment, but an outage's delay ends with it. On a full line, a sample in which nothing
     /// arrived is no sign of an outage.
-    fn forget_outage(&mut self, sample: Delivery, is_full: bool) {
-        if is_full {
+    fn forget_outage(&mut self, sample: Delivery, is_tight: bool) {
+        if is_tight {
             self.delay_before_outage = None;
         } else if sample.delivered_bytes == 0 {
             self.delay_before_outage.get_or_insert(self.delay);
@@ -171,6 +187,7 @@ impl Gauge {
     /// Whether this validator's bytes stand in a queue on a line that works.
     pub fn is_piled_up(&self) -> bool {
         self.piled_samples >= STANDING_SAMPLES
+            || self.piled_samples > 0 && self.flooded_samples >= FLOODED_SAMPLES
     }
 
     /// How much longer than the floor the last sample's round trip was.

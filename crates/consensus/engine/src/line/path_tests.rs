@@ -116,19 +116,27 @@ fn the_load_does_not_shrink_for_good_after_a_full_lines_path_has_grown() {
     assert!(soon > 0.8 && later > 0.99, "{soon}, {later}");
 }
 
-/// A known issue, where the path has grown by about 70 ms.
 #[test]
-#[should_panic(expected = "a part of the load is still refused")]
 fn the_whole_load_returns_after_a_full_lines_path_has_grown() {
     let taken = least_taken_on_a_longer_path(12);
     assert!(taken > 0.99, "a part of the load is still refused: {taken}");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the longer path passes for a backlog")]
 fn it_returns_within_a_second() {
     assert!(least_taken_on_a_longer_path(1) > 0.99, "the longer path passes for a backlog");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "a part of the load is still refused")]
+fn it_returns_if_the_path_grows_just_after_a_backlog() {
+    for round_trip_ms in (50..600).step_by(10) {
+        let mut path = Path::after_a_dip(40);
+        path.run(1, 40, WIDE);
+        path.run(12, round_trip_ms, WIDE);
+        assert!(path.run(10, round_trip_ms, WIDE) > 0.99, "a part of the load is still refused");
+    }
 }
 
 #[test]

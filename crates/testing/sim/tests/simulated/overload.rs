@@ -186,9 +186,7 @@ fn a_light_client_passes_a_flood_that_fills_the_door() {
     assert!(refused_beside(400_000) < 5, "the flood shuts the light client out");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "payments pause")]
 fn waits_are_short_while_load_first_fills_the_lines() {
     let mut cluster = start(Hardware::new(4.0, 2.0), 7);
     let crowd = cluster.add_crowd(Crowd::at(&cluster.everyone()), 4_000);
