@@ -1,0 +1,19 @@
+# Holes that peers can fill only in part
+
+**Problem.** Five expected failures concerned the mender. Three had one cause: it did without a peer before that peer had shown all that it holds.
+
+| How it showed | Fix |
+|---|---|
+| A peer that lacked the first damaged commit was no rival for the rest, so a liar had 381 steps stored as one commit. | It names a later place within damage, as within a gap, and is excused only after that. |
+| The two minutes for rivals passed while 16 liars used their leads. | The wait also lasts a whole round of leads. |
+| After eight places from which it sent nothing, a damaged holder began again at the first. | Its next lead goes on from the last. |
+
+The fourth was that 17 peers had to send a commit of two full proposals, only to show that they held no shorter one. Now the sender waits for up to a second, while all peers are asked for the certificate at which that commit ends.
+It may go on to the nearest end that they name, if it has not passed that, and at least f have named one within 64 steps. The commit is fetched once. No message is new.
+
+**A wrong guess.** At first a peer could name places for its whole lead. A liar that serves nothing then took 10 s of each round, and peers that lack everything were excused late. Two older tests caught both.
+
+**Weighed and not built.** Such certificates could cut every commit, and replace the allowances altogether. But a distant end may only mean that its peer has pruned, so it vouches for nothing.
+
+**Left.** The first commit after the only holder's hole is not fetched. A patch begins at a proved place, which includes the time of the block before it, and nobody holds that block. A guessed time could give a wrong answer to a read by time.
+A holder with more than eight unreadable commits in a row at the start of the asker's *damage* is still excused there.
