@@ -47,6 +47,10 @@ Both expected failures in `line/path_tests.rs` pass. The cost is that a second d
 A path that grows within those 2 s still passes for a backlog, and has a new expected failure. In that model the worst path takes 83% of its load after 12 s. Believing longer pings once deliveries have fallen by a tenth gave 91%, and by a twentieth 99%.
 We kept a fifth, since real deliveries may well vary by a twentieth, and [a floor that crept up](a-window-for-a-full-line.md) once stopped all payments.
 
+## The night
+
+`load --cores 8 --tagged --busy 0,11,22,33,44 --every 1 100000x3` prints the same figures with both changes as without, from the first second on. We did not run it with failures.
+
 ## Left as they were
 
 - **An upload's queue.** Its test wants the window open after 0.2 s behind a queue of 0.6 s. A steady queue of the validator's own gives the same samples until sending less has had a round trip to show. We built nothing for it.
