@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use switchyard_api::REQUEST_BYTES_MAX;
 use switchyard_engine::wire::Message;
-use switchyard_types::{Committee, ValidatorId, encode};
+use switchyard_types::{ValidatorId, encode};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::timeout;
 
@@ -60,10 +60,10 @@ pub struct Peer {
 }
 
 impl Peer {
-    pub fn new(share: Share, committee: Committee) -> Self {
+    pub fn new(share: Share, liars: super::Liars) -> Self {
         Self {
             caller: Caller::new(&Room::new(ERRAND_REPLIES_BYTES_MAX, 0)).into(),
-            ration: Ration::new(committee),
+            ration: Ration::new(liars),
             asking: Semaphore::new(ERRANDS_PER_PEER_MAX),
             answering: Semaphore::new(2 * ERRANDS_PER_PEER_MAX).into(),
             window: Semaphore::new(2 * ERRAND_PIECE_BYTES),
