@@ -2,13 +2,13 @@
 
 import os
 import subprocess
-import time
 
 from lines import CLIENTS, run
 from net import BINARY, CONTROL, Net, expect, need
 
 TIMEOUT = 10
 PAYERS_ON_EACH_LINE = 6
+SLOWEST_SUPPORTED = "1mbit"
 
 
 def run_behind(line, payer, command):
@@ -42,10 +42,9 @@ def expect_receipts(validators, lines, command):
     rows = "".join(f"5,6,1,ref{os.urandom(16).hex()}\n" for _ in range(2000))
     paid = net.ask("submit", net.file("day.csv", "from,to,amount,reference\n" + rows), "--name", "day")
     need(paid["exit"] == 0, paid)
-    payers = enumerate(lines * PAYERS_ON_EACH_LINE, 1)
-    calls = [run_behind("100mbit" if CONTROL else line, payer, command(net.dir)) for payer, line in payers]
-    while None in (exits := [call.poll() for call in calls]) and not any(exits):
-        time.sleep(0.2)
-    need(set(exits) <= {None, 0, 3}, exits)
-    errors = [call.stderr.read() for call, status in zip(calls, exits, strict=True) if status]
-    expect(all("1 Mbit/s" in error for error in errors), f"on lines of {lines}, `receipt` said {errors}")
+    lines = [SLOWEST_SUPPORTED, *([] if CONTROL else lines)] * PAYERS_ON_EACH_LINE
+    calls = [run_behind(line, payer, command(net.dir)) for payer, line in enumerate(lines, 1)]
+    for line, call in zip(lines, calls, strict=True):
+        error = call.communicate()[1]
+        is_told = line != SLOWEST_SUPPORTED and call.returncode == 3 and "1 Mbit/s" in error
+        expect(call.returncode == 0 or is_told, f"on {line}, `receipt` gave {call.returncode}: {error}")

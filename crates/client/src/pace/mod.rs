@@ -19,9 +19,11 @@ use crate::{Client, Error};
 
 /// Rates and costs are in proved items, and one without a proof counts as this much.
 const WORD_COST: f64 = 1.0 / 16.0;
-const RATE_MIN: f64 = 500.0;
+/// A request has a certificate and a proof of freshness besides.
+const ITEMS_PER_REQUEST: usize = 3;
+const RATE_MIN: f64 = 100.0;
 /// A client that has sent little may send at this rate.
-const RATE_FIRST: f64 = 10_000.0;
+const RATE_FIRST: f64 = 2_000.0;
 const BURST: Duration = Duration::from_millis(20);
 /// Rule 4.
 const OVERDRAFT: Duration = Duration::from_millis(50);
@@ -49,7 +51,7 @@ pub(crate) struct Load {
 
 impl Load {
     pub fn cost(self, is_trusted: bool) -> f64 {
-        self.items as f64 * if self.takes_word && is_trusted { WORD_COST } else { 1.0 }
+        (self.items + ITEMS_PER_REQUEST) as f64 * if self.takes_word && is_trusted { WORD_COST } else { 1.0 }
     }
 }
 
@@ -95,13 +97,13 @@ impl Pace {
         let came_at = Instant::now();
         self.state.lock().surplus.iter_mut().for_each(|surplus| *surplus += 2.0 * cost);
         let _turn = self.turn.lock().await;
-        if self.state.lock().displaces(cost, came_at.elapsed()) {
-            return false;
+        while !self.state.lock().displaces(cost, came_at.elapsed()) {
+            match self.debt() {
+                Duration::ZERO => return true,
+                debt => sleep(debt.min(OVERDRAFT)).await,
+            }
         }
-        while let Some(debt) = Some(self.debt()).filter(|debt| !debt.is_zero()) {
-            sleep(debt.min(OVERDRAFT)).await;
-        }
-        true
+        false
     }
 
     /// Rule 4.
