@@ -13,7 +13,7 @@ pub const LAG_SLACK: Duration = ms(2);
 pub const LAG_SAMPLE_MAX: Duration = ms(25);
 /// A starved machine is slow if its timers are later by this than twice what is usual, or if they are somewhat late and it
 /// trails the others by so much. Anything less costs a panel less than a stand-in from another site would.
-pub const SLOW_STRAIN: Duration = ms(3);
+pub const SLOW_STRAIN: Duration = ms(1);
 pub const SLOW_TRAILING: Duration = ms(60);
 /// How long it then calls itself slow, unless it recovers. Each relapse lengthens that.
 pub const SLOW_FIRST: Duration = ms(4000);

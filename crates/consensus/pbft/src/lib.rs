@@ -17,6 +17,11 @@
 //! 6. **Start from the highest lock.** A new view's first tip is the subject of a prepare quorum at least as
 //!    high as every claim in a quorum of claims for exactly that view.
 //!
+//! Rules 7 to 12 are the [`panel`]'s.
+//!
+//! 13. **Follow the heir.** A proposal's memo may name an *heir*, who is the view's leader from that proposal's child on.
+//!     Once one has been named, take only proposals that name one. An heir that stays names itself.
+//!
 //! # Safety
 //!
 //! *One view's prepare quorums lie on one chain.* Take the lowest quorum B that does not descend from some
@@ -31,6 +36,9 @@
 //!
 //! The view, tip and lock are in the checkpoint, so a restart changes none of this. Rule 4 is for liveness:
 //! whoever leaves a view holds the complaints that make everyone else leave it too.
+//!
+//! Neither argument asks who proposed anything, so rule 13 changes neither. Nor does it help liars to keep the lead: an heir
+//! inherits its predecessor's deadlines, and a view that fails counts against its first leader too.
 //!
 //! # Liveness
 //!
@@ -74,6 +82,7 @@ pub mod panel;
 mod replica;
 mod rota;
 mod rules;
+mod succession;
 mod view_change;
 
 use switchyard_protocol::{FaultModel, Protocol};

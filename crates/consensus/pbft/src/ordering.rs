@@ -9,7 +9,7 @@ use crate::rules;
 impl Replica {
     pub fn propose(&mut self, now: Time, host: &mut dyn Host) {
         let Some(tip) = self.tip.filter(|_| self.offers.is_empty()) else { return };
-        let Some((memo, is_called_for)) = self.next_memo(tip, host) else { return };
+        let Some((memo, is_called_for)) = self.next_memo(now, tip, host) else { return };
         let opens_view = self.is_inherited(tip, host) && !tip.fills_pipeline(self.anchor.sequence);
         if (opens_view || is_called_for || !self.awaits_panel(now, host) && host.is_due(tip.id))
             && let Some(proposal) = host.propose(tip.id, self.view, memo)
@@ -42,7 +42,8 @@ impl Replica {
             proposal.round == self.view && (proposal.sequence > prepared || proposal.id() == tip.id)
         };
         let ancestry = std::iter::successors(host.proposal(tip.id), |child| host.proposal(child.parent));
-        let open: Vec<_> = ancestry.take_while(is_open).cloned().collect();
+        let open: Vec<_> =
+            ancestry.take_while(is_open).filter(|its| its.proposer == self.me).cloned().collect();
         for proposal in open.into_iter().rev() {
             let (proposals, quorums) = (vec![proposal], lock.take().into_iter().collect());
             let note = Note { proposals, quorums, ..Note::of(&Body::PrePrepare) };
@@ -58,22 +59,29 @@ impl Replica {
         host: &mut dyn Host,
     ) -> Result<(), Misbehaviour> {
         let [proposal] = &note.proposals[..] else { return Err(Misbehaviour::Malformed) };
-        let is_own = sender == self.leader_of(proposal.round) && sender == proposal.proposer;
-        require(is_own, "only a view's leader proposes in it")?;
-        require(self.seating_in(&proposal.memo).is_some(), "a memo names panels of validators")?;
+        let seating = self.seating_in(&proposal.memo);
+        let names_heir = seating.is_some_and(|its| its.heir.is_some());
+        let may_lead = names_heir || sender == self.leader_of(proposal.round);
+        require(may_lead && sender == proposal.proposer, "only a view's leader proposes in it")?;
+        require(seating.is_some(), "a memo names panels of validators")?;
         if let Some(lock) = note.quorum_of(PREPARE)? {
             self.on_prepared(now, lock.clone(), host);
         }
         let reached = self.tip.unwrap_or(self.anchor).sequence;
         let is_near = proposal.sequence > reached && proposal.sequence.0 - reached.0 <= CHAIN_DEPTH_MAX;
-        // A second offer is no proof of a lie: a leader sends before it writes, and may have restarted.
-        if proposal.round == self.view && is_near {
+        if proposal.round != self.view || !is_near {
+            return Ok(());
+        }
+        if sender != self.leader() {
+            self.succession.keep_unannounced(proposal.clone());
+        } else {
+            // A second offer is no proof of a lie: a leader sends before it writes, and may have restarted.
             self.offers.entry(proposal.sequence).or_insert_with(|| proposal.clone());
         }
         Ok(())
     }
 
-    pub fn prepare(&mut self, host: &mut dyn Host) {
+    pub fn prepare(&mut self, now: Time, host: &mut dyn Host) {
         if let Some(again) = self.tip.and_then(|tip| rules::prepare_again(self.view, tip, self.anchor))
             && host.is_ready(again.id)
         {
@@ -81,6 +89,7 @@ impl Replica {
             self.cast_prepare(again, None, host);
         }
         while let Some(tip) = self.tip {
+            self.follow_heir(now, tip, host);
             self.offers.retain(|sequence, _| *sequence > tip.sequence);
             self.accept_offers(tip, host);
             let Some((next, panel)) = self.next_offered(tip, host).or_else(|| self.next_locked(tip, host))
@@ -109,6 +118,9 @@ impl Replica {
                 }
                 host.accept(offer.clone());
             }
+            if self.heir_in(offer).is_some_and(|heir| heir != offer.proposer) {
+                return;
+            }
             parent = Place::of(offer);
         }
     }
@@ -118,8 +130,9 @@ impl Replica {
             return None;
         }
         let child = self.offers.get(&tip.sequence.next())?;
-        let is_fit =
-            rules::may_prepare(self.view, self.leader(), tip, child) && host.is_ready_and_timely(child.id());
+        let is_fit = rules::may_prepare(self.view, self.leader(), tip, child)
+            && host.is_ready_and_timely(child.id())
+            && (self.succession.heir().is_none() || self.heir_in(child).is_some());
         is_fit.then(|| Some((Place::of(child), self.panel_for(tip, child, host)?)))?
     }
 

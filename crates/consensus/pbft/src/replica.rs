@@ -11,6 +11,7 @@ use crate::notes::{Body, PREPARE, Saved};
 use crate::panel::{Chair, Narrow};
 use crate::rota::Rota;
 use crate::rules;
+use crate::succession::Succession;
 use crate::view_change::ViewChange;
 
 /// Generous, because the core reports a dead or idle leader sooner.
@@ -52,6 +53,7 @@ pub struct Replica {
 
     pub narrow: Narrow,
     pub chair: Chair,
+    pub succession: Succession,
 
     /// When this validator last had each grievance in this view, and why.
     pub complained: [Option<(Time, Reason)>; 3],
@@ -117,6 +119,7 @@ impl Replica {
             new_view: None,
             narrow: Narrow::default(),
             chair: Chair::new(start.committee),
+            succession: Succession::default(),
             complained: Default::default(),
             late: None,
             failures: 0,
@@ -145,7 +148,7 @@ impl Replica {
     }
 
     pub fn leader(&self) -> ValidatorId {
-        self.leader_of(self.view)
+        self.succession.heir().unwrap_or_else(|| self.leader_of(self.view))
     }
 
     pub fn locked(&self) -> Place {
@@ -220,7 +223,10 @@ impl Replica {
                 self.send_summons(host);
                 self.send_view_change(host);
             }
-            Some(tip) if self.leader() == self.me => self.resend_lead(tip, host),
+            // A leader that has made way still answers for its own proposals.
+            Some(tip) if self.leader() == self.me || self.succession.heir().is_some() => {
+                self.resend_lead(tip, host)
+            }
             Some(_) => {}
         }
     }
@@ -242,9 +248,7 @@ impl Module for Replica {
         match event {
             Event::Note(sender, note) => self.on_note(now, sender, note, host)?,
             Event::Quorum(quorum) if quorum.statement.slot.kind == PREPARE => {
-                if self.leader() == self.me {
-                    self.take_attendance(now, &quorum, host);
-                }
+                self.take_attendance(now, &quorum, host);
                 self.on_prepared(now, quorum, host);
             }
             Event::Certified(anchor) => self.on_certified(now, anchor),
@@ -264,13 +268,14 @@ impl Module for Replica {
             self.leave_for(now, view, Vec::new(), host);
         }
         self.commit_checked(host);
-        self.prepare(host);
+        self.prepare(now, host);
         if self.leader() == self.me {
             self.open_view(now, host);
             self.review_panel(now, host);
             self.propose(now, host);
         }
         self.watch_panel(now, host);
+        self.watch_heirs(now, host);
         if self.schedule.wants_better_than(now, Some(self.leader()), self.narrow.panel, host) {
             self.complain(now, Reason::Misplaced, host);
         }

@@ -268,7 +268,10 @@ impl Replica {
         let reason = own.map_or(Reason::Followed, |(_, reason)| *reason);
         self.change = Some((view, if is_turn { Reason::Overdue } else { reason }));
         if is_turn || self.complains_of(now, Grievance::LeaderFailed) {
-            self.schedule.reputation.leader_failed(now, leader);
+            // A liar must not escape by naming an heir at the last moment.
+            for failed in ValidatorSet::from_iter([leader, self.leader_of(self.view)]) {
+                self.schedule.reputation.leader_failed(now, failed);
+            }
         }
         // A view that was left before it began says nothing of its leader's place.
         if self.leader_of(view) != leader
@@ -283,7 +286,7 @@ impl Replica {
             self.schedule.reputation.panel_stalled(now, self.backlog.bytes_beyond(self.locked().sequence));
         }
         (self.narrow, self.chair) = (Narrow::default(), Chair::new(self.committee));
-        (self.complained, self.late) = Default::default();
+        (self.complained, self.late, self.succession) = Default::default();
         self.failures = self.failures.saturating_add(1);
         (self.may_call_roll, self.roll_call_at) = (self.failures == 1 && !is_turn, None);
         (self.view, self.claims_sent, self.leave_by) = (view, 0, None);

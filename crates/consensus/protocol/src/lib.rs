@@ -128,6 +128,8 @@ pub enum Reason {
     PanelStalled,
     #[error("the leader seated a panel too soon after one had stalled")]
     HastyPanel,
+    #[error("the lead was passed on too often")]
+    HastyHeir,
     #[error("another leader would make clients wait less")]
     Misplaced,
     #[error("batches had long been uncertified, so the backstop gave the next validator its turn")]

@@ -118,7 +118,13 @@ impl Core {
     }
 
     fn observe_leader(&mut self, leader: Option<ValidatorId>, round: Round) {
-        self.leader = leader;
+        let had_leader = std::mem::replace(&mut self.leader, leader).is_some();
+        if let Some(heir) = leader.filter(|_| had_leader && self.has_steady_leader())
+            && self.mempool.deadline.pass_to(heir, round)
+        {
+            tracing::info!(%round, new_leader = heir.0, "the leader has made way for a better one");
+            self.counters.leader_changes += 1;
+        }
         let Some(leader) =
             leader.filter(|&leader| self.mempool.deadline.observe_leader(self.now, leader, round))
         else {

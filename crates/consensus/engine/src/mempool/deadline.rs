@@ -137,6 +137,11 @@ impl Deadline {
         is_new
     }
 
+    /// True if `heir` takes over within the last leader's round. Its clocks then run on, or liars could take turns for ever.
+    pub fn pass_to(&mut self, heir: ValidatorId, round: Round) -> bool {
+        round == self.round && self.leader.replace(heir) != Some(heir)
+    }
+
     /// For a time in which no leader could have made progress, or this validator could not have seen it.
     pub fn excuse(&mut self, now: Time) {
         (self.began, self.checked, self.mean_lateness) = (now, now, Duration::ZERO);

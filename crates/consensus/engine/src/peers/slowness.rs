@@ -87,9 +87,9 @@ mod tests {
     #[test]
     fn a_machine_that_is_somewhat_late_is_slow_from_when_it_trails_until_it_is_prompt() {
         let mut machine = Machine::default();
-        assert!(!machine.is_slow(30, [2, 0], 0));
-        assert!(machine.is_slow(30, [2, 0], 100));
-        assert!(machine.is_slow(30, [2, 0], 0));
+        assert!(!machine.is_slow(30, [1, 0], 0));
+        assert!(machine.is_slow(30, [1, 0], 100));
+        assert!(machine.is_slow(30, [1, 0], 0));
         assert!(!machine.is_slow(30, [0, 0], 0));
     }
 }

@@ -88,6 +88,8 @@ pub struct Router {
     hands: BTreeMap<ValidatorId, Hand>,
     /// Whose plans route the votes. It stays until a successor has sent a plan.
     leader: Option<ValidatorId>,
+    /// Whose plans route the votes on earlier proposals, if it has handed the lead to that one within a round.
+    predecessor: Option<ValidatorId>,
     /// Each peer's newest plan, until its epoch begins.
     offered: BTreeMap<ValidatorId, Plan>,
     early: Early,
@@ -120,6 +122,7 @@ impl Router {
             busy: ValidatorSet::default(),
             hands: BTreeMap::new(),
             leader: None,
+            predecessor: None,
             offered: BTreeMap::new(),
             early: Early::default(),
             mending: vec![Debt::default(); committee.numbers()],
@@ -160,16 +163,26 @@ impl Router {
         self.plan().map(|plan| plan.circles.len()).filter(|&circles| circles > 0)
     }
 
+    fn plan_for(&self, epoch: EpochNumber, slot: Slot) -> Option<(&Plan, Option<usize>)> {
+        let hands = self.predecessor.iter().chain(&self.leader).filter_map(|author| self.hands.get(author));
+        hands.filter_map(|hand| hand.plan_for(epoch, slot)).max_by_key(|(plan, _)| plan.after)
+    }
+
+    /// The leader, if its newest plan is for this round.
+    fn leader_in(&self, epoch: EpochNumber, round: Round) -> Option<ValidatorId> {
+        self.leader.filter(|_| self.plan().is_some_and(|plan| (plan.epoch, plan.round) == (epoch, round)))
+    }
+
     /// Where a vote goes, unless to everybody.
     pub fn vote_relays(&self, epoch: EpochNumber, slot: Slot) -> Option<ValidatorSet> {
-        let (plan, _) = self.leaders_hand()?.plan_for(epoch, slot)?;
+        let (plan, _) = self.plan_for(epoch, slot)?;
         let relays = plan.circles.iter().map(|circle| circle.vote_relay(slot.sequence));
         Some(relays.filter(|&relay| relay != self.me).collect())
     }
 
     /// Who waits for this validator to hand on the quorum.
     pub fn served(&self, epoch: EpochNumber, slot: Slot) -> ValidatorSet {
-        let plan = self.leaders_hand().and_then(|hand| hand.plan_for(epoch, slot));
+        let plan = self.plan_for(epoch, slot);
         let circle = plan.and_then(|(plan, own)| Some(&plan.circles[own?]));
         let circle = circle.filter(|circle| circle.vote_relay(slot.sequence) == self.me);
         circle.into_iter().flat_map(Circle::members).filter(|&member| member != self.me).collect()
@@ -287,7 +300,9 @@ impl Router {
         if let Some(plan) = hand.map(Hand::newest_plan).filter(|its| its.epoch == epoch && its.routes_votes())
         {
             self.misses.keep_relays_of(plan);
-            self.leader = Some(leader);
+            if self.leader != Some(leader) {
+                (self.predecessor, self.leader) = (self.leader_in(epoch, plan.round), Some(leader));
+            }
             self.hands.values_mut().for_each(|hand| hand.ration.is_leaders = hand.author == leader);
         }
     }
@@ -336,8 +351,10 @@ impl Router {
     /// Makes the first plan of a `round` that this validator leads, unless it has one. True if the plan lets it deal.
     pub fn open(&mut self, now: Time, epoch: EpochNumber, round: Round, outbox: &mut Outbox) -> bool {
         if self.leading_plan().is_none_or(|plan| (plan.epoch, plan.round) < (epoch, round)) {
-            self.leader = Some(self.me);
-            self.announce((epoch, round, Sequence(0)), self.draw(now), outbox);
+            (self.predecessor, self.leader) = (self.leader_in(epoch, round), Some(self.me));
+            // The votes that are under way keep their relays.
+            let inherited = self.predecessor.and(self.proposed).map_or(0, |(_, _, first)| first.0 - 1);
+            self.announce((epoch, round, Sequence(inherited)), self.draw(now), outbox);
             self.seat(self.me, epoch);
         }
         self.carries()

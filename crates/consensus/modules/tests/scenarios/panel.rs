@@ -63,7 +63,7 @@ fn offer(
         round: Round(0),
         proposer: ValidatorId(0),
         time: Default::default(),
-        memo: Seating { panel, handover }.memo(),
+        memo: Seating { panel, handover, heir: None }.memo(),
         batches: Vec::new(),
     });
     network.sent.retain(Packet::is_seal);

@@ -10,13 +10,13 @@ use crate::replica::Replica;
 /// How often the leader looks for members that may no longer sit, and for a better panel.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
 const PLAN_INTERVAL: Duration = Duration::from_millis(250);
-/// A member is *overtaken* by a quorum that lacks it, but has a signer whose round trip is this much longer.
+/// A member is *overtaken* by a quorum that lacks it, but has a signer whose way from the leader and on to here is this much longer.
 const OVERTAKING: Duration = Duration::from_millis(10);
 /// A member is late once so many quorums in a row have overtaken it, for so long.
 const LATE_QUORUMS: u32 = 8;
 const LATE_SPAN: Duration = Duration::from_millis(300);
 
-/// The leader's state in one view.
+/// The state of one view.
 pub struct Chair {
     /// The panel that the leader would hand over to.
     wanted: Panel,
@@ -35,19 +35,26 @@ impl Chair {
             overtaken: vec![None; committee.numbers()],
         }
     }
+
+    /// An heir keeps the panel that it finds, until it sees a better one.
+    pub fn inherit(&mut self, panel: Panel) {
+        self.wanted = panel;
+    }
 }
 
 impl Replica {
     /// The memo for a child of `tip`, and whether the panel calls for that child even with nothing to order.
     /// None while a handover waits for its quorum.
-    pub fn next_memo(&self, tip: Place, host: &dyn Host) -> Option<(Vec<u8>, bool)> {
+    pub fn next_memo(&self, now: Time, tip: Place, host: &dyn Host) -> Option<(Vec<u8>, bool)> {
         let panel = self.panel_after(tip, host)?;
         let wanted = Some(self.chair.wanted).filter(|wanted| *wanted != panel);
         let has_depth = tip.sequence.0 < self.anchor.sequence.0 + PIPELINE_DEPTH_MAX;
         let handover = wanted.filter(|_| has_depth && rules::may_hand_over(self.view, self.anchor));
         // An idle epoch has yet to get the certificate that rule 11 asks for.
         let is_called_for = handover.is_some() || (wanted.is_some() && tip.id == self.origin);
-        Some((Seating { panel, handover }.memo(), is_called_for))
+        let heir = self.next_heir(now, host);
+        let makes_way = has_depth && heir.is_some_and(|heir| heir != self.me);
+        Some((Seating { panel, handover, heir }.memo(), is_called_for || makes_way))
     }
 
     /// A handover holds up the next proposal for the old panel's round trip, so a panel stays unless one of its
@@ -80,18 +87,23 @@ impl Replica {
         }
     }
 
-    /// Notes who is missing from a quorum that the leader has seen form.
+    /// Notes who is missing from a quorum. Wide ones count too, since they show which panel would stall before it is tried.
+    /// Followers do the same, so that they neither blame the leader for staying wide nor try that panel themselves.
     pub fn take_attendance(&mut self, now: Time, quorum: &Quorum, host: &dyn Host) {
-        let Some(members) = rules::panel_of(quorum) else { return };
-        let distance = |member| host.distance(self.me, member).map_or(Duration::ZERO, |its| its.now);
+        let (panel, leader) = (rules::panel_of(quorum), self.leader());
+        let leg = |end, member| {
+            if end == member { Some(Duration::ZERO) } else { Some(host.distance(end, member)?.now) }
+        };
+        let way = |member| Some((leg(leader, member)? + leg(self.me, member)?) / 2);
         let signers: ValidatorSet = quorum.signatures.iter().map(|(signer, _)| *signer).collect();
-        let furthest =
-            quorum.signatures.iter().map(|(signer, _)| distance(*signer)).max().unwrap_or_default();
+        let furthest = signers.iter().filter_map(way).max().unwrap_or_default();
         for (member, overtaken) in (0..).map(ValidatorId).zip(&mut self.chair.overtaken) {
-            let is_excused = || host.is_congested() && host.standing(member) < Standing::Slow;
-            if signers.contains(member) || !members.contains(member) || is_excused() {
+            let is_excused = |members: ValidatorSet| {
+                !members.contains(member) || host.is_congested() && host.standing(member) < Standing::Slow
+            };
+            if signers.contains(member) || panel.is_some_and(is_excused) || !self.committee.has(member) {
                 *overtaken = None;
-            } else if distance(member) + OVERTAKING < furthest {
+            } else if way(member).is_some_and(|way| way + OVERTAKING < furthest) {
                 let (since, count) = overtaken.get_or_insert((now, 0));
                 *count += 1;
                 if *count >= LATE_QUORUMS && now - *since >= LATE_SPAN {

@@ -33,14 +33,16 @@ impl Narrow {
 }
 
 impl Replica {
-    /// None if the memo cannot be read. Plain PBFT ignores memos.
+    /// None if the memo cannot be read. Plain PBFT heeds only its heir.
     pub fn seating_in(&self, memo: &[u8]) -> Option<Seating> {
-        if self.has_panels { Seating::read(memo, self.committee) } else { Some(Seating::default()) }
+        let seating = Seating::read(memo, self.committee);
+        let heir = seating.and_then(|its| its.heir);
+        if self.has_panels { seating } else { Some(Seating { heir, ..Seating::default() }) }
     }
 
     /// None if the proposal is not held. An earlier view's memo counts for nothing in this one (rule 7).
-    fn seating_of(&self, proposal: Place, host: &dyn Host) -> Option<Seating> {
-        if !self.has_panels || self.is_inherited(proposal, host) {
+    pub fn seating_of(&self, proposal: Place, host: &dyn Host) -> Option<Seating> {
+        if self.is_inherited(proposal, host) {
             Some(Seating::default())
         } else if proposal.id == self.anchor.id {
             self.seating_in(&self.anchor_memo)

@@ -12,18 +12,26 @@ pub struct Seating {
     pub panel: Panel,
     /// In a handover, who prepares its child.
     pub handover: Option<Panel>,
+    /// Who proposes its child, unless the view has had only its first leader. If present, it ends the memo.
+    #[borsh(skip)]
+    pub heir: Option<ValidatorId>,
 }
 
 impl Seating {
-    /// An empty memo stands for everyone, with no handover. None if a panel names a validator that does not exist.
-    pub fn read(memo: &[u8], committee: Committee) -> Option<Self> {
-        let seating = if memo.is_empty() { Self::default() } else { borsh::from_slice(memo).ok()? };
+    /// An empty memo stands for everyone, with no handover. None if it names a validator that does not exist.
+    pub fn read(mut memo: &[u8], committee: Committee) -> Option<Self> {
+        let mut seating =
+            if memo.is_empty() { Self::default() } else { Self::deserialize(&mut memo).ok()? };
+        if !memo.is_empty() {
+            seating.heir = Some(borsh::from_slice(memo).ok().filter(|&heir| committee.has(heir))?);
+        }
         (is_within(seating.panel, committee) && is_within(seating.handover.flatten(), committee))
             .then_some(seating)
     }
 
     pub fn memo(self) -> Vec<u8> {
-        if self == Self::default() { Vec::new() } else { encode(&self) }
+        let heir = self.heir.as_ref().map(encode).unwrap_or_default();
+        if self == Self::default() { Vec::new() } else { [encode(&self), heir].concat() }
     }
 }
 

@@ -24,6 +24,8 @@ const MAP_INTERVAL: Duration = Duration::from_millis(250);
 const STEP_EFFORT: usize = 500;
 /// How long a leader must look misplaced before it is asked to go. It always takes a second map.
 const PATIENCE: Duration = Duration::from_millis(700);
+/// How long a leader has to make way by itself, which costs less than to depose it.
+const NOTICE: Duration = Duration::from_millis(800);
 /// A leader that was well placed gets half that time on top, up to this. Machines are often slow for a moment.
 const PATIENCE_EARNED_MAX: Duration = Duration::from_secs(5);
 /// A large network's leader is so busy that it looks further away than its neighbours, as any successor would. So for
@@ -101,7 +103,7 @@ impl Reputation {
     }
 
     pub fn member_was_late(&mut self, now: Time, member: ValidatorId) {
-        self.late[member.index()].strike(now, LATE_FIRST);
+        self.late[member.index()].sight(now, LATE_FIRST, Duration::MAX);
     }
 
     /// A panel has stalled its view, with so many bytes of batches behind it. The more they are, the longer the network
@@ -154,6 +156,7 @@ struct Tenure {
     since: Time,
     /// Since when the surveys have found it misplaced, and when it should go.
     misplaced: Option<(Time, Time)>,
+    slow_since: Option<Time>,
 }
 
 impl Schedule {
@@ -224,7 +227,7 @@ impl Schedule {
         let is_finished = self.survey(now, host);
         let Some(leader) = leader else { return false };
         let known = self.tenure.take().filter(|tenure| tenure.leader == leader);
-        let mut tenure = known.unwrap_or(Tenure { leader, since: now, misplaced: None });
+        let mut tenure = known.unwrap_or(Tenure { leader, since: now, misplaced: None, slow_since: None });
         if is_finished {
             let is_excused =
                 now - tenure.since < SEATING_GRACE || self.reputation.wide.may_hold(now, SEATING_GRACE);
@@ -239,12 +242,35 @@ impl Schedule {
             tenure.misplaced =
                 waits.map(|waits| (from, from + self.patience(now, from - tenure.since, waits, host)));
         }
-        let is_over = self.tenure.insert(tenure).misplaced.is_some_and(|(_, end)| now >= end);
-        let is_slow = || {
-            matches!(host.standing(leader), Standing::Slow | Standing::Trailing)
-                && self.least_wait(now, host).is_some()
-        };
-        (is_over || is_slow()) && self.reputation.do_places_count(now)
+        tenure.slow_since = self.is_too_slow(now, leader, host).then(|| tenure.slow_since.unwrap_or(now));
+        let is_over = tenure.misplaced.is_some_and(|(_, end)| now >= end)
+            || tenure.slow_since.is_some_and(|since| now - since >= NOTICE);
+        self.tenure = Some(tenure);
+        is_over && self.reputation.do_places_count(now)
+    }
+
+    fn is_too_slow(&self, now: Time, leader: ValidatorId, host: &dyn Host) -> bool {
+        matches!(host.standing(leader), Standing::Slow | Standing::Trailing)
+            && self.least_wait(now, host).is_some()
+            && self.reputation.do_places_count(now)
+    }
+
+    /// For the leader itself: whether the others will soon [want a better one](Self::wants_better_than). One that has been
+    /// misplaced from its start is left to them, since they will not wait for it.
+    pub fn should_make_way(&self, now: Time, me: ValidatorId, host: &dyn Host) -> bool {
+        let misplaced = self.tenure.as_ref().filter(|its| its.leader == me).and_then(|its| its.misplaced);
+        let is_ending =
+            misplaced.is_some_and(|(from, end)| now - from > PATIENCE + NOTICE && now + NOTICE >= end);
+        is_ending && self.reputation.do_places_count(now) || self.is_too_slow(now, me, host)
+    }
+
+    /// The leader has named an `heir`, who gets the time for a new survey. It gets no fresh grace, or liars could take turns.
+    pub fn pass_tenure(&mut self, heir: ValidatorId) {
+        let respite = self.map_interval() * 2;
+        if let Some(tenure) = &mut self.tenure {
+            let misplaced = tenure.misplaced.map(|(from, end)| (from, end + respite));
+            *tenure = Tenure { leader: heir, since: tenure.since, misplaced, slow_since: None };
+        }
     }
 
     /// How long a misplaced leader stays, after it has `served` well for some time.

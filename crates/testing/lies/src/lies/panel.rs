@@ -74,6 +74,7 @@ impl Reign {
         for (side, branch) in self.branches.iter_mut().enumerate() {
             let own = packed_panel(pen, &branch.audience);
             let seating = Seating {
+                heir: None,
                 panel: if may_cheat { own } else { branch.panel },
                 handover: hands_over.then_some(own),
             };

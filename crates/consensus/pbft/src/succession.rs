@@ -1,0 +1,76 @@
+//! Passing the lead on within a view (rule 13), which takes no claims, loses no proposal and keeps the panel.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use switchyard_protocol::*;
+
+use crate::replica::Replica;
+
+/// Each heir is sent all waiting batches again. So an honest one leads for this long before it names another, and
+/// validators complain of one that leads for under a quarter of that.
+const TERM_MIN: Duration = Duration::from_secs(1);
+/// Liars can crowd out an heir's first proposals, which costs a change of view at worst.
+const UNANNOUNCED_MAX: usize = 16;
+
+/// The state of one view.
+#[derive(Default)]
+pub struct Succession {
+    /// Who leads in place of the view's first leader, and since when.
+    heir: Option<(ValidatorId, Time)>,
+    /// Proposals that may have overtaken the one that names their proposer, oldest first.
+    unannounced: VecDeque<Proposal>,
+    was_hasty: bool,
+}
+
+impl Succession {
+    pub fn heir(&self) -> Option<ValidatorId> {
+        self.heir.map(|(heir, _)| heir)
+    }
+
+    pub fn keep_unannounced(&mut self, proposal: Proposal) {
+        if self.unannounced.len() == UNANNOUNCED_MAX {
+            self.unannounced.pop_front();
+        }
+        self.unannounced.push_back(proposal);
+    }
+}
+
+impl Replica {
+    /// What the leader's next memo names as the heir. A backstop's turn stays with its holder, on whom liveness rests.
+    pub fn next_heir(&self, now: Time, host: &dyn Host) -> Option<ValidatorId> {
+        let should_go = self.schedule.should_make_way(now, self.me, host)
+            && self.anchor.round == self.view
+            && self.holder_of(self.view).is_none()
+            && self.succession.heir.is_none_or(|(_, since)| now - since >= TERM_MIN);
+        let better = || {
+            let merits = self.schedule.merits(now, host);
+            let turns =
+                (1..=self.committee.size() as u64).map(|ahead| self.schedule.turn(self.view.0 + ahead));
+            turns.filter(|&its| its != self.me).find(|its| merits[its.index()] == Merit::WellPlaced)
+        };
+        should_go.then(better).flatten().or(self.succession.heir())
+    }
+
+    /// Takes the heir that the tip names for the leader, once the tip is held.
+    pub fn follow_heir(&mut self, now: Time, tip: Place, host: &dyn Host) {
+        let Some(seating) = self.seating_of(tip, host) else { return };
+        let Some(heir) = seating.heir.filter(|&heir| heir != self.leader()) else { return };
+        let before = self.succession.heir.replace((heir, now));
+        let unannounced = std::mem::take(&mut self.succession.unannounced).into_iter().rev();
+        self.offers = unannounced.filter(|its| its.proposer == heir).map(|its| (its.sequence, its)).collect();
+        self.chair.inherit(seating.handover.unwrap_or(seating.panel));
+        self.schedule.pass_tenure(heir);
+        self.succession.was_hasty |= before.is_some_and(|(_, since)| now - since < TERM_MIN / 4);
+    }
+
+    pub fn watch_heirs(&mut self, now: Time, host: &mut dyn Host) {
+        if std::mem::take(&mut self.succession.was_hasty) {
+            self.complain(now, Reason::HastyHeir, host);
+        }
+    }
+
+    pub fn heir_in(&self, proposal: &Proposal) -> Option<ValidatorId> {
+        self.seating_in(&proposal.memo)?.heir
+    }
+}
