@@ -269,7 +269,7 @@ impl Replica {
         self.change = Some((view, if is_turn { Reason::Overdue } else { reason }));
         if is_turn || self.complains_of(now, Grievance::LeaderFailed) {
             // A liar must not escape by naming an heir at the last moment.
-            for failed in ValidatorSet::from_iter([leader, self.leader_of(self.view)]) {
+            for failed in ValidatorSet::from_iter([leader, self.leader_of(self.view)]).iter() {
                 self.schedule.reputation.leader_failed(now, failed);
             }
         }

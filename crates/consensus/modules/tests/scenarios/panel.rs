@@ -358,3 +358,96 @@ fn a_panel_does_not_outlive_its_view_by_being_prepared_again() {
     assert!(last.round == Round(0) && seating(last).panel.is_some());
     assert!(next.round > Round(0) && seating(next).panel.is_none());
 }
+
+#[test]
+fn no_panel_is_seated_while_the_near_validators_miss_the_wide_quorums() {
+    let mut network = on_two_continents(|index| index < NEAR);
+    network.lose(|packet| packet.is_vote() && (1..=4).contains(&packet.from));
+    let mut round_after = |proposals| {
+        for _ in 0..proposals {
+            network.submit(1);
+            network.run(30);
+        }
+        network.status(0).round
+    };
+    assert_eq!(round_after(50), round_after(250), "a panel was tried again");
+}
+
+/// Validator 0 has made way for validator 1, while such packets were lost.
+fn inherited(loses: fn(&Packet) -> bool) -> Network {
+    let mut network = narrow();
+    network.lose(loses);
+    network.world.standings[0] = Standing::Slow;
+    network.run(50);
+    network.submit(2);
+    network
+}
+
+#[test]
+fn a_slow_leader_names_an_heir_who_keeps_the_view_and_the_panel() {
+    let mut network = inherited(|_| false);
+    network.run(3000);
+    (0..SIZE).for_each(|index| network.restart(index));
+    network.submit(1);
+    assert!(network.proposers().ends_with(&[1, 1, 1]) && members(&inherited(|_| false)).is_some());
+    assert_eq!(network.certified(), [network.chain().len() as u64; SIZE]);
+    assert!(
+        (0..SIZE).all(|index| (network.leader(index), network.status(index).round) == (Some(1), Round(0)))
+    );
+}
+
+#[test]
+fn an_heirs_proposals_may_overtake_the_one_that_names_it() {
+    let mut network = inherited(|packet| packet.from == 0 && packet.to > 1);
+    assert_eq!((network.leader(5), network.certified()[5]), (Some(0), 2));
+    network.heal();
+    network.deliver_lost(|_| true);
+    assert_eq!((network.leader(5), network.certified()[5]), (Some(1), 4));
+    assert!(network.proposers().ends_with(&[0, 1]));
+}
+
+#[test]
+fn an_heir_that_fails_is_replaced_like_any_leader() {
+    let mut network = inherited(|_| false);
+    let before = network.certified()[5];
+    network.cut_off(&[1]);
+    network.suspect(1, 2..SIZE);
+    network.submit(1);
+    assert!(network.leader(5) == Some(2) && network.certified()[5] > before);
+}
+
+/// Has `proposer` send the others a child of the newest proposal, which names an `heir`.
+fn name_heir(network: &mut Network, proposer: usize, heir: u16) {
+    let parent = network.chain().pop().unwrap();
+    let proposal = Proposal::new(ProposalContent {
+        parent: parent.id(),
+        sequence: parent.sequence.next(),
+        proposer: ValidatorId(proposer as u16),
+        memo: Seating { panel: set(0..9), handover: None, heir: Some(ValidatorId(heir)) }.memo(),
+        batches: Vec::new(),
+        ..(*parent).clone()
+    });
+    let content = Content::Note(Note { body: vec![0], proposals: vec![proposal], ..Note::default() });
+    network.world.in_flight.extend((0..SIZE).map(|to| Packet {
+        from: proposer,
+        to,
+        content: content.clone(),
+    }));
+    network.settle();
+}
+
+#[test]
+fn nobody_becomes_the_heir_by_its_own_word() {
+    let mut network = narrow();
+    name_heir(&mut network, 3, 3);
+    assert_eq!((preparers(&network), network.leader(5)), (vec![], Some(0)));
+}
+
+#[test]
+fn liars_that_keep_passing_the_lead_lose_the_view() {
+    let mut network = narrow();
+    name_heir(&mut network, 0, 6);
+    assert_eq!((network.leader(5), network.status(5).round), (Some(6), Round(0)));
+    name_heir(&mut network, 6, 7);
+    assert_eq!(network.status(5).change, Some((Round(1), Reason::HastyHeir)));
+}
