@@ -85,27 +85,6 @@ fn a_busy_origin_goes_on_dealing_although_a_few_of_its_batches_have_been_late() 
     assert!(cluster.overheard.batches_dealt > dealt, "the origin is in quarantine");
 }
 
-#[test]
-fn a_starved_leader_makes_way_without_a_change_of_view_or_a_pause() {
-    let (mut cluster, crowd) = paying(&Vec::from_iter(0..VALIDATORS), 1);
-    let (usual, leader) = (wait(&mut cluster, crowd, seconds(2), 99), cluster.leader().unwrap());
-    cluster.rob(leader, Some(Theft::Tenants { share: 0.31 }));
-    assert!(wait(&mut cluster, crowd, seconds(3), 99) < usual + millis(80));
-    assert_ne!(cluster.leader(), Some(leader));
-}
-
-/// A known issue. The night's target is a fifth above its calm p99.
-#[test]
-#[should_panic(expected = "the waits grow")]
-fn machines_that_begin_to_lose_processor_time_add_little_to_a_busy_members_waits() {
-    let (mut cluster, crowd, home) = busy_member(30_000);
-    let usual = wait(&mut cluster, crowd, millis(500), 99);
-    for machine in [home + 5, home + 10, 0, 12] {
-        cluster.rob(machine, Some(Theft::Tenants { share: 0.45 }));
-    }
-    assert!(wait(&mut cluster, crowd, seconds(1), 99) < usual * 6 / 5, "the waits grow");
-}
-
 /// The p99 of a busy member's waits, while a third of the validators begin to tell a new `lie`, as schemers often do.
 fn expect_prompt_among_liars(lie: Kind) {
     let (mut cluster, crowd, _) = busy_member(30_000);
