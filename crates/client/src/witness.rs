@@ -2,12 +2,14 @@
 //! nothing else counts towards the witnesses that an answer without a proof needs.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use prost::Message;
 use switchyard_api::question::Call;
 use switchyard_api::{Cause, HandoffsRequest, Question, Refusal, Testimony};
 use switchyard_types::{EpochNumber, Height, ValidatorId};
+use tokio::time::Instant;
 
 use crate::link::Link;
 use crate::members::Witnesses;
@@ -15,6 +17,10 @@ use crate::observers::Route;
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::{Setback, decode};
 use crate::{Client, Error};
+
+/// Honest words about the latest state differ if it changes between them, and with validators down there may be too few of
+/// either kind. All are then asked again. The word on a record changes only as it ends and as it is forgotten.
+const SPLITS_MAX: usize = 2;
 
 impl Client {
     /// The first answer to `ask` that is proved, or else the same word from more validators than can lie. Each answer must
@@ -26,12 +32,17 @@ impl Client {
     where
         F: Future<Output = Result<Backing<T>, Setback>> + Send + 'static,
     {
+        let (began, mut splits) = (Instant::now(), 0);
         loop {
+            let heard = &AtomicUsize::new(0);
             let (asking, floor, mut words) =
                 (self.asking(), self.height_seen(), Words::new(self.live_witnesses()));
             let judge = move |answer| match answer {
                 Backing::Proof(proved) => Verdict::Done(proved),
-                Backing::Word(word) => words.hear(word),
+                Backing::Word(word) => {
+                    heard.fetch_add(1, Ordering::Relaxed);
+                    words.hear(word)
+                }
             };
             let plan = Plan { kind: Kind::Read, prefer: None, width: 1, queues: false };
             let ask = |source| {
@@ -45,7 +56,10 @@ impl Client {
                 }
             };
             let answer = self.race(plan, ask, judge).await;
-            if !self.has_news(asking) {
+            let is_split = answer.is_err() && heard.load(Ordering::Relaxed) >= self.witnesses();
+            if is_split && splits < SPLITS_MAX && began.elapsed() < self.timeout {
+                splits += 1;
+            } else if !self.has_news(asking) {
                 return answer;
             }
         }

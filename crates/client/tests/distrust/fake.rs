@@ -94,6 +94,8 @@ pub enum Conduct {
     CallsNamesPaid,
     /// Says that any hold or deal has ended so, long ago.
     RecallsEnd(HoldRecord),
+    /// Answers one read just before that end, and then recalls it.
+    AwaitsEnd(HoldRecord),
 }
 
 pub struct Fake {
@@ -543,11 +545,11 @@ impl Validator for Service {
     }
 
     async fn get_holds(&self, request: Request<HoldsRequest>) -> Reply<HoldsReply> {
-        let end = if let Conduct::RecallsEnd(end) = self.0.admit_read().await? {
-            bytes(&end)
-        } else {
-            Bytes::new()
-        };
+        let conduct = self.0.admit_read().await?;
+        if let Conduct::AwaitsEnd(end) = conduct {
+            *self.0.conduct.lock() = Conduct::RecallsEnd(end);
+        }
+        let end = if let Conduct::RecallsEnd(end) = conduct { bytes(&end) } else { Bytes::new() };
         let (freshness, chain) = (self.0.gather(&request.get_ref().nonce), self.0.chain.lock());
         let (height, finality) = (chain.blocks.len() as u64, bytes(&chain.blocks.last().unwrap().0));
         let proofs = vec![Bytes::new(); request.get_ref().ids.len() / size_of::<Digest>()];

@@ -58,3 +58,27 @@ async fn the_only_validator_asked_cannot_invent_the_end_of_a_hold_or_a_deal() {
     recall(HoldKind::Deal { parties: 2, joined: 2, state: DealState::Settled });
     assert_eq!(client.deal(&deal).await.unwrap().state, DealState::Open);
 }
+
+#[tokio::test]
+async fn witnesses_that_differ_because_a_deal_ended_between_their_answers_are_asked_again() {
+    let net = Fakes::start(&[]);
+    net.client.pay(&TEST, &invoice("paid")).await.unwrap();
+    let parties = [(0, -5), (1, 5)].map(|(account, net)| Party { account: AccountId(account), net });
+    let until = net.client.id_time() + limits::ID_LATE_MAX;
+    let deal = Deal { nonce: [0; 16], until, parties: parties.into() };
+    let room = HoldRoom { member: ValidatorId(0), is_long: false, is_pooled: true, key: None };
+    let end = |state| {
+        let (kind, ended) = (HoldKind::Deal { parties: 2, joined: 2, state }, Some(Height(1)));
+        HoldRecord { id: deal.id(), until, placed: Height(1), ended, room, is_named: true, kind }
+    };
+    net.let_all_attest();
+    let settled = end(DealState::Settled);
+    (0..2).for_each(|early| net.set(early, AwaitsEnd(settled)));
+    (2..4).for_each(|late| net.set(late, RecallsEnd(settled)));
+    (4..7).for_each(|dead| net.set(dead, Down));
+    assert_eq!(net.client.deal(&deal).await.unwrap().state, DealState::Settled);
+
+    (0..2).for_each(|liar| net.set(liar, RecallsEnd(end(DealState::Cancelled))));
+    let disputed = net.client.deal(&deal).await;
+    assert!(matches!(disputed, Err(Error::Unavailable { .. })), "{disputed:?}");
+}
