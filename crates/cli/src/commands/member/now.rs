@@ -41,7 +41,7 @@ pub async fn run(Args { admit, address, leaving, net }: Args) -> Result<Report, 
     let client = net.connect()?;
     let test = client.network().genesis.test.ok_or(switchyard_client::Error::NotTestNetwork)?;
     let newest = await_epoch_end(&client).await?;
-    let Some(name) = admit else { return carry(&client, test, leaving.motion(&newest)).await };
+    let Some(name) = admit else { return carry(&client, test, leaving.motion(&newest), net.timeout).await };
     let (member, host) = (next_member(&client), address.map_or_else(|| free_host(&client), Ok)?);
     let mut contact = contact_at(&host);
     match &client.network().tls {
@@ -54,12 +54,17 @@ pub async fn run(Args { admit, address, leaving, net }: Args) -> Result<Report, 
     }
     let [validator, operator] = [TestKey::Validator, TestKey::Operator].map(|kind| test.key(kind(member)));
     let application = MemberApplication::sign(client.network_id(), name, contact, &validator, &operator);
-    let report = carry(&client, test, admission(&client, &newest, application)).await?;
+    let report = carry(&client, test, admission(&client, &newest, application), net.timeout).await?;
     add_validator(&net.net, client.network(), member, &host)?;
     Ok(report.followed_by(start(&client, &net.net, (member, &host), net.timeout).await?))
 }
 
-async fn carry(client: &Client, test: TestNetwork, motion: MembershipMotion) -> Result<Report, Failure> {
+async fn carry(
+    client: &Client,
+    test: TestNetwork,
+    motion: MembershipMotion,
+    patience: Duration,
+) -> Result<Report, Failure> {
     require_ready(client, &motion).await?;
     let (member, members) = (client.committee().in_turn(0), client.committee().validators().collect());
     let order = MemberOrder::ChangeMembers(client.approved_by_all(motion.clone())?.into());
@@ -69,11 +74,23 @@ async fn carry(client: &Client, test: TestNetwork, motion: MembershipMotion) -> 
     if !summary.success {
         return Err(Failure::refused(Outcome::Lapsed.name(), "another motion has just come first"));
     }
-    let epoch = await_epoch_end(client).await?.epoch_after();
-    client.roster().await?;
+    // The motion is carried, and no rerun could start its newcomer, so a short stall must not end the command.
+    let deadline = Instant::now() + patience;
+    let epoch = loop {
+        match epoch_in_force(client).await {
+            Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+            epoch => break epoch?,
+        }
+    };
     let text = format!("in force in epoch {epoch}: the motion to {}", motion.describe());
     let report = Report::new(text, json!({ "member": motion.member, "epoch": epoch }));
     Ok(motion.consequences(members).into_iter().fold(report, Report::followed_by))
+}
+
+async fn epoch_in_force(client: &Client) -> Result<EpochNumber, Failure> {
+    let epoch = await_epoch_end(client).await?.epoch_after();
+    client.roster().await?;
+    Ok(epoch)
 }
 
 /// A stopped validator's ports are free too, so the search begins after those of all the members.
