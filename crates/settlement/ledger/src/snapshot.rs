@@ -27,6 +27,8 @@ use crate::tables::{BlockUndo, PerTable, page_cells};
 pub const PIECE_BYTES_MAX: usize = 128 << 10;
 /// Execution waits while so many are copied, which takes about 0.2 ms.
 const PAGES_PER_LOAN: usize = 16;
+/// A busy ledger is locked for half of the time. Packing the pages of so many loans outlasts an execution, so little time goes on waiting.
+const LOANS_IN_A_ROW: usize = 16;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct PagePiece {
@@ -135,10 +137,16 @@ impl Ledger {
 impl<Parts: Iterator<Item = Part> + Clone> PieceMaker<Parts> {
     fn make(&mut self, lend: &Lend<Ledger>) -> Option<Vec<u8>> {
         if self.copies.is_empty() {
-            lend(&mut |ledger| {
-                let next = self.parts.clone().take(PAGES_PER_LOAN);
-                self.copies.extend(next.map_while(|part| ledger.certified_page(part)));
-            });
+            let mut parts = self.parts.clone();
+            for loans in 1..=LOANS_IN_A_ROW {
+                lend(&mut |ledger| {
+                    let next = parts.by_ref().take(PAGES_PER_LOAN);
+                    self.copies.extend(next.map_while(|part| ledger.certified_page(part)));
+                });
+                if self.copies.len() < loans * PAGES_PER_LOAN {
+                    break;
+                }
+            }
             // This comes second, so that it covers every block that the copies show.
             self.committed.try_iter().for_each(|undo| undo.note_in(&mut self.tables, &mut self.name_counts));
         }
