@@ -65,7 +65,7 @@ impl Chores {
         self.catalog.pins.lock().now = now;
         let settings = self.settings.for_state(self.ledger.read().size());
         if let Some(snapshot) =
-            self.taker.step(&settings, &self.ledger, &self.history, &self.keeper.archive)?
+            self.taker.step(now, &settings, &self.ledger, &self.history, &self.keeper.archive)?
         {
             tracing::debug!(height = %snapshot.height, "wrote a snapshot");
             let retain = self.settings.retain.filter(|_| !self.importer.needs_blocks());

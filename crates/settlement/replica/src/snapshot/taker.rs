@@ -110,22 +110,25 @@ struct Job {
     snapshot: Snapshot<AnyLedger>,
     pieces_left: u32,
     haste: u32,
+    last_step: Time,
     writer: SnapshotWriter,
 }
 
 impl Taker {
-    /// Writes the share of the pieces that falls to one step of the chores. Returns a finished snapshot.
+    /// Writes the share of the pieces that falls to the time since the last step, which a busy disk or ledger stretches. Returns
+    /// a finished snapshot.
     pub fn step(
         &mut self,
+        now: Time,
         settings: &Settings,
         ledger: &RwLock<AnyLedger>,
         history: &History,
         archive: &Archive,
     ) -> Result<Option<Listed>, StoreError> {
-        let Some(job) = &mut self.job else { return self.begin().map(|()| None) };
+        let Some(job) = &mut self.job else { return self.begin(now).map(|()| None) };
         let span = settings.snapshot_period / GROUPS;
-        let share =
-            (f64::from(job.snapshot.piece_count) * STEP_INTERVAL.div_duration_f64(span)).ceil() as u32;
+        let elapsed = STEP_INTERVAL.max(now - std::mem::replace(&mut job.last_step, now));
+        let share = (f64::from(job.snapshot.piece_count) * elapsed.div_duration_f64(span)).ceil() as u32;
         let count = (share.clamp(1, job.snapshot.piece_count) * job.haste)
             .min(job.pieces_left)
             .min(PIECES_PER_STEP_MAX);
@@ -147,7 +150,7 @@ impl Taker {
         Ok(Some(Listed::of(&manifest)))
     }
 
-    fn begin(&mut self) -> Result<(), StoreError> {
+    fn begin(&mut self, now: Time) -> Result<(), StoreError> {
         let mut baton = self.baton.lock();
         let Baton::Taken { taken, is_overdue } = std::mem::take(&mut *baton) else { return Ok(()) };
         *baton = Baton::Writing;
@@ -155,7 +158,14 @@ impl Taker {
         let (snapshot, manifest) = *taken;
         let writer = SnapshotWriter::new(&self.catalog.disk, DRAFT, &self.catalog.network)?;
         let haste = if is_overdue { HASTE } else { 1 };
-        self.job = Some(Job { manifest, pieces_left: snapshot.piece_count, snapshot, haste, writer });
+        self.job = Some(Job {
+            manifest,
+            pieces_left: snapshot.piece_count,
+            snapshot,
+            haste,
+            last_step: now,
+            writer,
+        });
         Ok(())
     }
 }

@@ -212,3 +212,24 @@ fn history_that_only_block_time_calls_old_is_kept_until_the_validator_has_run_th
     process.do_chores().unwrap();
     assert!(machine.start().unwrap().history().oldest() > Height(1));
 }
+
+#[test]
+fn a_snapshot_makes_up_for_steps_that_came_late() {
+    let chain = Chain::new(4, 60);
+    let steps_needed = |lateness: Duration| {
+        let machine = Machine::new(&chain, SETTINGS);
+        let mut process = machine.start().unwrap();
+        while machine.files("snapshot.draft").is_empty() {
+            process.take_turn().unwrap();
+            process.do_chores().unwrap();
+        }
+        let is_written = |_: &u32| {
+            process.now = process.now + lateness;
+            process.do_chores().unwrap();
+            !machine.files(".snapshot").is_empty()
+        };
+        (1..100).find(is_written).unwrap()
+    };
+    assert!(steps_needed(Duration::ZERO) > 1);
+    assert_eq!(steps_needed(SETTINGS.snapshot_period), 1);
+}
