@@ -288,7 +288,7 @@ fn compare_operations(start: impl Fn() -> Driver) {
         shape("a linked line", Linked, 100, 2_000),
         Load { transfers_per_s: 25_000, ..shape("a hold with its release", ExpiringHolds, 1, 500) },
     ];
-    for load in loads.into_iter().skip(1).take(1) {
+    for load in loads {
         let mut sides = [load.kind, Plain].map(|kind| (start(), Load { kind, ..load }, Vec::new()));
         for _ in 0..load.seconds {
             for (driver, load, times) in &mut sides {

@@ -14,17 +14,6 @@ use crate::state::State;
 /// Records that may live longer have shares of their own, so that they cannot take the room of instant payments.
 const SHORT_LIFE_MAX: Duration = Duration::from_secs(300);
 
-/// An experiment that gives wrong states: 1 keeps no records, 2 keeps them without any index, and 3 writes ends of 8 bytes.
-static FLOOR: std::sync::LazyLock<u32> =
-    std::sync::LazyLock::new(|| std::env::var("FLOOR").map_or(0, |text| text.parse().unwrap()));
-thread_local!(static COUNTS: std::cell::Cell<[u32; 2]> = const { std::cell::Cell::new([0; 2]) });
-
-fn count(which: usize) -> u32 {
-    let mut counts = COUNTS.get();
-    counts[which] += 1;
-    COUNTS.replace(counts)[which] % 3_750_000
-}
-
 impl State {
     /// An open record for which the `signer`, an account and its member, has room. `needed` is how many its line adds in all.
     pub(super) fn new_record(
@@ -51,12 +40,6 @@ impl State {
         let HolderCell { member, currency, .. } = self.check_parties(transfer)?;
         self.check_running(currency)?;
         self.check_funds(transfer)?;
-        if *FLOOR > 0 {
-            if *FLOOR > 1 {
-                self.holds.slots.column.set(count(0), [0; 96]);
-            }
-            return Ok(Outcome::Held);
-        }
         require(self.holds.find(id).is_none(), Outcome::DuplicateHold)?;
         let &Transfer { from: payer, to: payee, amount, .. } = transfer;
         let kind = HoldKind::Hold { payer, payee, amount, state: HoldState::Open };
@@ -101,19 +84,6 @@ impl State {
     }
 
     pub fn accept_hold(&mut self, id: &HoldId, transfer: &Transfer, held: u64, stamp: Stamp) -> Verdict {
-        if *FLOOR > 0 {
-            self.check_running(self.check_parties(transfer)?.currency)?;
-            if *FLOOR > 1 {
-                let cell = |nth: u32| nth / 10_000 * 10_000 + nth % 100 * 100 + nth / 100 % 100;
-                let (nth, column) = (count(1), &mut self.holds.slots.column);
-                let old = *column.get(cell(nth));
-                if *FLOOR == 2 || nth % 12 == 0 {
-                    column.set(if *FLOOR == 2 { cell(nth) } else { nth / 12 }, old);
-                }
-                std::hint::black_box(old);
-            }
-            return Ok(Outcome::Settled);
-        }
         let found = self.open_hold(id, transfer, held, stamp.time)?;
         self.check_running(self.check_parties(transfer)?.currency)?;
         self.end_hold(&found, HoldState::Accepted { amount: transfer.amount }, stamp.height);
