@@ -43,7 +43,7 @@ pub trait Application {
     }
 }
 
-pub type Fetcher<Fetched> = Box<dyn FnOnce(&[Batch]) -> Result<Fetched, Unreadable>>;
+pub type Fetcher<Fetched> = Box<dyn FnOnce(&[Batch]) -> Result<Fetched, Unreadable> + Send>;
 
 /// Calls the function that it is given with the application, which executes nothing meanwhile.
 pub type Lend<'a, Of> = dyn Fn(&mut dyn FnMut(&Of)) + 'a;

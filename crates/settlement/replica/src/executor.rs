@@ -16,6 +16,8 @@ use crate::{AnyLedger, ReplicaError};
 const UNSKIMMED_BLOCKS: u64 = 64;
 /// It also computes a state root after so many transfers, which bounds the list of the cells that they wrote.
 const SKIMMED_TRANSFERS_MAX: u32 = 100_000;
+/// A fetch takes about as long as an execution, so a few at once keep a replay fed.
+const FETCHES_AT_ONCE: usize = 3;
 
 pub struct Executor {
     pub(crate) ledger: Arc<RwLock<AnyLedger>>,
@@ -91,27 +93,52 @@ impl Executor {
         Ok(())
     }
 
-    /// The `commits` are of one epoch. None is committed yet, so the fetches for all of them can be made side by side.
+    /// The `commits` are of one epoch. None is committed yet, so other cores can fetch for later steps while this one executes.
     fn execute_again(
         &mut self,
         commits: &[Commit],
         tip: Height,
         needs_roots: bool,
     ) -> Result<(), ReplicaError> {
-        let steps = commits.iter().flat_map(|commit| &commit.steps);
-        for (step, names) in switchyard_parallel::map(steps, |step| (step, self.fetch_names(&step.batches))) {
-            let headers = &step.execution.headers;
-            let is_old = headers.last().is_some_and(|last| last.height.0 + UNSKIMMED_BLOCKS <= tip.0);
-            let again = if is_old && !needs_roots && self.skimmed_transfers < SKIMMED_TRANSFERS_MAX {
-                self.skimmed_transfers += headers.iter().map(|header| header.transfers).sum::<u32>();
-                self.ledger.write().skim(step, names?)
-            } else {
-                self.skimmed_transfers *= u32::from(headers.is_empty());
-                self.ledger.write().execute(&step.proposal, &step.batches, names?)
-            };
-            if again.headers != *headers {
-                return Err(ReplicaError::Diverged { after: self.ledger.read().certified().height });
+        let (mut steps, mut ready) = (commits.iter().flat_map(|commit| &commit.steps), Vec::new());
+        loop {
+            let next = Vec::from_iter(
+                steps.by_ref().take(FETCHES_AT_ONCE).map(|step| (step, self.ledger.read().fetcher())),
+            );
+            let (executed, fetched) = switchyard_parallel::join(
+                true,
+                || {
+                    ready.into_iter().try_for_each(|(step, names): (_, Result<_, Unreadable>)| {
+                        self.repeat(step, names?, tip, needs_roots)
+                    })
+                },
+                || switchyard_parallel::map(next, |(step, fetch)| (step, fetch(&step.batches))),
+            );
+            if executed.is_err() || fetched.is_empty() {
+                return executed;
             }
+            ready = fetched;
+        }
+    }
+
+    fn repeat(
+        &mut self,
+        step: &Step,
+        names: Fetched,
+        tip: Height,
+        needs_roots: bool,
+    ) -> Result<(), ReplicaError> {
+        let headers = &step.execution.headers;
+        let is_old = headers.last().is_some_and(|last| last.height.0 + UNSKIMMED_BLOCKS <= tip.0);
+        let again = if is_old && !needs_roots && self.skimmed_transfers < SKIMMED_TRANSFERS_MAX {
+            self.skimmed_transfers += headers.iter().map(|header| header.transfers).sum::<u32>();
+            self.ledger.write().skim(step, names)
+        } else {
+            self.skimmed_transfers *= u32::from(headers.is_empty());
+            self.ledger.write().execute(&step.proposal, &step.batches, names)
+        };
+        if again.headers != *headers {
+            return Err(ReplicaError::Diverged { after: self.ledger.read().certified().height });
         }
         Ok(())
     }
