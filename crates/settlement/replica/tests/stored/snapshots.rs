@@ -224,7 +224,9 @@ fn a_snapshot_makes_up_for_steps_that_came_late() {
             process.do_chores().unwrap();
         }
         // The snapshot also waits for its block to be durable, which later writes bring about.
+        let began = process.now;
         (process.next_turn..chain.turns.len()).for_each(|_| _ = process.take_turn().unwrap());
+        process.now = began;
         let is_written = |_: &u32| {
             process.now = process.now + lateness;
             process.do_chores().unwrap();
