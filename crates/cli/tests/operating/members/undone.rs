@@ -58,9 +58,16 @@ fn validators_refuse_it_without_the_sets(folder: &Folder, file: &str) {
     });
 }
 
-#[test]
-fn undoing_changes_takes_a_quorum_of_every_set_and_retires_the_newcomers_number() {
-    let net = &mut Net::start(1000);
+fn wipe(net: &Net, validators: &[u16]) {
+    for validator in validators {
+        fs::remove_dir_all(net.folder.path(format!("validator-{validator}/data"))).unwrap();
+    }
+}
+
+/// The founders admit member 4 and retire member 0, and then go back to backups from before that.
+fn undo_two_changes(before_start: impl FnOnce(&mut Net)) -> Net {
+    let mut undone = Net::start(1000);
+    let net = &mut undone;
     net.folder.run("transfer --from 0 --to 1 --amount 1").done();
     net.processes.kill_all();
     let paths = |validator| [format!("validator-{validator}/data"), format!("backup-{validator}")];
@@ -74,9 +81,10 @@ fn undoing_changes_takes_a_quorum_of_every_set_and_retires_the_newcomers_number(
     for [data, backup] in (0..4).map(|validator| paths(validator).map(|name| net.folder.path(name))) {
         fs::remove_dir_all(&data).and_then(|()| fs::rename(backup, data)).unwrap();
     }
+    before_start(net);
     start(net, &[0, 1, 2, 3]);
-    let undone = &propose(&net.folder, "undo.json", 4)["undone"];
-    assert_eq!((undone["member_sets"].as_array().unwrap().len(), &undone["next_member"]), (2, &json!(5)));
+    let lost = &propose(&net.folder, "undo.json", 4)["undone"];
+    assert_eq!((lost["member_sets"].as_array().unwrap().len(), &lost["next_member"]), (2, &json!(5)));
     validators_refuse_it_without_the_sets(&net.folder, "undo.json");
     approve(&net.folder, "undo.json", &[0, 1, 2]);
     net.folder.run("recover submit undo.json").fails(1, "approvals that it needs");
@@ -84,11 +92,30 @@ fn undoing_changes_takes_a_quorum_of_every_set_and_retires_the_newcomers_number(
     net.folder.run("recover submit undo.json").done();
     net.folder.run("transfer --from 0 --to 1 --amount 1").done();
     net.folder.await_status(|status| voters(status) == [0, 1, 2, 3]);
+    undone
+}
+
+#[test]
+fn empty_disks_copy_a_leavers_backup_only_once_a_member_has_restored_it() {
+    undo_two_changes(|net| {
+        wipe(net, &[1, 2, 3]);
+        start(net, &[0, 1, 2, 3]);
+        let refusal = || net.folder.run("recover propose early.json --accept-loss").json.to_string();
+        eventually(|| refusal().contains("no link to any that holds it: 1, 2, 3"));
+        net.processes.kill_all();
+        wipe(net, &[1]);
+        copy(&net.folder, "validator-0/data", "validator-1/data");
+    });
+}
+
+#[test]
+fn undoing_changes_takes_a_quorum_of_every_set_and_retires_the_newcomers_number() {
+    let net = &mut undo_two_changes(|_| ());
     admit(net, 5);
 
     // A recovery that keeps the change counts the newcomer like any other member.
     net.processes.kill_all();
-    (0..2).for_each(|validator| fs::remove_dir_all(net.folder.path(&paths(validator)[0])).unwrap());
+    wipe(net, &[0, 1]);
     start(net, &[0, 1, 2, 3, 5]);
     assert_eq!(propose(&net.folder, "keep.json", 5)["approvals_needed"], 4);
     approve(&net.folder, "keep.json", &[0, 1, 2, 5]);
