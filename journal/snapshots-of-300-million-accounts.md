@@ -56,3 +56,26 @@ turn over within two periods. Only keys would be spared, and the full size has f
 - Slabs were expected to save 0.7 GB, since seven pages of 64 KiB seemed to take the room of eight. They saved 0.2 GB.
 - Looking up founding keys on all cores gained nothing: 18 s, against 14 s with one thread. Most of a fresh start is the kernel clearing memory, and 4.5 s is that look-up.
 - Reading the log ahead on one more thread left the replay at 4.2 µs a submission. It fell to 2 µs once decoding and hashing had left the leading thread too. That gain is shared with changes to the executor, and was not measured apart.
+
+## Restarts behind a snapshot
+
+A network of one validator was loaded and then killed, and its newest snapshot was removed, so that it had more than a period to replay. It had four processors of a shared machine,
+and its files were in memory. It had no peers, so **these times leave out catching up**. The two builds ran in turn. The second fetches names and decodes for the next three steps while it executes.
+
+| Seconds | | Before | After |
+|---|---|---|---|
+| 300 million accounts, and about 3 million of the night's submissions to replay | Loading, which did not change | 5.2, 2.7 | 3.1, 2.2 |
+| | Replaying | 6.2, 4.9 | 3.8, 4.3 |
+| | Until it votes | 11.5, 7.7 | 7.0, 6.5 |
+| 17 million names, and about 1.2 million to replay | Replaying | 5.7, 4.8, 4.4 | 5.7, 5.8, 5.1 |
+| | Until it votes | 7.2, 5.5, 6.0 | 7.2, 7.3, 6.1 |
+
+The gain at night is no larger than the noise in the loading. Names gained nothing and may have lost a little, and **they miss their 5 s** there. The kernel's clearing of new memory is about three quarters
+of the loading of the large ledger.
+
+On separate machines, snapshots were seen about 80 s apart, which doubles the replay. None is taken while the last is still being written, and reading the code showed two things that could stretch the writing:
+
+- Each step of the chores wrote a fixed share, however long the step had taken. The share now follows the clock, up to 1,000 pieces.
+- The writer needed the ledger's lock after every 16 pages, so it stood still during each execution. It now copies 256 pages in a row, and still lets go after every 16.
+
+With files in memory, a snapshot under 70,000 writes a second took 10.8 s before and 10.9 s after, of the planned 10. So the delay did not show there, and only separate machines can tell whether it is mended.
