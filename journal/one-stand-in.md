@@ -67,6 +67,7 @@ So we infer that the reads had scattered, and that their proofs took the clients
 | `bench` reads at a lower priority than it writes | |
 
 Tests with fakes show the first and the third. The collapse itself was not reproduced. Among four validators, a `bench` on one core that was stopped for 1.5 s recovered both with and without these mends.
+[A pace for reads](a-pace-for-reads.md) has since replaced the first three.
 
 ## If the load scatters even so
 
