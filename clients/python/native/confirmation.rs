@@ -10,12 +10,14 @@ use pyo3::exceptions::{PyFileExistsError, PyOSError};
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 use serde_json::{Value, json};
-use switchyard_client::{Placement, write_file};
+use switchyard_client::{Error, Placement, write_file};
 use switchyard_types::*;
 
 use crate::Object;
 use crate::arguments::*;
+use crate::call::{Answer, answer};
 use crate::network::{Epochs, PyGenesis};
+use crate::session::Session;
 use crate::submission::PySubmission;
 use crate::values::{self, class};
 
@@ -25,14 +27,14 @@ const LINE_FORMAT: &str = "switchyard line receipt";
 /// What the receipts of one epoch share.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Backing {
-    handoffs: Vec<Handoff>,
+    pedigree: Pedigree,
     protocol: String,
 }
 
 impl Backing {
-    pub fn of(epochs: &EpochChain, header: &Header) -> Arc<Self> {
-        let handoffs = epochs.handoffs().between(EpochNumber(1), header.epoch).to_vec();
-        Arc::new(Self { handoffs, protocol: epochs.protocol_of(header).into() })
+    pub fn of(epochs: &EpochChain, checkpoint: Option<&EpochChain>, header: &Header) -> Arc<Self> {
+        let pedigree = Pedigree::new(epochs, checkpoint, header.epoch);
+        Arc::new(Self { pedigree, protocol: epochs.protocol_of(header).into() })
     }
 }
 
@@ -58,8 +60,7 @@ impl Confirmation {
     }
 
     fn whole(&self) -> Receipt {
-        let (handoffs, finality) = (self.backing.handoffs.clone(), Finality::clone(&self.finality));
-        Receipt { handoffs, finality, inclusion: Inclusion::clone(&self.inclusion) }
+        self.backing.pedigree.receipt(Finality::clone(&self.finality), Inclusion::clone(&self.inclusion))
     }
 }
 
@@ -116,7 +117,7 @@ impl Confirmation {
         self.finality.certificate.signatures.len()
     }
 
-    /// The bytes that anyone can check from the genesis.
+    /// The bytes that anyone can check. Once they would be long, they start from the client's checkpoint.
     #[getter]
     fn receipt(&self) -> Vec<u8> {
         encode(&self.whole())
@@ -139,15 +140,7 @@ impl Confirmation {
             }
             _ => (WHOLE_FORMAT, self.receipt()),
         };
-        py.detach(|| {
-            let is_receipt = || [WHOLE_FORMAT, LINE_FORMAT].iter().any(|its| read_file(&path, its).is_ok());
-            if path.metadata().is_ok_and(|file| file.len() > 0) && !is_receipt() {
-                let message = format!("{} is not a receipt, so it is not replaced", path.display());
-                return Err(PyFileExistsError::new_err(message));
-            }
-            write_file(&path, format!("{:#}\n", file_of(format, &hex::encode(bytes))), Placement::Replace)
-                .map_err(|error| PyOSError::new_err(error.to_string()))
-        })
+        py.detach(|| save_file(&path, format, &bytes))
     }
 
     fn __bool__(&self) -> bool {
@@ -180,6 +173,41 @@ fn file_of(format: &str, receipt: &str) -> Value {
     json!({"format": format, "version": 1, "receipt": receipt})
 }
 
+fn save_file(path: &Path, format: &str, receipt: &[u8]) -> PyResult<()> {
+    let is_receipt = || [WHOLE_FORMAT, LINE_FORMAT].iter().any(|its| read_file(path, its).is_ok());
+    if path.metadata().is_ok_and(|file| file.len() > 0) && !is_receipt() {
+        let message = format!("{} is not a receipt, so it is not replaced", path.display());
+        return Err(PyFileExistsError::new_err(message));
+    }
+    write_file(path, format!("{:#}\n", file_of(format, &hex::encode(receipt))), Placement::Replace)
+        .map_err(|error| PyOSError::new_err(error.to_string()))
+}
+
+/// What a receipt's file holds, unchecked.
+#[derive(Clone)]
+pub enum Saved {
+    Whole(Box<Receipt>),
+    Line(Box<LineReceipt>),
+}
+
+impl Saved {
+    pub fn read(path: &Path) -> PyResult<Self> {
+        let decoded = match read_file(path, LINE_FORMAT) {
+            Ok(bytes) => borsh::from_slice(&bytes).map(Self::Line),
+            Err(_) => borsh::from_slice(&read_file(path, WHOLE_FORMAT)?).map(Self::Whole),
+        };
+        decoded.map_err(|error| invalid(format!("{} cannot be decoded: {error}", path.display())))
+    }
+
+    pub async fn renew(self, session: Arc<Session>, to: PathBuf) -> Result<Answer, Error> {
+        let (format, bytes) = match self {
+            Self::Whole(old) => (WHOLE_FORMAT, encode(&session.client.renew(*old).await?)),
+            Self::Line(old) => (LINE_FORMAT, encode(&session.client.renew(*old).await?)),
+        };
+        Ok(answer(move |py| py.detach(|| save_file(&to, format, &bytes)).map(|()| py.None().into_bound(py))))
+    }
+}
+
 fn read_file(path: &Path, format: &str) -> PyResult<Vec<u8>> {
     let file: Value = serde_json::from_slice(&std::fs::read(path)?).unwrap_or_default();
     let receipt = file["receipt"].as_str().filter(|receipt| file == file_of(format, receipt));
@@ -188,16 +216,17 @@ fn read_file(path: &Path, format: &str) -> PyResult<Vec<u8>> {
 }
 
 fn check(known: &Object, bytes: &[u8]) -> PyResult<Confirmation> {
-    let mut epochs = match known.cast::<Epochs>() {
+    let start = match known.cast::<Epochs>() {
         Ok(epochs) => epochs.get().0.clone(),
         Err(_) => Epochs::new(known.cast::<PyGenesis>()?.get()).0,
     };
     let checked = known.py().detach(|| {
         let receipt: Receipt = borsh::from_slice(bytes)?;
-        receipt.handoffs.iter().try_for_each(|handoff| epochs.extend(handoff))?;
-        let finality = receipt.finality.check(&epochs)?;
+        let mut epochs = start.clone();
+        let finality = receipt.finality.check_after(&receipt.handoffs, &mut epochs)?;
         receipt.inclusion.check(&finality)?;
-        let (backing, inclusion) = (Backing::of(&epochs, &finality.headers[0]), Box::new(receipt.inclusion));
+        let (backing, inclusion) =
+            (Backing::of(&epochs, Some(&start), &finality.headers[0]), Box::new(receipt.inclusion));
         Ok(Confirmation { backing, finality: Arc::new(finality), inclusion, repeat: false })
     });
     checked.or_else(|error: Box<dyn std::error::Error + Send + Sync>| {
@@ -205,13 +234,16 @@ fn check(known: &Object, bytes: &[u8]) -> PyResult<Confirmation> {
             || matches!(error.downcast_ref(), Some(ProofError::NewerFormat { .. }));
         Err(PyErr::from_value(match is_newer {
             true => class!(known.py(), Unanswered).call1((NewerFormat.to_string(), "newer_format"))?,
+            false if matches!(error.downcast_ref(), Some(ProofError::NeedsCheckpoint { .. })) => {
+                class!(known.py(), Unanswered).call1((error.to_string(), "needs_checkpoint"))?
+            }
             false => class!(known.py(), ProofError).call1((error.to_string(),))?,
         }))
     })
 }
 
 /// Raises `ProofError` unless the receipt follows from the genesis or from the `Epochs`. It needs no network.
-/// One in a newer format raises `Unanswered`.
+/// One in a newer format, or one that starts from a later checkpoint, raises `Unanswered`.
 #[pyfunction]
 pub fn check_receipt(known: &Object, receipt: &Object) -> PyResult<Confirmation> {
     check(known, stored(receipt)?.as_bytes())

@@ -1,5 +1,6 @@
 //! The calls of `Client` and `AsyncClient`. Each checks its arguments, and returns a [`Call`] for either to wait for.
 
+use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use switchyard_types::*;
 
 use crate::arguments::{self, *};
 use crate::call::{Answer, Call, answer, plain};
+use crate::confirmation::Saved;
 use crate::feed::{self, Feed, Wanted};
 use crate::lines::{self, action};
 use crate::network::{self, PyKey};
@@ -283,6 +285,14 @@ impl Engine {
         let scope = Scope::Account(account(payer)?);
         self.meet(scope);
         self.call(move |session| paying::receipt(session, scope, lookup))
+    }
+
+    /// Proves the receipt in the file at `path` again, so that it holds under this client's checkpoint, whatever keys have been
+    /// replaced. It replaces the file, unless `to` names another.
+    #[pyo3(signature = (path, *, to=None))]
+    fn renew_receipt_file(&self, path: PathBuf, to: Option<PathBuf>) -> PyResult<Call> {
+        let (saved, to) = (Saved::read(&path)?, to.unwrap_or(path));
+        self.call(move |session| saved.clone().renew(session, to.clone()))
     }
 
     /// What has become of the submission with this `id`, whose first line is `actor`'s. Unless `proved`, a status other than

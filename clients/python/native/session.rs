@@ -75,7 +75,11 @@ impl Session {
         let (header, mut last) = (checked.header(), self.last_backing.lock());
         let key = (header.generation, header.epoch);
         last.take_if(|(its, _)| *its != key);
-        let backing = last.get_or_insert_with(|| (key, Backing::of(&self.client.epochs(), header))).1.clone();
+        let checkpoint = self.client.network().checkpoint.as_ref();
+        let backing = last
+            .get_or_insert_with(|| (key, Backing::of(&self.client.epochs(), checkpoint, header)))
+            .1
+            .clone();
         drop(last);
         Confirmation::new(backing, checked, repeat)
     }

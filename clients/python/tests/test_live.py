@@ -245,11 +245,13 @@ def test_reruns_get_their_first_result_after_a_checkpoint(cluster: Cluster) -> N
     cluster.replace_an_operator_key()
     cluster.await_epoch(2)
     cluster.run("checkpoint --out checkpoint.json")
+    checkpoint = Epochs.from_checkpoint(network.genesis, cluster.folder / "checkpoint.json")
     with pytest.raises(ProofError):
-        check_receipt(
-            Epochs.from_checkpoint(network.genesis, cluster.folder / "checkpoint.json"), named.receipt
-        )
+        check_receipt(checkpoint, named.receipt)
     with Client(Network.load(cluster.folder)) as client:
+        named.save(cluster.folder / "receipt.json")
+        client.renew_receipt_file(cluster.folder / "receipt.json")
+        assert check_receipt_file(checkpoint, cluster.folder / "receipt.json") == named
         reruns = (
             client.submit(pay(client, network, Transfer(0, 1, 5), "invoice")),
             client.receipt(0, "invoice"),
@@ -260,8 +262,8 @@ def test_reruns_get_their_first_result_after_a_checkpoint(cluster: Cluster) -> N
         assert client.submit(unnamed.submission).outcomes == ("insufficient_funds",)
         with pytest.raises(Refused, match="conflict"):
             client.submit(pay(client, network, Transfer(0, 1, 6), "invoice"))
-        with pytest.raises(Refused, match="pruned"):
-            next(client.credits(1, account=1))
+        assert all(check_receipt(checkpoint, rerun.receipt) == named for rerun in reruns)
+        assert next(client.credits(1, account=1)).height == named.height
         assert client.account(1).balance == 10**9 + 5
 
 

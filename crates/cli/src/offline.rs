@@ -30,6 +30,7 @@ pub struct Offline {
     pub archive: Archive,
     /// In its short form, if it has one.
     pub genesis: Genesis,
+    checkpoint: Option<EpochChain>,
     scratch: Arc<Scratch>,
 }
 
@@ -40,16 +41,21 @@ impl Offline {
         let genesis = genesis.shortened().unwrap_or(genesis);
         crate::protocols::check_genesis(&genesis)?;
         let mut archive = Archive::open(&Store::at(url)?, &genesis)?;
-        if let Some(path) = Some(net.join(Network::CHECKPOINT_FILE)).filter(|path| path.exists()) {
-            let checkpoint = read_checkpoint(&path, &genesis)?;
-            archive = archive.map_or(Ok(None), |archive| archive.under(&checkpoint))?;
+        let path = Some(net.join(Network::CHECKPOINT_FILE)).filter(|path| path.exists());
+        let checkpoint = path.map(|path| read_checkpoint(&path, &genesis)).transpose()?;
+        if let Some(checkpoint) = &checkpoint {
+            archive = archive.map_or(Ok(None), |archive| archive.under(checkpoint))?;
         }
         let archive =
             archive.ok_or_else(|| Failure::not_now("behind", format!("{url} holds no block that stands")))?;
         switchyard_node::release(&genesis)
             .require(archive.epochs().current().version)
             .map_err(Failure::newer_format)?;
-        Ok(Self { scratch: Scratch::new(genesis.id())?, archive, genesis })
+        Ok(Self { scratch: Scratch::new(genesis.id())?, archive, genesis, checkpoint })
+    }
+
+    pub fn pedigree(&self, epoch: EpochNumber) -> Pedigree {
+        Pedigree::new(self.archive.epochs(), self.checkpoint.as_ref(), epoch)
     }
 
     /// Says what an answer is as of.
@@ -67,7 +73,7 @@ impl Offline {
 
     /// Without a snapshot it starts from the genesis.
     pub fn auditor(&self, snapshot: Option<&SnapshotRef>) -> Result<Auditor, ArchiveError> {
-        let Self { archive, genesis, scratch } = self;
+        let Self { archive, genesis, scratch, .. } = self;
         let pins = archive.epochs().handoffs().iter().map(|handoff| &handoff.header);
         let Some(snapshot) = snapshot else {
             let whole =

@@ -9,7 +9,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use futures_util::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
-use switchyard_api::{Cause, HandoffsReply, HandoffsRequest, RosterRequest};
+use switchyard_api::{AncestryRequest, Cause, HandoffsReply, HandoffsRequest, RosterRequest};
 use switchyard_types::*;
 
 use crate::Network;
@@ -31,7 +31,7 @@ pub(crate) struct Sealed {
     pub hash: Digest,
     pub finality: Arc<Verified<Finality>>,
     place: usize,
-    /// Its certificate is by keys that the checkpoint has retired, so it counts only on the validators' word.
+    /// Its certificate is by keys that the checkpoint has retired and it has no ancestry, so it counts only on the validators' word.
     pub is_before_checkpoint: bool,
 }
 
@@ -163,7 +163,7 @@ impl Chain {
         self.prove_by(Self::check, finality, source).await
     }
 
-    /// As `prove_decoded`, but also takes headers from before the checkpoint, and marks them.
+    /// As `prove_decoded`, but also takes headers that only retired keys prove, and marks them.
     pub async fn prove_for_receipts(
         &self,
         finality: Finality,
@@ -184,12 +184,32 @@ impl Chain {
             return Ok(known);
         }
         self.learn_epoch(last.epoch, source).await?;
-        let proved = match check(self, &last, finality.clone()) {
-            Err(_) if self.take_recovery(source).await? => check(self, &last, finality)?,
+        let proved = match self.tie_and_check(check, &last, finality.clone(), source).await {
+            Err(_) if self.take_recovery(source).await? => {
+                self.tie_and_check(check, &last, finality, source).await?
+            }
             proved => proved?,
         };
         self.follow_roster(&last, source).await;
         Ok(proved)
+    }
+
+    /// Any tie that `source` has put into the `finality` is dropped, since it would go unchecked into receipts.
+    async fn tie_and_check(
+        &self,
+        check: Check,
+        last: &Header,
+        finality: Finality,
+        source: &Api,
+    ) -> Result<Vec<Arc<Sealed>>, Setback> {
+        let is_of_use = |pin: &&Header| pin.height > last.height && pin.commits_to_ancestors();
+        let pin = self.epochs.read().pin_for(last.epoch).filter(is_of_use).cloned();
+        let ancestry = match pin {
+            Some(pin) => Box::pin(fetch_ancestry(last, &pin, source)).await,
+            None => Ok(Vec::new()),
+        };
+        let tie = CheckpointTie { starts_in: None, ancestry: ancestry.clone().unwrap_or_default() };
+        check(self, last, Finality { tie, ..finality }).map_err(|setback| ancestry.err().unwrap_or(setback))
     }
 
     /// Fetches the roster if a proved `header` shows that it has changed.
@@ -235,7 +255,9 @@ impl Chain {
         last: &Header,
         finality: Finality,
     ) -> Result<Vec<Arc<Sealed>>, Setback> {
-        if last.epoch >= self.epochs.read().trusted_from() {
+        if self.epochs.read().pin_for(last.epoch).is_none_or(|pin| pin == last)
+            || !finality.tie.ancestry.is_empty()
+        {
             return self.check(last, finality);
         }
         let finality = Arc::new(finality.check(&self.epochs().unpinned())?);
@@ -353,6 +375,9 @@ impl Chain {
                 break;
             }
         }
+        if self.root.has_twin_in(&theirs) {
+            return Err(Setback::lie("one of its handoffs is not the one that the checkpoint pins"));
+        }
         let is_open = self.epochs.read().precedence(&theirs, decision.as_ref()) == Precedence::Open;
         if is_open {
             // Neither recovery knows of the other, so only a live quorum can choose.
@@ -412,6 +437,16 @@ impl Chain {
             by_height.remove(&height);
         }
         Ok(proved)
+    }
+}
+
+async fn fetch_ancestry(header: &Header, pin: &Header, source: &Api) -> Result<Vec<Digest>, Setback> {
+    let (height, anchor_hash) = (header.height.0, pin.hash().0.to_vec().into());
+    let request = AncestryRequest { height, anchor_height: pin.height.0, anchor_hash };
+    let ancestry: Vec<_> = decode(&source.clone().get_ancestry(request).await?.into_inner().ancestry)?;
+    match pin.descends_from(header, &ancestry) {
+        true => Ok(ancestry),
+        false => Err(Setback::lie(format!("the checkpoint does not descend from its block {height}"))),
     }
 }
 

@@ -262,13 +262,18 @@ impl Client {
         self.shared.chain.epochs()
     }
 
-    /// The receipt in the form that anyone can check from the genesis alone.
+    /// The receipt in the form that anyone can check. Once its handoffs would make it long, it starts from this client's
+    /// checkpoint, if there is one.
     pub fn export(&self, confirmation: &Confirmation) -> Receipt {
-        Receipt {
-            handoffs: self.epochs().handoffs().between(EpochNumber(1), confirmation.header().epoch).to_vec(),
-            finality: Finality::clone(&confirmation.sealed.finality),
-            inclusion: Inclusion::clone(&confirmation.inclusion),
-        }
+        self.pedigree(confirmation.header().epoch).receipt(
+            Finality::clone(&confirmation.sealed.finality),
+            Inclusion::clone(&confirmation.inclusion),
+        )
+    }
+
+    /// What all the receipts of an `epoch` share.
+    pub fn pedigree(&self, epoch: EpochNumber) -> Pedigree {
+        Pedigree::new(&self.epochs(), self.network().checkpoint.as_ref(), epoch)
     }
 
     /// The bare gRPC client of one validator or [observer](Self::observers). Nothing that it returns is checked.

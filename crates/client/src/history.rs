@@ -132,6 +132,16 @@ impl Client {
         self.standing(plan.prefer, || client.race(plan, ask, judge_receipts(self.live_witnesses()))).await
     }
 
+    /// Proves an old [`Receipt`] or [`LineReceipt`] again, so that it holds under this client's checkpoint, although its signers'
+    /// keys have been replaced. It is refused as [`Cause::NotFound`] if it is false, or if a recovery has undone it.
+    pub async fn renew<R: AnyReceipt>(&self, receipt: R) -> Result<R, Error> {
+        let (header, finality) = self.header(receipt.height()).await?;
+        let finality = finality.ok_or(ProofError::NotIncluded { height: header.height });
+        finality
+            .and_then(|finality| self.pedigree(header.epoch).renew(receipt, &finality))
+            .map_err(|error| Error::Refused { cause: Cause::NotFound, detail: error.to_string() })
+    }
+
     /// Proves the chain of epochs as far as `epoch`, and says whose signatures count in it.
     pub async fn epoch(&self, epoch: EpochNumber) -> Result<Signers, Error> {
         if self.epochs().current().config.number < epoch {

@@ -187,7 +187,7 @@ impl Commit {
     /// The proof that the block at `height`, and those after it in this commit, are final.
     pub fn finality(&self, height: Height) -> Option<Finality> {
         let headers: Vec<_> = self.headers().skip_while(|header| header.height != height).cloned().collect();
-        (!headers.is_empty()).then(|| Finality { headers, certificate: self.certificate.clone() })
+        (!headers.is_empty()).then(|| Finality::new(headers, self.certificate.clone()))
     }
 
     /// Present if this commit ends its epoch.

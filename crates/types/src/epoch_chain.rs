@@ -121,7 +121,7 @@ pub struct EpochChain {
     /// The handoff at index `i` begins the epoch at index `i + 1`.
     epochs: Vec<Epoch>,
     handoffs: Handoffs,
-    /// No header of an earlier epoch is accepted, but for those of the handoffs.
+    /// No header of an earlier epoch is accepted, but for those of the handoffs and their proved ancestors.
     trusted_from: EpochNumber,
 }
 
@@ -288,10 +288,34 @@ impl EpochChain {
 
     /// Checks that `certificate` makes `header` final, and that no known handoff rules it out.
     pub fn check_header(&self, header: &Header, certificate: &Certificate) -> Result<(), ProofError> {
+        self.check_header_by(header, certificate, &[])
+    }
+
+    /// If the checkpoint has retired the keys of `epoch`, the header that it pins at the end of that epoch's era.
+    pub fn pin_for(&self, epoch: EpochNumber) -> Option<&Header> {
+        let end = self.handoffs.after(epoch).first().filter(|_| epoch < self.trusted_from);
+        end.map(|handoff| &handoff.header)
+    }
+
+    /// Whether `other` begins one of this chain's eras with another header. An era's id covers that header's parent alone, so
+    /// retired keys could make such a twin and have it commit to false ancestors. No recovery makes one.
+    pub fn has_twin_in(&self, other: &Self) -> bool {
+        let (handoffs, epochs) =
+            (self.handoffs.iter().zip(&*other.handoffs), self.epochs.iter().zip(&other.epochs));
+        handoffs.zip(epochs.skip(1)).any(|((own, theirs), (own_next, their_next))| {
+            own.begins_era() && own_next.era() == their_next.era() && own.header != theirs.header
+        })
+    }
+
+    pub(crate) fn check_header_by(
+        &self,
+        header: &Header,
+        certificate: &Certificate,
+        ancestry: &[Digest],
+    ) -> Result<(), ProofError> {
         let Header { epoch, height, time, .. } = *header;
         let (signers, index) = (self.signers(epoch)?, self.index_of(epoch)?);
-        let is_pinned = self.handoffs.get(index).is_some_and(|last| last.header == *header);
-        if epoch < self.trusted_from && !is_pinned {
+        if self.pin_for(epoch).is_some_and(|pin| pin != header && !pin.descends_from(header, ancestry)) {
             return Err(ProofError::BeforeCheckpoint { epoch });
         }
         let is_up_to = |Handoff { header: last, .. }: &Handoff| {

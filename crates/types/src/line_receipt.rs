@@ -58,9 +58,18 @@ impl LineReceipt {
         let (finality, provenance) = prove_final(epochs, &self.handoffs, &self.finality)?;
         self.check_in(&finality).map(|()| provenance)
     }
+}
 
-    /// For a checker that has verified the block's certificate already.
-    pub fn check_in(&self, finality: &Verified<Finality>) -> Result<(), ProofError> {
+impl AnyReceipt for LineReceipt {
+    fn height(&self) -> Height {
+        self.height
+    }
+
+    fn with_grounds(self, handoffs: Vec<Handoff>, finality: Finality) -> Self {
+        Self { handoffs, finality, ..self }
+    }
+
+    fn check_in(&self, finality: &Verified<Finality>) -> Result<(), ProofError> {
         let Self { height, position, head, .. } = *self;
         check_leaf(finality, height, head.id, head.hash(), position, &self.path)?;
         let leaf = line_hash(&self.salt, self.line.as_ref(), self.outcome);

@@ -1,24 +1,76 @@
 //! Proofs that clients check, knowing nothing of any protocol.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::ID_EARLY_MAX;
 use crate::*;
 
 /// Consecutive headers of one epoch, the last of which is sealed.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Finality {
     pub headers: Vec<Header>,
     pub certificate: Certificate,
+    pub tie: CheckpointTie,
+}
+
+/// How a proof stands to a checkpoint. Validators leave it empty, and a client that has a checkpoint fills it in.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CheckpointTie {
+    /// The receipt leaves out the handoffs that lead to this epoch.
+    pub starts_in: Option<EpochNumber>,
+    /// [Proves](Header::descends_from) the sealed header by the handoff that ends its era, whoever holds that era's keys.
+    pub ancestry: Vec<Digest>,
+}
+
+/// A tie comes first, behind an empty list of headers. Without one, the bytes are those that every release has written.
+impl BorshSerialize for Finality {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if self.tie != CheckpointTie::default() {
+            (0_u32, &self.tie).serialize(writer)?;
+        }
+        (&self.headers, &self.certificate).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Finality {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (mut headers, mut tie) = (Vec::deserialize_reader(reader)?, CheckpointTie::default());
+        if headers.is_empty() {
+            (tie, headers) = BorshDeserialize::deserialize_reader(reader)?;
+            if tie == CheckpointTie::default() {
+                return Err(io::Error::other("its tie to a checkpoint is empty"));
+            }
+        }
+        Ok(Self { headers, certificate: BorshDeserialize::deserialize_reader(reader)?, tie })
+    }
 }
 
 impl Finality {
+    pub fn new(headers: Vec<Header>, certificate: Certificate) -> Self {
+        Self { headers, certificate, tie: CheckpointTie::default() }
+    }
+
+    /// Checks it as part of a receipt with these `handoffs`, which the `epochs` learn.
+    pub fn check_after(
+        self,
+        handoffs: &[Handoff],
+        epochs: &mut EpochChain,
+    ) -> Result<Verified<Self>, ProofError> {
+        if let Some(epoch) = self.tie.starts_in.filter(|epoch| *epoch > epochs.current().epoch) {
+            return Err(ProofError::NeedsCheckpoint { epoch });
+        }
+        handoffs.iter().try_for_each(|handoff| epochs.extend(handoff))?;
+        self.check(epochs)
+    }
+
     pub fn check(self, epochs: &EpochChain) -> Result<Verified<Self>, ProofError> {
         let sealed = self.headers.last().ok_or(ProofError::BrokenChain)?;
         if !self.headers.is_sorted_by(|a, b| b.parent == a.hash() && b.epoch == a.epoch) {
             return Err(ProofError::BrokenChain);
         }
-        epochs.check_header(sealed, &self.certificate)?;
+        epochs.check_header_by(sealed, &self.certificate, &self.tie.ancestry)?;
         Ok(Verified::new(self))
     }
 
@@ -62,10 +114,10 @@ pub(crate) fn check_leaf(
     }
 }
 
-/// All that it takes, beside the genesis, to prove a submission's outcomes final.
+/// All that it takes, beside the genesis or a checkpoint, to prove a submission's outcomes final.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Receipt {
-    /// Those that begin an era, up to the block's.
+    /// Those that begin an era, up to the block's. The first may be [left to a checkpoint](CheckpointTie::starts_in).
     pub handoffs: Vec<Handoff>,
     pub finality: Finality,
     pub inclusion: Inclusion,
@@ -92,13 +144,38 @@ impl Receipt {
     }
 }
 
+/// A [`Receipt`] or a [`LineReceipt`].
+pub trait AnyReceipt {
+    fn height(&self) -> Height;
+
+    /// For a checker that has verified the block's finality already.
+    fn check_in(&self, finality: &Verified<Finality>) -> Result<(), ProofError>;
+
+    /// The same with another proof that its block is final.
+    #[must_use]
+    fn with_grounds(self, handoffs: Vec<Handoff>, finality: Finality) -> Self;
+}
+
+impl AnyReceipt for Receipt {
+    fn height(&self) -> Height {
+        self.inclusion.height
+    }
+
+    fn check_in(&self, finality: &Verified<Finality>) -> Result<(), ProofError> {
+        self.inclusion.check(finality)
+    }
+
+    fn with_grounds(self, handoffs: Vec<Handoff>, finality: Finality) -> Self {
+        Self { handoffs, finality, ..self }
+    }
+}
+
 pub(crate) fn prove_final(
     mut epochs: EpochChain,
     handoffs: &[Handoff],
     finality: &Finality,
 ) -> Result<(Verified<Finality>, Provenance), ProofError> {
-    handoffs.iter().try_for_each(|handoff| epochs.extend(handoff))?;
-    let finality = finality.clone().check(&epochs)?;
+    let finality = finality.clone().check_after(handoffs, &mut epochs)?;
     let header = &finality.headers[0];
     let (signers, crash_epochs) = (epochs.signers(header.epoch)?, epochs.crash_epochs_before(header.epoch));
     let provenance = Provenance { signers, protocol: epochs.protocol_of(header).into(), crash_epochs };

@@ -113,6 +113,8 @@ pub enum ProofError {
     OutsideEpoch { height: Height, epoch: EpochNumber },
     #[error("epoch {epoch} had older keys than those of the checkpoint")]
     BeforeCheckpoint { epoch: EpochNumber },
+    #[error("it starts from a checkpoint, and needs one that was taken in epoch {epoch} or later")]
+    NeedsCheckpoint { epoch: EpochNumber },
     #[error("block {height} does not end the epoch")]
     NotClosing { height: Height },
     #[error("block {height} names another generation than its chain has there")]

@@ -3,6 +3,7 @@ use switchyard_client::FinalBlock;
 use switchyard_types::*;
 
 use crate::failure::Failure;
+use crate::offline::{ArchiveOption, Offline};
 use crate::options::NetOptions;
 use crate::report::Report;
 use crate::user::operations::Operations;
@@ -14,13 +15,32 @@ pub struct Args {
     height: Height,
     #[command(flatten)]
     net: NetOptions,
+    #[command(flatten)]
+    source: ArchiveOption,
 }
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
+    if let Some(url) = &args.source.archive {
+        let offline = Offline::open(&args.net.net, url)?;
+        let (block, finality) = match args.height {
+            Height(0) => (Block { header: offline.genesis.header(), entries: Vec::new() }, None),
+            height => offline.archive.block(height).map(|(block, finality)| (block, Some(finality)))?,
+        };
+        return Ok(report(block, finality.as_ref(), offline.archive.epochs()).followed_by(offline.standing()));
+    }
     let client = args.net.connect()?;
-    let FinalBlock { block: Block { header, entries }, hash, finality } = client.block(args.height).await?;
-    let Signers { model, keys: validators, .. } = client.epoch(header.epoch.max(EpochNumber(1))).await?;
-    let protocol = client.epochs().protocol_of(&header).to_owned();
+    let FinalBlock { block, finality, .. } = client.block(args.height).await?;
+    Ok(report(block, finality.as_deref(), &client.epochs()))
+}
+
+fn report(
+    Block { header, entries }: Block,
+    finality: Option<&Verified<Finality>>,
+    epochs: &EpochChain,
+) -> Report {
+    let Signers { model, keys: validators, .. } =
+        epochs.signers(header.epoch.max(EpochNumber(1))).expect("these epochs have proved the block");
+    let (hash, protocol) = (header.hash(), epochs.protocol_of(&header).to_owned());
     let signatures = finality.iter().flat_map(|finality| &finality.certificate.signatures);
     let signers: Vec<_> = signatures.map(|(signer, _)| *signer).collect();
     let transfers: usize = entries.iter().map(|entry| entry.submission.content.lines().count()).sum();
@@ -49,5 +69,5 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         "pending_switch": header.pending_switch, "next_protocol": header.next_epoch.map(|next| next.protocol),
         "operations": operations.operations, "details": operations.details,
     });
-    Ok(Report::new(text, json))
+    Report::new(text, json)
 }

@@ -178,8 +178,8 @@ impl Demo {
         let payment = Action::Transfers(vec![Transfer { from, to, amount: 100, reference: "demo".into() }]);
         let submission = self.client.sign(&self.test.key(TestKey::Account(from)), None, payment);
         let confirmation = self.client.submit(&submission, None).await?;
-        let (receipt, genesis) = (self.client.export(&confirmation), &self.client.network().genesis);
-        let provenance = receipt.check(genesis).map_err(|error| Failure::refused("wrong", error))?;
+        let (receipt, known) = (self.client.export(&confirmation), self.client.epochs());
+        let provenance = receipt.check_from(known).map_err(|error| Failure::refused("wrong", error))?;
         let (signatures, bytes) = (confirmation.signatures(), encode(&receipt).len());
         say(format!(
             "A receipt of {bytes} bytes checks offline, from the genesis alone: {} in block {}, sealed by \

@@ -1,4 +1,5 @@
 mod archived;
+mod renew;
 
 use std::path::PathBuf;
 
@@ -6,6 +7,7 @@ use clap::ArgGroup;
 use switchyard_client::{Client, Error};
 use switchyard_types::*;
 
+use self::renew::Prover;
 use crate::failure::Failure;
 use crate::offline::{ArchiveOption, Offline};
 use crate::options::NetOptions;
@@ -31,6 +33,9 @@ pub struct Args {
     /// The name that it was sent under
     #[arg(long, value_parser = values::name, group = "lookup")]
     name: Option<String>,
+    /// Prove a saved receipt again, so that it holds under the folder's checkpoint, whatever keys have been replaced
+    #[arg(long, value_name = "FILE", groups = ["scope", "lookup"], conflicts_with_all = ["part", "index"])]
+    renew: Option<PathBuf>,
     /// For a payment file, which of the payer's submissions, from 0. Each has up to 2,000 lines
     #[arg(long, value_name = "N", default_value_t = 0, conflicts_with = "id")]
     part: u32,
@@ -50,15 +55,21 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
     let scope =
-        args.from.map(Scope::Account).or(args.member.map(Scope::Member)).expect("the group is required");
+        || args.from.map(Scope::Account).or(args.member.map(Scope::Member)).expect("the group is required");
     let destination = args.receipt.as_deref().map(Destination::reserve).transpose()?;
     if let Some(url) = &args.source.archive {
         let offline = Offline::open(&args.net.net, url)?;
-        return Ok(args
-            .expectation
-            .judge(from_archive(&offline, scope, &args, destination)?.followed_by(offline.standing())));
+        let report = match &args.renew {
+            Some(path) => Prover::Archive(&offline).renew_file(path, destination).await?,
+            None => from_archive(&offline, scope(), &args, destination)?,
+        };
+        return Ok(args.expectation.judge(report.followed_by(offline.standing())));
     }
     let client = args.net.connect()?;
+    if let Some(path) = &args.renew {
+        return Ok(args.expectation.judge(Prover::Network(&client).renew_file(path, destination).await?));
+    }
+    let scope = scope();
     let report = match (args.id, args.name) {
         (Some(id), _) => match (client.receipt(scope, &Lookup::Id(id)).await?, args.index) {
             (receipt, Some(index)) => line_receipt::report(&client, receipt, index, destination)?,

@@ -17,7 +17,7 @@ pub struct Args {
     /// The network's genesis.json, from a source that you trust
     #[arg(long, value_name = "FILE")]
     genesis: PathBuf,
-    /// A file saved by `checkpoint`. Keys from before it then prove nothing
+    /// A file saved by `checkpoint`. Keys from before it then prove nothing, so older receipts need `receipt --renew`
     #[arg(long, value_name = "FILE")]
     checkpoint: Option<PathBuf>,
     /// A file saved by --receipt
@@ -45,34 +45,63 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     Ok(args.expectation.judge(summary.report()))
 }
 
-fn check_either(path: &Path, known: EpochChain) -> Result<(Summary, Provenance), Failure> {
+/// What a receipt's file holds, unchecked.
+pub enum Saved {
+    Whole(Box<Receipt>),
+    Line(Box<LineReceipt>),
+}
+
+pub fn read(path: &Path) -> Result<Saved, Failure> {
     let bytes = std::fs::read(path).map_err(|error| Failure::file(path, error))?;
-    if let Ok(file) = LineReceiptFile::parse(path, &bytes) {
-        let (receipt, provenance) = prove(&file.receipt, known, LineReceipt::check_from)?;
-        return Ok((line_receipt::summarise(&receipt), provenance));
+    match LineReceiptFile::parse(path, &bytes) {
+        Ok(file) => decode(&file.receipt).map(Saved::Line),
+        Err(_) => decode(&ReceiptFile::parse(path, &bytes)?.receipt).map(Saved::Whole),
     }
-    let (receipt, provenance) =
-        prove(&ReceiptFile::parse(path, &bytes)?.receipt, known, Receipt::check_from)?;
-    Ok((Summary::of_receipt(&receipt), provenance))
 }
 
-pub fn check(path: &Path, known: EpochChain) -> Result<(Receipt, Provenance), Failure> {
-    prove(&ReceiptFile::read(path)?.receipt, known, Receipt::check_from)
+fn check_either(path: &Path, known: EpochChain) -> Result<(Summary, Provenance), Failure> {
+    match read(path)? {
+        Saved::Whole(receipt) => receipt.check_from(known).map(|its| (Summary::of_receipt(&receipt), its)),
+        Saved::Line(receipt) => receipt.check_from(known).map(|its| (line_receipt::summarise(&receipt), its)),
+    }
+    .map_err(unproved)
 }
 
-fn prove<R: borsh::BorshDeserialize>(
-    encoded: &str,
-    known: EpochChain,
-    check: fn(&R, EpochChain) -> Result<Provenance, ProofError>,
-) -> Result<(R, Provenance), Failure> {
-    let newer = || Failure::newer_format(format!("the receipt has not been checked, since {NewerFormat}"));
-    let receipt = borsh::from_slice(&hex::decode(encoded).map_err(invalid)?)
-        .map_err(|error| if NewerFormat::explains(&error) { newer() } else { invalid(error) })?;
-    let provenance = check(&receipt, known).map_err(|error| match error {
+/// Checks a receipt whatever keys have signed it. The `checkpoint` only supplies the handoffs that it leaves out.
+pub fn check_from_genesis(
+    path: &Path,
+    genesis: &Genesis,
+    checkpoint: Option<&EpochChain>,
+) -> Result<Receipt, Failure> {
+    let receipt: Receipt = decode(&ReceiptFile::read(path)?.receipt)?;
+    let start = checkpoint.zip(receipt.finality.tie.starts_in).map(|(known, epoch)| known.before(epoch));
+    receipt.check_from(start.unwrap_or_else(|| EpochChain::new(genesis))).map_err(unproved)?;
+    Ok(receipt)
+}
+
+fn decode<R: borsh::BorshDeserialize>(encoded: &str) -> Result<R, Failure> {
+    borsh::from_slice(&hex::decode(encoded).map_err(invalid)?)
+        .map_err(|error| if NewerFormat::explains(&error) { newer() } else { invalid(error) })
+}
+
+fn newer() -> Failure {
+    Failure::newer_format(format!("the receipt has not been checked, since {NewerFormat}"))
+}
+
+fn unproved(error: ProofError) -> Failure {
+    match error {
         ProofError::NewerFormat { .. } => newer(),
+        ProofError::NeedsCheckpoint { epoch } => {
+            let message = format!(
+                "the receipt has not been checked, since {error}. `switchyard checkpoint` writes one"
+            );
+            Failure::input("needs_checkpoint", message).with("epoch", epoch)
+        }
+        ProofError::BeforeCheckpoint { .. } => invalid(format!(
+            "{error}. If it is true, `switchyard receipt --renew` proves it without those keys"
+        )),
         error => invalid(error),
-    })?;
-    Ok((receipt, provenance))
+    }
 }
 
 fn invalid(reason: impl std::fmt::Display) -> Failure {

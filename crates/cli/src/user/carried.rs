@@ -54,7 +54,7 @@ async fn block_that_ended(client: &Client, number: u64) -> Result<Option<Block>,
         }
     }
     match unread {
-        // Blocks from before a checkpoint count as pruned too, and only the detail says so.
+        // Blocks of versions 1 and 2 from before a checkpoint count as pruned too, and only the detail says so.
         Some(Error::Pruned { detail }) => {
             let message = format!(
                 "it is too late for this motion, and the blocks that would show whether it was carried cannot be \

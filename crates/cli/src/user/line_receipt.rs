@@ -62,11 +62,15 @@ pub fn report_of(whole: &Receipt, index: u32, to: Option<Destination>) -> Result
         let message = "the lines of a submission from before release 0.7.0 can only be proved together: leave out --index";
         return Err(Failure::refused("not_found", message));
     };
-    let file = LineReceiptFile { receipt: hex::encode(encode(&receipt)) };
-    let (mut summary, saved) =
-        (summarise(&receipt), to.map(|destination| destination.write(&file.to_text())));
+    Ok(saved(&receipt, to))
+}
+
+/// Reports a `receipt` that has been checked, and writes it if there is a place for it.
+pub fn saved(receipt: &LineReceipt, to: Option<Destination>) -> Report {
+    let file = LineReceiptFile { receipt: hex::encode(encode(receipt)) };
+    let (mut summary, saved) = (summarise(receipt), to.map(|destination| destination.write(&file.to_text())));
     if let Some(saved) = &saved {
         summary.json["receipt_saved"] = saved.is_ok().into();
     }
-    Ok(summary.report().unless(saved.unwrap_or(Ok(()))))
+    summary.report().unless(saved.unwrap_or(Ok(())))
 }

@@ -1,11 +1,13 @@
-use switchyard_client::{Client, Error, Holder, Network, Options};
-use switchyard_types::{AccountId, Height};
+use switchyard_client::{Client, Holder, Network, Options};
+use switchyard_types::{AccountId, Height, Scope, ValidatorId};
 
 use crate::fixture::*;
 use crate::recovery::approve;
 
+const VERIFY: &str = "verify --genesis genesis.json --checkpoint checkpoint.json";
+
 #[test]
-fn a_checkpoint_keeps_later_receipts_and_drops_those_of_a_pilot() {
+fn a_checkpoint_keeps_later_receipts_and_those_of_a_pilot_only_once_renewed() {
     let Net { folder, .. } = &Net::start(10);
     folder.run("switch now --to raft --in-blocks 3").done();
     let pilot = folder.run("transfer --from 0 --to 1 --amount 1 --receipt pilot").done();
@@ -20,30 +22,104 @@ fn a_checkpoint_keeps_later_receipts_and_drops_those_of_a_pilot() {
     }
     folder.run("verify --genesis genesis.json pilot").done();
     folder.run("verify --genesis genesis.json --checkpoint checkpoint.json pilot").fails(1, "older keys");
-    let old_block = folder.run(&format!("block {} --timeout 1", pilot["height"]));
-    assert!(old_block.exit != 0 && old_block.json.to_string().contains("older keys"), "{old_block:?}");
+    assert_eq!(folder.run(&format!("block {}", pilot["height"])).done()["protocol"], "raft");
+    folder.run("receipt --renew pilot --receipt pilot").done();
+    folder.run(&format!("{VERIFY} pilot")).done();
     folder.run("verify --genesis genesis.json --checkpoint later later").fails(2, "not a checkpoint");
     assert_eq!(folder.run("audit").done()["valid"], true);
 }
 
+/// Returns once the era has ended.
+fn replace_an_operator_key(folder: &Folder) {
+    let epoch = number(&folder.run("status").done()["epoch"]);
+    let key = folder.run(&format!("keygen --out {epoch}.key")).done()["public_key"].take();
+    folder
+        .run(&format!("operator propose {epoch}.json --member 3 --public-key {}", key.as_str().unwrap()))
+        .done();
+    (0..3).for_each(|member| {
+        _ = folder.run(&format!("operator approve {epoch}.json --member {member}")).done()
+    });
+    folder.run(&format!("operator submit {epoch}.json --member 0")).done();
+    folder.await_status(|status| number(&status["epoch"]) > epoch);
+}
+
 #[test]
-fn a_payment_from_before_the_checkpoint_is_found_on_the_word_of_enough_validators() {
+fn the_first_days_receipts_hold_under_a_checkpoint_after_many_changes_of_keys() {
     let Net { folder, processes } = &mut Net::start(10);
-    folder.write("wages.csv", "from,to,amount\n2,3,1\n4,3,11\n");
+    folder
+        .write("wages.csv", "from,to,amount,reference\n2,3,1,wage-one\n2,5,2,wage-two\n4,3,11,wage-three\n");
     let transfer = "transfer --from 0 --to 1 --amount 1 --name rent";
-    let (first, job) = (folder.run(transfer).done(), "submit wages.csv --name wages");
+    let (first, job) =
+        (folder.run(&format!("{transfer} --receipt first")).done(), "submit wages.csv --name wages");
     let lines = folder.run(job).json["lines"].clone();
+    let wages = folder.run("receipt --from 2 --name wages").done();
+    folder
+        .run(&format!(
+            "receipt --from 2 --id {} --index {} --receipt line",
+            wages["id"].as_str().unwrap(),
+            wages["index"]
+        ))
+        .done();
     folder.run("keygen --out new.key").done();
-    folder.run("validator rekey --member 3 --new-key new.key").done();
+    folder.run("validator rekey --member 2 --new-key new.key").done();
     folder.await_status(|status| status["epoch"] == 2);
-    assert_eq!(folder.run("checkpoint --out checkpoint.json").done()["epoch"], 2);
+    (0..9).for_each(|_| replace_an_operator_key(folder));
+    folder.run("transfer --from 0 --to 1 --amount 1 --receipt long").done();
+    folder.run("checkpoint --out checkpoint.json").done();
+
+    folder.run("transfer --from 0 --to 1 --amount 1 --receipt short").done();
+    assert!(folder.read("long").len() > 16_000 && folder.read("short").len() < 16_000);
+    ["long", "short"].iter().for_each(|file| _ = folder.run(&format!("{VERIFY} {file}")).done());
+    folder.run("verify --genesis genesis.json short").fails(2, "starts from a checkpoint");
+
+    for file in ["first", "line"] {
+        folder.run(&format!("{VERIFY} {file}")).fails(1, "--renew");
+        folder.run(&format!("receipt --renew {file} --receipt {file}")).done();
+        folder.run(&format!("{VERIFY} {file}")).done();
+    }
+    assert_eq!(folder.read("line").matches(&hex::encode("wage-")).count(), 1);
+    folder.write("false", &folder.read("line").replace(&hex::encode("wage-"), &hex::encode("gift-")));
+    folder.run("receipt --renew false --receipt false").fails(1, "are not in block");
 
     let by_id = format!("receipt --from 0 --id {}", first["id"].as_str().unwrap());
     for line in [transfer, "receipt --from 0 --name rent", &by_id] {
         assert_eq!(folder.run(&format!("{line} --receipt saved")).done()["id"], first["id"], "{line}");
         folder.run("verify --genesis genesis.json saved").done();
+        folder.run(&format!("{VERIFY} saved")).done();
     }
     assert_eq!(folder.run(job).json["lines"], lines);
+
+    // What has been renewed once holds under every later checkpoint.
+    replace_an_operator_key(folder);
+    folder.run("checkpoint --out checkpoint.json").done();
+    processes.kill_all();
+    ["first", "line"].iter().for_each(|file| _ = folder.run(&format!("{VERIFY} {file}")).done());
+}
+
+#[test]
+fn a_payment_from_before_the_upgrade_and_the_checkpoint_is_found_on_the_word_of_enough_validators() {
+    let mut net = Net::unpack_of("0.6.0", "jobs");
+    net.start_all();
+    let Net { folder, processes } = &mut net;
+    let (height, payer, id) = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
+        let block = client.block(Height(1)).await.unwrap().block;
+        let content = &block.entries[0].submission.content;
+        let Scope::Account(payer) = content.scope() else { panic!("the sample begins with a payment") };
+        (block.header.height, payer, content.id)
+    });
+    folder.run("transfer --from 0 --to 1 --amount 1 --receipt upgraded").done();
+    replace_an_operator_key(folder);
+    folder.run("checkpoint --out checkpoint.json").done();
+    folder.run("receipt --renew upgraded --receipt upgraded").done();
+    folder.run(&format!("{VERIFY} upgraded")).done();
+
+    let by_id = format!("receipt --from {payer} --id {id}");
+    assert_eq!(folder.run(&format!("{by_id} --receipt saved")).json["height"], height.0);
+    assert_eq!(folder.run("verify --genesis genesis.json saved").json["valid"], true);
+    folder.run(&format!("{VERIFY} saved")).fails(1, "older keys");
+    folder.run(&format!("block {height}")).fails(1, "older keys");
+    folder.run("receipt --renew saved").fails(1, "older keys");
 
     // Validator 0 sits at every address, so the client has it carry nothing. All run, so only the second word is lacking.
     let mut network = Network::load(&folder.path("")).unwrap();
@@ -51,17 +127,17 @@ fn a_payment_from_before_the_checkpoint_is_found_on_the_word_of_enough_validator
     network.save(&folder.path("")).unwrap();
     folder.run("balance 0").done();
     folder.run(&format!("{by_id} --timeout 2")).fails(3, "1 answered, and it takes the word of 2");
-    (1..4).for_each(|validator| processes.kill(switchyard_types::ValidatorId(validator)));
+    (1..4).for_each(|validator| processes.kill(ValidatorId(validator)));
     folder.run(&format!("{by_id} --timeout 2")).fails(3, "it takes the word of 2");
 }
 
 #[test]
-fn movements_from_before_the_checkpoint_are_pruned() {
+fn movements_from_before_the_checkpoint_are_proved() {
     let Net { folder, .. } = &Net::start(10);
     let pay = || Height(number(&folder.run("transfer --from 0 --to 1 --amount 1").done()["height"]));
     let retired = pay();
     // A validator may prove an epoch's last blocks by its handoff, which the checkpoint pins.
-    pay();
+    let last = pay();
     folder.run("switch now --to raft --in-blocks 3").done();
     folder.run("switch now --to pbft --in-blocks 3").done();
     let later = pay();
@@ -70,15 +146,13 @@ fn movements_from_before_the_checkpoint_are_pruned() {
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
         let (holder, mut heights) = (Holder::Account(AccountId(1)), Vec::new());
-        let answer = client.movements(holder, retired..=later, |_| {}).await;
-        assert!(matches!(answer, Err(Error::Pruned { .. })), "{answer:?}");
-        client.movements(holder, later..=later, |its| heights.push(its.header.height)).await.unwrap();
-        assert_eq!(heights, [later]);
+        client.movements(holder, retired..=later, |its| heights.push(its.header.height)).await.unwrap();
+        assert_eq!(heights, [retired, last, later]);
     });
 }
 
 #[test]
-fn a_motion_from_before_the_checkpoint_is_refused_for_that_reason_and_found_without_it() {
+fn a_motion_from_before_the_checkpoint_is_found() {
     let Net { folder, .. } = &Net::start(10);
     let key = folder.run("keygen --out new.key").done()["public_key"].as_str().unwrap().to_owned();
     folder.run(&format!("operator propose change.json --member 2 --public-key {key}")).done();
@@ -87,7 +161,5 @@ fn a_motion_from_before_the_checkpoint_is_refused_for_that_reason_and_found_with
     let first = folder.run("operator submit change.json --member 0").done();
     folder.await_status(|status| status["epoch"] == 2);
     folder.run("checkpoint --out checkpoint.json").done();
-    folder.run("operator submit change.json --member 1").fails(1, "older keys than those of the checkpoint");
-    std::fs::remove_file(folder.path("checkpoint.json")).unwrap();
     assert_eq!(folder.run("operator submit change.json --member 1").done()["id"], first["id"]);
 }

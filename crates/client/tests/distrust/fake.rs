@@ -566,6 +566,10 @@ impl Validator for Service {
         not_served()
     }
 
+    async fn get_ancestry(&self, _: Request<AncestryRequest>) -> Reply<AncestryReply> {
+        not_served()
+    }
+
     async fn get_roster(&self, _: Request<RosterRequest>) -> Reply<RosterReply> {
         Err(tonic::Status::unimplemented("its members have no records"))
     }
@@ -574,7 +578,7 @@ impl Validator for Service {
         self.0.admit_read().await?;
         let (freshness, chain) = (self.0.gather(&request.get_ref().nonce), self.0.chain.lock());
         let newest = match chain.recovery.clone() {
-            Some(Handoff { header, certificate }) => Finality { headers: vec![header], certificate },
+            Some(Handoff { header, certificate }) => Finality::new(vec![header], certificate),
             None => chain.blocks.last().unwrap().0.clone(),
         };
         let (height, finality) = (newest.headers[0].height.0, bytes(&newest));

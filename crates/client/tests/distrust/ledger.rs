@@ -121,6 +121,6 @@ impl Chain {
             (signer, self.epoch.sign(signer, &TEST.key(TestKey::Validator(signer)), statement).signature)
         };
         let signatures = self.epoch.committee().validators().take(signers).map(sign).collect();
-        Finality { headers: vec![header.clone()], certificate: Quorum { statement, signatures } }
+        Finality::new(vec![header.clone()], Quorum { statement, signatures })
     }
 }

@@ -122,7 +122,7 @@ impl History {
             headers.extend_from_slice(&execution.headers);
         }
         let step = found.ok_or_else(|| self.pruned())?;
-        Ok((cursor, step, Finality { headers, certificate: commit.certificate }))
+        Ok((cursor, step, Finality::new(headers, commit.certificate)))
     }
 
     /// That commit and all after it, those without blocks too, as far as the tip.

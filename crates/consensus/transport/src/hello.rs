@@ -74,7 +74,9 @@ pub(crate) fn handshake_bytes(committee: Committee) -> usize {
 }
 
 pub(crate) fn handoff_bytes_max(committee: Committee) -> usize {
-    HELLO_BYTES_MAX + (committee.numbers() + NEW_NUMBERS_MAX) * HANDOFF_BYTES_PER_VALIDATOR
+    HELLO_BYTES_MAX
+        + PARENT_PATH_BYTES_MAX
+        + (committee.numbers() + NEW_NUMBERS_MAX) * HANDOFF_BYTES_PER_VALIDATOR
 }
 
 /// It is sent before a version is agreed, so a later release may only add fields at its end. The newest version comes

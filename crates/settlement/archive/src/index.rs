@@ -61,7 +61,7 @@ impl Archive {
 
     /// What stands of the archive for one who knows these epochs, as from a checkpoint. None if nothing does.
     pub fn under(self, known: &EpochChain) -> Result<Option<Self>, ArchiveError> {
-        if known.gives_way_to(&self.epochs, self.decision.as_ref()) {
+        if known.gives_way_to(&self.epochs, self.decision.as_ref()) && !known.has_twin_in(&self.epochs) {
             return Ok(Some(Self { trusted_from: self.epochs.clone().pinned().trusted_from(), ..self }));
         }
         let mut epochs = known.clone().unpinned();

@@ -147,20 +147,25 @@ impl Archive {
     /// Proves the blocks at `heights` on all cores, and gives what `look` makes of each to `take`, in order. What it has
     /// given counts only once it has succeeded.
     ///
-    /// Keys that a checkpoint has retired prove nothing. So after their blocks it reads on, until hashes lead to a header
-    /// that the checkpoint holds.
+    /// Keys that a checkpoint has retired prove nothing, so the last of their blocks needs an ancestry. Versions 1 and 2 have
+    /// none, and after their blocks it reads on until hashes lead to a header that the checkpoint holds.
     pub fn scan<T: Send, Error: From<ArchiveError>>(
         &self,
         heights: RangeInclusive<Height>,
         look: impl Fn(&Commit, Block) -> T + Sync,
         mut take: impl FnMut(T) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let last = self.pin_after(*heights.end()).unwrap_or(*heights.end());
+        let old_pin = self.pin_after(*heights.end()).filter(|pin| !pin.commits_to_ancestors());
+        let last = old_pin.map_or(*heights.end(), |pin| pin.height);
         let read = |range: Result<Range, ArchiveError>| {
-            let mut seen = Vec::new();
+            let (mut seen, mut end) = (Vec::new(), None);
             range?.prove(|commit, block| {
+                if block.header.height == last {
+                    end = Some(block.header.clone());
+                }
                 seen.extend(heights.contains(&block.header.height).then(|| look(commit, block)))
             })?;
+            end.map(|header| self.ancestry(&header)).transpose()?;
             Ok::<_, ArchiveError>(seen)
         };
         let ranges = self.ranges(*heights.start()..=last);
@@ -195,20 +200,64 @@ impl Archive {
         Ok(first..=closing.map_or(self.tip().height, |entry| entry.end.header.height))
     }
 
-    /// If the keys of the block at `height` are retired, the height of the next header that the checkpoint holds.
-    fn pin_after(&self, height: Height) -> Option<Height> {
+    /// If the keys of the block at `height` are retired, the next header that the checkpoint holds.
+    fn pin_after(&self, height: Height) -> Option<&Header> {
         let mut pins = self.epochs.handoffs().iter().map(|handoff| &handoff.header);
-        pins.find(|pin| pin.height >= height && pin.epoch < self.trusted_from).map(|pin| pin.height)
+        pins.find(|pin| pin.height >= height && pin.epoch < self.trusted_from)
     }
 
-    /// For a `header` whose certificate has been checked: fails if only retired keys vouch for it.
-    pub fn require_trusted(&self, header: &Header) -> Result<(), ArchiveError> {
+    /// What ties `header` to the checkpoint, which is nothing unless its keys are retired. Fails if it is of another chain.
+    fn ancestry(&self, header: &Header) -> Result<Vec<Digest>, ArchiveError> {
+        let Some(pin) = self.pin_after(header.height).filter(|pin| *pin != header) else {
+            return Ok(Vec::new());
+        };
+        // The heights rise, and the first few are near each other.
+        let mut commits = Vec::new();
+        let header_at = |height| {
+            let among = |commits: &[Commit]| {
+                commits.iter().flat_map(Commit::headers).find(|its| its.height == height).cloned()
+            };
+            if among(&commits).is_none()
+                && let Some(range) = self.ranges(height..=height).last()
+            {
+                commits = range?.commits()?;
+            }
+            among(&commits).ok_or(ArchiveError::Ends(self.tip().height))
+        };
+        let ancestry = pin.ancestry_of(header.height, header_at)?;
+        ancestry.filter(|its| pin.descends_from(header, its)).ok_or(ArchiveError::OtherChain(header.height))
+    }
+
+    /// For a `header` whose certificate has been checked: fails if only retired keys vouch for it. Returns any ancestry
+    /// that others need to believe it too.
+    pub fn require_trusted(&self, header: &Header) -> Result<Vec<Digest>, ArchiveError> {
         let height = header.height;
-        if height == Height(0) || self.pin_after(height).is_none() {
-            return Ok(());
+        match self.pin_after(height).filter(|_| height > Height(0)) {
+            None => Ok(Vec::new()),
+            Some(pin) if pin.commits_to_ancestors() => self.ancestry(header),
+            Some(_) => {
+                let take = |is_same: bool| is_same.then_some(()).ok_or(ArchiveError::OtherChain(height));
+                self.scan(height..=height, |_, block| block.header == *header, take).map(|()| Vec::new())
+            }
         }
-        let take = |is_same: bool| is_same.then_some(()).ok_or(ArchiveError::OtherChain(height));
-        self.scan(height..=height, |_, block| block.header == *header, take)
+    }
+
+    /// Checks the `finality` of one of its commits, and ties it to the checkpoint.
+    pub fn tie(&self, mut finality: Finality) -> Result<Verified<Finality>, ArchiveError> {
+        let sealed = finality.headers.last().expect("a commit's finality has a header");
+        let height = sealed.height;
+        finality.tie.ancestry = self.require_trusted(sealed)?;
+        finality.check(&self.epochs).map_err(|_| ArchiveError::OtherChain(height))
+    }
+
+    /// Any block after block 0, with its proof.
+    pub fn block(&self, height: Height) -> Result<(Block, Verified<Finality>), ArchiveError> {
+        let look = |commit: &Commit, block: Block| {
+            (block.header.height == height).then(|| Some((block, commit.finality(height)?)))?
+        };
+        let (block, finality) =
+            self.find(height..=height, look)?.ok_or(ArchiveError::Ends(self.tip().height))?;
+        Ok((block, self.tie(finality)?))
     }
 
     /// The last block before `time` among those of the archive, or 0. The blocks on either side prove it.

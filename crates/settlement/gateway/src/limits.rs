@@ -26,6 +26,8 @@ pub const TLS_BUFFER_BYTES: usize = 16 << 10;
 pub const CALL_OVERHEAD_BYTES: usize = 4 << 10;
 pub const CALL_TABLES_BYTES: usize = 1 << 10;
 pub const HEADER_OVERHEAD_BYTES: usize = 128;
+/// Calls of a sort that holds no more than this are served even while the connection's other calls hold too much.
+pub const LIGHT_CALLS_BYTES_MAX: usize = 64 << 10;
 /// A request for health or reflection is one name. An error repeats it, and may wait uncounted for the socket.
 pub const STOCK_REQUEST_BYTES_MAX: usize = 512;
 /// What the gRPC library starts with, to decode a request and again to encode a reply.

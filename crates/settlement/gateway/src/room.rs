@@ -1,7 +1,8 @@
 //! The room that all connections share, which is one term of the buffer cap.
 //!
 //! 1. All that a connection makes the validator hold is charged to its [`Caller`].
-//! 2. A connection whose calls hold more than half of what is still free is answered `busy`.
+//! 2. A connection whose calls hold more than half of what is still free is answered `busy`. A [sort](CallSort) of call
+//!    that holds next to nothing of that is still served, so a flood of one sort leaves the connection's others alone.
 //! 3. While the room is overdrawn no socket is read, and the connections that hold the most are closed.
 //! 4. A connection takes a place with its first call: a free one, or else that of the one that has been idle longest.
 
@@ -41,12 +42,37 @@ enum Standing {
     Calling,
 }
 
+/// The calls that can hold much each have a sort of their own.
+#[derive(Clone, Copy)]
+pub enum CallSort {
+    Accounts,
+    Outcomes,
+    Receipts,
+    Blocks,
+    Submissions,
+    Other,
+}
+
+impl CallSort {
+    pub fn of(method: Option<&str>) -> Self {
+        match method {
+            Some("GetAccounts") => Self::Accounts,
+            Some("GetOutcomes") => Self::Outcomes,
+            Some("GetReceipt") => Self::Receipts,
+            Some("GetBlock") => Self::Blocks,
+            Some("Submit") => Self::Submissions,
+            _ => Self::Other,
+        }
+    }
+}
+
 /// One connection's account.
 pub struct Caller {
     room: Arc<Room>,
     pub all: Arc<Allowance>,
     /// The part that rule 2 looks at. It leaves out this API's streams, which have limits of their own.
     pub calls: Arc<Allowance>,
+    sorts: [Arc<Allowance>; CallSort::Other as usize + 1],
     standing: Arc<Mutex<Standing>>,
     pub hidden: Mutex<Hidden>,
     /// All that its socket has read and written.
@@ -150,11 +176,12 @@ impl Place {
 impl Caller {
     pub fn new(room: &Arc<Room>) -> Self {
         let (all, standing) = (room.allowance.part(), Arc::new(Mutex::new(Standing::Newcomer)));
-        let (unread, tables) = (all.charge(0), all.charge(0));
+        let (unread, tables, calls) = (all.charge(0), all.charge(0), all.part());
         Self {
             room: room.clone(),
             all: all.clone(),
-            calls: all.part(),
+            sorts: std::array::from_fn(|_| calls.part()),
+            calls,
             standing,
             hidden: Mutex::new(Hidden { unread_calls: 0, unread, open_calls: 0, ended_calls: 0, tables }),
             read_bytes: 0.into(),
@@ -195,6 +222,17 @@ impl Caller {
     /// Rule 2, if its calls held `bytes` more.
     pub fn is_greedy(&self, bytes: usize) -> bool {
         self.calls.held_bytes() + bytes > self.room.allowance.free_bytes() / 2
+    }
+
+    /// The part of its calls that this `sort` holds.
+    pub fn calls_of(&self, sort: CallSort) -> &Arc<Allowance> {
+        &self.sorts[sort as usize]
+    }
+
+    /// Rule 2 with its exception, if its calls of this `sort` held `bytes` more.
+    pub fn is_greedy_for(&self, sort: CallSort, bytes: usize) -> bool {
+        let light_bytes = LIGHT_CALLS_BYTES_MAX.min(self.room.allowance.free_bytes() / 2);
+        self.is_greedy(bytes) && self.calls_of(sort).held_bytes() + bytes > light_bytes
     }
 
     /// Waits until rule 2 leaves room for a reply of `bytes`, and sets it aside for the reply's making. None if

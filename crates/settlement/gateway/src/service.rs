@@ -122,6 +122,11 @@ impl Validator for Service {
         reply(read::handoffs(&self.0, &caller(&request), request.into_inner()).await)
     }
 
+    /// The request names its chain by a hash, so no recovery can outdate the answer.
+    async fn get_ancestry(&self, request: Request<AncestryRequest>) -> Reply<AncestryReply> {
+        reply(read::ancestry(&self.0, &caller(&request), request.into_inner()).await)
+    }
+
     async fn get_height_at(&self, request: Request<HeightAtRequest>) -> Reply<HeightAtReply> {
         if request.get_ref().close {
             self.require_writer(&request)?;

@@ -264,6 +264,7 @@ impl<'a> Cutter<'a> {
         let EpochConfig { number: epoch, generation, ref protocol, .. } = self.state.governance.epoch;
         let protocol = Some(protocol.clone());
         let parent = newest(self.versions).hash();
+        let extensions = self.state.added.peaks.add_parent(stamp.height, parent);
         let ends_epoch = self.state.governance.ends_with(stamp, last_of_proposal)
             || last_of_proposal && self.proposal.round.is_decided();
         if ends_epoch {
@@ -303,7 +304,7 @@ impl<'a> Cutter<'a> {
             epoch_ending: governance.is_ending(),
             protocol,
             generation,
-            extensions: Extensions::default(),
+            extensions,
             next_epoch: ends_epoch.then(|| Box::new(governance.epoch.clone())),
         };
         header.set_rollout(&governance.rollout);

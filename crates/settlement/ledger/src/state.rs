@@ -42,7 +42,7 @@ impl Charter {
     }
 }
 
-/// Where the book of names ends, and what has been used of each limit.
+/// Where the book of names ends, what has been used of each limit, and what the next header needs of the earlier ones.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Additions {
     pub book: BookEnd,
@@ -51,6 +51,7 @@ pub struct Additions {
     pub orders: OrderQuota,
     pub import: Option<Arc<Import>>,
     pub members: Arc<Members>,
+    pub peaks: Peaks,
 }
 
 /// The small parts of a state, with the hashes of the large. The state root covers all of it.

@@ -82,7 +82,7 @@ impl Reader {
             }
             Err(pruned @ ReadError::Pruned { .. }) => {
                 let proof = self.catalog.read(height, |file| file.manifest())?.ok_or(pruned)?.proof;
-                Ok(Finality { headers: vec![proof.header], certificate: proof.certificate })
+                Ok(Finality::new(vec![proof.header], proof.certificate))
             }
             Err(error) => Err(error),
         }

@@ -18,7 +18,7 @@ fn wages(network: &Network) -> Receipt {
     let certificate = seal(&network.epoch, &header, network.epoch.quorum());
     Receipt {
         handoffs: Vec::new(),
-        finality: Finality { headers: vec![header], certificate },
+        finality: Finality::new(vec![header], certificate),
         inclusion: Inclusion { height: Height(1), position: 0, entry, path: Vec::new() },
     }
 }

@@ -1,5 +1,6 @@
 //! What the proofs refuse, and what the decoders survive.
 
+mod ancestry;
 mod batches;
 mod certificates;
 mod decoders;

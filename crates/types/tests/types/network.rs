@@ -84,6 +84,7 @@ impl Network {
             finality: Finality {
                 certificate: seal(&epoch, &sealed, epoch.quorum()),
                 headers: vec![block.header, sealed],
+                tie: CheckpointTie::default(),
             },
             inclusion: Inclusion { height: Height(2), position: 1, entry: entry(1), path },
         }

@@ -5,7 +5,7 @@ It needs the extra `verifier`.
 """
 
 from .encoding import NewerFormat, ProofError
-from .epochs import Epochs
+from .epochs import Epochs, NeedsCheckpoint
 from .freshness import check_latest, check_standing
 from .genesis import Account, Genesis
 from .receipt import ProvedLine, ProvedSubmission, check_line_receipt, check_receipt, check_receipt_file
@@ -15,6 +15,7 @@ __all__ = [
     "Account",
     "Epochs",
     "Genesis",
+    "NeedsCheckpoint",
     "NewerFormat",
     "ProofError",
     "ProvedLine",

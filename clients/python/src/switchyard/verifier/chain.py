@@ -207,7 +207,14 @@ class Handoff:
 class Finality:
     headers: tuple[Header, ...]
     certificate: Certificate
+    starts_in: int | None = None
+    """The receipt leaves out the handoffs that lead to this epoch."""
+    ancestry: tuple[bytes, ...] = ()
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
-        return cls(reader.listed(Header.read), Certificate.read(reader))
+        if headers := reader.listed(Header.read):
+            return cls(headers, Certificate.read(reader))
+        tie = reader.optional(lambda item: item.uint(8)), reader.listed(Reader.digest)
+        require(tie != (None, ()), "the tie to a checkpoint is empty")
+        return cls(reader.listed(Header.read), Certificate.read(reader), *tie)

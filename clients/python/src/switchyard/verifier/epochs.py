@@ -2,11 +2,13 @@
 
 import json
 from bisect import bisect_right
+from collections.abc import Sequence
 from dataclasses import replace
 from itertools import pairwise
 from pathlib import Path
 from typing import Self
 
+from .ancestry import descends_from
 from .chain import RETIRED_EXTENSION, Certificate, Epoch, Finality, Handoff, Header
 from .crypto import Purpose, digest, signed_bytes, verifies
 from .encoding import NewerFormat, ProofError, decode, require, uint
@@ -15,6 +17,10 @@ from .genesis import Genesis, Model, liars_max
 
 class BeforeCheckpoint(ProofError):
     """The proof may well be true, but the keys that signed it are no longer believed."""
+
+
+class NeedsCheckpoint(Exception):
+    """The receipt may well be true, but it leaves out handoffs that the checker does not have."""
 
 
 class Epochs:
@@ -95,7 +101,7 @@ class Epochs:
             (child.parent, child.epoch) == (parent.hash, parent.epoch) for parent, child in pairwise(headers)
         )
         require(bool(headers) and linked, "the headers do not form a chain")
-        self._check(headers[-1], finality.certificate)
+        self._check(headers[-1], finality.certificate, finality.ancestry)
 
     def _index_of(self, number: int) -> int:
         require(number >= 1, "there is no epoch 0")
@@ -126,11 +132,12 @@ class Epochs:
             return max(needs.quorum(count), count + liars_max(count) - Model.CRASH.quorum(count) + 1)
         return needs.quorum(count)
 
-    def _check(self, header: Header, certificate: Certificate) -> None:
+    def _check(self, header: Header, certificate: Certificate, ancestry: Sequence[bytes] = ()) -> None:
         scope, epoch = self.get(header.epoch)
-        is_old = header.epoch < self._trusted_from
-        if is_old and self._opening(self._index_of(header.epoch + 1)) != header:
-            raise BeforeCheckpoint(f"epoch {header.epoch} had older keys than the checkpoint")
+        if header.epoch < self._trusted_from:
+            pin = self._handoffs[self._index_of(header.epoch)].header
+            if pin != header and not descends_from(pin, header, ancestry):
+                raise BeforeCheckpoint(f"epoch {header.epoch} had older keys than the checkpoint")
         require(self._lies_within_its_epoch(header), f"block {header.height} lies outside its epoch")
         needs = max(epoch.model, (header.next_epoch or epoch).model)
         claim = certificate.height, certificate.block_hash, certificate.needs

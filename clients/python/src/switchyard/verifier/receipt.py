@@ -10,7 +10,7 @@ from uuid import UUID
 from .chain import Epoch, Finality, Handoff, Header
 from .crypto import digest
 from .encoding import Reader, decode, require, uint
-from .epochs import Epochs
+from .epochs import Epochs, NeedsCheckpoint
 from .genesis import Genesis
 from .submission import Line, Submission
 
@@ -103,9 +103,11 @@ def check_receipt_file(known: Genesis | Epochs, path: Path) -> ProvedSubmission 
 def _final_block(known: Genesis | Epochs, reader: Reader) -> tuple[Header, Epoch, int]:
     """Both kinds of receipt begin with handoffs, a finality and a height."""
     epochs = Epochs(known) if isinstance(known, Genesis) else known
-    for handoff in reader.listed(Handoff.read):
+    handoffs, finality = reader.listed(Handoff.read), Finality.read(reader)
+    if (finality.starts_in or 0) > epochs.current().number:
+        raise NeedsCheckpoint(f"it needs a checkpoint that was taken in epoch {finality.starts_in} or later")
+    for handoff in handoffs:
         epochs.extend(handoff)
-    finality = Finality.read(reader)
     header = epochs.final_header(finality, reader.uint(8))
     return header, epochs.epoch_of(header), len(finality.certificate.signatures)
 

@@ -54,23 +54,15 @@ fn find(
         let position =
             block.entries.iter().position(|entry| entry.submission.content.is_found_by(scope, lookup))?;
         let (height, path) = (block.header.height, block.tree().path(position as u32));
-        Some(Receipt {
-            handoffs: archive.epochs().handoffs().between(EpochNumber(1), block.header.epoch).to_vec(),
-            finality: commit.finality(height)?,
-            inclusion: Inclusion {
-                height,
-                position: position as u32,
-                entry: block.entries.swap_remove(position),
-                path,
-            },
-        })
+        let entry = block.entries.swap_remove(position);
+        Some((commit.finality(height)?, Inclusion { height, position: position as u32, entry, path }))
     };
-    let receipt = archive.find(heights, prove)?.ok_or_else(|| unknown(offline))?;
-    archive.require_trusted(&receipt.finality.headers[0])?;
-    Ok(receipt)
+    let (finality, inclusion) = archive.find(heights, prove)?.ok_or_else(|| unknown(offline))?;
+    let finality = archive.tie(finality)?.into_inner();
+    Ok(offline.pedigree(finality.headers[0].epoch).receipt(finality, inclusion))
 }
 
-fn unknown(offline: &Offline) -> Failure {
+pub fn unknown(offline: &Offline) -> Failure {
     let (remark, fields) = offline.standing().into_parts();
     let failure =
         Failure::unknown("unknown", format!("the archive does not show it, so ask the network. {remark}"));

@@ -114,7 +114,7 @@ pub async fn header(
     }
     let request = HandoffsRequest { known_epoch: u64::MAX, header: Some(height.0), ..Default::default() };
     let finality: Finality = borsh::from_slice(&ask(client, validator, request).await?.finality).ok()?;
-    let Finality { headers, certificate } = finality.check(chain).ok()?.into_inner();
+    let Finality { headers, certificate, .. } = finality.check(chain).ok()?.into_inner();
     let header = headers.into_iter().find(|header| header.height == height)?;
     let is_handed_off = |next: &EpochConfig| chain.current().epoch >= next.number;
     header.next_epoch.as_deref().is_none_or(is_handed_off).then_some((header, Some(certificate)))

@@ -125,8 +125,8 @@ impl Asking {
     }
 
     async fn findings(&self, client: &Client) -> Result<Findings, Failure> {
-        let proof_in =
-            |path: &PathBuf| Ok(verify::check(path, EpochChain::new(&client.network().genesis))?.0.finality);
+        let (genesis, checkpoint) = (&client.network().genesis, client.network().checkpoint.as_ref());
+        let proof_in = |path: &PathBuf| Ok(verify::check_from_genesis(path, genesis, checkpoint)?.finality);
         let proofs = self.receipt.iter().map(proof_in).collect::<Result<_, Failure>>()?;
         let began = Instant::now();
         loop {

@@ -313,6 +313,7 @@ fn it_takes_an_upgraded_chain_whole_or_begins_where_a_pruned_one_does() {
         net.folder.is_miniature = true;
         let folder = &net.folder;
         let early = folder.run(&format!("{PAY} --receipt early.json")).done();
+        (0..5).for_each(|_| _ = folder.run(PAY).done());
         folder.run("keygen --out new.key").done();
         folder.run("validator rekey --member 3 --new-key new.key").done();
         folder.await_status(|status| number(&status["epoch"]) > number(&early["epoch"]));
@@ -330,6 +331,13 @@ fn it_takes_an_upgraded_chain_whole_or_begins_where_a_pruned_one_does() {
         folder
             .run(&format!("receipt --from 0 --id {} --archive vault", early["id"].as_str().unwrap()))
             .done();
+        let block = format!("block {}", early["height"]);
+        let hash = folder.run(&block).done()["hash"].take();
+        net.processes.kill_all();
+        assert_eq!(folder.run(&format!("{block} --archive vault")).done()["hash"], hash);
+        assert_eq!(folder.run("block 1 --archive vault").exit, 3 * i32::from(is_pruned));
+        folder.run("receipt --renew early.json --receipt early.json --archive vault").done();
+        folder.run("verify --genesis genesis.json --checkpoint checkpoint.json early.json").done();
     }
 }
 

@@ -1,6 +1,7 @@
 //! A bank's adapter, as its callers meet it.
 
 mod access;
+mod checkpoints;
 mod crashes;
 mod history;
 mod iso;

@@ -21,7 +21,7 @@ use tower::ServiceExt;
 use self::request::RequestBody;
 use crate::framed::Framed;
 use crate::limits::*;
-use crate::room::Caller;
+use crate::room::{CallSort, Caller};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Kind {
@@ -58,18 +58,18 @@ pub fn serve(
     for (prefix, has_called) in [("Submit", &caller.has_submitted), ("Follow", &caller.has_followed)] {
         has_called.fetch_or(method.is_some_and(|method| method.starts_with(prefix)), Relaxed);
     }
-    let kind = Kind::of(method);
+    let (kind, sort) = (Kind::of(method), CallSort::of(method));
     let place = caller.begin_call();
-    let call = Call::open(caller, kind, &request);
+    let call = Call::open(caller, kind, sort, &request);
     request.extensions_mut().insert(caller.clone());
-    let admitted = (place.is_ok() && (kind == Kind::Stream || !caller.is_greedy(0))).then(|| {
+    let admitted = (place.is_ok() && (kind == Kind::Stream || !caller.is_greedy_for(sort, 0))).then(|| {
         // Boxed, so that a call that is refused never has room for it.
         Box::pin(routes.oneshot(request.map(|body| Body::new(RequestBody::new(body, &call)))))
     });
     async move {
         let Some(response) = admitted else { return place.map_or_else(crowded, |()| busy()).into_http() };
         let Ok(response) = response.await;
-        if kind == Kind::Read && call.caller.is_greedy(0) {
+        if kind == Kind::Read && call.caller.is_greedy_for(sort, 0) {
             return busy().into_http();
         }
         let meter = move |bytes| Bytes::from_owner(Unsent::new(bytes, &call));
@@ -94,6 +94,7 @@ fn crowded(places: usize) -> Status {
 struct Call {
     caller: Arc<Caller>,
     kind: Kind,
+    sort: CallSort,
     _overhead: Charge,
     /// Its longest request, which it may keep for as long as it lasts.
     request: Mutex<Charge>,
@@ -102,7 +103,7 @@ struct Call {
 }
 
 impl Call {
-    fn open(caller: &Arc<Caller>, kind: Kind, request: &Request<Incoming>) -> Arc<Self> {
+    fn open(caller: &Arc<Caller>, kind: Kind, sort: CallSort, request: &Request<Incoming>) -> Arc<Self> {
         let hidden = &mut *caller.hidden.lock();
         hidden.open_calls += 1;
         hidden.tables.raise_to((hidden.open_calls + hidden.ended_calls) * CALL_TABLES_BYTES);
@@ -111,7 +112,7 @@ impl Call {
         };
         let target = request.uri().path_and_query().map_or(0, |target| target.as_str().len())
             + request.uri().authority().map_or(0, |authority| authority.as_str().len());
-        let allowance = if kind == Kind::Stream { &caller.all } else { &caller.calls };
+        let allowance = if kind == Kind::Stream { &caller.all } else { caller.calls_of(sort) };
         // Reflection keeps one reply in its queue and makes the next, and each may be the whole description.
         let queued =
             if request.uri().path().starts_with("/grpc.reflection.") { 2 * DESCRIPTORS.len() } else { 0 };
@@ -119,6 +120,7 @@ impl Call {
         Arc::new(Self {
             caller: caller.clone(),
             kind,
+            sort,
             _overhead: allowance.charge(CALL_OVERHEAD_BYTES + target + headers + queued),
             request: Mutex::new(allowance.charge(0)),
             reply: Mutex::new((0, allowance.charge(0))),

@@ -52,7 +52,7 @@ impl RequestBody {
 
     /// The decoder makes room for a message as soon as its length is announced.
     fn take(&mut self, data: &[u8]) -> Result<(), Status> {
-        let Call { caller, kind, request, .. } = &*self.call;
+        let Call { caller, kind, sort, request, .. } = &*self.call;
         let unread = &mut caller.hidden.lock().unread;
         unread.set(unread.bytes().saturating_sub(data.len()));
         let (bytes, bytes_max, request) =
@@ -60,7 +60,7 @@ impl RequestBody {
         if bytes > bytes_max {
             return Err(Status::out_of_range(format!("a request has up to {bytes_max} bytes, not {bytes}")));
         }
-        if bytes > request.bytes() && *kind != Kind::Stream && caller.is_greedy(bytes) {
+        if bytes > request.bytes() && *kind != Kind::Stream && caller.is_greedy_for(*sort, bytes) {
             return Err(busy());
         }
         request.raise_to(bytes);

@@ -1,4 +1,4 @@
-//! Blocks, handoffs and heights.
+//! Blocks, their ancestry, handoffs and heights.
 
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use super::closing;
 use super::quotas::Quota;
 use super::turns::Source;
 use crate::context::Context;
-use crate::room::Caller;
+use crate::room::{CallSort, Caller};
 use crate::stored::{self, StoredBlock, behind};
 
 /// A block counts as this many reads.
@@ -32,8 +32,8 @@ pub async fn block(
         _ => Ok(block_reply(&StoredBlock::read(context, height)?)),
     };
     let reply = turn.read(Source::Disk, read).await?;
-    let held = caller.calls.charge(reply.block.len() + reply.finality.len());
-    if caller.is_greedy(0) {
+    let held = caller.calls_of(CallSort::Blocks).charge(reply.block.len() + reply.finality.len());
+    if caller.is_greedy_for(CallSort::Blocks, 0) {
         return Err(context.refusal(Cause::Busy, "this connection has no room for the block"));
     }
     context.turns.line.admit(held.bytes()).await;
@@ -43,6 +43,33 @@ pub async fn block(
 pub fn block_reply(stored: &StoredBlock) -> BlockReply {
     let (block, finality) = (encode(&stored.block).into(), stored.finality.bytes.clone());
     BlockReply { height: stored.height().0, block, finality }
+}
+
+pub async fn ancestry(
+    context: &Arc<Context>,
+    caller: &Caller,
+    request: AncestryRequest,
+) -> Result<AncestryReply, Refusal> {
+    let (height, anchor) = (Height(request.height), Height(request.anchor_height));
+    let hash = request.anchor_hash[..].try_into().ok().filter(|_| height < anchor).map(Digest);
+    drop(request);
+    let hash = hash
+        .ok_or_else(|| context.refusal(Cause::Malformed, "give a later block, and its hash of 32 bytes"))?;
+    let turn = context.turn(caller, Quota::Blocks, BLOCK_TURNS).await?;
+    context.require(anchor)?;
+    let read = move |context: &Context| {
+        let header_at = |height| {
+            let finality = context.sources.reader.finality(height).map_err(stored::refusal)?;
+            finality.header(height).cloned().ok_or_else(|| stored::at_odds(height))
+        };
+        let missing = |detail| context.refusal(Cause::NotFound, detail);
+        let anchor = Some(header_at(anchor)?).filter(|own| own.hash() == hash);
+        let anchor = anchor
+            .ok_or_else(|| missing("this validator's chain has another block at the anchor's height"))?;
+        let ancestry = anchor.ancestry_of(height, header_at)?;
+        ancestry.ok_or_else(|| missing("no header commits to the blocks before the upgrade to version 3"))
+    };
+    Ok(AncestryReply { ancestry: encode(&turn.read(Source::Disk, read).await?).into() })
 }
 
 pub async fn handoffs(

@@ -30,7 +30,7 @@ mod witness;
 pub use accounts::accounts;
 pub use activity::keep_index;
 pub use cache::{BlockCache, sweep_cache};
-pub use chain::{block, handoffs, height_at};
+pub use chain::{ancestry, block, handoffs, height_at};
 pub use currencies::currencies;
 pub use fetch::fetch;
 pub use freshness::{Checker, freshness};

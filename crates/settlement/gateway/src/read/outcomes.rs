@@ -14,7 +14,7 @@ use super::turns::Source;
 use crate::context::Context;
 use crate::errands;
 use crate::limits::LAG_WAIT_MAX;
-use crate::room::Caller;
+use crate::room::{CallSort, Caller};
 use crate::stored::{at_odds, behind};
 
 /// This many ids count as one read.
@@ -68,9 +68,9 @@ pub async fn outcomes(
     let heights: Vec<_> = by_block.iter().map(|of_block| of_block[0].0).collect();
     context.catch_up(heights.last().copied().unwrap_or_default()).await?;
     let (mut held, mut covered, deadline) =
-        (caller.calls.charge(0), Height(0), Instant::now() + LAG_WAIT_MAX);
+        (caller.calls_of(CallSort::Outcomes).charge(0), Height(0), Instant::now() + LAG_WAIT_MAX);
     for (number, of_block) in by_block.into_iter().enumerate() {
-        if Instant::now() > deadline || caller.is_greedy(0) {
+        if Instant::now() > deadline || caller.is_greedy_for(CallSort::Outcomes, 0) {
             return Err(context.refusal(Cause::Busy, "too many look-ups are open on this connection"));
         }
         let (height, mut bytes) = (heights[number], held.bytes());

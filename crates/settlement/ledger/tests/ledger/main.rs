@@ -1,6 +1,7 @@
 //! The ledger through its public interface: short scenarios, and random runs against a model.
 
 mod chain;
+mod checkpoints;
 mod crews;
 mod currencies;
 mod cuts;

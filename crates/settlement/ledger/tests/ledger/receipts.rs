@@ -11,7 +11,7 @@ use crate::chain::*;
 
 const KEYS: TestNetwork = TestNetwork::new(1, 8, 1_000_000);
 
-fn among_49(protocol: &str, model: FaultModel) -> Genesis {
+pub fn among_49(protocol: &str, model: FaultModel) -> Genesis {
     KEYS.genesis(Committee::new(49), protocol, model, Timestamp(1_800_000_000_000_000))
 }
 
@@ -72,19 +72,28 @@ fn a_proposal_of_lapsed_motions_executes_within_a_view_timeout() {
 }
 
 /// Keeps a true chain of certified blocks among 49.
-struct Certified {
-    genesis: Genesis,
+pub struct Certified {
+    pub genesis: Genesis,
     ledger: Ledger,
-    epochs: EpochChain,
+    pub epochs: EpochChain,
+    /// By height.
+    pub headers: Vec<Header>,
     anchor: Anchor,
     now: Timestamp,
 }
 
 impl Certified {
-    fn new(genesis: Genesis) -> Self {
+    pub fn new(genesis: Genesis) -> Self {
         let accounts = (0..8).map(|id| genesis.account(AccountId(id)).unwrap());
         let (ledger, epochs) = (Ledger::new(&genesis, accounts), EpochChain::new(&genesis));
-        Self { anchor: epochs.current().origin(), now: genesis.time, genesis, ledger, epochs }
+        Self {
+            anchor: epochs.current().origin(),
+            now: genesis.time,
+            headers: vec![genesis.header()],
+            genesis,
+            ledger,
+            epochs,
+        }
     }
 
     fn sign(&self, key: TestKey, action: Action) -> Submission {
@@ -97,7 +106,7 @@ impl Certified {
         Submission::sign(self.epochs.network(), &KEYS.key(key), content)
     }
 
-    fn pay(&mut self) -> Receipt {
+    pub fn pay(&mut self) -> Receipt {
         self.now = self.now + Duration::from_millis(1);
         self.receipt(self.sign(TestKey::Account(AccountId(0)), Action::Transfers(vec![transfer(0, 1, 1)])))
     }
@@ -123,8 +132,18 @@ impl Certified {
         self.order(0, MemberOrder::Switch(Box::new(ApprovedMotion { motion, approvals })));
     }
 
+    /// Its block ends the era.
+    pub fn change_an_operator_key(&mut self, key: PublicKey) -> Receipt {
+        let motion = OperatorChange { number: self.ledger.certified().motions, member: ValidatorId(48), key };
+        let approve =
+            |member| (member, motion.approve(self.epochs.generation(), &KEYS.key(TestKey::Operator(member))));
+        let approvals = self.genesis.committee().validators().map(approve).take(48).collect();
+        self.now = self.now + Duration::from_secs(3600);
+        self.order(0, MemberOrder::ChangeOperator(Box::new(Approved { motion, approvals })))
+    }
+
     /// Turns a true receipt into one that the genesis's first `signers` keys seal, with `change` to its header.
-    fn forge(&self, mut receipt: Receipt, signers: usize, change: impl Fn(&mut Header)) -> Receipt {
+    pub fn forge(&self, mut receipt: Receipt, signers: usize, change: impl Fn(&mut Header)) -> Receipt {
         let header = &mut receipt.finality.headers[0];
         change(header);
         let epoch = EpochChain::new(&self.genesis).signers(header.epoch).unwrap();
@@ -147,6 +166,7 @@ impl Certified {
         self.anchor = proposal.anchor();
         let step = Step { execution: Arc::new(self.ledger.execute(&proposal, &batches)), proposal, batches };
         let Block { header, mut entries } = step.blocks().remove(0);
+        self.headers.push(header.clone());
         let epoch = self.epochs.current();
         let next = header.next_epoch.as_ref().map_or(epoch.model, |next| next.model);
         let certificate = seal(epoch, &header, &self.anchor, epoch.sealers_needed(next));

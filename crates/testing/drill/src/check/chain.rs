@@ -121,7 +121,7 @@ impl<'a> Chain<'a> {
         }
     }
 
-    fn check_finality(&self, Finality { headers, certificate }: &Finality) -> Result<(), String> {
+    fn check_finality(&self, Finality { headers, certificate, .. }: &Finality) -> Result<(), String> {
         let sealed = headers.last().ok_or("it has no header")?;
         if headers
             .windows(2)

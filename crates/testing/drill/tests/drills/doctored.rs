@@ -66,7 +66,7 @@ fn certify(record: &Record, header: Header, signers: impl Iterator<Item = Valida
     let key = |signer| genesis.test.unwrap().key(TestKey::Validator(signer));
     let signatures =
         signers.map(|signer| (signer, epoch.sign(signer, &key(signer), statement).signature)).collect();
-    Finality { headers: vec![header], certificate: Certificate { statement, signatures } }
+    Finality::new(vec![header], Certificate { statement, signatures })
 }
 
 #[test]

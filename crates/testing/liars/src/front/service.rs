@@ -120,6 +120,10 @@ impl Validator for Front {
         self.validator.clone().get_member_accounts(request.into_inner()).await
     }
 
+    async fn get_ancestry(&self, request: Request<AncestryRequest>) -> Reply<AncestryReply> {
+        self.validator.clone().get_ancestry(request.into_inner()).await
+    }
+
     async fn get_roster(&self, request: Request<RosterRequest>) -> Reply<RosterReply> {
         self.validator.clone().get_roster(request.into_inner()).await
     }

@@ -118,7 +118,7 @@ impl Findings {
 
     /// Takes the proofs of receipts that have been checked. The last block of each stands for those before it.
     pub async fn with_receipts(mut self, client: &Client, proofs: Vec<Finality>) -> Self {
-        for Finality { mut headers, certificate } in proofs {
+        for Finality { mut headers, certificate, .. } in proofs {
             let block = headers.pop().expect("a proof that has been checked has a header");
             let is_certified = block.height <= self.certified.height
                 && match chains::header(client, (self.holder, &self.epochs), block.height).await {

@@ -104,7 +104,9 @@ impl Expected {
     pub fn of(execution: &Execution) -> Self {
         let Execution { headers, fates, outcomes, batches_used, releases, starts, .. } = execution.clone();
         let zero = Digest::ZERO;
-        let unhashed = |header: Header| {
+        let unhashed = |mut header: Header| {
+            // This one holds the hashes of earlier headers.
+            header.extensions.remove(2);
             let next_epoch = header.next_epoch.map(|next| Box::new(unhashed_epoch(*next)));
             Header {
                 parent: zero,

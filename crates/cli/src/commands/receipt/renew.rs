@@ -1,0 +1,41 @@
+//! An old receipt, proved again for the folder's checkpoint.
+
+use std::path::Path;
+
+use switchyard_types::*;
+
+use crate::commands::verify::{self, Saved};
+use crate::failure::Failure;
+use crate::offline::Offline;
+use crate::report::Report;
+use crate::user::destination::Destination;
+use crate::user::line_receipt;
+use crate::user::receipts::Summary;
+
+pub enum Prover<'a> {
+    Network(&'a switchyard_client::Client),
+    Archive(&'a Offline),
+}
+
+impl Prover<'_> {
+    pub async fn renew_file(&self, path: &Path, to: Option<Destination>) -> Result<Report, Failure> {
+        Ok(match verify::read(path)? {
+            Saved::Whole(old) => {
+                let receipt = self.renew(*old).await?;
+                Summary::of_receipt(&receipt).saved_as(Some(&receipt), to)
+            }
+            Saved::Line(old) => line_receipt::saved(&self.renew(*old).await?, to),
+        })
+    }
+
+    async fn renew<R: AnyReceipt>(&self, old: R) -> Result<R, Failure> {
+        match self {
+            Self::Network(client) => Ok(client.renew(old).await?),
+            Self::Archive(offline) => {
+                let (block, finality) = offline.archive.block(old.height())?;
+                let renewed = offline.pedigree(block.header.epoch).renew(old, &finality);
+                renewed.map_err(|_| super::archived::unknown(offline))
+            }
+        }
+    }
+}
