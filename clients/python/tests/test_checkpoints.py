@@ -19,15 +19,22 @@ def saved(case: Case, folder: Path) -> Path:
 def test_a_good_receipt_holds_under_the_checkpoint(case: Case, tmp_path: Path) -> None:
     fields, receipt, path = case["file"]["genesis"], bytes.fromhex(case["receipt"]), saved(case, tmp_path)
     pure, native = verifier.Genesis(fields), switchyard.Genesis(fields)
-    assert verifier.check_receipt(verifier.Epochs.from_checkpoint(pure, path), receipt).outcomes == ("settled",)
-    assert switchyard.check_receipt(switchyard.Epochs.from_checkpoint(native, path), receipt).receipt == receipt
+    assert verifier.check_receipt(verifier.Epochs.from_checkpoint(pure, path), receipt).outcomes == (
+        "settled",
+    )
+    assert (
+        switchyard.check_receipt(switchyard.Epochs.from_checkpoint(native, path), receipt).receipt == receipt
+    )
     if case["needs_checkpoint"]:
         with pytest.raises(verifier.NeedsCheckpoint):
             verifier.check_receipt(pure, receipt)
         with pytest.raises(switchyard.Unanswered, match="starts from a checkpoint"):
             switchyard.check_receipt(native, receipt)
     else:
-        assert verifier.check_receipt(pure, receipt).outcomes == switchyard.check_receipt(native, receipt).outcomes
+        assert (
+            verifier.check_receipt(pure, receipt).outcomes
+            == switchyard.check_receipt(native, receipt).outcomes
+        )
 
 
 @each("checkpoints", "bad", folders=("",))

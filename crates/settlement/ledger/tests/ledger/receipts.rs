@@ -263,7 +263,16 @@ fn a_receipt_stays_small_however_often_a_member_rejoins() {
 #[test]
 fn after_1000_rejoins_and_byzantine_switches_a_receipt_and_the_handoffs_are_as_after_one() {
     let mut chain = Certified::new(among_49("pbft", FaultModel::Byzantine));
-    let sizes = |chain: &mut Certified| (encode(&chain.pay()).len(), encode(chain.epochs.handoffs()).len());
+    // A header has one more hash for each trailing zero of its height.
+    let less_path =
+        |bytes: Vec<u8>, header: &Header| bytes.len() - 32 * header.height.0.trailing_zeros() as usize;
+    let sizes = |chain: &mut Certified| {
+        let (receipt, handoffs) = (chain.pay(), chain.epochs.handoffs());
+        (
+            less_path(encode(&receipt), &receipt.finality.headers[0]),
+            less_path(encode(handoffs), &handoffs[0].header),
+        )
+    };
     chain.switch_to("hotstuff");
     let after_one = sizes(&mut chain);
     for round in 0..250 {

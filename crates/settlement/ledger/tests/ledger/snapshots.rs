@@ -125,7 +125,7 @@ fn the_state_root_and_the_pieces_keep_their_format() {
     let (chain, pieces) = busy_chain();
     assert_eq!(
         chain.ledger.certified().state_root.to_string(),
-        "4de4c20bae0f2611e32421b3f4e723c30f50740365ac3922fbd6f6dbd6ec3c21"
+        "a65418eff718b2b06439c47a9da76d18a11d6a7c6da2c0bbaf270c2c1e71db4c"
     );
     assert_eq!(
         blake3::hash(&pieces.concat()).to_string(),

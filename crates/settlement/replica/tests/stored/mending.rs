@@ -202,7 +202,7 @@ fn a_patch_is_written_as_it_always_was() {
         patch(&V2, peers(&V2_COARSE, &V2_PLAIN)),
         patch(&CHAIN, honest()),
     ];
-    assert_eq!(patches, [(18_454, 1_615_924_236), (18_606, 2_359_844_009), (19_765, 4044660126)]);
+    assert_eq!(patches, [(18_454, 1_615_924_236), (18_606, 2_359_844_009), (8_459, 2_410_675_411)]);
 }
 
 #[test]

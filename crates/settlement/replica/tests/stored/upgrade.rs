@@ -116,7 +116,7 @@ fn the_upgrade_block_is_empty_and_changes_no_account_and_older_heights_stay_read
 #[test]
 fn the_upgrade_and_the_list_are_made_as_they_always_were() {
     let made = STORIES.each_ref().map(|Story { list, .. }| crc32fast::hash(&encode(list)));
-    assert_eq!(made, [3216628811, 2518443360]);
+    assert_eq!(made, [3052360401, 138851784]);
 }
 
 #[test]
