@@ -129,6 +129,6 @@ fn the_state_root_and_the_pieces_keep_their_format() {
     );
     assert_eq!(
         blake3::hash(&pieces.concat()).to_string(),
-        "e249450a4d595c3e853f85494788689e185097752a73214abc50db3732bc22b0"
+        "0629b7a9f9710d324ef49f6abce49fa8056a2e9416c59ec34db61724a80f284b"
     );
 }

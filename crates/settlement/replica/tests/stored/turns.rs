@@ -313,8 +313,11 @@ fn known_bug_sixteen_liars_outlast_the_wait_for_honest_peers_with_shorter_commit
 #[test]
 fn a_fetched_snapshot_that_balances_are_read_from_outlasts_the_next_although_a_hole_follows() {
     let oldest = PRUNED.history().oldest();
-    let [early, late] = [Height(oldest.0 - 120), Height(oldest.0 - 200)]
-        .map(|height| ARCHIVE.history().header(height).unwrap().time);
+    // The peer's blocks must reach back to its snapshot, so both begin at the same time.
+    let [early, late] = [120, 200].map(|back| {
+        let snapshot = ARCHIVE.snapshot_heights().into_iter().rfind(|height| height.0 <= oldest.0 - back);
+        ARCHIVE.history().header(snapshot.unwrap()).unwrap().time
+    });
     let (read, hole) =
         (Height(oldest.0 - 100), end_of(&ARCHIVE.history().commit(Height(oldest.0 - 60)).unwrap()));
     let mut process = new_disk(SETTINGS).start().unwrap();
@@ -369,7 +372,7 @@ fn assert_fetches_what_follows_damaged_commits(count: usize) {
 #[should_panic(expected = "the holder's first commit is not fetched")]
 fn known_bug_the_first_commit_after_a_holders_hole_is_never_fetched() {
     let (sound, new) = (Machine::at_tip(&CHAIN, SETTINGS).0, new_disk(SETTINGS));
-    for segment in &sound.files(".log")[1..9] {
+    for segment in &sound.files(".log")[1..20] {
         let holder = sound.backup();
         holder.data.remove(segment).unwrap();
         let holder = holder.start().unwrap().replica.reader;
