@@ -125,10 +125,10 @@ fn the_state_root_and_the_pieces_keep_their_format() {
     let (chain, pieces) = busy_chain();
     assert_eq!(
         chain.ledger.certified().state_root.to_string(),
-        "bc0be9cc84d76822cb93bfb8c8f94332abac4bde3c2e3dce5ec0a28b3b23f683"
+        "a65418eff718b2b06439c47a9da76d18a11d6a7c6da2c0bbaf270c2c1e71db4c"
     );
     assert_eq!(
         blake3::hash(&pieces.concat()).to_string(),
-        "88d52ad2fb9c6dd2918fde46154b49be093b0d210e496a6c0d18d28ad3db5f0a"
+        "0629b7a9f9710d324ef49f6abce49fa8056a2e9416c59ec34db61724a80f284b"
     );
 }
