@@ -82,9 +82,13 @@ fn a_receipt_checks_offline_and_no_edit_of_it_does() {
     for place in (0..genuine.len()).step_by(11) {
         let mut edited = genuine.clone();
         edited[place] ^= 1;
+        // An unknown variant may be a later release's, so such a receipt is neither believed nor called false.
+        let is_newer =
+            borsh::from_slice::<Receipt>(&edited).is_err_and(|error| NewerFormat::explains(&error));
+        let (exit, words) = if is_newer { (4, "has not been checked") } else { (1, "proves nothing") };
         file["receipt"] = hex::encode(edited).into();
         folder.write("edited.json", &file.to_string());
-        folder.run("verify --genesis genesis.json edited.json").fails(1, "proves nothing");
+        folder.run("verify --genesis genesis.json edited.json").fails(exit, words);
     }
 }
 
