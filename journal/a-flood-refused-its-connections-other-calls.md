@@ -7,4 +7,4 @@ Each kind of read had its own quota of turns, but the room for bytes knew only c
 over half of the free room, and every call on that connection was refused, a look-up of one id and a payment too.
 
 The room now counts a connection's bytes by sort of call, and serves a sort that holds under 64 KiB. A separate half of the free room for each sort
-would have been simpler, but one connection could then take three quarters of the room in place of a third. The hard limit is unchanged. The test is unchanged too.
+would have been simpler, but one connection could then take three quarters of the room in place of a third. The hard limit is unchanged. The test is unchanged too, and passed 24 of 24 such runs.

@@ -20,7 +20,7 @@ hashes, and are in the state. The question was where the other nodes go. The fir
 
 The header that completes a node shows both its children, and it comes after every leaf below that node. Folding the peaks from the oldest on
 makes all that lies to the left of a mountain one hash, which the mountain's last header shows. With the usual fold, from the newest on, a header would need all its peaks.
-So a proof reads at most 70 headers, about 18 on average, and all of them are after the block. There is no new file, and recoveries, repair, snapshots and the archive needed no change.
+So a proof reads at most 70 headers, and all of them are after the block. There is no new file, and recoveries, repair, snapshots and the archive needed no change.
 
 It costs this: a gap in a history, between a block and the end of its era, can hold a header that the proof needs. That validator then refuses, and the client asks another.
 

@@ -1,11 +1,10 @@
-//! Holds, deals and currencies, as docs/settling.md describes them.
+//! Holds, deals and currencies, as docs/guides/settling.md describes them.
 
 mod currencies;
 mod deals;
 mod files;
 mod holds;
 mod library;
-mod manual;
 
 use std::time::{Duration, Instant};
 

@@ -84,3 +84,27 @@ fn a_busy_origin_goes_on_dealing_although_a_few_of_its_batches_have_been_late() 
     cluster.run_for(millis(200));
     assert!(cluster.overheard.batches_dealt > dealt, "the origin is in quarantine");
 }
+
+/// The p99 of a busy member's waits, while a third of the validators begin to tell a new `lie`, as schemers often do.
+fn expect_prompt_among_liars(lie: Kind) {
+    let (mut cluster, crowd, _) = busy_member(30_000);
+    let liars =
+        Vec::from_iter(cluster.others(&[cluster.leader().unwrap()]).into_iter().rev().take(VALIDATORS / 3));
+    cluster.conspire(&liars, &[lie]);
+    let wait = cluster.measure(millis(1_500)).of(crowd).wait(99).unwrap();
+    assert!(wait <= millis(500), "the liars delay payments by {wait:?}");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the liars delay payments")]
+fn liars_that_stall_a_panel_delay_few_payments() {
+    expect_prompt_among_liars(Kind::WithholdPrepares);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the liars delay payments")]
+fn liars_that_stop_relaying_delay_few_payments() {
+    expect_prompt_among_liars(Kind::DeadRelay);
+}
