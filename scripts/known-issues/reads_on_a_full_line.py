@@ -1,6 +1,7 @@
-"""Measures a busy member at a tenth of the night's load, behind a line of 40 Mbit/s. It prints figures and judges nothing.
+"""Measures a busy member at a tenth of the night's load, behind a line of 40 Mbit/s.
 
-HARM is calm, flood, stop (its validator, for 4 s), stutter (the same, 300 ms at a time) or stall (all, for 1.3 s).
+It prints figures and judges nothing. HARM is calm, flood, stop (its validator, for 4 s),
+stutter (the same, 300 ms at a time) or stall (all, for 1.3 s).
 """
 
 import json
