@@ -108,3 +108,25 @@ fn liars_that_stall_a_panel_delay_few_payments() {
 fn liars_that_stop_relaying_delay_few_payments() {
     expect_prompt_among_liars(Kind::DeadRelay);
 }
+
+/// How much longer the p99 is in the three seconds in which a starved leader is found out and makes way.
+fn cost_of_a_starved_leader() -> Duration {
+    let (mut cluster, crowd) = paying(&Vec::from_iter(0..VALIDATORS), 1);
+    let (usual, leader) = (wait(&mut cluster, crowd, seconds(2), 99), cluster.leader().unwrap());
+    cluster.rob(leader, Some(Theft::Tenants { share: 0.31 }));
+    let cost = wait(&mut cluster, crowd, seconds(3), 99).saturating_sub(usual);
+    assert_ne!(cluster.leader(), Some(leader));
+    cost
+}
+
+#[test]
+fn a_starved_leader_makes_way_without_a_change_of_view() {
+    cost_of_a_starved_leader();
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the waits grow")]
+fn a_starved_leader_adds_little_to_the_waits_before_it_goes() {
+    assert!(cost_of_a_starved_leader() < millis(80), "the waits grow");
+}
