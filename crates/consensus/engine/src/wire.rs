@@ -121,6 +121,8 @@ pub enum Message {
     Errand(Vec<u8>),
     /// Stands for a `Batch` of each id. A receiver that lacks one answers with [`Request::Shown`].
     Shown(Vec<(BatchId, BatchNumber)>),
+    /// The sender's own batch, which the receiver should pass on to the leader.
+    Entrusted(Batch, BatchNumber),
 }
 
 /// Counts an origin's batches from 1, in each of its processes. The default is none. A leader sorts by it, so that few
@@ -348,7 +350,7 @@ impl Message {
             // It follows the batches that it names, so nobody asks for one that is on its way.
             Self::Shown(_) => Lane::Batches,
             Self::Piece(_) => Lane::Pieces,
-            Self::Batch(..) => Lane::Batches,
+            Self::Batch(..) | Self::Entrusted(..) => Lane::Batches,
             Self::Fetched(..) | Self::Proposals { .. } | Self::Pruned | Self::Stored(_) => Lane::Bulk,
             Self::Manifest(_) | Self::FetchedManifest { .. } | Self::Recovery(_) => Lane::Bulk,
             Self::Errand(_) => Lane::Bulk,

@@ -58,6 +58,7 @@ fn samples() -> Vec<Message> {
         Message::Sealed { nonce, height, era },
         Message::Stored(vec![16]),
         Message::Errand(vec![16]),
+        Message::Entrusted(batch.clone(), BatchNumber::default()),
         Message::Fetched(batch.clone(), BatchNumber::default()),
         Message::Evidence(Box::new(Equivocation {
             epoch,

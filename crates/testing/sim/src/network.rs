@@ -38,7 +38,7 @@ impl Topic {
             Message::Note { .. } => Self::Note,
             Message::Batch(..) | Message::Fetched(..) => Self::Batch,
             Message::Manifest(_) | Message::FetchedManifest { .. } => Self::Batch,
-            Message::Shown(_) => Self::Batch,
+            Message::Shown(_) | Message::Entrusted(..) => Self::Batch,
             Message::Heartbeat(_) => Self::Heartbeat,
             _ => Self::Other,
         }

@@ -109,7 +109,8 @@ impl Core {
     }
 
     pub(super) fn check_spacing(&self) -> Duration {
-        if self.leader == Some(self.me()) { self.pace.leader_check } else { self.pace.follower_check }
+        let is_awaited = self.leader == Some(self.me()) || self.gathering.is_under_way();
+        if is_awaited { self.pace.leader_check } else { self.pace.follower_check }
     }
 
     pub(super) fn start_checks(&mut self) {
@@ -128,6 +129,7 @@ impl Core {
                 }
             }
         }
+        self.pass_on_gathered();
     }
 
     /// `before` is the height that the commit follows.

@@ -99,6 +99,7 @@ impl Core {
                 self.on_proposals(from, proposals, certificate)
             }
             Message::Batch(batch, number) => self.on_origins_batch(from, batch, number),
+            Message::Entrusted(batch, number) => self.on_entrusted(from, batch, number),
             Message::Fetched(batch, number) => self.on_fetched(from, batch, number),
             Message::Manifest(batches) => self.mempool.take_manifest(from, batches, Some(self.now)),
             Message::FetchedManifest { origin, batches } => self.mempool.take_manifest(origin, batches, None),

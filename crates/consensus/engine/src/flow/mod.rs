@@ -5,6 +5,7 @@ mod batches;
 mod batches_tests;
 mod chain;
 mod exit;
+mod gathering;
 mod heartbeats;
 mod host;
 mod messages;
@@ -130,6 +131,7 @@ pub struct Core {
     /// The epochs by which the links last went, if their members have changed. They may lead beyond the chain.
     proved: Option<EpochChain>,
     pub own_batches: own::OwnBatches,
+    gathering: gathering::Gathering,
     /// Each peer's votes and notes for the next epoch, and their size.
     early: Vec<(Vec<Message>, usize)>,
     evidence: Vec<Equivocation>,

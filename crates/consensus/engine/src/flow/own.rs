@@ -30,6 +30,11 @@ struct Own {
 enum Reach {
     Nobody,
     Leader(ValidatorId),
+    /// The leader, unless the relay that [gathers](super::gathering) it has failed.
+    Entrusted {
+        relay: ValidatorId,
+        leader: ValidatorId,
+    },
     Everybody,
     /// Everybody, but through relays, which may have lost it.
     Dealt,
@@ -69,6 +74,7 @@ impl Own {
                 outbox.send_to(leader, &Message::Batch(batch, self.number))
             }
             Reach::Everybody => outbox.send(Recipient::Others, &Message::Batch(batch, self.number)),
+            Reach::Entrusted { relay, .. } => outbox.send_to(relay, &Message::Entrusted(batch, self.number)),
             Reach::Leader(_) | Reach::Dealt | Reach::Nobody => {}
         }
     }
@@ -159,6 +165,18 @@ impl Core {
         }
     }
 
+    fn entrust_newest_batch(&mut self, leader: ValidatorId) {
+        let newest = self.own_batches.by_age.values().next_back();
+        let fresh = newest.filter(|own| own.reach == Reach::Nobody && own.submitted == self.now);
+        if let Some(relay) =
+            fresh.map(|own| own.batch.bytes().len()).and_then(|bytes| self.choose_gatherer(bytes))
+            && let Some(own) = self.own_batches.by_age.values_mut().next_back()
+        {
+            own.reach = Reach::Entrusted { relay, leader };
+            own.send(self.config.me, &mut self.outbox);
+        }
+    }
+
     /// Sends each batch where it has yet to go. Unless it is dealt, that is to a leader that carries batches, and otherwise
     /// to everybody. A new leader gets the proposed ones too, since its predecessor's proposals may be lost.
     pub fn route_own_batches(&mut self) {
@@ -185,7 +203,19 @@ impl Core {
             (true, Some(leader)) => Reach::Leader(leader),
             (false, _) => Reach::Everybody,
         };
+        if let Reach::Leader(leader) = reach {
+            self.entrust_newest_batch(leader);
+        }
+        let relay_patience = 3 * (self.peers.round_trip() + self.pace.proposal);
         for own in self.own_batches.by_age.values_mut() {
+            if let Reach::Entrusted { relay, leader } = own.reach
+                && reach == Reach::Leader(leader)
+            {
+                if self.now - own.submitted < relay_patience || self.mempool.pool.is_pinned(own.batch.id()) {
+                    continue;
+                }
+                self.gathering.avoided.insert(relay);
+            }
             if own.reach == Reach::Dealt && (!is_doubted || self.mempool.pool.is_pinned(own.batch.id())) {
                 // A leader that has served much later ones lacks it, perhaps since it had no room for a failed view's batches.
                 let is_passed = self.own_batches.served_through - own.submitted > REPORT_AFTER

@@ -82,6 +82,7 @@ impl Core {
             lineages: Lineages::default(),
             proved: None,
             own_batches: Default::default(),
+            gathering: Default::default(),
             early: vec![Default::default(); committee.numbers()],
             evidence,
             timers: Timers::default(),

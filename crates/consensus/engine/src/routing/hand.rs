@@ -167,6 +167,11 @@ impl Hand {
         &self.plans.back().expect("a hand begins with a plan").0
     }
 
+    pub fn own_circle(&self) -> Option<&Circle> {
+        let (plan, own) = self.plans.back()?;
+        Some(&plan.circles[(*own)?])
+    }
+
     /// The plan for the votes in `slot`, unless they go directly, and this validator's circle in it.
     pub fn plan_for(&self, epoch: EpochNumber, slot: Slot) -> Option<(&Plan, Option<usize>)> {
         let holds =

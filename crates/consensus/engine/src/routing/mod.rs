@@ -158,6 +158,11 @@ impl Router {
         self.plan().is_some_and(|plan| plan.carries())
     }
 
+    /// This validator's circle in the leader's plan.
+    pub fn own_circle(&self) -> Option<&Circle> {
+        self.leaders_hand()?.own_circle()
+    }
+
     /// To how many relays a vote goes, unless it goes to everybody.
     pub fn fan_out(&self) -> Option<usize> {
         self.plan().map(|plan| plan.circles.len()).filter(|&circles| circles > 0)

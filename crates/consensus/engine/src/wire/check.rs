@@ -75,6 +75,7 @@ impl Message {
             | Self::Manifest(_)
             | Self::Pruned
             | Self::Shown(_)
+            | Self::Entrusted(..)
             | Self::Hello { .. }
             | Self::Report(_)
             | Self::Probe { .. }

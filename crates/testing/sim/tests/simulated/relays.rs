@@ -271,3 +271,19 @@ fn a_validator_with_no_link_to_the_leader_makes_no_more_batches_than_it_can_repo
         });
     });
 }
+
+#[test]
+fn in_a_large_network_small_batches_go_through_a_relay_and_directly_if_that_fails() {
+    let setup = Setup::on(Hardware::new(1.0, 1_000.0), "panel", 65);
+    let mut cluster = quiet(Setup { seed: seed(), map: Some(Map::new(wan5())), ..setup });
+    let (origin, crowd) = (3, cluster.add_crowd(Crowd::at(&[3]), 20));
+    cluster.run_for(seconds(5));
+    let leader = cluster.leader().unwrap();
+    for (unreached, limit) in [(vec![leader], 300), (cluster.others(&[leader]), 900)] {
+        let rule = cluster.impose(Rule::one_way(&[origin], &unreached, Effect::Lose).only(&[Topic::Batch]));
+        let figures = cluster.measure(millis(1_500));
+        let wait = figures.of(crowd).wait(50).expect("something commits");
+        assert!(wait < millis(limit) && figures.view_changes == 0, "the median is {wait:?}");
+        cluster.lift(rule);
+    }
+}

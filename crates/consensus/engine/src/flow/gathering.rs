@@ -1,0 +1,75 @@
+//! In a large network, small batches reach the leader through a relay in each circle, so that many share a packet.
+//!
+//! The relay checks them and passes them on as its own, so it can put no words in an origin's mouth. It then answers for
+//! their junk. So it takes fewer bytes than the junk that a validator is allowed, and liars cannot get it rationed.
+//!
+//! An origin sends a batch directly if it is not proposed soon, and then avoids that relay.
+
+use std::time::Duration;
+
+use super::*;
+use crate::peers::debt::Debt;
+use crate::wire::BatchNumber;
+
+/// What an origin entrusts to relays. Its burst is one turn's worth, so a larger batch goes directly.
+const ORIGIN_BYTES_PER_SECOND: f64 = 10e3;
+/// What a relay takes from its whole circle. At least half of a circle take turns, so this is enough.
+const RELAY_BYTES_PER_SECOND: f64 = 24e3;
+const RELAY_BURST: Duration = Duration::from_secs(20);
+const TURN: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub struct Gathering {
+    entrusted: Debt,
+    pub avoided: ValidatorSet,
+    taken: BTreeMap<ValidatorId, Debt>,
+    /// They are checked in one job, and so leave together.
+    unchecked: Vec<BatchId>,
+}
+
+impl Gathering {
+    pub fn is_under_way(&self) -> bool {
+        !self.unchecked.is_empty()
+    }
+}
+
+impl Core {
+    /// The relay for a new batch of so many `bytes`, unless it should go directly.
+    pub(super) fn choose_gatherer(&mut self, bytes: usize) -> Option<ValidatorId> {
+        let (me, is_crowd) = (self.me(), peers::crowd(self.peers.committee()) > 0);
+        let circle = self.router.own_circle().filter(|_| is_crowd && self.leader != Some(me))?;
+        let turn = self.peers.clock.time(self.now).0 / TURN.as_micros() as u64;
+        let mut relays = (turn..).take(circle.relays.len()).map(|turn| circle.vote_relay(Sequence(turn)));
+        let Gathering { avoided, entrusted, .. } = &mut self.gathering;
+        // So many have probably been blamed for a leader's faults.
+        if avoided.len() * 2 > circle.relays.len() {
+            *avoided = ValidatorSet::default();
+        }
+        let relay = relays.find(|&its| !avoided.contains(its) && self.peers.is_live(self.now, its))?;
+        let price = Duration::from_secs_f64(bytes as f64 / ORIGIN_BYTES_PER_SECOND);
+        (relay != me && entrusted.try_charge(self.now, price, TURN)).then_some(relay)
+    }
+
+    pub(super) fn on_entrusted(&mut self, origin: ValidatorId, batch: Batch, number: BatchNumber) {
+        let circle = self.router.own_circle().filter(|circle| circle.members().any(|its| its == origin));
+        let Some(sharers) = circle.map(|circle| circle.members().count()) else { return };
+        let (id, debt) = (batch.id(), self.gathering.taken.entry(origin).or_default());
+        let price = Duration::from_secs_f64((batch.bytes().len() * sharers) as f64 / RELAY_BYTES_PER_SECOND);
+        if self.mempool.pool.get(id).is_none() && debt.try_charge(self.now, price, RELAY_BURST) {
+            self.on_origins_batch(origin, batch, number);
+            self.gathering.unchecked.extend(self.mempool.pool.get(id).map(|_| id));
+        }
+    }
+
+    /// Call it after each check of signatures.
+    pub(super) fn pass_on_gathered(&mut self) {
+        let leader = self.leader.filter(|&leader| leader != self.me());
+        let pool = &self.mempool.pool;
+        for id in self.gathering.unchecked.extract_if(.., |id| pool.get(*id).is_none_or(|held| held.checked))
+        {
+            if let Some((leader, batch)) = leader.zip(pool.checked(id)) {
+                self.outbox.send_to(leader, &Message::Batch(batch.clone(), BatchNumber::default()));
+            }
+        }
+    }
+}
