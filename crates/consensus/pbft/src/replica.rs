@@ -248,9 +248,7 @@ impl Module for Replica {
         match event {
             Event::Note(sender, note) => self.on_note(now, sender, note, host)?,
             Event::Quorum(quorum) if quorum.statement.slot.kind == PREPARE => {
-                if self.leader() == self.me {
-                    self.take_attendance(now, &quorum, host);
-                }
+                self.take_attendance(now, &quorum, host);
                 self.on_prepared(now, quorum, host);
             }
             Event::Certified(anchor) => self.on_certified(now, anchor),

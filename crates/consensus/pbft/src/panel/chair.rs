@@ -10,13 +10,13 @@ use crate::replica::Replica;
 /// How often the leader looks for members that may no longer sit, and for a better panel.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
 const PLAN_INTERVAL: Duration = Duration::from_millis(250);
-/// A member is *overtaken* by a quorum that lacks it, but has a signer whose round trip is this much longer.
+/// A member is *overtaken* by a quorum that lacks it, but has a signer whose way from the leader and on to here is this much longer.
 const OVERTAKING: Duration = Duration::from_millis(10);
 /// A member is late once so many quorums in a row have overtaken it, for so long.
 const LATE_QUORUMS: u32 = 8;
 const LATE_SPAN: Duration = Duration::from_millis(300);
 
-/// The leader's state in one view.
+/// The state of one view.
 pub struct Chair {
     /// The panel that the leader would hand over to.
     wanted: Panel,
@@ -88,19 +88,22 @@ impl Replica {
     }
 
     /// Notes who is missing from a quorum. Wide ones count too, since they show which panel would stall before it is tried.
-    /// Only the leader does this, since a lying one could make any validator look late to the others.
+    /// Followers do the same, so that they neither blame the leader for staying wide nor try that panel themselves.
     pub fn take_attendance(&mut self, now: Time, quorum: &Quorum, host: &dyn Host) {
-        let panel = rules::panel_of(quorum);
-        let distance = |member| host.distance(self.me, member).map_or(Duration::ZERO, |its| its.now);
+        let (panel, leader) = (rules::panel_of(quorum), self.leader());
+        let leg = |end, member| {
+            if end == member { Some(Duration::ZERO) } else { Some(host.distance(end, member)?.now) }
+        };
+        let way = |member| Some((leg(leader, member)? + leg(self.me, member)?) / 2);
         let signers: ValidatorSet = quorum.signatures.iter().map(|(signer, _)| *signer).collect();
-        let furthest = signers.iter().map(distance).max().unwrap_or_default();
+        let furthest = signers.iter().filter_map(way).max().unwrap_or_default();
         for (member, overtaken) in (0..).map(ValidatorId).zip(&mut self.chair.overtaken) {
             let is_excused = |members: ValidatorSet| {
                 !members.contains(member) || host.is_congested() && host.standing(member) < Standing::Slow
             };
             if signers.contains(member) || panel.is_some_and(is_excused) || !self.committee.has(member) {
                 *overtaken = None;
-            } else if distance(member) + OVERTAKING < furthest {
+            } else if way(member).is_some_and(|way| way + OVERTAKING < furthest) {
                 let (since, count) = overtaken.get_or_insert((now, 0));
                 *count += 1;
                 if *count >= LATE_QUORUMS && now - *since >= LATE_SPAN {

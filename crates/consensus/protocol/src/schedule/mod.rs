@@ -229,8 +229,9 @@ impl Schedule {
         let known = self.tenure.take().filter(|tenure| tenure.leader == leader);
         let mut tenure = known.unwrap_or(Tenure { leader, since: now, misplaced: None, slow_since: None });
         if is_finished {
-            let is_excused =
-                now - tenure.since < SEATING_GRACE || self.reputation.wide.may_hold(now, SEATING_GRACE);
+            let is_excused = now - tenure.since < SEATING_GRACE
+                || self.reputation.wide.may_hold(now, SEATING_GRACE)
+                || panel.is_none() && self.reputation.late.iter().any(|late| late.holds(now));
             let delivered = if is_excused { self.wait_under(leader) } else { self.wait_with(leader, panel) };
             let crowd = self.committee.size().saturating_sub(LANDMARKS_MAX) as u32;
             let allowance = ALLOWANCE_PER_VALIDATOR * crowd * u32::from(now - tenure.since > ALLOWANCE_AFTER);
@@ -324,7 +325,7 @@ impl Schedule {
             return false;
         }
         let may_narrow = self.has_panels && self.reputation.wide.remaining(now) < WIDE_FOR_LONG;
-        let eligible = if may_narrow { self.eligible(now, host) } else { ValidatorSet::default() };
+        let eligible = if may_narrow { self.able(host) } else { ValidatorSet::default() };
         let Some(Survey { map, drift, sites_done, waits }) = &mut self.under_way else { return false };
         let sites = map.sites();
         for members in sites[*sites_done..].iter().take((STEP_EFFORT / sites.len().pow(2)).max(1)) {
@@ -379,14 +380,16 @@ impl Schedule {
 
     /// Those that may sit on a panel.
     pub fn eligible(&self, now: Time, host: &dyn Host) -> ValidatorSet {
-        let is_eligible = |member: &ValidatorId| {
-            let is_in_place =
-                self.newest().is_none_or(|survey| survey.drift.excess(*member) <= MEMBER_DRIFT_MAX);
-            is_in_place
+        self.able(host).iter().filter(|member| !self.reputation.late[member.index()].holds(now)).collect()
+    }
+
+    /// The same with those whose votes have been late. A lying leader can make any late, and must not choose its successor so.
+    fn able(&self, host: &dyn Host) -> ValidatorSet {
+        let is_able = |member: &ValidatorId| {
+            self.newest().is_none_or(|survey| survey.drift.excess(*member) <= MEMBER_DRIFT_MAX)
                 && host.standing(*member) < Standing::Trailing
-                && !self.reputation.late[member.index()].holds(now)
         };
-        self.committee.validators().filter(is_eligible).collect()
+        self.committee.validators().filter(is_able).collect()
     }
 }
 

@@ -69,9 +69,7 @@ fn sixteen_validators_restart_together_and_soon_vote_again() {
     night.cluster.expect_voting(&victims, SOON);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "ten machines are starved")]
 fn ten_machines_that_lose_processor_time_add_little_to_the_waits() {
     let mut night = Night::start();
     for machine in [5, 8, 12, 13, 19, 21, 26, 28, 40, 43] {
