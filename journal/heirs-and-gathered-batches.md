@@ -30,10 +30,12 @@ A view that opens narrow was considered. The claims would have to name its panel
 ## Scheming liars
 
 Under an honest leader the slowest transfers were in stalls of the panel, at 639 and 843. In the second, the near liars had missed every wide quorum for over a second, and the leader seated them all the same,
-because attendance was taken only in narrow quorums. Now wide ones count too. In a run of 4 s the second stall was gone, and the slowest transfer after the first was 398.
+because attendance was taken only in narrow quorums. Now wide ones count too. In a run of 4 s, with attendance at the leader alone, the second stall was gone, and the slowest transfer after the first was 398.
 
 - Followers first let attendance choose the successor too. Under a lying leader they then chose a worse place, and a liar there: the slowest transfer took 2,873 and not 1,661.
 - With attendance at the leader alone, followers deposed it for staying wide. So they now take attendance, but it only excuses a wide leader and guides their own panels.
+
+With a lying first leader, the slowest transfer is now 1,660, as before. From 5 to 7 s it is 691 and not 1,050, and none is refused where 49,000 were. The lead then moves by an heir, and not by two changes of view.
 
 While 16 liars cast no vote, Frankfurt waits 320 to 350 ms, since both quorums need the furthest honest validator. That leaves 150 ms to notice any new lie and act on it.
 A first stall takes about 290 ms to notice. Sixteen dead relays cost 975 ms once, and nothing after 2 s. They were not run again at 20 µs. `scheme` brings a new lie every 4 s, so these costs set its p99.
