@@ -57,6 +57,7 @@ impl From<Exit> for ExitCode {
 /// - `may_lose_receipts` (3): Too few disks are left to rule out that the recovery undoes a receipt.
 /// - `may_reuse_accounts` (3): Too few validators remember which account numbers were given out.
 /// - `names_missing` (1): The list of old names lacks some that your validator knows.
+/// - `needs_checkpoint` (2): The receipt starts from a checkpoint, and you have given none that is as recent.
 /// - `newer_format` (4): Only a later release can read the answer.
 /// - `not_admitted` (3): No member has this validator key yet.
 /// - `not_borne_out` (1): The decision to recover misstates what the validators know.
