@@ -208,7 +208,6 @@ impl Client {
             }
         }
         race.tally.was_arriving = race.kind == Kind::Read
-            && !race.running.is_empty()
             && self.shared.bulk_links.made().any(|link| link.line.heard_since(race.began).is_some());
         Err(race.tally.give_up(race.kind, race.running.validators().next()))
     }
