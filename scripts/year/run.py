@@ -82,7 +82,7 @@ class Year:
         self.world.wait_until("the epoch ends", lambda: self.epoch() > epoch)
 
     def found(self) -> None:
-        """Four members found the network, and each admits a customer (docs/operations/founding.md)"""
+        """Four members found the network, and each admits a customer (manual: founding)"""
         for member in self.members:
             keys = " ".join(
                 f"--{role}-key {member.keygen(f'{role}.key')}" for role in ("validator", "operator")
@@ -116,7 +116,7 @@ class Year:
         self.first_day = [customer.pay(0, "--receipt first.json") for customer in self.customers]
 
     def archive(self) -> None:
-        """An observer writes the archive, and the validators prune behind it (docs/operations/archive.md)"""
+        """An observer writes the archive, and the validators prune behind it (manual: archive)"""
         self.archiver.service = f"{self.archiver.observer()} --archive ../vault"
         self.archiver.start()
         for member in self.members:
@@ -132,7 +132,7 @@ class Year:
         self.world.wait_until("all prune", lambda: self.cedar.error_of(f"block {height}") == "pruned")
 
     def admit(self) -> None:
-        """Elm observes, is admitted, and promotes its observer (docs/operations/membership.md)"""
+        """Elm observes, is admitted, and promotes its observer (manual: membership)"""
         elm, readers = self.elm, self.birch / "readers.pem"
         copy_public_files(self.birch, elm, "copy")
         elm.keygen("validator.key")
@@ -152,7 +152,7 @@ class Year:
         self.await_all_voting()
 
     def retire(self) -> None:
-        """Alder retires, and elm takes over its customer (docs/operations/membership.md)"""
+        """Alder retires, and elm takes over its customer (manual: membership)"""
         self.clients[self.elm] = self.clients.pop(self.alder)
         self.post_all(self.elm)
         self.carry("member", "--retire 0 --successor 4", without=self.alder)
@@ -161,7 +161,7 @@ class Year:
         self.await_all_voting()
 
     def move(self) -> None:
-        """Birch moves its validator (docs/operations/membership.md)"""
+        """Birch moves its validator (manual: membership)"""
         birch, config = self.birch, self.birch / "config.toml"
         old = [birch.address(offset) for offset in range(3)]
         birch.port = next(self.world.ports)
@@ -175,7 +175,7 @@ class Year:
         self.await_all_voting()
 
     def renew(self) -> None:
-        """Birch renews its certificate (docs/operations/membership.md)"""
+        """Birch renews its certificate (manual: membership)"""
         birch = self.birch
         birch.run("keygen --api-tls . --host 127.0.0.1 --stage")
         self.post(birch, "--api-certificates api.pem api.pem.next")
@@ -185,7 +185,7 @@ class Year:
         self.await_all_voting()
 
     def replace_keys(self) -> None:
-        """Cedar replaces its validator's key, and the members damson's operator key (docs/operations/runbooks.md)"""
+        """Cedar replaces its validator's key, and the members damson's operator key (manual: runbooks)"""
         cedar, damson, epoch = self.cedar, self.damson, self.epoch()
         cedar.keygen("next.key")
         cedar.run(f"validator rekey --name rekey-1 --new-key next.key {AS_OPERATOR}")
@@ -204,7 +204,7 @@ class Year:
         )
 
     def upgrade(self) -> None:
-        """All install the next release in turn, and the members activate its version (docs/operations/upgrading.md)"""
+        """All install the next release in turn, and the members activate its version (manual: upgrading)"""
         version = self.status()["versions"]["active"] + 1
         for machine in [self.archiver, *self.members]:
             machine.install_next_release()
@@ -214,7 +214,7 @@ class Year:
         self.await_all_voting()
 
     def rebuild(self) -> None:
-        """Damson's machine dies. It sets up another elsewhere, from the founders' draft (docs/operations/runbooks.md)"""
+        """Damson's machine dies. It sets up another elsewhere, from the founders' draft (manual: runbooks)"""
         dead, damson = self.damson, Machine(self.world, "damson-2")
         dead.crash()
         for key in ("validator.key", "operator.key"):
@@ -239,7 +239,7 @@ class Year:
         self.await_pruned(self.status()["height"])
 
     def audit(self) -> None:
-        """With every machine off, the archive bears out all that the customers were told (docs/operations/archive.md)"""
+        """With every machine off, the archive bears out all that the customers were told (manual: archive)"""
         closing = [self.cedar.run(f"balance {customer.account} {PATIENTLY}") for customer in self.customers]
         self.cedar.run(f"checkpoint --out checkpoint.json {PATIENTLY}")
         self.world.wait_until(
