@@ -74,6 +74,14 @@ fn messages_and_currencies_that_a_loss_has_undone_are_forgotten_and_a_pause_uses
             )))
         };
     let (a, b) = (start(&doomed, 2), start(&doomed, 3));
+    // An adapter raises its fences as it starts, and no such order may follow the block that is backed up.
+    for bank in [&a, &b] {
+        let is_ready = |_| {
+            std::thread::sleep(std::time::Duration::from_millis(20));
+            bank.get("/v1/status").status == 200
+        };
+        assert!((0..5000).any(is_ready), "the adapter never became ready");
+    }
     let inbox = |bank: &Adapter, query: &str| bank.get(&format!("/v1/iso20022/inbox?{query}")).json(200);
     let letters = |bank: &Adapter| inbox(bank, "after=0")["letters"].as_array().unwrap().len();
     let deliver = |kind, number| {
