@@ -25,7 +25,7 @@ use crate::failure::Failure;
 static ALLOCATOR: switchyard_node::Counting<mimalloc::MiMalloc> =
     switchyard_node::Counting(mimalloc::MiMalloc);
 /// The allocator gives free memory back after four times this. With its own second, it gave back what a busy validator needed again
-/// a moment later, and each huge page that was taken anew stalled a thread (journal/the-nights-roofline.md).
+/// a moment later, and each huge page that was taken anew stalled a thread (journal/measurements/the-nights-roofline.md).
 const PURGE_DELAY_MS: std::ffi::c_long = 15_000;
 
 /// A consensus engine for settlement networks, whose protocol can be switched while it runs.

@@ -52,7 +52,7 @@ pub struct Config {
     pub cores: Option<NonZeroUsize>,
     /// The least time between two proposals, up to 255. At 100, 20,000 transfers a second travel in full blocks, for
     /// less processor time and disk. The default is 0, because every receipt would wait longer. Set it, to the same
-    /// value on every validator, where machines cost more than time does. See journal/relays.md.
+    /// value on every validator, where machines cost more than time does. See journal/decisions/relays.md.
     #[serde(default)]
     pub proposal_interval_ms: u8,
     /// History is deleted once it is this old, and the validator has held it for as long. By default it is kept whole.

@@ -6,7 +6,7 @@ use commonware_parallel::Sequential;
 
 use crate::signature::{Context, Signed, decode};
 
-/// See journal/signatures-without-avx-512.md for the timings.
+/// See journal/decisions/signatures-without-avx-512.md for the timings.
 #[derive(Clone, Copy, Debug)]
 pub enum Arithmetic {
     /// Has vector code for AVX-512 IFMA and for Arm.

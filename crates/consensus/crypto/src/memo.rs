@@ -1,6 +1,6 @@
 //! Lets a thread that simulates many validators check each signature once.
 //!
-//! Checks took about a fifth of the simulator's time (`journal/simulator-speed.md`). A validator meets few signatures twice
+//! Checks took about a fifth of the simulator's time (`journal/decisions/simulator-speed.md`). A validator meets few signatures twice
 //! and would only lose by it, so no released program has this feature. Only a check that has passed is remembered, with
 //! every byte that it covered, so no verdict changes.
 

@@ -21,7 +21,7 @@ const SLOWDOWN_KEPT_PERCENT: u32 = 98;
 const SLOWDOWN_KEPT_MAX: Duration = Duration::from_millis(32);
 const SLOWDOWN_MAX: u32 = 4;
 /// Past a heavy load, the intervals grow with these powers of the load, up to so many times. That of batches grows faster,
-/// since larger parcels need less parity and fewer system calls (journal/the-nights-roofline.md).
+/// since larger parcels need less parity and fewer system calls (journal/measurements/the-nights-roofline.md).
 const PROPOSAL_EXPONENT: f64 = 0.4;
 const INTAKE_EXPONENT: f64 = 0.75;
 const LOAD_WEIGHT_MAX: f64 = 3.0;
@@ -55,7 +55,7 @@ pub struct Pace {
 }
 
 /// What strain adds to the time between proposals. Timers are late only once machines are full, so a slowdown that
-/// ended with the strain would fill them again at once (journal/a-pace-that-swung.md).
+/// ended with the strain would fill them again at once (journal/decisions/a-pace-that-swung.md).
 #[derive(Default)]
 pub struct Slowdown(Duration);
 

@@ -114,11 +114,11 @@ pub const RELAY_BENCH_MAX: Duration = ms(2_560_000);
 
 /// What each validator, and each relay, adds to the time between two proposals. Together they keep a proposal's fixed
 /// cost under a third of a core. On busy machines a quicker pace costs more in queueing than it saves in waiting
-/// (journal/relays.md).
+/// (journal/decisions/relays.md).
 pub const PROPOSAL_PER_VALIDATOR: Duration = Duration::from_micros(190);
 pub const PROPOSAL_PER_RELAY: Duration = Duration::from_micros(90);
 /// The least mean time between two proposals under a light load. A block costs each validator about a millisecond
-/// however little it holds, and nobody notices a wait of half this (journal/a-floor-for-the-pace.md).
+/// however little it holds, and nobody notices a wait of half this (journal/decisions/a-floor-for-the-pace.md).
 pub const PACE_FLOOR: Duration = ms(14);
 
 /// Timers are this late on machines with cores to spare, so that much does not slow the pace.

@@ -1,7 +1,7 @@
 //! Whose turn it is to be sent this validator's summons.
 //!
 //! Among 1,000 validators a summons has 100 KB. If all sent theirs to all whom they had not heard from, the flood would
-//! keep them from ever hearing (journal/runs-with-199-and-1000.md). So each goes round the ring from its own place.
+//! keep them from ever hearing (journal/measurements/runs-with-199-and-1000.md). So each goes round the ring from its own place.
 
 use switchyard_protocol::*;
 

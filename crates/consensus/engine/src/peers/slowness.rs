@@ -4,7 +4,7 @@
 //! slow only gives up duties which it could have neglected.
 //!
 //! Late timers alone would mark every busy leader, and a want of cores alone would mark all validators that share one
-//! machine. So it takes both (journal/the-night-on-separate-machines.md).
+//! machine. So it takes both (journal/measurements/the-night-on-separate-machines.md).
 
 use std::time::Duration;
 

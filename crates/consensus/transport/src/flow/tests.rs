@@ -164,7 +164,7 @@ fn slowest_in_spells(spells: &[(Weather, usize)]) -> Duration {
     slowest(&pair)
 }
 
-/// On the longest line, about one seed in 25 exceeds the limit without any cut of the rate. See `journal/a-resend-between-busy-processors.md`.
+/// On the longest line, about one seed in 25 exceeds the limit without any cut of the rate. See `journal/bugs/a-resend-between-busy-processors.md`.
 #[test]
 fn waiting_for_a_processor_is_not_taken_for_congestion() {
     for (loss, one_way) in [(0.0, ms(1)), (0.01, ms(10)), (0.01, ms(75))] {

@@ -42,7 +42,7 @@ pub struct Costs {
     pub transfer: Duration,
 }
 
-/// Those of a release build on a Xeon with AVX-512. `journal/simulated-hardware.md` says where each comes from.
+/// Those of a release build on a Xeon with AVX-512. `journal/decisions/simulated-hardware.md` says where each comes from.
 impl Default for Costs {
     fn default() -> Self {
         Self {
