@@ -38,7 +38,8 @@
 //! whoever leaves a view holds the complaints that make everyone else leave it too.
 //!
 //! Neither argument asks who proposed anything, so rule 13 changes neither. Nor does it help liars to keep the lead: an heir
-//! inherits its predecessor's deadlines, and a view that fails counts against its first leader too.
+//! inherits its predecessor's deadlines, and a view that fails counts against its first leader too. It does not count
+//! against an heir that has only just been named, but against its [`Surety`](switchyard_protocol::Surety).
 //!
 //! # Liveness
 //!

@@ -16,11 +16,12 @@ const UNANNOUNCED_MAX: usize = 16;
 /// The state of one view.
 #[derive(Default)]
 pub struct Succession {
-    /// Who leads in place of the view's first leader, and since when.
+    /// Whom the tip names, and since when.
     heir: Option<(ValidatorId, Time)>,
     /// Proposals that may have overtaken the one that names their proposer, oldest first.
     unannounced: VecDeque<Proposal>,
     was_hasty: bool,
+    pub surety: Surety,
 }
 
 impl Succession {
@@ -52,11 +53,20 @@ impl Replica {
         should_go.then(better).flatten().or(self.succession.heir())
     }
 
-    /// Takes the heir that the tip names for the leader, once the tip is held.
+    /// Takes the heir that the tip names for the leader, once the tip is held. If it names none, the view's first leader
+    /// leads: a liar may have named an heir on a branch that a quorum has since replaced.
     pub fn follow_heir(&mut self, now: Time, tip: Place, host: &dyn Host) {
         let Some(seating) = self.seating_of(tip, host) else { return };
-        let Some(heir) = seating.heir.filter(|&heir| heir != self.leader()) else { return };
-        let before = self.succession.heir.replace((heir, now));
+        if seating.heir == self.succession.heir() {
+            return;
+        }
+        let last = self.leader();
+        let before = std::mem::replace(&mut self.succession.heir, seating.heir.map(|heir| (heir, now)));
+        let heir = self.leader();
+        if heir == last {
+            return;
+        }
+        self.succession.surety.lead_passes_from(now, last);
         let unannounced = std::mem::take(&mut self.succession.unannounced).into_iter().rev();
         self.offers = unannounced.filter(|its| its.proposer == heir).map(|its| (its.sequence, its)).collect();
         self.chair.inherit(seating.handover.unwrap_or(seating.panel));

@@ -269,7 +269,8 @@ impl Replica {
         self.change = Some((view, if is_turn { Reason::Overdue } else { reason }));
         if is_turn || self.complains_of(now, Grievance::LeaderFailed) {
             // A liar must not escape by naming an heir at the last moment.
-            for failed in ValidatorSet::from_iter([leader, self.leader_of(self.view)]).iter() {
+            let answering = self.succession.surety.answering_for(now, leader);
+            for failed in ValidatorSet::from_iter([answering, self.leader_of(self.view)]).iter() {
                 self.schedule.reputation.leader_failed(now, failed);
             }
         }

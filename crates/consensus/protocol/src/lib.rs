@@ -12,6 +12,7 @@
 pub mod backstop;
 mod probation;
 mod schedule;
+mod surety;
 mod toolkit;
 
 use std::time::Duration;
@@ -20,6 +21,7 @@ pub use backstop::Backstop;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use probation::Probation;
 pub use schedule::*;
+pub use surety::Surety;
 pub use switchyard_types::link::Recipient;
 pub use switchyard_types::{
     Anchor, Claim, Committee, Digest, FaultModel, KINDS_MAX, Proposal, ProposalId, Quorum, Round, Sequence,

@@ -92,6 +92,8 @@ pub enum Kind {
     Unseal,
     /// Keeps the only certificate of a block, and says that it has pruned the block
     FeignPruning,
+    /// Names rival heirs, or an heir to only some, and goes on proposing
+    Bequeath,
 }
 
 impl Kind {
@@ -164,6 +166,7 @@ impl Kind {
             Self::Crumbs => Box::new(Crumbs),
             Self::Unseal => Box::new(Unseal),
             Self::FeignPruning => Box::new(FeignPruning),
+            Self::Bequeath => Box::<Bequeath>::default(),
             Self::Hoard | Self::Deaf | Self::CheatClients => return None,
         })
     }

@@ -120,7 +120,7 @@ impl Core {
     fn observe_leader(&mut self, leader: Option<ValidatorId>, round: Round) {
         let had_leader = std::mem::replace(&mut self.leader, leader).is_some();
         if let Some(heir) = leader.filter(|_| had_leader && self.has_steady_leader())
-            && self.mempool.deadline.pass_to(heir, round)
+            && self.mempool.deadline.pass_to(self.now, heir, round)
         {
             tracing::info!(%round, new_leader = heir.0, "the leader has made way for a better one");
             self.counters.leader_changes += 1;
@@ -199,7 +199,7 @@ impl Core {
             self.mempool.deadline.due.into_iter().chain(frozen_from).fold(self.timers.tick, Time::min);
         let (absent, convicted) = (self.is_absent(leader), self.peers.is_convicted(now, leader));
         if late && !absent {
-            self.peers.distrust(now, leader);
+            self.peers.distrust(now, self.mempool.deadline.surety.answering_for(now, leader));
         }
         let reasons = [
             (convicted, Reason::Convicted),

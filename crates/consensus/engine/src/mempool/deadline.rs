@@ -9,6 +9,7 @@
 
 use std::time::Duration;
 
+use switchyard_protocol::Surety;
 use switchyard_types::limits::BATCH_BYTES_MAX;
 use switchyard_types::*;
 
@@ -89,6 +90,7 @@ pub struct Deadline {
     validators: usize,
     pub leader: Option<ValidatorId>,
     round: Round,
+    pub surety: Surety,
     /// The leader answers for no time before this.
     pub began: Time,
     /// How many leaders have taken over since the last commit, the one that made it included.
@@ -111,6 +113,7 @@ impl Deadline {
             validators: committee.size(),
             leader: None,
             round: Round(0),
+            surety: Surety::default(),
             began: Time(0),
             takeovers: 0,
             waits: Map::default(),
@@ -132,14 +135,21 @@ impl Deadline {
         let is_new = self.leader.replace(leader) != Some(leader);
         self.takeovers = TAKEOVERS_COUNTED_MAX.min(self.takeovers + u32::from(is_new));
         if round > std::mem::replace(&mut self.round, round) || is_new {
+            self.surety = Surety::default();
             self.excuse(now);
         }
         is_new
     }
 
     /// True if `heir` takes over within the last leader's round. Its clocks then run on, or liars could take turns for ever.
-    pub fn pass_to(&mut self, heir: ValidatorId, round: Round) -> bool {
-        round == self.round && self.leader.replace(heir) != Some(heir)
+    pub fn pass_to(&mut self, now: Time, heir: ValidatorId, round: Round) -> bool {
+        if round != self.round || self.leader == Some(heir) {
+            return false;
+        }
+        if let Some(last) = self.leader.replace(heir) {
+            self.surety.lead_passes_from(now, last);
+        }
+        true
     }
 
     /// For a time in which no leader could have made progress, or this validator could not have seen it.

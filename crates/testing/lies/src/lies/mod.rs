@@ -1,5 +1,6 @@
 //! Lies that are told in frames: a file for each.
 
+mod bequeath;
 mod boast;
 mod censor;
 mod crumbs;
@@ -34,6 +35,7 @@ mod withhold;
 
 use std::time::Duration;
 
+pub use bequeath::Bequeath;
 pub use boast::Boast;
 pub use censor::Censor;
 pub use crumbs::Crumbs;

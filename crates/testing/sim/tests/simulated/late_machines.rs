@@ -130,3 +130,21 @@ fn a_starved_leader_makes_way_without_a_change_of_view() {
 fn a_starved_leader_adds_little_to_the_waits_before_it_goes() {
     assert!(cost_of_a_starved_leader() < millis(80), "the waits grow");
 }
+
+/// Each machine's loss is drawn anew every two seconds. It is mostly small, so that some are much slower than the median.
+#[test]
+fn the_lead_seldom_moves_while_all_machines_are_noisy() {
+    let (mut cluster, crowd) = paying(&Vec::from_iter(0..VALIDATORS), 1);
+    cluster.set_rate(crowd, 100);
+    let changes = |cluster: &Cluster| cluster.status(1).unwrap().counters.leader_changes;
+    let before = changes(&cluster);
+    for _ in 0..8 {
+        for machine in cluster.everyone() {
+            let share = [0.02, 0.05, 0.1, 0.35][cluster.dice.below(4)];
+            cluster.rob(machine, Some(Theft::Tenants { share }));
+        }
+        wait(&mut cluster, crowd, seconds(2), 99);
+    }
+    println!("{} changes of leader", changes(&cluster) - before);
+    assert!(changes(&cluster) - before <= 4);
+}

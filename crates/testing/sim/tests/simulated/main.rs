@@ -28,6 +28,7 @@ mod freshness;
 mod fuzz;
 mod growth;
 mod hard_times;
+mod heirs;
 mod laggards;
 mod late_machines;
 mod leaders;
