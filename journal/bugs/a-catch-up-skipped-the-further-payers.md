@@ -1,5 +1,7 @@
 # A catch-up skipped the further payers
 
+> Superseded by [The upgrade to version 3, and the import of old names](../decisions/upgrade-to-version-3.md).
+
 **Found by** a model that tested [their copy](further-payers-of-earlier-releases.md).
 
 **How it showed.** After an upgrade, about one new disk in seven made no copy until its next start. Under `raft` a line was then paid twice.

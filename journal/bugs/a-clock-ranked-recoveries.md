@@ -1,5 +1,7 @@
 # The drafter's clock ranked recoveries
 
+> Superseded by [Recoveries without dates](../decisions/recoveries-without-dates.md).
+
 **Found by** two models, one testing recoveries and one checking clients' histories.
 
 **How it showed.** A decision was drafted on a slow clock, or the one before it on a fast clock. Clients and validators then took the later recovery for the earlier.

@@ -1,5 +1,7 @@
 # A `conflict` that came too soon
 
+> Superseded by [The upgrade to version 3, and the import of old names](../decisions/upgrade-to-version-3.md).
+
 **Found by** a model that read the clients.
 
 **How it showed.** Release 0.3.0 paid a name twice, with other amounts, and three of four validators later pruned the second use. Its rerun got `conflict`, after which a payer

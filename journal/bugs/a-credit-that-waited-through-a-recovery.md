@@ -1,5 +1,7 @@
 # A credit waited through a recovery
 
+> Superseded by [A feed needs no lease](../decisions/a-feed-needs-no-lease.md).
+
 **Found by** a model whose checker followed a member's credits during faults. There was no liar.
 
 **How it showed.** Python's follower had checked a block, waited through an outage to learn a payee's member, and then handed out a credit that the recovery had undone.

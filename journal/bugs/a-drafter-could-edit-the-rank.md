@@ -1,5 +1,7 @@
 # A drafter could edit a decision's rank
 
+> Superseded by [Recoveries without dates](../decisions/recoveries-without-dates.md).
+
 **Found by** a model that read the code, and shown on real validators by another.
 
 **How it showed.** `recover show` bore out a decision whose rank had been moved an hour back or ahead. After that recovery an undone payment was made anew, and its old bytes settled too.

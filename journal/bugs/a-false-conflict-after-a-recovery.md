@@ -1,5 +1,7 @@
 # A job was told `conflict` after a recovery that had undone nothing
 
+> Superseded by [Paying exactly once, in one place](../decisions/paying-exactly-once-in-one-place.md).
+
 **Found by** a model that read the code, and shown on real validators by another.
 
 **How it showed.** A job was cut off, and the network then recovered with no loss. The user paid the job's refused lines, and ran it again to finish. It withheld the rest, and said that a recovery had undone it.

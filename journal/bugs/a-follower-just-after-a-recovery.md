@@ -1,5 +1,7 @@
 # A follower handed out a block that had just been undone
 
+> Superseded by [Freshness is a proof](../decisions/freshness-is-a-proof.md).
+
 **Found by** the model that [took the clocks out](clocks-vouched-for-undone-payments.md) of single calls.
 
 **How it showed.** Slow readers followed a chain that a liar's old machine and a stale validator held. Just after a recovery, `credits` printed three undone credits and

@@ -1,5 +1,7 @@
 # A forgotten name paid again through a liar
 
+> Superseded by [The upgrade to version 3, and the import of old names](../decisions/upgrade-to-version-3.md).
+
 **Found by** a model that tested [the copies of old names](../decisions/old-names-from-peers.md).
 
 **How it showed.** Release 0.3.0 paid a name and forgot it a week later. After the upgrade, a program that asks nobody else sent the rerun to a lying validator, and the payee gained 2,000 for 1,000.

@@ -1,5 +1,7 @@
 # A kept copy of further payers
 
+> Superseded by [The upgrade to version 3, and the import of old names](../decisions/upgrade-to-version-3.md).
+
 **Found by** a model that followed the changelog's advice to keep `data/further-payers` for a new disk.
 
 **How it showed.** With its note, the copy was deleted at the first start if the network had ever changed a key, and the name paid twice. Without its note, it outlived an accepted loss, and an undone list was called paid.

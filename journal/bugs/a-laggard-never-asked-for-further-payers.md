@@ -1,5 +1,7 @@
 # A laggard never asked for further payers
 
+> Superseded by [The upgrade to version 3, and the import of old names](../decisions/upgrade-to-version-3.md).
+
 **Found by** a model that tested [the learning of further payers' names](further-payers-of-earlier-releases.md).
 
 **How it showed.** A validator was down at the upgrade and returned by a snapshot. Under `raft` it paid a further payer's line again, 1,400 for 700, though all its peers held the name.

@@ -1,5 +1,7 @@
 # A liar and a cut-off validator were enough witnesses
 
+> Superseded by [Freshness is a proof](../decisions/freshness-is-a-proof.md).
+
 **Found by** a model that tested the first fixes of the clients, with no proxy.
 
 **How it showed.** A liar took part in a recovery and kept its old machine running. An honest validator that heard only that machine still called its chain confirmed.

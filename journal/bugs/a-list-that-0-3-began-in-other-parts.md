@@ -1,5 +1,7 @@
 # A list that 0.3.0 began in other parts
 
+> Superseded in part by [Names that count lines](../decisions/names-that-count-lines.md).
+
 **Found by** a model that tested [the further payers' copies](further-payers-of-earlier-releases.md).
 
 **How it showed.** Under 0.3.0 a program sent the first 2,000 of 4,000 lines, with two payers in turn, and died. After the upgrade `submit` called all 2,000 lines of the first payer `settled`, of which 1,000 were paid.

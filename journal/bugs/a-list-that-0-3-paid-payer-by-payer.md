@@ -1,5 +1,7 @@
 # A list that 0.3.0 paid payer by payer
 
+> Superseded in part by [Names that count lines](../decisions/names-that-count-lines.md).
+
 **Found by** a model that tested the fix for [one list by a program and as a file](one-list-by-a-program-and-as-a-file.md).
 
 **How it showed.** `submit` of 0.3.0 paid a list with two payers. After the upgrade, Python sent that list under that name, waited out its timeout, and blamed honest validators.

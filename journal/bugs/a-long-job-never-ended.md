@@ -1,5 +1,7 @@
 # A job that took over a minute to send through one validator never ended
 
+> Superseded in part by [Paying exactly once, in one place](../decisions/paying-exactly-once-in-one-place.md).
+
 **Found by** a model that tested the payer's commands over a slow line.
 
 **How it showed.** At 1 Mbit/s with `--validator 0`, each run of 200,000 lines stopped at the same 136,000.

@@ -1,5 +1,7 @@
 # A loss that went back to version 1 outdated no id
 
+> Superseded by [Recoveries without dates](../decisions/recoveries-without-dates.md).
+
 **Found by** a model that tested the [revised rules](../decisions/revising-the-ledgers-rules.md), before their release.
 
 **How it showed.** An upgraded network lost every disk, and accepted the loss back to backups of 0.3.0. A job's rerun paid a line. The second payment of that line, signed on the given-up chain, then paid it again.

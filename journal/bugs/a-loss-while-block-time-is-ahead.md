@@ -1,5 +1,7 @@
 # A loss while block time is ahead
 
+> Superseded by [Recoveries without dates](../decisions/recoveries-without-dates.md).
+
 **Found by** a model that tested [the date of a decision](one-slow-clock-dates-a-decision.md). **It is fixed in part.**
 
 **How it showed.** Fast clocks on all validators had put block time an hour ahead. A payment without a name was undone and made anew, and its old bytes settled too.

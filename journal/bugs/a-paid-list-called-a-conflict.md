@@ -1,5 +1,7 @@
 # A list that had been paid was called a conflict
 
+> Superseded by [Names that count lines](../decisions/names-that-count-lines.md).
+
 **Found by** a model that checked a record of clients' requests.
 
 **How it showed.** `submit` paid a list with two payers. A program then sent the same list under the same name, and was told `conflict`, which invites a new name and a second payment.

@@ -1,5 +1,7 @@
 # A paused survivor vouched for its chain
 
+> Superseded by [Freshness is a proof](../decisions/freshness-is-a-proof.md).
+
 **Found by** a model that ran the tests on a busy machine.
 
 **How it showed.** `a_survivor_that_was_cut_off_and_never_restarted_calls_nothing_settled` failed once. Just after it was resumed, the survivor gave the receipt of an undone payment.

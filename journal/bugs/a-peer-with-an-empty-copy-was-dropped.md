@@ -1,5 +1,7 @@
 # A peer with an empty copy was dropped
 
+> Superseded by [The upgrade to version 3, and the import of old names](../decisions/upgrade-to-version-3.md).
+
 **Found by** a model that read [the inquiry for further payers' names](further-payers-of-earlier-releases.md), as a lead.
 
 **How it showed.** In a test, a validator that had asked before its peers had copied or learnt a name did not learn it until its next start.

@@ -1,5 +1,7 @@
 # A reused name stopped the inquiry
 
+> Superseded by [The upgrade to version 3, and the import of old names](../decisions/upgrade-to-version-3.md).
+
 **Found by** a model that tested [the learning of further payers' names](further-payers-of-earlier-releases.md).
 
 **How it showed.** Under 0.5.0 an account paid under `fees`, and was then a further payer of another `fees`. Three validators that had pruned learnt no older name from the one that had not, and a line was paid twice.

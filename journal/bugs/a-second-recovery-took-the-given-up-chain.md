@@ -1,5 +1,7 @@
 # A second recovery took the chain that the first gave up
 
+> Superseded in part by [Recoveries without dates](../decisions/recoveries-without-dates.md).
+
 **Found by** two models, one testing recoveries and one checking clients' histories.
 
 **How it showed.** The members accept a loss while one validator is away, and pay on. Later two disks die, and the old machine comes back first. The empty

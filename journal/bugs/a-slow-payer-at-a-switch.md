@@ -1,5 +1,7 @@
 # A switch expires the payments of a client with a slow clock
 
+> Superseded by [Recoveries without dates](../decisions/recoveries-without-dates.md).
+
 **Found by** a model that tested the tie of unnamed ids to their era, which caused it. **It is open, and no cure has been tried.** The tie stays, since without it an undone payment can settle twice.
 
 **How it showed.** With a clock 10 s slow, every unnamed payment in flight was `expired` at a switch to or from `raft`, and at a new key. With 3 s, none was. No money was lost.

@@ -1,5 +1,7 @@
 # A sole sender was held
 
+> Superseded by [Names that count lines](../decisions/names-that-count-lines.md).
+
 **Found by** a model that tested [the rule for parts](one-list-cut-in-two-ways.md), which had caused it. Nothing was paid twice, but three kinds of list could not be finished.
 
 | How it showed | Cause | Fix |

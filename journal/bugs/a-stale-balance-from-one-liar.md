@@ -1,5 +1,7 @@
 # A stale balance from one liar
 
+> Superseded by [Freshness is a proof](../decisions/freshness-is-a-proof.md).
+
 **Found by** a model that tested the clients. The stale balance was a caveat of the manual.
 
 **How it showed.** A liar answered a new client's `account()` with "the latest block is 0". Python then raised `not_found` for an account that held money.

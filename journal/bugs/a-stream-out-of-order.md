@@ -1,5 +1,7 @@
 # A stream out of order
 
+> Superseded by [Order as a signed dependency](../decisions/order-as-a-signed-dependency.md).
+
 **Found by** two models: one that checked a record of clients' requests against the promises, and one that tested the clients.
 
 **How it showed.** Payments on one `SubmitStream` were ordered out of turn, so one that passed on another's money failed for good. It took a validator that was a moment behind,

@@ -1,5 +1,7 @@
 # A stream overtaken behind a slow holder
 
+> Superseded by [Order as a signed dependency](../decisions/order-as-a-signed-dependency.md).
+
 **Found by** a model that checked a record of clients against the promises.
 
 **How it showed.** The stream's validator had no link to the leader, and a third validator paused for 0.4 s now and then. Of 1,000 payments that each needed the one before, two were overtaken, and the rest failed for good. Nobody lied.

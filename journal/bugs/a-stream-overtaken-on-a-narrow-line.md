@@ -1,5 +1,7 @@
 # A stream overtaken on a narrow line
 
+> Superseded by [Order as a signed dependency](../decisions/order-as-a-signed-dependency.md).
+
 **Found by** a model that checked a record of clients against the promises.
 
 **How it showed.** One of four validators had a line of 30 kB/s, and nobody lied. Up to 9 of 252 streams were ordered out of turn, once by 45 blocks. That was the fourth time that streams broke.

@@ -1,5 +1,7 @@
 # A withdrawal reordered a stream
 
+> Superseded by [The upgrade to version 3, and the import of old names](../decisions/upgrade-to-version-3.md).
+
 **Found by** the model that found that [withdrawals deposed honest leaders](withdrawals-deposed-honest-leaders.md), on honest validators. No release had it.
 
 **How it showed.** The payments that shared a batch with a withdrawn one settled after later ones. With the leader restarted, that befell 9 of 30 streams under `pbft` and 11 of 15 under `hotstuff`.

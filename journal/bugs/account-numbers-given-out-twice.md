@@ -1,5 +1,7 @@
 # Account numbers were given out twice
 
+> Superseded in part by [Recoveries without dates](../decisions/recoveries-without-dates.md).
+
 **Found by** a model following up leads.
 
 **How it showed.** Alice's and Bob's accounts are opened after the backup. After an accepted loss Bob's is opened again first, and gets Alice's number. Her wages, run again as the

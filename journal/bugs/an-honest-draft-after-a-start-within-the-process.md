@@ -1,5 +1,7 @@
 # An honest draft after a start within the process
 
+> Superseded by [Recoveries without dates](../decisions/recoveries-without-dates.md).
+
 **Found by** a model that tested the check of a decision's rank.
 
 **How it showed.** `recover show` refused an unedited decision once a validator that it names had mended a block and started again.

@@ -1,5 +1,7 @@
 # An offline order was called expired after a loss
 
+> Superseded by [Recoveries without dates](../decisions/recoveries-without-dates.md).
+
 **Found by** a model that tested the [revised rules](../decisions/revising-the-ledgers-rules.md), before their release.
 
 **How it showed.** Right after an accepted loss, `order send` refused a file that held for 24 hours as `expired`. The same file settled half a minute later.

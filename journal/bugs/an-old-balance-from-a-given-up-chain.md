@@ -1,5 +1,7 @@
 # An old balance from a chain that was given up
 
+> Superseded in part by [Freshness is a proof](../decisions/freshness-is-a-proof.md).
+
 **Found by** a model that looked for the mistake of [the cut-off witness](a-liar-and-a-cut-off-validator-as-witnesses.md) elsewhere.
 
 **How it showed.** After an accepted loss, a liar kept its old machine running beside an honest validator that had missed the recovery. `balance --height` gave the undone

@@ -1,5 +1,7 @@
 # Clocks vouched for undone payments
 
+> Superseded in part by [Freshness is a proof](../decisions/freshness-is-a-proof.md).
+
 **Found by** a model that read the first fix of [undone blocks](undone-blocks-shown-by-one-liar.md).
 
 **How it showed.** A payment was undone by a recovery. Its stored bytes were sent again from a machine whose clock was slow by the block's age, a liar replayed

@@ -1,5 +1,7 @@
 # Further payers of earlier releases
 
+> Superseded by [The upgrade to version 3, and the import of old names](../decisions/upgrade-to-version-3.md).
+
 **Found by** the model that [revised the ledger's rules](one-list-by-a-program-and-as-a-file.md), as what that fix left.
 
 **How it showed.** Under 0.5.0 a program paid two accounts' lines as one submission named `wages`. After the upgrade, a file with the second account's line paid it again under that name: 1,400 for 700.

@@ -1,5 +1,7 @@
 # One liar counted twice
 
+> Superseded by [The upgrade to version 3, and the import of old names](../decisions/upgrade-to-version-3.md).
+
 **Found by** the model that found that [withdrawals deposed honest leaders](withdrawals-deposed-honest-leaders.md). No release had it.
 
 **How it showed.** With round trips of 600 ms, five of six good named payments got `unknown` with a false reason, and then settled.

@@ -1,5 +1,7 @@
 # One list was paid by a program, and again as a file
 
+> Superseded by [Names that count lines](../decisions/names-that-count-lines.md).
+
 **Found by** a model that tested the clients and the command together.
 
 **How it showed.** A program paid two accounts' transfers as one named submission. `submit` of the same list under that name paid the second

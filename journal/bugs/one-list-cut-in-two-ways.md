@@ -1,5 +1,7 @@
 # One list was cut in two ways
 
+> Superseded by [Names that count lines](../decisions/names-that-count-lines.md).
+
 **Found by** a model that checked a record of clients' requests.
 
 **How it showed.** `submit_in_order` was told `conflict`, and had yet paid 2,000 lines of a list again. And `submit` called 1,000 lines `settled` that a program with other parts had never sent.

@@ -1,5 +1,7 @@
 # One slow clock dated a decision
 
+> Superseded by [Recoveries without dates](../decisions/recoveries-without-dates.md).
+
 **Found by** a model that tested the check of a decision's rank.
 
 **How it showed.** Four validators restarted on backups, one with a clock 55 s slow. The honest decision was ranked that early, and an undone payment settled twice. After a second loss, with three files `epochs` gone,

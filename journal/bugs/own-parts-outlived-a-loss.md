@@ -1,5 +1,7 @@
 # A client's own parts outlived a loss
 
+> Superseded by [Names that count lines](../decisions/names-that-count-lines.md).
+
 **Found by** a model that tested [the rule for parts](one-list-cut-in-two-ways.md).
 
 **How it showed.** An accepted loss undid a program's part 0, and `submit` paid the whole list again in its own cut. The program, idle meanwhile, sent part 1. The payee got 3,000 of 2,000, with either library.

@@ -1,5 +1,7 @@
 # Python's client could not connect after the main thread had returned
 
+> Superseded by [Python as a binding of the Rust client](../decisions/python-as-a-binding.md).
+
 **Found by** a model that tested the clients in plain use.
 
 **How it showed.** With host names in `network.toml`, every call of a worker thread was `Unanswered`.

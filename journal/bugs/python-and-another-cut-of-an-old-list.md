@@ -1,5 +1,7 @@
 # Python and another cut of an old list
 
+> Superseded by [Python as a binding of the Rust client](../decisions/python-as-a-binding.md).
+
 **Found by** a model that checked a record of clients' requests after an upgrade from 0.3.0.
 
 **How it showed.** Release 0.3.0 had paid a list of two lines. Python sent the first line alone under the same job, waited out its timeout, and raised `Unanswered`. Rust said `conflict` at once.

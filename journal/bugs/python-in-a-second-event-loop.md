@@ -1,5 +1,7 @@
 # Python's client hung in a second event loop
 
+> Superseded by [Python as a binding of the Rust client](../decisions/python-as-a-binding.md).
+
 **Found by** a model that tested the clients in plain use.
 
 **How it showed.** In a second `asyncio.run`, `submit` paid, and then hung or raised `RuntimeError`.

@@ -1,5 +1,7 @@
 # Refused lines were paid twice when a recovery undid their job
 
+> Superseded by [Paying exactly once, in one place](../decisions/paying-exactly-once-in-one-place.md).
+
 **Found by** a model that checked a record of clients' requests through recoveries.
 
 **How it showed.** `--only-refused` waited through a recovery that undid its job, and paid on the new chain. The job was run again, as the

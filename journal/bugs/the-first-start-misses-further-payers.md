@@ -1,5 +1,7 @@
 # The first start misses further payers
 
+> Superseded by [The upgrade to version 3, and the import of old names](../decisions/upgrade-to-version-3.md).
+
 **Found by** a model that upgraded networks from 0.5.0 as an operator would.
 
 **How it showed.** A further payer's name paid twice, although nothing had been pruned before the upgrade. Once the operators had turned pruning on in the same stop. Once a byte of that block had rotted, and the validator mended it afterwards.

@@ -1,5 +1,7 @@
 # The last earlier blocks waited for a payment
 
+> Superseded by [The upgrade to version 3, and the import of old names](../decisions/upgrade-to-version-3.md).
+
 **Found by** a model that tested [the copy of further payers' names](further-payers-of-earlier-releases.md).
 
 **How it showed.** After a stop under load and an upgrade, further payers' lines of the last lists were paid twice under all four protocols, if they were the first payments. So was one at a validator that had been behind.

@@ -1,5 +1,7 @@
 # The samples after a fast clock
 
+> Superseded by [Paying exactly once, in one place](../decisions/paying-exactly-once-in-one-place.md).
+
 **Found by** a model that tested the clients.
 
 **How it showed.** A sample service ran once on a clock that was an hour fast. With the clock right again, it was told `early` for that hour. Rust's paid no later invoice either.

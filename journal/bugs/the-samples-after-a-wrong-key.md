@@ -1,5 +1,7 @@
 # The samples failed after a wrong key was mended
 
+> Superseded by [Paying exactly once, in one place](../decisions/paying-exactly-once-in-one-place.md).
+
 **Found by** a model that ran the Python sample on real processes.
 
 **How it showed.** After a run with a wrong key, a run with the right one failed in the same way, and so did the first one after the payment's minute.

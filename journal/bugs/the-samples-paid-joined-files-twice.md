@@ -1,5 +1,7 @@
 # The sample services paid joined files twice
 
+> Superseded by [Paying exactly once, in one place](../decisions/paying-exactly-once-in-one-place.md).
+
 **Found by** a model that ran the Python sample on two spreadsheet files, joined.
 
 **How it showed.** The second file's byte-order mark stayed in a name, which was therefore new, and that invoice paid again. The Rust sample also kept quotation marks.

@@ -1,5 +1,7 @@
 # Under `raft`, the witnesses could all have missed a recovery
 
+> Superseded by [Freshness is a proof](../decisions/freshness-is-a-proof.md).
+
 **Found by** a model that tested [the followers' lease](a-follower-just-after-a-recovery.md).
 
 **How it showed.** Three validators of five recovered without the other two. For about two seconds, a feed and a new `receipt` showed undone payments on the word of those two.

@@ -1,5 +1,7 @@
 # Undone blocks were shown on one liar's word
 
+> Superseded by [Freshness is a proof](../decisions/freshness-is-a-proof.md).
+
 **Found by** a model that tested the clients behind a lying proxy.
 
 **How it showed.** A liar passed true blocks to a running follower slowly. For 30 s after a recovery had undone them, both clients went on

@@ -1,5 +1,7 @@
 # What the withheld votes left
 
+> Superseded by [The upgrade to version 3, and the import of old names](../decisions/upgrade-to-version-3.md).
+
 **Found by** a model that tested [the cure for forgotten names](a-forgotten-name-through-a-liar.md) on honest networks. Its other finds were [a slow restart](whole-copies-at-a-restart.md) and [a list in other parts](a-list-that-0-3-began-in-other-parts.md).
 
 **How it showed.** One rerun at a validator that lacked the name held up all its payments for 69 s. So did any name at a validator that alone had set `accept_lost_names`, as the refusal's text advised.

@@ -1,5 +1,7 @@
 # Whole copies at a restart
 
+> Superseded by [The upgrade to version 3, and the import of old names](../decisions/upgrade-to-version-3.md).
+
 **Found by** a model that tested [the withheld votes](a-forgotten-name-through-a-liar.md).
 
 **How it showed.** Two of four validators had pruned under 0.3.0. With one validator down, the restart of a pruner held up every named payment for 9 s.

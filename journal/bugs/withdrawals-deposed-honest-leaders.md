@@ -1,5 +1,7 @@
 # Withdrawals deposed honest leaders
 
+> Superseded by [The upgrade to version 3, and the import of old names](../decisions/upgrade-to-version-3.md).
+
 **Found by** a model that tested [the withdrawal of doubted submissions](what-the-withheld-votes-left.md), with one patched liar among four validators. No release had it.
 
 **How it showed.** On a new network the lead changed about once a second, until the liar had it.

@@ -1,5 +1,7 @@
 # A stream for the Python client
 
+> Superseded by [Python as a binding of the Rust client](python-as-a-binding.md).
+
 **Problem.** The client made one call for each payment and checked one certificate for each. It reached 775 payments a second with 64
 threads. It always began at validator 0, and waited out a fixed 3 s when that validator froze. The same 3 s limit meant that a block
 which took longer to arrive never arrived.

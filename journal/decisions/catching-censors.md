@@ -1,5 +1,7 @@
 # Catching a censor without letting a liar depose an honest leader
 
+> Superseded in part by [One deadline for a leader](one-deadline.md).
+
 **Problem.** A leader can send heartbeats and still leave out one member's batches. The obvious rule, to complain about
 any batch held for too long, lets a liar hand a batch to everyone but the leader and so depose it.
 

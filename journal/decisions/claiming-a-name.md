@@ -1,5 +1,7 @@
 # Claiming a name before paying under it
 
+> Superseded in part by [Paying exactly once, in one place](paying-exactly-once-in-one-place.md).
+
 **The problem.** The ledger keeps names by payer. Two different files that started at once under one name shared their payers out between
 them, and then neither could be finished. Release 0.4.0 sent the lowest payer first, which settles the race only if both files have the same
 lowest payer. One more payer in the second file was enough to make both pay in part.

@@ -1,5 +1,7 @@
 # Payment files that can be read in two ways
 
+> Superseded in part by [Judging each row of a file alone](judging-each-row-alone.md).
+
 **The problem.** Valid CSV paid the wrong thing. Two ditto marks make one quoted cell of the line between them. Under
 `from,to,amount,reference`, `7,1,10,50` is ten with the reference 50, or 10,50. A `currency` column was ignored. But refusing an
 ordinary file is a fault too, and references are often invoice numbers.

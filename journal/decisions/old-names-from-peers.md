@@ -1,5 +1,7 @@
 # Old names from peers
 
+> Superseded by [The upgrade to version 3, and the import of old names](upgrade-to-version-3.md).
+
 **Problem.** Release 0.4.0 had each validator copy the names of version 1 from its own history, and took a name that it lacked for unused. So a name
 paid again wherever a validator had a new disk, had pruned under 0.3.0, or had one wrong bit in its note, which made it remove the whole copy.
 It also kept only a name's first use, so the rerun of February's wages was told that the name had other contents.

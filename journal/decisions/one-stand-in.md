@@ -1,5 +1,7 @@
 # One stand-in for a busy member
 
+> Superseded in part by [A pace for reads](a-pace-for-reads.md).
+
 **Problem.** [The night on separate machines](../measurements/the-night-on-separate-machines.md) collapsed when a busy member's validator was slow. The client picked a validator by chance for each
 submission that it had to send elsewhere. So 40,000 a second came in small batches from dozens of origins, the leader had to carry them, and the client checked each block's proof on dozens of streams.
 

@@ -1,5 +1,7 @@
 # Nothing outlives the chain that it came from
 
+> Superseded in part by [Recoveries without dates](recoveries-without-dates.md).
+
 **Problem.** A recovery can give blocks up, and their heights and epoch numbers are then used again. Release 0.4.0 named places
 by those numbers alone. Scripts on four real validators showed the harm. A validator that returned with a given-up "epoch 2" voted,
 and called an undone payment settled. A wiped peer took its chain. `credits` skipped real credits and gave no error. Two sound

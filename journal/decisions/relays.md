@@ -1,5 +1,7 @@
 # Relays, and bodies behind the proposal
 
+> Superseded in part by [Dealing pieces](dealing-pieces.md).
+
 **Problem.** In release 0.3.0 everybody sent every batch and vote to everybody. A validator sent 13,000 frames a second, and a
 quicker pace only made receipts later. The panel removes an ocean crossing, but not the packets.
 

@@ -1,5 +1,7 @@
 # Revising the ledger's rules
 
+> Superseded by [The upgrade to version 3, and the import of old names](upgrade-to-version-3.md).
+
 **Problem.** Three bugs needed new rules: [further payers](../bugs/one-list-by-a-program-and-as-a-file.md), [named orders](../bugs/named-orders-without-a-limit.md) and
 [outdated ids](../bugs/refused-lines-that-outlived-their-job.md). Stored blocks must execute to the same roots, so the rules need an ordered point from which they hold.
 

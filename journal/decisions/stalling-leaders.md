@@ -1,5 +1,7 @@
 # Leaders that keep in touch and do not lead
 
+> Superseded in part by [One deadline for a leader](one-deadline.md).
+
 **Problem.** With 16 liars among 49, an attack's first seconds put PBFT's p99 over 20 s at up to 2,933 ms. In virtual time,
 HotStuff liars that do all but propose, or equivocate uncaught, gave 1,048 to 2,042 ms. The bound is 1 s.
 

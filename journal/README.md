@@ -1,0 +1,402 @@
+<!-- Generated from the entries by scripts/manual/journal.py. Do not edit. -->
+
+# The journal
+
+Each entry describes the code of its own day, and [the manual](../docs/README.md) describes today's.
+The entries, their reviews and their trials are all the work of language models.
+
+Where a mechanism has been removed or rebuilt, the line under the entry's title begins with
+`> Superseded` and links to its successor. This index repeats those lines.
+
+| Folder | What an entry holds |
+|---|---|
+| [Decisions](#decisions) | A problem of design, the options with their numbers, and the reason for the choice |
+| [Bugs](#bugs) | How a fault showed, its cause and its fix |
+| [Measurements](#measurements) | Runs and their figures, with the worse ones too |
+| [Checks](#checks) | Reviews, trials as a user, and checks of the promises, with their results as they came |
+
+## Decisions
+
+- [A far switch on an idle chain](decisions/a-far-switch.md)
+- [A feed for one account](decisions/a-feed-for-one-account.md)
+- [A feed needs no lease](decisions/a-feed-needs-no-lease.md)
+- [A file waits at the door](decisions/spacing-a-file.md)
+- [A floor for the pace](decisions/a-floor-for-the-pace.md)
+- [A ledger for banks, and for 300 million accounts](decisions/a-ledger-for-banks.md)
+- [A liar with no script](decisions/a-liar-with-no-script.md)
+- [A pace for reads](decisions/a-pace-for-reads.md)
+- [A pace that swung](decisions/a-pace-that-swung.md)
+- [A second path for links that lose packets](decisions/a-second-path.md)
+- [A short genesis](decisions/a-short-genesis.md)
+- [A stream for the Python client](decisions/a-stream-for-python.md). *Superseded by [Python as a binding of the Rust client](decisions/python-as-a-binding.md).*
+- [A thousand validators](decisions/a-thousand-validators.md)
+- [An intake on three threads](decisions/an-intake-on-three-threads.md)
+- [Catching a censor without letting a liar depose an honest leader](decisions/catching-censors.md). *Superseded in part by [One deadline for a leader](decisions/one-deadline.md).*
+- [Changes without a restart](decisions/changes-without-a-restart.md)
+- [Claiming a name before paying under it](decisions/claiming-a-name.md). *Superseded in part by [Paying exactly once, in one place](decisions/paying-exactly-once-in-one-place.md).*
+- [Clients' connections inside the buffer cap](decisions/client-memory.md)
+- [Crossing a change of members](decisions/crossing-a-change-of-members.md)
+- [CUBIC on clean links, BBR on lossy ones](decisions/congestion-control.md)
+- [Dealing pieces](decisions/dealing-pieces.md)
+- [Every protocol orders one hash chain of proposals](decisions/one-chain-of-proposals.md)
+- [Failing over quickly without making overload worse](decisions/client-failover.md)
+- [Fitting 49 validators on one machine](decisions/fitting-49-on-one-machine.md)
+- [Four limits that stay](decisions/four-limits-that-stay.md)
+- [Freshness is a proof](decisions/freshness-is-a-proof.md)
+- [Getting back damaged and skipped blocks](decisions/mending-history.md)
+- [Getting back to voting sooner](decisions/catching-up.md)
+- [Going on after too many disks are lost](decisions/recovering-by-decision.md)
+- [Halving the simulator's time](decisions/simulator-speed.md)
+- [Heavy loads and narrow lines](decisions/heavy-loads.md)
+- [Heirs, doomed panels and gathered batches](decisions/heirs-and-gathered-batches.md)
+- [HotStuff's bench travels in the proposals](decisions/hotstuff-leaders.md)
+- [How `bench` checks every answer](decisions/checking-a-benchmark.md)
+- [How `bench` sends and checks the night](decisions/measuring-the-night.md)
+- [How many peers a restarted validator must hear](decisions/reports-at-a-restart.md)
+- [Huge pages](decisions/huge-pages.md)
+- [Judging each row of a file alone](decisions/judging-each-row-alone.md)
+- [Keeping block time from running ahead](decisions/block-time.md)
+- [Keeping names for good](decisions/names-for-good.md)
+- [Keys in devices, and the access log](decisions/keys-in-devices.md)
+- [Lanes of datagrams](decisions/lanes-of-datagrams.md)
+- [Late helpers](decisions/late-helpers.md)
+- [Leaders that keep in touch and do not lead](decisions/stalling-leaders.md). *Superseded in part by [One deadline for a leader](decisions/one-deadline.md).*
+- [Leaders that look healthy until their turn](decisions/leaders-that-turn.md)
+- [Leasing room](decisions/leasing-room.md)
+- [Liars that cost one timeout each](decisions/doubting-leaders.md)
+- [Lines and processors for the simulator](decisions/simulated-hardware.md)
+- [Making a sync cheap with 49 validators on one disk](decisions/syncing-the-log.md)
+- [Making one validator use its cores](decisions/using-the-cores.md)
+- [Making random runs find rare forks](decisions/finding-rare-forks.md)
+- [Members' records and a leaver's accounts](decisions/members-and-their-records.md)
+- [Named payments expire together](decisions/named-payments-expire-together.md)
+- [Names on a cold cache](decisions/names-on-a-cold-cache.md)
+- [Names that count lines](decisions/names-that-count-lines.md)
+- [Neighbours share a collector of votes](decisions/collecting-votes.md)
+- [Nothing outlives the chain that it came from](decisions/outliving-a-chain.md). *Superseded in part by [Recoveries without dates](decisions/recoveries-without-dates.md).*
+- [Observers](decisions/observers.md)
+- [Old names from peers](decisions/old-names-from-peers.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
+- [One controller for a narrow line](decisions/one-controller-for-a-narrow-line.md)
+- [One deadline for a leader](decisions/one-deadline.md)
+- [One outdated address](decisions/one-outdated-address.md)
+- [One requester](decisions/one-requester.md)
+- [One schedule](decisions/one-schedule.md)
+- [One stand-in for a busy member](decisions/one-stand-in.md). *Superseded in part by [A pace for reads](decisions/a-pace-for-reads.md).*
+- [One thread for the engine and all its links](decisions/one-thread-for-the-links.md)
+- [One window, and junk](decisions/one-window.md)
+- [Order as a signed dependency](decisions/order-as-a-signed-dependency.md)
+- [Origins that deal](decisions/origins-that-deal.md)
+- [Overload fed itself](decisions/overload-fed-itself.md)
+- [Paths that drop large packets](decisions/paths-that-drop-large-packets.md)
+- [Paying exactly once, in one place](decisions/paying-exactly-once-in-one-place.md)
+- [Payment files that can be read in two ways](decisions/doubtful-payment-files.md). *Superseded in part by [Judging each row of a file alone](decisions/judging-each-row-alone.md).*
+- [PBFT leaves a view on signed complaints, and skips to a good leader](decisions/pbft-view-change.md)
+- [PBFT's commit vote is the seal](decisions/sealing-with-the-last-vote.md)
+- [Proving old heights and taking snapshots without copying the accounts](decisions/account-tables.md)
+- [Pruning by running time](decisions/pruning-by-running-time.md)
+- [Pulses: leaving a frozen validator while the network is stalled](decisions/pulses.md)
+- [Python as a binding of the Rust client](decisions/python-as-a-binding.md)
+- [Raft acknowledges to everyone, and elects in order of merit](decisions/raft-acknowledgements.md)
+- [Reaching peers whose keys have changed](decisions/reaching-peers-with-new-keys.md)
+- [Reads come after payments](decisions/reads-come-after-payments.md)
+- [Receipts for ten years](decisions/receipts-for-ten-years.md)
+- [Receipts that do not grow with epochs](decisions/eras.md)
+- [Recoveries without dates](decisions/recoveries-without-dates.md)
+- [Relays, and bodies behind the proposal](decisions/relays.md). *Superseded in part by [Dealing pieces](decisions/dealing-pieces.md).*
+- [Remembering ids and names under the state root](decisions/remembering-ids.md)
+- [Reruns of holds and deals](decisions/reruns-of-holds-and-deals.md)
+- [Revising the ledger's rules](decisions/revising-the-ledgers-rules.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
+- [Rewriting the manual](decisions/rewriting-the-manual.md)
+- [Rival forks](decisions/rival-forks.md)
+- [Rolling upgrades](decisions/rolling-upgrades.md)
+- [Saying "nothing was sent" when any validator may lie](decisions/nothing-was-sent.md)
+- [Signatures without AVX-512](decisions/signatures-without-avx-512.md)
+- [Slow lines](decisions/slow-lines.md)
+- [Snapshots and restarts with 300 million accounts](decisions/snapshots-of-300-million-accounts.md)
+- [Statements that cost what their rows do](decisions/statements-by-the-row.md)
+- [Tags in payment files](decisions/tags-in-payment-files.md)
+- [Telling damage from a torn end](decisions/telling-damage-from-a-tear.md)
+- [Tests that can fail](decisions/tests-that-can-fail.md)
+- [The adapter](decisions/adapter.md)
+- [The archive](decisions/the-archive.md)
+- [The backstop](decisions/the-backstop.md)
+- [The bytes of version 3](decisions/the-bytes-of-version-3.md)
+- [The limit on a full line noticed a flood late, and outlasted a dip](decisions/a-window-for-a-full-line.md). *Superseded in part by [One controller for a narrow line](decisions/one-controller-for-a-narrow-line.md).*
+- [The pace follows queueing](decisions/pacing.md)
+- [The panel](decisions/the-panel.md)
+- [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md)
+- [Thirty-one mechanisms](decisions/thirty-one-mechanisms.md)
+- [Two kinds of payment file that were guessed at](decisions/ambiguous-payment-files.md)
+- [Votes share packets when no quorum waits for them](decisions/sharing-packets.md)
+- [What a client can make a validator hold or do](decisions/answering-clients.md)
+- [What a few late machines cost everybody](decisions/a-few-late-machines.md)
+- [What a proposal costs in the log](decisions/bytes-for-each-proposal.md)
+- [When to take snapshots, and how to fetch one](decisions/snapshots.md)
+- [Who is a witness](decisions/who-is-a-witness.md)
+- [Whom the client API trusts](decisions/whom-the-api-trusts.md)
+- [Witnesses through one validator](decisions/witnesses-through-one-validator.md)
+
+## Bugs
+
+- [`account open` gave a second account to a key of release 0.3.0](bugs/a-second-account-after-the-upgrade.md)
+- [`bench` called its retries unsent](bugs/bench-called-its-retries-unsent.md)
+- [`not_found` named a height whose block held the payment](bugs/not-found-at-a-height-that-held-it.md)
+- [`recover propose` told members to keep the keys that stopped the copy](bugs/propose-told-members-to-keep-the-wrong-keys.md)
+- [`rent` and `rent ` both paid](bugs/a-name-with-a-space-at-its-end.md)
+- [`status` hid that a validator's rejoins had run out](bugs/status-hid-that-rejoins-had-run-out.md)
+- [A `conflict` that came too soon](bugs/a-conflict-that-came-too-soon.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
+- [A `conflict` that was not final](bugs/a-conflict-that-was-not-final.md)
+- [A backup that passed for a current disk](bugs/a-backup-that-passed-for-a-current-disk.md)
+- [A block skipped on a liar's word](bugs/a-block-skipped-on-a-liars-word.md)
+- [A busy processor is no queue](bugs/a-busy-processor-is-no-queue.md)
+- [A carried motion was `lapsed` to a member who submitted it too](bugs/a-carried-motion-called-lapsed.md)
+- [A catch-up skipped the further payers](bugs/a-catch-up-skipped-the-further-payers.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
+- [A checkpoint hid a carried motion](bugs/a-checkpoint-hid-a-carried-motion.md)
+- [A checkpoint retired every block of version 1](bugs/a-checkpoint-retired-version-1.md)
+- [A client's own parts outlived a loss](bugs/own-parts-outlived-a-loss.md). *Superseded by [Names that count lines](decisions/names-that-count-lines.md).*
+- [A commit that no laggard could fetch](bugs/a-commit-longer-than-a-link.md)
+- [A credit waited through a recovery](bugs/a-credit-that-waited-through-a-recovery.md). *Superseded by [A feed needs no lease](decisions/a-feed-needs-no-lease.md).*
+- [A decision that came a moment late](bugs/a-decision-that-came-a-moment-late.md)
+- [A drafter could edit a decision's rank](bugs/a-drafter-could-edit-the-rank.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
+- [A failed write removed the file `epochs`](bugs/a-failed-write-removed-the-file-epochs.md)
+- [A false `by_member` hid an account from its member's statement](bugs/a-false-by-member.md)
+- [A far holder cost the leader its place](bugs/a-far-holder-cost-the-leader-its-place.md)
+- [A far witness was never heard](bugs/a-far-witness-was-never-heard.md)
+- [A file of results was taken at its word](bugs/results-were-taken-at-their-word.md)
+- [A file that was cut in its last number paid another amount, or another account](bugs/a-file-cut-in-its-last-number.md)
+- [A firewall forgot its connections](bugs/a-firewall-forgot-its-connections.md)
+- [A flood had its connection's other calls refused](bugs/a-flood-refused-its-connections-other-calls.md)
+- [A follower handed out a block that had just been undone](bugs/a-follower-just-after-a-recovery.md). *Superseded by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
+- [A forgotten name paid again through a liar](bugs/a-forgotten-name-through-a-liar.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
+- [A fork was taken for a missed recovery](bugs/a-fork-taken-for-a-recovery.md)
+- [A further client was sent to loopback for its own member's validator](bugs/a-further-client-sent-to-loopback.md)
+- [A further payer's refused line could not be sent again](bugs/a-further-payers-refused-line.md)
+- [A generous `--next-account` used up the ledger](bugs/a-generous-next-account-used-up-the-ledger.md)
+- [A genesis that was drafted on a fast clock made every payment expire](bugs/a-genesis-from-a-fast-clock.md)
+- [A given-up disk and an empty one bore each other out](bugs/a-given-up-disk-and-an-empty-one-agreed.md)
+- [A job that took over a minute to send through one validator never ended](bugs/a-long-job-never-ended.md). *Superseded in part by [Paying exactly once, in one place](decisions/paying-exactly-once-in-one-place.md).*
+- [A job was told `conflict` after a recovery that had undone nothing](bugs/a-false-conflict-after-a-recovery.md). *Superseded by [Paying exactly once, in one place](decisions/paying-exactly-once-in-one-place.md).*
+- [A job's name had a tab](bugs/a-name-with-a-tab.md)
+- [A kept copy of further payers](bugs/a-kept-copy-of-further-payers.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
+- [A laggard never asked for further payers](bugs/a-laggard-never-asked-for-further-payers.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
+- [A liar and a cut-off validator were enough witnesses](bugs/a-liar-and-a-cut-off-validator-as-witnesses.md). *Superseded by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
+- [A liar could claim endless strain for the network](bugs/a-liar-claimed-endless-strain.md)
+- [A liar had one useless snapshot after another stored](bugs/a-liar-filled-the-disk-with-old-snapshots.md)
+- [A liar left out certificates, and thousands of blocks were stored as one commit](bugs/a-liar-left-out-certificates.md)
+- [A liar still had thousands of blocks stored as one commit](bugs/a-long-commit-from-a-place-too-old.md)
+- [A liar that hides its seal in a recovery](bugs/a-hidden-seal-in-a-recovery.md)
+- [A liar that trickled or flooded held a client](bugs/a-liar-that-trickled-or-flooded.md)
+- [A list that 0.3.0 began in other parts](bugs/a-list-that-0-3-began-in-other-parts.md). *Superseded in part by [Names that count lines](decisions/names-that-count-lines.md).*
+- [A list that 0.3.0 paid payer by payer](bugs/a-list-that-0-3-paid-payer-by-payer.md). *Superseded in part by [Names that count lines](decisions/names-that-count-lines.md).*
+- [A list that had been paid was called a conflict](bugs/a-paid-list-called-a-conflict.md). *Superseded by [Names that count lines](decisions/names-that-count-lines.md).*
+- [A lone survivor after a pilot](bugs/a-lone-survivor-after-a-pilot.md)
+- [A longer retention lost the snapshot that history rested on](bugs/a-longer-retention-lost-its-snapshot.md)
+- [A loss that went back to version 1 outdated no id](bugs/a-loss-back-to-version-1.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
+- [A loss while block time is ahead](bugs/a-loss-while-block-time-is-ahead.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
+- [A lying leader held block time back](bugs/a-leader-that-held-time-back.md)
+- [A machine put back from an image undid a receipt](bugs/a-machine-put-back-from-an-image.md)
+- [A majority recovered, and the rest never knew](bugs/a-majority-recovered-unseen.md)
+- [A member's named orders had no daily limit](bugs/named-orders-without-a-limit.md)
+- [A member's new keys used up honest validators' rations](bugs/new-keys-used-up-the-ration.md)
+- [A new disk had old blocks and no old state](bugs/no-state-before-a-new-disks-blocks.md)
+- [A new disk that had copied a given-up chain needed its operator](bugs/a-copy-of-a-given-up-chain.md)
+- [A paid job was called `unauthorised`](bugs/a-paid-job-called-unauthorised.md)
+- [A panel of strangers](bugs/a-panel-of-strangers.md)
+- [A parcel of crumbs](bugs/a-parcel-of-crumbs.md)
+- [A paused survivor vouched for its chain](bugs/a-paused-survivor-vouched-for-its-chain.md). *Superseded by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
+- [A peer removed the barrier against earlier releases](bugs/a-peer-removed-the-barrier.md)
+- [A peer with an empty copy was dropped](bugs/a-peer-with-an-empty-copy-was-dropped.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
+- [A pilot's last certificate was not synced](bugs/a-pilots-last-certificate-was-not-synced.md)
+- [A plot that honest validators escaped](bugs/a-plot-that-honest-validators-escaped.md)
+- [A receipt that was out of reach was called pruned](bugs/a-receipt-out-of-reach-was-called-pruned.md)
+- [A recovery across a switch to `raft`](bugs/a-recovery-across-a-switch-to-raft.md)
+- [A recovery passed over a survivor that heard no peer](bugs/a-recovery-passed-over-a-cut-off-survivor.md)
+- [A refused payment settled](bugs/a-refused-payment-that-settled.md)
+- [A replayed certificate halted a newcomer](bugs/a-replayed-certificate-halted-a-newcomer.md)
+- [A resend between busy processors](bugs/a-resend-between-busy-processors.md)
+- [A reused name stopped the inquiry](bugs/a-reused-name-stopped-the-inquiry.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
+- [A right key was called `unauthorised`](bugs/refused-by-a-proposed-key.md)
+- [A router's queue hid the backlog](bugs/a-queue-in-the-router.md). *Superseded in part by [One controller for a narrow line](decisions/one-controller-for-a-narrow-line.md).*
+- [A running client after a recovery that undid keys](bugs/a-running-client-after-undone-keys.md)
+- [A scrub that started over](bugs/a-scrub-that-started-over.md)
+- [A second recovery took the chain that the first gave up](bugs/a-second-recovery-took-the-given-up-chain.md). *Superseded in part by [Recoveries without dates](decisions/recoveries-without-dates.md).*
+- [A snapshot that balances were read from was removed](bugs/a-needed-snapshot-was-removed.md)
+- [A snapshot with an unsealed handoff](bugs/a-snapshot-with-an-unsealed-handoff.md)
+- [A sole sender was held](bugs/a-sole-sender-was-held.md). *Superseded by [Names that count lines](decisions/names-that-count-lines.md).*
+- [A space before a quotation mark changed the reference](bugs/a-space-before-a-quotation-mark.md)
+- [A stale balance from one liar](bugs/a-stale-balance-from-one-liar.md). *Superseded by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
+- [A stall after a recovery of release 0.4.0](bugs/a-stall-after-a-recovery-of-0-4.md)
+- [A stall used up an honest validator's ration of junk](bugs/a-stall-used-up-the-ration.md)
+- [A standstill hid what a loss undoes](bugs/a-standstill-hid-what-a-loss-undoes.md)
+- [A start that repaired by deleting](bugs/a-start-that-repaired-by-deleting.md)
+- [A statement under a checkpoint blamed validators](bugs/a-statement-under-a-checkpoint-blamed-validators.md)
+- [A statement until now missed payments](bugs/a-statement-until-now-that-missed-payments.md)
+- [A statement until now never closed on a fast clock](bugs/a-statement-until-now-on-a-fast-clock.md)
+- [A stream out of order](bugs/a-stream-out-of-order.md). *Superseded by [Order as a signed dependency](decisions/order-as-a-signed-dependency.md).*
+- [A stream overtaken behind a slow holder](bugs/a-stream-overtaken-behind-a-slow-holder.md). *Superseded by [Order as a signed dependency](decisions/order-as-a-signed-dependency.md).*
+- [A stream overtaken on a narrow line](bugs/a-stream-overtaken-on-a-narrow-line.md). *Superseded by [Order as a signed dependency](decisions/order-as-a-signed-dependency.md).*
+- [A suspended survivor calls an undone payment settled](bugs/a-suspended-survivor.md). *Superseded by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
+- [A switch expires the payments of a client with a slow clock](bugs/a-slow-payer-at-a-switch.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
+- [A validator rejoined although the decision named it](bugs/a-rejoin-beside-a-late-decision.md)
+- [A validator that moved to another port stayed without UDP](bugs/a-new-port-kept-udp-off.md)
+- [A withdrawal reordered a stream](bugs/a-withdrawal-reordered-a-stream.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
+- [Account numbers were given out twice](bugs/account-numbers-given-out-twice.md). *Superseded in part by [Recoveries without dates](decisions/recoveries-without-dates.md).*
+- [An accepted loss brought leaked keys back, unsaid](bugs/an-accepted-loss-revived-keys.md)
+- [An audit called a sound chain not valid, beside a stale validator](bugs/an-audit-beside-a-stale-validator.md)
+- [An honest draft after a start within the process](bugs/an-honest-draft-after-a-start-within-the-process.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
+- [An interrupted `testnet` left a folder that it could not use](bugs/an-interrupted-testnet.md)
+- [An offline order was called expired after a loss](bugs/an-offline-order-after-a-loss.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
+- [An old balance from a chain that was given up](bugs/an-old-balance-from-a-given-up-chain.md). *Superseded in part by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
+- [An outage lengthened the locked chain](bugs/an-outage-lengthened-the-locked-chain.md)
+- [An output file lost its group, or replaced the checkpoint](bugs/outputs-replaced-too-much.md)
+- [An undone payment was called settled on a stream](bugs/an-undone-payment-called-settled-on-a-stream.md)
+- [Approvers did not see the `numbers` line](bugs/approvers-did-not-see-the-numbers-line.md)
+- [Audits judged wrongly](bugs/audits-that-judged-wrongly.md)
+- [Backups that are older than the keys](bugs/backups-older-than-the-keys.md)
+- [Clocks vouched for undone payments](bugs/clocks-vouched-for-undone-payments.md). *Superseded in part by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
+- [Commits were too large to serve](bugs/commits-too-large-to-serve.md)
+- [Downloads that never ended](bugs/downloads-that-never-ended.md)
+- [Followers stayed with a liar](bugs/followers-that-stayed-with-a-liar.md)
+- [Forks kept a laggard in the raft epoch](bugs/forks-filled-a-raft-laggard.md)
+- [Further payers of earlier releases](bugs/further-payers-of-earlier-releases.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
+- [Gaps that were never filled](bugs/gaps-that-were-never-filled.md)
+- [Held history was called pruned](bugs/held-history-was-called-pruned.md)
+- [Holes that peers can fill only in part](bugs/holes-that-peers-fill-in-part.md)
+- [Junk parity](bugs/junk-parity.md)
+- [Junk passed for a slow line](bugs/junk-passed-for-a-slow-line.md)
+- [Laggards that called themselves ready](bugs/laggards-that-called-themselves-ready.md)
+- [Large steps were never mended](bugs/large-steps-were-never-mended.md)
+- [Liars that chose the leader](bugs/liars-that-chose-the-leader.md)
+- [Liars that hold turn after turn (not mended)](bugs/liars-that-hold-turn-after-turn.md)
+- [Links kept the keys of a chain that was given up](bugs/links-kept-the-keys-of-a-given-up-chain.md)
+- [Losing a quarter of the datagrams stopped the chain](bugs/a-quarter-of-datagrams-lost.md)
+- [Mending from a given-up chain](bugs/mending-from-a-given-up-chain.md)
+- [Names that outlived their chain](bugs/names-that-outlived-their-chain.md)
+- [Narrow lines stopped all commits](bugs/narrow-lines.md). *Superseded in part by [One controller for a narrow line](decisions/one-controller-for-a-narrow-line.md).*
+- [New disks at a switch out of raft](bugs/new-disks-at-a-switch-out-of-raft.md)
+- [New disks never fetched the history after a damaged segment of its only holder](bugs/new-disks-stopped-at-a-survivors-hole.md)
+- [No alert for a switch without a spare voter](bugs/no-alert-for-a-switch-without-a-spare-voter.md)
+- [Offers outside the cap](bugs/offers-outside-the-cap.md)
+- [One client's calls held gigabytes that the cap did not count](bugs/calls-that-were-not-counted.md)
+- [One cut link](bugs/one-cut-link.md)
+- [One key could take all its member's room for holds](bugs/one-key-took-its-members-holds.md)
+- [One liar counted twice](bugs/one-liar-counted-twice.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
+- [One liar held the mender until the honest peers had pruned the blocks](bugs/a-liar-held-the-mender.md)
+- [One liar used up the whole timeout](bugs/one-liar-used-up-the-timeout.md)
+- [One liar's requests filled every honest line](bugs/answers-filled-the-line.md)
+- [One list was cut in two ways](bugs/one-list-cut-in-two-ways.md). *Superseded by [Names that count lines](decisions/names-that-count-lines.md).*
+- [One list was paid by a program, and again as a file](bugs/one-list-by-a-program-and-as-a-file.md). *Superseded by [Names that count lines](decisions/names-that-count-lines.md).*
+- [One lone seal kept an idle network from answering reads](bugs/a-lone-seal-held-up-reads.md)
+- [One slow clock dated a decision](bugs/one-slow-clock-dates-a-decision.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
+- [Orders that were signed offline at one moment shared their ids](bugs/offline-orders-shared-an-id.md)
+- [Outages and other senders' queues passed for a narrow line](bugs/a-queue-that-was-not-ours.md). *Superseded in part by [One controller for a narrow line](decisions/one-controller-for-a-narrow-line.md).*
+- [Python and another cut of an old list](bugs/python-and-another-cut-of-an-old-list.md). *Superseded by [Python as a binding of the Rust client](decisions/python-as-a-binding.md).*
+- [Python's client could not connect after the main thread had returned](bugs/python-after-the-main-thread.md). *Superseded by [Python as a binding of the Rust client](decisions/python-as-a-binding.md).*
+- [Python's client hung in a second event loop](bugs/python-in-a-second-event-loop.md). *Superseded by [Python as a binding of the Rust client](decisions/python-as-a-binding.md).*
+- [Reads of old balances hung every other read](bugs/old-reads-hung-the-others.md)
+- [Refused lines were paid by the commands of two releases](bugs/refused-lines-and-an-old-command.md)
+- [Refused lines were paid twice when a recovery undid their job](bugs/refused-lines-that-outlived-their-job.md). *Superseded by [Paying exactly once, in one place](decisions/paying-exactly-once-in-one-place.md).*
+- [Removing the only client left it admitted](bugs/the-last-client-stayed-admitted.md)
+- [Silent connections kept links down after an outage](bugs/a-crowd-at-the-peer-port.md)
+- [Silent connections stopped a validator with few descriptors](bugs/connections-took-every-descriptor.md)
+- [Snapshots that were always cut short](bugs/snapshots-that-were-always-cut-short.md)
+- [Starts on full, failing and foreign disks](bugs/starts-on-full-and-foreign-disks.md)
+- [Stored bytes never expired on a network that prunes](bugs/stored-bytes-that-never-expired.md)
+- [Test processes chose the same ports](bugs/tests-that-chose-the-same-ports.md)
+- [The advice for withheld lines named one payer of several](bugs/advice-for-one-payer-of-several.md)
+- [The drafter of a genesis could put its own key on another member's accounts](bugs/the-drafter-could-swap-keys.md)
+- [The drafter's clock ranked recoveries](bugs/a-clock-ranked-recoveries.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
+- [The drill excused transfers that never got a receipt](bugs/a-drill-that-excused-too-much.md)
+- [The file `epochs` lagged behind votes](bugs/the-file-epochs-lagged-behind-votes.md)
+- [The first start misses further payers](bugs/the-first-start-misses-further-payers.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
+- [The founding accounts were fetched for each feed](bugs/founding-accounts-fetched-for-each-feed.md)
+- [The highest account was given out again](bugs/the-highest-account-was-given-out-again.md)
+- [The last earlier blocks waited for a payment](bugs/the-last-earlier-blocks-waited-for-a-payment.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
+- [The old binary erased new blocks](bugs/the-old-binary-erased-new-blocks.md)
+- [The roll call waited behind the receipt](bugs/the-roll-call-behind-the-receipt.md)
+- [The sample services paid joined files twice](bugs/the-samples-paid-joined-files-twice.md). *Superseded by [Paying exactly once, in one place](decisions/paying-exactly-once-in-one-place.md).*
+- [The samples after a fast clock](bugs/the-samples-after-a-fast-clock.md). *Superseded by [Paying exactly once, in one place](decisions/paying-exactly-once-in-one-place.md).*
+- [The samples failed after a wrong key was mended](bugs/the-samples-after-a-wrong-key.md). *Superseded by [Paying exactly once, in one place](decisions/paying-exactly-once-in-one-place.md).*
+- [The simulator forgot that a disk was vouched for](bugs/the-simulator-forgot-an-operators-word.md)
+- [The window on a full line shrank for good](bugs/a-window-that-shrank-for-good.md). *Superseded in part by [One controller for a narrow line](decisions/one-controller-for-a-narrow-line.md).*
+- [Three faults of a standstill](bugs/three-faults-of-a-standstill.md)
+- [Three tests that failed now and then](bugs/three-tests-that-failed-now-and-then.md)
+- [Two forks were executed by turns](bugs/two-forks-executed-by-turns.md)
+- [Two new keys at once](bugs/two-new-keys-at-once.md)
+- [Two payments in a row had the same time](bugs/two-blocks-at-one-time.md)
+- [Two rival files both paid if their only shared payer was out of names](bugs/rivals-that-share-a-payer-out-of-names.md)
+- [Two stalls at a pilot's end](bugs/two-stalls-at-a-pilots-end.md)
+- [Two tests of the clients that were eased](bugs/two-client-tests-that-were-eased.md)
+- [Under `raft`, the witnesses could all have missed a recovery](bugs/too-few-witnesses-under-raft.md). *Superseded by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
+- [Under a checkpoint from a given-up chain, payments got no receipts](bugs/a-checkpoint-from-a-given-up-chain.md)
+- [Undone blocks were shown on one liar's word](bugs/undone-blocks-shown-by-one-liar.md). *Superseded by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
+- [Waits outlast an outage](bugs/waits-outlast-an-outage.md)
+- [What the withheld votes left](bugs/what-the-withheld-votes-left.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
+- [Whole copies at a restart](bugs/whole-copies-at-a-restart.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
+- [Withdrawals deposed honest leaders](bugs/withdrawals-deposed-honest-leaders.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
+- [Without UDP, 1% loss let a quarter of the load through](bugs/tcp-on-a-lossy-line.md)
+- [Wrong clocks stopped payments after they were right again](bugs/clocks-that-stopped-payments.md)
+- [Zeroed bytes swallowed the lines of a file](bugs/zero-bytes-swallowed-lines.md)
+
+## Measurements
+
+- [Failures at the night's load](measurements/failures-at-the-nights-load.md)
+- [Power cuts and an hour of load, on version 0.3](measurements/faults-on-separate-machines.md)
+- [Processor time beside the consensus thread](measurements/work-beside-consensus.md)
+- [Runs with 199 to 1,000 validators](measurements/runs-with-199-and-1000.md)
+- [Ten times the load, on 49 validators](measurements/overload.md)
+- [The baseline](measurements/baseline.md)
+- [The figures of release 0.3.0](measurements/figures-of-0-3.md)
+- [The night on separate machines](measurements/the-night-on-separate-machines.md)
+- [The night under failures, and with large packets](measurements/the-night-under-failures.md)
+- [The night's roofline, and the way towards it](measurements/the-nights-roofline.md)
+- [The runs of 0.5.0](measurements/runs-of-0-5.md)
+- [The runs on separate machines for version 0.4](measurements/runs-of-0-4.md)
+- [Timing version 0.4 on one machine](measurements/timing-on-one-machine.md)
+- [What a return costs](measurements/what-a-return-costs.md)
+- [What an accept costs](measurements/what-an-accept-costs.md)
+- [What the fixes of 0.6.0 cost](measurements/what-the-fixes-cost.md)
+- [What version 3 costs a plain transfer](measurements/what-version-3-costs-a-plain-transfer.md)
+
+## Checks
+
+- [A payer's month](checks/a-payers-month.md)
+- [A reader of three fixes](checks/a-reader-of-three-fixes.md)
+- [A scripted year](checks/a-scripted-year.md)
+- [A second look at holds and deals](checks/a-second-look-at-holds-and-deals.md)
+- [A second reading of the fixes for wrong answers](checks/a-second-reading.md)
+- [A second reading of the trail, bare claims and the majority's summons](checks/reading-the-majoritys-summons.md)
+- [A second reading of version 3](checks/a-second-reading-of-version-3.md)
+- [A third reading, and the main job on a founded network](checks/a-third-reading.md)
+- [Checking the mends of version 3](checks/checking-the-mends-of-version-3.md)
+- [Checking the promises from outside](checks/checking-the-promises.md)
+- [Drilling version 3](checks/drilling-version-3.md)
+- [Refereeing manifests](checks/refereeing-manifests.md)
+- [Refereeing version 0.4](checks/refereeing-version-0-4.md)
+- [Testing overload and dealing](checks/testing-overload-and-dealing.md)
+- [The check of the promises on 052d5ac and e8c0a90](checks/the-ninth-check.md)
+- [The check of the promises on the final code of 0.5.0](checks/the-eighth-check.md)
+- [The check of the promises on the first version](checks/the-last-check.md)
+- [The check of the promises on version 0.2](checks/the-second-check.md)
+- [The check of the promises on version 0.3, repeated on the final code](checks/the-fourth-check.md)
+- [The check of the promises on version 0.3](checks/the-third-check.md)
+- [The check of the promises on version 0.4](checks/the-fifth-check.md)
+- [The check of the promises on version 0.5, on separate machines](checks/the-seventh-check.md)
+- [The check of the promises on version 0.5](checks/the-sixth-check.md)
+- [The eleventh check](checks/the-eleventh-check.md)
+- [The fifteenth check](checks/the-fifteenth-check.md)
+- [The fourteenth check](checks/the-fourteenth-check.md)
+- [The large drills on 0.6.0](checks/the-large-drills-on-0-6.md)
+- [The review of the whole](checks/design-review.md)
+- [The tenth check](checks/the-tenth-check.md)
+- [The thirteenth check](checks/the-thirteenth-check.md)
+- [The twelfth check](checks/the-twelfth-check.md)
+- [The wrong answers of 0.4.0, tried again](checks/the-wrong-answers-of-0-4.md)
+- [Trying rolling upgrades and observers as an operator](checks/trying-upgrades-and-observers.md)
+- [Trying the new snapshots, downloads and log](checks/trying-snapshots-and-downloads.md)
+- [Trying the read path](checks/trying-the-read-path.md)
+- [Trying to make the adapter pay twice](checks/adapter-trial.md)
+- [Trying to pay twice](checks/trying-to-pay-twice.md)
+- [Ways left to pay twice](checks/ways-left-to-pay-twice.md)
+- [What the first liars broke](checks/facing-liars.md)
+- [What the large drills found](checks/what-the-large-drills-found.md)
