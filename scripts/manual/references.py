@@ -9,15 +9,20 @@ import os
 import re
 import subprocess
 import sys
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-# An option that this many commands describe in the same words is listed once.
-COMMON_FROM = 8
-# Arguments and `--key` mean different things to different commands.
-SHAREABLE = re.compile("`--(?!key )")
+# A group has the options that its two commands describe in the same words, less those of earlier groups.
+GROUPS = {
+    "CLIENT": ("status", "balance"),
+    "PAYMENT": ("transfer", "redeem"),
+    "SIGNER": ("account freeze", "switch approve"),
+    "ORDER": ("account freeze", "member post"),
+    "CSV": ("submit", "genesis sign"),
+    "LISTEN": ("init", "member join"),
+}
 Row = Sequence[str]
 
 
@@ -25,9 +30,13 @@ def source(path: str) -> str:
     return (ROOT / "crates" / path).read_text()
 
 
+def escaped(cell: str) -> str:
+    return cell.replace("|", r"\|")
+
+
 def table(header: Row, rows: Iterable[Row]) -> str:
-    lines = [header, ["---"] * len(header), *rows]
-    return "\n".join("| " + " | ".join(cell.replace("|", r"\|") for cell in line) + " |" for line in lines)
+    top, *rest = (f"| {' | '.join(map(escaped, row))} |" for row in [header, *rows])
+    return "\n".join([top, "|---" * len(header) + "|", *rest])
 
 
 def members(path: str, item: str) -> Iterator[tuple[str, str, str]]:
@@ -55,31 +64,50 @@ def helps(*command: str) -> Iterator[tuple[Row, str, str, list[Row]]]:
     purpose, usage, rest = re.fullmatch(r"(.*?)\s*Usage: (.*?)\n\n(.*)", text, re.DOTALL).groups()
     rest = re.sub(r"\n {10,}", "  ", rest)
     found = re.findall(r"^ +((?:--|<|\[)\S+(?: \S+)?) *(.*)", rest, re.MULTILINE)
-    options = [(f"`{name}`", meaning.replace("=]", "]")) for name, meaning in found if meaning]
+    options = [(f"`{name}`", text.replace("=]", "]")) for name, text in found if text and name != "--json"]
     yield command, purpose, re.sub(r"\n +", "\n", usage), options
     for name in re.findall(r"^  ([a-z][\w-]*)", rest, re.MULTILINE):
         if name != "help":
             yield from helps(*command, name)
 
 
+def option_groups(options_of: dict[str, list[Row]]) -> dict[str, list[Row]]:
+    groups: dict[str, list[Row]] = {}
+    for name, (one, other) in GROUPS.items():
+        shared = set(options_of[other]).difference(*groups.values())
+        groups[name] = [option for option in options_of[one] if option in shared]
+        if not groups[name]:
+            sys.exit(f"`{one}` and `{other}` no longer share the options of the group {name}")
+    return groups
+
+
 def commands() -> Iterator[str]:
     _, *every = helps()
-    counts = Counter(option for *_, options in every for option in options)
-    common = [
-        option for option, count in counts.items() if count >= COMMON_FROM and SHAREABLE.match(option[0])
-    ]
+    groups = option_groups({" ".join(words): options for words, *_, options in every})
     yield "# Commands"
-    yield "`switchyard COMMAND --help` prints the same text. [Errors](errors.md) lists the exit statuses."
-    tops = [(f"[`{words[0]}`](#{words[0]})", purpose) for words, purpose, *_ in every if len(words) == 1]
-    yield table(["Command", "Purpose"], tops)
-    yield "## Common options"
-    yield table(["Option", "Meaning"], common)
+    yield ", ".join(f"[`{words[0]}`](#{words[0]})" for words, *_ in every if len(words) == 1)
+    yield (
+        "`switchyard COMMAND --help` prints the same text. With `--json`, any command prints one JSON object "
+        "on standard output, for errors too. [Errors](errors.md) lists the exit statuses."
+    )
+    yield "## Shared options"
+    yield "A command takes all the options of each group that its usage names."
+    for name, group in groups.items():
+        yield table([f"`[{name}]`", "Meaning"], group)
+    described: set[tuple[str, Row]] = set()
     for words, purpose, usage, options in every:
-        yield f"{'#' * (len(words) + 1)} {' '.join(words)}\n\n{purpose}.\n\n```text\n{usage}\n```"
-        if own := [option for option in options if option not in common]:
-            yield table(["Option", "Meaning"], own)
-        shared = (re.sub(" .*`", "`", option[0]) for option in options if option in common)
-        yield f"[Common options](#common-options): {', '.join(shared)}."
+        yield f"{'#' * (len(words) + 1)} {' '.join(words)}\n\n{purpose}."
+        if not options:
+            continue
+        taken = [name for name, group in groups.items() if set(group) <= set(options)]
+        usage = " ".join([usage.splitlines()[0].replace(" [OPTIONS]", ""), *(f"[{name}]" for name in taken)])
+        yield f"```text\n{usage.replace(' --net <DIR>', '') if 'CLIENT' in taken else usage}\n```"
+        own = [option for option in options if not any(option in groups[name] for name in taken)]
+        if new := [option for option in own if (words[0], option) not in described]:
+            yield table(["Option", "Meaning"], new)
+        if repeated := [option[0] for option in own if option not in new]:
+            yield f"As above: {', '.join(repeated)}."
+        described |= {(words[0], option) for option in own}
 
 
 def settings() -> Iterator[str]:

@@ -9,7 +9,7 @@ use crate::options::NetOptions;
 use crate::report::Report;
 use crate::user::destination::Destination;
 
-/// Save the validators' present keys, so that keys which have been replaced, and an old pilot's, prove nothing
+/// Save the validators' present keys, so that replaced keys, and those of a past raft epoch, prove nothing
 #[derive(clap::Args)]
 pub struct Args {
     /// Commands and clients use it once it is checkpoint.json in their --net folder, and `verify` takes it as

@@ -14,7 +14,7 @@ use crate::user::document::Document;
 /// A validator that is slower than this is left out of an export.
 const STATUS_WAIT_MAX: std::time::Duration = std::time::Duration::from_secs(3);
 
-/// Export and check proof that a validator signed two conflicting statements
+/// Export and check proof that a validator signed two conflicting votes
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]

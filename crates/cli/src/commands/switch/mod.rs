@@ -10,7 +10,7 @@ use crate::failure::Failure;
 use crate::report::Report;
 use crate::user::motion_file::{ApproveArgs, MotionFile};
 
-/// Change the agreement protocol, by a motion that members approve
+/// Change the consensus protocol, by a motion that members approve
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
