@@ -121,7 +121,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The archive](decisions/the-archive.md)
 - [The backstop](decisions/the-backstop.md)
 - [The bytes of version 3](decisions/the-bytes-of-version-3.md)
-- [The limit on a full line noticed a flood late, and outlasted a dip](decisions/a-window-for-a-full-line.md). *Superseded in part by [One controller for a narrow line](decisions/one-controller-for-a-narrow-line.md).*
+- [The limit on a full line noticed a flood late, and outlasted a dip](decisions/a-window-for-a-full-line.md)
 - [The pace follows queueing](decisions/pacing.md)
 - [The panel](decisions/the-panel.md)
 - [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md)
@@ -216,7 +216,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A resend between busy processors](bugs/a-resend-between-busy-processors.md)
 - [A reused name stopped the inquiry](bugs/a-reused-name-stopped-the-inquiry.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [A right key was called `unauthorised`](bugs/refused-by-a-proposed-key.md)
-- [A router's queue hid the backlog](bugs/a-queue-in-the-router.md). *Superseded in part by [One controller for a narrow line](decisions/one-controller-for-a-narrow-line.md).*
+- [A router's queue hid the backlog](bugs/a-queue-in-the-router.md)
 - [A running client after a recovery that undid keys](bugs/a-running-client-after-undone-keys.md)
 - [A scrub that started over](bugs/a-scrub-that-started-over.md)
 - [A second recovery took the chain that the first gave up](bugs/a-second-recovery-took-the-given-up-chain.md). *Superseded in part by [Recoveries without dates](decisions/recoveries-without-dates.md).*
@@ -272,7 +272,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Losing a quarter of the datagrams stopped the chain](bugs/a-quarter-of-datagrams-lost.md)
 - [Mending from a given-up chain](bugs/mending-from-a-given-up-chain.md)
 - [Names that outlived their chain](bugs/names-that-outlived-their-chain.md)
-- [Narrow lines stopped all commits](bugs/narrow-lines.md). *Superseded in part by [One controller for a narrow line](decisions/one-controller-for-a-narrow-line.md).*
+- [Narrow lines stopped all commits](bugs/narrow-lines.md)
 - [New disks at a switch out of raft](bugs/new-disks-at-a-switch-out-of-raft.md)
 - [New disks never fetched the history after a damaged segment of its only holder](bugs/new-disks-stopped-at-a-survivors-hole.md)
 - [No alert for a switch without a spare voter](bugs/no-alert-for-a-switch-without-a-spare-voter.md)
@@ -289,7 +289,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [One lone seal kept an idle network from answering reads](bugs/a-lone-seal-held-up-reads.md)
 - [One slow clock dated a decision](bugs/one-slow-clock-dates-a-decision.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
 - [Orders that were signed offline at one moment shared their ids](bugs/offline-orders-shared-an-id.md)
-- [Outages and other senders' queues passed for a narrow line](bugs/a-queue-that-was-not-ours.md). *Superseded in part by [One controller for a narrow line](decisions/one-controller-for-a-narrow-line.md).*
+- [Outages and other senders' queues passed for a narrow line](bugs/a-queue-that-was-not-ours.md)
 - [Python and another cut of an old list](bugs/python-and-another-cut-of-an-old-list.md). *Superseded by [Python as a binding of the Rust client](decisions/python-as-a-binding.md).*
 - [Python's client could not connect after the main thread had returned](bugs/python-after-the-main-thread.md). *Superseded by [Python as a binding of the Rust client](decisions/python-as-a-binding.md).*
 - [Python's client hung in a second event loop](bugs/python-in-a-second-event-loop.md). *Superseded by [Python as a binding of the Rust client](decisions/python-as-a-binding.md).*
@@ -318,7 +318,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The samples after a fast clock](bugs/the-samples-after-a-fast-clock.md). *Superseded by [Paying exactly once, in one place](decisions/paying-exactly-once-in-one-place.md).*
 - [The samples failed after a wrong key was mended](bugs/the-samples-after-a-wrong-key.md). *Superseded by [Paying exactly once, in one place](decisions/paying-exactly-once-in-one-place.md).*
 - [The simulator forgot that a disk was vouched for](bugs/the-simulator-forgot-an-operators-word.md)
-- [The window on a full line shrank for good](bugs/a-window-that-shrank-for-good.md). *Superseded in part by [One controller for a narrow line](decisions/one-controller-for-a-narrow-line.md).*
+- [The window on a full line shrank for good](bugs/a-window-that-shrank-for-good.md)
 - [Three faults of a standstill](bugs/three-faults-of-a-standstill.md)
 - [Three tests that failed now and then](bugs/three-tests-that-failed-now-and-then.md)
 - [Two forks were executed by turns](bugs/two-forks-executed-by-turns.md)

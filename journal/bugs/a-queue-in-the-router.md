@@ -1,7 +1,5 @@
 # A router's queue hid the backlog
 
-> Superseded in part by [One controller for a narrow line](../decisions/one-controller-for-a-narrow-line.md).
-
 **Found by** a model that tested [the limit's new evidence](a-queue-that-was-not-ours.md). Seven validators behind 2 Mbit/s and a router's queue of 1 s were offered 10,000 transfers a second.
 They settled 3,400, and nothing at all for 6 to 7 s at a time.
 

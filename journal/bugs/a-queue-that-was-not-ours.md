@@ -1,7 +1,5 @@
 # Outages and other senders' queues passed for a narrow line
 
-> Superseded in part by [One controller for a narrow line](../decisions/one-controller-for-a-narrow-line.md).
-
 **Found by** a model that tested [the fix for narrow lines](narrow-lines.md). After an outage of 0.7 s a validator served a tenth of its load for 12 s, and with one every 6 s, for good.
 An upload on the same uplink left half of the load unanswered.
 

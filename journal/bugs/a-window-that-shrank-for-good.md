@@ -1,7 +1,5 @@
 # The window on a full line shrank for good
 
-> Superseded in part by [One controller for a narrow line](../decisions/one-controller-for-a-narrow-line.md).
-
 **Found by** a model that tested [the window](../decisions/a-window-for-a-full-line.md), which caused it. After one dip or outage on a long path, a validator took less and less load,
 although its line had no limit any more. A round trip that grew by 250 ms limited it for 18 s.
 

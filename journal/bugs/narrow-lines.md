@@ -1,7 +1,5 @@
 # Narrow lines stopped all commits
 
-> Superseded in part by [One controller for a narrow line](../decisions/one-controller-for-a-narrow-line.md).
-
 **Found by** a model that put seven validators behind 4 Mbit/s and offered 2,000 transfers a second. Nothing settled for 20 s and more, with two changes of view a second.
 
 **Cause.** Nothing in the engine knew that the line was full. We counted one validator's frames by kind. Its line carried 500 KB a second.

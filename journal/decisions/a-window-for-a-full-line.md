@@ -1,7 +1,5 @@
 # The limit on a full line noticed a flood late, and outlasted a dip
 
-> Superseded in part by [One controller for a narrow line](one-controller-for-a-narrow-line.md).
-
 **Found by** a model that tested [the last limit](../bugs/a-queue-in-the-router.md), and by the one that wrote it. It showed in four ways.
 
 - Overload at 1 Mbit/s stopped all payments for up to 20 s.
