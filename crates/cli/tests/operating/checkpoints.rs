@@ -1,4 +1,4 @@
-use switchyard_client::{Client, Holder, Network, Options};
+use switchyard_client::{Client, Error, Holder, Network, Options};
 use switchyard_types::{AccountId, Height, Scope, ValidatorId};
 
 use crate::fixture::*;
@@ -120,6 +120,11 @@ fn a_payment_from_before_the_upgrade_and_the_checkpoint_is_found_on_the_word_of_
     folder.run(&format!("{VERIFY} saved")).fails(1, "older keys");
     folder.run(&format!("block {height}")).fails(1, "older keys");
     folder.run("receipt --renew saved").fails(1, "older keys");
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
+        let answer = client.movements(Holder::Account(payer), height..=height, |_| {}).await;
+        assert!(matches!(answer, Err(Error::Pruned { .. })), "{answer:?}");
+    });
 
     // Validator 0 sits at every address, so the client has it carry nothing. All run, so only the second word is lacking.
     let mut network = Network::load(&folder.path("")).unwrap();

@@ -79,6 +79,7 @@ fn a_receipt_checks_offline_and_no_edit_of_it_does() {
 
     let mut file: Value = serde_json::from_str(&folder.read("receipt.json")).unwrap();
     let genuine = hex::decode(file["receipt"].as_str().unwrap()).unwrap();
+    let mut unchecked = Vec::new();
     for place in (0..genuine.len()).step_by(11) {
         let mut edited = genuine.clone();
         edited[place] ^= 1;
@@ -89,7 +90,9 @@ fn a_receipt_checks_offline_and_no_edit_of_it_does() {
         file["receipt"] = hex::encode(edited).into();
         folder.write("edited.json", &file.to_string());
         folder.run("verify --genesis genesis.json edited.json").fails(exit, words);
+        unchecked.extend(is_newer.then_some(place));
     }
+    assert!(unchecked.len() <= 3, "few bytes name a variant, and yet these are excused: {unchecked:?}");
 }
 
 #[test]

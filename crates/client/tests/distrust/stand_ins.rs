@@ -140,6 +140,22 @@ async fn a_flood_of_reads_shrinks_while_every_validator_sounds_late_but_not_for_
     }
 }
 
+/// A known issue.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "reads spill over")]
+async fn a_flood_of_reads_that_a_validator_has_no_room_for_spills_over_only_in_part_until_it_has_waited() {
+    tick_while_idle();
+    let (net, [client, _]) = busy_member().await;
+    let client = client.starting_at(ValidatorId(0)).unwrap().with_timeout(Duration::from_secs(1));
+    net.set(0, Refuses(Cause::Busy));
+    let ids = [AccountId(0); 500];
+    let reads = join_all((0..200).map(|_| client.latest_accounts(&ids))).await;
+    let served = reads.iter().filter(|read| read.is_ok()).count();
+    assert!((20..60).contains(&served), "{served} reads spill over");
+    let patient = client.with_timeout(Duration::from_secs(5));
+    assert!(join_all((0..200).map(|_| patient.latest_accounts(&ids))).await.iter().all(Result::is_ok));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_client_that_has_stalled_does_not_take_that_for_its_validators_fault() {
     tick_while_idle();

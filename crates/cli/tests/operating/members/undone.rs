@@ -109,6 +109,11 @@ fn empty_disks_copy_a_leavers_backup_only_once_a_member_has_restored_it() {
 }
 
 #[test]
+fn two_empty_disks_go_back_to_the_backups_of_a_member_and_a_leaver() {
+    undo_two_changes(|net| wipe(net, &[1, 2]));
+}
+
+#[test]
 fn undoing_changes_takes_a_quorum_of_every_set_and_retires_the_newcomers_number() {
     let net = &mut undo_two_changes(|_| ());
     admit(net, 5);

@@ -57,6 +57,9 @@ impl Core {
         let is_ahead = message.epoch().unwrap_or(self.peers[from].position.epoch) > own.epoch;
         if !(is_ahead && matches!(flaw, Unsound::Stranger { .. })) {
             self.peers.convict(self.now, from, &flaw);
+        } else if self.is_early(message) {
+            // It is judged again once its epoch's members are known.
+            self.keep_early(from, message.clone(), bytes);
         }
         false
     }
@@ -68,14 +71,16 @@ impl Core {
             Message::Note { mark, .. } => self.peers.take_mark(from, *mark),
             _ => {}
         }
-        match &message {
-            Message::Vote { epoch, .. } | Message::Note { epoch, .. } | Message::Quorum { epoch, .. }
-                if *epoch == self.epoch_number().next() =>
-            {
-                self.keep_early(from, message, bytes);
-            }
-            _ => self.on_message(from, message),
+        if self.is_early(&message) {
+            self.keep_early(from, message, bytes)
+        } else {
+            self.on_message(from, message)
         }
+    }
+
+    fn is_early(&self, message: &Message) -> bool {
+        matches!(message, Message::Vote { .. } | Message::Note { .. } | Message::Quorum { .. })
+            && message.epoch() == Some(self.epoch_number().next())
     }
 
     fn on_message(&mut self, from: ValidatorId, message: Message) {

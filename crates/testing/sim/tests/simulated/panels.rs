@@ -179,7 +179,23 @@ fn slow_machines_do_not_lead_and_hold_up_no_panel() {
         let usual = starve(cluster, &[], payer, seconds(1));
         starve(cluster, &slow, payer, seconds(6));
         assert!(!slow.contains(&cluster.status(payer).unwrap().leader.unwrap().index()), "{cluster}");
-        assert!(starve(cluster, &slow, payer, seconds(2)) <= usual + 1, "{cluster}");
+        let most = starve(cluster, &slow, payer, seconds(2));
+        assert!(most <= usual, "{most} payments were open, and not {usual}\n{cluster}");
+        cluster.serve(&cluster.everyone(), seconds(1), PROMPTLY);
+    });
+}
+
+/// A known issue. Unseating them costs more than it gains (journal/checks/replaced-fault-tests.md).
+#[test]
+#[should_panic(expected = "a slow machine is in office")]
+fn slow_machines_neither_lead_nor_sit_on_the_panel() {
+    with_a_panel("panel", |cluster, members| {
+        let slow = [cluster.leader().unwrap(), members[0], members[1]];
+        let payer = cluster.others(&slow)[0];
+        starve(cluster, &slow, payer, seconds(6));
+        let status = cluster.status(payer).unwrap();
+        let mut in_office = status.leader.into_iter().chain(status.panel.into_iter().flatten());
+        assert!(in_office.all(|validator| !slow.contains(&validator.index())), "a slow machine is in office");
         cluster.serve(&cluster.everyone(), seconds(1), PROMPTLY);
     });
 }

@@ -71,6 +71,34 @@ fn a_stranger_in_any_message_or_a_message_beyond_its_lane_convicts_its_sender() 
     });
 }
 
+/// Validator 3 sends validator 0 a prepare of the next epoch, whose panel has a validator that does not exist.
+fn name_a_stranger_ahead(cluster: &mut Cluster) {
+    let (epoch, seal) = (cluster.epoch().config.number.next(), last_seal(cluster));
+    let claim = Claim::Panel((0..=4).map(id).collect());
+    let message = vote(cluster, 3, epoch, Statement { slot: Slot { kind: 1, ..seal.slot }, claim, ..seal });
+    cluster.inject_bytes(3, id(0), message.encode());
+    cluster.run_for(millis(100));
+}
+
+#[test]
+fn a_stranger_in_a_vote_of_the_next_epoch_convicts_its_sender_once_that_epoch_begins() {
+    run(Setup::new("panel", 4), |cluster| {
+        name_a_stranger_ahead(cluster);
+        switch(cluster, "pbft", &[0, 1, 2]);
+        cluster.expect("the liar is convicted", SOON, |cluster| offences(cluster, 0, 3) == 1);
+    });
+}
+
+/// A known issue. An honest peer that has seen an admission first sends the same.
+#[test]
+#[should_panic(expected = "the liar is not convicted")]
+fn a_stranger_in_a_vote_of_a_later_epoch_convicts_its_sender_at_once() {
+    run(Setup::new("panel", 4), |cluster| {
+        name_a_stranger_ahead(cluster);
+        assert_eq!(offences(cluster, 0, 3), 1, "the liar is not convicted");
+    });
+}
+
 /// The lead is taken from each liar at once, so every lie has a network of its own.
 #[test]
 fn no_field_that_a_leader_changes_and_signs_again_stops_a_validator_or_the_chain() {
