@@ -61,12 +61,10 @@ impl Index {
         member: ValidatorId,
     ) -> Result<(Self, IndexWriter), FileError> {
         let (path, owner) = (data.join("index.db"), format!("member {member} of network {network}"));
-        let tables = format!(
-            "{TABLES}; INSERT INTO span SELECT '{owner}', 0, 0, NULL WHERE NOT EXISTS (SELECT * FROM span)"
-        );
-        let writer = database::open(&path, SETTINGS, &tables)?;
+        let writer = database::open(&path, SETTINGS, TABLES)?;
         let found: String = writer
-            .query_row("SELECT owner FROM span", [], |row| row.get(0))
+            .execute("INSERT INTO span SELECT ?, 0, 0, NULL WHERE NOT EXISTS (SELECT * FROM span)", [&owner])
+            .and_then(|_| writer.query_row("SELECT owner FROM span", [], |row| row.get(0)))
             .map_err(database::damaged(&path))?;
         if found != owner {
             return Err(FileError::new(data, format!("it belongs to {found}, so give another --dir")));

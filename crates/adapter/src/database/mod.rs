@@ -1,6 +1,9 @@
 //! What the adapter's SQLite files share. Each has one writer, so that a slow commit of one holds up no other.
 
-mod stamp;
+mod custody;
+mod seal;
+#[cfg(test)]
+mod tests;
 
 use std::fs::{DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
@@ -9,14 +12,14 @@ use std::sync::mpsc;
 
 use borsh::BorshDeserialize;
 use parking_lot::Mutex;
+use rusqlite::config::DbConfig;
 use rusqlite::types::Type;
-use rusqlite::{Connection, OpenFlags, Row};
+use rusqlite::{Connection, OpenFlags, Row, Transaction};
 use switchyard_client::FileError;
 
-pub use self::stamp::commit;
-
 const FORMAT: u32 = 1;
-const LOG_PAGES_USUAL: u32 = 1_000;
+const TORN: &str = "a part of it, or its -wal file, is damaged or from another time. Restore another backup into an empty \
+    folder, or remove both files: nothing is paid twice";
 /// So many items share one commit at most, which bounds the wait of the first.
 const GROUP_ITEMS_MAX: usize = 2_000;
 
@@ -29,32 +32,41 @@ pub fn lock_folder(folder: &Path) -> Result<(PathBuf, File), FileError> {
     Ok((data, lock))
 }
 
-/// Opens the file's one writer with these `settings`, and runs the statements that make its `tables`.
+/// Opens the file's one writer with these `settings`, and runs the statements that make its empty `tables`.
 pub fn open(path: &Path, settings: &str, tables: &str) -> Result<Connection, FileError> {
-    if !stamp::fits_its_log(path).map_err(|error| FileError::new(path, error))? {
-        return Err(FileError::new(
-            path,
-            "the -wal file beside it is from another time. Restore a backup into an empty folder",
-        ));
-    }
+    let is_own = custody::is_unbroken(path);
     let mut connection = Connection::open(path).map_err(damaged(path))?;
+    // Closing would otherwise write a log that has been refused into a file that may be good.
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).map_err(damaged(path))?;
+    connection.execute_batch(settings).map_err(damaged(path))?;
     let format: u32 =
         connection.query_row("PRAGMA user_version", [], |row| row.get(0)).map_err(damaged(path))?;
     if format > FORMAT {
         return Err(FileError::new(path, "a later release has written this database"));
     }
-    set_up(&mut connection, settings, tables).map_err(damaged(path))?;
+    if !is_own && !seal::is_intact(&connection).map_err(damaged(path))? {
+        return Err(FileError::new(path, TORN));
+    }
+    set_up(&mut connection, tables).map_err(damaged(path))?;
     Ok(connection)
 }
 
-fn set_up(connection: &mut Connection, settings: &str, tables: &str) -> rusqlite::Result<()> {
-    // A checkpoint between the next two commits would begin the log with a random stamp.
-    connection.execute_batch("PRAGMA journal_mode = WAL; PRAGMA wal_autocheckpoint = 0")?;
+fn set_up(connection: &mut Connection, tables: &str) -> rusqlite::Result<()> {
+    connection.execute_batch("PRAGMA journal_mode = WAL; PRAGMA temp_store = MEMORY")?;
     let transaction = connection.transaction()?;
     transaction.execute_batch(&format!("{tables}; PRAGMA user_version = {FORMAT}"))?;
-    commit(transaction)?;
-    stamp::begin_run(connection)?;
-    connection.execute_batch(&format!("PRAGMA wal_autocheckpoint = {LOG_PAGES_USUAL}; {settings}"))
+    seal::keep(&transaction)?;
+    commit(transaction)
+}
+
+/// Commits, and notes that this adapter was the last to write the files.
+pub fn commit(transaction: Transaction) -> rusqlite::Result<()> {
+    let path = transaction.path().map(PathBuf::from);
+    transaction.commit()?;
+    if let Some(path) = path {
+        custody::note(&path).ok();
+    }
+    Ok(())
 }
 
 pub fn damaged(path: &Path) -> impl Fn(rusqlite::Error) -> FileError {

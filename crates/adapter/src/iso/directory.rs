@@ -1,6 +1,6 @@
 //! The file `directory.toml`, which gives each bank's accounts and adapter.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -66,6 +66,10 @@ impl Directory {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    pub fn accounts(&self) -> BTreeSet<AccountId> {
+        self.0.values().flat_map(|bank| bank.accounts.values().copied()).collect()
     }
 
     /// A branch that is not listed counts as its head office.

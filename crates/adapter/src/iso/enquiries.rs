@@ -1,5 +1,6 @@
 //! The messages that mention an earlier payment: a pacs.028 of either party, and the payee's pacs.002.
 
+use futures_util::future::try_join_all;
 use switchyard_client::HoldAnswer;
 use switchyard_types::{AccountId, Transfer};
 
@@ -92,7 +93,10 @@ impl Adapter {
         // A bank in the middle of a chain gets and sends the same UETR, and must not take the one for the other.
         let may_be_sent = is_return || payers.is_empty() || self.any_own(caller, &payers).await?.is_some();
         let missing = match may_be_sent {
-            true => match self.payment(caller, key).await {
+            true => match self
+                .payment(caller, key, &self.possible_payers(caller, &payers, is_return).await?)
+                .await
+            {
                 Err(problem) if problem.kind == Kind::NotFound => problem,
                 sent => return sent,
             },
@@ -114,6 +118,19 @@ impl Adapter {
             "you have sent no such payment, but one has come to you. To ask about that, name its payer in InstgAgt"
         );
         self.index.complete(came)
+    }
+
+    /// The caller's accounts from which a message may have paid. An enquiry about a return may have `named` either bank.
+    async fn possible_payers(
+        &self,
+        caller: &Caller,
+        named: &[AccountId],
+        is_return: bool,
+    ) -> Result<Vec<AccountId>> {
+        let mut listed = self.iso.directory.accounts();
+        listed.retain(|account| is_return || named.is_empty() || named.contains(account));
+        let found = try_join_all(listed.iter().map(|account| self.find_own(caller, *account))).await?;
+        Ok(listed.into_iter().zip(found).filter_map(|(account, own)| own.map(|_| account)).collect())
     }
 
     /// None unless the directory has such a `bank`.

@@ -5,13 +5,13 @@ use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use switchyard_types::limits::HOLD_LIFE_MAX;
 use switchyard_types::{AccountId, Line, Operation, Transfer};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::books::payment as books;
 use crate::caller::Caller;
-use crate::http::{Error, Json, Path, Shared};
+use crate::http::{Error, Json, Path, Query, Shared};
 use crate::money::Unit;
-use crate::problem::{Result, require};
+use crate::problem::{Kind, Result, require};
 use crate::tag::Tag;
 use crate::time;
 
@@ -171,12 +171,20 @@ pub async fn pay(
     Ok((if is_rejected { StatusCode::UNPROCESSABLE_ENTITY } else { StatusCode::OK }, Json(payment)))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Payer {
+    /// The account from which you paid. Without it, the adapter can find a payment, but cannot rule one out.
+    from: Option<u32>,
+}
+
 /// Look a payment up by its key.
 #[utoipa::path(get, path = "/v1/payments/{key}", tag = "payments",
-    params(("key" = String, Path, description = "The key under which you paid")),
+    params(("key" = String, Path, description = "The key under which you paid"), Payer),
     responses(
         (status = 200, description = "The payment, whatever its status is", body = Payment),
-        (status = 404, description = "There is none in the last five days, and none is on its way", body = Error),
+        (status = 404, description = "There is none in the last five days, and none is on its way from that account", body = Error),
         (status = "default", description = "No result", body = Error),
     ),
 )]
@@ -184,8 +192,19 @@ pub async fn get_payment(
     State(adapter): Shared,
     caller: Caller,
     Path(key): Path<String>,
+    Query(Payer { from }): Query<Payer>,
 ) -> Result<Json<Payment>> {
-    let payment = adapter.in_time(adapter.payment(&caller, Tag::of_key(&key)?)).await?;
+    let key = Tag::of_key(&key)?;
+    let find = async {
+        let Some(from) = from.map(AccountId) else {
+            let advice = "no payment has this key yet. To learn whether one is on its way, add ?from=ACCOUNT";
+            let found = adapter.read_fresh(|index| index.payment(&caller, key)).await?;
+            return found.ok_or_else(|| Kind::Incomplete.because(advice));
+        };
+        adapter.own(&caller, from).await?;
+        adapter.payment(&caller, key, &[from]).await
+    };
+    let payment = adapter.in_time(find).await?;
     let unit = adapter.unit(adapter.own(&caller, payment.first.line.transfer.from).await?.currency).await?;
     Ok(Json(Payment::of(payment, unit, true)))
 }

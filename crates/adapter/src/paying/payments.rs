@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use switchyard_client::Confirmation;
+use switchyard_client::{Confirmation, Proofs};
 use switchyard_types::limits::REFERENCE_BYTES_MAX;
 use switchyard_types::*;
 
@@ -58,7 +58,7 @@ impl Adapter {
                 claims.push(self.claims.take(Subject::ReturnsOf(original)).await?);
                 match self.require_returnable(original, &line.transfer, unit).await {
                     // A successor may have made this very return.
-                    Err(_) if !self.lasts(&tenure, None).await? => continue,
+                    Err(_) if !self.lasts(&tenure, Some(signing_key)).await? => continue,
                     verdict => verdict?,
                 }
             }
@@ -113,20 +113,37 @@ impl Adapter {
         Ok(())
     }
 
-    /// The caller's payment under `key`. It is not found only if none is on its way either, from any adapter.
-    pub async fn payment(&self, caller: &Caller, key: Tag) -> Result<Payment> {
+    /// The caller's payment under `key`. It is not found only if no adapter has one under way from any of `payers`.
+    pub async fn payment(&self, caller: &Caller, key: Tag, payers: &[AccountId]) -> Result<Payment> {
         loop {
             drop(self.claims.take(Subject::Key(key)).await?);
-            let tenure = self.tenure().await;
+            let is_alone = match self.index.payment(caller, key)? {
+                Some(_) => Ok(false),
+                None => self.pays_alone_from(payers).await,
+            };
             if let Some(payment) = self.read_fresh(|index| index.payment(caller, key)).await? {
                 return Ok(payment);
             }
             require!(
-                !self.lasts(&*tenure?, None).await?,
+                !is_alone?,
                 NotFound,
                 "no payment of the last {HISTORY_DAYS} days has this key or UETR, and none is on its way"
             );
         }
+    }
+
+    /// Proves that each account has a key whose fence shuts out all other adapters. False if the tenure has ended.
+    async fn pays_alone_from(&self, payers: &[AccountId]) -> Result<bool> {
+        let tenure = self.tenure().await?;
+        for id in payers {
+            let (_, account) = Box::pin(self.client.latest_account(*id, Proofs::Checked)).await?;
+            let key = self.keys.find(&account.key).filter(|key| tenure.terms(*key).is_some());
+            require!(key.is_some(), WrongKey, "only an adapter with the key of account {id} can tell");
+            if !self.lasts(&tenure, key).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 }
 

@@ -83,7 +83,8 @@ impl Adapter {
         }
     }
 
-    /// Whether `tenure` lasts now, by a proof of the fence of `key`. Any one will do, since a successor has raised them all.
+    /// Whether `tenure` lasts now, by a proof of the fence of `key`. Without a `key` it looks at any one, and may miss
+    /// a successor that has only some of them.
     pub async fn lasts(&self, tenure: &Tenure, key: Option<KeyNumber>) -> Result<bool> {
         let number = key.or(tenure.fences.keys().next().copied()).expect("a tenure has a key");
         let key = self.keys.get(number);

@@ -42,7 +42,7 @@ fn an_adapter_forgets_what_a_loss_has_undone_and_pays_it_once_more() {
         assert_eq!(waiting.join().unwrap()["repeat"], false);
     });
     for ((adapter, from), cursor) in [(running, 2), (start(&doomed, 3), 3)].into_iter().zip(cursors) {
-        adapter.get("/v1/payments/undone").fails(404, "not_found");
+        adapter.get(&format!("/v1/payments/undone?from={from}")).fails(404, "not_found");
         let given_up = adapter.get(&format!("/v1/feed?after={cursor}"));
         given_up.fails(409, "given_up");
         for (key, repeat) in [("kept", true), ("undone", false), ("undone", true), ("in-flight", from == 2)] {

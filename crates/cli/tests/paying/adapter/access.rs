@@ -60,7 +60,7 @@ fn a_caller_reaches_only_its_own_accounts_and_a_web_page_none() {
 
     let paid = x.pay("k", &order(40, 3, "1")).json(200);
     y.pay("k", &order(40, 3, "1")).fails(403, "forbidden");
-    y.get("/v1/payments/k").fails(404, "not_found");
+    y.get("/v1/payments/k?from=900").fails(404, "not_found");
     y.get(&format!("/v1/receipts/{}/{}", paid["height"], paid["index"])).fails(404, "not_found");
     for path in [
         "/v1/accounts/40",

@@ -62,12 +62,13 @@ impl Scene {
                 0 => with(order(0, 1, "0.01"), "returns", "8a562c67-ca16-48ba-b074-65581be6f011"),
                 rest => order(rest as u32 / 2 * 8, 1, "0.01"),
             };
+            let look_up = format!("{key}?from={}", order["from"]);
             let (order, story) =
                 (with(order, "reference", &*key).to_string(), stories.entry(key.clone()).or_default());
-            let mut request = ("PUT", &*order);
+            let mut request = ("PUT", &key, &*order);
             while !story.is_unpaid {
                 assert!(Instant::now() < deadline, "{key} gets no answer");
-                match self.call(random, request.0, &key, request.1) {
+                match self.call(random, request.0, request.1, request.2) {
                     Some(reply) if reply.status == 200 => {
                         self.new_payments.fetch_add(story.settled.is_empty().into(), Relaxed);
                         story.settled.push(reply.json(200));
@@ -76,7 +77,7 @@ impl Scene {
                     Some(reply) if request.0 == "GET" => reply.fails(404, "not_found"),
                     Some(reply) => reply.fails(409, "exceeds_original"),
                     None => {
-                        request = if random.random() { ("GET", "") } else { ("PUT", &order) };
+                        request = if random.random() { ("GET", &look_up, "") } else { ("PUT", &key, &order) };
                         continue;
                     }
                 }
@@ -123,7 +124,7 @@ impl Scene {
             }
             let rival = start(dir);
             self.serve(&[&adapter, &rival], 0);
-            rival.get("/v1/payments/none").fails(404, "not_found");
+            rival.get("/v1/payments/none?from=0").fails(404, "not_found");
             signal(&adapter.process, Signal::CONT);
             self.serve(&[&adapter, &rival], 40);
             adapter.pay("none", &order(0, 1, "1")).fails(503, "superseded");

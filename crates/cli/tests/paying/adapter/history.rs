@@ -36,7 +36,7 @@ fn an_adapter_pays_only_if_it_has_the_last_five_days() {
     }
     assert_eq!(kept.pay("old", &order).json(200)["repeat"], true);
     assert_eq!(kept.follow(&mut "0".into()).len(), 2);
-    kept.get("/v1/payments/none").fails(404, "not_found");
+    kept.get("/v1/payments/none?from=2").fails(404, "not_found");
     drop(kept);
 
     calendar.pass(5 * DAY + DAY / 24);

@@ -37,7 +37,7 @@ fn a_key_pays_once(a: &Http, folder: &Folder) {
     for other in [order(0, 1, "10.51"), order(8, 1, "10.50"), with(order(0, 1, "10.50"), "hold_seconds", 9)] {
         a.pay("invoice-17", &other).fails(409, "conflict");
     }
-    a.get("/v1/payments/invoice-18").fails(404, "not_found");
+    a.get("/v1/payments/invoice-18?from=0").fails(404, "not_found");
     assert_eq!(balance(folder, 1), OPENING + 1050);
     for (to, amount, cause) in
         [(1, "99999", "insufficient_funds"), (77, "1", "unknown_account"), (5, "1", "wrong_currency")]

@@ -7,6 +7,7 @@ mod history;
 mod iso;
 mod json;
 mod messages;
+mod rivals;
 mod service;
 mod stale;
 

@@ -17,12 +17,20 @@ pub struct Adapter {
 
 impl Adapter {
     /// Returns as soon as it listens, which is before it can pay.
-    pub fn start(mut command: Command) -> Self {
+    pub fn start(command: Command) -> Self {
+        Self::try_start(command).unwrap()
+    }
+
+    /// Gives the error of an adapter that does not start.
+    pub fn try_start(mut command: Command) -> Result<Self, Value> {
         let mut process = command.arg("--json").stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
         let line = BufReader::new(process.stdout.take().unwrap()).lines().next().unwrap().unwrap();
         let said: Value = serde_json::from_str(&line).unwrap();
-        let (_, address) = said["url"].as_str().unwrap_or_else(|| panic!("{said}")).split_once("//").unwrap();
-        Self { process, http: Http { address: address.into(), headers: Vec::new(), tls: None } }
+        let Some((_, address)) = said["url"].as_str().and_then(|url| url.split_once("//")) else {
+            process.wait().unwrap();
+            return Err(said);
+        };
+        Ok(Self { process, http: Http { address: address.into(), headers: Vec::new(), tls: None } })
     }
 }
 

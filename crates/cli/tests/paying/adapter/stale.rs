@@ -16,9 +16,9 @@ const SLOW: &str = "
     CREATE VIEW slow AS WITH RECURSIVE n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < 3e6) SELECT count(*) FROM n;
     CREATE TRIGGER slowly AFTER UPDATE ON span BEGIN SELECT * FROM slow; END";
 
-fn start_paying(folder: &Folder, member: u16, dir: &str) -> Adapter {
-    let adapter = start_adapter(folder, member, dir);
-    adapter.get("/v1/payments/none").fails(404, "not_found");
+fn start_paying(folder: &Folder, account: u16, dir: &str) -> Adapter {
+    let adapter = start_adapter(folder, account % 4, dir);
+    adapter.get(&format!("/v1/payments/none?from={account}")).fails(404, "not_found");
     adapter
 }
 
@@ -43,6 +43,7 @@ fn an_adapter_pays_nothing_by_an_index_that_may_lack_an_earlier_payment() {
     a_successor_reads_up_to_its_fences(&net.folder);
     an_account_brings_its_payments_to_a_new_key(&net.folder);
     a_backup_beside_a_later_log_is_refused(&net.folder);
+    a_backup_that_was_copied_during_a_checkpoint_is_refused(&net.folder);
 }
 
 fn a_successor_reads_up_to_its_fences(folder: &Folder) {
@@ -73,7 +74,7 @@ fn an_account_brings_its_payments_to_a_new_key(folder: &Folder) {
         |account| folder.run(&format!("account rekey {account} --member 1 --public-key {key}")).done();
     rekey(17);
     folder.write("new/adapter.toml", "keys = [{ file = 'new.key', account = 17 }]");
-    let (old, new) = (start_paying(folder, 1, "old"), start_paying(folder, 1, "new"));
+    let (old, new) = (start_paying(folder, 1, "old"), start_paying(folder, 17, "new"));
     let stall = open_index(folder, "new");
     stall.execute_batch("BEGIN IMMEDIATE").unwrap();
     insist(&old, "moved", 9);
@@ -103,4 +104,23 @@ fn a_backup_beside_a_later_log_is_refused(folder: &Folder) {
     folder.run("adapter --member 2 --dir restored --listen 127.0.0.1:0").fails(2, "from another time");
     std::fs::remove_file(index.with_extension("db-wal")).unwrap();
     assert_eq!(insist(&start_paying(folder, 2, "restored"), "tuesday", 2)["repeat"], true);
+}
+
+/// The first two pages have the newest block's height, and the later ones have the payments.
+fn a_backup_that_was_copied_during_a_checkpoint_is_refused(folder: &Folder) {
+    let (index, cut) = (folder.path("torn/data/index.db"), 2 * 4096);
+    let [monday, tuesday] = ["monday", "tuesday"].map(|key| {
+        let adapter = start_paying(folder, 3, "torn");
+        [false, true].iter().for_each(|repeat| assert_eq!(insist(&adapter, key, 11)["repeat"], *repeat));
+        drop(adapter);
+        open_index(folder, "torn").execute_batch("PRAGMA wal_checkpoint").unwrap();
+        std::fs::read(&index).unwrap()
+    });
+    std::fs::write(&index, [&tuesday[..cut], &monday[cut..]].concat()).unwrap();
+    match Adapter::try_start(folder.command("adapter --member 3 --dir torn --listen 127.0.0.1:0")) {
+        Ok(adapter) => {
+            panic!("it has started, and answers a repeat with {}", insist(&adapter, "tuesday", 11))
+        }
+        Err(said) => assert!(said.to_string().contains("from another time"), "{said}"),
+    }
 }

@@ -1,0 +1,69 @@
+use std::fs;
+
+use super::*;
+
+const PAGE_BYTES: usize = 4096;
+const TABLES: &str = "
+    CREATE TABLE IF NOT EXISTS a (n); CREATE TABLE IF NOT EXISTS b (n); CREATE INDEX IF NOT EXISTS by_n ON b (n)";
+const COMMITS: [&str; 4] = [
+    "INSERT INTO a VALUES (1); INSERT INTO b VALUES (1), (2)",
+    "UPDATE b SET n = n + 2",
+    "UPDATE a SET n = n + 2; DELETE FROM b WHERE n = 3",
+    "INSERT INTO a VALUES (7)",
+];
+
+fn open_small(path: &Path) -> Result<Connection, FileError> {
+    open(path, "PRAGMA synchronous = OFF; PRAGMA wal_autocheckpoint = 6", TABLES)
+}
+
+fn contents(connection: &Connection) -> [Option<String>; 3] {
+    ["a", "b NOT INDEXED", "b INDEXED BY by_n"].map(|source| {
+        let sql = format!("SELECT group_concat(n) FROM {source} WHERE n > 0");
+        connection.query_row(&sql, [], |row| row.get(0)).unwrap()
+    })
+}
+
+#[test]
+fn a_mixture_of_two_moments_opens_only_with_what_one_commit_has_left() {
+    let (folder, mut moments, mut states) = (tempfile::tempdir().unwrap(), Vec::new(), Vec::new());
+    let live = folder.path().join("live.db");
+    for _run in 0..2 {
+        let mut connection = open_small(&live).unwrap();
+        for statements in COMMITS {
+            let transaction = connection.transaction().unwrap();
+            transaction.execute_batch(statements).unwrap();
+            commit(transaction).unwrap();
+            states.push(contents(&connection));
+            moments.push(["db", "db-wal"].map(|end| fs::read(live.with_extension(end)).unwrap()));
+        }
+    }
+    states.push(Default::default());
+    let mixed = folder.path().join("mixed.db");
+    for (first, [head, _]) in moments.iter().enumerate() {
+        for (second, [tail, log]) in moments.iter().enumerate() {
+            let cuts = (0..=head.len()).step_by(PAGE_BYTES);
+            for (cut, log) in cuts.flat_map(|cut| [(cut, &log[..]), (cut, &[])]) {
+                fs::write(&mixed, [&head[..cut], tail.get(cut..).unwrap_or_default()].concat()).unwrap();
+                fs::write(mixed.with_extension("db-wal"), log).unwrap();
+                fs::copy(live.with_extension("db-custody"), mixed.with_extension("db-custody")).unwrap();
+                match open_small(&mixed).map(|connection| contents(&connection)) {
+                    found if first == second && !log.is_empty() => assert_eq!(found.unwrap(), states[first]),
+                    Ok(found) => assert!(states.contains(&found), "{first}, {second}, {cut}: {found:?}"),
+                    Err(_) => {}
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn only_files_that_another_has_written_need_the_check() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, copy) = (folder.path().join("own.db"), folder.path().join("copy"));
+    for file in [path.clone(), path.with_extension("db-wal")] {
+        drop(open_small(&path).unwrap());
+        assert!(custody::is_unbroken(&path));
+        fs::copy(&file, &copy).and_then(|_| fs::rename(&copy, &file)).unwrap();
+        assert!(!custody::is_unbroken(&path));
+    }
+}
