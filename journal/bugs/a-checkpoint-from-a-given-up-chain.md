@@ -9,6 +9,6 @@ kept a second chain of epochs for old receipts, which no recovery replaced.
 
 **Fix.** Every failed proof makes a client look for a recovery. The second chain is gone: an old receipt is checked against the one chain, with its checkpoint set aside, and still needs the witnesses.
 
-**Tests.** `payments_get_their_receipts_under_a_checkpoint_that_is_given_up` and Python's `test_payments_get_receipts_although_the_checkpoint_is_given_up`. The finder had tried only the command; Python had the bug too.
+**Tests.** `payments_get_their_receipts_under_a_checkpoint_that_is_given_up` and Python's `test_payments_get_receipts_although_the_checkpoint_is_given_up`. The model that found it had tried only the command; Python had the bug too.
 
 **Cost.** One more request for a block from before the checkpoint. Python also makes it for a receipt from then.

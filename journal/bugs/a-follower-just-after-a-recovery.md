@@ -24,7 +24,7 @@ after its last promise or its start. Any 33 witnesses include an honest sealer, 
 only the calls that were waiting for it. A client goes on asking for promises unless 17 withhold them, so liars cannot slow a follower that way. That time is measured from before the question,
 by the steady clock and the wall clock, since the first stops while a machine sleeps.
 
-**A bug in the fix.** The promise was first of one second. A tester put the witnesses 1.05 s away, so each word was dead on arrival, and Python handed out one credit a second. Two seconds only move that limit, which stays a known
+**A bug in the fix.** The promise was first of one second. A testing model put the witnesses 1.05 s away, so each word was dead on arrival, and Python handed out one credit a second. Two seconds only move that limit, which stays a known
 issue: `test_one_slow_answer_of_the_witnesses_serves_many_credits`. A longer promise for those that ask would not do by itself, since a restarted validator cannot know what it promised, and must wait out the longest.
 The Rust follower went on using only one of the two seconds, and now uses both: `one_slow_answer_of_the_witnesses_serves_many_blocks`. To hand out a block's credits on a word that has run out would bring [the undone credit](a-credit-that-waited-through-a-recovery.md) back.
 

@@ -28,7 +28,7 @@ and peers both take turns, and fell into step, so that one hole was never offere
 **A second hole**, from a model's lead. The two minutes were counted as six repeated overruns, between which the liar was shunned for ever longer. But a peer that proves a commit is forgiven, and the count
 was carried on to the next commit. A liar that sent one short commit after each overrun thus had no limit after some 15 s, while the honest peers were still shunned for their silence.
 `a_liar_cannot_hurry_the_wait_for_silent_peers` stored 146 steps as one commit. The wait is now two minutes by the clock, for one commit, and the silent peers then get a last turn however they have failed.
-On processes, with the honest peers frozen for 70 s, a receipt then had 961 kB without this fix and 1.5 kB with it. The lead also doubted that peers which lack one commit stay excused for the next. That gives a liar nothing: it could have sent its long
+On processes, with the honest peers frozen for 70 s, a receipt then had 961 kB without this fix and 1.5 kB with it. A review also doubted that peers which lack one commit stay excused for the next. That gives a liar nothing: it could have sent its long
 commit at the first.
 
 **A forgotten answer.** A peer that lacked a commit was excused only if another had overrun first. Otherwise the only holder waited for its next turn, through doubling pauses.

@@ -13,7 +13,7 @@ since they put no key right.
 **Test.** `a_refusal_that_a_new_key_or_account_would_undo_is_not_final` in both clients. Python's older test expected `Refused` there, which was the bug, and that line went.
 The commands' tests of both errors are unchanged, and fail without the check before sending.
 
-**What my first fix broke.** A tester ran the sample service of 0.5.0 under a wrong key. It sent again without pause, signed anew after `expired`, and never ended. So a client now
+**What my first fix broke.** A testing model ran the sample service of 0.5.0 under a wrong key. It sent again without pause, signed anew after `expired`, and never ended. So a client now
 remembers such a refusal, and gives it as final once the submission has expired, for which it has an idle network make a block. Python also pauses for a second: `a_refusal_for_now_is_final_once_its_submission_has_expired`.
 
 **Not taken.** A rule that a key signs only for ids dated after it took effect would make the refusal final. It needs a new ledger version, and would refuse

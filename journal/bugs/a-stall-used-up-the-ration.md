@@ -7,7 +7,7 @@ since it judges by the newest block's time, and that stands still in a stall.
 
 **Fix.** A late submission is junk only if it was late by a block that had been certified two minutes earlier, which is longer than a validator keeps a batch.
 
-**Not built.** Excusing what was in time at the parent block, as a finder proposed, would cover only the first proposal after the stall.
+**Not built.** Excusing what was in time at the parent block, as the model that found it proposed, would cover only the first proposal after the stall.
 
 **Cost.** A liar may have submissions ordered that lapsed within the last few minutes, without charge. It could already do so with `early` ones.
 

@@ -19,11 +19,11 @@ A validator reports a batch as overdue only with the one before it, so the leade
 **What failed.** Waiting for each batch to commit before cutting the next needs no change on the wire, but adds a commit's time to most payments of a busy stream, so it was not built.
 A leader that waits without limit can be deposed by an origin that names a batch which never comes. At first the rule for reports left out batches in quarantine, and an origin whose batches had to be fetched is put there.
 
-**A bug in the fix.** That tester also found the rule for reports quadratic in a peer's queue. One liar with 16,000 ranked batches kept every consensus thread busy. It now uses a set.
+**A bug in the fix.** That testing model also found the rule for reports quadratic in a peer's queue. One liar with 16,000 ranked batches kept every consensus thread busy. It now uses a set.
 Two more searches of a whole queue went with it: for the next batch to propose, and for the rank of a fetched one.
 
 **What remains.** A batch that a quorum has reported waits one round trip for its predecessor. If every holder that the leader asks takes longer than that, it goes first. Any liar that is sent a batch can put its signed submissions into batches of its own,
-and a later tester did so. `a_liar_that_batches_anothers_submission_again_does_not_put_it_ahead` shows it, and is expected to fail.
+and a later testing model did so. `a_liar_that_batches_anothers_submission_again_does_not_put_it_ahead` shows it, and is expected to fail.
 
 **Why no rule can stop that liar.** Take two runs. In the first, a client streams *a* and then *b*, and the liar passes on *b* while *a* is slow. In the second, the client has signed only *b*, with the same bytes, and
 has given it to the liar, which is honest this time. Until *a* arrives, the other validators see the same in both. In the second they must order *b*, so they do in the first. If the stream's own validator is the liar, that

@@ -14,7 +14,7 @@ since a lying origin can name one that never comes. A slow holder took longer.
 **What was weighed.** Waiting for any reported predecessor lets a liar have an honest leader deposed: the leader asks only three holders of a batch that is not yet available, and none in quarantine.
 Starting the round trip anew when the predecessor arrives gives a liar a further round trip of the leader's deadline. Looking only at the direct predecessor lets a later batch release an earlier one that still waits.
 
-**Tests.** `batches_keep_their_order_when_the_holders_that_the_leader_asks_are_slow`. The finder's script, which failed 4 of 5 runs, passed 3 of 3.
+**Tests.** `batches_keep_their_order_when_the_holders_that_the_leader_asks_are_slow`. The reproducing script, which failed 4 of 5 runs, passed 3 of 3.
 
 A leader's own report can make a batch available one holder sooner than its predecessor. So it asks that many holders as soon as only its own report is missing.
 

@@ -19,7 +19,7 @@ A leader stops waiting only when somebody calls the batch available without its 
 
 Three things follow from a wait that may last for ever. A leader looks past any number of waiting batches for an available one. An available batch displaces waiting ones from a full share. And the status does not count a waiting batch as work.
 Also, a leader no longer queues a fetched batch that comes without a rank. That is a late answer to a proposal's request, from a validator that never heard the rank. My first version still took such an answer from a validator that reports the batch,
-and the finder's script failed two of three runs. Without that exception it passed nine of ten. In the tenth, 2 of 348 streams were still out of order, and that run kept no log to say why.
+and the reproducing script failed two of three runs. Without that exception it passed nine of ten. In the tenth, 2 of 348 streams were still out of order, and that run kept no log to say why.
 
 **What was weighed.** The predecessor could be in the batch's hash, for voters or the ledger to check. But the ledger does not know which batches are in the chain, so a validator that has restarted could not tell, and that would need new state.
 It would not stop a liar either, which can [put the same submissions in a batch of its own](a-stream-out-of-order.md). So one validator's word is enough to release a batch. Asking for f + 1 would let a lying origin split the honest ones.

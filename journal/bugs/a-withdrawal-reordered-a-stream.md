@@ -11,9 +11,9 @@ The tested build also still ended the wait for a predecessor [by a timer](a-stre
 
 **Fix.** The withdrawal is undone. A batch keeps its bytes and its place until it is committed or expires.
 
-**Tests.** In the simulator, `the_payments_around_a_doubted_name_keep_their_order` fails with withdrawals. `no_payment_passes_a_doubted_batch_while_leaders_restart` follows the finder's steps, but it passed with withdrawals too,
+**Tests.** In the simulator, `the_payments_around_a_doubted_name_keep_their_order` fails with withdrawals. `no_payment_passes_a_doubted_batch_while_leaders_restart` follows the reproducing steps, but it passed with withdrawals too,
 once the timer was gone. The expected failure for a leader that misses a new rank went with the code that made such ranks.
 
 **Cost.** The later payments [wait](what-the-withheld-votes-left.md) instead.
 
-**On release builds.** The finder's script expects a withdrawal, so a variant has the peers set `accept_lost_names` three seconds into each stream. All 16 streams kept their order, under `pbft` and `hotstuff`, through restarts of the leader.
+**On release builds.** The reproducing script expects a withdrawal, so a variant has the peers set `accept_lost_names` three seconds into each stream. All 16 streams kept their order, under `pbft` and `hotstuff`, through restarts of the leader.

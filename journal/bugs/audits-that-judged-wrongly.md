@@ -15,7 +15,7 @@ another source can go on. "Not valid" takes a certified block that executes diff
 
 **Cost.** An audit of a network without a quorum no longer exits 0. A validator that lags adds 3 s.
 
-**What my first fix missed.** A tester found two things. A liar could serve a given-up commit without blocks, which no pin catches, and the true step then passed as applied. Steps after the newest
+**What my first fix missed.** A testing model found two things. A liar could serve a given-up commit without blocks, which no pin catches, and the true step then passed as applied. Steps after the newest
 block are now held uncommitted, and can be replaced: `steps_without_blocks_give_way_to_those_of_the_chain_that_stands`. And a liar could draw out one commit, or its comparison, for minutes. It now has 30 s
-for the first, until nobody else serves it, and 6 s for the second once enough agree. Only the tester's script shows that. While mending the first, I saw that an honest second source could skip steps without blocks
+for the first, until nobody else serves it, and 6 s for the second once enough agree. Only the testing model's script shows that. While mending the first, I saw that an honest second source could skip steps without blocks
 at the end of its own commit, so pieces now begin right after the last block that the auditor has: `pieces_begin_right_after_the_step_of_the_block_before`.

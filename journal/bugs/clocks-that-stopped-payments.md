@@ -27,7 +27,7 @@ wall clocks. And once block time was ahead, nothing could be done.
 after every outage of the whole network, a submission that had lapsed meanwhile would settle, and an offline order with it.
 Following only as far as an id reaches would let a payer who is ten minutes fast do harm; such an id now counts for nothing.
 
-**What a tester found in the first version.**
+**What a testing model found in the first version.**
 
 - Block time stood still while it was ahead. But an epoch must last 3 s of it, so a second rejoin or key waited for the hour, and no id was forgotten. It now runs at half speed.
   Voters allow three quarters, by a count that no block resets, so a liar cannot make it outrun real time. One rate for both was tried on paper: a voter that has lagged never regains its margin.

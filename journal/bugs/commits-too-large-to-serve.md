@@ -7,7 +7,7 @@
 **Cause.** Catching up stores commits of 4 MiB. Each went out as one message, and up to three were charged to a room of 4 MiB.
 
 **Fix.** With `in_pieces`, which `audit` sets, a commit's steps go ahead of it in pieces of 256 KiB. They are read a step at a time, and nothing is held between pieces.
-Waiting for room, which the finder proposed, could not work: one such commit and its encoding exceed the least room. Every stream also ends with `behind` once its validator
+Waiting for room, which the model that found it proposed, could not work: one such commit and its encoding exceed the least room. Every stream also ends with `behind` once its validator
 hears too few peers, since `FollowCommits` had served a chain that was given up.
 
 **Test.** `a_large_commit_comes_in_small_pieces`.

@@ -9,7 +9,7 @@
 timeout, and then did the same with f + 1. A page of movements needed witnesses that each held all of it.
 
 **Fix.** `pruned` counts only when signed, and is final only when every validator has answered. If f + 1 say it and another is silent, the error
-is `MaybePruned`, which is exit 3. A name's first result is still given then. So `--only-refused` goes on too, which a tester found stopped by one dead validator. A page of movements is halved until its witnesses hold it.
+is `MaybePruned`, which is exit 3. A name's first result is still given then. So `--only-refused` goes on too, which a testing model found stopped by one dead validator. A page of movements is halved until its witnesses hold it.
 `Wrong` had the same flaw, since one liar's false answer gave exit 1 while the others were down. It now takes f + 1 false answers.
 
 **Tests.** In `distrust/reads.rs`: `a_slow_archive_is_waited_for_and_a_silent_one_leaves_the_matter_open`, `liars_that_answer_alone_give_no_final_error`

@@ -14,6 +14,6 @@
 
 **Cost.** Among 49, a peer that trickles can keep its turn 1.7 times as long, and is put off for that much longer.
 
-**One full step was too long.** A commit with such a step counted as [too long](../../crates/settlement/replica/src/mend/lengths.rs) until 17 peers had each sent it, which the finder put at 160 s. The first allowance was smaller than one step can be.
+**One full step was too long.** A commit with such a step counted as [too long](../../crates/settlement/replica/src/mend/lengths.rs) until 17 peers had each sent it, which the model that found it put at 160 s. The first allowance was smaller than one step can be.
 It now holds one, beside 64 small ones. In `a_commit_with_one_full_proposal_is_fetched_only_once`, peers sent it 18 times before. A commit with two full steps before its last is still sent by 17 peers first.
 `known_bug_a_commit_with_two_full_proposals_is_fetched_again_and_again` is expected to fail. A larger first allowance would only move the limit to three, and let a liar have more stored as one commit.

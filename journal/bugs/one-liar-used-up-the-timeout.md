@@ -13,6 +13,6 @@ does not count. A follower of blocks that must exist asks the others as soon as 
 
 **Cost.** On a slow line, a long message may travel twice after 15 s, where it took 30. Each liar can add 30 s to a statement, once.
 
-**Two more of the kind**, from a later tester. A liar's long junk ended an idle Rust follower with `behind`, which now counts as a quiet network: `a_false_stream_does_not_end_a_follower_of_an_idle_network`.
+**Two more of the kind**, from a later testing model. A liar's long junk ended an idle Rust follower with `behind`, which now counts as a quiet network: `a_false_stream_does_not_end_a_follower_of_an_idle_network`.
 Python gave each trickling liar half the timeout even for a short read, and asked nobody after the timeout. Reads of accounts and of the witnesses' word no longer wait so, and in overtime it asks one more validator every 30 s.
 At first I treated receipts as short too, and their copies clogged the test of a slow line. The new test is `test_a_short_read_does_not_wait_for_a_reply_that_keeps_coming`.

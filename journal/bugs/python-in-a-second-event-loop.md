@@ -8,6 +8,6 @@
 
 **Cause.** The client kept the connections and timers of the first loop.
 
-**Fix.** It drops them when it finds itself in another loop. What it has proved is kept. My first fix left the sockets of a loop that still lived open, as a later tester found, and that loop now closes them.
+**Fix.** It drops them when it finds itself in another loop. What it has proved is kept. My first fix left the sockets of a loop that still lived open, as a later testing model found, and that loop now closes them.
 
 **Test.** `test_a_client_serves_one_event_loop_after_another`, and the one after it. The fix costs nothing.

@@ -19,5 +19,5 @@ Then it was required only at a terminal, so that scripts written for 0.5.0 would
 keep such scripts were weighed. Looking for account keys beside the operator key would not show a changed balance or a missing account. A record of what
 `genesis add` was given would lie in the drafter's folder, so the drafter could change it too.
 
-**Cost.** A founder needs its accounts file where it signs, and a script that founds a network needs one more option. The testers' scripts that found
+**Cost.** A founder needs its accounts file where it signs, and a script that founds a network needs one more option. The testing models' scripts that found
 networks were changed to pass it. Fingerprints and signatures are as before.

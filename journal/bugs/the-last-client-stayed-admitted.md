@@ -9,7 +9,7 @@ The runbook only added certificates.
 **Fix.** A list without certificates admits nobody, at a start too, and is logged. Marks and indentation are taken off before the list is parsed. The runbook
 removes the lost machine's.
 
-**A wrong first fix.** The `pem` crate finds a certificate wherever it begins. A tester commented one out with `#`, which made the file unusable: the client stayed admitted, and the validator could not start.
+**A wrong first fix.** The `pem` crate finds a certificate wherever it begins. A testing model commented one out with `#`, which made the file unusable: the client stayed admitted, and the validator could not start.
 
 **Cost.** A wrong file in place of `clients.pem` now shuts every client out, where it used to be refused.
 

@@ -10,6 +10,6 @@
 
 **Fix.** They also sign anew if the stored id lies in the future. The name keeps both ids from paying. That is not safe without a name, and both pages now say so.
 
-**Test.** `test_the_service_pays_once_its_fast_clock_is_right_again`. CI only compiles Rust's sample; the finder's script ran it.
+**Test.** `test_the_service_pays_once_its_fast_clock_is_right_again`. CI only compiles Rust's sample; the reproducing script ran it.
 
 **Cost.** Python's signs each unfinished invoice once more in each round.

@@ -20,7 +20,7 @@ that says `used` now answers `GetHandoffs`, as a real one does, since a rerun's 
 
 **What failed.** I first excused a payment's own receipt only if its id was under a second old. Two tests then showed that a client which
 reaches one validator could no longer pay with bytes that it had signed earlier. So a receipt is also excused if its block's time lies within the call.
-A later tester pointed out that a call can wait through a recovery, so the excuse now lasts for 5 s: `a_receipt_that_was_held_back_through_a_long_call_needs_the_witnesses`, in both clients.
+A later testing model pointed out that a call can wait through a recovery, so the excuse now lasts for 5 s: `a_receipt_that_was_held_back_through_a_long_call_needs_the_witnesses`, in both clients.
 
 **What was left**, until [the clocks were taken out](clocks-vouched-for-undone-payments.md). That excuse rests on the clock: stored bytes that are sent again by a machine whose clock is slow by just the block's age
 get no question. The whole recovery must then fit in that error. A recovery within a second of the witnesses' word, or within 5 s of a payment's own block, is not seen either.

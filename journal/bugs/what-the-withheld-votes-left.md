@@ -9,7 +9,7 @@
 **Cause.** Its peers doubted the batch and told nobody. The origin offered it until it expired, and its later batches waited for it.
 
 **Still open. A fix was tried and undone.** A doubter told the origin which submissions it doubted. Once the remaining voters were too few for a quorum, the origin withdrew those and answered `unknown`.
-The rest of the batch took its place in the order, and peers dropped the old one. That cut the wait to a second, but a tester broke it in three ways: it [deposed honest leaders](withdrawals-deposed-honest-leaders.md) on any network,
+The rest of the batch took its place in the order, and peers dropped the old one. That cut the wait to a second, but a testing model broke it in three ways: it [deposed honest leaders](withdrawals-deposed-honest-leaders.md) on any network,
 [refused good payments](one-liar-counted-twice.md) and [reordered streams](a-withdrawal-reordered-a-stream.md). The wait needs an upgrade from an old release and gives no wrong answer, so it is the lesser harm.
 The refusal still says to set `accept_lost_names` everywhere.
 

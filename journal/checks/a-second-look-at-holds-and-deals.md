@@ -1,6 +1,6 @@
 # A second look at holds and deals
 
-A tester who wrote none of this code used the banking operations from the manual, on four validators as processes. It then read the
+A model that wrote none of this code used the banking operations from the manual, on four validators as processes. It then read the
 ledger and the client, and staged what it suspected. All times are from development builds on a busy machine, and each is of one run.
 
 ## What held

@@ -1,7 +1,7 @@
 # A second reading of version 3
 
 **Problem.** Version 3 replaced or deleted many fault tests, moved the old rules into a crate without tests, and added a certificate verifier.
-A reader who had written none of it compared the tests with those of 0.6.0 (234868e), and asked of each whether it is as strict about what users are promised.
+A model that had written none of it compared the tests with those of 0.6.0 (234868e), and asked of each whether it is as strict about what users are promised.
 Changed Rust tests were read as diffs. Deleted files, and most of Python's tests, were matched to their successors only by name and comment.
 
 ## Tests that had been eased

@@ -1,7 +1,7 @@
 # A second reading of the fixes for wrong answers
 
-A developer who had written none of these fixes tried other inputs of each kind, through the command and both clients, on real
-validators. The same developer then read every test outside the simulator that had changed since release 0.4.0.
+A model that had written none of these fixes tried other inputs of each kind, through the command and both clients, on real
+validators. The same model then read every test outside the simulator that had changed since release 0.4.0.
 
 ## Wrong answers that were found
 

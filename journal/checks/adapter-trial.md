@@ -1,6 +1,6 @@
 # Trying to make the adapter pay twice
 
-A tester who had written none of the adapter used it as a bank's integrator would, on real processes. The suspicions came from reading its code.
+A model that had written none of the adapter used it as a bank's integrator would, on real processes. The suspicions came from reading its code.
 The machine was shared, so nothing here is a benchmark.
 
 ## What was found, as it came

@@ -1,7 +1,7 @@
 # Checking the mends of version 3
 
 [Nine finds](trying-to-pay-twice.md) were mended in a quarter of an hour, and several tests changed beside them. A model that wrote none
-of that read the changes from 317f7ed6 to 245e2e74, and ran the finder's scripts again on the later commit.
+of that read the changes from 317f7ed6 to 245e2e74, and ran the reproducing scripts again on the later commit.
 
 ## The nine finds
 

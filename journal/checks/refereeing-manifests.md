@@ -1,6 +1,6 @@
 # Refereeing manifests
 
-A reader who wrote none of the code checked [the backstop's](../decisions/the-backstop.md) newest parts against it, and the changes that came with them.
+A model that wrote none of the code checked [the backstop's](../decisions/the-backstop.md) newest parts against it, and the changes that came with them.
 
 ## Three ways to keep a leader from what it owes
 

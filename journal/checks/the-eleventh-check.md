@@ -29,6 +29,6 @@ Seven validators ran for 100 s, with kills, pauses, harmed disks, cuts, switches
 Three of four earlier runs, on 028c935, did break lines. They shared their processors with other work, and made 193 to 525 blocks. The same seeds later made over 3,000 each, and every line held.
 
 - Under `panel` and `hotstuff`, progress and service broke, with gaps of 9.4 and 6.2 s.
-- Under `raft`, one validator gave no receipt for 10.5 s. Seven more lines broke around an accepted loss, all about the blocks that it gave up. The tester corrected the checker, and these held on the same record.
+- Under `raft`, one validator gave no receipt for 10.5 s. Seven more lines broke around an accepted loss, all about the blocks that it gave up. The testing model corrected the checker, and these held on the same record.
 
 Starved processors are the likely cause of the gaps. That was not traced.

@@ -15,11 +15,11 @@ Models that wrote none of the code had written 96 scripts for the bugs of 0.5.0.
 
 One more needs a Rust program to be built, and only the fix's author ran it.
 
-## New testers
+## New testing models
 
 Three models looked for new bugs in the code as it was before the fixes, and found 16. Eight more then tried to break the fixes, and found 38 faults, among them regressions and
 cures that covered only some cases. Those that are still open are among the README's known issues, but for a slow start of Python's `credits` for a member. Each mended one has its place in this journal.
-No tester has tried the mendings of those finds, other than some in storage and the clocks.
+No testing model has tried the mendings of those finds, other than some in storage and the clocks.
 
 ## A record of clients
 

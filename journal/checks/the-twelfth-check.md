@@ -2,8 +2,8 @@
 
 These are the results for the third group of fixes of 0.6.0, as they came. They are of release builds, run as separate processes on one machine.
 
-**Testers.** Three models that wrote none of the code found 10 bugs. Six more, who were given the fixes, found 16, many of them made by those fixes. Their checked records of clients showed no loss or fork, and one reordered stream.
-Two runs with an upgrade broke lines of the checker, which the testers put down to the old release's blocks. One of them did not check every entry.
+**Testing models.** Three models that wrote none of the code found 10 bugs. Six more, who were given the fixes, found 16, many of them made by those fixes. Their checked records of clients showed no loss or fork, and one reordered stream.
+Two runs with an upgrade broke lines of the checker, which the testing models put down to the old release's blocks. One of them did not check every entry.
 
 **Upgrades.** Networks of 0.3.0, 0.4.0 and 0.5.0 opened under 42e2be0 with every validator voting. That of 0.5.0 was repeated on f39e518.
 

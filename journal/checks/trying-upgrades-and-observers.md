@@ -1,6 +1,6 @@
 # Trying rolling upgrades and observers as an operator
 
-A tester who had written neither followed both pages of the manual, read the code, and staged its suspicions on real processes. These were
+A model that had written neither followed both pages of the manual, read the code, and staged its suspicions on real processes. These were
 builds for tests, with four or seven validators on four cores of a busy machine, under about four payments a second. Each figure is from one run.
 
 Observers were tried on a founded network with TLS. The upgrade was first tried there too, and nothing happened: the trial release acts only on test

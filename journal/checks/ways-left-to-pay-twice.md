@@ -33,9 +33,9 @@ The ledger cannot enforce the rule unless a retry signs its refusals. A program 
 payment done. Each layer had its own list of signed ids. Now one set lasts for the whole call. That set also shows when an error such as "nothing was submitted" is
 true only of the last attempt, and the call then says `unknown`.
 
-## What a tester found on real processes
+## What a testing model found on real processes
 
-[The tester's entry](trying-to-pay-twice.md) has all nine finds.
+[The testing model's entry](trying-to-pay-twice.md) has all nine finds.
 
 | History | Mend |
 |---|---|

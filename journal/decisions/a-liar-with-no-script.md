@@ -29,7 +29,7 @@ It did not find the old complaint that summons to many views, or the decoys behi
 order, and no single one of them hurts. False distances break no promise by themselves, so the demand cannot show them.
 
 **How unaided that is.** No habit names a case, and the seeds chose and combined the habits. But the list of deeds was written by
-somebody who had read the six known breaks, and the first form found only the loop. Habits set by hand then showed that the deeds
+a model that had read the six known breaks, and the first form found only the loop. Habits set by hand then showed that the deeds
 could express the other two. These general changes followed:
 
 - Shunning one target, keeping votes back, a false statement and false proposals each became common habits.

@@ -53,7 +53,7 @@ requests, and the date of a proposal.
 | The same: longest wait | 788, 582, 788 | 801, 823, 846 |
 | Cores of one validator, calm | 1.00, 1.23, 1.26 | 1.37, 1.23, 1.23 |
 
-**The fourth group** was timed on 2e8048c. It adds the window for a full line, the order of batches without a timer, and the clients' check of parts. The mendings of its testers' finds came later, and were not timed.
+**The fourth group** was timed on 2e8048c. It adds the window for a full line, the order of batches without a timer, and the clients' check of parts. The mendings of its testing models' finds came later, and were not timed.
 
 | | 0.5.0 | With the fixes |
 |---|---|---|
