@@ -351,6 +351,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The night under failures, and with large packets](measurements/the-night-under-failures.md)
 - [The night's roofline, and the way towards it](measurements/the-nights-roofline.md)
 - [The runs of 0.5.0](measurements/runs-of-0-5.md)
+- [The runs of release 0.7.0](measurements/runs-of-0-7.md)
 - [The runs on separate machines for version 0.4](measurements/runs-of-0-4.md)
 - [Timing version 0.4 on one machine](measurements/timing-on-one-machine.md)
 - [What a return costs](measurements/what-a-return-costs.md)
