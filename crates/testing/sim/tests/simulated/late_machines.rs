@@ -162,9 +162,7 @@ fn starved_followers_add_little_to_the_waits_before_they_are_found_out() {
     assert!(wait(&mut cluster, crowd, seconds(1), 99) < usual + millis(25), "the waits grow");
 }
 
-/// A known issue. It takes enough of them for every quorum to need one.
 #[test]
-#[should_panic(expected = "the waits grow")]
 fn nor_do_starved_followers_that_are_needed_for_a_quorum() {
     let (mut cluster, crowd) = paying(&Vec::from_iter(0..VALIDATORS), 1);
     let (usual, leader) = (wait(&mut cluster, crowd, seconds(2), 99), cluster.leader().unwrap());
