@@ -30,7 +30,7 @@ and `banking-recoveries` under `panel` and `pbft`. The other seven broke `progre
 | `pbft-banking` | 2517368537 | 51,074 checks, with late receipts | Kept, with a longest wait of 1.2 s |
 | `panel-banking` | 2460559008 | 22,654 checks, with late receipts | Not run |
 | `hotstuff-banking` | 4034166183 | 12 checks, with late receipts | Not run |
-| `raft-banking-recoveries` | 1092012919 | 4 calls got `busy` from their own client | Not finished when this was written |
+| `raft-banking-recoveries` | 1092012919 | 4 calls got `busy` from their own client | Failed |
 | `hotstuff-banking-recoveries` | 2659339583 | 13 checks, with the same `busy` | Not run |
 | `banking-switches` | 4247796672 | 1 call, with the same `busy` | Not run |
 
