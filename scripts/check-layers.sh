@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Fails if a crate of crates/consensus depends on one of crates/settlement or crates/testing, even through others.
+# Fails if a crate of crates/consensus depends on one of crates/settlement or crates/testing, even through others,
+# or if a command uses crates/testing although it is not meant only for test networks.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -10,3 +11,9 @@ for manifest in crates/consensus/*/Cargo.toml; do
     exit 1
   fi
 done
+
+for_test_networks='/commands/(bench/.*|demo|testnet|member/now)\.rs$'
+if grep -rl switchyard_harness crates/cli/src | grep -vE "$for_test_networks"; then
+  echo "the files above must not use a crate of crates/testing"
+  exit 1
+fi

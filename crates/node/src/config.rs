@@ -115,11 +115,15 @@ pub struct TestSettings {
     pub wan: Option<PathBuf>,
 }
 
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
 /// A start has too little work for more.
 const CORES_MAX: usize = 16;
 
 pub(crate) fn machine_cores() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from).min(CORES_MAX)
+    cores().min(CORES_MAX)
 }
 
 /// Signatures are about half of a busy validator's work.

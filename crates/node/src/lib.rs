@@ -33,11 +33,14 @@ mod mailbox;
 mod monitor;
 pub mod observer;
 mod pager;
+pub mod ports;
 mod release;
 mod replies;
 mod signals;
 mod start;
 pub mod survey;
+pub mod test_keys;
+pub mod tls;
 mod watcher;
 mod workers;
 

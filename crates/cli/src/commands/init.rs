@@ -6,7 +6,7 @@ use serde_json::json;
 use switchyard_client::{
     Credentials, Network, Placement, create_folder, key_file, write_file, write_genesis,
 };
-use switchyard_harness::ports::Host;
+use switchyard_node::ports::Host;
 use switchyard_node::{ApiTls, CONFIG_FILE, Config, Listen};
 use switchyard_types::*;
 

@@ -2,9 +2,9 @@ use std::path::{Path, PathBuf};
 
 use serde_json::json;
 use switchyard_client::{Credentials, Placement, Signer, create_folder, key_file, write_file};
-use switchyard_harness::ports::Host;
-use switchyard_harness::tls::{Identity, KeySource, write_identity};
 use switchyard_node::observer::tls_files;
+use switchyard_node::ports::Host;
+use switchyard_node::tls::{Identity, KeySource, write_identity};
 use switchyard_node::{ApiTls, CONFIG_FILE, Config};
 
 use super::init::{CLIENT_FOLDER, READERS_FILE};

@@ -2,8 +2,8 @@ use std::net::SocketAddr;
 use std::num::NonZeroU64;
 use std::path::PathBuf;
 
-use switchyard_harness::testnet::ACCOUNT_KEYS_FILE;
 use switchyard_node::observer::{self, Options};
+use switchyard_node::test_keys::ACCOUNT_KEYS_FILE;
 
 use crate::failure::Failure;
 use crate::report::Report;

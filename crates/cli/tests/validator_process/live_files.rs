@@ -1,6 +1,6 @@
 //! Changes to a validator's files that it takes while it runs.
 
-use switchyard_harness::tls::{KeySource, write_identity};
+use switchyard_node::tls::{KeySource, write_identity};
 
 use super::*;
 

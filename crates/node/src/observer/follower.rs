@@ -168,7 +168,7 @@ impl<'a> Follower<'a> {
                 .expect("a check does not panic")
                 .map_err(flaw)
         };
-        let threads = std::thread::available_parallelism().map_or(1, usize::from).min(CHECKS_AT_ONCE_MAX);
+        let threads = crate::cores().min(CHECKS_AT_ONCE_MAX);
         let mut commits = pin!(stream::unfold(replies, receive).map(&check).buffered(threads));
         let began = Instant::now();
         self.known = client.epochs();

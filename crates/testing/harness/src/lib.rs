@@ -13,7 +13,6 @@ pub mod model;
 mod nearby;
 mod opening;
 mod payment_file;
-pub mod ports;
 pub mod processes;
 mod reads;
 pub mod replay;
@@ -25,16 +24,12 @@ pub mod spans;
 pub mod summary;
 pub mod tally;
 pub mod testnet;
-pub mod tls;
 pub mod trace;
 pub mod waits;
 pub mod workload;
 
+pub use switchyard_node::{cores, ports};
 use switchyard_types::{AccountId, Committee, ValidatorId};
-
-pub fn cores() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
-}
 
 /// The member that holds `account` on a test network, or would if it existed.
 pub fn holder(committee: Committee, account: AccountId) -> ValidatorId {

@@ -5,14 +5,14 @@ use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
 use switchyard_client::{Credentials, FileError, Network, Placement, create_folder, key_file, write_file};
+use switchyard_node::test_keys::{ACCOUNT_KEYS_FILE, account_keys};
+use switchyard_node::tls::{self, KeySource};
 use switchyard_node::{ApiTls, CONFIG_FILE, Config, NodeError, TestSettings, Wan};
 use switchyard_types::*;
 
 use crate::ports::Host;
-use crate::tls::{self, KeySource};
 
 pub const OPENING_BALANCE_DEFAULT: u64 = 1_000_000_000;
-pub const ACCOUNT_KEYS_FILE: &str = "account-keys.bin";
 const API_KEY_FILE: &str = "api.key";
 const WAN_FILE: &str = "wan.toml";
 
@@ -168,17 +168,4 @@ fn read_wan(path: &Path) -> Result<String, FileError> {
     let text = fs::read_to_string(path).map_err(|error| FileError::new(path, error))?;
     Wan::parse(&text).map_err(|error| FileError::new(path, error))?;
     Ok(text)
-}
-
-/// Derives the accounts' different public keys, on all cores.
-pub fn account_keys(test: TestNetwork) -> Vec<[u8; 32]> {
-    let mut keys = vec![[0; 32]; test.key_count() as usize];
-    let share = keys.len().div_ceil(crate::cores()).max(1);
-    std::thread::scope(|scope| {
-        for (first, keys) in (0..).step_by(share).zip(keys.chunks_mut(share)) {
-            let derive = move |account| test.key(TestKey::Account(AccountId(account))).public_key().0;
-            scope.spawn(move || keys.iter_mut().zip(first..).for_each(|(key, id)| *key = derive(id)));
-        }
-    });
-    keys
 }

@@ -116,7 +116,7 @@ fn stretches_at_once(Offline { archive, genesis, .. }: &Offline, last: Height, o
     let ledger_bytes =
         largest.map_or(at_founding, |snapshot| u64::from(snapshot.piece_count()) * PIECE_BYTES);
     let fitting = (u64::from(options.memory_gib) << 30) / (STRETCH_BYTES + ledger_bytes);
-    switchyard_harness::cores().div_ceil(2).min(fitting as usize)
+    switchyard_node::cores().div_ceil(2).min(fitting as usize)
 }
 
 fn audit(offline: &Offline, &Stretch { ref snapshot, first, last }: &Stretch) -> Result<Audited, Setback> {
@@ -124,7 +124,7 @@ fn audit(offline: &Offline, &Stretch { ref snapshot, first, last }: &Stretch) ->
     let start = auditor.newest().clone();
     auditor.counted = first..=last;
     auditor.watch([last]);
-    let at_once = switchyard_harness::cores().clamp(2, CHECKS_AT_ONCE_MAX);
+    let at_once = switchyard_node::cores().clamp(2, CHECKS_AT_ONCE_MAX);
     let (ranges, network) =
         (offline.archive.ranges_after(start.height, last), offline.archive.epochs().network());
     in_order(

@@ -5,8 +5,8 @@ use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use switchyard_harness::testnet::account_keys;
 use switchyard_node::commits::{SignedCommit, Unsound};
+use switchyard_node::test_keys::account_keys;
 use switchyard_replica::{AnyLedger, Application, Base};
 use switchyard_types::*;
 

@@ -35,7 +35,7 @@ pub async fn replay(
     let mut commits = served(client, source, api.follow_commits(switchyard_api::checked_by_client(span)))
         .await?
         .into_inner();
-    let (network, threads) = (*client.network_id(), switchyard_harness::cores());
+    let (network, threads) = (*client.network_id(), switchyard_node::cores());
     let (mut checks, mut stop, began, mut shown) = (VecDeque::new(), None, Instant::now(), Instant::now());
     let mut checked = VecDeque::new();
     let release = switchyard_node::release();

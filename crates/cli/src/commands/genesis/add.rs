@@ -2,7 +2,7 @@ use std::path::PathBuf;
 
 use serde_json::json;
 use switchyard_client::Network;
-use switchyard_harness::ports::Host;
+use switchyard_node::ports::Host;
 use switchyard_types::*;
 
 use crate::failure::Failure;

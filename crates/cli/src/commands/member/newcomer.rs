@@ -8,7 +8,7 @@ use serde_json::json;
 use switchyard_client::{
     Credentials, Network, Signer, certificate_fingerprint, create_folder, key_file, write_genesis,
 };
-use switchyard_harness::ports::Host;
+use switchyard_node::ports::Host;
 use switchyard_node::{CONFIG_FILE, Config};
 use switchyard_types::*;
 

@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use switchyard_client::certificate_fingerprint;
-use switchyard_harness::ports::Host;
+use switchyard_node::ports::Host;
 use switchyard_types::*;
 
 use crate::commands::order::OrderOptions;

@@ -1,4 +1,4 @@
-//! Where a test network's validators listen.
+//! The three ports on which a validator listens, and the search for free ones.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::ops::Range;
@@ -9,7 +9,8 @@ use std::str::FromStr;
 use std::sync::Mutex;
 
 use switchyard_client::Addresses;
-use switchyard_node::Listen;
+
+use crate::Listen;
 
 pub const PORTS_PER_VALIDATOR: u16 = 3;
 /// Below the ports that systems give to outgoing connections, one of which could take a stopped validator's.
@@ -111,7 +112,7 @@ fn claim(first_port: u16) -> Option<UnixDatagram> {
 pub fn busy_address(listen: &Listen) -> Option<(SocketAddr, std::io::Error)> {
     // A child that another thread is starting has a copy of the socket for a moment, so closing it would not free the port.
     let stop = |probe: TcpListener| TcpStream::from(OwnedFd::from(probe)).shutdown(Shutdown::Both).ok();
-    let busy = |address| switchyard_node::listen(address).map(stop).err().map(|cause| (address, cause));
+    let busy = |address| crate::listen(address).map(stop).err().map(|cause| (address, cause));
     [listen.peer, listen.api, listen.http].into_iter().find_map(busy)
 }
 
