@@ -8,6 +8,7 @@
 # With PROGRAM=1 a program begins two lists with several payers. That needs a PYTHON that has the client of release 0.6.0.
 # With JOBS=1, for release 0.4.0 or later, that program runs, a file is paid and another is cut short. RECOVER=1 then adds a
 # recovery that accepts a loss. PRUNE_UNDER=BINARY instead goes on under that release, until it has pruned all of those blocks.
+# With SETTLING=1, for release 0.7.0 or later, it uses every kind of operation, and a member joins and leaves.
 # PORT is the first of the 12 ports to use.
 set -euo pipefail
 old=$(realpath "$1") last=$2 archive=$(realpath "$3") rate=${4:-300}
@@ -29,7 +30,7 @@ pack() {
   kill_all
   sleep 0.5
   rm -f validator-*/data/spare
-  tar --create --owner 0 --group 0 genesis.json receipts validator-*/{data,mark} $(find validator-* -name epochs) | xz -9 >"$archive"
+  tar --create --owner 0 --group 0 genesis.json receipts validator-*/{data,mark} $(find * -name epochs -o -name 'deal-*.json') | xz -9 >"$archive"
 }
 pack_under_load() {
   "$old" bench --rate "$rate" --seconds 10 --warm-up 0 >/dev/null 2>&1 &
@@ -73,6 +74,33 @@ pay_file_and_cut_another() {
   until kill -STOP $! && [ "$("$old" balance 9 --json | jq .balance)" != 1000000000 ]; do kill -CONT $!; sleep 0.02; done
   kill_all
 }
+
+settle_in_every_way() {
+  place() { "$old" hold place --from "$2" --to 11 --amount 100 --expires-in 86400 --name "$1" --json | jq -r .hold; }
+  "$old" hold accept "$(place accepted 10)" --amount 70
+  "$old" hold reject "$(place rejected 10)"
+  place open 10
+  printf 'account,net\n12,-50\n13,50\n' >deal.csv
+  for deal in settled open; do
+    "$old" deal make deal-$deal.json --from deal.csv --expires-in 86400
+    "$old" deal join deal-$deal.json --account 12
+  done
+  "$old" deal join deal-settled.json --account 13
+  "$old" currency now --code CHF --issuer 0
+  "$old" account open --member 1 --currency CHF --count 3 --public-key "$("$old" keygen --out new.key --json | jq -r .public_key)"
+  "$old" issue --to 101 --amount 500 --name funding --issuer 100
+  "$old" fence raise 14
+  newcomer=$("$old" member now --admit Newcomer --json | jq .pid)
+  pay among-five
+  kill "$newcomer"
+  "$old" member now --retire 4
+}
+
+if [ -n "${SETTLING:-}" ]; then
+  settle_in_every_way >/dev/null
+  pay_file_and_cut_another
+  start_all
+fi
 
 if [ -n "${PROGRAM:-}" ]; then
   run_program
