@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::Serialize;
-use switchyard_client::{Client, Error, Options};
+use switchyard_client::{Client, Error, HoldAnswer, Options};
 use switchyard_harness::bench::{Bench, Plan, Progress};
+use switchyard_harness::ports::Host;
 use switchyard_harness::processes::Processes;
 use switchyard_harness::summary::{Summary, Wait};
 use switchyard_harness::testnet::Spec;
@@ -16,6 +17,7 @@ use switchyard_types::*;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::audit::{Audit, audit};
+use super::member::admit;
 use super::testnet::{READY_PATIENCE, own_processes};
 use crate::failure::{Exit, Failure};
 use crate::protocols;
@@ -27,10 +29,11 @@ const LOAD_DURATION: Duration = Duration::from_secs(12);
 const KILL_AT: Duration = Duration::from_secs(3);
 const SWITCH_AT: Duration = Duration::from_secs(6);
 const RESTART_AT: Duration = Duration::from_secs(9);
+const HOLD_DURATION: Duration = Duration::from_secs(100);
 const PATIENCE: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(20);
 
-/// Start a network on this machine, settle transfers, kill its leader and switch its protocol
+/// Start a network on this machine, settle transfers and a hold, kill its leader, switch its protocol and admit a member
 #[derive(clap::Args)]
 pub struct Args {}
 
@@ -40,6 +43,8 @@ struct Recap {
     killed: ValidatorId,
     protocols: [&'static str; 2],
     switch_height: Height,
+    hold: HoldId,
+    admitted: ValidatorId,
     receipt_signatures: usize,
     bench: Summary,
     audit: Audit,
@@ -61,7 +66,7 @@ pub async fn run(_: Args) -> Result<Report, Failure> {
     let recap = tokio::select! {
         biased;
         () = signals.received() => Err(Failure::refused("interrupted", "the demo was stopped, and has cleaned up")),
-        recap = async { Demo::start(folder.path()).await?.perform().await } => recap,
+        recap = async { Demo::start(folder.path()).await?.perform(folder.path()).await } => recap,
     }?;
     let flawless = recap.audit.valid == Some(true) && recap.bench.checked && recap.bench.problems.is_empty();
     Ok(Report::new(recap.text(), recap).exit(if flawless { Exit::Done } else { Exit::Refused }))
@@ -78,6 +83,10 @@ fn say(line: impl std::fmt::Display) {
     note!("{bold}{line}{plain}");
 }
 
+fn no_ports() -> Failure {
+    Failure::not_now("port_busy", "no loopback ports are free")
+}
+
 impl Demo {
     async fn start(folder: &Path) -> Result<Self, Failure> {
         let (all, (validators, _)) = (protocols::all(), size());
@@ -87,8 +96,7 @@ impl Demo {
         say(format!(
             "Starting {validators} validators on {protocol}, each a process, with {ACCOUNTS} accounts."
         ));
-        let spec = Spec::local(validators, ACCOUNTS, protocol, model)
-            .ok_or_else(|| Failure::not_now("port_busy", "no loopback ports are free"))?;
+        let spec = Spec::local(validators, ACCOUNTS, protocol, model).ok_or_else(no_ports)?;
         let client = Client::new(spec.write(folder)?, Options { only: None, timeout: PATIENCE })?;
         let mut processes = own_processes(folder, client.network().committee())?;
         processes.start_all()?;
@@ -96,7 +104,7 @@ impl Demo {
         Ok(Self { client, test: spec.test, processes, protocols: [all[0], *second] })
     }
 
-    async fn perform(mut self) -> Result<Recap, Failure> {
+    async fn perform(mut self, folder: &Path) -> Result<Recap, Failure> {
         let (committee, (_, rate)) = (self.client.network().committee(), size());
         let shape = Shape::reference(self.test.seed, rate, LOAD_DURATION);
         let workload = Arc::new(Workload::new(shape, committee, ACCOUNTS, committee.validators().collect()));
@@ -107,6 +115,8 @@ impl Demo {
         tokio::spawn(show_progress(bench.progress.clone(), start));
         let load = async { Ok(bench.send(|_| {}).await.check().await) };
         let (tally, (killed, switch_height)) = tokio::try_join!(load, self.disturb(start))?;
+        let hold = self.settle_a_hold().await?;
+        let admitted = self.admit_a_member(folder).await?;
         let receipt_signatures = self.check_a_receipt_offline().await?;
         say("Auditing: executing the whole chain again, and comparing the validators.");
         Ok(Recap {
@@ -114,6 +124,8 @@ impl Demo {
             killed,
             protocols: self.protocols.map(|(name, _)| name),
             switch_height,
+            hold,
+            admitted,
             receipt_signatures,
             bench: Summary::of(&tally),
             audit: audit(&self.client, None, PATIENCE).await?,
@@ -170,6 +182,34 @@ impl Demo {
             }
         }
         Err(Failure::refused("stalled", "the network found no leader"))
+    }
+
+    async fn settle_a_hold(&self) -> Result<HoldId, Error> {
+        let (from, to, amount) = (AccountId(1), AccountId(2), 1050);
+        let transfer = Transfer { from, to, amount, reference: "demo".into() };
+        let until = self.client.id_time() + HOLD_DURATION;
+        let placed = self.client.place_hold(&self.test, "demo", transfer, until).await?;
+        let hold = placed.hold.ok_or(Error::Rejected { outcome: placed.payment.outcome() })?;
+        say(format!("Account {from} has put {amount} on hold for account {to}, in block {}.", hold.placed));
+        let accept = HoldAnswer::Accept(None);
+        let outcome = self.client.answer_hold(&self.test, hold.id, None, accept).await?.outcome;
+        if !outcome.is_success() {
+            return Err(Error::Rejected { outcome });
+        }
+        say(format!("Account {to} has accepted the hold, and is paid."));
+        Ok(hold.id)
+    }
+
+    async fn admit_a_member(&mut self, folder: &Path) -> Result<ValidatorId, Failure> {
+        let host = Host::free_on_loopback(1).ok_or_else(no_ports)?.remove(0);
+        let newest = self.client.latest_header().await?;
+        let (member, _) = admit(&self.client, &newest, folder, ("Newcomer".into(), &host), PATIENCE).await?;
+        say(format!("The members have admitted member {member}, whose validator starts with an empty disk."));
+        self.processes.add(member);
+        self.processes.start(member)?;
+        self.processes.wait_ready(&self.client, PATIENCE).await?;
+        say(format!("Validator {member} has caught up, and votes."));
+        Ok(member)
     }
 
     /// Returns how many validators signed it.

@@ -5,6 +5,7 @@ mod now;
 mod post;
 
 pub use self::motion::require_ready;
+pub use self::now::admit;
 use crate::failure::Failure;
 use crate::report::Report;
 use crate::user::motion_file::{ApproveArgs, MotionFile};

@@ -37,13 +37,26 @@ pub struct Args {
     net: NetOptions,
 }
 
-pub async fn run(Args { admit, address, leaving, net }: Args) -> Result<Report, Failure> {
+pub async fn run(Args { admit: name, address, leaving, net }: Args) -> Result<Report, Failure> {
     let client = net.connect()?;
     let test = client.network().genesis.test.ok_or(switchyard_client::Error::NotTestNetwork)?;
     let newest = await_epoch_end(&client).await?;
-    let Some(name) = admit else { return carry(&client, test, leaving.motion(&newest), net.timeout).await };
-    let (member, host) = (next_member(&client), address.map_or_else(|| free_host(&client), Ok)?);
-    let mut contact = contact_at(&host);
+    let Some(name) = name else { return carry(&client, test, leaving.motion(&newest), net.timeout).await };
+    let host = address.map_or_else(|| free_host(&client), Ok)?;
+    let (member, report) = admit(&client, &newest, &net.net, (name, &host), net.timeout).await?;
+    Ok(report.followed_by(start(&client, &net.net, (member, &host), net.timeout).await?))
+}
+
+/// Carries the motion, and writes the newcomer's folder in `net`. The block `newest` must leave no change pending.
+pub async fn admit(
+    client: &Client,
+    newest: &Header,
+    net: &Path,
+    (name, host): (String, &Host),
+    patience: Duration,
+) -> Result<(ValidatorId, Report), Failure> {
+    let test = client.network().genesis.test.ok_or(switchyard_client::Error::NotTestNetwork)?;
+    let (member, mut contact) = (next_member(client), contact_at(host));
     match &client.network().tls {
         // All of a test network's validators show the one certificate in that file.
         Some(files) => contact.api_certificates = Some(vec![certificate_fingerprint(&files.ca)?]),
@@ -54,9 +67,9 @@ pub async fn run(Args { admit, address, leaving, net }: Args) -> Result<Report, 
     }
     let [validator, operator] = [TestKey::Validator, TestKey::Operator].map(|kind| test.key(kind(member)));
     let application = MemberApplication::sign(client.network_id(), name, contact, &validator, &operator);
-    let report = carry(&client, test, admission(&client, &newest, application), net.timeout).await?;
-    add_validator(&net.net, client.network(), member, &host)?;
-    Ok(report.followed_by(start(&client, &net.net, (member, &host), net.timeout).await?))
+    let report = carry(client, test, admission(client, newest, application), patience).await?;
+    add_validator(net, client.network(), member, host)?;
+    Ok((member, report))
 }
 
 async fn carry(
