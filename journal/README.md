@@ -397,6 +397,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Trying the read path](checks/trying-the-read-path.md)
 - [Trying to make the adapter pay twice](checks/adapter-trial.md)
 - [Trying to pay twice](checks/trying-to-pay-twice.md)
+- [Upgrading a network of 0.6.0](checks/upgrading-a-network-of-0.6.0.md)
 - [Ways left to pay twice](checks/ways-left-to-pay-twice.md)
 - [What the first liars broke](checks/facing-liars.md)
 - [What the large drills found](checks/what-the-large-drills-found.md)
