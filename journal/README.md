@@ -351,6 +351,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The night under failures, and with large packets](measurements/the-night-under-failures.md)
 - [The night's roofline, and the way towards it](measurements/the-nights-roofline.md)
 - [The runs of 0.5.0](measurements/runs-of-0-5.md)
+- [The runs of release 0.7.0](measurements/runs-of-0-7.md)
 - [The runs on separate machines for version 0.4](measurements/runs-of-0-4.md)
 - [Timing version 0.4 on one machine](measurements/timing-on-one-machine.md)
 - [What a return costs](measurements/what-a-return-costs.md)
@@ -388,6 +389,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The fourteenth check](checks/the-fourteenth-check.md)
 - [The large drills on 0.6.0](checks/the-large-drills-on-0-6.md)
 - [The review of the whole](checks/design-review.md)
+- [The sixteenth check](checks/the-sixteenth-check.md)
 - [The tenth check](checks/the-tenth-check.md)
 - [The thirteenth check](checks/the-thirteenth-check.md)
 - [The twelfth check](checks/the-twelfth-check.md)
