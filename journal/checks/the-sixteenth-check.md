@@ -30,11 +30,12 @@ and `banking-recoveries` under `panel` and `pbft`. The other seven broke `progre
 | `pbft-banking` | 2517368537 | 51,074 checks, with late receipts | Kept, with a longest wait of 1.2 s |
 | `panel-banking` | 2460559008 | 22,654 checks, with late receipts | Not run |
 | `hotstuff-banking` | 4034166183 | 12 checks, with late receipts | Not run |
-| `raft-banking-recoveries` | 1092012919 | 4 calls got `busy` from their own client | Failed |
+| `raft-banking-recoveries` | 1092012919 | 4 calls got `busy` from their own client | Failed: 20 checks, with the same `busy` |
 | `hotstuff-banking-recoveries` | 2659339583 | 13 checks, with the same `busy` | Not run |
 | `banking-switches` | 4247796672 | 1 call, with the same `busy` | Not run |
 
-The second runs only test the guess that the first were starved. They do not replace them. The `busy` comes from the client's pace of reads, which falls when the client is short of processor time.
+The second runs only test the guess that the first were starved. They do not replace them. The `busy` comes from the client's pace of reads, and there the guess was wrong.
+In the second run no transfer waited over 0.5 s, and calls still got `busy` 1.4 s after a recovery. The reads that an outage has held back may look like a flood, but that was not tested.
 
 ## Banks through changes of members
 
