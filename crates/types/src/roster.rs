@@ -65,8 +65,10 @@ pub struct Departure {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Roster {
     /// Of the members that the genesis does not list.
+    #[borsh(deserialize_with = "read_by_member")]
     pub names: BTreeMap<ValidatorId, String>,
     /// A leaver's admits no client. Its addresses stay, since a recovery may give it its seat back.
+    #[borsh(deserialize_with = "read_by_member")]
     pub contacts: BTreeMap<ValidatorId, Contact>,
     /// Oldest first.
     pub departures: Vec<Departure>,
@@ -79,6 +81,15 @@ pub struct RosterMark {
     pub digest: Digest,
     /// The members whose accounts nobody cares for, in ascending order.
     pub frozen: Vec<ValidatorId>,
+}
+
+/// Borsh would also take members out of order, or twice, which gives one roster many encodings.
+fn read_by_member<T: BorshDeserialize>(
+    reader: &mut impl std::io::Read,
+) -> std::io::Result<BTreeMap<ValidatorId, T>> {
+    let pairs = Vec::<(ValidatorId, T)>::deserialize_reader(reader)?;
+    let is_ordered = pairs.is_sorted_by(|(one, _), (next, _)| one < next);
+    is_ordered.then(|| pairs.into_iter().collect()).ok_or_else(|| std::io::ErrorKind::InvalidData.into())
 }
 
 impl Roster {

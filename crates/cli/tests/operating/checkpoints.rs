@@ -1,6 +1,11 @@
-use switchyard_client::{Client, Holder, Network, Options};
-use switchyard_types::{AccountId, Height, Scope, ValidatorId};
+use std::fs;
+use std::time::{Duration, Instant};
 
+use switchyard_client::{Client, Holder, Network, Options};
+use switchyard_harness::testnet::Spec;
+use switchyard_types::{AccountId, FaultModel, Height, Scope, ValidatorId};
+
+use crate::damage::replace_key;
 use crate::fixture::*;
 use crate::recovery::approve;
 
@@ -30,7 +35,7 @@ fn a_checkpoint_keeps_later_receipts_and_those_of_a_pilot_only_once_renewed() {
 }
 
 /// Returns once the era has ended.
-fn replace_an_operator_key(folder: &Folder) {
+pub fn replace_an_operator_key(folder: &Folder) {
     let epoch = number(&folder.run("status").done()["epoch"]);
     let key = folder.run(&format!("keygen --out {epoch}.key")).done()["public_key"].take();
     folder
@@ -162,4 +167,31 @@ fn a_motion_from_before_the_checkpoint_is_found() {
     folder.await_status(|status| status["epoch"] == 2);
     folder.run("checkpoint --out checkpoint.json").done();
     assert_eq!(folder.run("operator submit change.json --member 1").done()["id"], first["id"]);
+}
+
+/// A known issue. A validator reads no checkpoint.
+#[test]
+#[should_panic(expected = "it has copied the thieves' chain")]
+fn known_bug_a_new_machine_believes_founding_keys_that_have_been_replaced() {
+    let spec = Spec::local(4, 100, "pbft", FaultModel::Byzantine).unwrap();
+    let [mut honest, mut thieves] = [(); 2].map(|()| Net::write(&spec));
+    honest.start_all();
+    (0..3).for_each(|member| replace_key(&mut honest, ValidatorId(member)));
+    honest.folder.run("checkpoint --out checkpoint.json").done();
+    honest.processes.kill_all();
+
+    thieves.start_all();
+    let forged = number(&thieves.folder.run("transfer --from 0 --to 1 --amount 1").done()["height"]);
+    let (new, home) = (ValidatorId(3), thieves.folder.path("validator-3"));
+    thieves.processes.kill(new);
+    fs::remove_dir_all(home.join("data")).unwrap();
+    ["mark", "epochs"].iter().for_each(|file| _ = fs::remove_file(home.join(file)));
+    thieves.folder.write("checkpoint.json", &honest.folder.read("checkpoint.json"));
+    thieves.processes.start(new).unwrap();
+    let began = Instant::now();
+    while began.elapsed() < PATIENCE {
+        let height = thieves.folder.run("status").json["validators"][3]["height"].as_u64();
+        assert!(height < Some(forged), "it has copied the thieves' chain");
+        std::thread::sleep(Duration::from_millis(50));
+    }
 }

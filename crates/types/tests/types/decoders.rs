@@ -100,6 +100,44 @@ fn orders_of_membership() {
     }
 }
 
+#[test]
+fn motions_of_every_other_kind() {
+    let (network, number, member, key) = (network(), 2, ValidatorId(1), PublicKey([3; 32]));
+    fn approved<M>(network: &Network, motion: M) -> Box<Approved<M>> {
+        Approved { motion, approvals: network.motion(1).approvals }.into()
+    }
+    let (currency, code) = (CurrencyId(1), "EUR".into());
+    let currency = CurrencyMotion { number, currency, code, exponent: 2, issuer: member, key };
+    let gap = Some(HistoryGap { first: Height(3), last: Height(4) });
+    let version = FormatVersion(4);
+    let orders = [
+        MemberOrder::ChangeOperator(approved(&network, OperatorChange { number, member, key })),
+        MemberOrder::SetCurrency(approved(&network, currency)),
+        MemberOrder::ImportNames(approved(&network, ImportMotion { number, root: Digest([5; 32]), gap })),
+        MemberOrder::Activate(approved(&network, Activation { number, version, threshold: None })),
+    ];
+    for order in orders {
+        fuzz_submission(&network, network.submission(0, Action::Member { member, order }).content);
+    }
+}
+
+#[test]
+fn rosters() {
+    let [first, second, third] = [0, 1, 4].map(ValidatorId);
+    let (peer, api_certificates) = (Some("elm.example:7400".into()), Some(vec![Digest([7; 32])]));
+    let departure = |(member, successor)| Departure { height: Height(9), member, successor: Some(successor) };
+    let good = Roster {
+        names: [(third, "elm".into())].into(),
+        contacts: [
+            (second, Contact::default()),
+            (third, Contact { peer, api_certificates, ..Contact::default() }),
+        ]
+        .into(),
+        departures: [(first, second), (second, third)].map(departure).into(),
+    };
+    fuzz(&good, |roster| roster.mark() == good.mark());
+}
+
 /// Whatever passes the limits must survive all that a ledger asks of it, since its sender could have signed it.
 fn fuzz_submission(network: &Network, content: Content) {
     let id = network.genesis.id();

@@ -42,8 +42,42 @@ pub async fn run(Args { admit, address, leaving, net }: Args) -> Result<Report, 
     let test = client.network().genesis.test.ok_or(switchyard_client::Error::NotTestNetwork)?;
     let newest = await_epoch_end(&client).await?;
     let Some(name) = admit else { return carry(&client, test, leaving.motion(&newest), net.timeout).await };
-    let (member, host) = (next_member(&client), address.map_or_else(|| free_host(&client), Ok)?);
-    let mut contact = contact_at(&host);
+    let (member, host, report) = match unfinished_admission(&client, &net.net, &name).await? {
+        Some((member, host)) => {
+            let (text, epoch) = (format!("{name} is member {member} already"), newest.epoch_after());
+            (member, host, Report::new(text, json!({ "member": member, "epoch": epoch })))
+        }
+        None => {
+            let (member, host) = (next_member(&client), address.map_or_else(|| free_host(&client), Ok)?);
+            let motion = admission(&client, &newest, application(&client, test, name, (member, &host))?);
+            (member, host, carry(&client, test, motion, net.timeout).await?)
+        }
+    };
+    add_validator(&net.net, client.network(), member, &host)?;
+    Ok(report.followed_by(start(&client, &net.net, (member, &host), net.timeout).await?))
+}
+
+/// The newcomer of that name, if an earlier run has admitted it but ended before it wrote the validator's folder.
+async fn unfinished_admission(
+    client: &Client,
+    net: &Path,
+    name: &str,
+) -> Result<Option<(ValidatorId, Host)>, Failure> {
+    let Roster { names, contacts, .. } = client.roster().await?;
+    let is_it = |member: &ValidatorId| {
+        names.get(member).is_some_and(|its| its == name) && !validator_folder(net, *member).exists()
+    };
+    let member = client.committee().validators().find(is_it);
+    Ok(member.and_then(|member| Some((member, contacts.get(&member)?.peer.as_ref()?.parse().ok()?))))
+}
+
+fn application(
+    client: &Client,
+    test: TestNetwork,
+    name: String,
+    (member, host): (ValidatorId, &Host),
+) -> Result<MemberApplication, Failure> {
+    let mut contact = contact_at(host);
     match &client.network().tls {
         // All of a test network's validators show the one certificate in that file.
         Some(files) => contact.api_certificates = Some(vec![certificate_fingerprint(&files.ca)?]),
@@ -53,10 +87,7 @@ pub async fn run(Args { admit, address, leaving, net }: Args) -> Result<Report, 
         None => {}
     }
     let [validator, operator] = [TestKey::Validator, TestKey::Operator].map(|kind| test.key(kind(member)));
-    let application = MemberApplication::sign(client.network_id(), name, contact, &validator, &operator);
-    let report = carry(&client, test, admission(&client, &newest, application), net.timeout).await?;
-    add_validator(&net.net, client.network(), member, &host)?;
-    Ok(report.followed_by(start(&client, &net.net, (member, &host), net.timeout).await?))
+    Ok(MemberApplication::sign(client.network_id(), name, contact, &validator, &operator))
 }
 
 async fn carry(
@@ -74,7 +105,7 @@ async fn carry(
     if !summary.success {
         return Err(Failure::refused(Outcome::Lapsed.name(), "another motion has just come first"));
     }
-    // The motion is carried, and no rerun could start its newcomer, so a short stall must not end the command.
+    // The motion is carried, so a short stall must not end the command.
     let deadline = Instant::now() + patience;
     let epoch = loop {
         match epoch_in_force(client).await {

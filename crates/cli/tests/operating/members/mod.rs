@@ -207,3 +207,16 @@ fn an_upgraded_network_changes_its_members_and_an_empty_disk_remembers_who_has_l
     (0..2).for_each(|validator| processes.start(ValidatorId(validator)).unwrap());
     eventually(|| folder.read("validator-0/log").contains("its member has retired"));
 }
+
+#[test]
+fn a_second_run_finishes_an_admission_that_was_cut_short_after_its_motion() {
+    let net = &mut Net::start(10);
+    // A file is in the way of the newcomer's folder.
+    net.folder.write("validator-4", "");
+    let first = format!("member now --admit new-4 --address {} --timeout 120", free_address());
+    assert_ne!(net.folder.run(&first).exit, 0);
+    assert!(net.folder.run("member list").done().to_string().contains("new-4"));
+    std::fs::remove_file(net.folder.path("validator-4")).unwrap();
+    admit(net, 4);
+    net.folder.await_status(|status| voters(status) == [0, 1, 2, 3, 4]);
+}

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::json;
-use switchyard_api::{Cause, HeightAtRequest, Question, Refusal, SubmitRequest, WitnessRequest, question};
+use switchyard_api::{
+    AncestryRequest, Cause, HeightAtRequest, Question, Refusal, SubmitRequest, WitnessRequest, question,
+};
 use switchyard_client::{Client, Error, Job, Network, Options, Proofs};
 use switchyard_types::*;
 use tokio::runtime::Runtime;
@@ -324,4 +326,31 @@ fn it_halts_if_its_execution_differs_or_its_release_lacks_the_active_version() {
     keys.copy_within(..32, 32 * 50);
     fs::write(folder.path("account-keys.bin"), keys).unwrap();
     Observer::start(folder, "--dir mistaken").await_exit().fails(2, "the observer halted: it computed");
+}
+
+#[test]
+fn a_forged_ancestry_proves_no_old_block_and_another_source_is_asked() {
+    let Net { folder, processes: _running } = &Net::start(1000);
+    folder.run(PAY).done();
+    let old = Height(number(&folder.run(PAY).done()["height"]));
+    (0..4).for_each(|_| _ = folder.run(PAY).done());
+    crate::checkpoints::replace_an_operator_key(folder);
+    folder.run("checkpoint --out checkpoint.json").done();
+    folder.run("balance 0 --validator 0").done();
+    let ancestry = with_client(Network::load(&folder.path("")).unwrap(), async |client| {
+        let pin = client.epochs().handoffs().after(EpochNumber(1))[0].header.clone();
+        let anchor_hash = pin.hash().0.to_vec().into();
+        let request = AncestryRequest { height: old.0, anchor_height: pin.height.0, anchor_hash };
+        let reply = client.api(ValidatorId(0)).unwrap().get_ancestry(request).await.unwrap();
+        borsh::from_slice::<Vec<Digest>>(&reply.into_inner().ancestry).unwrap()
+    });
+    let truth = encode(&ancestry);
+    let forger = meddler(api_of(folder, 0), move |bytes| {
+        if let Some(place) = bytes.windows(truth.len()).position(|window| window == truth) {
+            bytes[place + truth.len() - 1] ^= 1;
+        }
+    });
+    let read = format!("block {old} --observer {forger}");
+    assert_ne!(folder.run(&format!("{read} --timeout 2")).exit, 0);
+    assert_eq!(folder.run(&format!("{read} --observer {}", api_of(folder, 1))).done()["height"], old.0);
 }

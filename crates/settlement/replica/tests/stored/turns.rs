@@ -362,6 +362,37 @@ fn assert_fetches_what_follows_damaged_commits(count: usize) {
     assert!(process.history().oldest() < Height(100), "the blocks after the damage are not fetched");
 }
 
+#[test]
+fn four_commits_that_the_holder_has_lost_too_keep_no_later_damage_open() {
+    assert_mends_what_follows_shared_damage(4);
+}
+
+/// A known issue. The end of damage is not known, so a peer may name only a few places in it.
+#[test]
+#[should_panic(expected = "the rest of the damage is not mended")]
+fn known_bug_twelve_commits_that_the_holder_has_lost_too_keep_later_damage_open() {
+    assert_mends_what_follows_shared_damage(12);
+}
+
+fn assert_mends_what_follows_shared_damage(count: usize) {
+    let (machine, _) = Machine::at_tip(&CHAIN, SETTINGS);
+    machine.files(".log")[1..9].iter().for_each(|segment| machine.data.remove(segment).unwrap());
+    let mut process = machine.start().unwrap();
+    let lacks = |process: &Process, commit: &Commit| {
+        commit.headers().any(|header| process.history().commit(header.height).is_err())
+    };
+    let lost = Vec::from_iter(CHAIN.commits.iter().filter(|commit| lacks(&process, commit)));
+    let sound = end_of(lost[count - 1]);
+    let holder = |request| match request {
+        Request::History { epoch, after, .. } if (epoch, after) < (sound.epoch, sound.sequence) => {
+            Some(edited(&request, Vec::clear))
+        }
+        _ => Some(truth(&ARCHIVE, &request)),
+    };
+    run(&mut process, &PRUNED, (Duration::ZERO, holder), 300);
+    assert!(!lacks(&process, lost[count + 1]), "the rest of the damage is not mended");
+}
+
 /// A known issue. A place needs a certificate, and the first that the holder has is at that commit's end.
 #[test]
 #[should_panic(expected = "the holder's first commit is not fetched")]
