@@ -373,6 +373,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Drilling version 3](checks/drilling-version-3.md)
 - [Refereeing manifests](checks/refereeing-manifests.md)
 - [Refereeing version 0.4](checks/refereeing-version-0-4.md)
+- [Six reports on long service](checks/six-reports-on-long-service.md)
 - [Testing overload and dealing](checks/testing-overload-and-dealing.md)
 - [The check of the promises on 052d5ac and e8c0a90](checks/the-ninth-check.md)
 - [The check of the promises on the final code of 0.5.0](checks/the-eighth-check.md)
