@@ -13,3 +13,4 @@ Testers had left six reports about archives, members and keys. We tried to repro
 
 **Decoders.** Stencils, `Entrusted`, membership motions, posted addresses and joint proofs of accounts already had tests that damage their bytes. We added the four other motions and the roster.
 The roster had many encodings, since Borsh takes a map's keys in any order, and twice. That gave no false answer, because its digest is of the decoded value. It is refused now.
+A departure of a member whose number is beyond the limit also made `Roster::frozen_at` panic. Such a roster no longer decodes.

@@ -71,6 +71,7 @@ pub struct Roster {
     #[borsh(deserialize_with = "read_by_member")]
     pub contacts: BTreeMap<ValidatorId, Contact>,
     /// Oldest first.
+    #[borsh(deserialize_with = "read_departures")]
     pub departures: Vec<Departure>,
 }
 
@@ -90,6 +91,14 @@ fn read_by_member<T: BorshDeserialize>(
     let pairs = Vec::<(ValidatorId, T)>::deserialize_reader(reader)?;
     let is_ordered = pairs.is_sorted_by(|(one, _), (next, _)| one < next);
     is_ordered.then(|| pairs.into_iter().collect()).ok_or_else(|| std::io::ErrorKind::InvalidData.into())
+}
+
+/// A [`ValidatorSet`] must be able to hold each member that they name.
+fn read_departures(reader: &mut impl std::io::Read) -> std::io::Result<Vec<Departure>> {
+    let departures = Vec::<Departure>::deserialize_reader(reader)?;
+    let mut members = departures.iter().flat_map(|its| its.successor.into_iter().chain([its.member]));
+    let all_fit = members.all(|member| member.index() < crate::limits::VALIDATORS_MAX);
+    all_fit.then_some(departures).ok_or_else(|| std::io::ErrorKind::InvalidData.into())
 }
 
 impl Roster {
