@@ -353,6 +353,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The runs of 0.5.0](measurements/runs-of-0-5.md)
 - [The runs on separate machines for version 0.4](measurements/runs-of-0-4.md)
 - [Timing version 0.4 on one machine](measurements/timing-on-one-machine.md)
+- [Version 0.7 beside 0.6.0 on one machine](measurements/version-0-7-beside-0-6.md)
 - [What a return costs](measurements/what-a-return-costs.md)
 - [What an accept costs](measurements/what-an-accept-costs.md)
 - [What the fixes of 0.6.0 cost](measurements/what-the-fixes-cost.md)
@@ -373,6 +374,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Drilling version 3](checks/drilling-version-3.md)
 - [Refereeing manifests](checks/refereeing-manifests.md)
 - [Refereeing version 0.4](checks/refereeing-version-0-4.md)
+- [Settling, tried as a user](checks/settling-as-a-user.md)
 - [Testing overload and dealing](checks/testing-overload-and-dealing.md)
 - [The check of the promises on 052d5ac and e8c0a90](checks/the-ninth-check.md)
 - [The check of the promises on the final code of 0.5.0](checks/the-eighth-check.md)
