@@ -79,3 +79,14 @@ On separate machines, snapshots were seen about 80 s apart, which doubles the re
 - The writer needed the ledger's lock after every 16 pages, so it stood still during each execution. It now copies 256 pages in a row, and still lets go after every 16.
 
 With files in memory, a snapshot under 70,000 writes a second took 10.8 s before and 10.9 s after, of the planned 10. So the delay did not show there, and only separate machines can tell whether it is mended.
+
+## A start from the genesis
+
+A validator with an empty disk builds the ledger of block 0, even if it then fetches a snapshot. In a profile of that start, one thread spent about a third of all the
+processor time on looking up each account's key. The other cores waited for it, and it waited in turn while they hashed.
+
+A small table of recent keys now spares most of those look-ups, and the next accounts are read while the last are hashed. One validator with 300 million accounts under 1,000 keys was
+ready after **7.8, 9.1 and 7.2 s, against 19.8, 19.8 and 18.1 s** under a42f231a. The builds had no link-time optimisation, which probably enlarges the gain. They ran in turn on four processors of a busy machine.
+The two changes were timed only together.
+
+A wiped validator still throws that ledger away. Restarts from a snapshot do not take this path, and are no quicker.

@@ -36,6 +36,18 @@ pub fn join<A: Send, B: Send>(
     if is_worthwhile && threads() > 1 { rayon::join(first, second) } else { (first(), second()) }
 }
 
+/// Does the `own` work, which cannot leave this thread, while another thread of the crew does the `other`.
+pub fn beside<Done>(own: impl FnOnce() -> Done, other: impl FnOnce() + Send) -> Done {
+    if threads() == 1 {
+        other();
+        return own();
+    }
+    rayon::in_place_scope(|scope| {
+        scope.spawn(|_| other());
+        own()
+    })
+}
+
 /// The result of `work` on each of the `parts`, in their order. Each must be worth waking a thread.
 pub fn map<Part: Send, Done: Send>(
     parts: impl IntoIterator<Item = Part>,
@@ -79,6 +91,8 @@ mod tests {
             let barrier = Barrier::new(3);
             assert_eq!([parts(5, 10), parts(25, 10), parts(1000, 10)], [1, 2, 3]);
             map(0..3, |_| barrier.wait());
+            let pair = Barrier::new(2);
+            beside(|| pair.wait(), || _ = pair.wait());
             assert_eq!(map(0..100, |part| part), Vec::from_iter(0..100));
         };
         Crew::run("test", 3, led).unwrap();

@@ -6,5 +6,5 @@
 mod crew;
 mod turns;
 
-pub use crew::{Crew, discard, join, map, parts};
+pub use crew::{Crew, beside, discard, join, map, parts};
 pub use turns::{Turn, Turns};

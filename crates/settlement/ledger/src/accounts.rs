@@ -8,14 +8,14 @@ use switchyard_types::limits::CURRENCIES_MAX;
 use switchyard_types::*;
 
 use crate::column::Column;
-use crate::keys::Keys;
+use crate::keys::{FoundingKeys, Keys};
 use crate::pages::{Page, SLAB_PAGES, put_in_one_slab};
 use crate::slots::{self, Fill, Slots};
 
 /// Eight bytes for each account, in pages of 64 KiB.
 pub type Words = Column<{ Table::Balances.cell_bytes() }, { Table::Balances.leaf_bytes() }>;
 
-/// So many founding accounts are read before the cores share the hashing of them.
+/// So many founding accounts are read while the other cores hash those before them.
 const FOUNDED_AT_ONCE: usize = 8 * SLAB_PAGES * Words::PAGE_CELLS;
 /// So many accounts are worth a thread of their own.
 const SUMMED_AT_ONCE: u32 = 1 << 20;
@@ -53,28 +53,31 @@ fn drain_into_pages(cells: &mut Vec<[u8; 8]>) -> impl Iterator<Item = Page> + us
 
 impl Accounts {
     /// Nothing of these `accounts` is held, and no fence is raised.
-    pub fn new(accounts: impl Iterator<Item = Account>) -> Self {
-        let (mut keys, mut key_accounts) = (Keys::new(Fill::default(), Vec::new()), Vec::new());
-        let (mut accounts, mut pages, mut count) = (accounts.peekable(), (Vec::new(), Vec::new()), 0);
-        let (mut balances, mut holders) = (Vec::new(), Vec::new());
-        while accounts.peek().is_some() {
-            for Account { member, key, balance, frozen, currency, .. } in
-                accounts.by_ref().take(FOUNDED_AT_ONCE)
-            {
-                let link = keys.found(key);
-                match key_accounts.get_mut(link as usize) {
-                    Some(accounts) => *accounts += 1,
-                    None => key_accounts.push(1),
+    pub fn new(mut accounts: impl Iterator<Item = Account>) -> Self {
+        let (mut keys, mut pages, mut count) = (FoundingKeys::default(), (Vec::new(), Vec::new()), 0);
+        let [mut read, mut unhashed]: [(Vec<_>, Vec<_>); 2] = Default::default();
+        loop {
+            let read_more = || {
+                for Account { member, key, balance, frozen, currency, .. } in
+                    accounts.by_ref().take(FOUNDED_AT_ONCE)
+                {
+                    let link = keys.add(key);
+                    read.0.push(balance.to_le_bytes());
+                    read.1.push(HolderCell { link, member, currency, frozen, has_reserve: false }.bytes());
                 }
-                balances.push(balance.to_le_bytes());
-                holders.push(HolderCell { link, member, currency, frozen, has_reserve: false }.bytes());
+            };
+            parallel::beside(read_more, || {
+                pages.0.extend(drain_into_pages(&mut unhashed.0));
+                pages.1.extend(drain_into_pages(&mut unhashed.1));
+            });
+            if read.0.is_empty() {
+                break;
             }
-            count += balances.len() as u32;
+            count += read.0.len() as u32;
             assert!(count <= ACCOUNTS_MAX, "a ledger holds up to {ACCOUNTS_MAX} accounts");
-            pages.0.extend(drain_into_pages(&mut balances));
-            pages.1.extend(drain_into_pages(&mut holders));
+            std::mem::swap(&mut read, &mut unhashed);
         }
-        keys.close_founding(&key_accounts);
+        let keys = keys.close();
         let (balances, holders) = (Words::new(pages.0), Words::new(pages.1));
         Self { count, balances, holders, reserves: Slots::new(Fill::default(), Vec::new()), keys }
     }

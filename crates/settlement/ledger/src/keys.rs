@@ -60,27 +60,6 @@ impl Keys {
         &self.derived.sponsored
     }
 
-    /// The number of a founding account's key. It cannot be undone, and so takes no memory for that.
-    pub fn found(&mut self, key: PublicKey) -> u32 {
-        self.find(&key).unwrap_or_else(|| {
-            let number = self.slots.fill.cells;
-            self.slots.fill.cells += 1;
-            self.derived.index.insert(&key.0, number);
-            self.slots
-                .column
-                .append(number, KeyCell { key, fence: 0, accounts: 0, sponsor: NO_MEMBER }.bytes());
-            number
-        })
-    }
-
-    /// Takes in how many founding `accounts` have each key.
-    pub fn close_founding(&mut self, accounts: &[u32]) {
-        for (number, &accounts) in (0..).zip(accounts) {
-            self.slots.column.append(number, KeyCell { accounts, ..self.get(number) }.bytes());
-        }
-        self.slots.column.close_block();
-    }
-
     /// Gives `key` to further `accounts`. If it is new, it counts against `sponsor`.
     pub fn adopt(&mut self, key: PublicKey, accounts: u32, sponsor: ValidatorId) -> u32 {
         if let Some(number) = self.find(&key) {
@@ -108,5 +87,59 @@ impl Keys {
 
     pub fn undo(&mut self, undo: &Undo<KEY_CELL_BYTES>, fill: Fill) {
         self.slots.undo(undo, fill, |number, old, new| self.derived.note(number, old, new));
+    }
+}
+
+/// Gathers the keys of the founding accounts. That cannot be undone, and so takes no memory for an undo.
+pub struct FoundingKeys {
+    keys: Keys,
+    /// How many accounts have each key.
+    accounts: Vec<u32>,
+    /// For each two bytes, the last key that began with them, and its number. An institution's key comes millions of
+    /// times, and is found here several times as fast as in the index.
+    recent: Vec<Option<(PublicKey, u32)>>,
+}
+
+impl Default for FoundingKeys {
+    fn default() -> Self {
+        let keys = Keys::new(Fill::default(), Vec::new());
+        Self { keys, accounts: Vec::new(), recent: vec![None; 1 << u16::BITS] }
+    }
+}
+
+impl FoundingKeys {
+    /// Counts one more account under `key`, and returns the key's number.
+    #[inline]
+    pub fn add(&mut self, key: PublicKey) -> u32 {
+        let start = usize::from(u16::from_le_bytes([key.0[0], key.0[1]]));
+        let number = match self.recent[start] {
+            Some((recent, number)) if recent == key => number,
+            _ => {
+                let number = self.keys.find(&key).unwrap_or_else(|| self.append(key));
+                self.recent[start] = Some((key, number));
+                number
+            }
+        };
+        self.accounts[number as usize] += 1;
+        number
+    }
+
+    fn append(&mut self, key: PublicKey) -> u32 {
+        let Keys { slots, derived } = &mut self.keys;
+        let number = slots.fill.cells;
+        slots.fill.cells += 1;
+        derived.index.insert(&key.0, number);
+        slots.column.append(number, KeyCell { key, fence: 0, accounts: 0, sponsor: NO_MEMBER }.bytes());
+        self.accounts.push(0);
+        number
+    }
+
+    pub fn close(self) -> Keys {
+        let mut keys = self.keys;
+        for (number, accounts) in (0..).zip(self.accounts) {
+            keys.slots.column.append(number, KeyCell { accounts, ..keys.get(number) }.bytes());
+        }
+        keys.slots.column.close_block();
+        keys
     }
 }
