@@ -71,7 +71,7 @@ The carried rate counts the last payment's wait, so it stays 2 to 4% below the o
 | ISO, 3,000/s | 2,888/s | 512; 415 ms | 322 and 252 µs |
 | ISO, 5,000/s, two runs | 4,761 and 3,553/s | 556; 449 ms, and 4.7; 1.6 s | 163 to 178, and 195 to 202 µs |
 
-The targets are 20,000/s, 5,000/s and 10 ms added. The rates need 1.3 cores, and one core at each bank. **The added wait is shown only up to 10,000/s.** The rest needs a quiet machine.
+The targets are 20,000/s, 5,000/s and 10 ms added. The rates need 1.3 cores, and one core at each bank. **The added wait is shown only up to 10,000/s.** [Later runs on a quiet machine](../measurements/the-adapter-on-a-quiet-machine.md) have the rest.
 The profile is flat: no function has over 6%. The Rust client's instant payment is a hold, an accept and the payer's read. The slower run at 5,000/s was timed without that read,
 and so was one at 500/s, which gave 340; 280 ms.
 
