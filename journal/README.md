@@ -242,6 +242,8 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A withdrawal reordered a stream](bugs/a-withdrawal-reordered-a-stream.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [Account numbers were given out twice](bugs/account-numbers-given-out-twice.md). *Superseded in part by [Recoveries without dates](decisions/recoveries-without-dates.md).*
 - [An accepted loss brought leaked keys back, unsaid](bugs/an-accepted-loss-revived-keys.md)
+- [An adapter denied what it could not know](bugs/an-adapter-s-false-no.md)
+- [An adapter's torn backup paid twice](bugs/an-adapter-s-torn-backup.md)
 - [An audit called a sound chain not valid, beside a stale validator](bugs/an-audit-beside-a-stale-validator.md)
 - [An honest draft after a start within the process](bugs/an-honest-draft-after-a-start-within-the-process.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
 - [An interrupted `testnet` left a folder that it could not use](bugs/an-interrupted-testnet.md)
@@ -345,6 +347,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Processor time beside the consensus thread](measurements/work-beside-consensus.md)
 - [Runs with 199 to 1,000 validators](measurements/runs-with-199-and-1000.md)
 - [Ten times the load, on 49 validators](measurements/overload.md)
+- [The adapter on a quiet machine](measurements/the-adapter-on-a-quiet-machine.md)
 - [The baseline](measurements/baseline.md)
 - [The figures of release 0.3.0](measurements/figures-of-0-3.md)
 - [The night on separate machines](measurements/the-night-on-separate-machines.md)
