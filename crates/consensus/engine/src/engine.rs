@@ -26,7 +26,7 @@ impl Engine {
     /// As [`Input::Frame`], with no need to copy the frame first.
     pub fn receive(&mut self, now: Time, from: ValidatorId, frame: &[u8]) {
         if !self.core.halted {
-            self.core.now = self.core.now.max(now);
+            self.core.pass_time(now);
             self.core.on_frame(from, frame);
             self.deliver_events();
         }
@@ -37,7 +37,7 @@ impl Engine {
         if core.halted {
             return;
         }
-        core.now = core.now.max(now);
+        core.pass_time(now);
         match input {
             Input::Frame { from, frame } => core.on_frame(from, &frame),
             Input::Link { peer, wire } => core.on_link(peer, wire),
@@ -66,7 +66,7 @@ impl Engine {
     /// Does all that the inputs and the time allow, and appends what comes of it to `outputs`.
     pub fn flush(&mut self, now: Time, outputs: &mut Vec<Output>) {
         if !self.core.halted {
-            self.core.now = self.core.now.max(now);
+            self.core.pass_time(now);
             self.core.run_timers();
             if self.timer().is_some_and(|timer| timer <= self.core.now) {
                 self.core.epoch.events.push_back(Event::Timer);

@@ -51,6 +51,9 @@ pub const DISTANCE_ALLOWED: Duration = ms(250);
 /// A round trip counts as this at most. A longer one is a pause, and says nothing of the network.
 pub const ROUND_TRIP_MAX: Duration = ms(2000);
 
+/// A validator that has not run for this long, which is ten ticks, has been frozen and not merely busy.
+pub const FREEZE_MIN: Duration = ms(500);
+
 /// The round trip to a quorum until one has been measured. It is about that across an ocean.
 pub const ROUND_TRIP_ASSUMED: Duration = ms(100);
 

@@ -3,9 +3,16 @@
 use switchyard_protocol::Recipient;
 
 use super::*;
-use crate::tuning::{SWEEP, TICK};
+use crate::tuning::{FREEZE_MIN, SWEEP, TICK};
 
 impl Core {
+    pub fn pass_time(&mut self, now: Time) {
+        if now - self.now >= FREEZE_MIN {
+            self.peers.thawed = now;
+        }
+        self.now = self.now.max(now);
+    }
+
     /// Timers that can give the module something to do.
     pub fn run_timers(&mut self) {
         let now = self.now;

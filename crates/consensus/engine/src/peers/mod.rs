@@ -110,6 +110,8 @@ pub struct Peers {
     pub distances: Distances,
     pub line: Line,
     pub slowness: Slowness,
+    /// When this validator's last freeze ended. A round trip that began earlier measures that freeze, and not the network.
+    pub thawed: Time,
     /// The median peer's lag, as of the last heartbeat.
     usual_lag: Duration,
     /// This, `round_trip`, `sync_time` and `clock` are refreshed with each heartbeat sent.
@@ -171,6 +173,7 @@ impl Peers {
             distances: Distances::new(me, committee, secret),
             line: Line::default(),
             slowness: Slowness::default(),
+            thawed: now,
             network_height: Height(0),
             round_trip: ROUND_TRIP_ASSUMED,
             near: ValidatorSet::default(),
@@ -243,7 +246,7 @@ impl Peers {
 
     pub fn take_heartbeat(&mut self, now: Time, from: ValidatorId, heartbeat: &Heartbeat, own: Position) {
         let travel = self.distance(from) / 2;
-        let distance = self.distances.to(from);
+        let (distance, thawed) = (self.distances.to(from), self.thawed);
         let news_time = heartbeat_interval(self.committee) + self.round_trip();
         let peer = &mut self[from];
         let still_ahead = peer.ahead_since.filter(|_| peer.position > own);
@@ -262,7 +265,7 @@ impl Peers {
         let echo = heartbeat
             .echo
             .filter(|&echo| echo <= now && peer.linked_since.is_some_and(|since| since <= echo));
-        if let Some(sample) = echo.map(|echo| (now - echo).min(ROUND_TRIP_MAX)) {
+        if let Some(sample) = echo.filter(|&echo| echo >= thawed).map(|echo| (now - echo).min(ROUND_TRIP_MAX)) {
             peer.round_trip = Some(peer.round_trip.map_or(sample, |old| (old * 7 + sample) / 8));
             peer.delay = sample.saturating_sub(distance.unwrap_or(sample));
             peer.lag = (peer.lag * 15 + peer.delay.min(LAG_SAMPLE_MAX)) / 16;

@@ -168,3 +168,26 @@ fn a_laggard_whose_missing_batches_are_pruned_gets_a_snapshot_while_the_chain_mo
         all_settle(cluster, &cluster.everyone());
     });
 }
+
+/// The heartbeats that have waited for it look like very long round trips, by which it would time its requests.
+#[test]
+fn a_thawed_validator_soon_catches_up_with_what_it_has_missed() {
+    on_every_protocol(4, |cluster| {
+        cluster.run_for(seconds(1));
+        let frozen = cluster.others(&Vec::from_iter(cluster.leader()))[0];
+        let rest = cluster.others(&[frozen]);
+        cluster.pause(frozen);
+        cluster.run_for(seconds(2));
+        // Its sockets' buffers are full by now.
+        let full = cluster.impose(Rule::one_way(&rest, &[frozen], Effect::Lose));
+        let payment = cluster.settle(rest[0], &rest, SOON);
+        cluster.run_for(seconds(2));
+        cluster.lift(full);
+        cluster.resume(frozen);
+        let thawed = cluster.now();
+        cluster.expect("it catches up", SOON, |cluster| cluster.has_committed(frozen, &payment));
+        let taken = cluster.now() - thawed;
+        println!("it took {taken:?}, with {:?}", cluster.status(frozen).unwrap().peers);
+        assert!(taken < millis(500), "it took {taken:?}");
+    });
+}
