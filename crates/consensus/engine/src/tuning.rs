@@ -126,6 +126,8 @@ pub const PACE_FLOOR: Duration = ms(14);
 
 /// Timers are this late on machines with cores to spare, so that much does not slow the pace.
 pub const STRAIN_IGNORED: Duration = ms(1);
+/// Where timers are usually late by some time, single pauses last this many times as long.
+pub const PAUSE_STRAIN_WEIGHT: u32 = 40;
 
 /// How long an origin waits before it sends an unproposed batch again, in case it was lost. The wait doubles up to a
 /// limit that keeps the batch from expiring in its peers' pools.

@@ -9,8 +9,9 @@ use crate::sync::fetcher::Fetching;
 use crate::sync::server::answer_from_memory;
 use crate::wire::{Lane, Offer, Position, Request};
 
-/// If a third of 49 validators catch up at once, the others still give each about 160,000 transfers a second.
-const STRAINED_ASKERS_MAX: usize = 4;
+/// If a third of 49 validators catch up at once, the others still give each about 40 MB a second, which is twice
+/// the night's load (journal/bugs/laggards-waited-for-the-busiest.md).
+const STRAINED_ASKERS_MAX: usize = 8;
 
 impl Core {
     pub(super) fn fetch_missing(&mut self) {
@@ -80,14 +81,12 @@ impl Core {
     }
 
     /// Any more askers share the rate of so many. After a mass restart the network needs every validator that stayed up, so
-    /// a strained one serves less, and one that is far more strained than the others leaves the work to them.
+    /// a strained one serves less. It must not dawdle, though, since a laggard commits nothing past the answer that it awaits.
     fn askers_served_in_full(&self) -> usize {
-        match self.peers[self.me()].strain {
-            strain if strain <= tuning::STRAIN_IGNORED / 2 => usize::MAX,
-            strain if strain <= tuning::STRAIN_IGNORED.max(self.peers.usual_strain(self.now) * 3 / 2) => {
-                STRAINED_ASKERS_MAX
-            }
-            _ => 1,
+        if self.peers[self.me()].strain > tuning::STRAIN_IGNORED / 2 {
+            STRAINED_ASKERS_MAX
+        } else {
+            usize::MAX
         }
     }
 

@@ -11,13 +11,11 @@ use crate::mempool::deadline::Work;
 use crate::mempool::{Outlook, Progress};
 use crate::sync::fetcher::take_request;
 use crate::tuning::{
-    BUSY_DISK_WAIT, DUE_BLOCK_GRACE, FREEZE_SLACK, PIECES_FIRST, ROUND_TRIP_MIN, START_GRACE,
-    START_GRACE_PER_VALIDATOR, STRAIN_IGNORED,
+    BUSY_DISK_WAIT, DUE_BLOCK_GRACE, FREEZE_SLACK, PAUSE_STRAIN_WEIGHT, PIECES_FIRST, ROUND_TRIP_MIN,
+    START_GRACE, START_GRACE_PER_VALIDATOR, STRAIN_IGNORED,
 };
 use crate::wire::{Holdings, Overdue, Request};
 
-/// Where timers are usually late by some time, single pauses last this many times as long.
-const PAUSE_STRAIN_WEIGHT: u32 = 40;
 /// A large network's leader is its busiest machine, and every origin that finds it late shows a batch to everybody.
 /// That makes it later, and its successor inherits the backlog. So each of a crowd gives the leader this much longer.
 const PATIENCE_PER_VALIDATOR: Duration = Duration::from_micros(3200);
@@ -224,8 +222,8 @@ impl Core {
         }
         let sync_time = self.outbox.disk_wait(self.now).max(self.peers.sync_time());
         // A job waits for a core as a vote waits for the disk, and no other leader would shorten either wait.
-        let strain = self.peers.usual_strain(self.now).saturating_sub(STRAIN_IGNORED) * PAUSE_STRAIN_WEIGHT;
-        let step_time = sync_time.max(strain) + self.mempool.checker.slowness(self.now);
+        let step_time =
+            sync_time.max(self.peers.usual_pause(self.now)) + self.mempool.checker.slowness(self.now);
         let round_trip = outlook.round_trip + self.peers.line.patience();
         self.mempool.arrears.check(self.now, round_trip, step_time, owed);
     }

@@ -23,8 +23,8 @@ use crate::PeerStatus;
 use crate::line::Line;
 use crate::tuning::{
     CLOCK_JITTER_US, CLOCK_SAMPLE_LIFETIME, DISTANCE_ALLOWED, DISTRUST, HEARTBEAT_STEP, LAG_SAMPLE_MAX,
-    LAG_SLACK, LAPSE_FIRST, LAPSE_MAX, ROUND_TRIP_ASSUMED, ROUND_TRIP_MAX, ROUND_TRIP_MIN, SHUN,
-    SILENCE_SLACK, SYNC_TIME_MAX,
+    LAG_SLACK, LAPSE_FIRST, LAPSE_MAX, PAUSE_STRAIN_WEIGHT, ROUND_TRIP_ASSUMED, ROUND_TRIP_MAX,
+    ROUND_TRIP_MIN, SHUN, SILENCE_SLACK, STRAIN_IGNORED, SYNC_TIME_MAX,
 };
 use crate::wire::{Heartbeat, Position, SignedMark};
 
@@ -119,6 +119,8 @@ pub struct Peers {
     round_trip: Duration,
     /// Those that answer little later than a quorum does, as of the same time.
     pub near: ValidatorSet,
+    /// Those whose timers are much later than the others', as of the same time.
+    overworked: ValidatorSet,
     sync_time: Duration,
     pub clock: Clock,
     /// The order in which peers are asked. Neighbours, which tend to fail together, are far apart in it.
@@ -177,6 +179,7 @@ impl Peers {
             network_height: Height(0),
             round_trip: ROUND_TRIP_ASSUMED,
             near: ValidatorSet::default(),
+            overworked: ValidatorSet::default(),
             sync_time: Duration::ZERO,
             clock: Clock::new(now, clock_offset_us),
             rotation: rotation(committee),
@@ -244,6 +247,11 @@ impl Peers {
         ranked(live().map(|validator| self[validator].strain), rank).unwrap_or_default()
     }
 
+    /// How long any validator may pause, if most are short of processor time.
+    pub fn usual_pause(&self, now: Time) -> Duration {
+        self.usual_strain(now).saturating_sub(STRAIN_IGNORED) * PAUSE_STRAIN_WEIGHT
+    }
+
     pub fn take_heartbeat(&mut self, now: Time, from: ValidatorId, heartbeat: &Heartbeat, own: Position) {
         let travel = self.distance(from) / 2;
         let (distance, thawed) = (self.distances.to(from), self.thawed);
@@ -265,7 +273,8 @@ impl Peers {
         let echo = heartbeat
             .echo
             .filter(|&echo| echo <= now && peer.linked_since.is_some_and(|since| since <= echo));
-        if let Some(sample) = echo.filter(|&echo| echo >= thawed).map(|echo| (now - echo).min(ROUND_TRIP_MAX)) {
+        if let Some(sample) = echo.filter(|&echo| echo >= thawed).map(|echo| (now - echo).min(ROUND_TRIP_MAX))
+        {
             peer.round_trip = Some(peer.round_trip.map_or(sample, |old| (old * 7 + sample) / 8));
             peer.delay = sample.saturating_sub(distance.unwrap_or(sample));
             peer.lag = (peer.lag * 15 + peer.delay.min(LAG_SAMPLE_MAX)) / 16;
@@ -341,6 +350,8 @@ impl Peers {
 
     pub fn judge_speeds(&mut self, now: Time, trailing: Duration, do_proposals_queue: bool) {
         let usual_strain = self.usual_strain(now);
+        let strain_max = STRAIN_IGNORED.max(usual_strain * 3 / 2);
+        self.overworked = self.others().filter(|&peer| self[peer].strain > strain_max).collect();
         let own = &mut self.peers[self.me.index()];
         own.slow = self.slowness.judge(now, own.strain, usual_strain, trailing);
         for peer in &mut self.peers {
@@ -492,6 +503,12 @@ impl Peers {
     /// For a peer that left a request unanswered: others are asked first for a while.
     pub fn shun(&mut self, now: Time, peer: ValidatorId) {
         self[peer].shunned_until = now + SHUN;
+    }
+
+    /// Leaves out those that have too much to do, unless the rest could all be liars.
+    pub fn spare_overworked(&self, peers: ValidatorSet) -> ValidatorSet {
+        let rest: ValidatorSet = peers.iter().filter(|&peer| !self.overworked.contains(peer)).collect();
+        if rest.len() > self.liars_max { rest } else { peers }
     }
 
     /// The next live peer in rotation that is `suitable`, preferring those that have answered before.

@@ -152,7 +152,10 @@ impl Requester {
             peers.shun(now, asked.peer);
         }
         let is_live = |&holder: &ValidatorId| peers.is_peer(holder) && peers.is_live(now, holder);
-        let sources = Sources { holders: sources.holders.iter().filter(is_live).collect(), ..sources };
+        let mut sources = Sources { holders: sources.holders.iter().filter(is_live).collect(), ..sources };
+        if self.has_backlog && asked.attempts == 0 {
+            sources.holders = peers.spare_overworked(sources.holders);
+        }
         let bytes: usize = items.iter().map(|item| item.bytes()).sum();
         let is_scarce = sources.scarce && !sources.holders.is_empty();
         let is_idle =

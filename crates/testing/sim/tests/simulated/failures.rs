@@ -77,3 +77,31 @@ fn ten_machines_that_lose_processor_time_add_little_to_the_waits() {
     }
     night.expect_slowest("ten machines are starved", millis(800), millis(230));
 }
+
+/// A laggard commits in order, so one peer that answers slowly would set its pace.
+#[test]
+fn laggards_catch_up_quickly_although_some_of_their_peers_are_overworked() {
+    let setup = Setup::on(Hardware::new(8.0, 5_000.0), "panel", 25);
+    let mut cluster =
+        quiet(Setup { seed: seed(), map: Some(Map::new(wan5())), segment_bytes: 4 << 20, ..setup });
+    cluster.run_for(seconds(4));
+    let victims = Vec::from_iter(cluster.others(&[cluster.leader().unwrap()]).into_iter().rev().take(8));
+    victims.iter().for_each(|&victim| cluster.kill(victim));
+    // They miss about 16 MB.
+    let crowd =
+        cluster.add_crowd(Crowd { transfers_per_payment: 300, is_tagged: true, ..Crowd::at(&BUSY) }, 80_000);
+    cluster.run_for(millis(2_500));
+    cluster.set_rate(crowd, 1_000);
+    for machine in cluster.others(&victims) {
+        cluster.rob(machine, Some(Theft::Tenants { share: if machine % 4 == 0 { 0.4 } else { 0.1 } }));
+    }
+    cluster.run_for(millis(500));
+    let (missed, restarted) = (Some(cluster.newest().height), cluster.now());
+    victims.iter().for_each(|&victim| cluster.restart(victim));
+    cluster.expect("they catch up", SOON, |cluster| {
+        victims.iter().all(|&victim| cluster.height(victim) >= missed)
+    });
+    let taken = cluster.now() - restarted;
+    println!("they took {taken:?}");
+    assert!(taken < seconds(1));
+}

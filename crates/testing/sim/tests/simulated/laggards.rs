@@ -184,10 +184,6 @@ fn a_thawed_validator_soon_catches_up_with_what_it_has_missed() {
         cluster.run_for(seconds(2));
         cluster.lift(full);
         cluster.resume(frozen);
-        let thawed = cluster.now();
-        cluster.expect("it catches up", SOON, |cluster| cluster.has_committed(frozen, &payment));
-        let taken = cluster.now() - thawed;
-        println!("it took {taken:?}, with {:?}", cluster.status(frozen).unwrap().peers);
-        assert!(taken < millis(500), "it took {taken:?}");
+        cluster.expect("it catches up", millis(500), |cluster| cluster.has_committed(frozen, &payment));
     });
 }

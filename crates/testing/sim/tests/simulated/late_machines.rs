@@ -171,3 +171,25 @@ fn nor_do_starved_followers_that_are_needed_for_a_quorum() {
     }
     assert!(wait(&mut cluster, crowd, seconds(1), 99) < usual + millis(25), "the waits grow");
 }
+
+/// Each has been the slowest for a while, and takes the delays that all now share for its own.
+#[test]
+fn starved_validators_do_not_send_their_clients_to_each_other() {
+    let mut cluster = quiet(Setup { seed: seed(), ..Setup::on(Hardware::new(8.0, 5_000.0), "panel", 4) });
+    for machine in cluster.everyone().repeat(3) {
+        cluster.rob(machine, Some(Theft::Tenants { share: 0.8 }));
+        cluster.run_for(seconds(2));
+        cluster.rob(machine, None);
+        cluster.run_for(seconds(3));
+    }
+    for machine in cluster.everyone() {
+        cluster.rob(machine, Some(Theft::Tenants { share: 0.8 }));
+    }
+    let everyone = cluster.everyone();
+    cluster.impose(Rule::one_way(&everyone, &everyone, Effect::Delay(millis(100))).only(&[Topic::Heartbeat]));
+    cluster.run_for(seconds(3));
+    let crowd = cluster.add_crowd(Crowd::at(&everyone), 100);
+    let figures = cluster.measure(seconds(5));
+    assert_eq!(figures.of(crowd).refused, 0);
+    assert!(figures.committed_per_second() >= 80);
+}
