@@ -24,7 +24,7 @@ impl Core {
     /// The same with the queues on its links, which delay the news of the others' heights too. Pauses that all share
     /// do not count, or starved validators would all send their clients to each other.
     pub(super) fn trailing(&self) -> Duration {
-        (self.lag() + self.peers.queueing(self.now)).saturating_sub(self.peers.usual_pause(self.now))
+        (self.lag() + self.peers.queueing(self.now)).saturating_sub(self.peers.usual_pause)
     }
 
     /// Whether this machine is slow, and its clients would wait far less at any other.

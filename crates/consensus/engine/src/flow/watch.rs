@@ -222,8 +222,7 @@ impl Core {
         }
         let sync_time = self.outbox.disk_wait(self.now).max(self.peers.sync_time());
         // A job waits for a core as a vote waits for the disk, and no other leader would shorten either wait.
-        let step_time =
-            sync_time.max(self.peers.usual_pause(self.now)) + self.mempool.checker.slowness(self.now);
+        let step_time = sync_time.max(self.peers.usual_pause) + self.mempool.checker.slowness(self.now);
         let round_trip = outlook.round_trip + self.peers.line.patience();
         self.mempool.arrears.check(self.now, round_trip, step_time, owed);
     }

@@ -121,6 +121,8 @@ pub struct Peers {
     pub near: ValidatorSet,
     /// Those whose timers are much later than the others', as of the same time.
     overworked: ValidatorSet,
+    /// How long any validator may pause, if most are short of processor time.
+    pub usual_pause: Duration,
     sync_time: Duration,
     pub clock: Clock,
     /// The order in which peers are asked. Neighbours, which tend to fail together, are far apart in it.
@@ -180,6 +182,7 @@ impl Peers {
             round_trip: ROUND_TRIP_ASSUMED,
             near: ValidatorSet::default(),
             overworked: ValidatorSet::default(),
+            usual_pause: Duration::ZERO,
             sync_time: Duration::ZERO,
             clock: Clock::new(now, clock_offset_us),
             rotation: rotation(committee),
@@ -245,11 +248,6 @@ impl Peers {
         let count = live().count();
         let rank = (count / 2 + 1).min(count.saturating_sub(self.liars_max)).max(1);
         ranked(live().map(|validator| self[validator].strain), rank).unwrap_or_default()
-    }
-
-    /// How long any validator may pause, if most are short of processor time.
-    pub fn usual_pause(&self, now: Time) -> Duration {
-        self.usual_strain(now).saturating_sub(STRAIN_IGNORED) * PAUSE_STRAIN_WEIGHT
     }
 
     pub fn take_heartbeat(&mut self, now: Time, from: ValidatorId, heartbeat: &Heartbeat, own: Position) {
@@ -350,6 +348,7 @@ impl Peers {
 
     pub fn judge_speeds(&mut self, now: Time, trailing: Duration, do_proposals_queue: bool) {
         let usual_strain = self.usual_strain(now);
+        self.usual_pause = usual_strain.saturating_sub(STRAIN_IGNORED) * PAUSE_STRAIN_WEIGHT;
         let strain_max = STRAIN_IGNORED.max(usual_strain * 3 / 2);
         self.overworked = self.others().filter(|&peer| self[peer].strain > strain_max).collect();
         let own = &mut self.peers[self.me.index()];
@@ -415,7 +414,7 @@ impl Peers {
             let round_trip = self.round_trip.max(self.distance(validator).min(DISTANCE_ALLOWED));
             // However rare heartbeats are, one may be lost.
             let interval = heartbeat_interval(self.committee);
-            interval + SILENCE_SLACK.max(interval * 3 / 2) + round_trip + self.line.delay()
+            interval + SILENCE_SLACK.max(interval * 3 / 2) + round_trip + self.line.delay() + self.usual_pause
         };
         // This is asked very often, and nearly every peer has been heard within the least patience.
         let is_recent =

@@ -102,6 +102,5 @@ fn laggards_catch_up_quickly_although_some_of_their_peers_are_overworked() {
         victims.iter().all(|&victim| cluster.height(victim) >= missed)
     });
     let taken = cluster.now() - restarted;
-    println!("they took {taken:?}");
-    assert!(taken < seconds(1));
+    assert!(taken < seconds(1), "they took {taken:?}");
 }

@@ -193,3 +193,22 @@ fn starved_validators_do_not_send_their_clients_to_each_other() {
     assert_eq!(figures.of(crowd).refused, 0);
     assert!(figures.committed_per_second() >= 80);
 }
+
+#[test]
+fn a_leader_may_pause_for_longer_where_all_machines_are_starved() {
+    let mut cluster = quiet(Setup { seed: seed(), ..Setup::on(Hardware::new(8.0, 5_000.0), "pbft", 7) });
+    cluster.add_crowd(Crowd::at(&cluster.everyone()), 100);
+    for machine in cluster.everyone() {
+        cluster.rob(machine, Some(Theft::Stutter { pause: millis(54), period: millis(60) }));
+    }
+    cluster.run_for(seconds(3));
+    let leader = cluster.leader().unwrap();
+    cluster.pause(leader);
+    cluster.run_for(millis(500));
+    cluster.resume(leader);
+    cluster.run_for(seconds(1));
+    assert_eq!(cluster.leader(), Some(leader));
+    cluster.pause(leader);
+    let rest = cluster.others(&[leader]);
+    cluster.settle(rest[0], &rest, seconds(3));
+}
