@@ -108,6 +108,7 @@ impl Service {
         tokio::select! {
             ended = tokio::spawn(adapter.clone().follow(follower)) => ended.expect("the follower has panicked"),
             never = adapter.keep_tenure() => never,
+            never = adapter.clone().keep_inbox_whole() => never,
             never = self.server.serve(crate::http::router(adapter.clone())) => never,
         }
     }

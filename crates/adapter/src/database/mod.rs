@@ -4,6 +4,7 @@ mod custody;
 mod seal;
 #[cfg(test)]
 mod tests;
+mod writer;
 
 use std::fs::{DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
@@ -16,6 +17,8 @@ use rusqlite::config::DbConfig;
 use rusqlite::types::Type;
 use rusqlite::{Connection, OpenFlags, Row, Transaction};
 use switchyard_client::FileError;
+
+pub use self::writer::Writer;
 
 const FORMAT: u32 = 1;
 const TORN: &str = "a part of it, or its -wal file, is damaged or from another time. Restore another backup into an empty \

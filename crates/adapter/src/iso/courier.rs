@@ -19,8 +19,10 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
 use crate::http::{is_loopback, read_certificates};
+use crate::tag::Tag;
 
 pub const DELIVERY_PATH: &str = "/v1/peer/deliveries";
+pub const REMINDER_PATH: &str = "/v1/peer/reminders";
 pub const DELIVERY_TYPE: &str = "application/octet-stream";
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// A connection that is silent for this long is given up, which leaves time for another within an instant payment.
@@ -30,6 +32,7 @@ type Link = SendRequest<Full<Bytes>>;
 
 pub struct Courier {
     uri: Uri,
+    reminder_uri: Uri,
     tls: Option<TlsConnector>,
     /// Its lock is held while dialling, so an adapter that is down gets one call at a time however many messages wait.
     link: Mutex<Option<Link>>,
@@ -38,7 +41,8 @@ pub struct Courier {
 impl Courier {
     /// The adapter's certificate must be in the file `trusted`, or be signed by one that is.
     pub fn new(url: &str, trusted: Option<PathBuf>) -> Result<Self, String> {
-        let uri: Uri = format!("{}{DELIVERY_PATH}", url.trim_end_matches('/')).parse().unwrap_or_default();
+        let [uri, reminder_uri]: [Uri; 2] = [DELIVERY_PATH, REMINDER_PATH]
+            .map(|path| format!("{}{path}", url.trim_end_matches('/')).parse().unwrap_or_default());
         let tls = match (uri.scheme_str(), trusted) {
             (Some("http"), None) if uri.host().is_some_and(is_loopback) => None,
             (Some("https"), Some(trusted)) => Some(connector(trusted).map_err(|error| error.to_string())?),
@@ -47,15 +51,23 @@ impl Courier {
                     .into(),
             ),
         };
-        Ok(Self { uri, tls, link: Mutex::default() })
+        Ok(Self { uri, reminder_uri, tls, link: Mutex::default() })
     }
 
     /// Tries until the other adapter has stored the delivery or has refused it, and says which.
     pub async fn deliver(&self, delivery: Bytes) -> bool {
+        self.post(&self.uri, delivery).await
+    }
+
+    /// Tries until the other adapter has delivered its message under `key` again or has refused to, and says which.
+    pub async fn remind(&self, key: Tag) -> bool {
+        self.post(&self.reminder_uri, key.0.to_vec().into()).await
+    }
+
+    async fn post(&self, uri: &Uri, body: Bytes) -> bool {
         loop {
-            let request = Request::post(&self.uri)
-                .header("content-type", DELIVERY_TYPE)
-                .body(Full::new(delivery.clone()));
+            let request =
+                Request::post(uri).header("content-type", DELIVERY_TYPE).body(Full::new(body.clone()));
             match self.link().await.send_request(request.expect("its parts are valid")).await {
                 Ok(response) if !response.status().is_server_error() => {
                     return response.status().is_success();

@@ -37,7 +37,11 @@ pub struct Bank {
     pub courier: Arc<Courier>,
 }
 
-pub struct Directory(HashMap<String, Arc<Bank>>);
+pub struct Directory {
+    banks: HashMap<String, Arc<Bank>>,
+    /// The way to the adapter of each listed account.
+    pub couriers: HashMap<AccountId, Arc<Courier>>,
+}
 
 impl Directory {
     pub fn load(config: &Config) -> Result<Self, FileError> {
@@ -61,21 +65,24 @@ impl Directory {
                 }
             }
         }
-        Ok(Self(banks))
+        let ways =
+            banks.values().flat_map(|bank| bank.accounts.values().map(|id| (*id, bank.courier.clone())));
+        Ok(Self { couriers: ways.collect(), banks })
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.banks.is_empty()
     }
 
     pub fn accounts(&self) -> BTreeSet<AccountId> {
-        self.0.values().flat_map(|bank| bank.accounts.values().copied()).collect()
+        self.couriers.keys().copied().collect()
     }
 
     /// A branch that is not listed counts as its head office.
     pub fn bank(&self, name: &str) -> Result<&Bank> {
-        let head_office = || self.0.get(&format!("{name:.8}XXX")).filter(|_| [8, 11].contains(&name.len()));
-        let bank = self.0.get(name).or_else(head_office);
+        let head_office =
+            || self.banks.get(&format!("{name:.8}XXX")).filter(|_| [8, 11].contains(&name.len()));
+        let bank = self.banks.get(name).or_else(head_office);
         Ok(bank.ok_or_else(|| Kind::UnknownBank.because(format!("{name:.40} is not in the directory")))?)
     }
 }

@@ -1,20 +1,18 @@
 //! The messages that other banks have sent. The chain does not have them, so each is synced before its sender is answered.
 
 use std::path::Path;
-use std::sync::mpsc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rusqlite::{Connection, params};
+use rusqlite::{ToSql, Transaction, params};
 use switchyard_client::{Client, FileError, now};
-use switchyard_types::{AccountId, GenerationMark, GenerationPlace, encode};
-use tokio::sync::{oneshot, watch};
+use switchyard_types::{AccountId, GenerationMark, GenerationPlace, Height, encode};
 use tokio::time::{Instant, timeout_at};
 
 use crate::books::booked::Booked;
 use crate::caller::Caller;
-use crate::database::{self, Readers, decode};
-use crate::problem::{Problem, Result};
+use crate::database::{self, Readers, Writer, decode};
+use crate::problem::Result;
 use crate::tag::Tag;
 use crate::time;
 
@@ -22,7 +20,10 @@ const SETTINGS: &str = "PRAGMA synchronous = FULL; PRAGMA cache_size = -65536";
 const TABLES: &str = "
     CREATE TABLE IF NOT EXISTS letters
         (number INTEGER PRIMARY KEY, tag BLOB NOT NULL, payee INTEGER NOT NULL, line BLOB NOT NULL, message TEXT NOT NULL);
-    CREATE INDEX IF NOT EXISTS by_tag ON letters (tag)";
+    CREATE INDEX IF NOT EXISTS by_tag ON letters (tag);
+    CREATE TABLE IF NOT EXISTS compared (place BLOB NOT NULL);
+    CREATE TABLE IF NOT EXISTS missing (number INTEGER PRIMARY KEY, payer INTEGER NOT NULL, line BLOB NOT NULL);
+    CREATE INDEX IF NOT EXISTS by_payer ON missing (payer)";
 /// A page looks at so many of all callers' letters.
 const PAGE_LETTERS_MAX: usize = 500;
 /// Each commit drops up to this many old letters more than it adds.
@@ -49,30 +50,58 @@ pub struct Letter {
     pub message: String,
 }
 
-type Arrival = (Letter, oneshot::Sender<Result<()>>);
+/// Up to this block, each line that needs a letter has one or has been listed as missing.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Compared {
+    pub generation: GenerationMark,
+    pub height: Height,
+}
+
+pub enum Change {
+    Add(Box<Letter>),
+    /// The comparison has come this far, and has found these further lines without letters.
+    Compared(Compared, Vec<Proved>),
+    NoLongerMissing(i64),
+}
 
 pub struct Inbox {
     readers: Readers,
-    queue: mpsc::Sender<Arrival>,
-    commits: watch::Receiver<()>,
+    writer: Writer<Change>,
 }
 
 impl Inbox {
     pub fn open(data: &Path, keeping: Duration) -> Result<Self, FileError> {
-        let (path, (committed, commits)) = (data.join("inbox.db"), watch::channel(()));
-        let mut connection = database::open(&path, SETTINGS, TABLES)?;
-        let queue = database::group_commit("inbox", move |arrivals: Vec<Arrival>| {
-            let stored = store(&mut connection, &arrivals, keeping).map_err(Problem::from);
-            committed.send_replace(());
-            arrivals.into_iter().for_each(|(_, reply)| drop(reply.send(stored.clone())));
-        });
-        Ok(Self { readers: Readers::of(path), queue, commits })
+        let path = data.join("inbox.db");
+        let connection = database::open(&path, SETTINGS, TABLES)?;
+        let writer =
+            Writer::start("inbox", connection, move |transaction, all| store(transaction, all, keeping));
+        Ok(Self { readers: Readers::of(path), writer })
     }
 
-    pub async fn add(&self, letter: Letter) -> Result<()> {
-        let (reply, stored) = oneshot::channel();
-        self.queue.send((letter, reply)).ok();
-        stored.await.expect("the writer runs as long as the adapter")
+    pub async fn change(&self, change: Change) -> Result<()> {
+        self.writer.write(change).await
+    }
+
+    /// The last block that has been [compared](Compared) and still stands.
+    pub fn compared(&self, client: &Client) -> Result<Height> {
+        let noted = self.readers.query("SELECT place FROM compared", [], |row| decode(row, 0))?.pop();
+        let Some(Compared { generation, height }) = noted else { return Ok(Height(0)) };
+        Ok(match client.epochs().place_of(generation) {
+            GenerationPlace::Current => height,
+            GenerationPlace::Earlier { last } => height.min(last.height),
+            GenerationPlace::Superseded | GenerationPlace::Unknown => Height(0),
+        })
+    }
+
+    /// The newest of the lines from `payer` that are listed as missing, with their numbers in that list.
+    pub fn missing(&self, payer: AccountId, most: u32) -> Result<Vec<(i64, Proved)>> {
+        let sql = "SELECT number, line FROM missing WHERE payer = ? ORDER BY number DESC LIMIT ?";
+        Ok(self.readers.query(sql, [payer.0, most], |row| Ok((row.get(0)?, decode(row, 1)?)))?)
+    }
+
+    pub fn has(&self, booked: &Booked) -> Result<bool> {
+        let filed = self.with_tag(Tag(booked.line.detail.tag.unwrap_or_default()))?;
+        Ok(filed.iter().any(|its| its.booked == *booked))
     }
 
     pub fn with_tag(&self, tag: Tag) -> Result<Vec<Proved>> {
@@ -90,7 +119,7 @@ impl Inbox {
         mut after: i64,
         wait: Duration,
     ) -> Result<(Vec<Letter>, i64)> {
-        let (deadline, mut commits) = (Instant::now() + wait, self.commits.clone());
+        let (deadline, mut commits) = (Instant::now() + wait, self.writer.commits.clone());
         loop {
             commits.mark_unchanged();
             let sql =
@@ -114,23 +143,32 @@ impl Inbox {
 }
 
 /// Numbers follow the clock. So they go on rising if the database is lost or restored, and a reader's cursor skips nothing new.
-fn store(connection: &mut Connection, arrivals: &[Arrival], keeping: Duration) -> rusqlite::Result<()> {
-    let transaction = connection.transaction()?;
+fn store(transaction: &Transaction, changes: &[Change], keeping: Duration) -> rusqlite::Result<()> {
     let insert =
         "INSERT INTO letters VALUES (max(?, (SELECT coalesce(max(number), 0) + 1 FROM letters)), ?, ?, ?, ?)";
-    for (Letter { proved: proved @ Proved { booked, .. }, message }, _) in arrivals {
-        let (tag, payee) = (booked.line.detail.tag, booked.line.transfer.to.0);
-        transaction.prepare_cached(insert)?.execute(params![
-            now().0 as i64,
-            tag,
-            payee,
-            encode(proved),
-            message
-        ])?;
+    let run = |sql, values: &[&dyn ToSql]| transaction.prepare_cached(sql)?.execute(values).map(drop);
+    let mut block_time = None;
+    for change in changes {
+        match change {
+            Change::Add(letter) => {
+                let Booked { line, time, .. } = &letter.proved.booked;
+                let (tag, payee) = (line.detail.tag, line.transfer.to.0);
+                run(insert, params![now().0 as i64, tag, payee, encode(&letter.proved), letter.message])?;
+                block_time = Some(*time);
+            }
+            Change::Compared(compared, missing) => {
+                run("DELETE FROM compared", &[])?;
+                run("INSERT INTO compared VALUES (?)", params![encode(compared)])?;
+                for proved in missing {
+                    let payer = proved.booked.line.transfer.from.0;
+                    run("INSERT INTO missing VALUES (NULL, ?, ?)", params![payer, encode(proved)])?;
+                }
+            }
+            Change::NoLongerMissing(number) => run("DELETE FROM missing WHERE number = ?", params![number])?,
+        }
     }
+    let Some(block_time) = block_time else { return Ok(()) };
     let prune = "DELETE FROM letters WHERE number IN (SELECT number FROM letters WHERE number < ? LIMIT ?)";
-    let (keep_from, most) =
-        (time::ago(keeping, arrivals[0].0.proved.booked.time), arrivals.len() + PRUNING_LEAD_LETTERS);
-    transaction.prepare_cached(prune)?.execute([keep_from.0 as i64, most as i64])?;
-    database::commit(transaction)
+    let (keep_from, most) = (time::ago(keeping, block_time), changes.len() + PRUNING_LEAD_LETTERS);
+    run(prune, params![keep_from.0 as i64, most as i64])
 }

@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use switchyard_types::*;
 
-use super::inbox::{Letter, Proved};
+use super::inbox::{Change, Letter, Proved};
 use super::message::{self, Instruction, Message, Origin};
 use crate::books::booked::Booked;
 use crate::books::proof::Proof;
@@ -86,7 +86,10 @@ impl Adapter {
                 "another payment has this UETR"
             );
         }
-        self.iso.inbox.add(Letter { proved: proved.clone(), message: instruction.alone() }).await
+        self.iso
+            .inbox
+            .change(Change::Add(Letter { proved: proved.clone(), message: instruction.alone() }.into()))
+            .await
     }
 
     /// An adapter that has just started knows of none, and so cannot tell which of its letters stand.

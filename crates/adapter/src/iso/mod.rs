@@ -8,7 +8,9 @@ mod enquiries;
 mod inbox;
 mod incoming;
 mod message;
+mod outbox;
 mod outgoing;
+mod reminders;
 mod routes;
 mod status;
 #[cfg(test)]
@@ -21,10 +23,14 @@ use switchyard_client::{FileError, key_file};
 
 pub use self::routes::routes;
 use crate::config::Config;
+use crate::tag::Tag;
 
 pub struct Iso {
     directory: directory::Directory,
     inbox: inbox::Inbox,
+    outbox: outbox::Outbox,
+    /// Reminders take turns at it.
+    reminded: tokio::sync::Mutex<()>,
     certified: incoming::Certified,
     /// Each payment's salt follows from it, so a repeat has the same digest even if the database has been lost.
     secret: [u8; 32],
@@ -45,8 +51,14 @@ impl Iso {
         Ok(Self {
             directory,
             inbox: inbox::Inbox::open(data, config.keeping())?,
+            outbox: outbox::Outbox::open(data)?,
+            reminded: Default::default(),
             certified: Default::default(),
             secret,
         })
+    }
+
+    fn salt(&self, key: Tag) -> [u8; 32] {
+        blake3::keyed_hash(&self.secret, &key.0).into()
     }
 }

@@ -5,20 +5,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use switchyard_client::now;
+use switchyard_client::{Confirmation, now};
 use switchyard_types::limits::REFERENCE_BYTES_MAX;
 use switchyard_types::*;
 use tokio::time::timeout;
 
+use super::courier::Courier;
 use super::directory::{Bank, Directory};
 use super::incoming::Delivery;
 use super::message::{Form, Ids, Instruction};
+use super::outbox::Sent;
 use super::status::Status;
+use crate::books::booked::Booked;
 use crate::books::payment::{Payment, State};
 use crate::books::proof::Proof;
 use crate::caller::Caller;
 use crate::money::Unit;
-use crate::paying::payments::Paid;
 use crate::problem::{Result, require};
 use crate::service::Adapter;
 use crate::tag::Tag;
@@ -27,9 +29,9 @@ use crate::time;
 /// No place on earth is further ahead of UTC.
 const ZONE_AHEAD_MAX: Duration = Duration::from_secs(14 * 3600);
 /// So long the report of a settled payment waits for the payee's adapter to take its message.
-const DELIVERY_WAIT: Duration = Duration::from_secs(5);
+pub const DELIVERY_WAIT: Duration = Duration::from_secs(5);
 const UNDELIVERED: &str =
-    "undelivered: the payee's adapter has not taken the message. Send it again to deliver it.";
+    "undelivered: the payee's adapter has not taken the message yet. It can ask for it for five days.";
 
 impl Ids {
     /// A payment without a UETR is known by its `TxId`, which is unique only at its `payer`.
@@ -85,7 +87,7 @@ impl Adapter {
         instruction: &Instruction,
     ) -> Result<Status> {
         let (key, _) = instruction.identity(&self.iso.directory)?;
-        let salt = blake3::keyed_hash(&self.iso.secret, &key.0).into();
+        let salt = self.iso.salt(key);
         let refusal = match self.carry_out(caller, instruction, salt).await {
             Err(problem) if problem.kind.is_refusal() => problem,
             result => return result,
@@ -112,19 +114,27 @@ impl Adapter {
         self.tenure().await.ok();
         let line =
             instruction.line(directory, unit, &salt, self.client.id_time() + self.config.instant_life())?;
+        if let (Operation::Pay, Some(digest)) = (&line.detail.operation, line.detail.digest) {
+            self.iso
+                .outbox
+                .add(Sent { time: self.client.id_time(), digest, message: instruction.alone() })
+                .await?;
+        }
+        let courier = &directory.bank(&instruction.payee)?.courier;
         let mut paid = self.pay(caller, &line, unit).await?;
+        let deliver =
+            || self.deliver(courier, &paid.payment.first, paid.receipt.as_deref(), instruction.alone());
         let mut is_undelivered = false;
         match (paid.payment.state(), paid.payment.first.placed_hold()) {
             (State::Held, Some((hold, _))) => {
                 let end = tokio::select! {
                     end = self.await_end(hold) => end?,
-                    never = self.deliver(instruction, &paid, salt).then(|_| pending()) => never,
+                    never = deliver().then(|_| pending()) => never,
                 };
                 paid.payment.end = Some(end);
             }
             (State::Settled { .. }, None) => {
-                is_undelivered =
-                    timeout(DELIVERY_WAIT, self.deliver(instruction, &paid, salt)).await != Ok(Ok(true));
+                is_undelivered = timeout(DELIVERY_WAIT, deliver()).await != Ok(Ok(true));
             }
             _ => {}
         }
@@ -134,17 +144,23 @@ impl Adapter {
         Ok(status.repeated(paid.receipt.is_none()))
     }
 
-    async fn deliver(&self, instruction: &Instruction, paid: &Paid, salt: [u8; 32]) -> Result<bool> {
-        let first = &paid.payment.first;
-        let proved = match &paid.receipt {
+    /// False if the payee's adapter refuses the message.
+    pub(super) async fn deliver(
+        &self,
+        courier: &Courier,
+        first: &Booked,
+        receipt: Option<&Confirmation>,
+        message: String,
+    ) -> Result<bool> {
+        let salt = self.iso.salt(Tag::key_of(&first.line.detail).expect("the line has been stamped"));
+        let proved = match receipt {
             Some(receipt) => Some(Proof::of(&self.client, receipt, first.index - receipt.index())),
             None => Box::pin(self.client.line_at(first.height, first.index))
                 .await?
                 .map(|line| Proof::of(&self.client, &line.receipt, line.position)),
         };
         let Some(proof) = proved else { return Ok(false) };
-        let delivery =
-            encode(&Delivery { proof: proof.without_handoffs(), salt, message: instruction.alone() });
-        Ok(self.iso.directory.bank(&instruction.payee)?.courier.deliver(delivery.into()).await)
+        let delivery = encode(&Delivery { proof: proof.without_handoffs(), salt, message });
+        Ok(courier.deliver(delivery.into()).await)
     }
 }

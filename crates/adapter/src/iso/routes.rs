@@ -13,7 +13,7 @@ use tokio::spawn;
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
-use super::courier::{DELIVERY_PATH, DELIVERY_TYPE};
+use super::courier::{DELIVERY_PATH, DELIVERY_TYPE, REMINDER_PATH};
 use super::message::{self, Form, Instruction, MESSAGE_BYTES_MAX, Mention, Message, Origin, PART_BYTES_MAX};
 use super::status::{self, Status, Transaction};
 use super::{camt, inbox};
@@ -29,6 +29,7 @@ const XML: [(&str, &str); 1] = [("content-type", "application/xml")];
 static MESSAGE: BodyRule = BodyRule::new(&["application/xml", "text/xml"], MESSAGE_BYTES_MAX);
 /// A header, a payment, and a receipt with the certificate of the largest network.
 static DELIVERY: BodyRule = BodyRule::new(&[DELIVERY_TYPE], 2 * PART_BYTES_MAX + (256 << 10));
+static REMINDER: BodyRule = BodyRule::new(&[DELIVERY_TYPE], size_of::<Tag>());
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -37,6 +38,7 @@ pub fn routes() -> Routes {
         .routes(routes!(get_camt_053))
         .routes(routes!(get_camt_054))
         .route(DELIVERY_PATH, post(take_delivery))
+        .route(REMINDER_PATH, post(take_reminder))
 }
 
 /// Send a pacs.008, a pacs.009, a pacs.004, a pacs.028, or your pacs.002 as a payee.
@@ -111,6 +113,12 @@ async fn take_delivery(State(adapter): Shared, request: Request) -> Result<Statu
     received.await.expect("a task has panicked").map(|()| StatusCode::NO_CONTENT)
 }
 
+async fn take_reminder(State(adapter): Shared, request: Request) -> Result<StatusCode> {
+    let key =
+        borsh::from_slice(&REMINDER.read(request).await?).map_err(|error| Kind::Malformed.because(error))?;
+    adapter.in_time(adapter.deliver_again(Tag(key))).await.map(|()| StatusCode::NO_CONTENT)
+}
+
 /// A message from another bank. Its amount, its UETR and its banks are those of a line on the chain.
 #[derive(Serialize, ToSchema)]
 struct Letter {
@@ -122,6 +130,7 @@ struct Letter {
     hold: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     expires_at: Option<String>,
+    /// With `index`, it names the line. A message comes again with the same two if the adapter has lost it.
     height: u64,
     index: u32,
 }

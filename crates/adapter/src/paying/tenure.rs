@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryFutureExt, stream};
 use switchyard_client::Proofs;
 use switchyard_types::{CurrencyId, Generation, Height, Terms};
 use tokio::sync::watch;
@@ -101,9 +101,9 @@ impl Adapter {
 
     pub async fn keep_tenure(&self) -> Infallible {
         self.sender.finish_earlier_run().await;
-        let (log, mut reported) = (self.options.log, None);
+        let (log, mut reported, mut raised) = (self.options.log, None, Fences::default());
         loop {
-            match self.begin_tenure().await {
+            match self.begin_tenure(&mut raised).await {
                 Ok(Some(tenure)) => {
                     log("ready to pay");
                     reported = None;
@@ -143,24 +143,24 @@ impl Adapter {
         }
     }
 
-    /// None if a recovery or another adapter has come in between.
-    async fn begin_tenure(&self) -> Result<Option<Arc<Tenure>>> {
+    /// None if a recovery or another adapter has come in between. `raised` has the fences that earlier tries have raised, and
+    /// that no tenure has used.
+    async fn begin_tenure(&self, raised: &mut Fences) -> Result<Option<Arc<Tenure>>> {
         // An adapter that is still running goes on paying while this one catches up, and for good if this one cannot.
         self.read_fresh(|_| Ok(())).await?;
         self.read_unit(CurrencyId(0)).await?;
         let generation = self.client.generation();
         let raise = |number| async move {
             let key = self.keys.get(number);
-            self.client.raise_fence(&*key.signer, key.account).await.map(|(fence, _)| (number, fence))
+            self.client.raise_fence(&*key.signer, key.account).await.map(|(fence, _)| fence)
         };
-        let numbers = Vec::from_iter(self.read_fences().await?.1.into_keys());
-        let raised: Fences =
-            stream::iter(numbers).map(raise).buffer_unordered(RAISES_AT_ONCE).try_collect().await?;
+        raise_the_rest(raised, self.read_fences().await?.1, raise).await?;
         let (height, fences) = self.read_fences().await?;
-        let has_begun = fences == raised
+        let has_begun = fences == *raised
             && self.reach(generation, height).await?
             && self.client.generation() == generation;
-        Ok(has_begun.then(|| Arc::new(Tenure { generation, fences, ending: watch::Sender::new(None) })))
+        let ending = watch::Sender::new(None);
+        Ok(has_begun.then(|| Arc::new(Tenure { generation, fences: std::mem::take(raised), ending })))
     }
 
     /// The latest fences, all at one height.
@@ -179,5 +179,33 @@ impl Adapter {
         }
         require!(!fences.is_empty(), WrongKey, "the accounts have new keys, so list them in adapter.toml");
         Ok((read.height, fences))
+    }
+}
+
+/// Raises those of the `standing` fences that are not among the `raised`. One that fails does not stop the others.
+async fn raise_the_rest<E, F: Future<Output = Result<u64, E>>>(
+    raised: &mut Fences,
+    mut standing: Fences,
+    raise: impl Fn(KeyNumber) -> F,
+) -> Result<(), E> {
+    raised.retain(|key, fence| standing.get(key) == Some(fence));
+    standing.retain(|key, _| !raised.contains_key(key));
+    let raises = stream::iter(standing.into_keys()).map(|key| raise(key).map_ok(move |fence| (key, fence)));
+    let results: Vec<_> = raises.buffer_unordered(RAISES_AT_ONCE).collect().await;
+    raised.extend(results.iter().flatten().copied());
+    results.into_iter().try_for_each(|result| result.map(drop))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn another_try_raises_only_the_fences_that_have_failed_or_have_been_overtaken() {
+        let (mut raised, fences) = (Fences::default(), |all: [u64; 3]| Fences::from_iter((0..).zip(all)));
+        let failing = async |key| if key == 1 { Err("busy") } else { Ok(10) };
+        assert_eq!(raise_the_rest(&mut raised, fences([0, 0, 0]), failing).await, Err("busy"));
+        raise_the_rest(&mut raised, fences([10, 0, 15]), async |_| Ok::<_, ()>(20)).await.unwrap();
+        assert_eq!(raised, fences([10, 20, 20]));
     }
 }

@@ -110,21 +110,37 @@ fn an_instant_payment_is_accepted_rejected_timed_out_or_returned() {
     expect(&banks.b.get(&path).body, "<EndToEndId>&lt;/Ntry&gt;&amp;</EndToEndId><TxId>0000");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "a delivered message is lost")]
 fn a_delivered_message_outlasts_the_loss_of_the_database() {
     let net = start_net();
     let mut banks = Banks::start(&net.folder);
+    let rename = |from, to| std::fs::rename(net.folder.path(from), net.folder.path(to)).unwrap();
     while send(&banks.a, &message("009", 1)).contains("undelivered") {}
-    banks.lose(1);
+    // A standby takes over with no data, and the payer has only what is on its disk.
+    banks.adapters = [None, None];
+    rename("1/data", "1/first");
     banks.restart(1);
-    let is_kept = inbox_end(&banks.b) != "0";
-    // The payer can mend that by a repeat.
-    while send(&banks.a, &message("009", 1)).contains("undelivered") {}
+    banks.restart(0);
     expect(&next_letter(&banks.b, "0"), "FUNDING-1");
-    assert_eq!(balance(&net.folder, 1), OPENING + 1050);
-    assert!(is_kept, "a delivered message is lost");
+
+    // The first comes back, as a backup would. It gets only the message that has gone to the standby.
+    while send(&banks.a, &message("009", 2).replace("FUNDING-1", "SECOND")).contains("undelivered") {}
+    while send(&banks.b, &message("004", 1)).contains("undelivered") {}
+    let cursor = inbox_end(&banks.b);
+    banks.lose(1);
+    rename("1/first", "1/data");
+    banks.restart(1);
+    expect(&next_letter(&banks.b, &cursor), "SECOND");
+
+    // The sender has lost its copy of the first return, which does not hold up the second. A repeat brings that one too.
+    while send(&banks.b, &message("004", 2).replace("R-1", "R-2")).contains("undelivered") {}
+    banks.lose(0);
+    banks.restart(0);
+    expect(&next_letter(&banks.a, "0"), "<RtrId>R-2<");
+    let cursor = inbox_end(&banks.a);
+    while send(&banks.b, &message("004", 1)).contains("undelivered") {}
+    expect(&next_letter(&banks.a, &cursor), "<RtrId>R-1<");
+    assert_eq!(balance(&net.folder, 1), OPENING);
 }
 
 fn it_is_accepted_once(banks: &Banks) {

@@ -1,0 +1,145 @@
+//! Gets back the messages that an inbox lacks, whether they were lost, went to another adapter, or never came.
+//!
+//! The chain shows which messages are due, so the payee compares its index with its inbox. The inbox itself notes how far
+//! that has come, so the note is lost or restored together with the letters. For each missing one, the payee sends its key
+//! to the payer. A reminder needs no credential, since the payer delivers only to the address in its directory.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use switchyard_types::{AccountId, Outcome, Timestamp};
+use tokio::task::{JoinSet, block_in_place};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::courier::Courier;
+use super::inbox::{Change, Compared, Proved};
+use super::outgoing::DELIVERY_WAIT;
+use crate::books::booked::Booked;
+use crate::caller::Caller;
+use crate::config::{DAY, HISTORY_DAYS};
+use crate::paying::claims::Subject;
+use crate::problem::{Result, require};
+use crate::service::Adapter;
+use crate::tag::Tag;
+use crate::time;
+
+/// A line is left alone for this long, since its message is usually on its way. Reminders are repeated as often.
+const PAUSE: Duration = Duration::from_secs(1);
+/// How often a comparison that finds nothing notes its progress.
+const NOTE_INTERVAL: Duration = Duration::from_secs(60);
+const PAGE_LINES_AMPLE: u32 = 2_000;
+/// To one payer.
+const REMINDERS_AT_ONCE: u32 = 16;
+/// Anybody may send reminders, and each costs a read of the chain. So they are served this far apart.
+const SERVICE_INTERVAL: Duration = Duration::from_millis(2);
+
+impl Adapter {
+    pub async fn keep_inbox_whole(self: Arc<Self>) -> Infallible {
+        let mut tasks = JoinSet::new();
+        for (payer, courier) in &self.iso.directory.couriers {
+            tasks.spawn(self.clone().keep_reminding(*payer, courier.clone()));
+        }
+        if tasks.is_empty() {
+            return std::future::pending().await;
+        }
+        tasks.spawn(async move {
+            loop {
+                self.compare_during_tenure().await.ok();
+                sleep(PAUSE).await;
+            }
+        });
+        tasks.join_next().await.expect("there are tasks").expect("a task has panicked")
+    }
+
+    async fn compare_during_tenure(&self) -> Result<()> {
+        let (tenure, banks) = (self.tenure().await?, self.iso.directory.accounts());
+        let (generation, inbox) = (tenure.generation.mark(), &self.iso.inbox);
+        let (mut height, mut noted) = (inbox.compared(&self.client)?, Instant::now());
+        while !tenure.has_ended() {
+            let (tip, oldest) = (self.index.span()?.tip.height, self.oldest_due());
+            sleep(PAUSE).await;
+            while height < tip {
+                let lines;
+                (lines, height) = block_in_place(|| self.index.page(height, tip, PAGE_LINES_AMPLE))?;
+                let mut missing = Vec::new();
+                for booked in lines {
+                    let parties = [booked.line.transfer.from, booked.line.transfer.to];
+                    if has_message(&booked)
+                        && booked.time >= oldest
+                        && parties.iter().all(|account| banks.contains(account))
+                        && self.find_own(&Caller::of_all_accounts(), parties[1]).await?.is_some()
+                        && !inbox.has(&booked)?
+                    {
+                        missing.push(Proved { generation, booked });
+                    }
+                }
+                // The index goes back only after the client has left the generation.
+                if self.client.generation() != tenure.generation {
+                    return Ok(());
+                }
+                if !missing.is_empty() || noted.elapsed() >= NOTE_INTERVAL {
+                    inbox.change(Change::Compared(Compared { generation, height }, missing)).await?;
+                    noted = Instant::now();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn oldest_due(&self) -> Timestamp {
+        time::ago(DAY * HISTORY_DAYS, self.client.id_time())
+    }
+
+    async fn keep_reminding(self: Arc<Self>, payer: AccountId, courier: Arc<Courier>) -> Infallible {
+        loop {
+            let missing = self.iso.inbox.missing(payer, REMINDERS_AT_ONCE).unwrap_or_default();
+            let pursuits = missing.iter().map(|(number, proved)| self.pursue(*number, proved, &courier));
+            if !join_all(pursuits).await.contains(&Ok(true)) {
+                sleep(PAUSE).await;
+            }
+        }
+    }
+
+    /// True once the message has come, is no longer due, or is not to be had from its payer.
+    async fn pursue(&self, number: i64, proved: &Proved, courier: &Courier) -> Result<bool> {
+        // An adapter that has been superseded would only have the message sent to its successor.
+        self.tenure().await?;
+        let (booked, inbox) = (&proved.booked, &self.iso.inbox);
+        if proved.stands(&self.client) && booked.time >= self.oldest_due() && !inbox.has(booked)? {
+            let key = Tag::key_of(&booked.line.detail).expect("a line with a message has a key");
+            let is_refused = timeout(2 * DELIVERY_WAIT, courier.remind(key)).await == Ok(false);
+            if !is_refused && !inbox.has(booked)? {
+                return Ok(false);
+            }
+        }
+        inbox.change(Change::NoLongerMissing(number)).await.map(|()| true)
+    }
+
+    /// The payer's side of a reminder. Callers with different accounts may each have paid under `key`.
+    pub(super) async fn deliver_again(&self, key: Tag) -> Result<()> {
+        // From then on, the index lacks no line that another adapter has paid, and a claim covers each of this one's.
+        self.tenure().await?;
+        drop(self.claims.take(Subject::Key(key)).await?);
+        let mut is_delivered = false;
+        for booked in self.index.with_key(key)?.into_iter().filter(has_message) {
+            if let Some(digest) = booked.line.detail.digest
+                && let Some(courier) = self.iso.directory.couriers.get(&booked.line.transfer.to)
+            {
+                let turn = self.iso.reminded.lock().await;
+                let Some(message) = self.iso.outbox.message(digest)? else { continue };
+                sleep(SERVICE_INTERVAL).await;
+                drop(turn);
+                is_delivered |= self.deliver(courier, &booked, None, message).await?;
+            }
+        }
+        require!(is_delivered, NotFound, "the adapter has no message under this key that its payee takes");
+        Ok(())
+    }
+}
+
+/// A hold is left out, since its money goes back unless the payee has read its message and has accepted it.
+fn has_message(Booked { line, outcome, .. }: &Booked) -> bool {
+    *outcome == Outcome::Settled && line.detail.digest.is_some() && Tag::key_of(&line.detail).is_some()
+}
