@@ -14,7 +14,7 @@ fence of its own key. The tests that expect a 404, the one with crashes among th
 
 No adapter can know of a request that another has not signed yet. So a 404 covers only requests that have ended.
 
-## The lost inbox stays open
+## The lost inbox stayed open
 
 The chain has only a message's digest, and the payer's adapter keeps no copy. A repair needs an outbox at the payer, and a way for a payee to prove who it is when it asks for a
-message again. Neither was built.
+message again. Neither was built then. [A later repair](an-adapter-s-lost-messages.md) needed only the first.

@@ -115,7 +115,12 @@ fn a_delivered_message_outlasts_the_loss_of_the_database() {
     let net = start_net();
     let mut banks = Banks::start(&net.folder);
     let rename = |from, to| std::fs::rename(net.folder.path(from), net.folder.path(to)).unwrap();
-    while send(&banks.a, &message("009", 1)).contains("undelivered") {}
+    let return_of = |number| message("004", number).replace("-9a10-", "-9a19-");
+    let deliver = |bank: &Http, message: &str| {
+        let mut replies = std::iter::repeat_with(|| send(bank, message));
+        expect(&replies.find(|reply| !reply.contains("undelivered")).unwrap(), "<TxSts>ACSC<");
+    };
+    deliver(&banks.a, &message("009", 1));
     // A standby takes over with no data, and the payer has only what is on its disk.
     banks.adapters = [None, None];
     rename("1/data", "1/first");
@@ -124,8 +129,8 @@ fn a_delivered_message_outlasts_the_loss_of_the_database() {
     expect(&next_letter(&banks.b, "0"), "FUNDING-1");
 
     // The first comes back, as a backup would. It gets only the message that has gone to the standby.
-    while send(&banks.a, &message("009", 2).replace("FUNDING-1", "SECOND")).contains("undelivered") {}
-    while send(&banks.b, &message("004", 1)).contains("undelivered") {}
+    deliver(&banks.a, &message("009", 2).replace("FUNDING-1", "SECOND"));
+    deliver(&banks.b, &return_of(1));
     let cursor = inbox_end(&banks.b);
     banks.lose(1);
     rename("1/first", "1/data");
@@ -133,12 +138,12 @@ fn a_delivered_message_outlasts_the_loss_of_the_database() {
     expect(&next_letter(&banks.b, &cursor), "SECOND");
 
     // The sender has lost its copy of the first return, which does not hold up the second. A repeat brings that one too.
-    while send(&banks.b, &message("004", 2).replace("R-1", "R-2")).contains("undelivered") {}
+    deliver(&banks.b, &return_of(2).replace("R-1", "R-2"));
     banks.lose(0);
     banks.restart(0);
     expect(&next_letter(&banks.a, "0"), "<RtrId>R-2<");
     let cursor = inbox_end(&banks.a);
-    while send(&banks.b, &message("004", 1)).contains("undelivered") {}
+    deliver(&banks.b, &return_of(1));
     expect(&next_letter(&banks.a, &cursor), "<RtrId>R-1<");
     assert_eq!(balance(&net.folder, 1), OPENING);
 }
