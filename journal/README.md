@@ -243,6 +243,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Account numbers were given out twice](bugs/account-numbers-given-out-twice.md). *Superseded in part by [Recoveries without dates](decisions/recoveries-without-dates.md).*
 - [An accepted loss brought leaked keys back, unsaid](bugs/an-accepted-loss-revived-keys.md)
 - [An adapter denied what it could not know](bugs/an-adapter-s-false-no.md)
+- [An adapter's lost messages](bugs/an-adapter-s-lost-messages.md)
 - [An adapter's torn backup paid twice](bugs/an-adapter-s-torn-backup.md)
 - [An audit called a sound chain not valid, beside a stale validator](bugs/an-audit-beside-a-stale-validator.md)
 - [An honest draft after a start within the process](bugs/an-honest-draft-after-a-start-within-the-process.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
