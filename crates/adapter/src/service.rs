@@ -20,6 +20,7 @@ use crate::config::Config;
 use crate::database;
 use crate::http::Server;
 use crate::iso::Iso;
+use crate::paying::answers::Answers;
 use crate::paying::claims::Claims;
 use crate::paying::keys::KeySet;
 use crate::paying::sender::Sender;
@@ -59,6 +60,7 @@ pub(crate) struct Adapter {
     pub phase: watch::Sender<Phase>,
     pub claims: Claims,
     pub sender: Sender,
+    pub answers: Answers,
     pub awaited: Awaited,
     pub iso: Iso,
 }
@@ -89,6 +91,7 @@ impl Service {
             phase: watch::Sender::new(Phase::Starting),
             claims: Claims::default(),
             sender: Sender::open(&data, client.clone())?,
+            answers: Answers::default(),
             awaited: Awaited::default(),
             iso: Iso::open(&config, &data, client.network().genesis.test.is_some())?,
             index,

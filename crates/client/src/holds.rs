@@ -68,7 +68,7 @@ impl HoldAnswer {
     }
 
     /// It keeps the reference, the tag and the digest of the line that has `placed` the hold.
-    fn line(self, hold: HoldId, placed: Line) -> Line {
+    pub fn line(self, hold: HoldId, placed: Line) -> Line {
         let held = placed.transfer.amount;
         let (operation, amount) = match self {
             Self::Accept(part) => (Operation::Accept { hold, held }, part.unwrap_or(held)),

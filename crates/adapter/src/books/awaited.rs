@@ -26,7 +26,8 @@ impl Drop for Leaving<'_> {
 }
 
 impl Awaited {
-    /// The index has these blocks already.
+    /// The follower calls this before it writes the blocks, so that no payer waits for the index. It calls it again
+    /// afterwards, for those who have begun to wait meanwhile.
     pub fn announce(&self, blocks: &[FeedBlock]) {
         for row in blocks.iter().flat_map(|block| &block.rows) {
             if let Some(waiting) = row.hold.and_then(|hold| self.0.lock().get(&hold).cloned())

@@ -107,6 +107,7 @@ impl Adapter {
             let blocks = self.next_blocks(&mut feed, generation).await?;
             let newest = blocks.iter().rev().find_map(|block| block.rows.first());
             let keep_from = newest.map(|row| time::ago(self.config.keeping(), row.time));
+            self.awaited.announce(&blocks);
             block_in_place(|| writer.extend(&blocks, keep_from)).map_err(Stop::Own)?;
             self.awaited.announce(&blocks);
         }

@@ -82,7 +82,7 @@ impl Adapter {
         answer: HoldAnswer,
     ) -> Result<(HoldState, bool)> {
         let Hold { id, payee, amount, state, .. } = known.hold;
-        let signer = &*self.keys.get(self.key_for(caller, payee).await?.0).signer;
+        let (key, _) = self.key_for(caller, payee).await?;
         let fits = !matches!(answer, HoldAnswer::Accept(Some(part)) if part > amount);
         require!(fits, ExceedsOriginal, "no more than the held amount can be accepted");
         let latest = || async { Box::pin(self.hold(caller, id)).await.map(|(known, _)| known.hold.state) };
@@ -92,12 +92,25 @@ impl Adapter {
         {
             return Ok((ended, false));
         }
-        let answered = Box::pin(self.client.answer_hold(signer, id, known.line.clone(), answer)).await;
-        if let Some(done) = answered.as_ref().ok().filter(|answered| answered.outcome.is_success()) {
-            return Ok((answer.end(amount), !done.repeat));
+        let shared = match known.line.clone() {
+            Some(placed) => self.answer_with_others(key, answer.line(id, placed)).await,
+            None => None,
+        };
+        let answered = match shared {
+            Some(outcome) => Ok((outcome, true)),
+            None => {
+                Box::pin(self.client.answer_hold(&*self.keys.get(key).signer, id, known.line.clone(), answer))
+                    .await
+                    .map(|alone| (alone.outcome, !alone.repeat))
+            }
+        };
+        if let Ok((outcome, is_new)) = answered
+            && outcome.is_success()
+        {
+            return Ok((answer.end(amount), is_new));
         }
         self.accounts.forget_key(payee);
-        match (latest().await?, answered.map(|answered| answered.outcome)) {
+        match (latest().await?, answered.map(|(outcome, _)| outcome)) {
             (HoldState::Open, Ok(Outcome::DeadlinePassed)) => Ok((HoldState::Expired, false)),
             (HoldState::Open, Ok(Outcome::Frozen)) => {
                 Err(Kind::Frozen.because("the payer or the payee is frozen"))

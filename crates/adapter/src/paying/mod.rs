@@ -1,5 +1,6 @@
 //! All that the adapter signs.
 
+pub mod answers;
 pub mod claims;
 pub mod holds;
 pub mod keys;

@@ -26,7 +26,7 @@ const SETTINGS: &str = "PRAGMA synchronous = FULL";
 const TABLES: &str =
     "CREATE TABLE IF NOT EXISTS signed (number INTEGER PRIMARY KEY, submissions BLOB NOT NULL)";
 /// A longer submission saves little more, and the receipt of each of its lines takes longer to make.
-const SUBMISSION_LINES_MAX: usize = 100;
+pub const SUBMISSION_LINES_MAX: usize = 100;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const EARLIER_RUN_WAIT: Duration = Duration::from_secs(2);
 
