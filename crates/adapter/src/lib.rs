@@ -8,6 +8,10 @@
 //! 3. The adapter pays only during a [tenure](paying::tenure), which begins once it has raised the fences of all its keys and
 //!    the index has reached that block. Whatever was signed before is then either in the index or dead.
 //! 4. Within a tenure, a key is [claimed](paying::claims) from before it is looked up until its line is in the index or dead.
+//!
+//! A payment waits for one sync of the adapter's disk, which it shares with those that arrive meanwhile. An instant payment
+//! waits for one more at the payee. For high rates, use HTTP/2 and a fast local disk, since each payment rewrites one page of
+//! an index.
 
 mod accounts;
 mod books;

@@ -1,4 +1,10 @@
 //! Options that several commands share.
+//!
+//! Two options trust a single validator:
+//!
+//! - With `--unproved`, `balance` and `outcome` check no proof, and believe the validator of the account's member.
+//! - With `--validator N`, a command checks every proof, but believes that validator in place of witnesses. It still needs
+//!   witnesses for `expired`, and for results whose blocks that validator has pruned.
 
 use std::path::PathBuf;
 use std::time::Duration;

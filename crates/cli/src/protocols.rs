@@ -1,4 +1,6 @@
 //! The protocols of this build, as a genesis names them.
+//!
+//! Under `hotstuff` one proposal awaits votes at a time, and under the other protocols up to 64 do.
 
 use switchyard_types::{FaultModel, Genesis};
 

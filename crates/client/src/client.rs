@@ -1,4 +1,6 @@
 //! The client itself. Its calls are in the files beside this one, by subject.
+//!
+//! A client's clones share one stream to each validator, and each block's certificate is checked once.
 
 use std::collections::BTreeMap;
 use std::pin::pin;

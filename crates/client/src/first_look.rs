@@ -2,6 +2,9 @@
 //!
 //! A proof of freshness is only as good as its keys. If the old machines of a whole quorum run on after a recovery, cut off
 //! from the new ones, the same keys attest both chains. One outdated address must not then decide what a client believes.
+//!
+//! A new client asks every address in `network.toml` about recoveries. It waits for a quorum of replies, or for at most a
+//! second.
 
 use std::future::ready;
 use std::sync::Arc;

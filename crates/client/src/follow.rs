@@ -3,6 +3,8 @@
 //! A liar may send true blocks as slowly as it likes. So a validator that sends old blocks has only a turn, and the
 //! next is drawn by chance. Observers come before that draw, so one whose turn has ended is passed over until a validator has
 //! had a turn, or the network is proved idle.
+//!
+//! Each call of `next` waits for a proof of freshness, and then returns all the blocks that have arrived, up to about 16 MiB.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;

@@ -1,5 +1,28 @@
 //! The client of a Switchyard network. It trusts the genesis and no validator: an answer counts only
 //! with a proof, or when more validators give it than can lie.
+//!
+//! | Call | What it does |
+//! |---|---|
+//! | `pay` | Pays up to 2,000 lines under one key, or gives one order from `Job::of`. |
+//! | `pay_list` | Pays a job of any length, with any number of payers and keys. `switchyard submit` can finish a job that it has begun, and the reverse. |
+//! | `begin` | Gives the steps of `pay_list` one by one, for a dry run or a progress bar. |
+//! | `payment` | Finds a job's results, and sends nothing. |
+//! | `retry`, `retry_list` | Try a final job's refused lines once more, and return each line's newest result. They are safe to repeat. |
+//! | `Job::of_refused` | Makes the job for some refused lines that you have corrected. Pay it like any other. |
+//!
+//! A job's lines are `Transfer`s, or `Line`s with any operation. One key must own all the payers of a linked group. The calls
+//! sign through the trait `Keys`, which `SecretKey`, `KeyRing`, `Signer` and a test network implement.
+//!
+//! | To | Call |
+//! |---|---|
+//! | Reserve money, and see what became of it | `place_hold`, `hold`, `hold_receipt` |
+//! | Accept or reject, as the payee | `answer_hold` |
+//! | Settle among several parties | `make_deal`, `join_deal`, `cancel_deal`, `deal`, `deal_receipt` |
+//! | Act as an issuer | `currencies`, `issue`, `redeem`, `resume_currency` |
+//! | Open many accounts | `open_accounts` |
+//!
+//! For a hold that has a fence, or is linked to a fee, put a `Line` with `Operation::Hold` into a `Job`, and get its id from
+//! `hold_placed_by`.
 
 mod accounts;
 mod backlog;

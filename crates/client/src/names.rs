@@ -1,5 +1,8 @@
 //! What the chain has made of a name, even if its blocks are pruned. There is no proof of that, so it rests on
 //! the validators' word. Concurrent calls about a few names each share their requests.
+//!
+//! `payment` and `name_states` replace the call `uses_by_job` of release 0.6.0. Its `for_known_cuts` and `for_new_names` need
+//! no replacement.
 
 use std::sync::Arc;
 

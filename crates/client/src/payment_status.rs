@@ -5,6 +5,9 @@
 //!    skips proofs.
 //! 3. Whatever else the validators cannot tell from memory is looked up as a receipt.
 //! 4. Only a block ends an id's window, so an idle network is asked for one.
+//!
+//! With `Proofs::Skipped`, a validator that stands in for the trusted one has its proofs checked as usual. A client knows the
+//! members of only the genesis's accounts, so a reader of later accounts chooses its validator with `starting_at`.
 
 use std::sync::Arc;
 use std::time::Duration;

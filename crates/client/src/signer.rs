@@ -1,4 +1,11 @@
 //! The private key of an operator, an issuer or an account, wherever it is kept.
+//!
+//! In Python, a key in a device cannot be pickled.
+//!
+//! Asynchronous calls go on while a device signs. Other calls, such as Rust's `try_sign` and Python's `sign`, wait for it on
+//! their caller's thread.
+//!
+//! A device's URI can stand wherever a key file is expected.
 
 use std::path::Path;
 

@@ -1,4 +1,7 @@
 //! How the limit on open files is shared, so that no number of connections leaves storage or the links without any.
+//!
+//! A validator keeps about 280 open files for itself, and four more for each member. Connections to its API and HTTP ports
+//! share what its hard limit leaves. It does not start if that is fewer than 32.
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use switchyard_transport::Connector;

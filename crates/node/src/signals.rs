@@ -1,4 +1,6 @@
 //! What signals do to a validator. None that an operator's tools send ends it without a word.
+//!
+//! `SIGHUP`, `SIGUSR1` and `SIGUSR2` do nothing.
 
 use std::io;
 use std::sync::Arc;

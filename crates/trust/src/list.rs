@@ -1,4 +1,8 @@
 //! A file that says whom to trust.
+//!
+//! Lists are in PEM. Their items may be indented or joined, may have any line ends and text between them, and may be
+//! commented out with `#`. A file is refused if it holds a damaged item, a private key, DER, PKCS #7, an X.509 version 1
+//! certificate, or a revocation list that is indirect or wrongly signed.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, HashMap, HashSet};

@@ -2,6 +2,9 @@
 //!
 //! The path builder can check such lists too, but it reads only the first of each authority, so a newer one that was
 //! appended would go unheeded.
+//!
+//! A revocation list that is past its `nextUpdate` stays in force, with a warning. So does the list of an intermediate
+//! authority that is not in the file, although its signature cannot be checked.
 
 use std::collections::HashSet;
 

@@ -1,4 +1,14 @@
 //! Writes pacs.002.
+//!
+//! | Reason | Means | Reason | Means |
+//! |---|---|---|---|
+//! | `AB05` | The payee did not answer in time. | `AM10`, `AM18` | A control total or `NbOfTxs` is wrong. |
+//! | `AC03`, `AC06` | An account is unknown, or frozen. | `AM12`, `AM01` | The amount is no number, or is zero. |
+//! | `AG01` | The paying account is not yours. | `CH20` | The amount has too many decimals. |
+//! | `AM03` | The currency is wrong. | `CH21`, `FF01` | An element is missing, or the format is wrong. |
+//! | `AM04` | The payer has too little. | `DT01` | `IntrBkSttlmDt` is no date, or is still to come. |
+//! | `AM05` | A different payment has this key. | `NOOR` | A return's original is not known. |
+//! | `AM09` | A return exceeds its original, an answer names another amount, or the payee's directory differs. | `RC01` | A bank is not in the directory. |
 
 use switchyard_types::Timestamp;
 

@@ -1,3 +1,11 @@
+//! The command `deal`.
+//!
+//! The receipt of a settled deal lists every party's amount. A copy of the file with any other amount or deadline is another
+//! deal.
+//!
+//! The ledger remembers for good how a deal has ended. One that nobody has joined or cancelled leaves no record, and is
+//! `unknown` from 65 seconds after its deadline.
+
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 

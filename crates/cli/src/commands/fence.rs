@@ -1,3 +1,8 @@
+//! The command `fence`.
+//!
+//! A raise can skip numbers, so use the one that it returns. An accepted loss can undo a raise, and a payment with that
+//! number is then `unauthorised`. The command reports that as `unknown`. Raise the fence again, as at a start.
+
 use switchyard_types::*;
 
 use crate::failure::Failure;

@@ -1,3 +1,11 @@
+//! The command `hold`.
+//!
+//! An accept or a reject repeats the hold's reference, tag and digest, unless the hold's block has been pruned.
+//!
+//! After an error or a crash, run the same command again, under the same name if it has one. If it has taken effect before,
+//! it does nothing more and shows the present state. `hold place` then exits with 1 if the hold was rejected or has expired.
+//! With `--retry`, it places an expired hold anew. An accept or a reject exits with 1 if the hold has ended in another way.
+
 use std::path::PathBuf;
 use std::time::Duration;
 

@@ -1,3 +1,9 @@
+//! The command `issue`.
+//!
+//! A name counts in the issuer's account, and a new issuer has a new account. So if a motion has named the issuer, `issue`
+//! and `redeem` ask for `--issuer ACCOUNT`. A rerun then looks for its name in the right account, whoever the issuer is by
+//! that time.
+
 use switchyard_types::*;
 
 use crate::failure::Failure;

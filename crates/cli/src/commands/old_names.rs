@@ -1,3 +1,34 @@
+//! The command `old-names`.
+//!
+//! A name that an earlier release used does not pay again, unless it is lost. Running the same job again reports what it did,
+//! and another job under that name is a conflict. If the job was unfinished, the rerun pays its open lines. Blocks show those
+//! under the job's name with the ending `+rest`, as in `wages+rest`. Like any new name, that one waits for the import
+//! described below.
+//!
+//! Earlier releases left two kinds of names out of the ledger:
+//!
+//! - Release 0.3.0 forgot every name after a week.
+//! - Up to 0.5.0, a submission with several payers used up the name for its first payer only. The `switchyard` command never
+//!   sent such submissions, but a program could.
+//!
+//! These names are **imported** into the ledger once. Until then, nobody can tell whether a name that the ledger lacks is
+//! new. So a new name of an account from before the upgrade is refused with `history_unknown`. Clients try again until their
+//! timeout, and then report `unknown` if they have sent anything, since the import may end within its minute. Payments
+//! without names go on, and so do all payments of newer accounts. Members' named orders wait only on a network that began
+//! under 0.3.0. `switchyard status` has a warning for as long as the import is pending.
+//!
+//! An imported name has the height of its block, but no results. Those come from the block. If that is pruned, a rerun pays
+//! nothing and gets `used`, and only a statement of that time shows what the first run did.
+//!
+//! A network with its whole history needs no motion. Each validator reads the names from its old blocks, and signs the hash
+//! of that list on the chain. Once more validators than can lie have signed the same hash, they submit the list.
+//!
+//! `data/old-names.list` has the hashes of the names in the blocks that a validator holds, and in the copies that releases
+//! 0.4.0 to 0.6.0 kept in `data/old-names*` and `data/further-payers*`.
+//!
+//! Nothing is left that says which accounts had names in a gap. The only safe alternative to accepting it is to refuse every
+//! new name of every old account.
+
 use std::path::{Path, PathBuf};
 
 use serde_json::json;

@@ -1,3 +1,7 @@
+//! The command `transfer`.
+//!
+//! After a retry, the command without `--retry` goes on showing the first refusal, and adds `retried_as`.
+
 use std::time::Duration;
 
 use switchyard_types::*;

@@ -1,3 +1,9 @@
+//! The command `upgrade`.
+//!
+//! Only validators that are running count. When enough are ready but any announcement may be over 10 s old, the chain forgets
+//! them all, and the validators announce again by themselves. For example, if 41 have announced and one of them is down,
+//! `status` goes back to 40, and the activation waits for one more. An announcement is still only its validator's word.
+
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 

@@ -1,3 +1,7 @@
+//! The command `validator`.
+//!
+//! If several members replace their keys at once, their commands wait for each other.
+
 use std::path::PathBuf;
 
 use switchyard_client::{Client, key_file};

@@ -1,4 +1,7 @@
 //! A file that a command writes: it appears whole or not at all, and never in place of one that is precious.
+//!
+//! It keeps the permissions of the file that it replaces. Keys, certificates, a validator's data and a network's settings are
+//! precious.
 
 use std::fs::File;
 use std::io::Read;

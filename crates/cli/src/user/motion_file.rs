@@ -1,4 +1,7 @@
 //! A motion on its way round the members, whatever it moves.
+//!
+//! Every approval is checked whenever a file is read, so an edited motion is refused. Submitting a motion again only gives
+//! its first result.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};

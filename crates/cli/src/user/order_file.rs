@@ -2,6 +2,9 @@
 //!
 //! A submission can be ordered for only a minute after the time in its id. So the file holds the order's
 //! signature under one id for each half minute, and its name sees to it that only one of them takes effect.
+//!
+//! Sending an order again gives its first result, even after its hours have passed. The offline machine's clock may be up to
+//! an hour fast.
 
 use std::path::Path;
 use std::time::Duration;

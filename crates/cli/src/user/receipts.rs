@@ -1,4 +1,6 @@
 //! Receipts as files, and as people and scripts read them.
+//!
+//! A receipt carries the handoffs before it, at 11 KB for each change of keys among 49 members.
 
 use std::fmt::Write;
 use std::path::Path;

@@ -1,4 +1,14 @@
 //! Whether a validator is alive, whether clients should use it, and what its operator should see to.
+//!
+//! Warnings come when:
+//!
+//! - A disk has less than 10% free, older blocks are still being fetched, or the archive fails.
+//! - A TLS certificate expires within 30 days, or a revocation list is overdue. `status` also checks the certificates in its
+//!   own folder.
+//! - A change to the validator's files is not in force.
+//! - A peer cannot be reached, or UDP does not reach it, or two processes hold its key.
+//! - The validator's release lacks a pending protocol or version, or old names are not imported yet.
+//! - Block time is behind or ahead of the validators' clocks.
 
 use std::time::Duration;
 

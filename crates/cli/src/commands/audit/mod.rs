@@ -1,3 +1,7 @@
+//! The command `audit`.
+//!
+//! The report also counts each kind of operation, and names any validators that gave false answers.
+
 mod archived;
 pub mod auditor;
 mod money;

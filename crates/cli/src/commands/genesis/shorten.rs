@@ -1,3 +1,10 @@
+//! The command `genesis shorten`.
+//!
+//! The short form takes 14 kB for 49 members. `init` writes it as `client/genesis.json` when there are over 1,000 accounts.
+//! Every command reads either form, except `genesis add`, `genesis sign` and `init`. One that needs the accounts fetches them
+//! from the validators, and checks them against the fingerprint. `shorten` keeps the long form as `genesis-long.json`, which
+//! a client may delete.
+
 use std::fs;
 
 use serde_json::json;

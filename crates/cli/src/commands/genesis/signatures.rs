@@ -1,4 +1,7 @@
 //! Each founder's signature on the genesis, in a file of its own so that founders can sign at the same time.
+//!
+//! The addresses in `network.toml` are not signed, and may change. A wrong one can only make a validator unreachable, since
+//! peers are known by their keys.
 
 use std::fs;
 use std::path::{Path, PathBuf};

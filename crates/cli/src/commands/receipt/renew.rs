@@ -1,4 +1,7 @@
 //! An old receipt, proved again for the folder's checkpoint.
+//!
+//! Anyone who holds a receipt can renew it, also from an archive. It then holds under every later checkpoint, unless a
+//! recovery undoes the change of keys.
 
 use std::path::Path;
 

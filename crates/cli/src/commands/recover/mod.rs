@@ -1,3 +1,13 @@
+//! The command `recover`.
+//!
+//! Under `raft`, 25 of 49 validators can certify a block. If a loss goes back from `raft` to a Byzantine protocol, then 16
+//! liars and 9 validators that missed the recovery could keep the old chain going. Such a recovery therefore needs 41 seals
+//! instead of 33, which leaves at most 8 honest validators out. This applies when a validator's file `epochs`, or the
+//! drafter's checkpoint, shows the switch to `raft`.
+//!
+//! The validators check the approvals, and seal one empty block that ends the epoch. A validator refuses a decision that
+//! leaves out a block which it has sealed or knows to be certified.
+
 mod chains;
 mod findings;
 mod open_holds;

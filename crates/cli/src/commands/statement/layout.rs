@@ -1,4 +1,17 @@
 //! A statement as CSV and as JSON.
+//!
+//! - `hold` is the id of the line's hold or deal. A deal has no single payer or payee, so `from` and `to` both give your own
+//!   account.
+//! - `linked` is `true` if the line was to settle together with the one at the next `index`.
+//! - A notice of `raise_fence` has the fence's number in `reference`. In one of `open_accounts`, `from` and `to` are the
+//!   first and last new accounts.
+//! - A reference that a spreadsheet would run as a formula gets an apostrophe in front, in every CSV that the commands write.
+//!
+//! With `--json`, `csv` holds the statement, `rows` holds the rows between opening and closing as objects, and `currencies`
+//! holds each currency's totals.
+//!
+//! A hold of 100 moves 100 from `balance` to `held`. If the payee accepts 70, that is a debit of 70, `held` falls by 100, and
+//! `balance` rises by 30.
 
 use serde::Serialize;
 use serde_json::{Value, json};

@@ -1,5 +1,12 @@
 //! The name under which a job's refused lines are paid. It follows from that job's name, since under a name of the
 //! user's choosing the same results could be paid any number of times.
+//!
+//! A result must keep its `from`, `index`, `id` and `name`. Nothing is paid if a line is listed twice, if the chain does not
+//! show a line as refused, or if a spreadsheet has rewritten a reference, as from `000123` to `123`. Lines keep the tags,
+//! digests and groups that the results give them, but you must give `--all-or-nothing` again.
+//!
+//! For a job whose submissions a program has signed itself, you must also give `--name`. That is the name under which the
+//! program has retried any lines, or else `NAME+refused`.
 
 use switchyard_client::{Client, Job, claim_label};
 

@@ -1,3 +1,9 @@
+//! The command `submit`.
+//!
+//! A job first reserves its name with a transfer of zero from each payer to itself. Blocks show these as `zero_amount`, and
+//! statements leave them out. If different files race for one name, at most one pays. The error is `undecided` until the race
+//! is over, so run them again.
+
 mod again;
 mod payees;
 mod refusals;

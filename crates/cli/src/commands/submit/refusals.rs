@@ -1,4 +1,7 @@
 //! Holds each line that a file of results calls refused against what the chain has made of it.
+//!
+//! If the blocks of an earlier release's job are pruned, the chain may no longer show whose lines were refused. The error is
+//! then `unknown`, and only a statement of that time can tell.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,6 @@
 //! What became of each line of a job, and of the job as a whole.
+//!
+//! If a file has tags, digests or groups, its results end with the columns `tag,digest,return,linked_group`.
 
 use serde::Serialize;
 use serde_json::json;

@@ -1,3 +1,15 @@
+//! The command `switch`.
+//!
+//! `show` lists the approvals, the validators that can run the protocol, the expected time and the motion's state:
+//!
+//! | `state` | Meaning |
+//! |---|---|
+//! | `open` | It needs more approvals. |
+//! | `approved` | Any member can submit it. |
+//! | `pending` | It is on the chain, which has not yet reached its height. |
+//! | `lapsed` | Since it was written, a motion has been carried or a switch has been made, perhaps this one. |
+//! | `height_passed`, `switch_pending`, `unsuitable_protocol` | The height is too near, another switch is pending, or the protocol is already running. |
+
 mod draft;
 mod now;
 mod prospects;

@@ -2,6 +2,8 @@
 //!
 //! What people type after a comma is always a doubt: cents or thousands, in whatever notation. A longer number is an
 //! ordinary reference. But a cut adds a cell, so where rows do not match the header, that is a doubt too.
+//!
+//! A reference such as `INV-4711` raises no doubt, and neither does a file with semicolons or tabs.
 
 use super::{Columns, Row};
 use crate::user::values::is_unseen;

@@ -1,4 +1,16 @@
 //! A list of payments as a file, or the results of one whose refused lines are to be paid.
+//!
+//! | Accepted | Refused |
+//! |---|---|
+//! | UTF-8, with or without a byte-order mark; UTF-16 with one | Other encodings; zero bytes |
+//! | Commas, semicolons or tabs; any line ending | More cells than the header has |
+//! | Columns in any order and case; spaces around cells | Two columns with one name |
+//! | Empty columns, and those that only describe, such as `note`, `payee name` or `department` | Any other, such as `currency`, `value_date` or `status`, unless you give `--ignore-column NAME` |
+//! | Blank rows; titles above the header | Payments above the header; a row of totals |
+//! | Quoted cells, over several lines too | A quotation mark that follows a space, is not closed, or encloses what looks like a payment |
+//! | Rows that leave off their last, optional cells | A last row with no line break, as when a file is cut short, unless an `--expect-total` agrees |
+//! | Amounts in digits | `10.50`, `1,000`, `1e3`, `€5`, `0` |
+//! | References of up to 35 bytes | Longer ones; control characters |
 
 pub mod details;
 #[cfg(test)]

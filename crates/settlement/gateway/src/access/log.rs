@@ -1,4 +1,13 @@
 //! Sums up calls, and writes one line for each client, kind of call and outcome.
+//!
+//! | Field | Meaning |
+//! |---|---|
+//! | `client`, `certificate` | The subject of the client's certificate, and its SHA-256 fingerprint. Go by the fingerprint, since two certificates can have one subject. |
+//! | `from` | The client's IP address |
+//! | `call` | The call, such as `GetAccounts`. `submission` counts the answers within a `SubmitStream`. |
+//! | `outcome` | `ok`, the cause of a refusal, `not_admitted`, `cancelled` if the client left first, or `failed` for any other error. A submission is `ok` once a block includes it, even if the ledger then refuses its payment. |
+//!
+//! Beyond 1,000 lines of a kind in ten seconds, or 50 for strangers, further calls are counted under `others`.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,5 +1,8 @@
 //! Makes history give way to payments on the validator's line. Blocks, streams and downloads have no limit until the frames
 //! for peers queue. Their rate is then halved for as long as that lasts, and afterwards grows again.
+//!
+//! Whenever messages for peers queue for over 120 ms, the validator slows the history that it sends to readers, down to 4
+//! Mbit/s in all. Their rate then doubles every four seconds.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;

@@ -1,4 +1,15 @@
 //! The findings in words.
+//!
+//! `propose` and `show` print what is known before anybody signs:
+//!
+//! | Line | Meaning |
+//! |---|---|
+//! | `proved` | This is the highest block whose certificate some validator has shown. The decision keeps it. |
+//! | `sealed` | Validators say that they have sealed these later blocks. Their certificates may have been on the lost disks, so clients may hold receipts. The decision keeps the first that is listed. |
+//! | `own disks`, `no answer` | These validators have forgotten nothing, and these could not be asked. |
+//! | `given up` | These validators are on a chain that an earlier recovery gave up. The decision builds on the latest recovery that any validator holds, however short its chain. |
+//! | `lost` | The validators remember a later epoch or recovery than any of them holds, so a loss is certain. |
+//! | `risk` | This says what it would take for a receipt to be undone. |
 
 use serde_json::json;
 use switchyard_types::*;

@@ -1,4 +1,15 @@
 //! Whether a decision might undo a receipt.
+//!
+//! No risk is left only if a quorum has its own disks, and the validators agree on what they have sealed
+//! beyond the `proved` block. Under `raft`, they
+//! must have sealed nothing there. Three more cases are stricter:
+//!
+//! - If a validator has sealed the last block before a switch to `raft`, the others may have gone on under `raft`, so that
+//!   quorum applies.
+//! - On a network that has ever run `raft`, a majority may have recovered unseen. You need `--accept-loss` unless 25
+//!   validators have their own disks or their files `epochs`.
+//! - A machine that was restored whole from an image counts as a liar, so give `--accept-loss` for it. Only such a decision
+//!   can be told from an earlier one that kept the same blocks.
 
 use switchyard_engine::{Phase, Turn};
 use switchyard_types::*;

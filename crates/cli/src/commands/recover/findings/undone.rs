@@ -1,4 +1,18 @@
 //! What a loss takes back beside payments: account numbers, other recoveries, keys and switches.
+//!
+//! The commands print what the validators know of a loss, and each approval signs it:
+//!
+//! | Line | Meaning |
+//! |---|---|
+//! | `accounts` | Accounts that were opened later are gone. Their numbers are retired, up to 65,536 beyond the highest that a validator remembers. |
+//! | `room` | This many numbers are left for good, and those below them take this much memory, retired or not. |
+//! | `numbers` | Each member must check that it has never been given the next account number or a higher one. |
+//! | `orders` | Freezes and accounts' new keys are undone. No validator remembers which, so each member needs its own list. |
+//! | `supersedes` | Earlier recoveries began these generations, and their chains are given up whole. |
+//! | `keys` | These members' replaced validator or operator keys are in force again. They approve with the old operator key. |
+//! | `members` | A change of members is undone, so a quorum of each listed set must approve. |
+//! | `protocol` | A switch is undone, and this protocol runs again. |
+//! | `switch` | This switch is pending, even if it was cancelled later. |
 
 use std::collections::BTreeSet;
 
