@@ -16,6 +16,7 @@ use switchyard_types::{Committee, Genesis, PublicKey, ValidatorId};
 use crate::NodeError;
 
 pub const CONFIG_FILE: &str = "config.toml";
+const ARCHIVE_END_FILE: &str = "archive-end";
 
 /// Relative paths start at the folder that holds the file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -190,7 +191,8 @@ impl Config {
     }
 
     pub(crate) fn archive(&self) -> Result<Option<Store>, NodeError> {
-        Ok(self.archive.as_deref().map(Store::at).transpose()?)
+        let store = self.archive.as_deref().map(Store::at).transpose()?;
+        Ok(store.map(|store| store.remembered_in(self.mark_folder.join(ARCHIVE_END_FILE))))
     }
 
     pub(crate) fn check(&self, genesis: &Genesis) -> Result<(), NodeError> {

@@ -1,4 +1,5 @@
 use std::fmt::Display;
+use std::path::PathBuf;
 
 use switchyard_store::{ReadError, StoreError};
 use switchyard_types::*;
@@ -18,6 +19,12 @@ pub enum ArchiveError {
     Gap { after: Height, before: Height },
     #[error("the archive ends at block {0}")]
     Ends(Height),
+    #[error(
+        "the archive may be cut short, by this machine's record of its end: {reason}. Mount or restore the archive. To take \
+         it as it is, remove {}",
+        record.display()
+    )]
+    CutShort { reason: String, record: PathBuf },
     #[error("the archive is that of another network, {0}")]
     OtherNetwork(NetworkId),
     #[error("at block {0} the archive has another chain than this machine")]

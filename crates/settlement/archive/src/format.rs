@@ -130,7 +130,7 @@ fn entry_number(name: &str) -> Option<u64> {
     name.rsplit('/').next()?.parse().ok().filter(|number| entry_name(*number) == name)
 }
 
-fn seal(value: &impl BorshSerialize) -> (Bytes, Digest) {
+pub(crate) fn seal(value: &impl BorshSerialize) -> (Bytes, Digest) {
     let packed = zstd::bulk::compress(&encode(value), ZSTD_LEVEL).expect("the output has room");
     let mut bytes = [MAGIC, &VERSION.to_le_bytes()[..], &packed].concat();
     let hash = OBJECT.hash(&bytes);
@@ -138,7 +138,7 @@ fn seal(value: &impl BorshSerialize) -> (Bytes, Digest) {
     (bytes.into(), hash)
 }
 
-fn unseal<T: BorshDeserialize>(name: &str, bytes: &[u8]) -> Result<T, ArchiveError> {
+pub(crate) fn unseal<T: BorshDeserialize>(name: &str, bytes: &[u8]) -> Result<T, ArchiveError> {
     let whole = bytes.split_last_chunk().filter(|(body, hash)| OBJECT.hash(body).0 == **hash);
     let parts = whole.and_then(|(body, _)| body.strip_prefix(MAGIC)?.split_first_chunk());
     let (version, packed) = parts.ok_or_else(|| ArchiveError::object(name, "has been altered or cut"))?;
@@ -192,13 +192,20 @@ impl Store {
     }
 
     pub(crate) fn newest_entry(&self, network: &NetworkId) -> Result<Option<IndexEntry>, ArchiveError> {
+        self.landmark.iter().try_for_each(|landmark| landmark.require_in(self, network))?;
         let name = self.last_in("index", &|name| entry_number(name).is_some())?;
-        name.and_then(|name| entry_number(&name)).map(|number| self.entry(network, number)).transpose()
+        let Some(number) = name.and_then(|name| entry_number(&name)) else { return Ok(None) };
+        let entry = self.entry(network, number)?;
+        self.landmark.iter().for_each(|landmark| landmark.advance_to(&entry));
+        Ok(Some(entry))
     }
 
     /// False if another archiver has taken its number.
     pub(crate) fn append(&self, entry: &IndexEntry) -> Result<bool, ArchiveError> {
-        self.create(&entry_name(entry.number), seal(entry).0)
+        self.landmark.iter().try_for_each(|landmark| landmark.require_in(self, &entry.network))?;
+        let is_added = self.create(&entry_name(entry.number), seal(entry).0)?;
+        self.landmark.iter().filter(|_| is_added).for_each(|landmark| landmark.advance_to(entry));
+        Ok(is_added)
     }
 
     /// Some stores take a conditional write and ignore its condition.

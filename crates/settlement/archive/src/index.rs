@@ -31,18 +31,12 @@ impl Archive {
         Self::reopen(store, genesis, None)
     }
 
-    /// The same, but it takes the handoffs from an `earlier` look if they have not changed. It fails if the archive has lost
-    /// that look's last entry, as when its disk is not mounted. History would otherwise be split between two archives.
+    /// The same, but it takes the handoffs from an `earlier` look if they have not changed.
     pub fn reopen(
         store: &Store,
         genesis: &Genesis,
         earlier: Option<&Self>,
     ) -> Result<Option<Self>, ArchiveError> {
-        if let Some(earlier @ Self { head, .. }) = earlier
-            && earlier.entry(head.number)?.end.place() != head.end.place()
-        {
-            return Err(ArchiveError::object(&entry_name(head.number), "has been replaced"));
-        }
         let root = EpochChain::new(genesis);
         let Some(head) = store.newest_entry(root.network())? else { return Ok(None) };
         let (epochs, decision) = match earlier.filter(|earlier| earlier.head.handoffs == head.handoffs) {

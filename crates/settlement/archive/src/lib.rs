@@ -13,6 +13,7 @@ mod error;
 mod format;
 mod in_order;
 mod index;
+mod landmark;
 mod range;
 mod read_back;
 mod snapshot;

@@ -12,6 +12,7 @@ use object_store::{Error, ObjectStore, PutMode, RetryConfig};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::ArchiveError;
+use crate::landmark::Landmark;
 
 const RETRIES_MAX: usize = 4;
 const RETRYING_MAX: Duration = Duration::from_secs(30);
@@ -27,6 +28,7 @@ pub struct Store {
     objects: Arc<dyn ObjectStore>,
     prefix: Path,
     folder: Option<PathBuf>,
+    pub(crate) landmark: Option<Arc<Landmark>>,
 }
 
 fn unreachable(reason: impl ToString) -> ArchiveError {
@@ -55,7 +57,7 @@ impl Store {
             }
         }
         let objects = Arc::new(LocalFileSystem::new().with_fsync(true));
-        Ok(Self { objects, prefix: Path::from_absolute_path(&folder)?, folder: Some(folder) })
+        Ok(Self { objects, prefix: Path::from_absolute_path(&folder)?, folder: Some(folder), landmark: None })
     }
 
     fn in_bucket((bucket, prefix): (&str, &str)) -> Result<Self, Box<dyn std::error::Error>> {
@@ -74,12 +76,18 @@ impl Store {
         let retry =
             RetryConfig { max_retries: RETRIES_MAX, retry_timeout: RETRYING_MAX, ..Default::default() };
         let objects = Arc::new(builder.with_bucket_name(bucket).with_retry(retry).build()?);
-        Ok(Self { objects, prefix: Path::parse(prefix)?, folder: None })
+        Ok(Self { objects, prefix: Path::parse(prefix)?, folder: None, landmark: None })
     }
 
-    /// Makes the folder, if the store is one and only its last part is missing.
+    /// Keeps a record of the archive's end in `file`, and refuses an archive that falls short of that record.
+    pub fn remembered_in(self, file: PathBuf) -> Self {
+        Self { landmark: Some(Landmark::new(file).into()), ..self }
+    }
+
+    /// Makes the folder of a new archive, if the store is one and only its last part is missing.
     pub fn make_folder(&self) {
-        self.folder.iter().for_each(|folder| _ = std::fs::create_dir(folder));
+        let is_new = self.landmark.as_ref().is_none_or(|landmark| !landmark.exists());
+        self.folder.iter().filter(|_| is_new).for_each(|folder| _ = std::fs::create_dir(folder));
     }
 
     fn call<T: Send + 'static, Call: Future<Output = Result<T, Error>> + Send + 'static>(

@@ -232,10 +232,8 @@ fn an_empty_folder_in_the_archives_place_is_not_taken_for_a_new_archive() {
     folder.run(AUDIT).done();
 }
 
-/// A known issue. Only a running process remembers where the archive ended.
 #[test]
-#[should_panic(expected = "it has begun a second archive")]
-fn known_bug_an_archiver_that_starts_takes_an_empty_folder_for_a_new_archive() {
+fn an_archiver_that_starts_while_its_archive_is_away_begins_no_second_one() {
     let net = &mut Net::start(1000);
     net.folder.is_miniature = true;
     let folder = &net.folder;
@@ -243,10 +241,15 @@ fn known_bug_an_archiver_that_starts_takes_an_empty_folder_for_a_new_archive() {
     await_archived(&mut archiver, &folder.run(PAY).done());
     archiver.kill();
     fs::rename(folder.path("vault"), folder.path("away")).unwrap();
+    fs::create_dir(folder.path("vault")).unwrap();
     archiver.restart(folder);
     let has_begun = || folder.path("vault/index").exists();
     await_that("it writes or complains", || has_begun() || archiver.metric("archive_failing") == Some(1.0));
     assert!(!has_begun(), "it has begun a second archive");
+
+    fs::rename(folder.path("away"), folder.path("vault")).unwrap();
+    await_archived(&mut archiver, &folder.run(PAY).done());
+    folder.run(AUDIT).done();
 }
 
 /// The validators have gone back to a backup, and only an observer and its archive hold the payment of 500.
