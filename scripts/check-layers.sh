@@ -12,7 +12,7 @@ for manifest in crates/consensus/*/Cargo.toml; do
   fi
 done
 
-for_test_networks='/commands/(bench/.*|demo|testnet|member/now)\.rs$'
+for_test_networks='/commands/(bench/.*|demo|testnet)\.rs$'
 if grep -rl switchyard_harness crates/cli/src | grep -vE "$for_test_networks"; then
   echo "the files above must not use a crate of crates/testing"
   exit 1

@@ -222,10 +222,12 @@ class Year:
         self.damson = self.members[self.members.index(dead)] = damson
         self.clients[damson] = self.clients.pop(dead)
         damson.install_next_release()
+        shutil.copy(self.cedar / "checkpoint.json", self.draft)
         damson.run(f"init {self.founding} --dir . --replace 3 --address {damson.address()} --tls")
         self.turn_pruning_on(damson)
         damson.start()
         damson.await_ready()
+        expect("its use of the checkpoint", "goes by the checkpoint" in (damson / "log").read_text(), True)
         self.post_all(damson)
         self.await_all_voting()
 

@@ -27,7 +27,7 @@ pub struct Config {
     pub file: Option<PathBuf>,
     /// This member's number. The founders count from 0, in the order of the genesis.
     pub validator: ValidatorId,
-    /// The network's genesis file, in its long form.
+    /// The network's genesis file, in its long form. The validator also reads any `checkpoint.json` beside it.
     pub genesis: PathBuf,
     /// The validator's key file. It is refused if other users can read it, except in mode 0440, in which Kubernetes
     /// mounts a secret for a pod's group.

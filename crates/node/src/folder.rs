@@ -4,7 +4,7 @@ use std::fs::{self, File, Permissions, TryLockError};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use switchyard_client::FileError;
+use switchyard_client::{FileError, Network};
 use switchyard_gateway::Tls;
 use switchyard_replica::Disks;
 use switchyard_transport::Wan;
@@ -79,9 +79,22 @@ fn lock(path: &Path) -> Result<File, NodeError> {
 }
 
 /// Reads a file with one of the client's readers, whose errors do not tell a failing disk from a wrong file.
-pub(crate) fn read_with<T>(read: fn(&Path) -> Result<T, FileError>, path: &Path) -> Result<T, NodeError> {
+pub(crate) fn read_with<T>(
+    read: impl FnOnce(&Path) -> Result<T, FileError>,
+    path: &Path,
+) -> Result<T, NodeError> {
     read(path)
         .map_err(|error| fs::read(path).map_or_else(NodeError::file("read the file", path), |_| error.into()))
+}
+
+/// The checkpoint beside the genesis file, if there is one.
+pub(crate) fn read_checkpoint(
+    genesis_file: &Path,
+    genesis: &Genesis,
+) -> Result<Option<EpochChain>, NodeError> {
+    let path = genesis_file.with_file_name(Network::CHECKPOINT_FILE);
+    let exists = path.try_exists().map_err(NodeError::file("read the file", &path))?;
+    exists.then(|| read_with(|path| switchyard_client::read_checkpoint(path, genesis), &path)).transpose()
 }
 
 pub(crate) fn read_wan(path: &Path) -> Result<Wan, NodeError> {

@@ -40,6 +40,7 @@ mod signals;
 mod start;
 pub mod survey;
 pub mod test_keys;
+pub mod test_network;
 pub mod tls;
 mod watcher;
 mod workers;

@@ -76,6 +76,12 @@ impl EpochChain {
         self.precedence(theirs, decision) == Precedence::Theirs
     }
 
+    /// Whether `theirs` has come to this chain's era, or has a recovery that may have given that era up. Otherwise it lies
+    /// behind, or retired keys have made it.
+    pub fn is_reached_by(&self, theirs: &Self, decision: Option<&Approved<Decision>>) -> bool {
+        theirs.has_era(self.current().era()) || self.precedence(theirs, decision) != Precedence::Own
+    }
+
     /// Whether more members than can lie vouch for a `recovery` of `theirs`, with keys that are still theirs here. So
     /// retired keys take nobody back, unless the members' `decision` shows that they have gone back to those keys themselves.
     fn is_vouched_for(

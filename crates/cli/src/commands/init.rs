@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use serde_json::json;
 use switchyard_client::{
-    Credentials, Network, Placement, create_folder, key_file, write_file, write_genesis,
+    Credentials, Network, Placement, checkpoint_text, create_folder, key_file, write_file, write_genesis,
 };
 use switchyard_node::ports::Host;
 use switchyard_node::{ApiTls, CONFIG_FILE, Config, Listen};
@@ -85,6 +85,9 @@ pub fn run(args: Args) -> Result<Report, Failure> {
 
     let clients = write_client_folder(&args.dir, &network, &config)?;
     write_genesis(&args.dir.join(&config.genesis), &network.genesis)?;
+    if let Some(checkpoint) = &network.checkpoint {
+        [&args.dir, &clients].into_iter().try_for_each(|folder| write_checkpoint(folder, checkpoint))?;
+    }
     if args.tls || !config.listen.api.ip().is_loopback() || !hosts.iter().all(Host::is_loopback) {
         config.api_tls = Some(write_credentials(&args.dir, &format!("validator {member}"), host)?);
     }
@@ -144,6 +147,10 @@ impl ListenOptions {
             http: self.listen_http.unwrap_or(on_loopback(http)),
         }
     }
+}
+
+pub fn write_checkpoint(folder: &Path, epochs: &EpochChain) -> Result<(), Failure> {
+    Ok(write_file(&folder.join(Network::CHECKPOINT_FILE), checkpoint_text(epochs), Placement::Replace)?)
 }
 
 fn write_client_folder(home: &Path, network: &Network, config: &Config) -> Result<PathBuf, Failure> {

@@ -10,7 +10,8 @@ use switchyard_client::{Client, Network, Options};
 use switchyard_engine::budget::Budget;
 use switchyard_harness::ports::{Host, PORTS_PER_VALIDATOR};
 use switchyard_harness::processes::{ProcessError, Processes};
-use switchyard_harness::testnet::{OPENING_BALANCE_DEFAULT, Spec, WriteError, validators_in};
+use switchyard_harness::testnet::{OPENING_BALANCE_DEFAULT, Spec, WriteError};
+use switchyard_node::test_network::validators_in;
 use switchyard_types::limits::VALIDATORS_MAX;
 use switchyard_types::*;
 
@@ -136,11 +137,6 @@ fn write(spec: &Spec, folder: &Path) -> Result<Network, Failure> {
     names.iter().try_for_each(|name| fs::rename(draft.join(name), folder.join(name))).map_err(failed)?;
     fs::remove_dir(&draft).and_then(|()| File::open(folder)?.sync_all()).map_err(failed)?;
     Ok(Network::load(folder)?)
-}
-
-/// Whether a `testnet` command runs the network in `folder`. It then starts any validator that is added there.
-pub fn is_supervised(folder: &Path) -> bool {
-    File::open(folder).is_ok_and(|folder| folder.try_lock().is_err())
 }
 
 /// Validators that run this very executable.

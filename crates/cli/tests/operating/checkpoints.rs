@@ -174,10 +174,8 @@ fn a_motion_from_before_the_checkpoint_is_found() {
     assert_eq!(folder.run("operator submit change.json --member 1").done()["id"], first["id"]);
 }
 
-/// A known issue. A validator reads no checkpoint.
 #[test]
-#[should_panic(expected = "it has copied the thieves' chain")]
-fn known_bug_a_new_machine_believes_founding_keys_that_have_been_replaced() {
+fn a_new_machine_with_a_checkpoint_refuses_founding_keys_that_have_been_replaced() {
     let spec = Spec::local(4, 100, "pbft", FaultModel::Byzantine).unwrap();
     let [mut honest, mut thieves] = [(); 2].map(|()| Net::write(&spec));
     honest.start_all();
@@ -193,10 +191,22 @@ fn known_bug_a_new_machine_believes_founding_keys_that_have_been_replaced() {
     ["mark", "epochs"].iter().for_each(|file| _ = fs::remove_file(home.join(file)));
     thieves.folder.write("checkpoint.json", &honest.folder.read("checkpoint.json"));
     thieves.processes.start(new).unwrap();
+    let refuses = |thief| {
+        thieves.folder.read("validator-3/log").contains(&format!("validator {thief} shows is not its key"))
+    };
     let began = Instant::now();
-    while began.elapsed() < PATIENCE {
+    loop {
+        let refuses_all = (0..3).all(refuses);
         let height = thieves.folder.run("status").json["validators"][3]["height"].as_u64();
         assert!(height < Some(forged), "it has copied the thieves' chain");
+        if refuses_all {
+            break;
+        }
+        assert!(began.elapsed() < PATIENCE, "it has not refused every thief");
         std::thread::sleep(Duration::from_millis(50));
     }
+
+    (0..3).for_each(|thief| thieves.processes.kill(ValidatorId(thief)));
+    (0..3).for_each(|member| honest.processes.start(ValidatorId(member)).unwrap());
+    honest.folder.await_status(|status| status["validators"][3]["state"] == "voting");
 }

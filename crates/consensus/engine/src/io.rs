@@ -73,6 +73,8 @@ pub enum Input {
     Summoned { start: StartId, is_approved: bool },
     /// The epochs that this validator had reached before this start, whatever its data holds now. It comes first.
     Remembered(Box<EpochChain>),
+    /// The chain of the operator's `checkpoint.json`. Nothing that its recoveries gave up is copied.
+    Pinned(Box<EpochChain>),
     /// The links now go by the members of the newest of these epochs, which have been checked. It comes before any
     /// [`Self::Link`] to a newcomer among them.
     Proved(Box<EpochChain>),

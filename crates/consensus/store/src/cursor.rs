@@ -20,6 +20,7 @@ pub(crate) struct Cursor {
     after: Point,
     /// In place of a damaged index it makes one from the file's frames.
     salvages: bool,
+    notes_damage: bool,
 }
 
 /// What comes after a cursor's entries.
@@ -41,8 +42,8 @@ impl Cursor {
     }
 
     /// The same, but a damaged index is an error.
-    pub fn after_by_index(history: &History, point: Point) -> Result<Self, ReadError> {
-        Self::new(history, point, false).at(|reach| reach.point > point)
+    pub fn after_by_index(history: &History, point: Point, notes_damage: bool) -> Result<Self, ReadError> {
+        Self { notes_damage, ..Self::new(history, point, false) }.at(|reach| reach.point > point)
     }
 
     fn new(history: &History, after: Point, salvages: bool) -> Self {
@@ -55,6 +56,7 @@ impl Cursor {
             end: Reach::ORIGIN,
             after,
             salvages,
+            notes_damage: true,
         }
     }
 
@@ -209,7 +211,7 @@ impl Cursor {
         if self.start.point < self.history.0.view.lock().pruned_to {
             return self.history.pruned();
         }
-        if error.is_damage() {
+        if error.is_damage() && self.notes_damage {
             self.history.0.patches.lock().note_damage(self.start);
         }
         error.into()

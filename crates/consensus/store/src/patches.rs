@@ -124,7 +124,16 @@ impl History {
     /// A commit that is found only by making its file's index again counts too. Like any read, it notes the damage
     /// that it meets.
     pub fn is_damaged_after(&self, point: Point) -> bool {
-        let read = Cursor::after_by_index(self, point).and_then(|mut cursor| {
+        self.meets_damage(point, true)
+    }
+
+    /// The same without the note, for a place that a peer has chosen.
+    pub fn lies_in_damage(&self, point: Point) -> bool {
+        self.meets_damage(point, false)
+    }
+
+    fn meets_damage(&self, point: Point, notes_it: bool) -> bool {
+        let read = Cursor::after_by_index(self, point, notes_it).and_then(|mut cursor| {
             let steps = cursor.next_stored()?.map(|commit| commit.steps).unwrap_or_default();
             steps.iter().try_for_each(|step| cursor.read(|reader| reader.step(step)).map(drop))
         });

@@ -171,15 +171,16 @@ impl Connector {
     }
 
     /// Judges keys by the newest of these epochs, unless a peer has already proved a later one that no recovery
-    /// among them has given up.
+    /// among them has given up. A chain that retired keys have made does not displace a checkpoint, however long it is.
     pub fn pin(&self, epochs: &EpochChain) {
         if let Some(notices) = self.shared.notices.get() {
             *notices.held.lock() = epochs.handoffs().clone();
         }
         let mut pinned = self.shared.epochs.lock();
-        if epochs.current().config.number > pinned.current().config.number
-            || pinned.has_missed_a_recovery_of(epochs)
-        {
+        let is_further =
+            epochs.current().epoch > pinned.current().epoch || pinned.has_missed_a_recovery_of(epochs);
+        let distrusts_keys = pinned.trusted_from() > EpochNumber(1);
+        if is_further && (!distrusts_keys || pinned.is_reached_by(epochs, None)) {
             *pinned = epochs.clone();
         }
     }

@@ -70,12 +70,6 @@ impl Processes {
         self.validators.insert(validator)
     }
 
-    /// Starts a validator that outlives this process, and returns its id.
-    pub fn start_detached(mut self, validator: ValidatorId) -> Result<u32, ProcessError> {
-        self.start(validator)?;
-        Ok(self.children[validator.index()].take().expect("it has just started").id())
-    }
-
     pub fn folder(&self, validator: ValidatorId) -> PathBuf {
         validator_folder(&self.net, validator)
     }

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use switchyard_client::{Credentials, FileError, Network, Placement, create_folder, key_file, write_file};
 use switchyard_node::test_keys::{ACCOUNT_KEYS_FILE, account_keys};
+pub use switchyard_node::test_network::validator_folder;
 use switchyard_node::tls::{self, KeySource};
 use switchyard_node::{ApiTls, CONFIG_FILE, Config, NodeError, TestSettings, Wan};
 use switchyard_types::*;
@@ -41,38 +42,6 @@ pub enum WriteError {
     File(#[from] FileError),
     #[error(transparent)]
     Node(#[from] NodeError),
-}
-
-pub fn validator_folder(net: &Path, validator: ValidatorId) -> PathBuf {
-    net.join(format!("validator-{validator}"))
-}
-
-/// The validators that are set up in a test network's folder.
-pub fn validators_in(net: &Path) -> ValidatorSet {
-    let names = fs::read_dir(net).into_iter().flatten().flatten().map(|entry| entry.file_name());
-    let numbers = names.filter_map(|name| name.to_str()?.strip_prefix("validator-")?.parse().ok());
-    let is_set_up = |its: &ValidatorId| {
-        its.index() < limits::VALIDATORS_MAX && validator_folder(net, *its).join(CONFIG_FILE).exists()
-    };
-    numbers.filter(is_set_up).collect()
-}
-
-/// Writes the folder of a member that has been admitted, with the settings of another validator's.
-pub fn add_validator(
-    net: &Path,
-    network: &Network,
-    member: ValidatorId,
-    host: &Host,
-) -> Result<(), WriteError> {
-    let (test, home) = (network.genesis.test.expect("it is a test network"), validator_folder(net, member));
-    let model = validators_in(net).iter().next().unwrap_or(ValidatorId(0));
-    let model = Config::as_written(&validator_folder(net, model).join(CONFIG_FILE))?;
-    let mut peers = Vec::from_iter(network.newest_addresses().into_iter().map(|addresses| addresses.peer));
-    peers.resize(member.index(), String::new());
-    peers.push(host.addresses().peer);
-    create_folder(&home)?;
-    key_file::write(&home.join(&model.key), &test.key_seed(TestKey::Validator(member)))?;
-    Ok(Config { validator: member, peers, listen: host.listen(), ..model }.create(&home.join(CONFIG_FILE))?)
 }
 
 impl Spec {

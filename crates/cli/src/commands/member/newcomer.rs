@@ -14,7 +14,9 @@ use switchyard_types::*;
 
 use super::motion::await_epoch_end;
 use super::post::contact_at;
-use crate::commands::init::{CLIENT_FOLDER, ListenOptions, copy, own_tls_files, write_credentials};
+use crate::commands::init::{
+    CLIENT_FOLDER, ListenOptions, copy, own_tls_files, write_checkpoint, write_credentials,
+};
 use crate::failure::Failure;
 use crate::options::NetOptions;
 use crate::report::Report;
@@ -140,6 +142,7 @@ pub async fn join(JoinArgs { dir, observer, listen }: JoinArgs) -> Result<Report
         Some(fetched) => copy(&fetched, &dir.join(&config.genesis))?,
         None => write_genesis(&dir.join(&config.genesis), &client.whole_genesis().await?)?,
     }
+    write_checkpoint(&dir, &epochs)?;
     observer.map(|folder| take_data(&folder, &dir.join(&config.data))).transpose()?;
     // There is no mark, so the validator rejoins before it votes. That is safe even if this has run on another machine too.
     config.create(&dir.join(CONFIG_FILE))?;

@@ -1,21 +1,23 @@
 //! A change of members in one step, on a test network.
 
+use std::fs::File;
+use std::io;
 use std::path::Path;
+use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use serde_json::json;
 use switchyard_client::{Client, certificate_fingerprint};
 use switchyard_engine::Phase;
-use switchyard_harness::ports::{Host, PORTS_PER_VALIDATOR};
-use switchyard_harness::testnet::{add_validator, validator_folder};
 use switchyard_node::CONFIG_FILE;
+use switchyard_node::ports::{Host, PORTS_PER_VALIDATOR};
 use switchyard_node::survey::View;
+use switchyard_node::test_network::{add_validator, is_supervised, validator_folder};
 use switchyard_types::*;
 use tokio::time::sleep;
 
 use super::motion::*;
 use super::post::contact_at;
-use crate::commands::testnet::{is_supervised, own_processes};
 use crate::failure::Failure;
 use crate::options::NetOptions;
 use crate::report::Report;
@@ -154,6 +156,14 @@ fn free_host(client: &Client) -> Result<Host, Failure> {
         .ok_or_else(|| Failure::not_now("port_busy", "no three ports in a row are free"))
 }
 
+/// Starts the validator in `home`, which outlives this command, and returns its process id.
+fn spawn(home: &Path) -> io::Result<u32> {
+    let log = File::options().create(true).append(true).open(home.join("log"))?;
+    let mut node = Command::new(std::env::current_exe()?);
+    node.args(["node", "--config"]).arg(home.join(CONFIG_FILE));
+    Ok(node.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()?.id())
+}
+
 /// Returns once the newcomer votes, if it runs on this machine.
 async fn start(
     client: &Client,
@@ -171,8 +181,7 @@ async fn start(
         );
         return Ok(Report::new(text, json!({ "state": "written" })));
     }
-    let pid = (!is_supervised(net))
-        .then(|| Ok::<_, Failure>(own_processes(net, client.committee())?.start_detached(member)?));
+    let pid = (!is_supervised(net)).then(|| spawn(&home).map_err(|error| Failure::file(&home, error)));
     let (pid, deadline) = (pid.transpose()?, Instant::now() + patience);
     let runner = pid.map_or("`testnet` runs it".into(), |pid| {
         format!("it runs as process {pid}, which is yours to stop")

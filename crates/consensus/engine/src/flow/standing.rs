@@ -46,7 +46,7 @@ impl Core {
         }
     }
 
-    fn learn_chain(&mut self, theirs: EpochChain, decision: Option<&Approved<Decision>>) {
+    pub fn learn_chain(&mut self, theirs: EpochChain, decision: Option<&Approved<Decision>>) {
         self.lineages.learn(&self.chain.epochs, theirs, decision);
         self.heed_lineages();
     }

@@ -252,6 +252,20 @@ fn known_bug_a_liar_that_attests_a_given_up_chain_has_a_new_machine_copy_it() {
 }
 
 #[test]
+fn no_attestation_has_a_new_machine_copy_what_its_checkpoint_gives_up() {
+    let mut core = laggard(Height(1));
+    core.now = LATER;
+    core.follow("its disk is empty".into());
+    core.learn_chain(core.chain.epochs.branch(&[recovery(&core, 9)]).unwrap().pinned(), None);
+    let given_up = block(&core, 1, 1);
+    for peer in PEERS {
+        hear_attestation(&mut core, peer, true);
+        push(&mut core, Vec::new(), given_up.clone());
+        assert_eq!(wanted(&core), []);
+    }
+}
+
+#[test]
 fn a_start_that_has_voted_is_not_handed_on() {
     let mut core = survivor();
     assert_eq!(core.unused_start(), Some(core.recovery.id));

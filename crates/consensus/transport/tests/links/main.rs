@@ -134,6 +134,22 @@ fn the_keys_of_a_recovery_displace_those_of_a_longer_chain_that_it_gave_up() {
     link(&mut nodes);
 }
 
+#[test]
+fn no_longer_chain_or_recovery_of_retired_keys_displaces_a_checkpoint() {
+    let network = Network::new(2);
+    let mut node = Node::start(Options { epochs: network.epochs(2).pinned(), ..network.options(0) });
+    let mut takes = |chain: &EpochChain| {
+        node.transport.pin(chain);
+        node.transport.connector().check_key(ValidatorId(1), chain.current().keys[1]).is_ok()
+    };
+    for round in [Round(0), Round(1 << 63)] {
+        let mut forged = network.epochs(1);
+        (0..2).for_each(|_| network.end_epoch(&mut forged, round, 1, |_| {}));
+        assert!(!takes(&forged));
+    }
+    assert!(takes(&network.epochs(3)));
+}
+
 /// Validator 1 holds a recovery with the keys of epoch 2, and shows that of `its_epoch`. Validator 0 has gone on to epoch 3.
 fn returned_machine(its_epoch: u64) -> ([Node; 2], mpsc::Receiver<Notice>, EpochChain) {
     let network = Network::new(2);

@@ -343,7 +343,8 @@ impl Mender {
             Some(gap) => Seek::in_gap(peer, after..gap.end.point, self.fetched_since()),
             None => Seek::in_damage(peer, after..self.history.end()),
         });
-        if seek.hole.end <= after || !seek.is_gap && (seek.places_left == 0 || self.stands_still()) {
+        let has_left_damage = || seek.places_left == 0 && !self.history.lies_in_damage(after);
+        if seek.hole.end <= after || !seek.is_gap && (self.stands_still() || has_left_damage()) {
             self.pass_hole(now, peer, seek.hole.start);
         } else if seek.places_left == 0 {
             self.lengths.excuse(seek.hole.start, peer);

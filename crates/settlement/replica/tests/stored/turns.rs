@@ -367,10 +367,8 @@ fn four_commits_that_the_holder_has_lost_too_keep_no_later_damage_open() {
     assert_mends_what_follows_shared_damage(4);
 }
 
-/// A known issue. The end of damage is not known, so a peer may name only a few places in it.
 #[test]
-#[should_panic(expected = "the rest of the damage is not mended")]
-fn known_bug_twelve_commits_that_the_holder_has_lost_too_keep_later_damage_open() {
+fn twelve_commits_that_the_holder_has_lost_too_keep_no_later_damage_open() {
     assert_mends_what_follows_shared_damage(12);
 }
 
