@@ -126,7 +126,7 @@ impl From<ArchiveError> for Failure {
             Address { .. } | OtherNetwork(_) => Self::input("bad_archive", error),
             Object { name, .. } => Self::not_now("damaged_archive", &error).with("object", name),
             Newer { .. } => Self::newer_format(error),
-            Ends(_) => Self::not_now("behind", error),
+            Ends(_) | CutShort { .. } => Self::not_now("behind", error),
             Unreachable(_) | Gap { .. } | OtherChain(_) | Overwrites | History(_) | Disk(_) => {
                 Self::not_now("unavailable", error)
             }

@@ -11,7 +11,7 @@ use rustls::pki_types::ServerName;
 use socket2::SockRef;
 use switchyard_types::limits::VALIDATORS_MAX;
 use switchyard_types::link::{WireVersions, handshake_bytes_max};
-use switchyard_types::{Committee, EpochChain, PublicKey, ValidatorId};
+use switchyard_types::{Committee, EpochChain, EpochNumber, PublicKey, ValidatorId};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{MissedTickBehavior, sleep, timeout};

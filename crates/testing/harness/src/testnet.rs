@@ -8,7 +8,7 @@ use switchyard_client::{Credentials, FileError, Network, Placement, create_folde
 use switchyard_node::test_keys::{ACCOUNT_KEYS_FILE, account_keys};
 pub use switchyard_node::test_network::validator_folder;
 use switchyard_node::tls::{self, KeySource};
-use switchyard_node::{ApiTls, CONFIG_FILE, Config, NodeError, TestSettings, Wan};
+use switchyard_node::{ApiTls, Config, NodeError, TestSettings, Wan};
 use switchyard_types::*;
 
 use crate::ports::Host;

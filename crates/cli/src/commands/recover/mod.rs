@@ -213,6 +213,7 @@ fn undone_text(Decision { accepts_loss, undone, .. }: &Decision) -> String {
         "\naccounts    any that were opened later are gone, and their numbers pay nobody. The next is number {next_account}\n\
          room        {left} numbers are left for good, and those below take about {mib} MiB of each validator's memory\n\
          orders      later orders and motions are undone too: replaced keys sign again, and frozen accounts pay\n\
+         records     so are later addresses and certificates: withdrawn ones count again, until their member posts anew\n\
          currencies  each that has an issuer is paused until the issuer resumes it"
     );
     if !generations.is_empty() {
