@@ -1,4 +1,4 @@
-"""Renewed certificates outlast a recovery from older backups. While they do not, the runbook must mend that."""
+"""Renewed certificates outlast a recovery from older backups. If not, the runbook must mend that."""
 
 import shutil
 import sys
@@ -58,7 +58,7 @@ year.found()
 restart_all("data", "backup")
 if not CONTROL:
     renew()
-year.customers[0].pay(1)
+drafter.run("transfer --from 2 --to 0 --amount 1 --key account.key")
 restart_all("backup", "data")
 
 for member in members:
