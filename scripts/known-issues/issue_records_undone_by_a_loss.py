@@ -58,7 +58,7 @@ year.found()
 restart_all("data", "backup")
 if not CONTROL:
     renew()
-drafter.run("transfer --from 2 --to 0 --amount 1 --key account.key")
+year.post_all(drafter)
 restart_all("backup", "data")
 
 for member in members:
