@@ -1,10 +1,8 @@
 //! The submissions on their way to one validator, which share one stream.
 
 use std::collections::VecDeque;
-use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
-use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -13,7 +11,7 @@ use switchyard_api::{REQUEST_BYTES_MAX, Submissions};
 use switchyard_types::ValidatorId;
 use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::task::AbortHandle;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::chain::Chain;
 use crate::channel::Api;
@@ -28,9 +26,6 @@ const FIELD_BYTES_MAX: usize = 4;
 const SWEEP_ENTRIES_MIN: usize = 1024;
 /// More would leave the connection no room for reads.
 const DISPUTES_MAX: usize = 256;
-/// The pause after a request that [should have been longer](should_gather). Timers add up to a millisecond.
-const GATHERING: Duration = Duration::from_millis(2);
-const REQUESTS_PER_WAIT_AMPLE: usize = 64;
 
 type Answer = Result<Confirmation, Setback>;
 
@@ -136,14 +131,8 @@ impl Link {
             return;
         }
         let (link, generation) = (self.clone(), outbox.generation);
-        let requests = futures_util::stream::unfold((link, false), move |(link, pauses)| async move {
-            if pauses {
-                sleep(GATHERING).await;
-            }
-            let request = poll_fn(|context| link.next_request(generation, context.waker())).await?;
-            let pauses = should_gather(request.submissions.len(), &link.outbox.lock());
-            Some((request, (link, pauses)))
-        });
+        let requests =
+            futures_util::stream::poll_fn(move |context| link.next_request(generation, context.waker()));
         let link = self.clone();
         let read = async move {
             let Err(setback) = stream::run(&link, requests).await;
@@ -152,7 +141,7 @@ impl Link {
         outbox.reader = Some(tokio::spawn(read).abort_handle());
     }
 
-    /// Takes all that is queued, so requests grow with the load.
+    /// Takes all that is queued, so requests grow with the load and nothing waits for a timer.
     fn next_request(&self, generation: u64, waker: &Waker) -> Poll<Option<Submissions>> {
         let outbox = &mut *self.outbox.lock();
         if outbox.generation != generation {
@@ -216,12 +205,6 @@ impl Link {
         ended.writer.into_iter().for_each(Waker::wake);
         ended.reader.iter().for_each(AbortHandle::abort);
     }
-}
-
-/// Whether a request of so many `submissions` was a tiny share of those that await their answers. A pause is then short beside a
-/// payment's wait, and fills the packets. A light client never pauses, and neither does one with a backlog.
-fn should_gather(submissions: usize, outbox: &Outbox) -> bool {
-    outbox.queued.is_empty() && outbox.sent.len() > submissions * REQUESTS_PER_WAIT_AMPLE
 }
 
 impl Outbox {
