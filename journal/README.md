@@ -351,6 +351,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The night under failures, and with large packets](measurements/the-night-under-failures.md)
 - [The night's roofline, and the way towards it](measurements/the-nights-roofline.md)
 - [The runs of 0.5.0](measurements/runs-of-0-5.md)
+- [The runs of release 0.7.0](measurements/runs-of-0-7.md)
 - [The runs on separate machines for version 0.4](measurements/runs-of-0-4.md)
 - [Timing version 0.4 on one machine](measurements/timing-on-one-machine.md)
 - [What a return costs](measurements/what-a-return-costs.md)
@@ -373,6 +374,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Drilling version 3](checks/drilling-version-3.md)
 - [Refereeing manifests](checks/refereeing-manifests.md)
 - [Refereeing version 0.4](checks/refereeing-version-0-4.md)
+- [Replaced fault tests, and a reading of the heirs](checks/replaced-fault-tests.md)
 - [Testing overload and dealing](checks/testing-overload-and-dealing.md)
 - [The check of the promises on 052d5ac and e8c0a90](checks/the-ninth-check.md)
 - [The check of the promises on the final code of 0.5.0](checks/the-eighth-check.md)
@@ -388,6 +390,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The fourteenth check](checks/the-fourteenth-check.md)
 - [The large drills on 0.6.0](checks/the-large-drills-on-0-6.md)
 - [The review of the whole](checks/design-review.md)
+- [The sixteenth check](checks/the-sixteenth-check.md)
 - [The tenth check](checks/the-tenth-check.md)
 - [The thirteenth check](checks/the-thirteenth-check.md)
 - [The twelfth check](checks/the-twelfth-check.md)
@@ -397,6 +400,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Trying the read path](checks/trying-the-read-path.md)
 - [Trying to make the adapter pay twice](checks/adapter-trial.md)
 - [Trying to pay twice](checks/trying-to-pay-twice.md)
+- [Upgrading a network of 0.6.0](checks/upgrading-a-network-of-0.6.0.md)
 - [Ways left to pay twice](checks/ways-left-to-pay-twice.md)
 - [What the first liars broke](checks/facing-liars.md)
 - [What the large drills found](checks/what-the-large-drills-found.md)
