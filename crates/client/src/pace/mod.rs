@@ -3,7 +3,8 @@
 //! 1. One rate covers all their attempts, at whichever validator. An item with a proof counts far more than one without.
 //! 2. An [echo] shows how long answers wait on this client's line and for its processor. While they wait, the rate falls below
 //!    what was sent. Otherwise it grows, but only to twice what is sent.
-//! 3. New requests take turns. One that has waited long is refused if newer ones keep coming, so a single burst is served whole.
+//! 3. New requests take turns. One that has waited long is refused only while newer ones ask for over half the rate. So a
+//!    single burst is served whole, such as the reads that an outage has held back.
 //! 4. Further attempts go before new requests.
 
 mod echo;
@@ -21,7 +22,8 @@ use crate::{Client, Error};
 const WORD_COST: f64 = 1.0 / 16.0;
 /// A request has a certificate and a proof of freshness besides.
 const ITEMS_PER_REQUEST: usize = 3;
-const RATE_MIN: f64 = 100.0;
+/// It takes a few Mbit/s. Echoes are also late when validators restart, and that must not hold back a client that reads little.
+const RATE_MIN: f64 = 1_000.0;
 /// A client that has sent little may send at this rate.
 const RATE_FIRST: f64 = 2_000.0;
 const BURST: Duration = Duration::from_millis(20);
@@ -37,7 +39,7 @@ const LATE_ECHOES_MIN: u32 = 3;
 /// A cut is meant to drain the queue within this time.
 const DRAIN_TIME: Duration = Duration::from_millis(240);
 /// Rule 3.
-pub(crate) const WAIT_MAX: Duration = Duration::from_millis(500);
+const WAIT_MAX: Duration = Duration::from_millis(500);
 /// An echo is sent once so much has been spent since the last, so a client that reads little sends next to none.
 const COST_PER_ECHO: f64 = 64.0;
 
@@ -72,7 +74,8 @@ struct State {
     sources: echo::Sources,
     /// What has been spent since the last echo. None while one is on its way.
     unechoed: Option<f64>,
-    /// The cost of old requests that newer ones may displace. None unless the waits are long.
+    /// The cost of old requests that newer ones may displace: twice their own, less what the rate has allowed meanwhile.
+    /// None unless the waits are long.
     surplus: Option<f64>,
 }
 
@@ -144,7 +147,9 @@ impl State {
         let grown = self.rate * (boldness * GROWTH_PER_SECOND_MAX * time.as_secs_f64()).exp();
         self.usage *= (-time.div_duration_f64(USAGE_SPAN)).exp();
         self.rate = grown.min(RATE_FIRST.max(2.0 * self.usage));
-        self.credit = (self.credit + self.rate * time.as_secs_f64()).min(self.rate * BURST.as_secs_f64());
+        let allowed = self.rate * time.as_secs_f64();
+        self.credit = (self.credit + allowed).min(self.rate * BURST.as_secs_f64());
+        self.surplus.iter_mut().for_each(|surplus| *surplus -= allowed);
     }
 
     /// Rule 2.

@@ -198,9 +198,6 @@ impl Client {
                     if now >= deadline || !race.on_timer(now) {
                         break;
                     }
-                    if race.has_been_held_long(now) && race.waits_on_suspects() {
-                        return Err(busy());
-                    }
                 }
             }
             if race.kind == Kind::Read && race.running.is_empty() && race.pick().is_none() {
@@ -249,7 +246,6 @@ struct Race<'a, T, A> {
     place: Option<Place<'a>>,
     /// Rule 10.
     load: Option<Load>,
-    held_since: Option<Instant>,
 }
 
 impl<'a, T: Send + 'static, A, F> Race<'a, T, A>
@@ -286,7 +282,6 @@ where
             queues: plan.queues && client.only.is_none(),
             place: None,
             load,
-            held_since: None,
         }
     }
 
@@ -392,7 +387,7 @@ where
         self.owed = self.owed.max(attempts.saturating_sub(self.running.len()));
         while self.owed > 0 {
             match self.pick().filter(|next| self.kind == Kind::Read || !self.health.is_suspected(*next)) {
-                Some(next) if !self.is_held(Instant::now()) => self.launch(next, Instant::now()),
+                Some(next) if !self.is_held() => self.launch(next, Instant::now()),
                 _ => return self.pause(),
             }
         }
@@ -540,7 +535,7 @@ where
     /// Rule 3.
     fn retry(&mut self, now: Instant) {
         while self.owed > 0 {
-            let may_retry = !self.is_held(now) && self.health.take_retry(now, self.began);
+            let may_retry = !self.is_held() && self.health.take_retry(now, self.began);
             match may_retry.then(|| self.pick_again()).flatten() {
                 Some(next) => self.launch(next, now),
                 None => return self.pause(),
@@ -568,7 +563,7 @@ where
         for _ in 0..overdue {
             let Some(next) = self.pick_again() else { break };
             let is_free = on_suspects && !self.health.is_suspected(next);
-            if self.is_held(now) || !(is_free || self.health.take_hedge(now, self.hedge_weight())) {
+            if self.is_held() || !(is_free || self.health.take_hedge(now, self.hedge_weight())) {
                 break;
             }
             self.launch(next, now);

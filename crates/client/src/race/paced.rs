@@ -3,11 +3,10 @@
 use std::sync::Arc;
 
 use switchyard_types::ValidatorId;
-use tokio::time::Instant;
 
 use super::{Kind, Plan, Race, Verdict};
 use crate::link::Link;
-use crate::pace::{Load, WAIT_MAX};
+use crate::pace::Load;
 use crate::setback::Setback;
 use crate::{Client, Error};
 
@@ -40,14 +39,8 @@ impl<T, A> Race<'_, T, A> {
     }
 
     /// Whether the pace leaves no room for another attempt now.
-    pub(super) fn is_held(&mut self, now: Instant) -> bool {
-        let is_held = self.load.is_some() && !self.client.shared.pace.allows_another_attempt();
-        self.held_since = is_held.then(|| self.held_since.unwrap_or(now));
-        is_held
-    }
-
-    pub(super) fn has_been_held_long(&self, now: Instant) -> bool {
-        self.held_since.is_some_and(|since| now - since > WAIT_MAX)
+    pub(super) fn is_held(&self) -> bool {
+        self.load.is_some() && !self.client.shared.pace.allows_another_attempt()
     }
 
     pub(super) fn hedge_weight(&self) -> f64 {

@@ -140,6 +140,32 @@ async fn a_flood_of_reads_shrinks_while_every_validator_sounds_late_but_not_for_
     }
 }
 
+/// Makes 50 small reads a second, for two seconds, and all must succeed.
+async fn read_little(client: &Client) {
+    let read = async |number| {
+        sleep(Duration::from_millis(20) * number).await;
+        client.latest_accounts(&[AccountId(u64::from(number % 7)), AccountId(7)]).await.unwrap();
+    };
+    join_all((0..100).map(read)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_reads_little_is_not_refused_while_every_validator_sounds_late() {
+    tick_while_idle();
+    let (net, [client, _]) = busy_member().await;
+    (0..VALIDATORS).for_each(|one| net.move_away(one, Duration::from_millis(200)));
+    read_little(&client).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_few_newer_reads_displace_none_of_a_burst() {
+    tick_while_idle();
+    let (_net, [client, _]) = busy_member().await;
+    let ids = Vec::from_iter((0..200).map(AccountId));
+    let burst = join_all((0..40).map(|_| client.latest_accounts(&ids)));
+    assert!(tokio::join!(burst, read_little(&client)).0.iter().all(Result::is_ok));
+}
+
 /// A known issue.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "reads spill over")]
