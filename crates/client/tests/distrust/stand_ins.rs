@@ -144,7 +144,7 @@ async fn a_flood_of_reads_shrinks_while_every_validator_sounds_late_but_not_for_
 async fn read_little(client: &Client) {
     let read = async |number| {
         sleep(Duration::from_millis(20) * number).await;
-        client.latest_accounts(&[AccountId(u64::from(number % 7)), AccountId(7)]).await.unwrap();
+        client.latest_accounts(&[AccountId(number % 7), AccountId(7)]).await.unwrap();
     };
     join_all((0..100).map(read)).await;
 }
@@ -163,7 +163,10 @@ async fn a_few_newer_reads_displace_none_of_a_burst() {
     let (_net, [client, _]) = busy_member().await;
     let ids = Vec::from_iter((0..200).map(AccountId));
     let burst = join_all((0..40).map(|_| client.latest_accounts(&ids)));
-    assert!(tokio::join!(burst, read_little(&client)).0.iter().all(Result::is_ok));
+    for read in tokio::join!(burst, read_little(&client)).0 {
+        let answer = read.expect_err("the network has fewer accounts");
+        assert!(answer.is_refusal(Cause::NotFound), "{answer}");
+    }
 }
 
 /// A known issue.
