@@ -261,6 +261,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Downloads that never ended](bugs/downloads-that-never-ended.md)
 - [Followers stayed with a liar](bugs/followers-that-stayed-with-a-liar.md)
 - [Forks kept a laggard in the raft epoch](bugs/forks-filled-a-raft-laggard.md)
+- [Four bugs of long service](bugs/four-bugs-of-long-service.md)
 - [Further payers of earlier releases](bugs/further-payers-of-earlier-releases.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [Gaps that were never filled](bugs/gaps-that-were-never-filled.md)
 - [Held history was called pruned](bugs/held-history-was-called-pruned.md)
