@@ -17,7 +17,7 @@ It now reads the `checkpoint.json` beside its genesis, and links by those keys u
 The first plan used the checkpoint only for an empty disk. That left two holes. A machine that restarted after copying a few blocks went back to the founders' keys. And links took the keys of any longer chain that the engine had copied, so
 one lying member could have let the thieves in. One rule now covers both: a chain displaces the checkpoint only if it has the checkpoint's era, or a recovery that present keys vouch for.
 
-The price is that members who go back to a backup from before the checkpoint must move that file aside. By our reading, a lying member can still have the machine copy false blocks of an old epoch. To prevent that, it would have
+The price is that members who go back to a backup from before the checkpoint must move that file aside. A lying member can still have the machine copy false blocks of an old epoch. To prevent that, it would have
 to take only snapshots from after the checkpoint, and its peers need not have one.
 
 The engine also learns the checkpoint's recoveries. That is the fact which [earlier attempts](a-copy-of-a-given-up-chain.md) lacked, so no liar leads such a machine onto a chain that those gave up. Without the checkpoint, that known issue stays.

@@ -265,6 +265,24 @@ fn no_attestation_has_a_new_machine_copy_what_its_checkpoint_gives_up() {
     }
 }
 
+/// A known issue. The checkpoint ends a crash epoch at block 2, and the certificate alone does not tie block 1 to it.
+#[test]
+#[should_panic(expected = "retired keys made it copy")]
+fn known_bug_a_linked_liar_has_a_new_machine_copy_a_block_that_only_retired_keys_prove() {
+    let mut core = laggard(Height(1));
+    core.now = LATER;
+    core.follow("its disk is empty".into());
+    let next = handoff(&core, Round(0), 2, FaultModel::Byzantine, None).header.next_epoch;
+    let end = certify_with(&core, (Round(0), 2), Digest([2; 32]), 2, next.map(|next| *next));
+    let checkpoint = core.chain.epochs.branch(&[end]).unwrap().pinned();
+    core.learn_chain(checkpoint.clone(), None);
+    core.on_proved(checkpoint);
+    PEERS.into_iter().for_each(|peer| hear_attestation(&mut core, peer, true));
+    let forged = block(&core, 1, 1);
+    push(&mut core, Vec::new(), forged);
+    assert!(!wanted(&core).contains(&Digest([1; 32])), "retired keys made it copy");
+}
+
 #[test]
 fn a_start_that_has_voted_is_not_handed_on() {
     let mut core = survivor();
