@@ -8,6 +8,7 @@
 //! | `room` | This many numbers are left for good, and those below them take this much memory, retired or not. |
 //! | `numbers` | Each member must check that it has never been given the next account number or a higher one. |
 //! | `orders` | Freezes and accounts' new keys are undone. No validator remembers which, so each member needs its own list. |
+//! | `records` | Posted addresses and certificates are undone, so withdrawn ones count again. |
 //! | `supersedes` | Earlier recoveries began these generations, and their chains are given up whole. |
 //! | `keys` | These members' replaced validator or operator keys are in force again. They approve with the old operator key. |
 //! | `members` | A change of members is undone, so a quorum of each listed set must approve. |
