@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
 """Runs the commands on the given pages, or on all.
 
-The comments `# prints TEXT`, `# exits with N` and `# exits with N and prints TEXT` are checked. Any other command must
-succeed. A block whose language is followed by a file name is saved as that file. A block marked `sh no-run` needs a
-real network or another program, so `scripts/founding.sh` and the tests in `crates/cli/tests` go through those steps
-instead. The Rust examples are compiled as the client's doctests.
+The comments `# prints TEXT`, `# exits with N` and `# exits with N and prints TEXT` are checked. Any other
+command must succeed. A block whose language is followed by a file name is saved as that file. A block
+marked `sh no-run` needs a real network or another program, so `scripts/founding.sh` and the tests in
+`crates/cli/tests` go through those steps instead. The Rust examples are compiled as the client's doctests.
 
 `switchyard`, and a `python3` that has the client, must be on the PATH.
 """
