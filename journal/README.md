@@ -110,6 +110,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Rival forks](decisions/rival-forks.md)
 - [Rolling upgrades](decisions/rolling-upgrades.md)
 - [Saying "nothing was sent" when any validator may lie](decisions/nothing-was-sent.md)
+- [Shortening the manual](decisions/shortening-the-manual.md)
 - [Signatures without AVX-512](decisions/signatures-without-avx-512.md)
 - [Slow lines](decisions/slow-lines.md)
 - [Snapshots and restarts with 300 million accounts](decisions/snapshots-of-300-million-accounts.md)
@@ -364,6 +365,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [What an accept costs](measurements/what-an-accept-costs.md)
 - [What the fixes of 0.6.0 cost](measurements/what-the-fixes-cost.md)
 - [What version 3 costs a plain transfer](measurements/what-version-3-costs-a-plain-transfer.md)
+- [Where an instant payment waits in the adapter](measurements/where-an-instant-payment-waits.md)
 
 ## Checks
 
