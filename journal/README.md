@@ -110,6 +110,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Rival forks](decisions/rival-forks.md)
 - [Rolling upgrades](decisions/rolling-upgrades.md)
 - [Saying "nothing was sent" when any validator may lie](decisions/nothing-was-sent.md)
+- [Shortening the manual](decisions/shortening-the-manual.md)
 - [Signatures without AVX-512](decisions/signatures-without-avx-512.md)
 - [Slow lines](decisions/slow-lines.md)
 - [Snapshots and restarts with 300 million accounts](decisions/snapshots-of-300-million-accounts.md)
@@ -243,6 +244,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Account numbers were given out twice](bugs/account-numbers-given-out-twice.md). *Superseded in part by [Recoveries without dates](decisions/recoveries-without-dates.md).*
 - [An accepted loss brought leaked keys back, unsaid](bugs/an-accepted-loss-revived-keys.md)
 - [An adapter denied what it could not know](bugs/an-adapter-s-false-no.md)
+- [An adapter's lost messages](bugs/an-adapter-s-lost-messages.md)
 - [An adapter's torn backup paid twice](bugs/an-adapter-s-torn-backup.md)
 - [An audit called a sound chain not valid, beside a stale validator](bugs/an-audit-beside-a-stale-validator.md)
 - [An honest draft after a start within the process](bugs/an-honest-draft-after-a-start-within-the-process.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
@@ -260,6 +262,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Downloads that never ended](bugs/downloads-that-never-ended.md)
 - [Followers stayed with a liar](bugs/followers-that-stayed-with-a-liar.md)
 - [Forks kept a laggard in the raft epoch](bugs/forks-filled-a-raft-laggard.md)
+- [Four bugs of long service](bugs/four-bugs-of-long-service.md)
 - [Further payers of earlier releases](bugs/further-payers-of-earlier-releases.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [Gaps that were never filled](bugs/gaps-that-were-never-filled.md)
 - [Held history was called pruned](bugs/held-history-was-called-pruned.md)
@@ -362,6 +365,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [What an accept costs](measurements/what-an-accept-costs.md)
 - [What the fixes of 0.6.0 cost](measurements/what-the-fixes-cost.md)
 - [What version 3 costs a plain transfer](measurements/what-version-3-costs-a-plain-transfer.md)
+- [Where an instant payment waits in the adapter](measurements/where-an-instant-payment-waits.md)
 
 ## Checks
 

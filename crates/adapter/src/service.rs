@@ -20,6 +20,7 @@ use crate::config::Config;
 use crate::database;
 use crate::http::Server;
 use crate::iso::Iso;
+use crate::paying::answers::Answers;
 use crate::paying::claims::Claims;
 use crate::paying::keys::KeySet;
 use crate::paying::sender::Sender;
@@ -59,6 +60,7 @@ pub(crate) struct Adapter {
     pub phase: watch::Sender<Phase>,
     pub claims: Claims,
     pub sender: Sender,
+    pub answers: Answers,
     pub awaited: Awaited,
     pub iso: Iso,
 }
@@ -89,6 +91,7 @@ impl Service {
             phase: watch::Sender::new(Phase::Starting),
             claims: Claims::default(),
             sender: Sender::open(&data, client.clone())?,
+            answers: Answers::default(),
             awaited: Awaited::default(),
             iso: Iso::open(&config, &data, client.network().genesis.test.is_some())?,
             index,
@@ -108,6 +111,7 @@ impl Service {
         tokio::select! {
             ended = tokio::spawn(adapter.clone().follow(follower)) => ended.expect("the follower has panicked"),
             never = adapter.keep_tenure() => never,
+            never = adapter.clone().keep_inbox_whole() => never,
             never = self.server.serve(crate::http::router(adapter.clone())) => never,
         }
     }

@@ -1,3 +1,13 @@
+//! The command `recover`.
+//!
+//! Under `raft`, 25 of 49 validators can certify a block. If a loss goes back from `raft` to a Byzantine protocol, then 16
+//! liars and 9 validators that missed the recovery could keep the old chain going. Such a recovery therefore needs 41 seals
+//! instead of 33, which leaves at most 8 honest validators out. This applies when a validator's file `epochs`, or the
+//! drafter's checkpoint, shows the switch to `raft`.
+//!
+//! The validators check the approvals, and seal one empty block that ends the epoch. A validator refuses a decision that
+//! leaves out a block which it has sealed or knows to be certified.
+
 mod chains;
 mod findings;
 mod open_holds;
@@ -213,6 +223,7 @@ fn undone_text(Decision { accepts_loss, undone, .. }: &Decision) -> String {
         "\naccounts    any that were opened later are gone, and their numbers pay nobody. The next is number {next_account}\n\
          room        {left} numbers are left for good, and those below take about {mib} MiB of each validator's memory\n\
          orders      later orders and motions are undone too: replaced keys sign again, and frozen accounts pay\n\
+         records     so are later addresses and certificates: withdrawn ones count again, until their member posts anew\n\
          currencies  each that has an issuer is paused until the issuer resumes it"
     );
     if !generations.is_empty() {
