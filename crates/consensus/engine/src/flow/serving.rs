@@ -9,7 +9,7 @@ use crate::sync::fetcher::Fetching;
 use crate::sync::server::answer_from_memory;
 use crate::wire::{Lane, Offer, Position, Request};
 
-/// If a third of 49 validators catch up at once, the others still give each about 40 MB a second, which is twice
+/// If a third of 49 validators catch up at once, the others can give each about 40 MB a second, which is twice
 /// the night's load (journal/bugs/laggards-waited-for-the-busiest.md).
 const STRAINED_ASKERS_MAX: usize = 8;
 
