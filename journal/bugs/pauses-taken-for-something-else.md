@@ -34,3 +34,6 @@ while the client saw nothing for 41 s. So a part of the gap is the starved clien
 
 The drills that gave up left two validators paused, which broke `durable` and `same-state`. The third run of `pbft` also broke `refusals` once: a submission got `out_of_order`, and its id settled.
 [The manual](../../docs/reference/errors.md) allows that and the checker does not. Neither was changed, and the run's record was deleted before this was noticed.
+
+With all three mends, `panel-pauses`, `raft-pauses` and `panel-busy` kept every promise. `panel-overload` broke `progress` with the seed 2149360677, on a crowded machine and without link-time optimisation.
+It did so in three further runs with the mends and in three without, so it is not shown to pass either way.
