@@ -32,3 +32,12 @@ A trial build switched these and the seal by variables of the environment. Each 
 
 One failed read made an adapter raise all its fences again, and dropped the raises that were under way. It now lets the others finish, and keeps each fence that it has raised and that still stands.
 That is safe because no tenure has signed with such a fence, and the last read still proves them all at one height.
+
+With 10,000 keys on the same five processors, starts took 8.1, 3.5 and 4.6 s before, and 2.6, 2.7 and 4.1 s afterwards. The later build also has changes to the client, so the gain is not this change's alone.
+The client refused a read as `busy` in all of the first three, and in the last of the others.
+
+## JSON
+
+The same two builds took turns at 10,000 JSON payments a second. The earlier added 12, 12 and 12 ms to the median, and the later 15, 13 and 13 ms. The p99 rose from between 151 and 159 ms to between 166 and 176 ms.
+The likely cause is [the search for missing messages](../bugs/an-adapter-s-lost-messages.md), which reads each second's lines at once on an adapter that has a directory.
+At 20,000/s the five processors were full. Both builds took 83 to 86 µs a payment, and medians ranged from 186 to 1,300 ms before, and from 157 to 927 ms afterwards.
