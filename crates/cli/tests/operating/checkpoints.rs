@@ -194,15 +194,13 @@ fn a_new_machine_with_a_checkpoint_refuses_founding_keys_that_have_been_replaced
     let refuses = |thief| {
         thieves.folder.read("validator-3/log").contains(&format!("validator {thief} shows is not its key"))
     };
-    let began = Instant::now();
-    loop {
-        let refuses_all = (0..3).all(refuses);
+    // The thieves dial again many times in this span.
+    let (began, watched, mut refused_all) = (Instant::now(), Duration::from_secs(10), None::<Instant>);
+    while refused_all.is_none_or(|since| since.elapsed() < watched) {
         let height = thieves.folder.run("status").json["validators"][3]["height"].as_u64();
         assert!(height < Some(forged), "it has copied the thieves' chain");
-        if refuses_all {
-            break;
-        }
-        assert!(began.elapsed() < PATIENCE, "it has not refused every thief");
+        refused_all = refused_all.or_else(|| (0..3).all(refuses).then(Instant::now));
+        assert!(refused_all.is_some() || began.elapsed() < PATIENCE, "it has not refused every thief");
         std::thread::sleep(Duration::from_millis(50));
     }
 

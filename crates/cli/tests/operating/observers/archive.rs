@@ -241,11 +241,18 @@ fn an_archiver_that_starts_while_its_archive_is_away_begins_no_second_one() {
     await_archived(&mut archiver, &folder.run(PAY).done());
     archiver.kill();
     fs::rename(folder.path("vault"), folder.path("away")).unwrap();
+    let restart_without_making = |archiver: &mut Observer, path| {
+        archiver.restart(folder);
+        let has_begun = || folder.path(path).exists();
+        await_that("it writes or complains", || {
+            has_begun() || archiver.metric("archive_failing") == Some(1.0)
+        });
+        assert!(!has_begun(), "it has begun a second archive");
+    };
+    restart_without_making(&mut archiver, "vault");
+    archiver.kill();
     fs::create_dir(folder.path("vault")).unwrap();
-    archiver.restart(folder);
-    let has_begun = || folder.path("vault/index").exists();
-    await_that("it writes or complains", || has_begun() || archiver.metric("archive_failing") == Some(1.0));
-    assert!(!has_begun(), "it has begun a second archive");
+    restart_without_making(&mut archiver, "vault/index");
 
     fs::rename(folder.path("away"), folder.path("vault")).unwrap();
     await_archived(&mut archiver, &folder.run(PAY).done());
