@@ -1,7 +1,8 @@
 """Measures a busy member at a tenth of the night's load, behind a line of 40 Mbit/s.
 
 It prints figures and judges nothing. HARM is calm, flood, stop (its validator, for 4 s),
-stutter (the same, 300 ms at a time), stall (all, for 1.3 s) or restart (its validator and two more).
+stutter (the same, 300 ms at a time), stall (all, for 1.3 s)
+or loss (its validator and two more die, and a fourth stops for 2 s).
 """
 
 import json
@@ -71,12 +72,11 @@ threading.Thread(target=watch_line, args=[samples], daemon=True).start()
 time.sleep(start + WARM_UP + HARM_AT - time.time())
 for seconds in {"stop": [HARM_SECONDS], "stutter": [0.3] * 10, "stall": [1.3]}.get(HARM, []):
     pause(nodes if HARM == "stall" else [nodes[MEMBER]], seconds)
-if HARM == "restart":
+if HARM == "loss":
     for node in nodes[MEMBER : MEMBER + 3]:
         node.kill()
         node.wait()
-    time.sleep(HARM_SECONDS)
-    net.restart(range(MEMBER, MEMBER + 3))
+    pause(nodes[:1], 2)
 running.wait()
 print((net.tmp / "tails").read_text(), flush=True)
 print("line, kB sent:", *((new["bytes"] - old["bytes"]) // 1000 for old, new in pairwise(samples)))

@@ -25,7 +25,7 @@ use crate::link::Link;
 use crate::links::Links;
 use crate::names::NameReads;
 use crate::overtime::{REVIEW_INTERVAL, first_review};
-use crate::pace::Pace;
+use crate::pace::{HoldUps, Pace};
 use crate::payment_status::StatusReads;
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::Setback;
@@ -120,6 +120,15 @@ impl Client {
 
     /// A client with connections of its own, which adds what it proves to `chain`.
     pub(crate) fn proving(chain: Arc<Chain>, network: Network, options: Options) -> Result<Self, Error> {
+        Self::build(chain, HoldUps::default(), network, options)
+    }
+
+    fn build(
+        chain: Arc<Chain>,
+        hold_ups: HoldUps,
+        network: Network,
+        options: Options,
+    ) -> Result<Self, Error> {
         let (committee, distances) = (chain.seats.get(), Distances::new());
         let submissions = Arc::new(Health::new(chain.seats.clone(), distances.clone(), SUBMIT_WAIT_ASSUMED));
         let reads = Arc::new(Health::new(chain.seats.clone(), distances, READ_WAIT_ASSUMED));
@@ -139,7 +148,7 @@ impl Client {
             home: committee.in_turn(rand::random()),
             in_flight: Semaphore::new(IN_FLIGHT_MAX),
             backlog: Backlog::new(),
-            pace: Pace::new(),
+            pace: Pace::new(hold_ups),
             standing: Standing::default(),
             first_look: FirstLook::default(),
             latest: LatestReads::default(),
@@ -169,10 +178,12 @@ impl Client {
         Ok(client)
     }
 
-    /// A new client with the same network and options, which shares no connection with this one.
+    /// A new client with the same network and options, which shares no connection with this one. The reads of each give
+    /// way to the payments of both.
     pub fn separate(&self) -> Result<Self, Error> {
         let options = Options { only: self.only, timeout: self.shared.timeout };
-        Ok(Self::new(self.network().clone(), options)?.with_timeout(self.timeout))
+        let (chain, hold_ups) = (Arc::new(Chain::new(self.network())), self.shared.pace.hold_ups.clone());
+        Ok(Self::build(chain, hold_ups, self.network().clone(), options)?.with_timeout(self.timeout))
     }
 
     /// A clone that asks `validator` [alone](Options::only). Panics if the network has no such validator.

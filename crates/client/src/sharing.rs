@@ -12,9 +12,9 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{Client, Error};
 
-/// With one, a call would wait for the request before its own. With this many it waits an eighth longer at most, and a
+/// With one, a call would wait for the request before its own. With this many it waits a quarter longer at most, and a
 /// caller that makes one call after another does not wait at all.
-const REQUESTS_PER_ROUND_TRIP: u32 = 8;
+const REQUESTS_PER_ROUND_TRIP: u32 = 4;
 const SPACING_MAX: Duration = Duration::from_millis(50);
 /// Until an answer has shown the round trip. Without it, each call of a first burst would leave by itself.
 const SPACING_FIRST: Duration = Duration::from_millis(5);

@@ -6,10 +6,13 @@
 //! 3. New requests take turns. One that has waited long is refused only while newer ones ask for over half the rate. So a
 //!    single burst is served whole, such as the reads that an outage has held back.
 //! 4. Further attempts go before new requests.
+//! 5. The rate also halves again and again while payments are [held up](HoldUps).
 
 mod echo;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -57,7 +60,18 @@ impl Load {
     }
 }
 
+/// Counts the submissions that have had to wait for a place or for a processor. [Separate](Client::separate) clients share it.
+#[derive(Clone, Default)]
+pub(crate) struct HoldUps(Arc<AtomicU64>);
+
+impl HoldUps {
+    pub fn note(&self) {
+        self.0.fetch_add(1, Relaxed);
+    }
+}
+
 pub(crate) struct Pace {
+    pub hold_ups: HoldUps,
     /// Fair, and held by the request that is next.
     turn: tokio::sync::Mutex<()>,
     state: Mutex<State>,
@@ -71,6 +85,7 @@ struct State {
     updated_at: Instant,
     late_at: Option<Instant>,
     late_echoes: u32,
+    hold_ups_seen: u64,
     sources: echo::Sources,
     /// What has been spent since the last echo. None while one is on its way.
     unechoed: Option<f64>,
@@ -80,7 +95,7 @@ struct State {
 }
 
 impl Pace {
-    pub fn new() -> Arc<Self> {
+    pub fn new(hold_ups: HoldUps) -> Arc<Self> {
         let state = State {
             rate: RATE_FIRST,
             usage: 0.0,
@@ -88,11 +103,12 @@ impl Pace {
             updated_at: Instant::now(),
             late_at: None,
             late_echoes: 0,
+            hold_ups_seen: hold_ups.0.load(Relaxed),
             sources: echo::Sources::default(),
             unechoed: Some(0.0),
             surplus: None,
         };
-        Arc::new(Self { turn: tokio::sync::Mutex::default(), state: state.into() })
+        Arc::new(Self { hold_ups, turn: tokio::sync::Mutex::default(), state: state.into() })
     }
 
     /// Rule 3. False if the request is refused.
@@ -124,6 +140,7 @@ impl Pace {
     pub fn charge(self: &Arc<Self>, client: &Client, source: ValidatorId, cost: f64) {
         let mut state = self.state.lock();
         state.update();
+        state.give_way(self.hold_ups.0.load(Relaxed));
         state.sources.note(source, Instant::now());
         state.credit -= cost;
         state.usage += cost / USAGE_SPAN.as_secs_f64();
@@ -158,10 +175,21 @@ impl State {
         self.late_echoes = if delay > echo::DELAY_TOLERATED { self.late_echoes + 1 } else { 0 };
         let is_recurring = self.late_at.is_some_and(|at| self.updated_at - at < CAUTION);
         if self.late_echoes == LATE_ECHOES_MIN || (is_recurring && delay >= echo::DELAY_MAX) {
-            let share = 1.0 - delay.div_duration_f64(DRAIN_TIME);
-            self.rate = RATE_MIN.max(self.rate.min(self.usage) * share);
-            (self.late_at, self.late_echoes) = (Some(self.updated_at), 0);
+            self.cut(1.0 - delay.div_duration_f64(DRAIN_TIME));
         }
+    }
+
+    /// Rule 5.
+    fn give_way(&mut self, hold_ups: u64) {
+        let is_due = self.late_at.is_none_or(|at| self.updated_at - at >= DRAIN_TIME);
+        if std::mem::replace(&mut self.hold_ups_seen, hold_ups) != hold_ups && is_due {
+            self.cut(0.5);
+        }
+    }
+
+    fn cut(&mut self, share: f64) {
+        self.rate = RATE_MIN.max(self.rate.min(self.usage) * share);
+        (self.late_at, self.late_echoes) = (Some(self.updated_at), 0);
     }
 
     /// Rule 3, for a request whose turn has come after this `wait`.
