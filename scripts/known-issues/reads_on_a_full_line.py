@@ -17,6 +17,7 @@ from lines import CLIENTS, run
 from net import BINARY, Net
 
 HARM, LINE = os.environ.get("HARM", "calm"), os.environ.get("LINE", "40mbit")
+RATE, MTU = os.environ.get("RATE", "10000"), os.environ.get("MTU", "9000")
 VALIDATORS, MEMBER, WARM_UP, SECONDS, HARM_AT, HARM_SECONDS = 10, 3, 3, 12, 4, 4
 
 
@@ -38,7 +39,7 @@ def lay_line():
     run("ip", "link", "add", "port", "type", "veth", "peer", "name", "line", "netns", "member")
     for side, device, host in ((), "port", 1), (("-n", "member"), "line", 2):
         run("ip", *side, "addr", "add", f"10.79.0.{host}/24", "dev", device)
-        run("ip", *side, "link", "set", device, "mtu", 9000, "gso_max_segs", 1, "up")
+        run("ip", *side, "link", "set", device, "mtu", MTU, "gso_max_segs", 1, "up")
         queue = ("root", "tbf", "rate", LINE, "burst", "64k", "latency", "2s")
         run("tc", *side, "qdisc", "add", "dev", device, *queue)
     run("ip", "-n", "member", "route", "add", "default", "via", "10.79.0.1")
@@ -61,7 +62,7 @@ def watch_line(samples):
 net, nodes = start_network()
 lay_line()
 start = int(time.time()) + 5
-load = f"--night --rate 10000 --busy-members {MEMBER},{MEMBER + 1} --members {MEMBER} --seed 1"
+load = f"--night --rate {RATE} --busy-members {MEMBER},{MEMBER + 1} --members {MEMBER} --seed 1"
 times = f"--start-at {start}000 --warm-up {WARM_UP} --seconds {SECONDS}"
 flood = f"--read-flood 200000 --surge-seconds {HARM_SECONDS}" if HARM == "flood" else ""
 bench = f"ip netns exec member {BINARY} bench --net {net.dir} {load} {times} {flood} --tails {net.tmp}/tails"

@@ -25,7 +25,7 @@ use crate::link::Link;
 use crate::links::Links;
 use crate::names::NameReads;
 use crate::overtime::{REVIEW_INTERVAL, first_review};
-use crate::pace::{HoldUps, Pace};
+use crate::pace::{Pace, Payments};
 use crate::payment_status::StatusReads;
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::Setback;
@@ -120,12 +120,12 @@ impl Client {
 
     /// A client with connections of its own, which adds what it proves to `chain`.
     pub(crate) fn proving(chain: Arc<Chain>, network: Network, options: Options) -> Result<Self, Error> {
-        Self::build(chain, HoldUps::default(), network, options)
+        Self::build(chain, Arc::default(), network, options)
     }
 
     fn build(
         chain: Arc<Chain>,
-        hold_ups: HoldUps,
+        payments: Arc<Payments>,
         network: Network,
         options: Options,
     ) -> Result<Self, Error> {
@@ -148,7 +148,7 @@ impl Client {
             home: committee.in_turn(rand::random()),
             in_flight: Semaphore::new(IN_FLIGHT_MAX),
             backlog: Backlog::new(),
-            pace: Pace::new(hold_ups),
+            pace: Pace::new(payments),
             standing: Standing::default(),
             first_look: FirstLook::default(),
             latest: LatestReads::default(),
@@ -182,8 +182,8 @@ impl Client {
     /// way to the payments of both.
     pub fn separate(&self) -> Result<Self, Error> {
         let options = Options { only: self.only, timeout: self.shared.timeout };
-        let (chain, hold_ups) = (Arc::new(Chain::new(self.network())), self.shared.pace.hold_ups.clone());
-        Ok(Self::build(chain, hold_ups, self.network().clone(), options)?.with_timeout(self.timeout))
+        let (chain, payments) = (Arc::new(Chain::new(self.network())), self.shared.pace.payments.clone());
+        Ok(Self::build(chain, payments, self.network().clone(), options)?.with_timeout(self.timeout))
     }
 
     /// A clone that asks `validator` [alone](Options::only). Panics if the network has no such validator.

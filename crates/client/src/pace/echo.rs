@@ -34,7 +34,7 @@ impl Sources {
     }
 
     /// Near validators make up the number, if the client may ask them.
-    fn to_call(&self, client: &Client) -> ValidatorSet {
+    pub fn to_call(&self, client: &Client) -> ValidatorSet {
         let mut called = ValidatorSet::from_iter(self.0.iter().map(|(source, _)| *source));
         let may_add = client.only.is_none() && !called.iter().any(|one| client.is_observer(one));
         while may_add
@@ -48,8 +48,8 @@ impl Sources {
 }
 
 /// It gives no delay if no byte arrives meanwhile, since an idle line has no queue.
-pub(super) fn send(client: &Client, sources: &Sources) -> impl Future<Output = Option<Duration>> + use<> {
-    let links = Vec::from_iter(sources.to_call(client).iter().map(|one| client.link(one).clone()));
+pub(super) fn send(client: &Client, called: ValidatorSet) -> impl Future<Output = Option<Duration>> + use<> {
+    let links = Vec::from_iter(called.iter().map(|one| client.link(one).clone()));
     let (distances, began) = (client.health(Kind::Read).distances.clone(), Instant::now());
     let farthest = links.iter().filter_map(|link| distances.to(link.validator)).max();
     async move {

@@ -6,12 +6,12 @@
 //! 3. New requests take turns. One that has waited long is refused only while newer ones ask for over half the rate. So a
 //!    single burst is served whole, such as the reads that an outage has held back.
 //! 4. Further attempts go before new requests.
-//! 5. The rate also halves again and again while payments are [held up](HoldUps).
+//! 5. The rate also halves again and again while payments are [held up](payments).
 
 mod echo;
+mod payments;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -19,13 +19,15 @@ use parking_lot::Mutex;
 use switchyard_types::ValidatorId;
 use tokio::time::{Instant, sleep};
 
+pub(crate) use self::payments::Payments;
 use crate::{Client, Error};
 
 /// Rates and costs are in proved items, and one without a proof counts as this much.
 const WORD_COST: f64 = 1.0 / 16.0;
 /// A request has a certificate and a proof of freshness besides.
 const ITEMS_PER_REQUEST: usize = 3;
-/// It takes a few Mbit/s. Echoes are also late when validators restart, and that must not hold back a client that reads little.
+/// Separate clients divide it, and it takes about 10 Mbit/s. Echoes are also late when validators restart, and that must not hold
+/// back a client that reads little.
 const RATE_MIN: f64 = 1_000.0;
 /// A client that has sent little may send at this rate.
 const RATE_FIRST: f64 = 2_000.0;
@@ -60,18 +62,8 @@ impl Load {
     }
 }
 
-/// Counts the submissions that have had to wait for a place or for a processor. [Separate](Client::separate) clients share it.
-#[derive(Clone, Default)]
-pub(crate) struct HoldUps(Arc<AtomicU64>);
-
-impl HoldUps {
-    pub fn note(&self) {
-        self.0.fetch_add(1, Relaxed);
-    }
-}
-
 pub(crate) struct Pace {
-    pub hold_ups: HoldUps,
+    pub payments: Arc<Payments>,
     /// Fair, and held by the request that is next.
     turn: tokio::sync::Mutex<()>,
     state: Mutex<State>,
@@ -86,6 +78,8 @@ struct State {
     late_at: Option<Instant>,
     late_echoes: u32,
     hold_ups_seen: u64,
+    /// A clone of [`Payments::readers`].
+    readers: Option<Arc<()>>,
     sources: echo::Sources,
     /// What has been spent since the last echo. None while one is on its way.
     unechoed: Option<f64>,
@@ -95,7 +89,7 @@ struct State {
 }
 
 impl Pace {
-    pub fn new(hold_ups: HoldUps) -> Arc<Self> {
+    pub fn new(payments: Arc<Payments>) -> Arc<Self> {
         let state = State {
             rate: RATE_FIRST,
             usage: 0.0,
@@ -103,12 +97,13 @@ impl Pace {
             updated_at: Instant::now(),
             late_at: None,
             late_echoes: 0,
-            hold_ups_seen: hold_ups.0.load(Relaxed),
+            hold_ups_seen: payments.hold_ups(),
+            readers: None,
             sources: echo::Sources::default(),
             unechoed: Some(0.0),
             surplus: None,
         };
-        Arc::new(Self { hold_ups, turn: tokio::sync::Mutex::default(), state: state.into() })
+        Arc::new(Self { payments, turn: tokio::sync::Mutex::default(), state: state.into() })
     }
 
     /// Rule 3. False if the request is refused.
@@ -140,13 +135,17 @@ impl Pace {
     pub fn charge(self: &Arc<Self>, client: &Client, source: ValidatorId, cost: f64) {
         let mut state = self.state.lock();
         state.update();
-        state.give_way(self.hold_ups.0.load(Relaxed));
+        state.readers.get_or_insert_with(|| self.payments.readers.clone());
+        state.give_way(self.payments.hold_ups());
         state.sources.note(source, Instant::now());
         state.credit -= cost;
         state.usage += cost / USAGE_SPAN.as_secs_f64();
         state.unechoed.iter_mut().for_each(|spent| *spent += cost);
-        if state.usage > RATE_MIN / 2.0 && state.unechoed.take_if(|spent| *spent >= COST_PER_ECHO).is_some() {
-            let (pace, delay) = (self.clone(), echo::send(client, &state.sources));
+        if state.usage > state.rate_min() / 2.0
+            && state.unechoed.take_if(|spent| *spent >= COST_PER_ECHO).is_some()
+        {
+            let (pace, delay) = (self.clone(), echo::send(client, state.sources.to_call(client)));
+            self.payments.wants_echo.store(true, Relaxed);
             tokio::spawn(async move {
                 delay.await.inspect(|delay| pace.state.lock().hear(*delay));
                 sleep(echo::INTERVAL_MIN).await;
@@ -187,8 +186,12 @@ impl State {
         }
     }
 
+    fn rate_min(&self) -> f64 {
+        RATE_MIN / self.readers.as_ref().map_or(1, |all| Arc::strong_count(all) - 1) as f64
+    }
+
     fn cut(&mut self, share: f64) {
-        self.rate = RATE_MIN.max(self.rate.min(self.usage) * share);
+        self.rate = self.rate_min().max(self.rate.min(self.usage) * share);
         (self.late_at, self.late_echoes) = (Some(self.updated_at), 0);
     }
 

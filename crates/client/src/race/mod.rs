@@ -292,7 +292,7 @@ where
     /// Rule 8. False if none is free before the `deadline`.
     async fn take_place(&mut self, deadline: Instant) -> bool {
         if self.client.shared.backlog.is_full() {
-            self.client.shared.pace.hold_ups.note();
+            self.client.shared.pace.payments.note_hold_up();
         }
         self.place =
             timeout_at(deadline, self.client.shared.backlog.place(self.began, self.asked.is_empty()))
@@ -468,7 +468,7 @@ where
     /// A timer that was `due` long ago shows that this process has not run, so the answers may lie unread.
     fn allow_for_stall(&mut self, due: Instant, now: Instant) {
         if now - due > OVERTAKING_MARGIN && self.kind == Kind::Submit {
-            self.client.shared.pace.hold_ups.note();
+            self.client.shared.pace.payments.note_hold_up();
         }
         if now - due > OVERTAKING_MARGIN && !std::mem::replace(&mut self.has_stalled, true) {
             (self.hedge_at, self.look_at) = (now + self.health.patience().min(now - due), None);

@@ -35,6 +35,8 @@ impl<T, A> Race<'_, T, A> {
         if let Some(load) = self.load {
             let cost = load.cost(self.client.takes_word_of(source, Some(self.preferred)));
             self.client.shared.pace.charge(self.client, source, cost);
+        } else if self.kind == Kind::Submit && !self.client.is_bulk {
+            self.client.shared.pace.payments.follow(self.client, source);
         }
     }
 

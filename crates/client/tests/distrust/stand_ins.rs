@@ -54,6 +54,55 @@ async fn all_of_a_members_clients_move_to_the_same_near_stand_in_and_send_one_co
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_backlog_stays_with_a_stand_in_that_works_through_it_but_not_for_long() {
+    tick_while_idle();
+    for (one_in, taken) in [(2, 20), (u64::MAX, 1)] {
+        let (net, [client, _]) = busy_member().await;
+        net.set(0, Refuses(Cause::Busy));
+        net.set(3, TakesOneIn(one_in));
+        let began = Instant::now();
+        assert_eq!(receipts(&net, &client, 20).await[3], taken);
+        assert!(began.elapsed() < Duration::from_secs(4));
+    }
+}
+
+/// Reads for two seconds, at nearly the rate that a client starts with.
+async fn is_any_refused(reader: &Client) -> bool {
+    let read = async |number| {
+        sleep(Duration::from_millis(100) * number).await;
+        let read = reader.latest_accounts(&Vec::from_iter((0..190).map(AccountId))).await;
+        read.is_err_and(|error| error.to_string().starts_with("busy"))
+    };
+    join_all((0..20).map(read)).await.contains(&true)
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_give_way_to_payments_whose_connection_has_a_queue() {
+    tick_while_idle();
+    for (millis, gives_way) in [(0, false), (80, true)] {
+        let (net, [payer, reader]) = busy_member().await;
+        net.move_away(0, Duration::from_millis(millis));
+        let pay = async |number| {
+            sleep(Duration::from_millis(100) * number).await;
+            receipts(&net, &payer, 1).await
+        };
+        assert_eq!(tokio::join!(is_any_refused(&reader), join_all((0..20).map(pay))).0, gives_way);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_give_way_to_a_separate_clients_payments_that_wait_for_a_place() {
+    tick_while_idle();
+    let (net, [payer, reader]) = busy_member().await;
+    (0..VALIDATORS).for_each(|one| net.set(one, TakesOneIn(u64::MAX)));
+    assert!(!is_any_refused(&reader).await);
+    tokio::select! {
+        is_refused = is_any_refused(&reader) => assert!(is_refused),
+        _ = receipts(&net, &payer, 3_000) => panic!("nobody takes these"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn reads_move_to_the_near_validators() {
     tick_while_idle();
     let (net, [client, _]) = busy_member().await;
