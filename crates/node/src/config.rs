@@ -16,6 +16,7 @@ use switchyard_types::{Committee, Genesis, PublicKey, ValidatorId};
 use crate::NodeError;
 
 pub const CONFIG_FILE: &str = "config.toml";
+const ARCHIVE_END_FILE: &str = "archive-end";
 
 /// Relative paths start at the folder that holds the file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,7 +27,7 @@ pub struct Config {
     pub file: Option<PathBuf>,
     /// This member's number. The founders count from 0, in the order of the genesis.
     pub validator: ValidatorId,
-    /// The network's genesis file, in its long form.
+    /// The network's genesis file, in its long form. The validator also reads any `checkpoint.json` beside it.
     pub genesis: PathBuf,
     /// The validator's key file. It is refused if other users can read it, except in mode 0440, in which Kubernetes
     /// mounts a secret for a pod's group.
@@ -190,7 +191,8 @@ impl Config {
     }
 
     pub(crate) fn archive(&self) -> Result<Option<Store>, NodeError> {
-        Ok(self.archive.as_deref().map(Store::at).transpose()?)
+        let store = self.archive.as_deref().map(Store::at).transpose()?;
+        Ok(store.map(|store| store.remembered_in(self.mark_folder.join(ARCHIVE_END_FILE))))
     }
 
     pub(crate) fn check(&self, genesis: &Genesis) -> Result<(), NodeError> {
