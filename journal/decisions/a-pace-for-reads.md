@@ -1,5 +1,7 @@
 # A pace for reads
 
+> [Reads give way in the client](reads-give-way-in-the-client.md) has since changed the least rate and the refusals.
+
 On 49 machines, busy clients twice collapsed to waits of 11 s while the validators ordered in 200 ms. Reads that leave the member's own validator need proofs, and we suspected that those fill the client's line.
 
 `scripts/known-issues/reads_on_a_full_line.py` shows such a collapse with ten validators and one member at a tenth of the night's load, behind 40 Mbit/s. The calm load takes 60% of that line.
