@@ -99,6 +99,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Raft acknowledges to everyone, and elects in order of merit](decisions/raft-acknowledgements.md)
 - [Reaching peers whose keys have changed](decisions/reaching-peers-with-new-keys.md)
 - [Reads come after payments](decisions/reads-come-after-payments.md)
+- [Reads give way in the client](decisions/reads-give-way-in-the-client.md)
 - [Receipts for ten years](decisions/receipts-for-ten-years.md)
 - [Receipts that do not grow with epochs](decisions/eras.md)
 - [Recoveries without dates](decisions/recoveries-without-dates.md)
