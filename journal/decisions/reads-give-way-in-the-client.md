@@ -1,7 +1,7 @@
 # Reads give way in the client
 
-**Result.** A client that reads little is no longer refused. Reads now also slow down when payments are held up, and a backlog stays with its stand-in.
-**A flood on a full line still raises the payments' p99 two to six times, and no small run shows that the last two changes shorten a wait.**
+**Result.** A client that reads little is no longer refused. Reads now also slow down when payments are held up.
+**A flood on a full line still raises the payments' p99 two to six times, and a restart of 16 validators still gives waits of over 10 s.**
 
 ## A light reader that got `busy`
 
@@ -36,8 +36,11 @@ The longest waits mostly come in a flood's first two seconds, since the pace all
 After 16 of 49 separate machines had restarted at the night's load, all 33 others took submissions, and together they said `busy` about 30,000 times a second. The p99 stayed near 7 s for 35 s.
 By reading, there are two causes in the client. A submission that the stand-in refused went to any validator. And a stand-in with a backlog was replaced every 2 s, since a rival's single submission is always quicker.
 
-Now a submission stays for up to 2 s with a stand-in that gives receipts, and the stand-in's term is 10 s while submissions wait for places.
-The cost is that a lying stand-in can add 2 s to a busy client's payments for that term. Ten local validators worked off such a backlog within 3 s both before and after, so only separate machines can show a gain.
+In 5d2abd11, a submission stayed for up to 2 s with a stand-in that gave receipts, and the stand-in's term was 10 s while submissions waited for places. The table's runs include that.
+Ten local validators worked off such a backlog within 3 s, with it or without it. On 49 other machines, without the new echo, the restart then gave a p99 of 13,959 ms, and the flood 2,085.
+Those machines were noisier, with 549 and 1,270 in the calm night, and no other build ran beside it. A fault in the replay left the answers unchecked.
+
+So no run showed a gain, while a lying stand-in could add 2 s to a busy client's payments. **We removed it again.**
 
 ## Fewer requests
 

@@ -16,8 +16,6 @@ use super::{Health, OVERTAKING_MARGIN, RELAPSE_MEMORY};
 const EQUAL_WAITS: Duration = Duration::from_millis(30);
 /// A stand-in begins with a backlog, so its waits count only after this time.
 const TERM_MIN: Duration = Duration::from_secs(2);
-/// While that backlog lasts, any rival is quicker with its one submission, and a successor would have to grow a new window.
-const TERM_WITH_BACKLOG: Duration = Duration::from_secs(10);
 const STAND_INS_BY_NUMBER: u32 = 3;
 
 /// What a request looks for in a validator.
@@ -158,18 +156,11 @@ impl Health {
 
     /// Replaces the stand-in for `absent` if it takes clearly longer than a `rival` has just done. Otherwise a liar could keep
     /// the office by answering everything just in time.
-    pub fn review_stand_in(
-        &self,
-        absent: ValidatorId,
-        rival: ValidatorId,
-        wait: Duration,
-        has_backlog: bool,
-    ) {
-        let (now, term) = (Instant::now(), if has_backlog { TERM_WITH_BACKLOG } else { TERM_MIN });
+    pub fn review_stand_in(&self, absent: ValidatorId, rival: ValidatorId, wait: Duration, now: Instant) {
         self.record_answer(rival, wait);
         let stand_in = &mut *self.standings[absent.index()].stand_in.lock();
         if let Some(StandIn { validator, since, predecessors }) = *stand_in
-            && now - since >= term
+            && now - since >= TERM_MIN
             && Duration::from_nanos(self.standings[validator.index()].wait_ns.load(Relaxed))
                 > wait + OVERTAKING_MARGIN
         {

@@ -170,11 +170,6 @@ impl Health {
             && reached_ns.load(Relaxed) < self.clock_ns(sent + OVERTAKING_MARGIN)
     }
 
-    pub fn is_serving(&self, validator: ValidatorId) -> bool {
-        self.standings[validator.index()].heard_ns.load(Relaxed)
-            > self.clock_ns(Instant::now() - self.patience())
-    }
-
     /// `silent` had stopped by the time `silent_by`, and the `living` have been heard just now.
     pub fn replace(&self, silent: ValidatorId, silent_by: Instant, living: &[ValidatorId]) {
         living.iter().for_each(|&validator| self.record_sign_of_life(validator));

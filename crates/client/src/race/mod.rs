@@ -4,8 +4,7 @@
 //!    not take go to its one stand-in. Reads spread over the near validators, since a stand-in must prove its answers.
 //! 2. A validator that is down, [silent](crate::silence), behind or lying becomes a suspect, and another is asked at once.
 //! 3. After `busy`, and before turning to a suspect, the request pauses and needs a retry token. The
-//!    oldest requests get those first. If the stand-in says `busy` too, a submission stays with it for a while, as long as it
-//!    gives this client receipts. Then it chooses among the sound validators by chance.
+//!    oldest requests get those first. Once the stand-in has said `busy` too, it chooses among the sound validators by chance.
 //! 4. An attempt that outlasts the client's patience is joined by another. That needs a hedge token,
 //!    unless it waits on suspects only: an overloaded network is slow everywhere, and must get no copies. A validator
 //!    that is working through this client's older requests has a queue. Even if it is a suspect, copies of what is in that
@@ -231,8 +230,6 @@ struct Race<'a, T, A> {
     /// Attempts that are wanted and have not started.
     owed: usize,
     pauses: u32,
-    /// When a stand-in first said `busy`.
-    rebuffed_at: Option<Instant>,
     retry_at: Option<Instant>,
     hedges: u32,
     hedge_at: Instant,
@@ -273,7 +270,6 @@ where
             needed: plan.width,
             owed: 0,
             pauses: 0,
-            rebuffed_at: None,
             retry_at: None,
             hedges: 0,
             hedge_at: began,
@@ -335,8 +331,8 @@ where
         run_unwatched((self.ask)(suspect), patience, end);
         self.tally.sent = true;
         if !is_read && let Some(rival) = self.health.rival_of(stand_in) {
-            let (health, has_backlog) = (self.health.clone(), self.client.shared.backlog.is_full());
-            let review = move |wait| health.review_stand_in(suspect, rival, wait, has_backlog);
+            let health = self.health.clone();
+            let review = move |wait| health.review_stand_in(suspect, rival, wait, Instant::now());
             run_unwatched((self.ask)(rival), patience, |wait| wait.into_iter().for_each(review));
         }
     }
@@ -423,7 +419,7 @@ where
                 Some(Cause::Busy | Cause::Full | Cause::Early | Cause::OutOfOrder | Cause::HistoryUnknown),
                 kind,
             ) => {
-                if kind == Kind::Read || cause == Some(Cause::Busy) && self.stays_with(validator) {
+                if kind == Kind::Read {
                     self.asked.remove(validator);
                 }
                 // The others are this submission's own trouble, for which nothing else should wait.
@@ -450,13 +446,6 @@ where
             }
         }
         Ok(())
-    }
-
-    /// Rule 3. Its window grows with what it commits, while scattered submissions would find only narrow ones.
-    fn stays_with(&mut self, validator: ValidatorId) -> bool {
-        self.stand_in().is_none()
-            && self.health.is_serving(validator)
-            && self.rebuffed_at.get_or_insert_with(Instant::now).elapsed() < QUEUE_MAX
     }
 
     /// In a stall there may be 200,000 requests, so one with nothing running must not wake for a hedge.

@@ -53,19 +53,6 @@ async fn all_of_a_members_clients_move_to_the_same_near_stand_in_and_send_one_co
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_backlog_stays_with_a_stand_in_that_works_through_it_but_not_for_long() {
-    tick_while_idle();
-    for (one_in, taken) in [(2, 20), (u64::MAX, 1)] {
-        let (net, [client, _]) = busy_member().await;
-        net.set(0, Refuses(Cause::Busy));
-        net.set(3, TakesOneIn(one_in));
-        let began = Instant::now();
-        assert_eq!(receipts(&net, &client, 20).await[3], taken);
-        assert!(began.elapsed() < Duration::from_secs(4));
-    }
-}
-
 /// Reads for two seconds, at nearly the rate that a client starts with.
 async fn is_any_refused(reader: &Client) -> bool {
     let read = async |number| {
