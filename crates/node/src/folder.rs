@@ -93,7 +93,7 @@ pub(crate) fn read_checkpoint(
     genesis: &Genesis,
 ) -> Result<Option<EpochChain>, NodeError> {
     let path = genesis_file.with_file_name(Network::CHECKPOINT_FILE);
-    let exists = path.try_exists().map_err(NodeError::file("read the file", &path))?;
+    let exists = path.is_symlink() || path.try_exists().map_err(NodeError::file("read the file", &path))?;
     exists.then(|| read_with(|path| switchyard_client::read_checkpoint(path, genesis), &path)).transpose()
 }
 

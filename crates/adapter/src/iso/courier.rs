@@ -59,9 +59,9 @@ impl Courier {
         self.post(&self.uri, delivery).await
     }
 
-    /// Tries until the other adapter has delivered its message under `key` again or has refused to, and says which.
-    pub async fn remind(&self, key: Tag) -> bool {
-        self.post(&self.reminder_uri, key.0.to_vec().into()).await
+    /// Tries until the other adapter has delivered its message under `key` again or has refused to.
+    pub async fn remind(&self, key: Tag) {
+        self.post(&self.reminder_uri, key.0.to_vec().into()).await;
     }
 
     async fn post(&self, uri: &Uri, body: Bytes) -> bool {

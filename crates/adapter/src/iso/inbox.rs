@@ -93,10 +93,13 @@ impl Inbox {
         })
     }
 
-    /// The newest of the lines from `payer` that are listed as missing, with their numbers in that list.
-    pub fn missing(&self, payer: AccountId, most: u32) -> Result<Vec<(i64, Proved)>> {
-        let sql = "SELECT number, line FROM missing WHERE payer = ? ORDER BY number DESC LIMIT ?";
-        Ok(self.readers.query(sql, [payer.0, most], |row| Ok((row.get(0)?, decode(row, 1)?)))?)
+    /// The newest of the lines from `payer` that are listed as missing under a number `below` that one, with their numbers.
+    pub fn missing(&self, payer: AccountId, below: i64, most: u32) -> Result<Vec<(i64, Proved)>> {
+        let sql =
+            "SELECT number, line FROM missing WHERE payer = ? AND number < ? ORDER BY number DESC LIMIT ?";
+        Ok(self
+            .readers
+            .query(sql, params![payer.0, below, most], |row| Ok((row.get(0)?, decode(row, 1)?)))?)
     }
 
     pub fn has(&self, booked: &Booked) -> Result<bool> {

@@ -92,9 +92,15 @@ impl Adapter {
         time::ago(DAY * HISTORY_DAYS, self.client.id_time())
     }
 
+    /// Each round takes the newest, and goes on through the older ones. So those that are not to be had hold up no other.
     async fn keep_reminding(self: Arc<Self>, payer: AccountId, courier: Arc<Courier>) -> Infallible {
+        let page = |below| self.iso.inbox.missing(payer, below, REMINDERS_AT_ONCE / 2).unwrap_or_default();
+        let mut reached = i64::MAX;
         loop {
-            let missing = self.iso.inbox.missing(payer, REMINDERS_AT_ONCE).unwrap_or_default();
+            let mut missing = page(i64::MAX);
+            let older = page(missing.last().map_or(0, |(number, _)| reached.min(*number)));
+            reached = older.last().map_or(i64::MAX, |(number, _)| *number);
+            missing.extend(older);
             let pursuits = missing.iter().map(|(number, proved)| self.pursue(*number, proved, &courier));
             if !join_all(pursuits).await.contains(&Ok(true)) {
                 sleep(PAUSE).await;
@@ -102,15 +108,16 @@ impl Adapter {
         }
     }
 
-    /// True once the message has come, is no longer due, or is not to be had from its payer.
+    /// True once the message has come or is no longer due. A refusal settles nothing, since it may be that of a standby
+    /// which lacks the payer's outbox.
     async fn pursue(&self, number: i64, proved: &Proved, courier: &Courier) -> Result<bool> {
         // An adapter that has been superseded would only have the message sent to its successor.
         self.tenure().await?;
         let (booked, inbox) = (&proved.booked, &self.iso.inbox);
         if proved.stands(&self.client) && booked.time >= self.oldest_due() && !inbox.has(booked)? {
             let key = Tag::key_of(&booked.line.detail).expect("a line with a message has a key");
-            let is_refused = timeout(2 * DELIVERY_WAIT, courier.remind(key)).await == Ok(false);
-            if !is_refused && !inbox.has(booked)? {
+            timeout(2 * DELIVERY_WAIT, courier.remind(key)).await.ok();
+            if !inbox.has(booked)? {
                 return Ok(false);
             }
         }

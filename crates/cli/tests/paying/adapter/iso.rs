@@ -148,6 +148,27 @@ fn a_delivered_message_outlasts_the_loss_of_the_database() {
     assert_eq!(balance(&net.folder, 1), OPENING);
 }
 
+#[test]
+fn a_message_that_the_payers_standby_lacks_comes_once_its_first_adapter_is_back() {
+    let net = start_net();
+    let mut banks = Banks::start(&net.folder);
+    let rename = |from, to| std::fs::rename(net.folder.path(from), net.folder.path(to)).unwrap();
+    while send(&banks.a, &message("009", 1)).contains("undelivered") {}
+    banks.adapters[0] = None;
+    rename("0/data", "0/first");
+    banks.restart(0);
+    while send(&banks.a, &message("009", 2).replace("FUNDING-1", "SECOND")).contains("undelivered") {}
+    // The payee asks for both at once, and the standby has only the second.
+    banks.lose(1);
+    banks.restart(1);
+    expect(&next_letter(&banks.b, "0"), "SECOND");
+    let cursor = inbox_end(&banks.b);
+    banks.lose(0);
+    rename("0/first", "0/data");
+    banks.restart(0);
+    expect(&next_letter(&banks.b, &cursor), "FUNDING-1");
+}
+
 fn it_is_accepted_once(banks: &Banks) {
     let [letter, payee, payer] = banks.pay(&message("008", 1), &message("002", 1));
     expect(&letter, "<Nm>Bäckerei &amp; Café</Nm>");
