@@ -142,8 +142,9 @@ pub fn share_id(mut deal: DealId, account: AccountId) -> Digest {
 impl HoldRecord {
     /// None for a free cell.
     #[inline]
-    pub fn read(mut cell: &[u8]) -> Option<Self> {
-        if cell.starts_with(&Digest::ZERO.0) { None } else { Self::deserialize(&mut cell).ok() }
+    pub fn read(cell: &[u8]) -> Option<Self> {
+        let cell = cell.first_chunk().filter(|cell| !cell.starts_with(&Digest::ZERO.0))?;
+        Self::deserialize_reader(&mut CellReader { cell, taken: 0 }).ok()
     }
 
     #[inline]
@@ -151,6 +152,25 @@ impl HoldRecord {
         let mut writer = CellWriter { cell: [0; CELL_BYTES], filled: 0 };
         self.serialize(&mut writer).expect("writing to memory cannot fail");
         writer.cell
+    }
+}
+
+/// Every record fits in a cell, so no field needs a way to fail for want of bytes.
+struct CellReader<'a> {
+    cell: &'a [u8; CELL_BYTES],
+    taken: usize,
+}
+
+impl std::io::Read for CellReader<'_> {
+    #[inline(always)]
+    fn read_exact(&mut self, field: &mut [u8]) -> std::io::Result<()> {
+        field.copy_from_slice(&self.cell[self.taken..][..field.len()]);
+        self.taken += field.len();
+        Ok(())
+    }
+
+    fn read(&mut self, field: &mut [u8]) -> std::io::Result<usize> {
+        self.read_exact(field).map(|()| field.len())
     }
 }
 

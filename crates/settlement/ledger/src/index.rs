@@ -137,10 +137,14 @@ impl Index {
 
     /// Starts to pull their places into the cache.
     pub fn warm<'a, const BYTES: usize>(&self, starts: impl Iterator<Item = &'a [u8; BYTES]>) {
-        for (shard, mark) in starts.map(|start| self.place(start)) {
-            let from_home = &self.shards[shard].places[self.shards[shard].home(mark)..];
-            from_home.first().into_iter().chain(from_home.get(6)).for_each(prefetch);
-        }
+        starts.for_each(|start| self.warm_one(start));
+    }
+
+    #[inline]
+    pub fn warm_one<const BYTES: usize>(&self, start: &[u8; BYTES]) {
+        let (shard, mark) = self.place(start);
+        let from_home = &self.shards[shard].places[self.shards[shard].home(mark)..];
+        from_home.first().into_iter().chain(from_home.get(6)).for_each(prefetch);
     }
 
     #[inline]

@@ -15,10 +15,8 @@ const PART_LEAVES_MIN: usize = 256;
 /// Pages' positions, which ascend, with their roots.
 type Roots = Vec<(usize, [u8; 32])>;
 
-/// The first entry under each key, by ascending key. A radix sort is stable, and several times as fast as comparing.
-fn first_of_each<T: Copy>(entries: &[(u32, T)]) -> Vec<(u32, T)> {
-    let mut sorted: Vec<(u32, u32)> =
-        entries.iter().zip(0..).map(|((key, _), place)| (*key, place)).collect();
+/// By ascending key. A radix sort is stable, and several times as fast as comparing.
+pub fn sorted_by_key(mut sorted: Vec<(u32, u32)>) -> Vec<(u32, u32)> {
     let (mut spare, any) = (sorted.clone(), sorted.iter().fold(0, |any, (key, _)| any | key));
     for shift in (0..u32::BITS - any.leading_zeros()).step_by(8) {
         let (digit, mut starts) = (|key: u32| usize::from((key >> shift) as u8), [0_u32; 256]);
@@ -30,6 +28,12 @@ fn first_of_each<T: Copy>(entries: &[(u32, T)]) -> Vec<(u32, T)> {
         }
         std::mem::swap(&mut sorted, &mut spare);
     }
+    sorted
+}
+
+/// The first entry under each key, by ascending key.
+fn first_of_each<T: Copy>(entries: &[(u32, T)]) -> Vec<(u32, T)> {
+    let mut sorted = sorted_by_key(entries.iter().zip(0..).map(|((key, _), place)| (*key, place)).collect());
     sorted.dedup_by_key(|(key, _)| *key);
     sorted.iter().map(|(_, place)| entries[*place as usize]).collect()
 }

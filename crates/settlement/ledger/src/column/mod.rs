@@ -8,6 +8,7 @@ mod closing;
 mod proving;
 
 pub use capture::Capture;
+pub use closing::sorted_by_key;
 use switchyard_types::*;
 
 use crate::pages::{Family, PAGE_DEPTH, PAGE_LEAVES, Page};

@@ -1,34 +1,31 @@
 //! The records that one block has removed. The index is that of the newest block, so a read of an older one finds them here.
 
-use switchyard_types::{Digest, HoldRecord};
+use switchyard_types::Digest;
 
+use super::table::id_in;
 use super::{HOLD_CELL_BYTES, Holds};
-use crate::column::Undo;
+use crate::column::{Undo, sorted_by_key};
 
 /// The start of each one's id, and its cell, in ascending order.
 #[derive(Default)]
-pub struct Departures(Box<[(u64, u32)]>);
+pub struct Departures(Box<[(u32, u32)]>);
 
-fn start_of(id: &Digest) -> u64 {
-    u64::from_le_bytes(*id.0.first_chunk().expect("an id is longer"))
+fn start_of(id: &[u8; 32]) -> u32 {
+    u32::from_le_bytes(*id.first_chunk().expect("an id is longer"))
 }
 
 impl Departures {
     /// For the block that has just closed with this `undo`.
     pub fn of(holds: &Holds, undo: &Undo<HOLD_CELL_BYTES>) -> Self {
-        let has_other_id = |(cell, old): &&(u32, [u8; HOLD_CELL_BYTES])| {
-            !holds.slots.column.get(*cell).starts_with(&old[..size_of::<Digest>()])
-        };
-        let changed = undo.cells.iter().filter(has_other_id);
-        let mut gone: Box<[_]> =
-            changed.filter_map(|(cell, old)| Some((start_of(&HoldRecord::read(old)?.id), *cell))).collect();
-        gone.sort_unstable();
-        Self(gone)
+        let ids = undo.cells.iter().map(|(cell, old)| (id_in(old), *cell));
+        let gone =
+            ids.filter(|&(id, cell)| *id != Digest::ZERO.0 && id != id_in(holds.slots.column.get(cell)));
+        Self(sorted_by_key(gone.map(|(id, cell)| (start_of(id), cell)).collect()).into())
     }
 
     /// The cells that the record with this `id` may have left.
     pub fn cells(&self, id: &Digest) -> impl Iterator<Item = u32> {
-        let start = start_of(id);
+        let start = start_of(&id.0);
         let from = &self.0[self.0.partition_point(|(other, _)| *other < start)..];
         from.iter().map_while(move |(other, cell)| (*other == start).then_some(*cell))
     }

@@ -30,7 +30,7 @@ pub struct Overdue {
 impl State {
     /// What the proposal is to end after its submissions, in the order of the entries. The block before it has the time
     /// `since`.
-    pub fn overdue(&self, since: Timestamp, now: Timestamp) -> Vec<Overdue> {
+    pub fn overdue(&mut self, since: Timestamp, now: Timestamp) -> Vec<Overdue> {
         let release = |HoldRecord { id, kind, .. }| match kind {
             HoldKind::Hold { payer, payee, amount, .. } => Some(Release { payer, payee, amount, hold: id }),
             HoldKind::Share { account, amount } => {

@@ -11,6 +11,9 @@ use crate::pages::Page;
 use crate::slots::{Fill, Mark, Slots};
 
 pub const HOLD_CELL_BYTES: usize = Table::Holds.cell_bytes();
+/// Memory is asked for so many records before its use. Asking for many at once would stall the processor, while
+/// this way it works as it waits.
+const AHEAD: usize = 6;
 
 /// What follows from the cells.
 #[derive(Default)]
@@ -35,16 +38,12 @@ impl Derived {
 
     fn add(&mut self, cell: u32, record: &HoldRecord) {
         self.index.insert(&record.id.0, cell);
-        self.queue(record).insert(record.until, cell);
+        self.queue(record).flip(record.until, cell);
         self.occupancy.change(record.room, 1);
     }
 
     fn remove(&mut self, cell: u32, record: &HoldRecord) {
-        self.queue(record).remove(record.until, cell);
-        self.remove_unqueued(cell, record);
-    }
-
-    fn remove_unqueued(&mut self, cell: u32, record: &HoldRecord) {
+        self.queue(record).flip(record.until, cell);
         self.index.remove(&record.id.0, cell);
         self.occupancy.change(record.room, -1);
     }
@@ -55,7 +54,7 @@ impl Derived {
     }
 }
 
-fn id_in(cell: &[u8; HOLD_CELL_BYTES]) -> &[u8; 32] {
+pub fn id_in(cell: &[u8; HOLD_CELL_BYTES]) -> &[u8; 32] {
     cell.first_chunk().expect("a record starts with its id")
 }
 
@@ -93,18 +92,28 @@ impl Holds {
         self.derived.index.candidates(&id.0).find(has_id).map(|cell| self.at(cell))
     }
 
-    /// Starts to pull the places of these ids in the index into the cache.
-    pub fn warm_index(&self, ids: &[Option<Digest>]) {
-        self.derived.index.warm(ids.iter().flatten().map(|id| &id.0));
+    /// Starts to pull into the cache what the first lines with these `ids` need. [`Self::warm_ahead`] goes on from there.
+    pub fn warm_first(&self, ids: &[Option<Digest>]) {
+        self.derived.index.warm(ids.iter().take(2 * AHEAD).flatten().map(|id| &id.0));
+        ids.iter().take(AHEAD).flatten().for_each(|id| self.warm_record(id));
     }
 
-    /// Then does the same for the records with these ids.
-    pub fn warm_records(&self, ids: &[Digest]) {
-        self.warm_cells(ids.iter().filter_map(|id| self.derived.index.candidates(&id.0).next()));
+    /// For each line in its turn, with the `ids` from its own on.
+    #[inline]
+    pub fn warm_ahead(&self, ids: &[Option<Digest>]) {
+        if let Some(Some(id)) = ids.get(2 * AHEAD) {
+            self.derived.index.warm_one(&id.0);
+        }
+        if let Some(Some(id)) = ids.get(AHEAD) {
+            self.warm_record(id);
+        }
     }
 
-    fn warm_cells(&self, numbers: impl Iterator<Item = u32>) {
-        numbers.for_each(|number| prefetch(self.slots.column.get(number)));
+    #[inline]
+    fn warm_record(&self, id: &Digest) {
+        if let Some(cell) = self.derived.index.candidates(&id.0).next() {
+            prefetch(self.slots.column.get(cell));
+        }
     }
 
     pub fn occupancy(&self) -> &Occupancy {
@@ -121,8 +130,8 @@ impl Holds {
     /// The `new` record has the id and the room of the old one.
     #[inline]
     pub fn replace(&mut self, Found { cell, record: old }: &Found, new: &HoldRecord) {
-        self.derived.queue(old).remove(old.until, *cell);
-        self.derived.queue(new).insert(new.until, *cell);
+        self.derived.queue(old).flip(old.until, *cell);
+        self.derived.queue(new).flip(new.until, *cell);
         self.slots.column.set(*cell, new.bytes());
     }
 
@@ -132,34 +141,33 @@ impl Holds {
     }
 
     /// The earliest deadline of an open record.
-    pub fn next_deadline(&self) -> Option<Timestamp> {
-        self.derived.open.iter().filter_map(Queue::first_deadline).min()
+    pub fn next_deadline(&mut self) -> Option<Timestamp> {
+        self.derived.open.iter_mut().filter_map(Queue::first_deadline).min()
     }
 
     /// Up to `count` of the open records whose deadlines are before `now`. The members take turns, so that one
     /// member's backlog keeps no other's money held.
-    pub fn overdue(&self, now: Timestamp, count: usize) -> Vec<Found> {
-        let mut queues: Vec<_> = self.derived.open.iter().map(|queue| queue.before(now)).collect();
+    pub fn overdue(&mut self, now: Timestamp, count: usize) -> Vec<Found> {
+        let mut queues: Vec<_> = self.derived.open.iter_mut().map(|queue| queue.before(now)).collect();
         let mut overdue = Vec::new();
         while overdue.len() < count && !queues.is_empty() {
-            queues.retain_mut(|queue| queue.next().map(|cell| overdue.push(self.at(cell))).is_some());
+            queues.retain_mut(|queue| queue.next().map(|cell| overdue.push(cell)).is_some());
         }
-        overdue.truncate(count);
-        overdue
+        drop(queues);
+        overdue.into_iter().take(count).map(|cell| self.at(cell)).collect()
     }
 
     /// Removes up to `count` of the ended records whose deadlines are before `time`, and shows each to `note`.
     pub fn take_ended(&mut self, time: Timestamp, count: usize, mut note: impl FnMut(&HoldRecord)) {
-        let cells = Vec::from_iter(std::iter::from_fn(|| self.derived.ended.pop_before(time)).take(count));
-        for cells in cells.chunks(WARMED_MAX) {
-            self.warm_cells(cells.iter().copied());
-            self.derived.index.warm(cells.iter().map(|cell| id_in(self.slots.column.get(*cell))));
-            for &cell in cells {
-                let record = self.at(cell).record;
-                self.derived.remove_unqueued(cell, &record);
-                self.slots.remove(cell);
-                note(&record);
-            }
+        let cells = Vec::from_iter(self.derived.ended.before(time).take(count));
+        for (place, &cell) in cells.iter().enumerate() {
+            let later = |lead: usize| cells.get(place + lead).map(|cell| self.slots.column.get(*cell));
+            later(2 * AHEAD).inspect(|bytes| prefetch(*bytes));
+            later(AHEAD).inspect(|bytes| self.derived.index.warm_one(id_in(bytes)));
+            let record = self.at(cell).record;
+            self.derived.remove(cell, &record);
+            self.slots.remove(cell);
+            note(&record);
         }
     }
 
