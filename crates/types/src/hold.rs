@@ -140,11 +140,49 @@ pub fn share_id(mut deal: DealId, account: AccountId) -> Digest {
 }
 
 impl HoldRecord {
-    /// None for a free cell.
-    #[inline]
-    pub fn read(cell: &[u8]) -> Option<Self> {
-        let cell = cell.first_chunk().filter(|cell| !cell.starts_with(&Digest::ZERO.0))?;
-        Self::deserialize_reader(&mut CellReader { cell, taken: 0 }).ok()
+    /// None for a free cell. It reads what the derived decoder does, several times as fast, since a caller pays only for
+    /// the fields that it uses.
+    #[inline(always)]
+    pub fn read(mut cell: &[u8]) -> Option<Self> {
+        let cell = &mut cell;
+        let flag = |cell: &mut &[u8]| take(cell).and_then(|[byte]| (byte < 2).then_some(byte == 1));
+        let short = |cell: &mut &[u8]| take(cell).map(u16::from_le_bytes);
+        let long = |cell: &mut &[u8]| take(cell).map(u64::from_le_bytes);
+        let account = |cell: &mut &[u8]| take(cell).map(u32::from_le_bytes).map(AccountId);
+        Some(Self {
+            id: take(cell).map(Digest).filter(|id| *id != Digest::ZERO)?,
+            until: Timestamp(long(cell)?),
+            placed: Height(long(cell)?),
+            ended: if flag(cell)? { Some(Height(long(cell)?)) } else { None },
+            room: HoldRoom {
+                member: ValidatorId(short(cell)?),
+                is_long: flag(cell)?,
+                is_pooled: flag(cell)?,
+                key: if flag(cell)? { Some(take(cell)?) } else { None },
+            },
+            is_named: flag(cell)?,
+            kind: match take(cell)? {
+                [0] => HoldKind::Hold {
+                    payer: account(cell)?,
+                    payee: account(cell)?,
+                    amount: long(cell)?,
+                    state: match take(cell)? {
+                        [0] => HoldState::Open,
+                        [1] => HoldState::Accepted { amount: long(cell)? },
+                        [2] => HoldState::Rejected { reason: take(cell)? },
+                        [3] => HoldState::Expired,
+                        _ => return None,
+                    },
+                },
+                [1] => HoldKind::Deal {
+                    parties: short(cell)?,
+                    joined: short(cell)?,
+                    state: borsh::from_slice(&take::<1>(cell)?).ok()?,
+                },
+                [2] => HoldKind::Share { account: account(cell)?, amount: long(cell)? },
+                _ => return None,
+            },
+        })
     }
 
     #[inline]
@@ -155,23 +193,9 @@ impl HoldRecord {
     }
 }
 
-/// Every record fits in a cell, so no field needs a way to fail for want of bytes.
-struct CellReader<'a> {
-    cell: &'a [u8; CELL_BYTES],
-    taken: usize,
-}
-
-impl std::io::Read for CellReader<'_> {
-    #[inline(always)]
-    fn read_exact(&mut self, field: &mut [u8]) -> std::io::Result<()> {
-        field.copy_from_slice(&self.cell[self.taken..][..field.len()]);
-        self.taken += field.len();
-        Ok(())
-    }
-
-    fn read(&mut self, field: &mut [u8]) -> std::io::Result<usize> {
-        self.read_exact(field).map(|()| field.len())
-    }
+#[inline(always)]
+fn take<const BYTES: usize>(cell: &mut &[u8]) -> Option<[u8; BYTES]> {
+    cell.split_off(..BYTES)?.try_into().ok()
 }
 
 /// A slice's own writer may take only a part of a field, and so calls `memcpy` for each.

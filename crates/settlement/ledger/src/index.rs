@@ -1,9 +1,10 @@
 //! Finds cells and memos by the bytes with which they start. It is each validator's own, and no part of the state.
 //!
-//! Millions of entries come and go every minute, and each is far from the cache. So the tables are probed linearly,
-//! which takes one line of memory for most operations, and a removal closes its gap, which leaves nothing to clean up.
+//! Millions of entries come and go every minute, and each is far from the cache. So the tables consist of buckets
+//! of one line of memory. Most operations take one bucket, and search it without a branch.
 
 use std::hash::BuildHasher;
+use std::num::NonZero;
 
 use foldhash::quality::RandomState;
 use switchyard_crypto::prefetch;
@@ -23,78 +24,111 @@ fn shard_of(hash: u64) -> usize {
 }
 
 /// It keeps a part of the hash, so that a shard can grow without reading any cell. A free place has the mark 0.
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Clone, Copy)]
 struct Entry {
     mark: u32,
     cell: u32,
 }
 
-/// Each entry lies at its home, or after it with no free place between. A quarter of the places at least are free.
+const PLACES: usize = 7;
+
+#[derive(Clone, Copy, Default)]
+#[repr(C, align(64))]
+struct Bucket {
+    marks: [u32; PLACES],
+    /// How many entries found it full, and lie in a later one.
+    passed: u32,
+    cells: [u32; PLACES],
+}
+
+impl Bucket {
+    /// The places that have this `mark`, as bits.
+    #[inline(always)]
+    fn marked(&self, mark: u32) -> u32 {
+        (0..PLACES).fold(0, |bits, place| bits | u32::from(self.marks[place] == mark) << place)
+    }
+}
+
+#[inline(always)]
+fn take_lowest(bits: &mut u32) -> Option<usize> {
+    let lowest = NonZero::new(*bits)?.trailing_zeros();
+    *bits &= *bits - 1;
+    Some(lowest as usize)
+}
+
+/// Each entry lies in the first bucket from its home on that had room. A quarter of the homes' places at least are free.
 #[derive(Clone, Default)]
 struct Shard {
-    places: Box<[Entry]>,
-    entries: usize,
+    /// The homes, and then as many more as have been needed. None has passed the last.
+    buckets: Vec<Bucket>,
+    homes: u32,
+    entries: u32,
 }
 
 impl Shard {
     #[inline]
     fn home(&self, mark: u32) -> usize {
-        ((u64::from(mark) * self.places.len() as u64) >> 32) as usize
+        ((u64::from(mark) * u64::from(self.homes)) >> 32) as usize
+    }
+
+    /// The bucket and the place of each entry with this `mark`.
+    #[inline(always)]
+    fn marked(&self, mark: u32) -> impl Iterator<Item = (usize, usize)> {
+        let mut at = self.home(mark);
+        let mut bits = self.buckets.get(at).map_or(0, |home| home.marked(mark));
+        std::iter::from_fn(#[inline(always)] move || {
+            while bits == 0 && self.buckets.get(at)?.passed > 0 {
+                at += 1;
+                bits = self.buckets[at].marked(mark);
+            }
+            Some((at, take_lowest(&mut bits)?))
+        })
     }
 
     #[inline]
-    fn after(&self, place: usize) -> usize {
-        if place + 1 == self.places.len() { 0 } else { place + 1 }
-    }
-
-    /// The first place from the home of `mark` on that is free or holds the `wanted` entry.
-    #[inline]
-    fn seek(&self, mark: u32, wanted: Entry) -> usize {
-        let mut place = self.home(mark);
-        while self.places[place].mark != 0 && self.places[place] != wanted {
-            place = self.after(place);
+    fn put(&mut self, Entry { mark, cell }: Entry) {
+        for at in self.home(mark).. {
+            if at == self.buckets.len() {
+                self.buckets.reserve_exact(1);
+                self.buckets.push(Bucket::default());
+            }
+            let bucket = &mut self.buckets[at];
+            if let Some(free) = take_lowest(&mut bucket.marked(0)) {
+                (bucket.marks[free], bucket.cells[free]) = (mark, cell);
+                return;
+            }
+            bucket.passed += 1;
         }
-        place
-    }
-
-    #[inline]
-    fn put(&mut self, entry: Entry) {
-        self.places[self.seek(entry.mark, Entry::default())] = entry;
     }
 
     #[inline]
     fn insert(&mut self, entry: Entry) {
         self.entries += 1;
-        if 4 * self.entries > 3 * self.places.len() {
+        if 4 * self.entries > 3 * PLACES as u32 * self.homes {
             self.resize();
         }
         self.put(entry);
     }
 
     #[inline]
-    fn remove(&mut self, entry: Entry) {
-        let mut gap = self.seek(entry.mark, entry);
-        assert!(self.places[gap] == entry, "every cell in use is indexed");
-        let mut place = self.after(gap);
-        while self.places[place].mark != 0 {
-            // An entry may move back to the gap unless its home lies between the two.
-            if place.wrapping_sub(self.home(self.places[place].mark)) >= place.wrapping_sub(gap) {
-                (self.places[gap], gap) = (self.places[place], place);
-            }
-            place = self.after(place);
-        }
-        self.places[gap] = Entry::default();
+    fn remove(&mut self, Entry { mark, cell }: Entry) {
+        let found = self.marked(mark).find(|&(at, place)| self.buckets[at].cells[place] == cell);
+        let (home, (at, place)) = (self.home(mark), found.expect("every cell in use is indexed"));
+        self.buckets[at].marks[place] = 0;
+        self.buckets[home..at].iter_mut().for_each(|bucket| bucket.passed -= 1);
         self.entries -= 1;
-        if self.places.len() > 8 * (self.entries + 8) {
+        if self.homes > self.entries + 8 {
             self.resize();
         }
     }
 
     #[cold]
     fn resize(&mut self) {
-        let old =
-            std::mem::replace(&mut self.places, vec![Entry::default(); self.entries * 5 / 2 + 4].into());
-        old.iter().filter(|entry| entry.mark != 0).for_each(|entry| self.put(*entry));
+        self.homes = self.entries / 3 + 1;
+        for old in std::mem::replace(&mut self.buckets, vec![Bucket::default(); self.homes as usize]) {
+            let entries = old.marks.into_iter().zip(old.cells).filter(|(mark, _)| *mark != 0);
+            entries.for_each(|(mark, cell)| self.put(Entry { mark, cell }));
+        }
     }
 }
 
@@ -123,28 +157,15 @@ impl Index {
     #[inline]
     pub fn candidates<const BYTES: usize>(&self, start: &[u8; BYTES]) -> impl Iterator<Item = u32> {
         let (shard, mark) = self.place(start);
-        let (shard, mut place) = (&self.shards[shard], self.shards[shard].home(mark));
-        std::iter::from_fn(move || {
-            loop {
-                let entry = shard.places.get(place).filter(|entry| entry.mark != 0)?;
-                place = shard.after(place);
-                if entry.mark == mark {
-                    return Some(entry.cell);
-                }
-            }
-        })
+        let shard = &self.shards[shard];
+        shard.marked(mark).map(|(at, place)| shard.buckets[at].cells[place])
     }
 
     /// Starts to pull their places into the cache.
     pub fn warm<'a, const BYTES: usize>(&self, starts: impl Iterator<Item = &'a [u8; BYTES]>) {
-        starts.for_each(|start| self.warm_one(start));
-    }
-
-    #[inline]
-    pub fn warm_one<const BYTES: usize>(&self, start: &[u8; BYTES]) {
-        let (shard, mark) = self.place(start);
-        let from_home = &self.shards[shard].places[self.shards[shard].home(mark)..];
-        from_home.first().into_iter().chain(from_home.get(6)).for_each(prefetch);
+        for (shard, mark) in starts.map(|start| self.place(start)) {
+            self.shards[shard].buckets.get(self.shards[shard].home(mark)).into_iter().for_each(prefetch);
+        }
     }
 
     #[inline]
@@ -178,8 +199,13 @@ mod tests {
                 } else {
                     shard.remove(held.swap_remove(random.random_range(..held.len())));
                 }
-                assert!(held.iter().all(|entry| shard.places[shard.seek(entry.mark, *entry)] == *entry));
-                assert_eq!(shard.places.iter().filter(|entry| entry.mark != 0).count(), held.len());
+                let finds = |entry: &Entry| {
+                    shard.marked(entry.mark).any(|(at, place)| shard.buckets[at].cells[place] == entry.cell)
+                };
+                assert!(held.iter().all(finds));
+                let marks = shard.buckets.iter().flat_map(|bucket| bucket.marks);
+                assert_eq!(marks.filter(|mark| *mark != 0).count(), held.len());
+                assert!(!held.is_empty() || shard.buckets.iter().all(|bucket| bucket.passed == 0));
             }
         }
     }

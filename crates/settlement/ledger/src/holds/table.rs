@@ -11,9 +11,6 @@ use crate::pages::Page;
 use crate::slots::{Fill, Mark, Slots};
 
 pub const HOLD_CELL_BYTES: usize = Table::Holds.cell_bytes();
-/// Memory is asked for so many records before its use. Asking for many at once would stall the processor, while
-/// this way it works as it waits.
-const AHEAD: usize = 6;
 
 /// What follows from the cells.
 #[derive(Default)]
@@ -81,39 +78,29 @@ impl Holds {
         Self { slots, derived }
     }
 
-    #[inline]
+    #[inline(always)]
     fn at(&self, cell: u32) -> Found {
         Found { cell, record: HoldRecord::read(self.slots.column.get(cell)).expect("the cell is in use") }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn find(&self, id: &Digest) -> Option<Found> {
         let has_id = |cell: &u32| *id_in(self.slots.column.get(*cell)) == id.0;
-        self.derived.index.candidates(&id.0).find(has_id).map(|cell| self.at(cell))
+        Some(self.at(self.derived.index.candidates(&id.0).find(has_id)?))
     }
 
-    /// Starts to pull into the cache what the first lines with these `ids` need. [`Self::warm_ahead`] goes on from there.
-    pub fn warm_first(&self, ids: &[Option<Digest>]) {
-        self.derived.index.warm(ids.iter().take(2 * AHEAD).flatten().map(|id| &id.0));
-        ids.iter().take(AHEAD).flatten().for_each(|id| self.warm_record(id));
+    /// Starts to pull the places of these ids in the index into the cache.
+    pub fn warm_index(&self, ids: &[Option<Digest>]) {
+        self.derived.index.warm(ids.iter().flatten().map(|id| &id.0));
     }
 
-    /// For each line in its turn, with the `ids` from its own on.
-    #[inline]
-    pub fn warm_ahead(&self, ids: &[Option<Digest>]) {
-        if let Some(Some(id)) = ids.get(2 * AHEAD) {
-            self.derived.index.warm_one(&id.0);
-        }
-        if let Some(Some(id)) = ids.get(AHEAD) {
-            self.warm_record(id);
-        }
+    /// Then does the same for the records with these ids.
+    pub fn warm_records(&self, ids: &[Digest]) {
+        self.warm_cells(ids.iter().filter_map(|id| self.derived.index.candidates(&id.0).next()));
     }
 
-    #[inline]
-    fn warm_record(&self, id: &Digest) {
-        if let Some(cell) = self.derived.index.candidates(&id.0).next() {
-            prefetch(self.slots.column.get(cell));
-        }
+    fn warm_cells(&self, numbers: impl Iterator<Item = u32>) {
+        numbers.for_each(|number| prefetch(self.slots.column.get(number)));
     }
 
     pub fn occupancy(&self) -> &Occupancy {
@@ -160,14 +147,15 @@ impl Holds {
     /// Removes up to `count` of the ended records whose deadlines are before `time`, and shows each to `note`.
     pub fn take_ended(&mut self, time: Timestamp, count: usize, mut note: impl FnMut(&HoldRecord)) {
         let cells = Vec::from_iter(self.derived.ended.before(time).take(count));
-        for (place, &cell) in cells.iter().enumerate() {
-            let later = |lead: usize| cells.get(place + lead).map(|cell| self.slots.column.get(*cell));
-            later(2 * AHEAD).inspect(|bytes| prefetch(*bytes));
-            later(AHEAD).inspect(|bytes| self.derived.index.warm_one(id_in(bytes)));
-            let record = self.at(cell).record;
-            self.derived.remove(cell, &record);
-            self.slots.remove(cell);
-            note(&record);
+        for cells in cells.chunks(WARMED_MAX) {
+            self.warm_cells(cells.iter().copied());
+            self.derived.index.warm(cells.iter().map(|cell| id_in(self.slots.column.get(*cell))));
+            for &cell in cells {
+                let record = self.at(cell).record;
+                self.derived.remove(cell, &record);
+                self.slots.remove(cell);
+                note(&record);
+            }
         }
     }
 
