@@ -60,18 +60,17 @@ impl<'a> Cutter<'a> {
     pub fn run(mut self, windows: &'a [Window]) -> Execution {
         let since = newest(self.versions).time;
         for window in windows {
-            self.state.holds.warm_index(&window.records);
+            self.state.holds.warm_first(&window.records);
             self.state.accounts.warm(&window.actors, &window.others);
-            self.state.holds.warm_records(&window.answered);
             self.state.ids.warm(window.id_keys.iter());
             let mut records = &window.records[..];
             for candidate in window.warm_candidates() {
-                let records = records.split_off(..candidate.operation_count()).unwrap_or_default();
                 self.note_start(candidate.batch);
                 let Some(fate) = self.decide(candidate, records) else {
                     return Execution { batches_used: candidate.batch, ..self.execution };
                 };
                 self.execution.fates.push(fate);
+                records = &records[candidate.operation_count()..];
             }
         }
         if let Some(loss) = self.proposal.loss() {

@@ -31,6 +31,8 @@ struct Entry {
 }
 
 const PLACES: usize = 7;
+/// On average. With more, a search for what is absent would often go on to a second bucket.
+const HOME_ENTRIES_MAX: u32 = 4;
 
 #[derive(Clone, Copy, Default)]
 #[repr(C, align(64))]
@@ -56,7 +58,7 @@ fn take_lowest(bits: &mut u32) -> Option<usize> {
     Some(lowest as usize)
 }
 
-/// Each entry lies in the first bucket from its home on that had room. A quarter of the homes' places at least are free.
+/// Each entry lies in the first bucket from its home on that had room.
 #[derive(Clone, Default)]
 struct Shard {
     /// The homes, and then as many more as have been needed. None has passed the last.
@@ -104,7 +106,7 @@ impl Shard {
     #[inline]
     fn insert(&mut self, entry: Entry) {
         self.entries += 1;
-        if 4 * self.entries > 3 * PLACES as u32 * self.homes {
+        if self.entries > HOME_ENTRIES_MAX * self.homes {
             self.resize();
         }
         self.put(entry);
@@ -124,7 +126,7 @@ impl Shard {
 
     #[cold]
     fn resize(&mut self) {
-        self.homes = self.entries / 3 + 1;
+        self.homes = self.entries * 7 / 4 / HOME_ENTRIES_MAX + 1;
         for old in std::mem::replace(&mut self.buckets, vec![Bucket::default(); self.homes as usize]) {
             let entries = old.marks.into_iter().zip(old.cells).filter(|(mark, _)| *mark != 0);
             entries.for_each(|(mark, cell)| self.put(Entry { mark, cell }));
@@ -154,7 +156,7 @@ impl Index {
     }
 
     /// The cells that may start with these bytes. Nearly always that is the right one or none.
-    #[inline]
+    #[inline(always)]
     pub fn candidates<const BYTES: usize>(&self, start: &[u8; BYTES]) -> impl Iterator<Item = u32> {
         let (shard, mark) = self.place(start);
         let shard = &self.shards[shard];

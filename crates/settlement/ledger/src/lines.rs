@@ -21,7 +21,7 @@ pub struct Occasion {
 }
 
 impl State {
-    /// Adds one outcome for each line. Unless all are plain, `records` are the [`Content::record_ids`].
+    /// Adds one outcome for each line. Unless all are plain, `records` start with the [`Content::record_ids`].
     pub fn execute_lines(
         &mut self,
         content: &Content,
@@ -53,6 +53,7 @@ impl State {
     ) {
         let (start, accounts, holds) = (outcomes.len(), self.accounts.mark(), self.holds.mark());
         for (done, (line, record)) in group.iter().zip(records).enumerate() {
+            self.holds.warm(&records[done..]);
             let verdict = self.execute_line(line, &record.unwrap_or_default(), occasion);
             outcomes.push(self.settle(line.as_ref(), verdict));
             if verdict.is_err() {

@@ -48,8 +48,6 @@ pub struct Window {
     pub id_keys: Vec<Key>,
     /// The [`Content::record_ids`] of those that have [operations](Candidate::operation_count), end to end.
     pub records: Vec<Option<Digest>>,
-    /// The holds that its lines accept or reject.
-    pub answered: Vec<HoldId>,
     /// The accounts that sign for the lines, and those at their other ends.
     pub actors: Vec<AccountId>,
     pub others: Vec<AccountId>,
@@ -113,10 +111,6 @@ impl Window {
                     window.actors.push(actor);
                 }
                 window.others.push(if actor == from { to } else { from });
-                if let Operation::Accept { hold, .. } | Operation::Reject { hold, .. } = line.detail.operation
-                {
-                    window.answered.push(hold);
-                }
             });
             window.may_change_keys |= may_change_keys(&content.action);
             window.candidates.push(Candidate { submission, batch, bytes, id_key, contents: [0; 8] });

@@ -11,6 +11,7 @@ use crate::pages::Page;
 use crate::slots::{Fill, Mark, Slots};
 
 pub const HOLD_CELL_BYTES: usize = Table::Holds.cell_bytes();
+const TOGETHER: usize = 24;
 
 /// What follows from the cells.
 #[derive(Default)]
@@ -85,18 +86,27 @@ impl Holds {
 
     #[inline(always)]
     pub fn find(&self, id: &Digest) -> Option<Found> {
-        let has_id = |cell: &u32| *id_in(self.slots.column.get(*cell)) == id.0;
-        Some(self.at(self.derived.index.candidates(&id.0).find(has_id)?))
+        for cell in self.derived.index.candidates(&id.0) {
+            if *id_in(self.slots.column.get(cell)) == id.0 {
+                return Some(self.at(cell));
+            }
+        }
+        None
     }
 
-    /// Starts to pull the places of these ids in the index into the cache.
-    pub fn warm_index(&self, ids: &[Option<Digest>]) {
-        self.derived.index.warm(ids.iter().flatten().map(|id| &id.0));
+    /// For each line in its turn, with the `ids` from its own to the last of its window. Now and then it pulls into the
+    /// cache what the next few need.
+    #[inline]
+    pub fn warm(&self, ids: &[Option<Digest>]) {
+        if ids.len().is_multiple_of(TOGETHER) {
+            self.warm_first(ids);
+        }
     }
 
-    /// Then does the same for the records with these ids.
-    pub fn warm_records(&self, ids: &[Digest]) {
-        self.warm_cells(ids.iter().filter_map(|id| self.derived.index.candidates(&id.0).next()));
+    pub fn warm_first(&self, ids: &[Option<Digest>]) {
+        let ids = ids.iter().take(TOGETHER).flatten().map(|id| &id.0);
+        self.derived.index.warm(ids.clone());
+        self.warm_cells(ids.filter_map(|id| self.derived.index.candidates(id).next()));
     }
 
     fn warm_cells(&self, numbers: impl Iterator<Item = u32>) {
@@ -147,7 +157,7 @@ impl Holds {
     /// Removes up to `count` of the ended records whose deadlines are before `time`, and shows each to `note`.
     pub fn take_ended(&mut self, time: Timestamp, count: usize, mut note: impl FnMut(&HoldRecord)) {
         let cells = Vec::from_iter(self.derived.ended.before(time).take(count));
-        for cells in cells.chunks(WARMED_MAX) {
+        for cells in cells.chunks(TOGETHER) {
             self.warm_cells(cells.iter().copied());
             self.derived.index.warm(cells.iter().map(|cell| id_in(self.slots.column.get(*cell))));
             for &cell in cells {
