@@ -20,7 +20,7 @@ pub enum Action {
     /// Signed by the validator's key: the newest version that it can run. In version 1 that ended the epoch.
     Upgrade { validator: ValidatorId, version: FormatVersion },
     /// Any operations on money, signed by the key that owns every line's [actor](LineRef::actor).
-    Lines(Vec<Line>),
+    Lines(#[borsh(deserialize_with = "crate::line::read_lines")] Vec<Line>),
     /// Signed by the account's key.
     Account { account: AccountId, order: AccountOrder },
     /// Signed by the key of the member's validator. A piece proves itself, so the operator key may sign that too.

@@ -185,11 +185,16 @@ impl HoldRecord {
         })
     }
 
-    #[inline]
     pub fn bytes(&self) -> [u8; CELL_BYTES] {
-        let mut writer = CellWriter { cell: [0; CELL_BYTES], filled: 0 };
-        self.serialize(&mut writer).expect("writing to memory cannot fail");
-        writer.cell
+        let mut cell = [0; CELL_BYTES];
+        self.write(&mut cell);
+        cell
+    }
+
+    #[inline(always)]
+    pub fn write(&self, cell: &mut [u8; CELL_BYTES]) {
+        *cell = [0; CELL_BYTES];
+        self.serialize(&mut CellWriter { cell, filled: 0 }).expect("writing to memory cannot fail");
     }
 }
 
@@ -199,12 +204,12 @@ fn take<const BYTES: usize>(cell: &mut &[u8]) -> Option<[u8; BYTES]> {
 }
 
 /// A slice's own writer may take only a part of a field, and so calls `memcpy` for each.
-struct CellWriter {
-    cell: [u8; CELL_BYTES],
+struct CellWriter<'a> {
+    cell: &'a mut [u8; CELL_BYTES],
     filled: usize,
 }
 
-impl std::io::Write for CellWriter {
+impl std::io::Write for CellWriter<'_> {
     #[inline(always)]
     fn write_all(&mut self, field: &[u8]) -> std::io::Result<()> {
         self.cell[self.filled..][..field.len()].copy_from_slice(field);

@@ -38,7 +38,7 @@ impl BorshDeserialize for Transfer {
 
 /// What a line does with its [`Transfer`]. A line that ends a hold repeats the hold's payer, payee and amount, so that
 /// its receipt alone shows what moved.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]
 pub enum Operation {
     #[default]
     Pay,
@@ -58,6 +58,29 @@ pub enum Operation {
     Issue,
     /// The issuer's account destroys the amount out of its own balance.
     Redeem,
+}
+
+/// The same bytes as a derived decoder reads. That one cannot be inlined, and so copies each line several times.
+impl BorshDeserialize for Operation {
+    #[inline(always)]
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (kind, mut hold) = (u8::deserialize_reader(reader)?, HoldId::ZERO);
+        if matches!(kind, 2..=4) {
+            reader.read_exact(&mut hold.0)?;
+        }
+        Ok(match kind {
+            0 => Self::Pay,
+            1 => Self::Hold { until: Timestamp::deserialize_reader(reader)? },
+            2 => Self::Accept { hold, held: u64::deserialize_reader(reader)? },
+            3 => Self::Reject { hold, reason: u32::deserialize_reader(reader)?.to_le_bytes() },
+            4 => Self::Release { hold },
+            5 => Self::Join(Box::deserialize_reader(reader)?),
+            6 => Self::Cancel(Box::deserialize_reader(reader)?),
+            7 => Self::Issue,
+            8 => Self::Redeem,
+            _ => return Err(NewerFormat.into()),
+        })
+    }
 }
 
 impl Operation {
@@ -105,7 +128,7 @@ impl BorshSerialize for LineDetail {
 }
 
 impl BorshDeserialize for LineDetail {
-    #[inline]
+    #[inline(always)]
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let [has_tag, has_digest, linked, is_return] = optional::read_flags(reader)?;
         let (tag, digest) = (read_if(has_tag, reader)?, read_if(has_digest, reader)?);
@@ -117,6 +140,17 @@ impl BorshDeserialize for LineDetail {
 pub struct Line {
     pub transfer: Transfer,
     pub detail: LineDetail,
+}
+
+/// As the decoder of any list, but it allocates once and decodes each line into its place.
+pub(crate) fn read_lines(reader: &mut impl io::Read) -> io::Result<Vec<Line>> {
+    let count = u32::deserialize_reader(reader)? as usize;
+    let mut lines = Vec::with_capacity(count.min(limits::SUBMISSION_TRANSFERS_MAX));
+    for _ in 0..count {
+        let transfer = Transfer::deserialize_reader(reader)?;
+        lines.push(Line { transfer, detail: LineDetail::deserialize_reader(reader)? });
+    }
+    Ok(lines)
 }
 
 impl From<Transfer> for Line {

@@ -46,9 +46,9 @@ impl<const CELL: usize, const LEAF: usize> Slots<CELL, LEAF> {
     }
 
     pub fn remove(&mut self, number: u32) {
-        let mut cell = [0; CELL];
+        let cell = self.column.change(number);
+        *cell = [0; CELL];
         cell[CELL - size_of::<u32>()..].copy_from_slice(&self.fill.free.to_le_bytes());
-        self.column.set(number, cell);
         self.fill.free = number + 1;
     }
 

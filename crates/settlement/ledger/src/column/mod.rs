@@ -109,6 +109,15 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
         self.written.push((number, before));
     }
 
+    /// As [`Self::set`], for a cell that has been written before and is changed in its place.
+    #[inline(always)]
+    pub fn change(&mut self, number: u32) -> &mut [u8; CELL] {
+        let (page, place) = (number as usize / Self::PAGE_CELLS, number as usize % Self::PAGE_CELLS);
+        let cell = &mut self.pages[page].bytes.as_chunks_mut().0[place];
+        self.written.extend(std::iter::once_with(|| (number, *cell)));
+        cell
+    }
+
     /// As [`Self::set`], for long runs of new cells. It keeps no old value in a page that the open block has added,
     /// since an undo drops that page. So [`Self::go_back`] cannot pass it.
     #[inline]

@@ -24,7 +24,7 @@ impl Queue {
     }
 
     fn sorted(&mut self) -> &BTreeMap<Group, u64> {
-        for (group, flipped) in std::mem::take(&mut self.flipped) {
+        for (group, flipped) in self.flipped.drain() {
             match self.sorted.entry(group) {
                 Entry::Occupied(bits) if *bits.get() == flipped => _ = bits.remove(),
                 bits if flipped != 0 => *bits.or_default() ^= flipped,

@@ -63,6 +63,7 @@ impl State {
     }
 
     /// The hold that a payee's line names, if it can still be answered.
+    #[inline(always)]
     fn open_hold(
         &self,
         id: &HoldId,
@@ -102,6 +103,7 @@ impl State {
         Ok(Outcome::Released)
     }
 
+    #[inline(always)]
     pub(super) fn end_hold(&mut self, found: &Found, end: HoldState, height: Height) {
         let mut record = HoldRecord { ended: Some(height), ..found.record };
         let HoldKind::Hold { state: state @ HoldState::Open, .. } = &mut record.kind else {

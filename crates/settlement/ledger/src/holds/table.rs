@@ -24,6 +24,7 @@ struct Derived {
 }
 
 impl Derived {
+    #[inline(always)]
     fn queue(&mut self, record: &HoldRecord) -> &mut Queue {
         if record.ended.is_some() {
             return &mut self.ended;
@@ -40,6 +41,7 @@ impl Derived {
         self.occupancy.change(record.room, 1);
     }
 
+    #[inline(always)]
     fn remove(&mut self, cell: u32, record: &HoldRecord) {
         self.queue(record).flip(record.until, cell);
         self.index.remove(&record.id.0, cell);
@@ -125,11 +127,11 @@ impl Holds {
     }
 
     /// The `new` record has the id and the room of the old one.
-    #[inline]
+    #[inline(always)]
     pub fn replace(&mut self, Found { cell, record: old }: &Found, new: &HoldRecord) {
         self.derived.queue(old).flip(old.until, *cell);
         self.derived.queue(new).flip(new.until, *cell);
-        self.slots.column.set(*cell, new.bytes());
+        new.write(self.slots.column.change(*cell));
     }
 
     pub fn remove(&mut self, Found { cell, record }: &Found) {
