@@ -157,7 +157,7 @@ impl Accounts {
     }
 
     /// No money moves in any other way.
-    #[inline]
+    #[inline(always)]
     pub fn post(&mut self, Posting { account, balance, held }: Posting) {
         if balance != 0 {
             self.balances.set(account.0, changed(self.balance(account), balance).to_le_bytes());

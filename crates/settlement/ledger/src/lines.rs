@@ -102,7 +102,7 @@ impl State {
     }
 
     /// The payer, if some money may go from it to the payee.
-    #[inline]
+    #[inline(always)]
     pub fn check_parties(&self, transfer: &Transfer) -> Result<HolderCell, Outcome> {
         let parties = self.accounts.holder(transfer.from).zip(self.accounts.holder(transfer.to));
         let (payer, payee) = parties.ok_or(Outcome::UnknownAccount)?;

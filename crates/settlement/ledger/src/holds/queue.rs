@@ -23,7 +23,7 @@ impl Queue {
         *self.flipped.entry((until, cell / 64)).or_default() ^= 1 << (cell % 64);
     }
 
-    fn sorted(&mut self) -> &BTreeMap<Group, u64> {
+    fn sorted(&mut self) -> &mut BTreeMap<Group, u64> {
         for (group, flipped) in self.flipped.drain() {
             match self.sorted.entry(group) {
                 Entry::Occupied(bits) if *bits.get() == flipped => _ = bits.remove(),
@@ -31,11 +31,28 @@ impl Queue {
                 _ => {}
             }
         }
-        &self.sorted
+        &mut self.sorted
     }
 
     pub fn first_deadline(&mut self) -> Option<Timestamp> {
         self.sorted().first_key_value().map(|((until, _), _)| *until)
+    }
+
+    /// Takes out up to `count` of the cells whose deadlines are before `time`.
+    pub fn take_before(&mut self, time: Timestamp, count: usize) -> Vec<u32> {
+        let (sorted, mut cells) = (self.sorted(), Vec::new());
+        while let Some(mut first) = sorted.first_entry().filter(|first| first.key().0 < time) {
+            let (group, bits) = (first.key().1, first.get_mut());
+            while *bits != 0 {
+                if cells.len() == count {
+                    return cells;
+                }
+                cells.push(group * 64 + bits.trailing_zeros());
+                *bits &= *bits - 1;
+            }
+            first.remove();
+        }
+        cells
     }
 
     pub fn before(&mut self, time: Timestamp) -> impl Iterator<Item = u32> {
