@@ -31,6 +31,7 @@ fn padded_hold(
 
 impl Operation {
     /// The id of the hold or the deal that it names. That of a new hold follows from where its line stands.
+    #[inline(always)]
     pub fn record_id(&self) -> Option<Digest> {
         match self {
             Self::Accept { hold, .. } | Self::Reject { hold, .. } | Self::Release { hold } => Some(*hold),
@@ -50,18 +51,16 @@ impl Content {
     pub fn record_ids_of<'a>(contents: impl IntoIterator<Item = &'a Self>) -> Vec<Option<Digest>> {
         let (mut ids, mut placed) = (Vec::new(), Vec::new());
         for content in contents {
-            ids.reserve(content.weight());
-            content.lines().enumerate().for_each(|(number, line)| {
-                if let (Operation::Hold { .. }, Some(generation)) =
-                    (&line.detail.operation, content.terms.generation)
-                {
-                    placed.push((
-                        ids.len(),
-                        padded_hold(generation, line.transfer.from, content.id, number as u32),
-                    ));
+            let (start, generation) = (ids.len(), content.terms.generation);
+            ids.resize(start + content.lines().count(), None);
+            let Action::Lines(lines) = &content.action else { continue };
+            for (number, Line { transfer, detail }) in lines.iter().enumerate() {
+                if let Some(id) = detail.operation.record_id() {
+                    ids[start + number] = Some(id);
+                } else if let (Operation::Hold { .. }, Some(generation)) = (&detail.operation, generation) {
+                    placed.push((start + number, padded_hold(generation, transfer.from, content.id, number as u32)));
                 }
-                ids.push(line.detail.operation.record_id());
-            });
+            }
         }
         hash_each(&HOLD, placed.len(), |i| &placed[i].1, |i, id| ids[placed[i].0] = Some(Digest(id)));
         ids

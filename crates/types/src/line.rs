@@ -164,6 +164,7 @@ impl Line {
         Self { transfer, detail: LineDetail { operation, ..LineDetail::default() } }
     }
 
+    #[inline]
     pub fn as_ref(&self) -> LineRef<'_> {
         LineRef { transfer: &self.transfer, detail: &self.detail }
     }

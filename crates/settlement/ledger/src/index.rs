@@ -65,8 +65,6 @@ struct Shard {
     buckets: Vec<Bucket>,
     homes: u32,
     entries: u32,
-    /// Those of the entries that wait to be removed.
-    stale: Vec<Entry>,
 }
 
 impl Shard {
@@ -126,27 +124,6 @@ impl Shard {
         }
     }
 
-    #[inline]
-    fn warm(&self, mark: u32) {
-        self.buckets.get(self.home(mark)).into_iter().for_each(prefetch);
-    }
-
-    #[inline]
-    fn remove_later(&mut self, entry: Entry) {
-        self.stale.push(entry);
-        if self.stale.len() > self.entries as usize / 8 {
-            self.sweep();
-        }
-    }
-
-    #[cold]
-    fn sweep(&mut self) {
-        self.stale.iter().for_each(|entry| self.warm(entry.mark));
-        while let Some(entry) = self.stale.pop() {
-            self.remove(entry);
-        }
-    }
-
     #[cold]
     fn resize(&mut self) {
         self.homes = self.entries * 7 / 4 / HOME_ENTRIES_MAX + 1;
@@ -189,7 +166,7 @@ impl Index {
     /// Starts to pull their places into the cache.
     pub fn warm<'a, const BYTES: usize>(&self, starts: impl Iterator<Item = &'a [u8; BYTES]>) {
         for (shard, mark) in starts.map(|start| self.place(start)) {
-            self.shards[shard].warm(mark);
+            self.shards[shard].buckets.get(self.shards[shard].home(mark)).into_iter().for_each(prefetch);
         }
     }
 
@@ -203,14 +180,6 @@ impl Index {
     pub fn remove<const BYTES: usize>(&mut self, start: &[u8; BYTES], cell: u32) {
         let (shard, mark) = self.place(start);
         self.shards[shard].remove(Entry { mark, cell });
-    }
-
-    /// As [`Self::remove`], but the cell may stay a candidate for a while. Removing many from one shard together is
-    /// quicker, since they lie in the same few pages of memory.
-    #[inline]
-    pub fn remove_later<const BYTES: usize>(&mut self, start: &[u8; BYTES], cell: u32) {
-        let (shard, mark) = self.place(start);
-        self.shards[shard].remove_later(Entry { mark, cell });
     }
 }
 

@@ -20,7 +20,11 @@ impl Queue {
     /// Puts the cell in, or takes it out if it is in.
     #[inline]
     pub fn flip(&mut self, until: Timestamp, cell: u32) {
-        *self.flipped.entry((until, cell / 64)).or_default() ^= 1 << (cell % 64);
+        let (group, bit) = ((until, cell / 64), 1 << (cell % 64));
+        match self.flipped.get_mut(&group) {
+            Some(bits) => *bits ^= bit,
+            None => _ = self.flipped.insert(group, bit),
+        }
     }
 
     fn sorted(&mut self) -> &mut BTreeMap<Group, u64> {

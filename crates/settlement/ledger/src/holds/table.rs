@@ -85,16 +85,10 @@ impl Holds {
         Found { cell, record: HoldRecord::read(self.slots.column.get(cell)).expect("the cell is in use") }
     }
 
-    /// The index may still name the cell of a forgotten record after an undo has cut it off the table.
-    #[inline(always)]
-    fn bytes(&self, cell: u32) -> Option<&[u8; HOLD_CELL_BYTES]> {
-        (cell < self.slots.fill.cells).then(|| self.slots.column.get(cell))
-    }
-
     #[inline(always)]
     pub fn find(&self, id: &Digest) -> Option<Found> {
         for cell in self.derived.index.candidates(&id.0) {
-            if self.bytes(cell).is_some_and(|bytes| *id_in(bytes) == id.0) {
+            if *id_in(self.slots.column.get(cell)) == id.0 {
                 return Some(self.at(cell));
             }
         }
@@ -117,7 +111,7 @@ impl Holds {
     }
 
     fn warm_cells(&self, numbers: impl Iterator<Item = u32>) {
-        numbers.filter_map(|number| self.bytes(number)).for_each(prefetch);
+        numbers.for_each(|number| prefetch(self.slots.column.get(number)));
     }
 
     pub fn occupancy(&self) -> &Occupancy {
@@ -166,9 +160,10 @@ impl Holds {
         let cells = self.derived.ended.take_before(time, count);
         for cells in cells.chunks(TOGETHER) {
             self.warm_cells(cells.iter().copied());
+            self.derived.index.warm(cells.iter().map(|cell| id_in(self.slots.column.get(*cell))));
             for &cell in cells {
                 let record = self.at(cell).record;
-                self.derived.index.remove_later(&record.id.0, cell);
+                self.derived.index.remove(&record.id.0, cell);
 self.derived.occupancy.change(record.room, -1);
                 self.slots.remove(cell);
                 note(&record);
