@@ -12,9 +12,21 @@ const DUE: u16 = 4;
 
 pub type HoldId = Digest;
 
+/// Stands for all of a submission's lines.
+const ANY_LINE: u32 = u32::MAX;
+/// One payer's holds in one submission share so many bytes at the start of their ids. So a ledger can keep them close together.
+pub const HOLD_KIN_BYTES: usize = 16;
+
 /// The id of the hold that line number `line` of a submission places, counted from 0.
 pub fn hold_id(generation: GenerationMark, payer: AccountId, submission: SubmissionId, line: u32) -> HoldId {
-    HOLD.hash(&padded_hold(generation, payer, submission, line))
+    let [kin, own] =
+        [ANY_LINE, line].map(|line| HOLD.hash(&padded_hold(generation, payer, submission, line)).0);
+    joined(&kin, own)
+}
+
+fn joined(kin: &[u8; 32], mut own: [u8; 32]) -> HoldId {
+    own[..HOLD_KIN_BYTES].copy_from_slice(&kin[..HOLD_KIN_BYTES]);
+    Digest(own)
 }
 
 /// Inputs of exactly one BLAKE3 block can be hashed many at once.
@@ -51,18 +63,27 @@ impl Content {
     pub fn record_ids_of<'a>(contents: impl IntoIterator<Item = &'a Self>) -> Vec<Option<Digest>> {
         let (mut ids, mut placed) = (Vec::new(), Vec::new());
         for content in contents {
-            let (start, generation) = (ids.len(), content.terms.generation);
+            let (start, generation, mut payer) = (ids.len(), content.terms.generation, None);
             ids.resize(start + content.lines().count(), None);
             let Action::Lines(lines) = &content.action else { continue };
             for (number, Line { transfer, detail }) in lines.iter().enumerate() {
                 if let Some(id) = detail.operation.record_id() {
                     ids[start + number] = Some(id);
                 } else if let (Operation::Hold { .. }, Some(generation)) = (&detail.operation, generation) {
-                    placed.push((start + number, padded_hold(generation, transfer.from, content.id, number as u32)));
+                    let padded = |line| padded_hold(generation, transfer.from, content.id, line);
+                    if payer.replace(transfer.from) != Some(transfer.from) {
+                        placed.push((None, padded(ANY_LINE)));
+                    }
+                    placed.push((Some(start + number), padded(number as u32)));
                 }
             }
         }
-        hash_each(&HOLD, placed.len(), |i| &placed[i].1, |i, id| ids[placed[i].0] = Some(Digest(id)));
+        let mut kin = [0; 32];
+        let note = |i: usize, hash| match placed[i].0 {
+            Some(place) => ids[place] = Some(joined(&kin, hash)),
+            None => kin = hash,
+        };
+        hash_each(&HOLD, placed.len(), |i| &placed[i].1, note);
         ids
     }
 }

@@ -8,6 +8,7 @@ use std::num::NonZero;
 
 use foldhash::quality::RandomState;
 use switchyard_crypto::prefetch;
+use switchyard_types::HOLD_KIN_BYTES;
 
 /// Each grows and shrinks alone, so one resizing covers about a thousandth of an index.
 const SHARDS: usize = 1024;
@@ -78,13 +79,16 @@ impl Shard {
     fn marked(&self, mark: u32) -> impl Iterator<Item = (usize, usize)> {
         let mut at = self.home(mark);
         let mut bits = self.buckets.get(at).map_or(0, |home| home.marked(mark));
-        std::iter::from_fn(#[inline(always)] move || {
-            while bits == 0 && self.buckets.get(at)?.passed > 0 {
-                at += 1;
-                bits = self.buckets[at].marked(mark);
-            }
-            Some((at, take_lowest(&mut bits)?))
-        })
+        std::iter::from_fn(
+            #[inline(always)]
+            move || {
+                while bits == 0 && self.buckets.get(at)?.passed > 0 {
+                    at += 1;
+                    bits = self.buckets[at].marked(mark);
+                }
+                Some((at, take_lowest(&mut bits)?))
+            },
+        )
     }
 
     #[inline]
@@ -151,8 +155,11 @@ impl Index {
         let word = |at: usize| {
             u64::from_le_bytes(*start[at.min(BYTES - 8)..].first_chunk().expect("eight bytes follow"))
         };
-        let hash = self.hasher.hash_one((word(0), word(8), word(16), word(24)));
-        (shard_of(hash), (hash as u32).max(1))
+        // The holds of one list fall into one shard, and so into few pages of memory.
+        const { assert!(HOLD_KIN_BYTES == 2 * size_of::<u64>()) };
+        let kin = self.hasher.hash_one((word(0), word(8)));
+        let hash = if BYTES > HOLD_KIN_BYTES { self.hasher.hash_one((kin, word(16), word(24))) } else { kin };
+        (shard_of(kin), (hash as u32).max(1))
     }
 
     /// The cells that may start with these bytes. Nearly always that is the right one or none.

@@ -164,7 +164,7 @@ impl Holds {
             for &cell in cells {
                 let record = self.at(cell).record;
                 self.derived.index.remove(&record.id.0, cell);
-self.derived.occupancy.change(record.room, -1);
+                self.derived.occupancy.change(record.room, -1);
                 self.slots.remove(cell);
                 note(&record);
             }
