@@ -82,7 +82,11 @@ impl Keys {
         let mut cell = self.get(number);
         change(&mut cell);
         self.derived.note(number, self.slots.column.get(number), &cell.bytes());
-        if is_kept(&cell) { self.slots.column.set(number, cell.bytes()) } else { self.slots.remove(number) }
+        if is_kept(&cell) {
+            self.slots.column.set(number, cell.bytes())
+        } else {
+            _ = self.slots.remove(number)
+        }
     }
 
     pub fn undo(&mut self, undo: &Undo<KEY_CELL_BYTES>, fill: Fill) {

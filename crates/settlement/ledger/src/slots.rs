@@ -45,11 +45,17 @@ impl<const CELL: usize, const LEAF: usize> Slots<CELL, LEAF> {
         number
     }
 
-    pub fn remove(&mut self, number: u32) {
+    /// Returns the free cell, whose zeros the caller may use.
+    pub fn remove(&mut self, number: u32) -> &mut [u8; CELL] {
         let cell = self.column.change(number);
         *cell = [0; CELL];
         cell[CELL - size_of::<u32>()..].copy_from_slice(&self.fill.free.to_le_bytes());
         self.fill.free = number + 1;
+        cell
+    }
+
+    pub fn written_since(&self, mark: Mark) -> impl Iterator<Item = u32> {
+        self.column.written_after(mark.writes)
     }
 
     pub fn mark(&self) -> Mark {

@@ -136,7 +136,7 @@ impl State {
             || (balances.close_block(), reserves.column.close_block(), keys.slots.column.close_block()),
             || join(is_long(holders.writes()), || holds.close_block(), || holders.close_block()),
         );
-        let departures = Departures::of(&self.holds, &holds);
+        let departures = self.holds.take_departures();
         BlockUndo { balances, holders, reserves, keys, holds, departures, name_counts: Undo::default() }
     }
 

@@ -137,6 +137,10 @@ impl<const CELL: usize, const LEAF: usize> Column<CELL, LEAF> {
         self.written.len()
     }
 
+    pub fn written_after(&self, writes: usize) -> impl Iterator<Item = u32> {
+        self.written[writes..].iter().map(|(number, _)| *number)
+    }
+
     /// Takes back all but the first so many `writes`, after which there were so many `cells`. It tells `note` the
     /// number of each cell that it changes, its bytes, and those that it gets back.
     pub fn go_back(

@@ -2,13 +2,11 @@
 
 use switchyard_types::Digest;
 
-use super::table::id_in;
-use super::{HOLD_CELL_BYTES, Holds};
-use crate::column::{Undo, sorted_by_key};
+use crate::column::sorted_by_key;
 
-/// The mark of each one's id, and its cell, in ascending order.
+/// The mark of each one's id, and its cell.
 #[derive(Default)]
-pub struct Departures(Box<[(u32, u32)]>);
+pub struct Departures(Vec<(u32, u32)>);
 
 /// The holds of a list differ at the end of their ids, and the shares of a deal at the start.
 fn mark_of(id: &[u8; 32]) -> u32 {
@@ -17,15 +15,17 @@ fn mark_of(id: &[u8; 32]) -> u32 {
 }
 
 impl Departures {
-    /// For the block that has just closed with this `undo`.
-    pub fn of(holds: &Holds, undo: &Undo<HOLD_CELL_BYTES>) -> Self {
-        let ids = undo.cells.iter().map(|(cell, old)| (id_in(old), *cell));
-        let gone =
-            ids.filter(|&(id, cell)| *id != Digest::ZERO.0 && id != id_in(holds.slots.column.get(cell)));
-        Self(sorted_by_key(gone.map(|(id, cell)| (mark_of(id), cell)).collect()).into())
+    #[inline]
+    pub fn push(&mut self, id: &Digest, cell: u32) {
+        self.0.push((mark_of(&id.0), cell));
     }
 
-    /// The cells that the record with this `id` may have left.
+    pub fn sorted(mut self) -> Self {
+        self.0.shrink_to_fit();
+        Self(sorted_by_key(self.0))
+    }
+
+    /// The cells that the record with this `id` may have left. They must be [sorted](Self::sorted).
     pub fn cells(&self, id: &Digest) -> impl Iterator<Item = u32> {
         let mark = mark_of(&id.0);
         let from = &self.0[self.0.partition_point(|(other, _)| *other < mark)..];

@@ -60,10 +60,15 @@ impl Queue {
     }
 
     pub fn before(&mut self, time: Timestamp) -> impl Iterator<Item = u32> {
-        self.sorted().range(..(time, 0)).flat_map(|(&(_, group), &bits)| {
-            let fewer =
-                std::iter::successors(Some(bits), |bits| Some(bits & (bits - 1)).filter(|rest| *rest != 0));
-            fewer.map(move |bits| group * 64 + bits.trailing_zeros())
-        })
+        self.sorted().range(..(time, 0)).flat_map(|(&(_, group), &bits)| cells_of(group, bits))
     }
+}
+
+#[inline]
+pub fn cells_of(group: u32, mut bits: u64) -> impl Iterator<Item = u32> {
+    std::iter::from_fn(move || {
+        let lowest = std::num::NonZero::new(bits)?.trailing_zeros();
+        bits &= bits - 1;
+        Some(group * 64 + lowest)
+    })
 }

@@ -1,9 +1,16 @@
 //! The records of holds and deals, found by id or by deadline.
+//!
+//! Neighbours that are forgotten together cost one write. Only the last one's cell joins the list of free cells, and it
+//! names the others as its *spares*. Each of those keeps its bytes, which tell truly how its record ended, until it is used again.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
 
 use switchyard_crypto::prefetch;
 use switchyard_types::*;
 
-use super::queue::Queue;
+use super::Departures;
+use super::queue::{Queue, cells_of};
 use super::room::Occupancy;
 use crate::column::Undo;
 use crate::index::{Index, WARMED_MAX};
@@ -11,7 +18,10 @@ use crate::pages::Page;
 use crate::slots::{Fill, Mark, Slots};
 
 pub const HOLD_CELL_BYTES: usize = Table::Holds.cell_bytes();
+/// So many records are pulled into the cache at once. With more, the processor forgets where their pages lie before it uses them.
 const TOGETHER: usize = 24;
+/// Where a free cell has a bit for each spare in its group. An id of zeros comes before.
+const SPARES: Range<usize> = 32..40;
 
 /// What follows from the cells.
 #[derive(Default)]
@@ -53,8 +63,13 @@ impl Derived {
     }
 }
 
-pub fn id_in(cell: &[u8; HOLD_CELL_BYTES]) -> &[u8; 32] {
+fn id_in(cell: &[u8; HOLD_CELL_BYTES]) -> &[u8; 32] {
     cell.first_chunk().expect("a record starts with its id")
+}
+
+fn spares_in(cell: &[u8; HOLD_CELL_BYTES]) -> u64 {
+    let bits = u64::from_le_bytes(cell[SPARES].try_into().expect("they are eight bytes"));
+    if *id_in(cell) == Digest::ZERO.0 { bits } else { 0 }
 }
 
 /// A record, and the number of its cell.
@@ -67,6 +82,8 @@ pub struct Found {
 pub struct Holds {
     pub slots: Slots<HOLD_CELL_BYTES, { Table::Holds.leaf_bytes() }>,
     derived: Derived,
+    /// Those of the open block.
+    departures: Departures,
 }
 
 impl Holds {
@@ -77,7 +94,19 @@ impl Holds {
             derived.index.warm(cells.clone().map(|cell| id_in(slots.column.get(cell))));
             cells.for_each(|cell| derived.note(cell, &[0; HOLD_CELL_BYTES], slots.column.get(cell)));
         }
-        Self { slots, derived }
+        let mut holds = Self { slots, derived, departures: Departures::default() };
+        holds.for_spares_of(0..fill.cells, Derived::remove);
+        holds
+    }
+
+    fn for_spares_of(&mut self, cells: impl Iterator<Item = u32>, apply: fn(&mut Derived, u32, &HoldRecord)) {
+        let end = self.slots.fill.cells;
+        for cell in cells.filter(|cell| *cell < end) {
+            for spare in cells_of(cell / 64, spares_in(self.slots.column.get(cell))) {
+                let record = self.at(spare).record;
+                apply(&mut self.derived, spare, &record);
+            }
+        }
     }
 
     #[inline(always)]
@@ -120,9 +149,19 @@ impl Holds {
 
     #[inline]
     pub fn insert(&mut self, record: HoldRecord) -> Found {
-        let cell = self.slots.insert(record.bytes());
+        let spare = self.take_spare().inspect(|cell| record.write(self.slots.column.change(*cell)));
+        let cell = spare.unwrap_or_else(|| self.slots.insert(record.bytes()));
         self.derived.add(cell, &record);
         Found { cell, record }
+    }
+
+    #[inline]
+    fn take_spare(&mut self) -> Option<u32> {
+        let free = self.slots.fill.free.checked_sub(1)?;
+        let spares = spares_in(self.slots.column.get(free));
+        let spare = cells_of(free / 64, spares).next()?;
+        self.slots.column.change(free)[SPARES].copy_from_slice(&(spares & (spares - 1)).to_le_bytes());
+        Some(spare)
     }
 
     /// The `new` record has the id and the room of the old one.
@@ -135,6 +174,7 @@ impl Holds {
 
     pub fn remove(&mut self, Found { cell, record }: &Found) {
         self.derived.remove(*cell, record);
+        self.departures.push(&record.id, *cell);
         self.slots.remove(*cell);
     }
 
@@ -165,10 +205,19 @@ impl Holds {
                 let record = self.at(cell).record;
                 self.derived.index.remove(&record.id.0, cell);
                 self.derived.occupancy.change(record.room, -1);
-                self.slots.remove(cell);
+                self.departures.push(&record.id, cell);
                 note(&record);
             }
         }
+        for neighbours in cells.chunk_by(|one, next| one / 64 == next / 64) {
+            let (&last, spares) = neighbours.split_last().expect("no chunk is empty");
+            let bits = spares.iter().fold(0_u64, |bits, cell| bits | 1 << (cell % 64));
+            self.slots.remove(last)[SPARES].copy_from_slice(&bits.to_le_bytes());
+        }
+    }
+
+    pub fn take_departures(&mut self) -> Departures {
+        std::mem::take(&mut self.departures).sorted()
     }
 
     pub fn mark(&self) -> Mark {
@@ -176,10 +225,29 @@ impl Holds {
     }
 
     pub fn go_back(&mut self, mark: Mark) {
-        self.slots.go_back(mark, |cell, old, new| self.derived.note(cell, old, new));
+        let cells = BTreeSet::from_iter(self.slots.written_since(mark));
+        self.with_spares_in_use(cells.iter().copied(), |Self { slots, derived, .. }| {
+            slots.go_back(mark, |cell, old, new| derived.note(cell, old, new));
+        });
     }
 
     pub fn undo(&mut self, undo: &Undo<HOLD_CELL_BYTES>, fill: Fill) {
-        self.slots.undo(undo, fill, |cell, old, new| self.derived.note(cell, old, new));
+        self.with_spares_in_use(
+            undo.cells.iter().map(|(cell, _)| *cell),
+            |Self { slots, derived, .. }| {
+                slots.undo(undo, fill, |cell, old, new| derived.note(cell, old, new));
+            },
+        );
+    }
+
+    /// A spare cannot be told from a record by its own bytes. So it counts as one during a `change` of these `cells`.
+    fn with_spares_in_use(
+        &mut self,
+        cells: impl Iterator<Item = u32> + Clone,
+        change: impl FnOnce(&mut Self),
+    ) {
+        self.for_spares_of(cells.clone(), Derived::add);
+        change(self);
+        self.for_spares_of(cells, Derived::remove);
     }
 }
