@@ -243,6 +243,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Account numbers were given out twice](bugs/account-numbers-given-out-twice.md). *Superseded in part by [Recoveries without dates](decisions/recoveries-without-dates.md).*
 - [An accepted loss brought leaked keys back, unsaid](bugs/an-accepted-loss-revived-keys.md)
 - [An adapter denied what it could not know](bugs/an-adapter-s-false-no.md)
+- [An adapter's lost messages](bugs/an-adapter-s-lost-messages.md)
 - [An adapter's torn backup paid twice](bugs/an-adapter-s-torn-backup.md)
 - [An audit called a sound chain not valid, beside a stale validator](bugs/an-audit-beside-a-stale-validator.md)
 - [An honest draft after a start within the process](bugs/an-honest-draft-after-a-start-within-the-process.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
@@ -260,6 +261,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Downloads that never ended](bugs/downloads-that-never-ended.md)
 - [Followers stayed with a liar](bugs/followers-that-stayed-with-a-liar.md)
 - [Forks kept a laggard in the raft epoch](bugs/forks-filled-a-raft-laggard.md)
+- [Four bugs of long service](bugs/four-bugs-of-long-service.md)
 - [Further payers of earlier releases](bugs/further-payers-of-earlier-releases.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [Gaps that were never filled](bugs/gaps-that-were-never-filled.md)
 - [Held history was called pruned](bugs/held-history-was-called-pruned.md)
