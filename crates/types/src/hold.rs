@@ -294,3 +294,22 @@ impl Header {
         self.due().is_some_and(|due| due < time.max(self.time))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cell_is_read_as_the_derived_decoder_reads_it() {
+        let mut kinds = std::collections::HashSet::new();
+        for seed in 0..20_000_u32 {
+            // The flags and the tags follow the first 48 bytes, and only small ones are valid.
+            let mut cell = [0_u8, 1, 2].map(|part| HOLD.hash_value(&(seed, part)).0).concat();
+            cell[48..].iter_mut().for_each(|byte| *byte %= if *byte < 160 { 2 } else { 5 });
+            let record = HoldRecord::read(&cell);
+            assert_eq!(record, HoldRecord::deserialize(&mut &cell[..]).ok());
+            kinds.extend(record.map(|record| std::mem::discriminant(&record.kind)));
+        }
+        assert_eq!(kinds.len(), 3);
+    }
+}

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use foldhash::fast::RandomState;
 use switchyard_types::Timestamp;
+use switchyard_types::limits::BLOCK_TRANSFERS_MAX;
 
 /// The holds of one submission mostly have one deadline and neighbouring cells, so 64 cells share an entry as its bits.
 type Group = (Timestamp, u32);
@@ -28,13 +29,15 @@ impl Queue {
     }
 
     fn sorted(&mut self) -> &mut BTreeMap<Group, u64> {
-        for (group, flipped) in self.flipped.drain() {
+        // `drain` would clear the whole table even if it were empty.
+        for (group, flipped) in self.flipped.extract_if(|_, _| true) {
             match self.sorted.entry(group) {
                 Entry::Occupied(bits) if *bits.get() == flipped => _ = bits.remove(),
                 bits if flipped != 0 => *bits.or_default() ^= flipped,
                 _ => {}
             }
         }
+        self.flipped.shrink_to(BLOCK_TRANSFERS_MAX);
         &mut self.sorted
     }
 
@@ -47,11 +50,11 @@ impl Queue {
         let (sorted, mut cells) = (self.sorted(), Vec::new());
         while let Some(mut first) = sorted.first_entry().filter(|first| first.key().0 < time) {
             let (group, bits) = (first.key().1, first.get_mut());
-            while *bits != 0 {
+            for cell in cells_of(group, *bits) {
                 if cells.len() == count {
                     return cells;
                 }
-                cells.push(group * 64 + bits.trailing_zeros());
+                cells.push(cell);
                 *bits &= *bits - 1;
             }
             first.remove();

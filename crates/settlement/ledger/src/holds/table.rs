@@ -251,3 +251,71 @@ impl Holds {
         self.for_spares_of(cells, Derived::remove);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::seq::IndexedRandom;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+    use crate::column::Column;
+
+    /// What the index finds of these `ids`, and what the queue of ended records holds.
+    fn contents(holds: &mut Holds, ids: &[Digest]) -> Vec<(u32, HoldRecord)> {
+        let found =
+            Vec::from_iter(ids.iter().filter_map(|id| holds.find(id)).map(|its| (its.cell, its.record)));
+        let ended = found.iter().filter(|(_, record)| record.ended.is_some()).map(|(cell, _)| *cell);
+        assert_eq!(BTreeSet::from_iter(holds.derived.ended.before(Timestamp(u64::MAX))), ended.collect());
+        found
+    }
+
+    fn restored(holds: &Holds) -> Holds {
+        type Cells = Column<HOLD_CELL_BYTES, { Table::Holds.leaf_bytes() }>;
+        let Slots { column, fill } = &holds.slots;
+        let page = |position| Cells::page_of(column.page_before(position, std::iter::empty()));
+        Holds::new(*fill, (0..Cells::pages_for(fill.cells)).map(page).collect())
+    }
+
+    #[test]
+    fn spares_are_used_again_and_stay_forgotten_through_undos_and_snapshots() {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let (mut holds, mut ids, mut most) = (Holds::new(Fill::default(), Vec::new()), Vec::new(), 0);
+        let record = |id, now| HoldRecord {
+            id: Digest(id),
+            until: Timestamp(now + 3),
+            placed: Height(now),
+            ended: Some(Height(now)),
+            room: HoldRoom { member: ValidatorId(0), is_long: false, is_pooled: true, key: None },
+            is_named: false,
+            kind: HoldKind::Deal { parties: 2, joined: 1, state: DealState::Cancelled },
+        };
+        for now in 0..120 {
+            let (before, fill) = (contents(&mut holds, &ids), holds.slots.fill);
+            let mut expected = before.clone();
+            let count = random.random_range(0..120);
+            holds.take_ended(Timestamp(now), count, |gone| expected.retain(|(_, its)| its != gone));
+            for fails in [true, false, true] {
+                let (mark, kept) = (holds.mark(), expected.len());
+                for _ in 0..*[0, 1, 5, 70].choose(&mut random).unwrap() {
+                    let Found { cell, record } = holds.insert(record(random.random(), now));
+                    ids.push(record.id);
+                    expected.push((cell, record));
+                }
+                if fails {
+                    holds.go_back(mark);
+                    expected.truncate(kept);
+                }
+            }
+            let undo = holds.slots.column.close_block();
+            assert_eq!(contents(&mut holds, &ids), expected);
+            if random.random_bool(0.3) {
+                holds.undo(&undo, fill);
+                expected = before;
+            }
+            assert_eq!(contents(&mut holds, &ids), expected);
+            assert_eq!(contents(&mut restored(&holds), &ids), expected);
+            most = most.max(expected.len());
+            assert_eq!(holds.slots.fill.cells as usize, most);
+        }
+    }
+}

@@ -125,7 +125,7 @@ fn the_state_root_and_the_pieces_keep_their_format() {
     let (chain, pieces) = busy_chain();
     assert_eq!(
         chain.ledger.certified().state_root.to_string(),
-        "a65418eff718b2b06439c47a9da76d18a11d6a7c6da2c0bbaf270c2c1e71db4c"
+        "d2b5a4e2d533de7115bd7c199e95b48953f14dd77a93b873e047c1580d8a826c"
     );
     assert_eq!(
         blake3::hash(&pieces.concat()).to_string(),
