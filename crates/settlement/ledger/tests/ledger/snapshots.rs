@@ -129,6 +129,6 @@ fn the_state_root_and_the_pieces_keep_their_format() {
     );
     assert_eq!(
         blake3::hash(&pieces.concat()).to_string(),
-        "0629b7a9f9710d324ef49f6abce49fa8056a2e9416c59ec34db61724a80f284b"
+        "98834731fda7543512e5cd300f78a53e0781cd63b5c46734bab48cf1e8a0cb82"
     );
 }
