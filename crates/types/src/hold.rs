@@ -14,8 +14,6 @@ pub type HoldId = Digest;
 
 /// Stands for all of a submission's lines.
 const ANY_LINE: u32 = u32::MAX;
-/// One payer's holds in one submission share so many bytes at the start of their ids. So a ledger can keep them close together.
-pub const HOLD_KIN_BYTES: usize = 16;
 
 /// The id of the hold that line number `line` of a submission places, counted from 0.
 pub fn hold_id(generation: GenerationMark, payer: AccountId, submission: SubmissionId, line: u32) -> HoldId {
@@ -24,8 +22,9 @@ pub fn hold_id(generation: GenerationMark, payer: AccountId, submission: Submiss
     joined(&kin, own)
 }
 
+/// One payer's holds in one submission share the second half of their ids, so that a ledger can keep them close together.
 fn joined(kin: &[u8; 32], mut own: [u8; 32]) -> HoldId {
-    own[..HOLD_KIN_BYTES].copy_from_slice(&kin[..HOLD_KIN_BYTES]);
+    own[16..].copy_from_slice(&kin[16..]);
     Digest(own)
 }
 
@@ -298,6 +297,16 @@ impl Header {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_releases_of_one_lists_holds_have_different_ids() {
+        let (payer, generation) = (AccountId(0), Generation(Digest::ZERO));
+        let [first, second] = [0, 1].map(|line| {
+            let hold = hold_id(generation.mark(), payer, SubmissionId::new(Timestamp(0), &[0; 10]), line);
+            Release { payer, payee: payer, amount: 1, hold }.submission(Timestamp(0), generation).content.id
+        });
+        assert_ne!(first, second);
+    }
 
     #[test]
     fn a_cell_is_read_as_the_derived_decoder_reads_it() {

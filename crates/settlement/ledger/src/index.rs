@@ -8,7 +8,6 @@ use std::num::NonZero;
 
 use foldhash::quality::RandomState;
 use switchyard_crypto::prefetch;
-use switchyard_types::HOLD_KIN_BYTES;
 
 /// Each grows and shrinks alone, so one resizing covers about a thousandth of an index.
 const SHARDS: usize = 1024;
@@ -155,11 +154,10 @@ impl Index {
         let word = |at: usize| {
             u64::from_le_bytes(*start[at.min(BYTES - 8)..].first_chunk().expect("eight bytes follow"))
         };
-        // The holds of one list fall into one shard, and so into few pages of memory.
-        const { assert!(HOLD_KIN_BYTES == 2 * size_of::<u64>()) };
-        let kin = self.hasher.hash_one((word(0), word(8)));
-        let hash = if BYTES > HOLD_KIN_BYTES { self.hasher.hash_one((kin, word(16), word(24))) } else { kin };
-        (shard_of(kin), (hash as u32).max(1))
+        // The ids of one list's holds end alike. So they fall into one shard, and into few pages of memory.
+        let end = self.hasher.hash_one((word(BYTES.saturating_sub(16)), word(BYTES)));
+        let all = if BYTES > 16 { self.hasher.hash_one((end, word(0), word(8))) } else { end };
+        (shard_of(end), (all as u32).max(1))
     }
 
     /// The cells that may start with these bytes. Nearly always that is the right one or none.

@@ -217,7 +217,7 @@ impl Holds {
     }
 
     pub fn take_departures(&mut self) -> Departures {
-        std::mem::take(&mut self.departures).sorted()
+        std::mem::take(&mut self.departures)
     }
 
     pub fn mark(&self) -> Mark {

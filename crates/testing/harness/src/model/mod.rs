@@ -280,7 +280,10 @@ fn record_id(content: &Content, line: &Line, number: usize) -> Digest {
     match &line.detail.operation {
         Operation::Hold { .. } => {
             let generation = content.terms.generation.map_or([0; 8], |mark| mark.0);
-            hash_padded("hold", &(generation, line.transfer.from, content.id, number as u32))
+            let [mut own, kin] = [number as u32, u32::MAX]
+                .map(|number| hash_padded("hold", &(generation, line.transfer.from, content.id, number)));
+            own.0[16..].copy_from_slice(&kin.0[16..]);
+            own
         }
         Operation::Accept { hold, .. } | Operation::Reject { hold, .. } | Operation::Release { hold } => {
             *hold
