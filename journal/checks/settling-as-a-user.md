@@ -1,6 +1,6 @@
 # Settling, tried as a user
 
-**Result.** No answer was wrong. The one target that settling misses is [the cost of accepts in lists](../measurements/what-an-accept-costs.md).
+**Result.** No answer was wrong. The one target that settling missed then was [the cost of accepts in lists](../measurements/what-an-accept-costs.md).
 
 Every command of [the guide](../../docs/guides/settling.md) ran on four validators of a42f231a, as processes, with euros and dollars. No validator failed in this check.
 

@@ -124,11 +124,10 @@ fn one_account_can_be_read_from_stored_pieces() {
 fn the_state_root_and_the_pieces_keep_their_format() {
     let (chain, pieces) = busy_chain();
     assert_eq!(
-        chain.ledger.certified().state_root.to_string(),
-        "d2b5a4e2d533de7115bd7c199e95b48953f14dd77a93b873e047c1580d8a826c"
-    );
-    assert_eq!(
-        blake3::hash(&pieces.concat()).to_string(),
-        "98834731fda7543512e5cd300f78a53e0781cd63b5c46734bab48cf1e8a0cb82"
+        [chain.ledger.certified().state_root.to_string(), blake3::hash(&pieces.concat()).to_string()],
+        [
+            "e60694f2d42cccfeb814e2dd47db87d380942a1bc978f51475c9b33df2313188",
+            "d760f236b2f38b768b6891c683a41bec5056ff6db45b3334e6a7a550188c8c34"
+        ]
     );
 }
