@@ -1,7 +1,8 @@
 """Measures a busy member at a tenth of the night's load, behind a line of 40 Mbit/s.
 
 It prints figures and judges nothing. HARM is calm, flood, stop (its validator, for 4 s),
-stutter (the same, 300 ms at a time), stall (all, for 1.3 s) or restart (its validator and two more).
+stutter (the same, 300 ms at a time), stall (all, for 1.3 s)
+or loss (its validator and two more die, and a fourth stops for 2 s).
 """
 
 import json
@@ -16,6 +17,7 @@ from lines import CLIENTS, run
 from net import BINARY, Net
 
 HARM, LINE = os.environ.get("HARM", "calm"), os.environ.get("LINE", "40mbit")
+RATE, MTU = os.environ.get("RATE", "10000"), os.environ.get("MTU", "9000")
 VALIDATORS, MEMBER, WARM_UP, SECONDS, HARM_AT, HARM_SECONDS = 10, 3, 3, 12, 4, 4
 
 
@@ -37,7 +39,7 @@ def lay_line():
     run("ip", "link", "add", "port", "type", "veth", "peer", "name", "line", "netns", "member")
     for side, device, host in ((), "port", 1), (("-n", "member"), "line", 2):
         run("ip", *side, "addr", "add", f"10.79.0.{host}/24", "dev", device)
-        run("ip", *side, "link", "set", device, "mtu", 9000, "gso_max_segs", 1, "up")
+        run("ip", *side, "link", "set", device, "mtu", MTU, "gso_max_segs", 1, "up")
         queue = ("root", "tbf", "rate", LINE, "burst", "64k", "latency", "2s")
         run("tc", *side, "qdisc", "add", "dev", device, *queue)
     run("ip", "-n", "member", "route", "add", "default", "via", "10.79.0.1")
@@ -60,7 +62,7 @@ def watch_line(samples):
 net, nodes = start_network()
 lay_line()
 start = int(time.time()) + 5
-load = f"--night --rate 10000 --busy-members {MEMBER},{MEMBER + 1} --members {MEMBER} --seed 1"
+load = f"--night --rate {RATE} --busy-members {MEMBER},{MEMBER + 1} --members {MEMBER} --seed 1"
 times = f"--start-at {start}000 --warm-up {WARM_UP} --seconds {SECONDS}"
 flood = f"--read-flood 200000 --surge-seconds {HARM_SECONDS}" if HARM == "flood" else ""
 bench = f"ip netns exec member {BINARY} bench --net {net.dir} {load} {times} {flood} --tails {net.tmp}/tails"
@@ -71,12 +73,11 @@ threading.Thread(target=watch_line, args=[samples], daemon=True).start()
 time.sleep(start + WARM_UP + HARM_AT - time.time())
 for seconds in {"stop": [HARM_SECONDS], "stutter": [0.3] * 10, "stall": [1.3]}.get(HARM, []):
     pause(nodes if HARM == "stall" else [nodes[MEMBER]], seconds)
-if HARM == "restart":
+if HARM == "loss":
     for node in nodes[MEMBER : MEMBER + 3]:
         node.kill()
         node.wait()
-    time.sleep(HARM_SECONDS)
-    net.restart(range(MEMBER, MEMBER + 3))
+    pause(nodes[:1], 2)
 running.wait()
 print((net.tmp / "tails").read_text(), flush=True)
 print("line, kB sent:", *((new["bytes"] - old["bytes"]) // 1000 for old, new in pairwise(samples)))
