@@ -12,9 +12,20 @@ const DUE: u16 = 4;
 
 pub type HoldId = Digest;
 
+/// Stands for all of a submission's lines.
+const ANY_LINE: u32 = u32::MAX;
+
 /// The id of the hold that line number `line` of a submission places, counted from 0.
 pub fn hold_id(generation: GenerationMark, payer: AccountId, submission: SubmissionId, line: u32) -> HoldId {
-    HOLD.hash(&padded_hold(generation, payer, submission, line))
+    let [kin, own] =
+        [ANY_LINE, line].map(|line| HOLD.hash(&padded_hold(generation, payer, submission, line)).0);
+    joined(&kin, own)
+}
+
+/// One payer's holds in one submission share the second half of their ids, so that a ledger can keep them close together.
+fn joined(kin: &[u8; 32], mut own: [u8; 32]) -> HoldId {
+    own[16..].copy_from_slice(&kin[16..]);
+    Digest(own)
 }
 
 /// Inputs of exactly one BLAKE3 block can be hashed many at once.
@@ -31,6 +42,7 @@ fn padded_hold(
 
 impl Operation {
     /// The id of the hold or the deal that it names. That of a new hold follows from where its line stands.
+    #[inline(always)]
     pub fn record_id(&self) -> Option<Digest> {
         match self {
             Self::Accept { hold, .. } | Self::Reject { hold, .. } | Self::Release { hold } => Some(*hold),
@@ -50,20 +62,27 @@ impl Content {
     pub fn record_ids_of<'a>(contents: impl IntoIterator<Item = &'a Self>) -> Vec<Option<Digest>> {
         let (mut ids, mut placed) = (Vec::new(), Vec::new());
         for content in contents {
-            ids.reserve(content.weight());
-            content.lines().enumerate().for_each(|(number, line)| {
-                if let (Operation::Hold { .. }, Some(generation)) =
-                    (&line.detail.operation, content.terms.generation)
-                {
-                    placed.push((
-                        ids.len(),
-                        padded_hold(generation, line.transfer.from, content.id, number as u32),
-                    ));
+            let (start, generation, mut payer) = (ids.len(), content.terms.generation, None);
+            ids.resize(start + content.lines().count(), None);
+            let Action::Lines(lines) = &content.action else { continue };
+            for (number, Line { transfer, detail }) in lines.iter().enumerate() {
+                if let Some(id) = detail.operation.record_id() {
+                    ids[start + number] = Some(id);
+                } else if let (Operation::Hold { .. }, Some(generation)) = (&detail.operation, generation) {
+                    let padded = |line| padded_hold(generation, transfer.from, content.id, line);
+                    if payer.replace(transfer.from) != Some(transfer.from) {
+                        placed.push((None, padded(ANY_LINE)));
+                    }
+                    placed.push((Some(start + number), padded(number as u32)));
                 }
-                ids.push(line.detail.operation.record_id());
-            });
+            }
         }
-        hash_each(&HOLD, placed.len(), |i| &placed[i].1, |i, id| ids[placed[i].0] = Some(Digest(id)));
+        let mut kin = [0; 32];
+        let note = |i: usize, hash| match placed[i].0 {
+            Some(place) => ids[place] = Some(joined(&kin, hash)),
+            None => kin = hash,
+        };
+        hash_each(&HOLD, placed.len(), |i| &placed[i].1, note);
         ids
     }
 }
@@ -140,27 +159,76 @@ pub fn share_id(mut deal: DealId, account: AccountId) -> Digest {
 }
 
 impl HoldRecord {
-    /// None for a free cell.
-    #[inline]
+    /// None for a free cell. It reads what the derived decoder does, several times as fast, since a caller pays only for
+    /// the fields that it uses.
+    #[inline(always)]
     pub fn read(mut cell: &[u8]) -> Option<Self> {
-        if cell.starts_with(&Digest::ZERO.0) { None } else { Self::deserialize(&mut cell).ok() }
+        let cell = &mut cell;
+        let flag = |cell: &mut &[u8]| take(cell).and_then(|[byte]| (byte < 2).then_some(byte == 1));
+        let short = |cell: &mut &[u8]| take(cell).map(u16::from_le_bytes);
+        let long = |cell: &mut &[u8]| take(cell).map(u64::from_le_bytes);
+        let account = |cell: &mut &[u8]| take(cell).map(u32::from_le_bytes).map(AccountId);
+        Some(Self {
+            id: take(cell).map(Digest).filter(|id| *id != Digest::ZERO)?,
+            until: Timestamp(long(cell)?),
+            placed: Height(long(cell)?),
+            ended: if flag(cell)? { Some(Height(long(cell)?)) } else { None },
+            room: HoldRoom {
+                member: ValidatorId(short(cell)?),
+                is_long: flag(cell)?,
+                is_pooled: flag(cell)?,
+                key: if flag(cell)? { Some(take(cell)?) } else { None },
+            },
+            is_named: flag(cell)?,
+            kind: match take(cell)? {
+                [0] => HoldKind::Hold {
+                    payer: account(cell)?,
+                    payee: account(cell)?,
+                    amount: long(cell)?,
+                    state: match take(cell)? {
+                        [0] => HoldState::Open,
+                        [1] => HoldState::Accepted { amount: long(cell)? },
+                        [2] => HoldState::Rejected { reason: take(cell)? },
+                        [3] => HoldState::Expired,
+                        _ => return None,
+                    },
+                },
+                [1] => HoldKind::Deal {
+                    parties: short(cell)?,
+                    joined: short(cell)?,
+                    state: borsh::from_slice(&take::<1>(cell)?).ok()?,
+                },
+                [2] => HoldKind::Share { account: account(cell)?, amount: long(cell)? },
+                _ => return None,
+            },
+        })
     }
 
-    #[inline]
     pub fn bytes(&self) -> [u8; CELL_BYTES] {
-        let mut writer = CellWriter { cell: [0; CELL_BYTES], filled: 0 };
-        self.serialize(&mut writer).expect("writing to memory cannot fail");
-        writer.cell
+        let mut cell = [0; CELL_BYTES];
+        self.write(&mut cell);
+        cell
     }
+
+    #[inline(always)]
+    pub fn write(&self, cell: &mut [u8; CELL_BYTES]) {
+        *cell = [0; CELL_BYTES];
+        self.serialize(&mut CellWriter { cell, filled: 0 }).expect("writing to memory cannot fail");
+    }
+}
+
+#[inline(always)]
+fn take<const BYTES: usize>(cell: &mut &[u8]) -> Option<[u8; BYTES]> {
+    cell.split_off(..BYTES)?.try_into().ok()
 }
 
 /// A slice's own writer may take only a part of a field, and so calls `memcpy` for each.
-struct CellWriter {
-    cell: [u8; CELL_BYTES],
+struct CellWriter<'a> {
+    cell: &'a mut [u8; CELL_BYTES],
     filled: usize,
 }
 
-impl std::io::Write for CellWriter {
+impl std::io::Write for CellWriter<'_> {
     #[inline(always)]
     fn write_all(&mut self, field: &[u8]) -> std::io::Result<()> {
         self.cell[self.filled..][..field.len()].copy_from_slice(field);
@@ -223,5 +291,34 @@ impl Header {
     /// Whether the block that follows it has something to release, if its proposal has this `time`.
     pub fn is_due_at(&self, time: Timestamp) -> bool {
         self.due().is_some_and(|due| due < time.max(self.time))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_releases_of_one_lists_holds_have_different_ids() {
+        let (payer, generation) = (AccountId(0), Generation(Digest::ZERO));
+        let [first, second] = [0, 1].map(|line| {
+            let hold = hold_id(generation.mark(), payer, SubmissionId::new(Timestamp(0), &[0; 10]), line);
+            Release { payer, payee: payer, amount: 1, hold }.submission(Timestamp(0), generation).content.id
+        });
+        assert_ne!(first, second);
+    }
+
+    #[test]
+    fn a_cell_is_read_as_the_derived_decoder_reads_it() {
+        let mut kinds = std::collections::HashSet::new();
+        for seed in 0..20_000_u32 {
+            // The flags and the tags follow the first 48 bytes, and only small ones are valid.
+            let mut cell = [0_u8, 1, 2].map(|part| HOLD.hash_value(&(seed, part)).0).concat();
+            cell[48..].iter_mut().for_each(|byte| *byte %= if *byte < 160 { 2 } else { 5 });
+            let record = HoldRecord::read(&cell);
+            assert_eq!(record, HoldRecord::deserialize(&mut &cell[..]).ok());
+            kinds.extend(record.map(|record| std::mem::discriminant(&record.kind)));
+        }
+        assert_eq!(kinds.len(), 3);
     }
 }

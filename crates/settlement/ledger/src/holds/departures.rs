@@ -1,39 +1,38 @@
 //! The records that one block has removed. The index is that of the newest block, so a read of an older one finds them here.
 
-use switchyard_types::{Digest, HoldRecord};
+use std::sync::OnceLock;
 
-use super::{HOLD_CELL_BYTES, Holds};
-use crate::column::Undo;
+use switchyard_types::Digest;
 
-/// The start of each one's id, and its cell, in ascending order.
+use crate::column::sorted_by_key;
+
 #[derive(Default)]
-pub struct Departures(Box<[(u64, u32)]>);
+pub struct Departures {
+    /// The start of each one's id, and its cell.
+    gone: Vec<(u32, u32)>,
+    /// Only a read that the index cannot answer needs them in order.
+    sorted: OnceLock<Vec<(u32, u32)>>,
+}
 
-fn start_of(id: &Digest) -> u64 {
-    u64::from_le_bytes(*id.0.first_chunk().expect("an id is longer"))
+fn start_of(id: &Digest) -> u32 {
+    u32::from_le_bytes(*id.0.first_chunk().expect("an id is longer"))
 }
 
 impl Departures {
-    /// For the block that has just closed with this `undo`.
-    pub fn of(holds: &Holds, undo: &Undo<HOLD_CELL_BYTES>) -> Self {
-        let has_other_id = |(cell, old): &&(u32, [u8; HOLD_CELL_BYTES])| {
-            !holds.slots.column.get(*cell).starts_with(&old[..size_of::<Digest>()])
-        };
-        let changed = undo.cells.iter().filter(has_other_id);
-        let mut gone: Box<[_]> =
-            changed.filter_map(|(cell, old)| Some((start_of(&HoldRecord::read(old)?.id), *cell))).collect();
-        gone.sort_unstable();
-        Self(gone)
+    #[inline]
+    pub(super) fn push(&mut self, id: &Digest, cell: u32) {
+        self.gone.push((start_of(id), cell));
     }
 
-    /// The cells that the record with this `id` may have left.
+    /// The cells that the record with this `id` may have left. The block must have closed.
     pub fn cells(&self, id: &Digest) -> impl Iterator<Item = u32> {
-        let start = start_of(id);
-        let from = &self.0[self.0.partition_point(|(other, _)| *other < start)..];
+        let (start, sorted) = (start_of(id), self.sorted.get_or_init(|| sorted_by_key(self.gone.clone())));
+        let from = &sorted[sorted.partition_point(|(other, _)| *other < start)..];
         from.iter().map_while(move |(other, cell)| (*other == start).then_some(*cell))
     }
 
+    /// As if they had been sorted.
     pub fn bytes(&self) -> usize {
-        size_of_val(&*self.0)
+        (self.gone.capacity() + self.gone.len()) * size_of::<(u32, u32)>()
     }
 }

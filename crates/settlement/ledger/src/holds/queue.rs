@@ -1,49 +1,77 @@
 //! Cells in the order of their records' deadlines, and then of their numbers.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, HashMap};
 
+use foldhash::fast::RandomState;
 use switchyard_types::Timestamp;
+use switchyard_types::limits::BLOCK_TRANSFERS_MAX;
 
 /// The holds of one submission mostly have one deadline and neighbouring cells, so 64 cells share an entry as its bits.
+type Group = (Timestamp, u32);
+
 #[derive(Default)]
-pub struct Queue(BTreeMap<(Timestamp, u32), u64>);
+pub struct Queue {
+    sorted: BTreeMap<Group, u64>,
+    /// The bits that have changed since the queue was last read. So the tree is searched once for each group.
+    flipped: HashMap<Group, u64, RandomState>,
+}
 
 impl Queue {
-    pub fn insert(&mut self, until: Timestamp, cell: u32) {
-        *self.0.entry((until, cell / 64)).or_default() |= 1 << (cell % 64);
-    }
-
-    pub fn remove(&mut self, until: Timestamp, cell: u32) {
-        let Entry::Occupied(mut bits) = self.0.entry((until, cell / 64)) else {
-            panic!("every record is queued")
-        };
-        *bits.get_mut() &= !(1 << (cell % 64));
-        if *bits.get() == 0 {
-            bits.remove();
+    /// Puts the cell in, or takes it out if it is in.
+    #[inline]
+    pub fn flip(&mut self, until: Timestamp, cell: u32) {
+        let (group, bit) = ((until, cell / 64), 1 << (cell % 64));
+        match self.flipped.get_mut(&group) {
+            Some(bits) => *bits ^= bit,
+            None => _ = self.flipped.insert(group, bit),
         }
     }
 
-    pub fn first_deadline(&self) -> Option<Timestamp> {
-        self.0.first_key_value().map(|((until, _), _)| *until)
-    }
-
-    /// Takes out the first cell, if its deadline is before `time`.
-    pub fn pop_before(&mut self, time: Timestamp) -> Option<u32> {
-        let mut bits = self.0.first_entry().filter(|first| first.key().0 < time)?;
-        let cell = bits.key().1 * 64 + bits.get().trailing_zeros();
-        *bits.get_mut() &= bits.get() - 1;
-        if *bits.get() == 0 {
-            bits.remove();
+    fn sorted(&mut self) -> &mut BTreeMap<Group, u64> {
+        // `drain` would clear the whole table even if it were empty.
+        for (group, flipped) in self.flipped.extract_if(|_, _| true) {
+            match self.sorted.entry(group) {
+                Entry::Occupied(bits) if *bits.get() == flipped => _ = bits.remove(),
+                bits if flipped != 0 => *bits.or_default() ^= flipped,
+                _ => {}
+            }
         }
-        Some(cell)
+        self.flipped.shrink_to(BLOCK_TRANSFERS_MAX);
+        &mut self.sorted
     }
 
-    pub fn before(&self, time: Timestamp) -> impl Iterator<Item = u32> {
-        self.0.range(..(time, 0)).flat_map(|(&(_, group), &bits)| {
-            let fewer =
-                std::iter::successors(Some(bits), |bits| Some(bits & (bits - 1)).filter(|rest| *rest != 0));
-            fewer.map(move |bits| group * 64 + bits.trailing_zeros())
-        })
+    pub fn first_deadline(&mut self) -> Option<Timestamp> {
+        self.sorted().first_key_value().map(|((until, _), _)| *until)
     }
+
+    /// Takes out up to `count` of the cells whose deadlines are before `time`.
+    pub fn take_before(&mut self, time: Timestamp, count: usize) -> Vec<u32> {
+        let (sorted, mut cells) = (self.sorted(), Vec::new());
+        while let Some(mut first) = sorted.first_entry().filter(|first| first.key().0 < time) {
+            let (group, bits) = (first.key().1, first.get_mut());
+            for cell in cells_of(group, *bits) {
+                if cells.len() == count {
+                    return cells;
+                }
+                cells.push(cell);
+                *bits &= *bits - 1;
+            }
+            first.remove();
+        }
+        cells
+    }
+
+    pub fn before(&mut self, time: Timestamp) -> impl Iterator<Item = u32> {
+        self.sorted().range(..(time, 0)).flat_map(|(&(_, group), &bits)| cells_of(group, bits))
+    }
+}
+
+#[inline]
+pub fn cells_of(group: u32, mut bits: u64) -> impl Iterator<Item = u32> {
+    std::iter::from_fn(move || {
+        let lowest = std::num::NonZero::new(bits)?.trailing_zeros();
+        bits &= bits - 1;
+        Some(group * 64 + lowest)
+    })
 }

@@ -124,11 +124,10 @@ fn one_account_can_be_read_from_stored_pieces() {
 fn the_state_root_and_the_pieces_keep_their_format() {
     let (chain, pieces) = busy_chain();
     assert_eq!(
-        chain.ledger.certified().state_root.to_string(),
-        "a65418eff718b2b06439c47a9da76d18a11d6a7c6da2c0bbaf270c2c1e71db4c"
-    );
-    assert_eq!(
-        blake3::hash(&pieces.concat()).to_string(),
-        "0629b7a9f9710d324ef49f6abce49fa8056a2e9416c59ec34db61724a80f284b"
+        [chain.ledger.certified().state_root.to_string(), blake3::hash(&pieces.concat()).to_string()],
+        [
+            "e60694f2d42cccfeb814e2dd47db87d380942a1bc978f51475c9b33df2313188",
+            "d760f236b2f38b768b6891c683a41bec5056ff6db45b3334e6a7a550188c8c34"
+        ]
     );
 }
