@@ -21,7 +21,7 @@ pub struct Occasion {
 }
 
 impl State {
-    /// Adds one outcome for each line. Unless all are plain, `records` are the [`Content::record_ids`].
+    /// Adds one outcome for each line. Unless all are plain, `records` start with the [`Content::record_ids`].
     pub fn execute_lines(
         &mut self,
         content: &Content,
@@ -53,7 +53,8 @@ impl State {
     ) {
         let (start, accounts, holds) = (outcomes.len(), self.accounts.mark(), self.holds.mark());
         for (done, (line, record)) in group.iter().zip(records).enumerate() {
-            let verdict = self.execute_line(line, &record.unwrap_or_default(), occasion);
+            self.holds.warm(&records[done..]);
+            let verdict = self.execute_line(line, record.as_ref().unwrap_or(&Digest::ZERO), occasion);
             outcomes.push(self.settle(line.as_ref(), verdict));
             if verdict.is_err() {
                 self.accounts.go_back(&accounts);
@@ -101,7 +102,7 @@ impl State {
     }
 
     /// The payer, if some money may go from it to the payee.
-    #[inline]
+    #[inline(always)]
     pub fn check_parties(&self, transfer: &Transfer) -> Result<HolderCell, Outcome> {
         let parties = self.accounts.holder(transfer.from).zip(self.accounts.holder(transfer.to));
         let (payer, payee) = parties.ok_or(Outcome::UnknownAccount)?;
