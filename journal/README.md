@@ -96,6 +96,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Pruning by running time](decisions/pruning-by-running-time.md)
 - [Pulses: leaving a frozen validator while the network is stalled](decisions/pulses.md)
 - [Python as a binding of the Rust client](decisions/python-as-a-binding.md)
+- [Quicker answers to liars](decisions/quicker-answers-to-liars.md)
 - [Raft acknowledges to everyone, and elects in order of merit](decisions/raft-acknowledgements.md)
 - [Reaching peers whose keys have changed](decisions/reaching-peers-with-new-keys.md)
 - [Reads come after payments](decisions/reads-come-after-payments.md)
@@ -271,6 +272,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Junk parity](bugs/junk-parity.md)
 - [Junk passed for a slow line](bugs/junk-passed-for-a-slow-line.md)
 - [Laggards that called themselves ready](bugs/laggards-that-called-themselves-ready.md)
+- [Laggards waited for the busiest validators](bugs/laggards-waited-for-the-busiest.md)
 - [Large steps were never mended](bugs/large-steps-were-never-mended.md)
 - [Liars that chose the leader](bugs/liars-that-chose-the-leader.md)
 - [Liars that hold turn after turn (not mended)](bugs/liars-that-hold-turn-after-turn.md)
@@ -296,6 +298,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [One slow clock dated a decision](bugs/one-slow-clock-dates-a-decision.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
 - [Orders that were signed offline at one moment shared their ids](bugs/offline-orders-shared-an-id.md)
 - [Outages and other senders' queues passed for a narrow line](bugs/a-queue-that-was-not-ours.md)
+- [Pauses that were taken for something else](bugs/pauses-taken-for-something-else.md)
 - [Python and another cut of an old list](bugs/python-and-another-cut-of-an-old-list.md). *Superseded by [Python as a binding of the Rust client](decisions/python-as-a-binding.md).*
 - [Python's client could not connect after the main thread had returned](bugs/python-after-the-main-thread.md). *Superseded by [Python as a binding of the Rust client](decisions/python-as-a-binding.md).*
 - [Python's client hung in a second event loop](bugs/python-in-a-second-event-loop.md). *Superseded by [Python as a binding of the Rust client](decisions/python-as-a-binding.md).*
