@@ -404,6 +404,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The fourteenth check](checks/the-fourteenth-check.md)
 - [The large drills on 0.6.0](checks/the-large-drills-on-0-6.md)
 - [The review of the whole](checks/design-review.md)
+- [The seventeenth check](checks/the-seventeenth-check.md)
 - [The sixteenth check](checks/the-sixteenth-check.md)
 - [The tenth check](checks/the-tenth-check.md)
 - [The thirteenth check](checks/the-thirteenth-check.md)
