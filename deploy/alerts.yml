@@ -80,7 +80,7 @@ groups:
         expr: switchyard_client_authority_valid_seconds < 30 * 86400
         labels: { severity: warning }
         annotations:
-          summary: "A client or an authority that {{ $labels.instance }} lists expires within 30 days, or has expired."
+          summary: "A client or an authority that {{ $labels.instance }} lists or shows expires within 30 days, or has expired."
 
       - alert: SwitchyardFilesNotInForce
         expr: switchyard_files_not_in_force == 1

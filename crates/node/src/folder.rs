@@ -102,26 +102,37 @@ pub(crate) fn read_wan(path: &Path) -> Result<Wan, NodeError> {
     Wan::parse(&text).map_err(NodeError::content("wide-area network", path))
 }
 
-/// The contents of the files of [`ApiTls`], in its order.
-#[derive(Clone, PartialEq)]
-pub(crate) struct TlsFiles([Vec<u8>; 4]);
+/// The contents of the files of [`ApiTls`].
+#[derive(Clone)]
+pub(crate) struct TlsFiles(pub [FilePair; 2]);
+
+/// Two files that can only change together: the certificate and its key, or the two lists of clients.
+pub(crate) type FilePair = [Vec<u8>; 2];
 
 impl TlsFiles {
     pub fn read(files: &ApiTls) -> Result<Self, NodeError> {
+        let [identity, lists] = Self::read_pairs(files);
+        Ok(Self([identity?, lists?]))
+    }
+
+    pub fn read_pairs(files: &ApiTls) -> [Result<FilePair, NodeError>; 2] {
         let read = |action, path: &Path| fs::read(path).map_err(NodeError::file(action, path));
         let readers =
             files.reader_authority.as_ref().map(|path| read("read the API's reader authority", path));
-        Ok(Self([
-            read("read the API's certificate", &files.certificate)?,
-            read("read the API's key", &files.key)?,
-            read("read the API's client authority", &files.client_authority)?,
-            readers.transpose()?.unwrap_or_default(),
-        ]))
+        [
+            [read("read the API's certificate", &files.certificate), read("read the API's key", &files.key)],
+            [
+                read("read the API's client authority", &files.client_authority),
+                readers.unwrap_or(Ok(Vec::new())),
+            ],
+        ]
+        .map(|[first, second]| Ok([first?, second?]))
     }
 
     pub fn parse(&self, roster: &Roster) -> Result<Tls, NodeError> {
         let posted =
             roster.contacts.values().filter_map(|contact| contact.client_certificates.as_ref()).flatten();
-        Ok(Tls::admitting(self.0.each_ref().map(Vec::as_slice), posted.map(|fingerprint| fingerprint.0))?)
+        let [[certificate, key], [writers, readers]] = &self.0;
+        Ok(Tls::admitting([certificate, key, writers, readers], posted.map(|fingerprint| fingerprint.0))?)
     }
 }

@@ -16,9 +16,9 @@ use switchyard_types::{Genesis, Roster, ValidatorId};
 use tokio::sync::watch;
 
 use crate::descriptors::Connections;
-use crate::folder::TlsFiles;
+use crate::folder::{FilePair, TlsFiles};
 use crate::monitor::{DiskSpace, Monitor, Surroundings};
-use crate::{Config, NodeError};
+use crate::{ApiTls, Config, NodeError};
 
 const INTERVAL: Duration = Duration::from_millis(500);
 
@@ -41,10 +41,11 @@ struct Sources {
     ledger: Weak<RwLock<AnyLedger>>,
 }
 
+/// Each part is taken by itself, so that trouble with one never keeps a withdrawn client in.
 #[derive(Clone, PartialEq)]
 struct Files {
-    config: Config,
-    tls: Option<TlsFiles>,
+    config: Result<Config, String>,
+    tls: Option<[Result<FilePair, String>; 2]>,
 }
 
 impl Live {
@@ -130,14 +131,15 @@ impl Live {
         monitor: Arc<Monitor>,
     ) -> io::Result<impl Sized> {
         let (running, stopped) = channel::<()>();
-        let first = Files::read(&config).map_or_else(|_| config.clone(), |files| files.config);
+        let mut paths = config.api_tls.clone();
+        let first = Files::read(&config, &mut paths).config.unwrap_or_else(|_| config.clone());
         let (mut seen, mut taken, mut trouble) = (None, None, None);
         let mut look = move || {
-            let files = Files::read(&config).map_err(|error| error.to_string());
+            let files = Files::read(&config, &mut paths);
             // A file that is being written must first read the same twice.
             let is_steady = seen.replace(files.clone()).as_ref() == Some(&files);
             if is_steady && taken.as_ref() != Some(&files) {
-                trouble = files.clone().and_then(|files| self.take(files, &first, &genesis)).err();
+                trouble = self.take(files.clone(), &first, &genesis);
                 match &trouble {
                     Some(error) => tracing::warn!(error, "a change to its files is not in force"),
                     None if taken.is_some() => tracing::info!("took a change to its files"),
@@ -170,8 +172,24 @@ impl Live {
         Ok(running)
     }
 
-    /// `first` is the configuration as the validator started with it.
-    fn take(&self, Files { config, tls }: Files, first: &Config, genesis: &Genesis) -> Result<(), String> {
+    /// Returns why some of them are not in force. `first` is the configuration as the validator started with it.
+    fn take(&self, Files { config, tls }: Files, first: &Config, genesis: &Genesis) -> Option<String> {
+        let pairs = tls.into_iter().flatten().enumerate().map(|(place, pair)| self.take_pair(place, pair?));
+        let config = config.and_then(|config| self.take_config(config, first, genesis));
+        pairs.chain([config]).filter_map(Result::err).reduce(|all, one| format!("{all}; {one}"))
+    }
+
+    fn take_pair(&self, place: usize, pair: FilePair) -> Result<(), String> {
+        let sources = &mut *self.sources.lock();
+        if let Some((live, mut files)) = self.tls.as_ref().zip(sources.tls.clone()) {
+            files.0[place] = pair;
+            live.send_replace(files.parse(&sources.roster).map_err(|error| error.to_string())?);
+            sources.tls = Some(files);
+        }
+        Ok(())
+    }
+
+    fn take_config(&self, config: Config, first: &Config, genesis: &Genesis) -> Result<(), String> {
         if config.file.is_some() {
             config.check(genesis).map_err(|error| error.to_string())?;
         }
@@ -185,10 +203,6 @@ impl Live {
         let sources = &mut *self.sources.lock();
         self.listed_peers.send_replace(config.peers.clone());
         self.send_peers(&sources.roster);
-        if let Some((live, files)) = self.tls.as_ref().zip(tls) {
-            live.send_replace(files.parse(&sources.roster).map_err(|error| error.to_string())?);
-            sources.tls = Some(files);
-        }
         let rest = |config: &Config| {
             (config.api_tls.is_some(), Config { peers: Vec::new(), api_tls: None, ..config.clone() })
         };
@@ -197,9 +211,15 @@ impl Live {
 }
 
 impl Files {
-    fn read(running: &Config) -> Result<Self, NodeError> {
-        let config = running.file.as_deref().map_or_else(|| Ok(running.clone()), Config::load)?;
-        Ok(Self { tls: config.api_tls.as_ref().map(TlsFiles::read).transpose()?, config })
+    /// `paths` are those of the last configuration that gave any.
+    fn read(running: &Config, paths: &mut Option<ApiTls>) -> Self {
+        let config = running.file.as_deref().map_or_else(|| Ok(running.clone()), Config::load);
+        *paths = config.as_ref().ok().and_then(|config| config.api_tls.clone()).or(paths.take());
+        let pairs = paths.as_ref().map(TlsFiles::read_pairs);
+        Self {
+            config: config.map_err(|error| error.to_string()),
+            tls: pairs.map(|pairs| pairs.map(|pair| pair.map_err(|error| error.to_string()))),
+        }
     }
 }
 

@@ -8,7 +8,6 @@ use crate::Unusable;
 
 const DAY_SECONDS: i64 = 24 * 60 * 60;
 const NOTICE_SECONDS: i64 = 30 * DAY_SECONDS;
-const WARNINGS_MAX: usize = 5;
 
 /// The SHA-256 hash of a whole certificate, as `openssl x509 -fingerprint -sha256` prints it.
 pub type Fingerprint = [u8; 32];
@@ -58,14 +57,19 @@ impl Expiry {
         Self { at: validity(certificate).end, subject: certificate.subject().to_string() }
     }
 
-    /// Those that are still to come go first, so that old entries cannot hide them.
-    pub fn warnings(expiries: &[Self], now: i64) -> Vec<String> {
+    /// One line for a whole file. It names the next to come, so that old entries cannot hide that.
+    pub fn warning(expiries: &[Self], now: i64) -> Option<String> {
         let mut due: Vec<_> = expiries.iter().filter(|expiry| expiry.at < now + NOTICE_SECONDS).collect();
         due.sort_by_key(|&expiry| (expiry.at <= now, expiry));
-        let describe = |Self { at, subject }: &Self| match at - now {
-            ..=0 => format!("the certificate of `{subject}` has expired"),
-            left => format!("the certificate of `{subject}` expires within {} days", left / DAY_SECONDS + 1),
+        let (Self { at, subject }, others) = due.split_first()?;
+        let when = match at - now {
+            ..=0 => "has expired".into(),
+            left => format!("expires within {} days", left / DAY_SECONDS + 1),
         };
-        due.into_iter().take(WARNINGS_MAX).map(describe).collect()
+        let others = match others.len() {
+            0 => String::new(),
+            count => format!(" (and {count} more to renew or remove)"),
+        };
+        Some(format!("the certificate of `{subject}` {when}{others}"))
     }
 }

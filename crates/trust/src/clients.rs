@@ -6,7 +6,7 @@ use rustls::CertificateError;
 use rustls::pki_types::CertificateDer;
 use webpki::KeyUsage;
 
-use crate::list::Claim;
+use crate::claim::Claim;
 use crate::{TrustList, certificate};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,20 +41,12 @@ impl Clients {
         if certificate::parse(own).is_ok_and(|own| own.is_ca()) {
             return Err(CertificateError::InvalidPurpose);
         }
-        let revokers = &[&self.readers, &self.writers];
-        let claim = Claim { own, intermediates, usage: KeyUsage::client_auth(), now, revokers };
-        // Any other failure leaves open whether it is a reader, so it must not go on to become a writer.
-        match self.readers.check(&claim) {
-            Err(error) if error == CertificateError::UnknownIssuer || self.readers.is_empty() => {
-                let validity = self.writers.check(&claim)?;
-                // It may have left out the part of its chain that leads from the writers' authority to the readers'.
-                let intermediates =
-                    &Vec::from_iter(intermediates.iter().chain(self.writers.authorities()).cloned());
-                let is_reader =
-                    !self.readers.is_empty() && self.readers.check(&Claim { intermediates, ..claim }).is_ok();
-                Ok(Admission { role: if is_reader { Role::Reader } else { Role::Writer }, validity })
-            }
-            validity => Ok(Admission { role: Role::Reader, validity: validity? }),
-        }
+        let files = &[&self.readers, &self.writers];
+        let claim = Claim { own, intermediates, usage: KeyUsage::client_auth(), now, files };
+        let (role, list) = match self.readers.covers(&claim) {
+            true => (Role::Reader, &self.readers),
+            false => (Role::Writer, &self.writers),
+        };
+        Ok(Admission { role, validity: list.check(&claim)? })
     }
 }

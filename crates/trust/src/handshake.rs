@@ -12,7 +12,7 @@ use rustls::sign::SingleCertAndKey;
 use rustls::{ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig, SignatureScheme};
 use webpki::KeyUsage;
 
-use crate::list::Claim;
+use crate::claim::Claim;
 use crate::{Clients, Identity, TrustList};
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange")]
@@ -96,7 +96,7 @@ impl ServerCertVerifier for TrustList {
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
         let (usage, now) = (KeyUsage::server_auth(), now.as_secs() as i64);
-        self.check(&Claim { own, intermediates, usage, now, revokers: &[self] })?;
+        self.check(&Claim { own, intermediates, usage, now, files: &[self] })?;
         if !self.has_posted(own) {
             verify_server_name(&ParsedCertificate::try_from(own)?, name)?;
         }

@@ -10,11 +10,12 @@ use crate::certificate::{self, Expiry, Fingerprint};
 use crate::{Unusable, handshake, pem};
 
 /// One's own certificate, and then those of the authorities above it.
+#[derive(Clone)]
 pub struct Chain {
     certificates: Vec<CertificateDer<'static>>,
     is_authority: bool,
     expiries: Vec<Expiry>,
-    /// When all of them are valid.
+    /// When its own is valid. Only the other end knows which of the rest it needs.
     pub validity: Range<i64>,
 }
 
@@ -26,7 +27,7 @@ impl Chain {
     pub fn parse(file: &[u8]) -> Result<Self, Unusable> {
         let certificates: Vec<CertificateDer> = all_of_kind(file)?;
         let parsed = certificates.iter().map(|der| certificate::parse(der)).collect::<Result<Vec<_>, _>>()?;
-        let validity = parsed.iter().map(certificate::validity).reduce(certificate::overlap);
+        let validity = parsed.first().map(certificate::validity);
         let validity = validity.ok_or_else(|| Unusable("it holds no certificate in PEM".into()))?;
         let (is_authority, expiries) = (parsed[0].is_ca(), parsed.iter().map(Expiry::of).collect());
         Ok(Self { certificates, is_authority, expiries, validity })
@@ -57,7 +58,13 @@ impl Chain {
     }
 
     pub fn warnings(&self, now: i64) -> Vec<String> {
-        Expiry::warnings(&self.expiries, now)
+        Vec::from_iter(Expiry::warning(&self.expiries, now))
+    }
+
+    /// When the first of the authorities' certificates expires, or did, and the warning that is due for them.
+    pub fn authorities_expiry(&self, now: i64) -> (Option<i64>, Option<String>) {
+        let above = &self.expiries[1..];
+        (above.iter().map(|expiry| expiry.at).min(), Expiry::warning(above, now))
     }
 }
 

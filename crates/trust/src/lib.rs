@@ -4,10 +4,12 @@
 //! Times are in seconds since 1970.
 
 mod certificate;
+mod claim;
 mod clients;
 mod handshake;
 mod identity;
 mod list;
+mod name;
 mod pem;
 mod revocation;
 

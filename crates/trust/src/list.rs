@@ -8,15 +8,16 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use rustls::pki_types::pem::SectionKind;
-use rustls::pki_types::{CertificateDer, TrustAnchor, UnixTime};
+use rustls::pki_types::{CertificateDer, TrustAnchor};
 use rustls::{CertificateError, OtherError};
-use webpki::{EndEntityCert, Error, KeyUsage, VerifiedPath};
+use webpki::{EndEntityCert, Error, VerifiedPath};
 use x509_parser::prelude::X509Certificate;
 
 use crate::certificate::{self, Expiry, Fingerprint, is_authority, overlap};
+use crate::claim::{ALWAYS, Claim, decode, unix_time};
+use crate::name::Name;
 use crate::revocation::Revocations;
 use crate::{Unusable, handshake, pem};
 
@@ -24,9 +25,10 @@ use crate::{Unusable, handshake, pem};
 ///
 /// 1. A listed certificate is trusted as itself.
 /// 2. Only an authority, whose certificate says `CA:TRUE`, vouches for the certificates that it signs.
-/// 3. A certificate that a listed authority has signed stands or falls with that authority, even if it is listed too.
+/// 3. A certificate that a listed authority has signed stands or falls with that authority, even if it is listed or
+///    posted too, and whichever file lists the authority.
 /// 4. Every certificate from the peer's up to the listed one must be valid now, and in no revocation list.
-/// 5. A certificate whose fingerprint a member has posted on the chain is trusted as itself, under any host name. Rule 4 holds for it.
+/// 5. A certificate whose fingerprint a member has posted on the chain is trusted as itself, under any host name.
 #[derive(Clone, Debug, Default)]
 pub struct TrustList {
     /// Each certificate that rule 1 covers, by its signed part, since a peer can change the rest.
@@ -34,20 +36,11 @@ pub struct TrustList {
     anchors: Vec<TrustAnchor<'static>>,
     /// The certificate of each anchor, since an anchor has no dates and no serial number.
     roots: Vec<CertificateDer<'static>>,
-    intermediates: Vec<CertificateDer<'static>>,
+    /// The roots and the intermediates, by their subjects.
+    authorities: HashMap<Name, Vec<CertificateDer<'static>>>,
     revocations: Vec<Revocations>,
     expiries: Vec<Expiry>,
     posted: HashSet<Fingerprint>,
-}
-
-/// What a peer has shown, and the terms on which it is judged.
-pub(crate) struct Claim<'a> {
-    pub own: &'a CertificateDer<'a>,
-    pub intermediates: &'a [CertificateDer<'a>],
-    pub usage: KeyUsage,
-    pub now: i64,
-    /// The files whose revocation lists count.
-    pub revokers: &'a [&'a TrustList],
 }
 
 impl TrustList {
@@ -69,12 +62,15 @@ impl TrustList {
         let authorities: Vec<_> = listed.iter().filter(|one| is_authority(one)).collect();
         for (one, der) in listed.iter().zip(all(SectionKind::Certificate)) {
             let der = CertificateDer::from(der.to_vec());
-            if authorities.iter().any(|authority| has_issued(authority, one)) {
-                list.intermediates.extend(is_authority(one).then_some(der));
+            list.trusted.insert(one.tbs_certificate.as_ref().into(), der.clone());
+            if !is_authority(one) {
                 continue;
             }
-            list.trusted.insert(one.tbs_certificate.as_ref().into(), der.clone());
-            if is_authority(one) {
+            let namesakes = list.authorities.entry(Name::of(one.subject())).or_default();
+            if !namesakes.contains(&der) {
+                namesakes.push(der.clone());
+            }
+            if !authorities.iter().any(|authority| has_issued(authority, one)) {
                 let unusable =
                     |error| Unusable(format!("the authority `{}` cannot be used: {error}", one.subject()));
                 list.anchors.push(webpki::anchor_from_trusted_cert(&der).map_err(unusable)?.to_owned());
@@ -106,13 +102,36 @@ impl TrustList {
 
     /// What the file's keeper should see to.
     pub fn warnings(&self, now: i64) -> Vec<String> {
-        let mut warnings = Expiry::warnings(&self.expiries, now);
+        let mut warnings = Vec::from_iter(Expiry::warning(&self.expiries, now));
         warnings.extend(self.revocations.iter().filter_map(|list| list.warning(&self.revocations, now)));
         warnings
     }
 
     pub(crate) fn authorities(&self) -> impl Iterator<Item = &CertificateDer<'_>> {
-        self.roots.iter().chain(&self.intermediates)
+        self.authorities.values().flatten()
+    }
+
+    pub(crate) fn authorities_named(&self, name: &Name) -> &[CertificateDer<'_>] {
+        self.authorities.get(name).map_or(&[], Vec::as_slice)
+    }
+
+    pub(crate) fn copy_of(&self, certificate: &X509Certificate) -> Option<&CertificateDer<'_>> {
+        self.trusted.get(certificate.tbs_certificate.as_ref())
+    }
+
+    pub(crate) fn revokes(&self, certificate: &X509Certificate) -> bool {
+        self.revocations.iter().any(|list| list.contains(certificate))
+    }
+
+    /// Whether it lists the peer or an authority above it, be they in order or not.
+    pub(crate) fn covers(&self, claim: &Claim) -> bool {
+        let covers = |own: X509Certificate| {
+            let above = claim.lines_above(&own)?.concat();
+            Ok(self.copy_of(&own).is_some() || self.authorities().any(|authority| above.contains(&authority))
+ // The path builder knows further algorithms.
+ || self.find_path(claim).is_ok())
+        };
+        !self.is_empty() && claim.own_as_issued().and_then(covers).unwrap_or(true)
     }
 
     /// Returns the time for which the verdict holds.
@@ -133,16 +152,14 @@ impl TrustList {
     }
 
     fn find_path(&self, claim: &Claim) -> Result<Range<i64>, Error> {
-        let own = decode(claim.own)?;
-        if let Some(listed) = self.trusted.get(own.tbs_certificate.as_ref()) {
-            // The signature tells whose revocation lists apply, and the peer may have spoiled that of its own copy.
-            return claim.require_in_force(&decode(listed)?);
-        }
-        let own_validity = claim.require_in_force(&own)?;
-        if self.has_posted(claim.own) {
+        let own = claim.own_as_issued()?;
+        let own_validity = claim.require_standing(&own)?;
+        if self.copy_of(&own).is_some() || self.has_posted(claim.own) {
             return Ok(own_validity);
         }
-        let intermediates = [claim.intermediates, &self.intermediates].concat();
+        let known = claim.files.iter().flat_map(|file| file.authorities());
+        let known = known.filter(|one| !self.roots.contains(one));
+        let intermediates = Vec::from_iter(claim.intermediates.iter().chain(known).cloned());
         let validity = Cell::new(0..0);
         let judge =
             |path: &VerifiedPath| self.check_authorities(path, claim).map(|range| validity.set(range));
@@ -164,7 +181,7 @@ impl TrustList {
         let anchor = self.anchors.iter().position(|anchor| std::ptr::eq(anchor, path.anchor()));
         let root = self.roots[anchor.ok_or(Error::UnknownIssuer)?].clone();
         let authorities = path.intermediate_certificates().map(|one| one.der()).chain([root]);
-        authorities.zip(0..).try_fold(i64::MIN..i64::MAX, |validity, (der, authorities_below)| {
+        authorities.zip(0..).try_fold(ALWAYS, |validity, (der, authorities_below)| {
             let authority = decode(&der)?;
             let constraints = authority.basic_constraints().ok().flatten();
             if constraints
@@ -181,22 +198,7 @@ impl TrustList {
     }
 }
 
-impl Claim<'_> {
-    /// Rule 4.
-    fn require_in_force(&self, certificate: &X509Certificate) -> Result<Range<i64>, Error> {
-        let (validity, time) = (certificate::validity(certificate), unix_time(self.now));
-        if self.revokers.iter().flat_map(|file| &file.revocations).any(|list| list.contains(certificate)) {
-            Err(Error::CertRevoked)
-        } else if self.now < validity.start {
-            Err(Error::CertNotValidYet { time, not_before: unix_time(validity.start) })
-        } else if self.now >= validity.end {
-            Err(Error::CertExpired { time, not_after: unix_time(validity.end) })
-        } else {
-            Ok(validity)
-        }
-    }
-}
-
+/// As the path builder sees it, which compares the bytes of names.
 fn has_issued(authority: &X509Certificate, certificate: &X509Certificate) -> bool {
     certificate.issuer().as_raw() != certificate.subject().as_raw()
         && certificate.issuer().as_raw() == authority.subject().as_raw()
@@ -209,12 +211,4 @@ fn last_expiries(listed: &[X509Certificate]) -> Vec<Expiry> {
         listed.iter().map(|one| ((one.subject().as_raw(), one.public_key().raw), Expiry::of(one))).collect();
     all.sort();
     BTreeMap::from_iter(all).into_values().collect()
-}
-
-fn decode(der: &[u8]) -> Result<X509Certificate<'_>, Error> {
-    certificate::parse(der).map_err(|_| Error::BadDer)
-}
-
-fn unix_time(seconds: i64) -> UnixTime {
-    UnixTime::since_unix_epoch(Duration::from_secs(seconds.max(0) as u64))
 }

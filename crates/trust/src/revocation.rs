@@ -14,10 +14,11 @@ use x509_parser::prelude::{
 };
 
 use crate::Unusable;
+use crate::name::Name;
 
 #[derive(Clone, Debug)]
 pub struct Revocations {
-    issuer: Vec<u8>,
+    issuer: Name,
     issuer_name: String,
     /// It tells apart two authorities of one name. It is unknown for an intermediate that only its clients present.
     issuer_key: Option<Vec<u8>>,
@@ -34,14 +35,15 @@ impl Revocations {
         {
             return Err(unusable("is indirect, which is not supported: use each authority's own list"));
         }
-        let namesakes = || listed.iter().filter(|one| one.subject().as_raw() == list.issuer().as_raw());
+        let issuer = Name::of(list.issuer());
+        let namesakes = || listed.iter().filter(|one| Name::of(one.subject()) == issuer);
         let issuer_key =
             namesakes().map(|one| one.public_key()).find(|key| list.verify_signature(key).is_ok());
         if issuer_key.is_none() && namesakes().next().is_some() {
             return Err(unusable("is not signed by the listed certificate of that name"));
         }
         Ok(Self {
-            issuer: list.issuer().as_raw().into(),
+            issuer,
             issuer_name: list.issuer().to_string(),
             issuer_key: issuer_key.map(|key| key.raw.into()),
             serials: list.iter_revoked_certificates().map(|entry| entry.serial().to_bytes_be()).collect(),
@@ -56,8 +58,8 @@ impl Revocations {
                 certificate.verify_signature(Some(&key)) == Err(X509Error::SignatureVerificationError)
             })
         };
-        certificate.issuer().as_raw() == self.issuer
-            && self.serials.contains(&certificate.serial.to_bytes_be())
+        self.serials.contains(&certificate.serial.to_bytes_be())
+            && Name::of(certificate.issuer()) == self.issuer
             && !self.issuer_key.as_deref().is_some_and(is_anothers)
     }
 

@@ -318,3 +318,79 @@ fn a_key_must_fit_its_certificate_and_may_share_its_file() {
     let fits = |key: &str| Chain::parse(file.as_bytes()).unwrap().with_key(key.as_bytes()).is_ok();
     assert!(fits(&file) && !fits(&other.key.serialize_pem()));
 }
+
+#[test]
+fn a_client_falls_with_any_authority_above_it_wherever_each_is_listed() {
+    let (root, branch, desk) = (
+        Holder::authority("root"),
+        Holder::authority("branch").serial(2),
+        Holder::authority("desk").serial(3),
+    );
+    let client = Holder::new("client").by(&desk);
+    let sound = [root.pem(), branch.by(&root).pem(), desk.by(&branch).pem(), String::new()];
+    let withdrawals = [
+        (0, root.until(NOW).pem()),
+        (1, branch.until(NOW).by(&root).pem()),
+        (2, desk.until(NOW).by(&branch).pem()),
+        (3, root.revokes(&[2])),
+        (3, branch.revokes(&[3])),
+        (3, desk.revokes(&[1])),
+    ];
+    for withdrawal in withdrawals.iter().map(Some).chain([None]) {
+        for (places, is_posted) in (0..32).flat_map(|places| [(places, false), (places, true)]) {
+            let mut items = sound.to_vec();
+            if let Some((place, item)) = withdrawal {
+                items[*place] = item.clone();
+            }
+            items.extend((!is_posted).then(|| client.pem()));
+            let file = |side: usize| {
+                let own = items.iter().enumerate().filter(|(place, _)| places >> place & 1 == side);
+                list(&String::from_iter(own.map(|(_, item)| item.as_str())))
+            };
+            let posted = is_posted.then(|| switchyard_trust::fingerprint(client.der()));
+            let clients = Clients { writers: file(0).with_posted(posted), readers: file(1) };
+            let verdict = clients.admit(client.der(), &[], year(NOW));
+            assert_eq!(
+                verdict.is_ok(),
+                withdrawal.is_none(),
+                "{places:b} {is_posted} {withdrawal:?} {verdict:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_listed_client_gains_and_loses_nothing_by_showing_a_strangers_authority() {
+    let (root, branch, stranger) =
+        (Holder::authority("root"), Holder::authority("branch").serial(2), Holder::authority("root"));
+    let client = Holder::new("client").by(&branch);
+    let revoked = root.pem() + &branch.by(&root).pem() + &root.revokes(&[2]);
+    let forged = [&client, &branch.serial(3).by(&stranger), &stranger.own()];
+    assert_eq!(role(&revoked, &client.pem(), &forged), Err(Revoked));
+    assert_eq!(refusal(&client.pem(), &[&client, &branch.until(NOW).by(&stranger)]), None);
+}
+
+#[test]
+fn a_revocation_list_counts_however_it_writes_its_authoritys_name() {
+    let (root, client) = (Holder::authority("Bank CA"), Holder::new("client"));
+    for name in [
+        DnValue::PrintableString("Bank CA".try_into().unwrap()),
+        DnValue::BmpString("Bank CA".try_into().unwrap()),
+        DnValue::TeletexString("Bank CA".try_into().unwrap()),
+        DnValue::UniversalString("Bank CA".try_into().unwrap()),
+        DnValue::Utf8String(" bank  ca".into()),
+    ] {
+        let revoked = root.with(|it| it.distinguished_name.push(DnType::CommonName, name)).revokes(&[1]);
+        assert_eq!(role(&(root.pem() + &revoked), "", &[&client.by(&root)]), Err(Revoked));
+        assert_eq!(role(&root.pem(), &revoked, &[&client.by(&root)]), Err(Revoked));
+    }
+}
+
+#[test]
+fn an_unrelated_reader_changes_nothing_for_a_listed_writer() {
+    let client =
+        Holder::new("client").with(|it| it.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth]);
+    for readers in [String::new(), Holder::new("auditor").pem(), Holder::authority("auditors").pem()] {
+        assert_eq!(role(&client.pem(), &readers, &[&client.own()]), Ok(Role::Writer));
+    }
+}

@@ -254,3 +254,59 @@ fn the_access_log_and_the_metrics_show_who_was_served_and_who_was_refused() {
         with("call", "submission").chain(with("call", "Submit")).filter(|line| line["outcome"] == "ok");
     assert!(paid.map(|line| line["count"].as_u64().unwrap()).sum::<u64>() >= 3, "{log}");
 }
+
+#[test]
+fn a_client_is_shut_out_whatever_is_wrong_with_the_other_files() {
+    let validator = with_tls();
+    let _running = validator.start("");
+    for (file, from, to) in [
+        ("config.toml", "peers = [", "peers = ['a.invalid:1',"),
+        ("config.toml", "verifiers =", "verifiers = ="),
+        ("api.key", "-----\nMI", "-----\n!!"),
+    ] {
+        admit(&validator);
+        validator.await_output(BALANCE, 0, "");
+        validator.edit(file, |text| text.replace(from, to));
+        validator.await_page("/metrics", "switchyard_files_not_in_force 1");
+        validator.edit("clients.pem", |_| String::new());
+        validator.await_output(BALANCE, 3, "does not admit this client");
+        validator.edit(file, |text| text.replace(to, from));
+        validator.await_page("/metrics", "switchyard_files_not_in_force 0");
+    }
+}
+
+fn expired_certificate(name: &str) -> String {
+    let mut parameters = rcgen::CertificateParams::default();
+    parameters.distinguished_name.push(rcgen::DnType::CommonName, name);
+    parameters.not_after = rcgen::date_time_ymd(2001, 1, 1);
+    parameters.self_signed(&rcgen::KeyPair::generate().unwrap()).unwrap().pem()
+}
+
+#[test]
+fn notices_of_expiry_hide_no_failed_change_from_status() {
+    let validator = with_tls();
+    admit(&validator);
+    let expired = String::from_iter((0..5).map(|number| expired_certificate(&format!("old {number}"))));
+    fs::write(validator.home.join("readers.pem"), &expired).unwrap();
+    validator.edit("clients.pem", |text| text + &expired);
+    validator.edit("config.toml", |text| text + "reader_authority = 'readers.pem'\n");
+    let _running = validator.start("");
+    validator.await_output("status", 0, "`CN=old 0` has expired");
+    validator.edit("clients.pem", |text| text + "-----BEGIN X509 CRL-----\n");
+    validator.await_output("status", 0, "is not in force");
+}
+
+#[test]
+fn an_expired_spare_in_its_chain_is_named_and_leaves_it_ready() {
+    let validator = with_tls();
+    admit(&validator);
+    validator.edit("api.pem", |text| text + &expired_certificate("older root"));
+    let _running = validator.start("");
+    validator.await_output(BALANCE, 0, "");
+    validator.await_page("/readyz", "200 OK");
+    validator.await_output(
+        "status",
+        0,
+        "`api_tls.certificate`, the certificate of `CN=older root` has expired",
+    );
+}

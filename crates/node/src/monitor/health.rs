@@ -74,6 +74,7 @@ impl Monitor {
         if self.archive.lock().trouble.is_some() {
             warnings.push("its archive fails, so pruning waits: its log says why".into());
         }
+        warnings.extend(surroundings.access_warnings.iter().cloned());
         Health {
             hung: self.fault().is_some(),
             problems,
@@ -106,7 +107,7 @@ impl Surroundings {
             .file_trouble
             .iter()
             .map(|trouble| format!("a change to its files is not in force: {trouble}"));
-        disks.chain(expiry).chain(self.access_warnings.iter().cloned()).chain(files).collect()
+        files.chain(disks).chain(expiry).collect()
     }
 }
 

@@ -86,7 +86,7 @@ impl Page<'_> {
         let left = surroundings.listed_valid_seconds.map_or(f64::INFINITY, |left| left as f64);
         self.gauge(
             "client_authority_valid_seconds",
-            "How long every listed client and authority stays valid",
+            "How long every listed client and authority, and every authority in its own chain, stays valid",
             left,
         );
         let trouble = u8::from(surroundings.file_trouble.is_some());

@@ -13,7 +13,8 @@ use crate::StartError;
 pub struct Tls {
     pub(crate) acceptor: TlsAcceptor,
     clients: Arc<Clients>,
-    /// When every certificate of its own chain is valid, in seconds since 1970.
+    chain: Arc<Chain>,
+    /// When its own certificate is valid, in seconds since 1970.
     pub validity: Range<i64>,
 }
 
@@ -47,8 +48,8 @@ impl Tls {
         }
         let chain = Chain::parse(certificate).map_err(blame("certificate"))?;
         let validity = chain.validity.clone();
-        let config = server_config(chain.with_key(key).map_err(blame("key"))?, clients.clone());
-        Ok(Self { acceptor: Arc::new(config).into(), clients, validity })
+        let config = server_config(chain.clone().with_key(key).map_err(blame("key"))?, clients.clone());
+        Ok(Self { acceptor: Arc::new(config).into(), clients, chain: chain.into(), validity })
     }
 
     pub(crate) fn admit(&self, chain: &[CertificateDer]) -> Option<Admission> {
@@ -56,18 +57,24 @@ impl Tls {
         self.clients.admit(own, intermediates, now()).ok()
     }
 
-    /// For how long every listed client and authority stays valid; zero if one has expired.
+    /// For how long every listed client and authority, and every authority of its own chain, stays valid; zero if one has expired.
     pub fn listed_valid_seconds(&self) -> Option<i64> {
-        let first = self.lists().into_iter().filter_map(|(_, list)| list.first_expiry()).min()?;
+        let listed = self.lists().into_iter().filter_map(|(_, list)| list.first_expiry());
+        let first = listed.chain(self.chain.authorities_expiry(now()).0).min()?;
         Some((first - now()).max(0))
     }
 
-    /// What the operator should see to in the lists of clients.
+    /// What the operator should see to in the lists of clients, and above its own certificate.
     pub fn warnings(&self) -> Vec<String> {
         let of_list = |(setting, list): (&'static str, &TrustList)| {
             list.warnings(now()).into_iter().map(move |warning| format!("in `api_tls.{setting}`, {warning}"))
         };
-        self.lists().into_iter().flat_map(of_list).collect()
+        let own = self
+            .chain
+            .authorities_expiry(now())
+            .1
+            .map(|warning| format!("in `api_tls.certificate`, {warning}"));
+        own.into_iter().chain(self.lists().into_iter().flat_map(of_list)).collect()
     }
 
     fn lists(&self) -> [(&'static str, &TrustList); 2] {

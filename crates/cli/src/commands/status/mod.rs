@@ -173,6 +173,11 @@ fn warnings<'a>(views: impl Iterator<Item = &'a View>) -> BTreeMap<String, Vec<V
         for warning in view.node.warnings.iter().take(WARNINGS_PER_VALIDATOR_MAX) {
             all.entry(clipped(warning)).or_default().push(view.validator);
         }
+        if view.node.warnings.len() > WARNINGS_PER_VALIDATOR_MAX {
+            all.entry("it has more warnings, which its /status.json lists".into())
+                .or_default()
+                .push(view.validator);
+        }
     }
     all
 }
