@@ -18,6 +18,7 @@ mod errands;
 mod events;
 mod framed;
 mod handle;
+mod held;
 mod limits;
 mod meter;
 mod outlet;

@@ -131,6 +131,7 @@ pub const FRESHNESS_WAIT_MAX: Duration = Duration::from_secs(2);
 pub const LAG_WAIT_MAX: Duration = Duration::from_secs(2);
 pub const LAG_POLL_INTERVAL: Duration = Duration::from_millis(1);
 pub const RECENT_FINALITIES_MAX: usize = 256;
+pub const RECENT_FINALITIES_BYTES_MAX: usize = 2 << 20;
 
 /// The tenths of the connections' room from which peers take their shares for errands, and those that they can borrow.
 pub const ERRAND_POOL_TENTHS: usize = 3;

@@ -16,6 +16,7 @@ use switchyard_door::{Allowance, Charge};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout};
 
+use crate::held::HeldFinalities;
 use crate::limits::*;
 use crate::read::Lanes;
 
@@ -81,6 +82,7 @@ pub struct Caller {
     pub has_submitted: AtomicBool,
     pub has_followed: AtomicBool,
     pub lanes: Lanes,
+    pub finalities: Arc<HeldFinalities>,
     _buffers: Charge,
     /// Set by its first submission.
     pub visitor: std::sync::OnceLock<switchyard_door::Visitor>,
@@ -189,6 +191,7 @@ impl Caller {
             has_submitted: false.into(),
             has_followed: false.into(),
             lanes: Lanes::default(),
+            finalities: HeldFinalities::new(&room.allowance, &all),
             _buffers: all.charge(CONNECTION_OVERHEAD_BYTES),
             visitor: Default::default(),
         }

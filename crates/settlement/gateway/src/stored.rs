@@ -7,13 +7,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::HashMap;
 use switchyard_api::{Cause, ReceiptReply, Refusal};
-use switchyard_door::Charge;
 use switchyard_replica::ReadError;
 use switchyard_types::*;
 
 use crate::context::Context;
+use crate::held::{HeldFinalities, charged};
 use crate::room::Caller;
 use crate::view::{EncodedFinality, View};
+
+pub const NO_ROOM_FOR_RECEIPT: &str = "this connection has no room for the receipt";
 
 /// A receipt without its handoffs.
 #[derive(Clone)]
@@ -23,16 +25,12 @@ pub struct Proof {
     pub finality: Arc<EncodedFinality>,
 }
 
-/// An encoded [`Receipt`], which counts against its connection until the encoder has copied it.
-struct ChargedReceipt(Vec<u8>, #[expect(dead_code, reason = "it is held to be dropped")] Charge);
-
-impl AsRef<[u8]> for ChargedReceipt {
-    fn as_ref(&self) -> &[u8] {
-        &self.0
-    }
-}
-
 impl Proof {
+    /// None if the connection's unsent replies hold too much already.
+    pub fn try_hold(self, held: &HeldFinalities) -> Option<Self> {
+        Some(Self { finality: held.try_hold(&self.finality)?, ..self })
+    }
+
     /// For a caller that knows the epochs up to `known`. None if its connection has no room for the reply.
     pub async fn receipt(&self, view: &View, caller: &Caller, known: EpochNumber) -> Option<ReceiptReply> {
         const INFALLIBLE: &str = "writing to memory cannot fail";
@@ -46,10 +44,7 @@ impl Proof {
         borsh::to_writer(&mut receipt, handoffs).expect(INFALLIBLE);
         receipt.extend_from_slice(&self.finality.bytes);
         receipt.extend_from_slice(&self.inclusion);
-        Some(ReceiptReply {
-            receipt: Bytes::from_owner(ChargedReceipt(receipt, held)),
-            height: self.height.0,
-        })
+        Some(ReceiptReply { receipt: charged(receipt, held), height: self.height.0 })
     }
 }
 

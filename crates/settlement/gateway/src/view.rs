@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use switchyard_types::*;
 use tokio::sync::watch;
 
-use crate::limits::RECENT_FINALITIES_MAX;
+use crate::limits::{RECENT_FINALITIES_BYTES_MAX, RECENT_FINALITIES_MAX};
 
 /// The [`Finality`] of all the blocks of one commit, encoded once for every client.
 pub struct EncodedFinality {
@@ -26,7 +26,7 @@ impl EncodedFinality {
 
     pub fn new(finality: &Finality) -> Option<Arc<Self>> {
         let (first, last) = (finality.headers.first()?, finality.headers.last()?);
-        let bytes = encode(finality).into();
+        let bytes = encode(finality).into_boxed_slice().into();
         Some(Arc::new(Self { epoch: first.epoch, first: first.height, last: last.height, bytes }))
     }
 }
@@ -49,8 +49,9 @@ impl View {
             Arc::make_mut(&mut self.handoffs.lock()).extend([handoff]);
         }
         let mut recent = self.recent.lock();
-        if recent.len() == RECENT_FINALITIES_MAX {
-            recent.pop_front();
+        let mut bytes: usize = recent.iter().map(|older| older.bytes.len()).sum();
+        while recent.len() == RECENT_FINALITIES_MAX || bytes > RECENT_FINALITIES_BYTES_MAX {
+            bytes -= recent.pop_front().expect("it is not empty").bytes.len();
         }
         self.height.send_replace(finality.last);
         recent.push_back(finality);

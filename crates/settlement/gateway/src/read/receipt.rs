@@ -48,8 +48,9 @@ pub async fn receipt(
     let is_it = |position: &usize| block.entry(*position).submission.content.is_found_by(scope, &lookup);
     let proof = block.prove(block.candidate(scope, &lookup).filter(is_it).ok_or_else(|| at_odds(height))?);
     drop(block);
-    let receipt = proof.receipt(&context.view, caller, known).await;
-    receipt.ok_or_else(|| context.refusal(Cause::Busy, "this connection has no room for the receipt"))
+    let no_room = || context.refusal(Cause::Busy, stored::NO_ROOM_FOR_RECEIPT);
+    let proof = proof.try_hold(&caller.finalities).ok_or_else(no_room)?;
+    proof.receipt(&context.view, caller, known).await.ok_or_else(no_room)
 }
 
 /// The block that holds it, in a chain that reaches `needed`.

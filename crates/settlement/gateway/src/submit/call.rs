@@ -20,6 +20,7 @@ use crate::context::Context;
 use crate::limits::*;
 use crate::outlet::{Outlet, Replies};
 use crate::room::Caller;
+use crate::stored::NO_ROOM_FOR_RECEIPT;
 
 pub async fn one(
     context: &Context,
@@ -31,8 +32,7 @@ pub async fn one(
     let stopping = || context.refusal(Cause::OutcomeUnknown, "this validator is stopping");
     let reply = received.recv().await.ok_or_else(stopping)?;
     let receipt = reply.result?.receipt(&context.view, caller, EpochNumber(request.known_epoch)).await;
-    receipt
-        .ok_or_else(|| context.refusal(Cause::OutcomeUnknown, "this connection has no room for the receipt"))
+    receipt.ok_or_else(|| context.refusal(Cause::OutcomeUnknown, NO_ROOM_FOR_RECEIPT))
 }
 
 pub fn stream(
@@ -167,6 +167,7 @@ impl<'a> Entrance<'a> {
             number,
             submission,
             held,
+            finalities: self.caller.finalities.clone(),
             replies: self.replies.clone(),
             was_ordered: false,
         })
@@ -265,5 +266,15 @@ impl<'a> Writer<'a> {
         self.outlet.send(vec![Answers { slow: self.context.is_slow.load(Relaxed), ..message }]).await?;
         self.sent_at = Instant::now();
         Ok(())
+    }
+}
+
+impl Drop for Writer<'_> {
+    /// A block may yet include what the stream has not answered, so the access log must count that too.
+    fn drop(&mut self) {
+        let unanswered = self.owed + self.message.answers.len();
+        if unanswered > 0 {
+            self.visit.note("submission", Outcome::Cancelled, unanswered as u64);
+        }
     }
 }

@@ -14,7 +14,7 @@ use switchyard_types::*;
 use super::ticket::{Ticket, conflict};
 use crate::context::Context;
 use crate::limits::*;
-use crate::stored::{self, Proof, StoredBlock};
+use crate::stored::{self, NO_ROOM_FOR_RECEIPT, Proof, StoredBlock};
 
 #[derive(Clone)]
 pub struct Retries {
@@ -92,7 +92,10 @@ impl Finder {
                 self.await_history(height, deadline);
                 let start = Instant::now();
                 let result = resolve(&mut self, &ticket.decode(), height);
-                ticket.answer(result);
+                match result.map(|proof| proof.try_hold(&ticket.finalities)).transpose() {
+                    Some(result) => ticket.answer(result),
+                    None => ticket.refuse(self.context.refusal(Cause::Busy, NO_ROOM_FOR_RECEIPT)),
+                }
                 worked += start.elapsed();
                 if worked >= RETRY_SHIFT {
                     thread::sleep(std::mem::take(&mut worked));

@@ -1,11 +1,14 @@
 //! A submission that is owed an answer.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use switchyard_api::{Cause, Refusal, Shortener};
 use switchyard_door::{Charge, Queued, StreamId};
 use switchyard_types::{Height, Submission};
 use tokio::sync::mpsc::UnboundedSender;
 
+use crate::held::HeldFinalities;
 use crate::stored::Proof;
 
 pub struct Ticket {
@@ -14,7 +17,8 @@ pub struct Ticket {
     pub number: u64,
     pub submission: Bytes,
     pub held: Charge,
-    /// Bounded by `held`.
+    pub finalities: Arc<HeldFinalities>,
+    /// Bounded by `held` and `finalities`.
     pub replies: UnboundedSender<Reply>,
     /// Other validators have seen it, so it may yet be included whatever this one does.
     pub was_ordered: bool,
@@ -39,6 +43,7 @@ impl Ticket {
         let is_echoed =
             result.as_ref().is_ok_and(|proof| Shortener::is_echo(&proof.inclusion, &self.submission));
         let echoed_bytes = is_echoed.then_some(self.submission.len());
+        let result = result.map(|proof| Proof { finality: self.finalities.hold(&proof.finality), ..proof });
         // A client that has gone finds the outcome by sending the submission again.
         self.replies.send(Reply { number: self.number, result, echoed_bytes, _held: self.held }).ok();
     }

@@ -341,3 +341,33 @@ async fn a_backlog_of_full_batches_keeps_its_order_and_loses_only_its_bad_submis
         }
     }
 }
+
+#[tokio::test]
+async fn the_finalities_of_unread_answers_count_against_their_connection() {
+    const COMMITS: usize = 180;
+    let (mut validator, mut payments) = (Validator::new(), Vec::new());
+    for _ in 0..COMMITS {
+        let paid = Vec::from_iter((0..200).map(|_| validator.chain.pay(1, 2, 1)));
+        let proposals = paid.iter().map(|one| vec![batch(std::slice::from_ref(one))]).collect();
+        validator.commit(proposals).await;
+        payments.push(paid[0].clone());
+    }
+    let mut stream = validator.stream().await;
+    stream.send(&payments);
+    let mut answers = validator.run(stream.answers(1)).await;
+    // Old and recent retries are each served in order, so the stream's have their answers once these two have.
+    for later in [0, COMMITS - 1] {
+        validator.submit(&payments[later]).await.unwrap();
+    }
+    answers.extend(validator.run(stream.answers(COMMITS - answers.len())).await);
+
+    let held_bytes: usize = stream.finalities.iter().map(|finality| encode(finality).len()).sum();
+    assert!(held_bytes < CONNECTIONS_BYTES / 2, "{held_bytes} bytes waited for a client that did not read");
+    assert!(answers.iter().all(|answer| matches!(answer, Ok(_) | Err(Cause::Busy | Cause::OutcomeUnknown))));
+    payments.retain(|payment| answers.iter().flatten().all(|proved| proved.entry.submission != *payment));
+    for refused in payments.chunks(1) {
+        stream.send(refused);
+        let again = validator.run(stream.answers(1)).await;
+        stream.assert_proves(&validator.chain, &again[0], &refused[0]);
+    }
+}
