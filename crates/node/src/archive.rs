@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{RecvTimeoutError, TryRecvError, channel};
 use std::time::{Duration, Instant};
 
-use switchyard_archive::{Archive, ArchiveError, ReadBack, Store};
+use switchyard_archive::{Archive, ArchiveError, Store};
 use switchyard_replica::{Disks, Point, Reader, Settings, StoreError};
 use switchyard_types::{Genesis, Height};
 
@@ -51,19 +51,21 @@ impl Archivist {
     pub fn start(mut self) -> io::Result<impl Sized> {
         let (running, stopped) = channel::<()>();
         let interval = if crate::is_miniature(&self.genesis) { INTERVAL_IN_MINIATURE } else { INTERVAL };
-        let (mut read_back, mut seen, mut owed) = (ReadBack::new(self.reader.clone()), None, None);
+        let (mut seen, mut owed) = (None, None);
         std::thread::Builder::new().name("archive".into()).spawn(move || {
             crate::workers::give_way();
             let (monitor, goes_on) =
                 (self.monitor.clone(), || stopped.try_recv() == Err(TryRecvError::Empty));
+            let reader = self.reader.clone();
             let mut round = || {
                 seen = Archive::reopen(&self.store, &self.genesis, seen.as_ref())?;
                 self.note_lag(seen.as_ref(), &mut owed);
                 let written = self.write.as_mut().map_or(Ok(()), |write| write(seen.as_ref(), &goes_on));
-                written.and(seen.as_ref().map_or(Ok(()), |archive| read_back.round(archive, goes_on)))
+                written.and(seen.as_ref().map_or(Ok(()), |archive| archive.read_back(&reader, goes_on)))
             };
             loop {
-                monitor.note_archive_trouble(round().err().map(|error| error.to_string()));
+                let trouble = round().inspect_err(|_| reader.custody().lock().read_back = Height(0)).err();
+                monitor.note_archive_trouble(trouble.map(|error| error.to_string()));
                 if stopped.recv_timeout(interval) != Err(RecvTimeoutError::Timeout) {
                     break;
                 }

@@ -16,6 +16,8 @@ const UPLOADS_AT_ONCE: usize = 3;
 const SNAPSHOT_SPACING: u64 = 4;
 /// An archiver leaves the work to another that has kept within this much block time of it.
 const RIVAL_LAG_MAX: Duration = Duration::from_secs(30);
+/// Sources are asked for history by its time, so an archiver asks from this long before the archive's end.
+const OVERLAP: Duration = Duration::from_secs(60);
 
 pub struct Archiver {
     store: Store,
@@ -187,6 +189,10 @@ impl Archiver {
         }
         let mut commits = history.commits_after(place.0);
         let gap = history.gaps().into_iter().rfind(|gap| gap.end.point > place.0);
+        let since =
+            last.map_or(0, |entry| entry.end.header.time.0).saturating_sub(OVERLAP.as_micros() as u64);
+        let (wanted_since, custody) = (gap.as_ref().map(|_| Timestamp(since)), self.reader.custody());
+        custody.lock().wanted_since = wanted_since;
         match (commits.next().transpose(), gap) {
             (Ok(None), _) => Ok(None),
             (Ok(Some(first)), _) if begins_at(place, &first) => {
@@ -196,7 +202,7 @@ impl Archiver {
                 Err(ArchiveError::OtherChain(last.map_or(Height(0), |its| its.end.header.height)))
             }
             // A gap is for good, so every source must have said that it lacks those blocks.
-            (Err(ReadError::Pruned { .. }), Some(gap)) if self.reader.custody().lock().is_complete => {
+            (Err(ReadError::Pruned { .. }), Some(gap)) if custody.lock().complete_since == wanted_since => {
                 let mut commits = history.commits_from(gap.end.height.next());
                 let Some(first) = commits.next().and_then(Result::ok) else { return Ok(None) };
                 let resumes_at = first.headers().next().map(|header| header.height);

@@ -25,6 +25,5 @@ pub use format::{GivenUp, SnapshotRef};
 pub use in_order::in_order;
 pub use index::Archive;
 pub use range::Range;
-pub use read_back::ReadBack;
 pub use snapshot::ArchivedSnapshot;
 pub use store::Store;

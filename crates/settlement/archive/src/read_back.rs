@@ -22,30 +22,27 @@ impl Archive {
         })?;
         has_own.then_some(()).ok_or(ArchiveError::OtherChain(own.height))
     }
-}
 
-pub struct ReadBack {
-    reader: Reader,
-    /// The oldest block that the replica held in the last round.
-    oldest: Height,
-}
-
-impl ReadBack {
-    pub fn new(reader: Reader) -> Self {
-        Self { reader, oldest: Height(0) }
+    /// Lets the replica prune the blocks that its last snapshot has made due, as far as this archive holds them whole.
+    /// It begins with the oldest in every round, so no pruning rests on what an earlier round has seen.
+    pub fn read_back(&self, reader: &Reader, goes_on: impl Fn() -> bool) -> Result<(), ArchiveError> {
+        let due = std::mem::take(&mut reader.custody().lock().due);
+        // Proposals without blocks may follow a snapshot's block, so the archive must have the next block too.
+        let Some(last) = due.into_iter().rfind(|due| *due < self.tip().height) else { return Ok(()) };
+        // Damage is reported in every round until it is mended.
+        self.read_back_past(last, reader, goes_on)
+            .inspect_err(|_| reader.custody().lock().due.insert(0, last))
     }
 
-    /// Lets the replica prune the blocks that are due, as far as the `archive` holds them whole.
-    pub fn round(&mut self, archive: &Archive, goes_on: impl Fn() -> bool) -> Result<(), ArchiveError> {
-        let (history, custody) = (self.reader.history(), self.reader.custody());
+    fn read_back_past(
+        &self,
+        last: Height,
+        reader: &Reader,
+        goes_on: impl Fn() -> bool,
+    ) -> Result<(), ArchiveError> {
+        let (history, custody) = (reader.history(), reader.custody());
         let pruned = history.gaps().into_iter().rfind(|gap| gap.start.height == Height(0));
-        let oldest = pruned.map_or(Height(0), |gap| gap.end.height).next();
-        // Mending has brought older blocks than those that were read back.
-        if oldest < std::mem::replace(&mut self.oldest, oldest) {
-            custody.lock().read_back = Height(0);
-        }
-        let first = oldest.max(custody.lock().read_back.next());
-        let last = custody.lock().due.min(archive.tip().height);
+        let first = pruned.map_or(Height(0), |gap| gap.end.height).next();
         let tip = history.tip().height;
         let read = |range: Result<Range, ArchiveError>| {
             let mut newest = None;
@@ -54,7 +51,7 @@ impl ReadBack {
             })?;
             Ok::<_, ArchiveError>(newest)
         };
-        in_order(archive.ranges(first..=last).take_while(|_| goes_on()), AT_ONCE, read, |newest| {
+        in_order(self.ranges(first..=last.next()).take_while(|_| goes_on()), AT_ONCE, read, |newest| {
             let Some(theirs) = newest?.filter(|theirs| theirs.height >= first) else { return Ok(()) };
             // The ranges are linked by hashes, so one header stands for all before it.
             match history.header(theirs.height) {

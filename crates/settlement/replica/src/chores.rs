@@ -45,6 +45,10 @@ impl Chores {
             self.upkeep.raise_mark()?;
             self.tenure.note(now, self.history.tip().height)?;
         }
+        let wanted_since = self.catalog.custody.lock().wanted_since;
+        if self.mender.want_since(wanted_since) {
+            self.anchorer.try_again();
+        }
         if !self.mender.stands_still() {
             self.keep_up(now)?;
         }
@@ -52,7 +56,8 @@ impl Chores {
         self.repair.step(now, &mut self.download.requests)?;
         self.mender.step(now, &mut self.download.requests)?;
         if self.settings.awaits_archive {
-            self.catalog.custody.lock().is_complete = self.blocks_owed() == 0;
+            let complete_since = wanted_since.filter(|_| self.blocks_owed() == 0);
+            self.catalog.custody.lock().complete_since = complete_since;
         }
         Ok(now + STEP_INTERVAL)
     }
@@ -64,13 +69,14 @@ impl Chores {
         self.importer.step(now, &self.ledger)?;
         self.catalog.pins.lock().now = now;
         let settings = self.settings.for_state(self.ledger.read().size());
-        if let Some(snapshot) =
-            self.taker.step(now, &settings, &self.ledger, &self.history, &self.keeper.archive)?
-        {
-            tracing::debug!(height = %snapshot.height, "wrote a snapshot");
+        let snapshot = self.taker.step(now, &settings, &self.ledger, &self.history, &self.keeper.archive)?;
+        snapshot.inspect(|snapshot| tracing::debug!(height = %snapshot.height, "wrote a snapshot"));
+        if snapshot.is_some() || self.catalog.custody.lock().read_back.0 > 0 {
             let retain = self.settings.retain.filter(|_| !self.importer.needs_blocks());
             let settings = Settings { retain, ..settings };
-            if let Some(base) = self.catalog.add(snapshot, self.history.oldest(), &settings, &self.tenure)? {
+            if let Some(base) =
+                self.catalog.revise(snapshot, self.history.oldest(), &settings, &self.tenure)?
+            {
                 self.upkeep.prune(base)?;
             }
         }

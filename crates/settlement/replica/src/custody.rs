@@ -1,18 +1,23 @@
 //! What the chores share with the threads that write an archive, or read it back.
 
 use parking_lot::Mutex;
-use switchyard_types::Height;
+use switchyard_types::{Height, Timestamp};
 
 use crate::Reader;
 
 #[derive(Default)]
 pub struct Custody {
-    /// Pruning waits until the blocks up to here have been read back.
-    pub due: Height,
-    /// Every block up to here that this replica holds has been read back from the archive.
+    /// The snapshots up to which it would prune, oldest first, once their blocks have been read back.
+    pub due: Vec<Height>,
+    /// Every block up to here that this replica holds has just been read back from the archive. That is good for one
+    /// pruning, and is withdrawn when the archive next fails.
     pub read_back: Height,
-    /// Whether it has fetched all the skipped blocks that any peer holds.
-    pub is_complete: bool,
+    /// The snapshot up to which it has pruned since its start.
+    pub(crate) pruned: Height,
+    /// An archiver wants the blocks since this time, however old they are.
+    pub wanted_since: Option<Timestamp>,
+    /// The wish for which it has fetched all that any peer holds.
+    pub complete_since: Option<Timestamp>,
 }
 
 impl Reader {

@@ -91,8 +91,7 @@ pub fn make_room_behind_archive(
     }
     let (mut custody, mut first) = (Custody::default(), oldest_before_start(disks, &origins.network)?);
     prune(&origins, &mut listed, settings, &mut custody)?;
-    let due =
-        Vec::from_iter(listed.iter().map(|its| its.height).filter(|its| (first..custody.due).contains(its)));
+    let due = Vec::from_iter(custody.due.iter().copied().filter(|its| *its >= first));
     let mut roomy_stretches = 0;
     for height in due {
         if roomy_stretches == ROOMY_STRETCHES || !is_archived(first, &origins.open(height)?.1.proof.header) {

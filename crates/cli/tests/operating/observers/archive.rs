@@ -19,7 +19,7 @@ use crate::short_genesis;
 const AUDIT: &str = "audit --archive vault";
 
 /// Its validators prune what is a second old, once the archive has it.
-fn pruning_net() -> Net {
+pub(super) fn pruning_net() -> Net {
     let mut net = Net::write(&Spec::local(4, 100, "pbft", FaultModel::Byzantine).unwrap());
     net.folder.is_miniature = true;
     for validator in ALL {
@@ -37,7 +37,7 @@ fn pruning_net() -> Net {
 }
 
 /// Every account pays under the `name`, so a few of these fill a page of names.
-fn pay_round(folder: &Folder, name: &str) {
+pub(super) fn pay_round(folder: &Folder, name: &str) {
     let lines = String::from_iter(
         (0..100).map(|payer| format!("{payer},{},{},{name}\n", (payer + 1) % 100, payer + 1)),
     );
@@ -45,7 +45,7 @@ fn pay_round(folder: &Folder, name: &str) {
     folder.run(&format!("submit {name}.csv --name {name}")).done();
 }
 
-fn await_archived(archiver: &mut Observer, paid: &Value) {
+pub(super) fn await_archived(archiver: &mut Observer, paid: &Value) {
     archiver.await_metric("archive_height", |height| height >= number(&paid["height"]) as f64);
 }
 
@@ -66,7 +66,7 @@ fn alter(file: &Path) {
     fs::write(file, bytes).unwrap();
 }
 
-fn is_pruned(folder: &Folder, height: &Value) -> bool {
+pub(super) fn is_pruned(folder: &Folder, height: &Value) -> bool {
     folder.run(PAY).done();
     folder.run(&format!("block {height}")).json["error"] == "pruned"
 }

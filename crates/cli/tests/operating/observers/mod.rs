@@ -1,6 +1,7 @@
 //! Observers, and the clients that read from them.
 
 mod archive;
+mod custody;
 mod fixture;
 
 use std::fs;

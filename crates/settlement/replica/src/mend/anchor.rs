@@ -120,6 +120,10 @@ impl Anchorer {
         first.map_or(0, |first| (first.height.0 + 1).saturating_sub(mender.history.oldest().0).max(1))
     }
 
+    pub fn try_again(&mut self) {
+        self.is_in_vain = false;
+    }
+
     pub fn awaited(&self) -> ValidatorSet {
         match &self.phase {
             Phase::Idle => ValidatorSet::default(),

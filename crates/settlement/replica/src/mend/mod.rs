@@ -54,6 +54,9 @@ pub(crate) struct Mender {
     epochs: EpochChain,
     /// A validator that prunes fills no gap that it would have pruned.
     retain: Option<Duration>,
+    /// It fetches the blocks since then all the same, since an archive lacks them.
+    wanted_since: Option<Timestamp>,
+    me: ValidatorId,
     /// It fills gaps from here on all the same, since accounts are to be read from here.
     floor: Option<Reach>,
     leads: Leads,
@@ -135,6 +138,8 @@ impl Mender {
             history,
             epochs,
             retain: settings.retain,
+            wanted_since: None,
+            me: settings.me,
             floor: None,
             leads,
             helpers,
@@ -155,6 +160,15 @@ impl Mender {
         self.lacking
             .values_mut()
             .for_each(|peers| *peers = peers.iter().filter(|&peer| committee.has(peer)).collect());
+    }
+
+    /// Returns whether that is a new wish, of which no peer has been asked yet.
+    pub fn want_since(&mut self, wanted: Option<Timestamp>) -> bool {
+        let is_new = std::mem::replace(&mut self.wanted_since, wanted) != wanted && wanted.is_some();
+        if is_new {
+            self.lacking.clear();
+        }
+        is_new
     }
 
     pub fn stands_still(&self) -> bool {
@@ -183,7 +197,7 @@ impl Mender {
 
     /// How many blocks of its gaps it has yet to fetch, less the gaps of which every peer has said that it holds nothing.
     pub fn blocks_owed(&self) -> u64 {
-        let peers = self.committee().size() - 1;
+        let peers = self.committee().size() - usize::from(self.committee().has(self.me));
         let is_open =
             |gap: &Range<Reach>| self.lacking.get(&gap.start.point).map_or(0, ValidatorSet::len) < peers;
         self.gaps().into_iter().filter(is_open).map(|gap| gap.end.height.0 - gap.start.height.0).sum()
@@ -235,7 +249,8 @@ impl Mender {
     /// The time of the oldest block that it would keep.
     fn since(&self) -> Timestamp {
         let kept = self.retain.map_or(u64::MAX, |retain| retain.as_micros().try_into().unwrap_or(u64::MAX));
-        Timestamp(self.history.tip().time.0.saturating_sub(kept))
+        let since = Timestamp(self.history.tip().time.0.saturating_sub(kept));
+        self.wanted_since.map_or(since, |wanted| wanted.min(since))
     }
 
     fn fetched_since(&self) -> Timestamp {

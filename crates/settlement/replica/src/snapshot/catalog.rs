@@ -62,10 +62,14 @@ pub(crate) fn take_expired(
         settings.retain.is_some_and(|retain| (now - old.time).min(tenure.age_of(old.height)) >= retain)
     };
     // Proposals without blocks may follow a snapshot's block, so the archive must have the next block too.
-    let is_archived = |old: &Listed| !settings.awaits_archive || old.height < custody.read_back;
+    let read_back = std::mem::take(&mut custody.read_back);
+    let is_archived = |old: &Listed| !settings.awaits_archive || old.height < read_back;
     let older = &listed[..listed.len().saturating_sub(NEWEST_KEPT - 1)];
-    custody.due = older.iter().rfind(|old| is_past(old)).map_or(Height(0), |old| old.height.next());
-    match older.iter().rposition(|old| is_past(old) && is_archived(old)) {
+    let oldest = older.iter().rposition(|old| is_past(old) && is_archived(old));
+    custody.pruned = oldest.map_or(custody.pruned, |oldest| older[oldest].height);
+    let due = older.iter().filter(|old| is_past(old) && old.height > custody.pruned);
+    custody.due = due.map(|old| old.height).collect();
+    match oldest {
         Some(oldest) => (listed.drain(..oldest).collect(), Some(listed[0])),
         None => (Vec::new(), None),
     }
@@ -127,19 +131,19 @@ impl Catalog {
         listed.insert(place, older);
     }
 
-    /// Lists a new snapshot and removes those that it makes needless. History is unbroken from the
+    /// Lists any `new` snapshot, and removes those that have become needless. History is unbroken from the
     /// block `held_from` on. Returns how far the log may be pruned.
-    pub fn add(
+    pub fn revise(
         &self,
-        new: Listed,
+        new: Option<Listed>,
         held_from: Height,
         settings: &Settings,
         tenure: &Tenure,
     ) -> Result<Option<Point>, StoreError> {
         let mut listed = self.listed.lock();
-        listed.push(new);
+        listed.extend(new);
         let (_, oldest) = take_expired(&mut listed, settings, tenure, &mut self.custody.lock());
-        if let Some(third) = listed.len().checked_sub(NEWEST_KEPT + 1) {
+        if let Some(third) = listed.len().checked_sub(NEWEST_KEPT + 1).filter(|_| new.is_some()) {
             let Listed { height, transfers, downloaded, .. } = listed[third];
             let before = listed[..third].last().map_or(0, |before| before.transfers);
             let earlier = listed[..third].last().map(|before| before.height).unwrap_or_default();
@@ -154,10 +158,10 @@ impl Catalog {
         let kept: Vec<_> = listed.iter().map(|listed| listed.height).collect();
         drop(listed);
         // Those that a start has passed over go too, now that there is a newer one.
-        let is_needless = |height: &Height| *height < new.height && kept.binary_search(height).is_err();
+        let is_needless = |height: &Height| Some(height) < kept.last() && kept.binary_search(height).is_err();
         let mut needless = SnapshotFile::list(&*self.disk)?.into_iter().filter(is_needless).collect();
         let mut pins = self.pins.lock();
-        pins.add(new);
+        new.into_iter().for_each(|new| pins.add(new));
         pins.spare(&mut needless);
         let pinned = pins.blocks_from();
         drop(pins);

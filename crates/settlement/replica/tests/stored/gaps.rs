@@ -204,3 +204,16 @@ fn the_size_by_which_the_scrub_sets_its_pace_follows_the_log_as_it_grows_and_is_
     });
     assert!(whole > 2 * pruned);
 }
+
+#[test]
+fn an_observer_owes_its_oldest_blocks_until_the_last_validator_has_answered() {
+    let (mut machine, process) = Machine::at_tip(&CHAIN, keeping(20));
+    drop(process);
+    let pruned = Machine::at_tip(&CHAIN, keeping(20)).1.replica.reader;
+    machine.settings = Settings { me: ValidatorId::OBSERVER, ..SETTINGS };
+    let mut process = machine.start().unwrap();
+    process.ask_but(Some(ValidatorId(2)), &[&pruned], 60).unwrap();
+    assert!(process.replica.chores.blocks_owed() > 0);
+    process.ask(&[&pruned], 600).unwrap();
+    assert_eq!(process.replica.chores.blocks_owed(), 0);
+}

@@ -244,10 +244,21 @@ impl<'a> Process<'a> {
 
     /// Runs the chores for so many simulated seconds, or until they want a new start. `peers` are validators 1 and up.
     pub fn ask(&mut self, peers: &[&Reader], seconds: u64) -> Result<(), StoreError> {
+        self.ask_but(None, peers, seconds)
+    }
+
+    /// The same while one of them is `silent`.
+    pub fn ask_but(
+        &mut self,
+        silent: Option<ValidatorId>,
+        peers: &[&Reader],
+        seconds: u64,
+    ) -> Result<(), StoreError> {
         let end = self.now + Duration::from_secs(seconds);
         while self.now < end && !self.replica.chores.must_reopen() {
             self.do_chores()?;
-            for (peer, frame) in self.replica.chores.take_frames() {
+            let frames = self.replica.chores.take_frames();
+            for (peer, frame) in frames.into_iter().filter(|(peer, _)| Some(*peer) != silent) {
                 let Ok(Message::Request(request)) = Message::decode(&frame) else { panic!("not a request") };
                 for frame in peers[(peer.index() + peers.len() - 1) % peers.len()].serve(&request).frames {
                     let Ok(Message::Stored(bytes)) = Message::decode(&frame) else { continue };
