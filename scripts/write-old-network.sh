@@ -9,6 +9,7 @@
 # With JOBS=1, for release 0.4.0 or later, that program runs, a file is paid and another is cut short. RECOVER=1 then adds a
 # recovery that accepts a loss. PRUNE_UNDER=BINARY instead goes on under that release, until it has pruned all of those blocks.
 # With SETTLING=1, for release 0.7.0 or later, it uses every kind of operation, and a member joins and leaves.
+# With HISTORY=BINARY it pays a file, and upgrades to that release of version 3. Members and keys then change, and a loss undoes a payment.
 # PORT is the first of the 12 ports to use.
 set -euo pipefail
 old=$(realpath "$1") last=$2 archive=$(realpath "$3") rate=${4:-300}
@@ -30,7 +31,7 @@ pack() {
   kill_all
   sleep 0.5
   rm -f validator-*/data/spare
-  tar --create --owner 0 --group 0 genesis.json receipts validator-*/{data,mark} $(find * -name epochs -o -name 'deal-*.json') | xz -9 >"$archive"
+  tar --create --owner 0 --group 0 genesis.json receipts validator-*/{data,mark} $(find * -name epochs -o -name 'deal-*.json' -o -name old-checkpoint.json) | xz -9 >"$archive"
 }
 pack_under_load() {
   "$old" bench --rate "$rate" --seconds 10 --warm-up 0 >/dev/null 2>&1 &
@@ -96,6 +97,46 @@ settle_in_every_way() {
   "$old" member now --retire 4
 }
 
+lose_a_payment() {
+  for validator in validator-[0-3]; do cp -r $validator/data $validator/backup; done
+  start_all
+  "$old" account open --member 0 --public-key "$key" >/dev/null
+  pay undone
+  rm receipts/undone
+  sleep 1
+  kill_all
+  for validator in validator-[0-3]; do rm -r $validator/data; mv $validator/backup $validator/data; done
+  for validator in 0 1 2 3; do start $validator; done
+  until "$old" recover propose decision.json --accept-loss >/dev/null; do sleep 1; done
+  for member in 0 1 2; do "$old" recover approve decision.json --member $member "$@" >/dev/null </dev/null; done
+  "$old" recover submit decision.json >/dev/null
+  await_voters
+}
+
+if [ -n "${HISTORY:-}" ]; then
+  pay_file_and_cut_another
+  old=$HISTORY
+  start_all
+  until pay upgraded; do sleep 1; done
+  newcomer=$("$old" member now --admit Newcomer --json | jq .pid)
+  pay among-five
+  kill "$newcomer"
+  "$old" member now --retire 4 >/dev/null
+  rm -r validator-4
+  key=$("$old" keygen --out new.key --json | jq -r .public_key)
+  "$old" operator propose change.json --member 3 --public-key "$key" >/dev/null
+  for member in 0 1 2; do "$old" operator approve change.json --member $member >/dev/null; done
+  "$old" operator submit change.json --member 0 >/dev/null
+  pay kept
+  sleep 1
+  kill_all
+  lose_a_payment --accept-risk
+  pay last
+  "$old" checkpoint --out old-checkpoint.json >/dev/null
+  pack
+  exit
+fi
+
 if [ -n "${SETTLING:-}" ]; then
   settle_in_every_way >/dev/null
   pay_file_and_cut_another
@@ -128,19 +169,7 @@ if [ -n "${JOBS:-}" ]; then
   run_program
   pay_file_and_cut_another
   if [ -n "${RECOVER:-}" ]; then
-    for validator in validator-*; do cp -r $validator/data $validator/backup; done
-    start_all
-    "$old" account open --member 0 --public-key "$key" >/dev/null
-    pay undone
-    rm receipts/undone
-    sleep 1
-    kill_all
-    for validator in validator-*; do rm -r $validator/data; mv $validator/backup $validator/data; done
-    for validator in 0 1 2 3; do start $validator; done
-    until "$old" recover propose decision.json --accept-loss >/dev/null; do sleep 1; done
-    for member in 0 1 2; do "$old" recover approve decision.json --member $member >/dev/null </dev/null; done
-    "$old" recover submit decision.json >/dev/null
-    await_voters
+    lose_a_payment
   elif [ -n "${PRUNE_UNDER:-}" ]; then
     old=$PRUNE_UNDER
     sed -i '1i prune_after_seconds = 1' validator-*/config.toml

@@ -1,11 +1,10 @@
-//! A network of release 0.7.0 that was killed under load. `scripts/write-old-network.sh` made it, with `SETTLING=1`.
-//!
-//! Its blocks and snapshots have holds, deals, a new currency, a fence and a member that joined and left. One hold and
-//! one deal were still open, and their deadlines have passed since.
+//! Networks of release 0.7.0, which `scripts/write-old-network.sh` made.
 
 use crate::fixture::*;
 use crate::upgrade::assert_keeps_its_receipts;
 
+/// Made with `SETTLING=1`, and killed under load. Its blocks and snapshots have holds, deals, a new currency, a fence and a
+/// member that joined and left. One hold and one deal were still open, and their deadlines have passed since.
 #[test]
 fn a_network_of_0_7_0_opens_whole_and_goes_on() {
     let mut net = Net::unpack_of("0.7.0", "settling");
@@ -25,5 +24,26 @@ fn a_network_of_0_7_0_opens_whole_and_goes_on() {
     assert_eq!(folder.run("issue --to 101 --amount 500 --name funding --issuer 100").done()["repeat"], true);
     assert_eq!(folder.run("balance 101").done()["balance"], 500);
     assert!(number(&folder.run("fence raise 14").done()["fence"]) > 1);
+    assert_eq!(folder.run("audit").done()["valid"], true);
+}
+
+/// Made with `HISTORY`. Release 0.6.0 began it. Under 0.7.0 a member joined and left, an operator's key was replaced,
+/// and a recovery undid the payment `undone`.
+#[test]
+fn a_network_that_0_7_0_has_upgraded_changed_and_recovered_opens_whole_and_goes_on() {
+    let mut net = Net::unpack_of("0.7.0", "history");
+    net.start_all();
+    let folder = &net.folder;
+    let pay = |name: &str| folder.run(&format!("transfer --from 2 --to 3 --amount 1 --name {name}")).done();
+    assert_eq!(pay("undone --receipt new.json")["repeat"], false);
+    for name in ["first", "upgraded", "among-five", "kept", "last"] {
+        assert_eq!(pay(name)["repeat"], true, "{name}");
+    }
+    assert_keeps_its_receipts(folder);
+    for receipt in ["receipts/last", "new.json"] {
+        folder
+            .run(&format!("verify --genesis genesis.json --checkpoint old-checkpoint.json {receipt}"))
+            .done();
+    }
     assert_eq!(folder.run("audit").done()["valid"], true);
 }
