@@ -15,6 +15,7 @@ use switchyard_types::AccountId;
 pub const DAY: Duration = Duration::from_secs(24 * 3600);
 /// For so many days a key pays only once, whatever becomes of the database.
 pub const HISTORY_DAYS: u32 = 5;
+pub const HISTORY: Duration = DAY.saturating_mul(HISTORY_DAYS);
 
 #[derive(Deserialize)]
 #[serde(default, deny_unknown_fields)]

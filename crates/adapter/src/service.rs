@@ -14,7 +14,8 @@ use tokio::sync::watch;
 use crate::accounts::Accounts;
 use crate::books::awaited::Awaited;
 use crate::books::follower::Progress;
-use crate::books::index::{Index, IndexWriter};
+use crate::books::index::Index;
+use crate::books::index_writer::IndexWriter;
 use crate::caller::Callers;
 use crate::config::Config;
 use crate::database;
@@ -79,8 +80,8 @@ impl Service {
         let config = Config::load(&options.folder, options.listen)?;
         let client = client.starting_at(options.member).map_err(|error| config.error(error))?;
         let (data, lock) = database::lock_folder(&options.folder)?;
-        let (index, writer) = Index::open(&data, client.network_id(), options.member)?;
         let server = Server::bind(options.listen, &config).await?;
+        let (index, writer) = Index::open(&data, client.network_id(), options.member, config.keeping())?;
         let adapter = Adapter {
             callers: Callers::load(&config)?,
             keys: KeySet::load(&config, &client.network().genesis, options.member)

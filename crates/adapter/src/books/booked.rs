@@ -34,6 +34,12 @@ impl Booked {
         Row { height, time, index, id, line, outcome, hold, effect, order: None }
     }
 
+    /// Whether it is a payment or a hold that the ledger has decided.
+    pub fn is_payment(&self) -> bool {
+        matches!(self.line.detail.operation, Operation::Pay | Operation::Hold { .. })
+            && self.outcome != Outcome::Paused
+    }
+
     /// The hold that it has placed, with its deadline.
     pub fn placed_hold(&self) -> Option<(HoldId, Timestamp)> {
         let Operation::Hold { until } = self.line.detail.operation else { return None };

@@ -10,7 +10,8 @@ use switchyard_types::{Generation, Height};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::index::{Cursor, Index, IndexWriter};
+use super::index::{Cursor, Index};
+use super::index_writer::IndexWriter;
 use crate::config::{DAY, HISTORY_DAYS};
 use crate::problem::{Kind, Problem, Result};
 use crate::service::Adapter;
@@ -105,10 +106,8 @@ impl Adapter {
             sleep_until(due).await;
             due = Instant::now() + RUN_INTERVAL_MIN;
             let blocks = self.next_blocks(&mut feed, generation).await?;
-            let newest = blocks.iter().rev().find_map(|block| block.rows.first());
-            let keep_from = newest.map(|row| time::ago(self.config.keeping(), row.time));
             self.awaited.announce(&blocks);
-            block_in_place(|| writer.extend(&blocks, keep_from)).map_err(Stop::Own)?;
+            block_in_place(|| writer.extend(&blocks)).map_err(Stop::Own)?;
             self.awaited.announce(&blocks);
         }
     }

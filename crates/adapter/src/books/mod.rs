@@ -5,6 +5,11 @@ pub mod booked;
 pub mod feed;
 pub mod follower;
 pub mod index;
+pub mod index_writer;
 pub mod payment;
 pub mod proof;
+mod pruner;
+pub mod resolver;
 pub mod statement;
+#[cfg(test)]
+mod tests;

@@ -1,9 +1,11 @@
 //! What has become of a payment or a hold.
 
+use std::ops::ControlFlow;
+
 use switchyard_types::*;
 
 use super::booked::Booked;
-use super::index::Index;
+use super::index::{Among, Index};
 use crate::caller::Caller;
 use crate::problem::Result;
 use crate::tag::Tag;
@@ -56,6 +58,10 @@ impl Payment {
         State::Rejected { cause: self.first.outcome.name(), reason: *reason }
     }
 
+    pub fn is_rejected(&self) -> bool {
+        matches!(self.state(), State::Rejected { .. })
+    }
+
     /// The line that has decided the state.
     pub fn last(&self) -> &Booked {
         self.end.as_ref().unwrap_or(&self.first)
@@ -63,11 +69,9 @@ impl Payment {
 }
 
 impl Index {
-    /// The caller's payment under `key`. A line that met a paused currency leaves its key free, as it would leave a name.
+    /// The caller's payment under `key`.
     pub fn payment(&self, caller: &Caller, key: Tag) -> Result<Option<Payment>> {
-        let counts =
-            |booked: &Booked| caller.lists(booked.line.transfer.from) && booked.outcome != Outcome::Paused;
-        self.with_key(key)?.into_iter().find(counts).map(|first| self.complete(first)).transpose()
+        Ok(self.resolve(Among::Sent(key), |booked| caller.lists(booked.line.transfer.from))?.any())
     }
 
     pub fn complete(&self, first: Booked) -> Result<Payment> {
@@ -76,22 +80,23 @@ impl Index {
     }
 
     /// How much of what `payer` has paid to `payee` under `tag` has not been returned. None if it has paid nothing.
+    /// A return counts only against what was paid before it, since its own original may be older than the index.
     pub fn returnable(&self, tag: Tag, payer: AccountId, payee: AccountId) -> Result<Option<u64>> {
-        let (mut paid, mut returned) = (0u64, 0u64);
-        for booked in self.with_tag(tag)? {
-            let (Transfer { from, to, amount, .. }, is_return) =
+        let mut left: Option<u64> = None;
+        self.scan(Among::Tagged(tag), |booked| {
+            let (&Transfer { from, to, amount, .. }, is_return) =
                 (&booked.line.transfer, booked.line.detail.is_return);
             let is_payment = matches!(booked.line.detail.operation, Operation::Pay | Operation::Hold { .. });
-            if !is_payment || (*from, *to) != if is_return { (payee, payer) } else { (payer, payee) } {
-                continue;
+            if is_payment && (from, to) == if is_return { (payee, payer) } else { (payer, payee) } {
+                left = match (self.complete(booked)?.state(), is_return) {
+                    (State::Settled { amount }, false) => Some(left.unwrap_or(0).saturating_add(amount)),
+                    (State::Settled { amount }, true) => left.map(|left| left.saturating_sub(amount)),
+                    (State::Held, true) => left.map(|left| left.saturating_sub(amount)),
+                    _ => left,
+                };
             }
-            match (self.complete(booked.clone())?.state(), is_return) {
-                (State::Settled { amount }, false) => paid = paid.saturating_add(amount),
-                (State::Settled { amount }, true) => returned = returned.saturating_add(amount),
-                (State::Held, true) => returned = returned.saturating_add(*amount),
-                _ => {}
-            }
-        }
-        Ok((paid > 0).then(|| paid.saturating_sub(returned)))
+            Ok(ControlFlow::Continue(()))
+        })?;
+        Ok(left)
     }
 }

@@ -1,4 +1,5 @@
-//! Spares a restart the check of the seal, which reads everything, if nobody else has written the files.
+//! Tells whether anybody else has written a database's files. A running adapter then stops using it, since it no longer
+//! knows what the files hold. If nobody has, a restart is spared the check of the seal, which reads everything.
 //!
 //! After each commit, a note takes the files' inode numbers and times of change. The system sets those, so no copy has
 //! them. A note that is lost or out of date only costs that check, so it is not synced.
@@ -6,11 +7,82 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+
+use parking_lot::RwLock;
+use rusqlite::ffi;
 
 const NOTE: &str = "db-custody";
 
-pub fn note(path: &Path) -> io::Result<()> {
+/// The files as the writer has left them.
+pub struct Custody {
+    pub path: PathBuf,
+    left: RwLock<Left>,
+}
+
+struct Left {
+    files: Option<[Seen; 2]>,
+    /// The writer is changing their contents.
+    is_writing: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Seen {
+    file: (u64, u64),
+    /// A new owner or mode leaves these alone.
+    contents: (u64, i64, i64),
+}
+
+impl Custody {
+    pub fn take(path: &Path) -> Self {
+        note(path).ok();
+        Self { path: path.into(), left: RwLock::new(Left { files: see(path), is_writing: false }) }
+    }
+
+    pub fn check(&self) -> rusqlite::Result<()> {
+        self.compare(&self.left.read()).map(drop)
+    }
+
+    /// Lets `write` change the files, which it may do even if it fails.
+    pub fn change<T>(&self, write: impl FnOnce() -> rusqlite::Result<T>) -> rusqlite::Result<T> {
+        self.turn_to(true)?;
+        let written = write();
+        self.turn_to(false)?;
+        written.inspect(|_| drop(note(&self.path)))
+    }
+
+    fn turn_to(&self, is_writing: bool) -> rusqlite::Result<()> {
+        let left = &mut *self.left.write();
+        *left = Left { files: Some(self.compare(left)?), is_writing };
+        Ok(())
+    }
+
+    fn compare(&self, left: &Left) -> rusqlite::Result<[Seen; 2]> {
+        let fits = |(old, new): (&Seen, &Seen)| {
+            old.file == new.file && (left.is_writing || old.contents == new.contents)
+        };
+        match left.files.zip(see(&self.path)) {
+            Some((old, new)) if old.iter().zip(&new).all(fits) => Ok(new),
+            _ => Err(replaced(&self.path)),
+        }
+    }
+}
+
+pub fn replaced(path: &Path) -> rusqlite::Error {
+    let advice =
+        format!("{} was changed or removed while the adapter ran, so restart the adapter", path.display());
+    rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_READONLY_DBMOVED), Some(advice))
+}
+
+fn see(path: &Path) -> Option<[Seen; 2]> {
+    let of = |path: &Path| {
+        let its = fs::metadata(path).ok()?;
+        Some(Seen { file: (its.dev(), its.ino()), contents: (its.len(), its.mtime(), its.mtime_nsec()) })
+    };
+    Some([of(path)?, of(&path.with_extension("db-wal"))?])
+}
+
+fn note(path: &Path) -> io::Result<()> {
     let mut note =
         File::options().create(true).write(true).truncate(false).open(path.with_extension(NOTE))?;
     note.write_all(&identity(path)?)

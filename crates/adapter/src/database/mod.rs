@@ -1,5 +1,6 @@
 //! What the adapter's SQLite files share. Each has one writer, so that a slow commit of one holds up no other.
 
+mod ages;
 mod custody;
 mod seal;
 #[cfg(test)]
@@ -9,7 +10,7 @@ mod writer;
 use std::fs::{DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 
 use borsh::BorshDeserialize;
 use parking_lot::Mutex;
@@ -18,6 +19,8 @@ use rusqlite::types::Type;
 use rusqlite::{Connection, OpenFlags, Row, Transaction};
 use switchyard_client::FileError;
 
+pub use self::ages::Ages;
+use self::custody::Custody;
 pub use self::writer::Writer;
 
 const FORMAT: u32 = 1;
@@ -36,7 +39,7 @@ pub fn lock_folder(folder: &Path) -> Result<(PathBuf, File), FileError> {
 }
 
 /// Opens the file's one writer with these `settings`, and runs the statements that make its empty `tables`.
-pub fn open(path: &Path, settings: &str, tables: &str) -> Result<Connection, FileError> {
+pub fn open(path: &Path, settings: &str, tables: &str) -> Result<Database, FileError> {
     let is_own = custody::is_unbroken(path);
     let mut connection = Connection::open(path).map_err(damaged(path))?;
     // Closing would otherwise write a log that has been refused into a file that may be good.
@@ -51,25 +54,39 @@ pub fn open(path: &Path, settings: &str, tables: &str) -> Result<Connection, Fil
         return Err(FileError::new(path, TORN));
     }
     set_up(&mut connection, tables).map_err(damaged(path))?;
-    Ok(connection)
+    Ok(Database { connection, custody: Custody::take(path).into() })
 }
 
 fn set_up(connection: &mut Connection, tables: &str) -> rusqlite::Result<()> {
     connection.execute_batch("PRAGMA journal_mode = WAL; PRAGMA temp_store = MEMORY")?;
     let transaction = connection.transaction()?;
-    transaction.execute_batch(&format!("{tables}; PRAGMA user_version = {FORMAT}"))?;
+    transaction.execute_batch(&format!("{tables}; {}; PRAGMA user_version = {FORMAT}", ages::TABLE))?;
     seal::keep(&transaction)?;
-    commit(transaction)
+    transaction.commit()
 }
 
-/// Commits, and notes that this adapter was the last to write the files.
-pub fn commit(transaction: Transaction) -> rusqlite::Result<()> {
-    let path = transaction.path().map(PathBuf::from);
-    transaction.commit()?;
-    if let Some(path) = path {
-        custody::note(&path).ok();
+/// A file's one writer. It and its readers fail once anybody else has written the file.
+pub struct Database {
+    connection: Connection,
+    custody: Arc<Custody>,
+}
+
+impl Database {
+    pub fn readers(&self) -> Readers {
+        Readers { custody: self.custody.clone(), idle: Mutex::default() }
     }
-    Ok(())
+
+    /// Commits all that `change` does, or nothing.
+    pub fn write<T>(
+        &mut self,
+        change: impl FnOnce(&Transaction) -> rusqlite::Result<T>,
+    ) -> rusqlite::Result<T> {
+        self.custody.change(|| {
+            let transaction = self.connection.transaction()?;
+            let result = change(&transaction)?;
+            transaction.commit().map(|()| result)
+        })
+    }
 }
 
 pub fn damaged(path: &Path) -> impl Fn(rusqlite::Error) -> FileError {
@@ -104,15 +121,11 @@ pub fn group_commit<T: Send + 'static>(
 
 /// Connections that only read. There are as many as threads have ever read at once.
 pub struct Readers {
-    path: PathBuf,
+    custody: Arc<Custody>,
     idle: Mutex<Vec<Connection>>,
 }
 
 impl Readers {
-    pub fn of(path: PathBuf) -> Self {
-        Self { path, idle: Mutex::default() }
-    }
-
     /// Runs one query. Its rows are few and it never waits for the writer, so it may run on a thread of the runtime.
     pub fn query<T>(
         &self,
@@ -122,8 +135,10 @@ impl Readers {
     ) -> rusqlite::Result<Vec<T>> {
         let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
         let idle = self.idle.lock().pop();
-        let connection = idle.map_or_else(|| Connection::open_with_flags(&self.path, flags), Ok)?;
-        let rows = connection.prepare_cached(sql)?.query_map(values, read)?.collect();
+        let connection = idle.map_or_else(|| Connection::open_with_flags(&self.custody.path, flags), Ok)?;
+        let rows =
+            connection.prepare_cached(sql).and_then(|mut query| query.query_map(values, read)?.collect());
+        self.custody.check()?;
         self.idle.lock().push(connection);
         rows
     }

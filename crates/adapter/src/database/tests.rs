@@ -12,11 +12,11 @@ const COMMITS: [&str; 4] = [
     "INSERT INTO a VALUES (7)",
 ];
 
-fn open_small(path: &Path) -> Result<Connection, FileError> {
+fn open_small(path: &Path) -> Result<Database, FileError> {
     open(path, "PRAGMA synchronous = OFF; PRAGMA wal_autocheckpoint = 6", TABLES)
 }
 
-fn contents(connection: &Connection) -> [Option<String>; 3] {
+fn contents(Database { connection, .. }: &Database) -> [Option<String>; 3] {
     ["a", "b NOT INDEXED", "b INDEXED BY by_n"].map(|source| {
         let sql = format!("SELECT group_concat(n) FROM {source} WHERE n > 0");
         connection.query_row(&sql, [], |row| row.get(0)).unwrap()
@@ -30,9 +30,7 @@ fn a_mixture_of_two_moments_opens_only_with_what_one_commit_has_left() {
     for _run in 0..2 {
         let mut connection = open_small(&live).unwrap();
         for statements in COMMITS {
-            let transaction = connection.transaction().unwrap();
-            transaction.execute_batch(statements).unwrap();
-            commit(transaction).unwrap();
+            connection.write(|transaction| transaction.execute_batch(statements)).unwrap();
             states.push(contents(&connection));
             moments.push(["db", "db-wal"].map(|end| fs::read(live.with_extension(end)).unwrap()));
         }
@@ -53,6 +51,29 @@ fn a_mixture_of_two_moments_opens_only_with_what_one_commit_has_left() {
                 }
             }
         }
+    }
+}
+
+#[test]
+fn a_database_that_is_restored_while_it_is_open_is_neither_read_nor_written() {
+    for is_in_place in [false, true] {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("own.db");
+        let mut database = open_small(&path).unwrap();
+        let backup =
+            ["db", "db-wal"].map(|end| path.with_extension(end)).map(|file| (fs::read(&file).unwrap(), file));
+        database.write(|transaction| transaction.execute_batch(COMMITS[0])).unwrap();
+        for (bytes, file) in backup {
+            if !is_in_place {
+                fs::remove_file(&file).unwrap();
+            }
+            fs::write(file, bytes).unwrap();
+        }
+        let read = database.readers().query("SELECT n FROM a", [], |_| Ok(())).map(drop);
+        for result in [read, database.write(|transaction| transaction.execute_batch(COMMITS[3]))] {
+            assert!(result.unwrap_err().to_string().contains("while the adapter ran"));
+        }
+        assert!(!custody::is_unbroken(&path), "the next start must check the restored files");
     }
 }
 

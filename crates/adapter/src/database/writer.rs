@@ -2,9 +2,10 @@
 
 use std::sync::mpsc;
 
-use rusqlite::{Connection, Transaction};
+use rusqlite::Transaction;
 use tokio::sync::{oneshot, watch};
 
+use super::Database;
 use crate::problem::{Problem, Result};
 
 type Reply = oneshot::Sender<Result<()>>;
@@ -18,17 +19,13 @@ impl<T: Send + 'static> Writer<T> {
     /// `apply` gets the changes that share a commit, of which there is at least one.
     pub fn start(
         name: &str,
-        mut connection: Connection,
-        apply: impl Fn(&Transaction, &[T]) -> rusqlite::Result<()> + Send + 'static,
+        mut database: Database,
+        mut apply: impl FnMut(&Transaction, &[T]) -> rusqlite::Result<()> + Send + 'static,
     ) -> Self {
         let (committed, commits) = watch::channel(());
         let queue = super::group_commit(name, move |items: Vec<(T, Reply)>| {
             let (changes, replies): (Vec<_>, Vec<_>) = items.into_iter().unzip();
-            let stored = connection.transaction().and_then(|transaction| {
-                apply(&transaction, &changes)?;
-                super::commit(transaction)
-            });
-            let stored = stored.map_err(Problem::from);
+            let stored = database.write(|transaction| apply(transaction, &changes)).map_err(Problem::from);
             committed.send_replace(());
             replies.into_iter().for_each(|reply| drop(reply.send(stored.clone())));
         });

@@ -72,10 +72,11 @@ pub struct Inbox {
 impl Inbox {
     pub fn open(data: &Path, keeping: Duration) -> Result<Self, FileError> {
         let path = data.join("inbox.db");
-        let connection = database::open(&path, SETTINGS, TABLES)?;
+        let database = database::open(&path, SETTINGS, TABLES)?;
+        let readers = database.readers();
         let writer =
-            Writer::start("inbox", connection, move |transaction, all| store(transaction, all, keeping));
-        Ok(Self { readers: Readers::of(path), writer })
+            Writer::start("inbox", database, move |transaction, all| store(transaction, all, keeping));
+        Ok(Self { readers, writer })
     }
 
     pub async fn change(&self, change: Change) -> Result<()> {

@@ -35,8 +35,8 @@ pub struct Outbox {
 impl Outbox {
     pub fn open(data: &Path) -> Result<Self, FileError> {
         let path = data.join("outbox.db");
-        let writer = Writer::start("outbox", database::open(&path, SETTINGS, TABLES)?, store);
-        Ok(Self { readers: Readers::of(path), writer })
+        let database = database::open(&path, SETTINGS, TABLES)?;
+        Ok(Self { readers: database.readers(), writer: Writer::start("outbox", database, store) })
     }
 
     pub async fn add(&self, sent: Sent) -> Result<()> {

@@ -141,7 +141,7 @@ impl Adapter {
         let mut status =
             Status::of(paid.payment.state(), line.transfer.amount, unit).decided_by(paid.payment.last());
         status.notes.extend(is_undelivered.then(|| UNDELIVERED.into()));
-        Ok(status.repeated(paid.receipt.is_none()))
+        Ok(status.repeated(paid.is_repeat))
     }
 
     /// False if the payee's adapter refuses the message.

@@ -7,6 +7,8 @@ use switchyard_types::limits::HOLD_LIFE_MAX;
 use switchyard_types::{AccountId, Line, Operation, Transfer};
 use utoipa::{IntoParams, ToSchema};
 
+use crate::books::booked::Booked;
+use crate::books::index::Among;
 use crate::books::payment as books;
 use crate::caller::Caller;
 use crate::http::{Error, Json, Path, Query, Shared};
@@ -164,7 +166,7 @@ pub async fn pay(
         let line =
             Line { transfer: Transfer { from, to, amount: unit.parse(&order.amount)?, reference }, detail };
         let paid = adapter.pay(&caller, &line, unit).await?;
-        Ok(Payment::of(paid.payment, unit, paid.receipt.is_none()))
+        Ok(Payment::of(paid.payment, unit, paid.is_repeat))
     };
     let payment = adapter.in_time(pay).await?;
     let is_rejected = payment.verdict.status == Status::Rejected;
@@ -198,8 +200,9 @@ pub async fn get_payment(
     let find = async {
         let Some(from) = from.map(AccountId) else {
             let advice = "no payment has this key yet. To learn whether one is on its way, add ?from=ACCOUNT";
-            let found = adapter.read_fresh(|index| index.payment(&caller, key)).await?;
-            return found.ok_or_else(|| Kind::Incomplete.because(advice));
+            let is_own = |booked: &Booked| caller.lists(booked.line.transfer.from);
+            let found = adapter.read_fresh(|index| index.resolve(Among::Sent(key), is_own)).await?;
+            return found.only()?.ok_or_else(|| Kind::Incomplete.because(advice));
         };
         adapter.own(&caller, from).await?;
         adapter.payment(&caller, key, &[from]).await

@@ -10,8 +10,10 @@ use super::claims::Subject;
 use super::keys::KeyNumber;
 use super::sender::Included;
 use super::tenure::Tenure;
-use crate::books::index::Index;
+use crate::books::booked::Booked;
+use crate::books::index::{Among, Index};
 use crate::books::payment::Payment;
+use crate::books::resolver::Found;
 use crate::caller::Caller;
 use crate::config::HISTORY_DAYS;
 use crate::money::Unit;
@@ -21,7 +23,9 @@ use crate::tag::Tag;
 
 pub struct Paid {
     pub payment: Payment,
-    /// That of the payment's submission, if this request has made it. Otherwise the request is a repeat.
+    /// An earlier request has made it.
+    pub is_repeat: bool,
+    /// That of the payment's submission, if this request has got one.
     pub receipt: Option<Arc<Confirmation>>,
 }
 
@@ -32,23 +36,16 @@ impl Adapter {
         let is_short = line.transfer.reference.len() <= REFERENCE_BYTES_MAX;
         require!(is_short, Malformed, "a reference has at most {REFERENCE_BYTES_MAX} bytes");
         let key = Tag::key_of(&line.detail).expect("the line has been stamped");
+        let mut signings = Vec::new();
         loop {
             let mut claims = vec![self.claims.take(Subject::Key(key)).await?];
             // Only a look-up during the tenure shows that the key is unused.
             let licence = self.licence(caller, line.transfer.from, unit).await;
             if licence.is_err() || self.index.payment(caller, key)?.is_some() {
                 drop(claims);
-                // A caller that has been given more accounts may find another's payment under the key before its own.
-                let payer = Caller::of_account(line.transfer.from);
-                let earlier = |index: &Index| Ok(index.payment(&payer, key)?.or(index.payment(caller, key)?));
-                if let Some(payment) = self.read_fresh(earlier).await? {
-                    let is_repeat = is_same(&payment.first.line, line);
-                    require!(
-                        is_repeat,
-                        Conflict,
-                        "another payment has this key or UETR, so this one was not made"
-                    );
-                    return Ok(Paid { payment, receipt: None });
+                if let Some(payment) = self.read_fresh(|index| index.earlier(caller, key, line)).await? {
+                    let is_repeat = !signings.contains(&payment.first.id);
+                    return Ok(Paid { payment, is_repeat, receipt: None });
                 }
                 licence?;
                 continue;
@@ -63,7 +60,7 @@ impl Adapter {
                 }
             }
             if let Some(Included { booked, receipt }) =
-                self.send(tenure, signing_key, line.clone(), claims).await?
+                self.send(tenure, signing_key, line.clone(), claims, &mut signings).await?
             {
                 let moves = booked.outcome != Outcome::Paused;
                 require!(
@@ -72,7 +69,11 @@ impl Adapter {
                     "{} is paused after a recovery. Send the same request later",
                     unit.code()
                 );
-                return Ok(Paid { payment: Payment { first: booked, end: None }, receipt: Some(receipt) });
+                return Ok(Paid {
+                    payment: Payment { first: booked, end: None },
+                    is_repeat: false,
+                    receipt: Some(receipt),
+                });
             }
         }
     }
@@ -115,35 +116,74 @@ impl Adapter {
 
     /// The caller's payment under `key`. It is not found only if no adapter has one under way from any of `payers`.
     pub async fn payment(&self, caller: &Caller, key: Tag, payers: &[AccountId]) -> Result<Payment> {
+        let found = self.sent_payment(key, payers, |booked| caller.lists(booked.line.transfer.from)).await?;
+        found.only()?.ok_or_else(|| {
+            Kind::NotFound.because(format!(
+                "no payment of the last {HISTORY_DAYS} days has this key or UETR, and none is on its way"
+            ))
+        })
+    }
+
+    /// What `payers` have paid under `key`, among the lines that `fit`. It finds none only if no adapter has one under way.
+    pub async fn sent_payment(
+        &self,
+        key: Tag,
+        payers: &[AccountId],
+        fits: impl Fn(&Booked) -> bool,
+    ) -> Result<Found> {
+        let find = |index: &Index| {
+            index.resolve(Among::Sent(key), |booked| {
+                payers.contains(&booked.line.transfer.from) && fits(booked)
+            })
+        };
         loop {
             drop(self.claims.take(Subject::Key(key)).await?);
-            let is_alone = match self.index.payment(caller, key)? {
-                Some(_) => Ok(false),
-                None => self.pays_alone_from(payers).await,
+            let alone = match find(&self.index)? {
+                Found::None => self.pays_alone_from(payers).await,
+                _ => Ok(None),
             };
-            if let Some(payment) = self.read_fresh(|index| index.payment(caller, key)).await? {
-                return Ok(payment);
+            if let found @ (Found::One(_) | Found::Several(_)) = self.read_fresh(find).await? {
+                return Ok(found);
             }
-            require!(
-                !is_alone?,
-                NotFound,
-                "no payment of the last {HISTORY_DAYS} days has this key or UETR, and none is on its way"
-            );
+            // A request may have come during those reads.
+            let _claim = self.claims.take(Subject::Key(key)).await?;
+            if matches!(find(&self.index)?, Found::None) && alone?.is_some_and(|tenure| !tenure.has_ended()) {
+                return Ok(Found::None);
+            }
         }
     }
 
-    /// Proves that each account has a key whose fence shuts out all other adapters. False if the tenure has ended.
-    async fn pays_alone_from(&self, payers: &[AccountId]) -> Result<bool> {
+    /// Proves that each account has a key whose fence shuts out all other adapters. None if the tenure has ended.
+    async fn pays_alone_from(&self, payers: &[AccountId]) -> Result<Option<Arc<Tenure>>> {
         let tenure = self.tenure().await?;
         for id in payers {
             let (_, account) = Box::pin(self.client.latest_account(*id, Proofs::Checked)).await?;
             let key = self.keys.find(&account.key).filter(|key| tenure.terms(*key).is_some());
             require!(key.is_some(), WrongKey, "only an adapter with the key of account {id} can tell");
             if !self.lasts(&tenure, key).await? {
-                return Ok(false);
+                return Ok(None);
             }
         }
-        Ok(true)
+        Ok(Some(tenure))
+    }
+}
+
+impl Index {
+    /// The payment that `line` repeats. It fails if the caller has used `key` for another.
+    fn earlier(&self, caller: &Caller, key: Tag, line: &Line) -> Result<Option<Payment>> {
+        let sent = Among::Sent(key);
+        let same = self.resolve(sent, |booked| is_same(&booked.line, line))?.any();
+        let is_taken = match &same {
+            None => self.payment(caller, key)?.is_some(),
+            // A rejection says that nothing was paid, and somebody may have paid by hand since, with other details.
+            Some(same) if same.is_rejected() => {
+                let payers = self.resolve(sent, |booked| booked.line.transfer.from == line.transfer.from)?;
+                payers.any().is_some_and(|payment| !payment.is_rejected())
+            }
+            Some(_) => false,
+        };
+        require!(!is_taken, Conflict, "another payment has this key or UETR, so this one was not made");
+        Ok(same)
     }
 }
 

@@ -2,12 +2,12 @@
 //! sync share the next, and those of one key share a submission.
 
 use std::path::Path;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use parking_lot::Mutex;
-use rusqlite::Connection;
+use rusqlite::Transaction;
 use switchyard_client::{Cause, Client, Confirmation, Error, FileError, Movement};
 use switchyard_types::*;
 use tokio::runtime::Handle;
@@ -44,6 +44,8 @@ struct Order {
     key: KeyNumber,
     line: Line,
     claims: Vec<Claim>,
+    /// The submission that has the line, once it is signed.
+    signed: Arc<OnceLock<SubmissionId>>,
     reply: oneshot::Sender<Result<Included>>,
 }
 
@@ -64,16 +66,16 @@ impl Drop for Stored {
 impl Sender {
     pub fn open(data: &Path, client: Client) -> Result<Self, FileError> {
         let path = data.join("signed.db");
-        let mut connection = database::open(&path, SETTINGS, TABLES)?;
+        let mut database = database::open(&path, SETTINGS, TABLES)?;
         let (runtime, (finish, finished)) = (Handle::current(), mpsc::channel());
         let mut unfinished = Vec::new();
-        for (number, submissions) in read_all(&connection).map_err(database::damaged(&path))? {
+        for (number, submissions) in database.write(read_all).map_err(database::damaged(&path))? {
             unfinished.extend(submissions);
             finish.send(number).ok();
         }
         let queue = database::group_commit("signer", move |orders| {
             let (submissions, groups) = sign_all(orders);
-            match store(&mut connection, &submissions, finished.try_iter()) {
+            match database.write(|transaction| store(transaction, &submissions, finished.try_iter())) {
                 Ok(number) => {
                     let stored = Arc::new(Stored(number, finish.clone()));
                     for (submission, orders) in submissions.into_iter().zip(groups) {
@@ -101,18 +103,22 @@ impl Sender {
 
 impl Adapter {
     /// Has `line` included, and keeps the `claims` until the index has it, even if this call is dropped. It gives None once
-    /// the line is dead or the tenure has ended. The caller then looks its key up again.
+    /// the line is dead or the tenure has ended. The caller then looks its key up again, and knows its own line by the ids in `signings`.
     pub async fn send(
         self: &Arc<Self>,
         tenure: Arc<Tenure>,
         key: KeyNumber,
         line: Line,
         claims: Vec<Claim>,
+        signings: &mut Vec<SubmissionId>,
     ) -> Result<Option<Included>> {
         let (reply, answer) = oneshot::channel();
-        let order = Order { adapter: self.clone(), tenure, key, line, claims, reply };
+        let signed = Arc::new(OnceLock::new());
+        let order = Order { adapter: self.clone(), tenure, key, line, claims, signed: signed.clone(), reply };
         self.sender.queue.send(order).expect("the signer runs as long as the adapter");
-        answer.await.ok().transpose()
+        let answer = answer.await;
+        signings.extend(signed.get());
+        answer.ok().transpose()
     }
 }
 
@@ -127,6 +133,7 @@ fn sign_all(mut orders: Vec<Order>) -> (Vec<Submission>, Vec<Vec<Order>>) {
         group.extend(std::iter::from_fn(|| orders.next_if(fits)).take(SUBMISSION_LINES_MAX - 1));
         match sign(&group) {
             Ok(submission) if submission.content.terms.generation == Some(tenure.generation.mark()) => {
+                group.iter().for_each(|order| _ = order.signed.set(submission.content.id));
                 signed.extend([(submission, group)]);
             }
             // The client has signed for a newer generation than the one in which the keys were looked up.
@@ -154,25 +161,22 @@ fn fail(orders: impl IntoIterator<Item = Order>, problem: &Problem) {
     orders.into_iter().for_each(|order| drop(order.reply.send(Err(problem.clone()))));
 }
 
-fn read_all(connection: &Connection) -> rusqlite::Result<Vec<(i64, Vec<Submission>)>> {
-    connection
+fn read_all(transaction: &Transaction) -> rusqlite::Result<Vec<(i64, Vec<Submission>)>> {
+    transaction
         .prepare("SELECT * FROM signed")?
         .query_map([], |row| Ok((row.get(0)?, decode(row, 1)?)))?
         .collect()
 }
 
 fn store(
-    connection: &mut Connection,
+    transaction: &Transaction,
     signed: &[Submission],
     finished: impl Iterator<Item = i64>,
 ) -> rusqlite::Result<i64> {
-    let transaction = connection.transaction()?;
     for number in finished {
         transaction.prepare_cached("DELETE FROM signed WHERE number = ?")?.execute([number])?;
     }
-    let number =
-        transaction.prepare_cached("INSERT INTO signed VALUES (NULL, ?)")?.insert([encode(&signed)])?;
-    database::commit(transaction).map(|()| number)
+    transaction.prepare_cached("INSERT INTO signed VALUES (NULL, ?)")?.insert([encode(&signed)])
 }
 
 /// Once the tenure has ended, the claims can go: the next one begins only when the index shows what became of these lines.

@@ -1,0 +1,67 @@
+//! Drops the index's oldest blocks. A block goes only once it is old by the clock, by block time and by the adapter's running
+//! time, and every hold that it has placed has been over for five days by all three.
+
+use std::time::Duration;
+
+use rusqlite::{OptionalExtension, Result, Transaction};
+use switchyard_types::Timestamp;
+
+use super::booked::Booked;
+use super::index::{OF_HOLD, mark, place};
+use crate::config::HISTORY;
+use crate::database::{Ages, decode};
+use crate::time;
+
+pub struct Pruner {
+    keeping: Duration,
+    pub ages: Ages,
+}
+
+impl Pruner {
+    pub fn new(keeping: Duration) -> Self {
+        Self { keeping, ages: Ages::new(keeping) }
+    }
+
+    pub fn prune(&self, transaction: &Transaction, block_time: Timestamp, ample_lines: usize) -> Result<()> {
+        let older_than = |span| {
+            let (height, time) = (Ages::held_for(transaction, span)?, time::ago(span, block_time));
+            Result::<_>::Ok(move |booked: &Booked| booked.height.0 as i64 <= height && booked.time < time)
+        };
+        let (is_old, is_forgotten) = (older_than(self.keeping)?, older_than(HISTORY)?);
+        let (mut first, mut dropped) =
+            (transaction.prepare_cached("SELECT line FROM lines ORDER BY place LIMIT 1")?, 0);
+        while dropped < ample_lines
+            && let Some(oldest) = first.query_row([], |row| decode(row, 0)).optional()?
+            && is_old(&oldest)
+            && have_holds_ended(transaction, &oldest, is_forgotten)?
+        {
+            let height = oldest.height;
+            dropped += transaction
+                .prepare_cached("DELETE FROM lines WHERE place < ?")?
+                .execute([place(height.next(), 0)])?;
+            transaction.prepare_cached("DELETE FROM blocks WHERE height <= ?")?.execute([height.0 as i64])?;
+            transaction.prepare_cached("UPDATE span SET base = ?")?.execute([height.0 as i64])?;
+        }
+        Ok(())
+    }
+}
+
+/// Whether each hold that was placed in the block of the `oldest` line has an end that `is_forgotten`.
+fn have_holds_ended(
+    transaction: &Transaction,
+    oldest: &Booked,
+    is_forgotten: impl Fn(&Booked) -> bool,
+) -> Result<bool> {
+    let sql = "SELECT line FROM lines NOT INDEXED WHERE place < ? AND hold IS NOT NULL";
+    let (mut of_block, mut of_hold) =
+        (transaction.prepare_cached(sql)?, transaction.prepare_cached(OF_HOLD)?);
+    for booked in of_block.query_map([place(oldest.height.next(), 0)], |row| decode::<Booked>(row, 0))? {
+        let Some((hold, _)) = booked?.placed_hold() else { continue };
+        let lines: Vec<Booked> =
+            of_hold.query_map([mark(&hold.0)], |row| decode(row, 0))?.collect::<Result<_>>()?;
+        if !lines.iter().any(|end| end.hold == Some(hold) && end.hold_end().is_some() && is_forgotten(end)) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}

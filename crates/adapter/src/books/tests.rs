@@ -1,0 +1,165 @@
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use switchyard_client::{FeedBlock, now};
+use switchyard_types::*;
+use tempfile::TempDir;
+
+use super::booked::Booked;
+use super::index::{Among, Index};
+use super::index_writer::IndexWriter;
+use super::resolver::Found;
+use crate::config::{DAY, HISTORY};
+use crate::tag::Tag;
+use crate::time;
+
+const KEY: Tag = Tag([1; 16]);
+const OTHER: Tag = Tag([2; 16]);
+
+/// An index that keeps five days, and gets a block for each line.
+struct Books {
+    index: Index,
+    writer: IndexWriter,
+    _folder: TempDir,
+}
+
+impl Books {
+    fn new() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let (index, writer) = Index::open(folder.path(), &Digest::ZERO, ValidatorId(0), HISTORY).unwrap();
+        Self { index, writer, _folder: folder }
+    }
+
+    fn add(&mut self, days_ago: u32, line: Line, outcome: Outcome) -> Booked {
+        let (height, time) = (self.index.span().unwrap().tip.height.next(), time::ago(DAY * days_ago, now()));
+        let hold = (outcome == Outcome::Held)
+            .then_some(Digest([height.0 as u8; 32]))
+            .or(line.detail.operation.record_id());
+        let booked = Booked {
+            height,
+            time,
+            index: 0,
+            id: SubmissionId::new(time, &rand::random()),
+            line,
+            outcome,
+            hold,
+        };
+        let rows =
+            booked.line.as_ref().effects(outcome, |_| true).into_iter().map(|effect| booked.row(effect));
+        self.writer
+            .extend(&[FeedBlock { height, bookmark: Digest::ZERO.into(), rows: rows.collect() }])
+            .unwrap();
+        booked
+    }
+
+    fn hold(&mut self, days_ago: u32, key: Tag) -> Booked {
+        let mut line = line(key, 0, 1);
+        line.detail.operation = Operation::Hold { until: now() };
+        self.add(days_ago, line, Outcome::Held)
+    }
+
+    fn release(&mut self, days_ago: u32, placed: Booked) {
+        let line = Line::new(Operation::Release { hold: placed.hold.unwrap() }, placed.line.transfer);
+        self.add(days_ago, line, Outcome::Released);
+    }
+
+    /// Lets running time pass, and adds a line of today, which prunes.
+    fn run_for(&mut self, span: Duration) {
+        for seconds in [1, span.as_secs() as i64] {
+            let sql = "INSERT INTO ages SELECT (SELECT max(running) FROM ages) + ?, tip FROM span";
+            self.writer.database.write(|transaction| transaction.execute(sql, [seconds])).unwrap();
+        }
+        self.add(0, line(OTHER, 0, 1), Outcome::Settled);
+    }
+
+    fn knows(&self, key: Tag) -> bool {
+        self.index.resolve(Among::Sent(key), |_| true).unwrap().any().is_some()
+    }
+}
+
+fn line(key: Tag, from: u32, to: u32) -> Line {
+    let transfer =
+        Transfer { from: AccountId(from), to: AccountId(to), amount: 100, reference: String::new() };
+    Line { transfer, detail: key.stamp(None, None, Operation::Pay) }
+}
+
+#[test]
+fn a_key_is_forgotten_only_once_it_is_old_by_running_time_too() {
+    let mut books = Books::new();
+    books.add(40, line(KEY, 0, 1), Outcome::Settled);
+    books.run_for(4 * DAY);
+    assert!(books.knows(KEY));
+    books.run_for(DAY);
+    assert!(!books.knows(KEY));
+    books.run_for(6 * DAY);
+    assert_eq!(books.index.span().unwrap().base, Height(1), "the others are young by the clock");
+}
+
+#[test]
+fn the_key_of_a_hold_is_kept_until_five_days_after_its_end() {
+    let mut books = Books::new();
+    let placed = books.hold(30, KEY);
+    books.run_for(20 * DAY);
+    assert!(books.knows(KEY));
+    books.release(10, placed);
+    books.run_for(4 * DAY);
+    assert!(books.knows(KEY));
+    books.run_for(DAY);
+    assert!(!books.knows(KEY));
+}
+
+#[test]
+fn a_return_counts_only_against_what_was_paid_before_it() {
+    let mut books = Books::new();
+    let back = Line { detail: OTHER.stamp(Some(KEY), None, Operation::Pay), ..line(KEY, 1, 0) };
+    for (line, left) in [(back.clone(), None), (line(KEY, 0, 1), Some(100)), (back, Some(0))] {
+        books.add(0, line, Outcome::Settled);
+        assert_eq!(books.index.returnable(KEY, AccountId(0), AccountId(1)), Ok(left));
+    }
+}
+
+#[test]
+fn with_three_keys_for_everybody_an_answer_agrees_with_all_that_was_asked() {
+    let random = &mut ChaCha8Rng::seed_from_u64(1);
+    let draw = |random: &mut ChaCha8Rng| {
+        line(Tag([random.random_range(0..3); 16]), random.random_range(0..2), random.random_range(2..4))
+    };
+    for _ in 0..20 {
+        let (mut books, mut chain) = (Books::new(), Vec::new());
+        for _ in 0..30 {
+            let outcome = [Outcome::Settled, Outcome::Frozen, Outcome::Paused][random.random_range(0..3)];
+            chain.push(books.add(0, draw(random), outcome));
+            let (Line { transfer: asked, detail }, names): (_, [bool; 2]) = (draw(random), random.random());
+            let fits = |Booked { line: Line { transfer, .. }, .. }: &Booked| {
+                (!names[0] || transfer.from == asked.from) && (!names[1] || transfer.to == asked.to)
+            };
+            let with = |outcome| {
+                Vec::from_iter(
+                    chain
+                        .iter()
+                        .filter(|its| its.outcome == outcome && its.line.detail == detail && fits(its)),
+                )
+            };
+            let (paid, key) = (with(Outcome::Settled), Tag::key_of(&detail).unwrap());
+            let all = [paid.clone(), with(Outcome::Frozen)].concat();
+            let is_clear =
+                paid.len() < 2 && all.iter().all(|its| its.line.transfer.from == all[0].line.transfer.from);
+            for among in [Among::Sent(key), Among::Tagged(key)] {
+                let found = books.index.resolve(among, fits).unwrap();
+                assert_eq!(matches!(found, Found::Several(_)), !is_clear);
+                assert_eq!(found.any().map(|payment| payment.first).as_ref(), all.first().copied());
+            }
+        }
+    }
+}
+
+#[test]
+fn the_resolver_reads_on_to_its_answer_and_no_further() {
+    let (mut books, seen) = (Books::new(), std::cell::Cell::new(0));
+    (0..600).for_each(|payer| drop(books.add(0, line(KEY, payer, 1000), Outcome::Settled)));
+    let last = books.index.resolve(Among::Tagged(KEY), |its| its.line.transfer.from == AccountId(599));
+    assert!(matches!(last, Ok(Found::One(_))));
+    let any = books.index.resolve(Among::Tagged(KEY), |_| seen.replace(seen.get() + 1) >= 0);
+    assert!(matches!((any, seen.get()), (Ok(Found::Several(_)), 2)));
+}
