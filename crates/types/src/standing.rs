@@ -36,6 +36,41 @@ impl EpochChain {
         self.handoffs().after(handoff.header.epoch).first().is_some_and(|kept| kept.header == handoff.header)
     }
 
+    /// If this chain, having come to `height`, has left the `standing` one, the highest block that the two can share. That
+    /// is an upper bound: a recovery may build on blocks that were only sealed, and this chain may have their rivals. The
+    /// hash of its `newest` block, where that is known, exposes a rival of the recovery's base.
+    ///
+    /// None if one of them may be an ancestor of the other. It does not say [which stands](Self::precedence).
+    pub fn last_kept_by(&self, standing: &Self, height: Height, newest: Option<Digest>) -> Option<Height> {
+        let (own_end, their_end) = (self.first_turn_from(standing), standing.first_turn_from(self));
+        // A chain that has gone past the epoch of a turn without taking it.
+        let bypass = |chain: &Self, end: &Header| {
+            chain.handoffs().after(end.epoch).first().map(|other| other.header.height.min(end.height))
+        };
+        let parting = match (own_end, their_end) {
+            (None, None) => return None,
+            (Some(own), Some(theirs)) => own.height.min(theirs.height),
+            (Some(own), None) => bypass(standing, own)?,
+            (None, Some(theirs)) if newest == Some(theirs.hash()) => return None,
+            (None, Some(theirs)) => bypass(self, theirs).unwrap_or(theirs.height),
+        };
+        let is_rival =
+            |end: &Header| end.height == height.next() && newest.is_some_and(|its| its != end.parent);
+        let parting = if their_end.is_some_and(is_rival) { parting.min(height) } else { parting };
+        (parting <= height).then(|| Height(parting.0.saturating_sub(1)))
+    }
+
+    /// The first header by which this chain begins an era, and which `other` lacks. Other handoffs are soon dropped, so
+    /// their absence shows nothing.
+    fn first_turn_from(&self, other: &Self) -> Option<&Header> {
+        self.handoffs().iter().find(|its| its.begins_era() && !other.holds(its)).map(|its| &its.header)
+    }
+
+    /// Whether this chain has begun every era of `earlier`, and by the same header.
+    pub fn has_every_era_of(&self, earlier: &Self) -> bool {
+        earlier.first_turn_from(self).is_none()
+    }
+
     /// The recoveries of `theirs` that this chain neither holds nor has superseded, oldest first. Two decisions of an
     /// earlier release may have made one block, so a higher round alone is no news.
     pub fn missed_recoveries<'a>(&self, theirs: &'a Self) -> impl DoubleEndedIterator<Item = &'a Handoff> {
