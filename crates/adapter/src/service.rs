@@ -13,6 +13,7 @@ use tokio::sync::watch;
 
 use crate::accounts::Accounts;
 use crate::books::awaited::Awaited;
+use crate::books::coverage::{Coverage, LooseEnds};
 use crate::books::follower::Progress;
 use crate::books::index::Index;
 use crate::books::index_writer::IndexWriter;
@@ -58,6 +59,8 @@ pub(crate) struct Adapter {
     pub accounts: Accounts,
     pub index: Index,
     pub progress: watch::Sender<Progress>,
+    pub coverage: watch::Sender<Coverage>,
+    pub loose_ends: tokio::sync::Mutex<LooseEnds>,
     pub phase: watch::Sender<Phase>,
     pub claims: Claims,
     pub sender: Sender,
@@ -89,6 +92,8 @@ impl Service {
                 .map_err(StartError::Key)?,
             accounts: Accounts::default(),
             progress: watch::Sender::new(Progress::Checking),
+            coverage: watch::Sender::new(Coverage::NONE),
+            loose_ends: Default::default(),
             phase: watch::Sender::new(Phase::Starting),
             claims: Claims::default(),
             sender: Sender::open(&data, client.clone())?,

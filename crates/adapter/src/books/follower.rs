@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use switchyard_client::{Error, Feed, FeedBlock, Holder};
 use switchyard_types::{Generation, Height};
 use tokio::task::block_in_place;
@@ -12,10 +13,9 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::index::{Cursor, Index};
 use super::index_writer::IndexWriter;
-use crate::config::{DAY, HISTORY_DAYS};
+use crate::config::HISTORY_DAYS;
 use crate::problem::{Kind, Problem, Result};
 use crate::service::Adapter;
-use crate::time;
 
 /// Each run of blocks costs the validators a proof, and the adapter a commit.
 const RUN_INTERVAL_MIN: Duration = Duration::from_millis(4);
@@ -45,23 +45,20 @@ enum Stop {
 }
 
 impl Adapter {
-    pub async fn follow(self: Arc<Self>, mut writer: IndexWriter) -> Infallible {
-        let mut reported = None;
+    pub async fn follow(self: Arc<Self>, writer: IndexWriter) -> Infallible {
+        let (writer, mut reported) = (Mutex::new(writer), None);
         loop {
-            let Err(stop) = self.follow_generation(&mut writer).await;
+            let Err(stop) = self.follow_generation(&writer).await;
             self.progress.send_if_modified(|progress| {
                 matches!(progress, Progress::At(..)).then(|| *progress = Progress::Checking).is_some()
             });
             let mended = match stop {
                 Stop::Recovery => Ok(()),
                 Stop::Network(Error::GivenUp { kept_height, kept_block, .. }) => {
-                    (self.options.log)(&format!(
-                        "a recovery has undone the blocks after block {kept_height}"
-                    ));
-                    block_in_place(|| writer.go_back(kept_height, &kept_block))
+                    self.go_back(&writer, kept_height, kept_block).await
                 }
                 Stop::Network(pruned @ (Error::Pruned { .. } | Error::MaybePruned { .. })) => {
-                    match self.skip_old_blocks(&mut writer).await {
+                    match self.skip_old_blocks(&writer).await {
                         Ok(false) => Err(pruned.into()),
                         skipped => skipped.map(drop),
                     }
@@ -86,20 +83,34 @@ impl Adapter {
         }
     }
 
-    async fn follow_generation(&self, writer: &mut IndexWriter) -> Result<Infallible, Stop> {
+    async fn follow_generation(&self, writer: &Mutex<IndexWriter>) -> Result<Infallible, Stop> {
         let tip = || self.index.span().map(|span| span.tip).map_err(Stop::Own);
         if tip()?.bookmark.is_none() {
             self.skip_old_blocks(writer).await.map_err(Stop::Own)?;
         }
-        self.client.latest_header().await.map_err(Stop::Network)?;
+        let latest = self.client.latest_header().await.map_err(Stop::Network)?;
         let (generation, Cursor { height, bookmark }) = (self.client.generation(), tip()?);
         let feed = self.client.feed(Holder::Member(self.options.member), height.next(), None, bookmark);
-        let mut feed = feed.await.map_err(Stop::Network)?;
+        let feed = feed.await.map_err(Stop::Network)?;
         feed.confirm().await.map_err(Stop::Network)?;
+        self.replace_rivals(writer).await.map_err(Stop::Own)?;
+        self.announce_coverage(writer, latest.time).await.map_err(Stop::Own)?;
         if self.client.generation() != generation {
             return Err(Stop::Recovery);
         }
         self.accounts.enter(generation);
+        tokio::select! {
+            stop = self.keep_extending(writer, feed, generation) => stop,
+            never = self.keep_reaching_back(writer) => match never {},
+        }
+    }
+
+    async fn keep_extending(
+        &self,
+        writer: &Mutex<IndexWriter>,
+        mut feed: Feed,
+        generation: Generation,
+    ) -> Result<Infallible, Stop> {
         let mut due = Instant::now();
         loop {
             self.progress.send_replace(Progress::At(generation, Height(feed.next_height().0 - 1)));
@@ -107,8 +118,12 @@ impl Adapter {
             due = Instant::now() + RUN_INTERVAL_MIN;
             let blocks = self.next_blocks(&mut feed, generation).await?;
             self.awaited.announce(&blocks);
-            block_in_place(|| writer.extend(&blocks)).map_err(Stop::Own)?;
+            block_in_place(|| writer.lock().extend(&blocks)).map_err(Stop::Own)?;
             self.awaited.announce(&blocks);
+            if let Some(newest) = blocks.iter().rev().find_map(|block| block.rows.first()) {
+                self.coverage
+                    .send_modify(|coverage| coverage.block_time = coverage.block_time.max(newest.time));
+            }
         }
     }
 
@@ -121,18 +136,6 @@ impl Adapter {
                 Err(_) => {}
             }
         }
-    }
-
-    /// Moves the index on to the oldest block that it needs. False if it has come that far already.
-    async fn skip_old_blocks(&self, writer: &mut IndexWriter) -> Result<bool> {
-        // The last block of an idle chain may be days old.
-        let newest = self.client.close_period(self.client.latest_header().await?.time.next()).await?;
-        let base = self.client.height_before(time::ago(DAY * HISTORY_DAYS, newest.time), &newest).await?;
-        if base <= self.index.span()?.tip.height {
-            return Ok(false);
-        }
-        let bookmark = self.client.bookmark(base).await?;
-        block_in_place(|| writer.begin_after(base, &bookmark)).map(|()| true)
     }
 
     /// Waits until the index has the block at `height` of `generation`. False if that generation has ended.

@@ -12,6 +12,7 @@ use tokio::task::block_in_place;
 
 use super::booked::Booked;
 use super::index_writer::IndexWriter;
+use super::payment::Payment;
 use crate::database::{self, Readers, decode};
 use crate::problem::Result;
 use crate::tag::Tag;
@@ -26,7 +27,11 @@ const TABLES: &str = "
     CREATE TABLE IF NOT EXISTS lines (place INTEGER PRIMARY KEY, key INTEGER, tag INTEGER, hold INTEGER, line BLOB NOT NULL);
     CREATE INDEX IF NOT EXISTS by_key ON lines (key) WHERE key IS NOT NULL;
     CREATE INDEX IF NOT EXISTS by_tag ON lines (tag) WHERE tag IS NOT NULL;
-    CREATE INDEX IF NOT EXISTS by_hold ON lines (hold) WHERE hold IS NOT NULL";
+    CREATE INDEX IF NOT EXISTS by_hold ON lines (hold) WHERE hold IS NOT NULL;
+    CREATE TABLE IF NOT EXISTS unread (base INTEGER NOT NULL, time INTEGER NOT NULL);
+    CREATE TABLE IF NOT EXISTS undone_rejections (key INTEGER NOT NULL, tip INTEGER NOT NULL, payment BLOB NOT NULL);
+    CREATE INDEX IF NOT EXISTS rejections_by_key ON undone_rejections (key);
+    CREATE INDEX IF NOT EXISTS rejections_by_tip ON undone_rejections (tip)";
 pub(super) const OF_HOLD: &str = "SELECT line FROM lines WHERE hold = ? ORDER BY place";
 const INDEX_BITS: u32 = 16;
 /// Other members decide how many lines have a tag. Only so many are read at once, or on a thread of the runtime.
@@ -78,6 +83,8 @@ impl Index {
             .write(|transaction| {
                 let begin = "INSERT INTO span SELECT ?, 0, 0, NULL WHERE NOT EXISTS (SELECT * FROM span)";
                 transaction.execute(begin, [&owner])?;
+                // Release 0.7.0 moves the base alone.
+                transaction.execute("DELETE FROM unread WHERE base != (SELECT base FROM span)", [])?;
                 transaction.query_row("SELECT owner FROM span", [], |row| row.get(0))
             })
             .map_err(database::damaged(&path))?;
@@ -98,10 +105,31 @@ impl Index {
 
     /// The bookmark of a block that has lines here.
     pub fn bookmark(&self, height: Height) -> Result<Option<Bookmark>> {
-        let texts: Vec<String> =
-            self.0
-                .query("SELECT bookmark FROM blocks WHERE height = ?", [height.0 as i64], |row| row.get(0))?;
-        Ok(texts.first().and_then(|text| text.parse().ok()))
+        Ok(self.last_block_up_to(height)?.filter(|(its, _)| *its == height).map(|(_, bookmark)| bookmark))
+    }
+
+    /// The last block up to `height` that has lines here.
+    pub fn last_block_up_to(&self, height: Height) -> Result<Option<(Height, Bookmark)>> {
+        let sql = "SELECT height, bookmark FROM blocks WHERE height <= ? ORDER BY height DESC LIMIT 1";
+        let mut rows: Vec<(i64, String)> = self.0.query(sql, [height.0 as i64], |row| row.try_into())?;
+        Ok(rows.pop().and_then(|(height, text)| Some((Height(height as u64), text.parse().ok()?))))
+    }
+
+    /// See [`Coverage::unread`](super::coverage::Coverage::unread). None if the index does not say.
+    pub fn unread(&self) -> Result<Option<Timestamp>> {
+        Ok(self
+            .0
+            .query("SELECT time FROM unread", [], |row| row.get(0))?
+            .pop()
+            .map(|time: i64| Timestamp(time as u64)))
+    }
+
+    /// The payments under `key` that had been rejected when a recovery undid them.
+    pub fn undone_rejections(&self, key: Tag) -> Result<Vec<Payment>> {
+        let sql = "SELECT payment FROM undone_rejections WHERE key = ?";
+        let mut all: Vec<Payment> = self.0.query(sql, [mark(&key.0)], |row| decode(row, 0))?;
+        all.retain(|its| Tag::key_of(&its.first.line.detail) == Some(key));
+        Ok(all)
     }
 
     /// Shows `visit` the lines in the order of the chain, until it has seen enough.

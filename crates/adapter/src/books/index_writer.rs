@@ -7,9 +7,10 @@ use switchyard_client::{Bookmark, FeedBlock, Row};
 use switchyard_types::*;
 
 use super::booked::Booked;
-use super::index::{mark, place};
+use super::index::{OF_HOLD, mark, place};
+use super::payment::Payment;
 use super::pruner::Pruner;
-use crate::database::{Ages, Database};
+use crate::database::{Ages, Database, decode};
 use crate::problem::Result;
 use crate::tag::Tag;
 
@@ -42,19 +43,46 @@ impl IndexWriter {
     /// Drops the blocks after `kept`, which a recovery has given up.
     pub fn go_back(&mut self, kept: Height, bookmark: &Bookmark) -> Result<()> {
         Ok(self.database.write(|transaction| {
-            transaction.execute("DELETE FROM lines WHERE place >= ?", [place(kept.next(), 0)])?;
-            transaction.execute("DELETE FROM blocks WHERE height > ?", [kept.0 as i64])?;
+            undo(transaction, kept, Height(span(transaction)?.1 as u64))?;
             Ages::go_back(transaction, kept.0 as i64)?;
             set_tip(transaction, kept, bookmark)
         })?)
     }
 
-    /// Drops everything, to go on after the block at `base`.
-    pub fn begin_after(&mut self, base: Height, bookmark: &Bookmark) -> Result<()> {
+    /// Puts `blocks` in the place of those that the index has from the one `after` which they begin, up to their last.
+    pub fn replace(&mut self, after: Height, blocks: &[FeedBlock]) -> Result<()> {
+        let last = blocks.last().expect("a feed gives at least one block");
+        Ok(self.database.write(|transaction| {
+            undo(transaction, after, last.height)?;
+            insert(transaction, blocks).map(drop)
+        })?)
+    }
+
+    /// Adds the `blocks` after `before` up to `base`, unless the index has another base by now.
+    pub fn prepend(&mut self, before: &Header, base: Height, blocks: &[FeedBlock]) -> Result<()> {
+        let unread = if before.height == Height(0) { Timestamp(0) } else { before.time };
+        Ok(self.database.write(|transaction| {
+            if span(transaction)?.0 == base.0 as i64 {
+                insert(transaction, blocks)?;
+                transaction.execute("UPDATE span SET base = ?", [before.height.0 as i64])?;
+                let values = [before.height.0 as i64, unread.0 as i64];
+                transaction.execute("UPDATE unread SET base = ?, time = min(time, ?)", values)?;
+            }
+            Ok(())
+        })?)
+    }
+
+    pub fn note_unread(&mut self, unread: Timestamp) -> Result<()> {
+        Ok(self.database.write(|transaction| set_unread(transaction, unread))?)
+    }
+
+    /// Drops all blocks, to go on after `base`.
+    pub fn begin_after(&mut self, base: &Header, bookmark: &Bookmark) -> Result<()> {
         Ok(self.database.write(|transaction| {
             transaction.execute_batch("DELETE FROM lines; DELETE FROM blocks")?;
-            transaction.execute("UPDATE span SET base = ?", [base.0 as i64])?;
-            set_tip(transaction, base, bookmark)
+            transaction.execute("UPDATE span SET base = ?", [base.height.0 as i64])?;
+            set_unread(transaction, base.time)?;
+            set_tip(transaction, base.height, bookmark)
         })?)
     }
 }
@@ -96,5 +124,48 @@ fn marks(rows: &[Row]) -> Option<[Option<i64>; 3]> {
 
 fn set_tip(transaction: &Transaction, tip: Height, bookmark: &Bookmark) -> rusqlite::Result<()> {
     let sql = "UPDATE span SET base = min(base, ?1), tip = ?1, bookmark = ?2";
-    transaction.prepare_cached(sql)?.execute(params![tip.0 as i64, bookmark.to_string()]).map(drop)
+    transaction.prepare_cached(sql)?.execute(params![tip.0 as i64, bookmark.to_string()])?;
+    let follow = "UPDATE unread SET base = (SELECT base FROM span) WHERE base != (SELECT base FROM span)";
+    transaction.prepare_cached(follow)?.execute([]).map(drop)
+}
+
+fn set_unread(transaction: &Transaction, unread: Timestamp) -> rusqlite::Result<()> {
+    transaction.execute("DELETE FROM unread", [])?;
+    transaction.execute("INSERT INTO unread SELECT base, ? FROM span", [unread.0 as i64]).map(drop)
+}
+
+/// The base and the tip.
+fn span(transaction: &Transaction) -> rusqlite::Result<(i64, i64)> {
+    transaction.query_row("SELECT base, tip FROM span", [], |row| row.try_into())
+}
+
+/// Drops the blocks after `kept` up to `last`, but remembers the member's rejected payments in them.
+fn undo(transaction: &Transaction, kept: Height, last: Height) -> rusqlite::Result<()> {
+    let places = [place(kept.next(), 0), place(last.next(), 0)];
+    let mut keyed = transaction.prepare(
+        "SELECT key, line FROM lines NOT INDEXED WHERE place >= ? AND place < ? AND key IS NOT NULL",
+    )?;
+    let mut remember = transaction.prepare(
+        "INSERT INTO undone_rejections SELECT ?1, tip, ?2 FROM span
+         WHERE NOT EXISTS (SELECT * FROM undone_rejections WHERE key = ?1 AND payment = ?2)",
+    )?;
+    for row in keyed.query_map(places, |row| Ok((row.get::<_, i64>(0)?, decode::<Booked>(row, 1)?)))? {
+        let (key, first) = row?;
+        let end = first.placed_hold().map(|(hold, _)| end_of(transaction, hold)).transpose()?.flatten();
+        let payment = Payment { first, end };
+        if payment.first.is_payment() && payment.is_rejected() {
+            remember.execute(params![key, encode(&payment)])?;
+        }
+    }
+    transaction.execute("DELETE FROM lines WHERE place >= ? AND place < ?", places)?;
+    transaction
+        .execute("DELETE FROM blocks WHERE height > ? AND height <= ?", [kept.0 as i64, last.0 as i64])
+        .map(drop)
+}
+
+pub(super) fn end_of(transaction: &Transaction, hold: HoldId) -> rusqlite::Result<Option<Booked>> {
+    let mut of_hold = transaction.prepare_cached(OF_HOLD)?;
+    let lines: Vec<Booked> =
+        of_hold.query_map([mark(&hold.0)], |row| decode(row, 0))?.collect::<Result<_, _>>()?;
+    Ok(lines.into_iter().find(|its| its.hold == Some(hold) && its.hold_end().is_some()))
 }

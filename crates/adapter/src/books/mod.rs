@@ -2,10 +2,12 @@
 
 pub mod awaited;
 pub mod booked;
+pub mod coverage;
 pub mod feed;
 pub mod follower;
 pub mod index;
 pub mod index_writer;
+mod past;
 pub mod payment;
 pub mod proof;
 mod pruner;

@@ -2,6 +2,7 @@
 
 use std::ops::ControlFlow;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_types::*;
 
 use super::booked::Booked;
@@ -10,7 +11,7 @@ use crate::caller::Caller;
 use crate::problem::Result;
 use crate::tag::Tag;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Payment {
     /// The payer's line.
     pub first: Booked,

@@ -7,7 +7,8 @@ use rusqlite::{OptionalExtension, Result, Transaction};
 use switchyard_types::Timestamp;
 
 use super::booked::Booked;
-use super::index::{OF_HOLD, mark, place};
+use super::index::place;
+use super::index_writer::end_of;
 use crate::config::HISTORY;
 use crate::database::{Ages, decode};
 use crate::time;
@@ -40,6 +41,9 @@ impl Pruner {
                 .prepare_cached("DELETE FROM lines WHERE place < ?")?
                 .execute([place(height.next(), 0)])?;
             transaction.prepare_cached("DELETE FROM blocks WHERE height <= ?")?.execute([height.0 as i64])?;
+            transaction
+                .prepare_cached("DELETE FROM undone_rejections WHERE tip < ?")?
+                .execute([height.0 as i64])?;
             transaction.prepare_cached("UPDATE span SET base = ?")?.execute([height.0 as i64])?;
         }
         Ok(())
@@ -53,13 +57,10 @@ fn have_holds_ended(
     is_forgotten: impl Fn(&Booked) -> bool,
 ) -> Result<bool> {
     let sql = "SELECT line FROM lines NOT INDEXED WHERE place < ? AND hold IS NOT NULL";
-    let (mut of_block, mut of_hold) =
-        (transaction.prepare_cached(sql)?, transaction.prepare_cached(OF_HOLD)?);
+    let mut of_block = transaction.prepare_cached(sql)?;
     for booked in of_block.query_map([place(oldest.height.next(), 0)], |row| decode::<Booked>(row, 0))? {
         let Some((hold, _)) = booked?.placed_hold() else { continue };
-        let lines: Vec<Booked> =
-            of_hold.query_map([mark(&hold.0)], |row| decode(row, 0))?.collect::<Result<_>>()?;
-        if !lines.iter().any(|end| end.hold == Some(hold) && end.hold_end().is_some() && is_forgotten(end)) {
+        if !end_of(transaction, hold)?.is_some_and(|end| is_forgotten(&end)) {
             return Ok(false);
         }
     }

@@ -58,6 +58,13 @@ impl Index {
             true => self.complete(booked).map(&mut weigh),
             false => Ok(ControlFlow::Continue(())),
         })?;
+        // A rejection is final, since its caller may have paid under another key.
+        if let Among::Sent(key) = among {
+            self.undone_rejections(key)?
+                .into_iter()
+                .filter(|its| fits(&its.first))
+                .for_each(|its| _ = weigh(its));
+        }
         Ok(best.map_or(Found::None, if are_several { Found::Several } else { Found::One }))
     }
 }

@@ -29,12 +29,14 @@ pub struct Hold {
     currency: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     tag: Option<String>,
-    /// Go by `status`, and never by your clock.
-    expires_at: String,
+    /// Go by `status`, and never by your clock. Only a hold that has ended, and whose first block has been pruned, lacks it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    expires_at: Option<String>,
 }
 
 impl Hold {
-    fn of(KnownHold { hold, line }: KnownHold, unit: Unit, repeat: bool) -> Self {
+    fn of(known: KnownHold, unit: Unit, repeat: bool) -> Self {
+        let (deadline, KnownHold { hold, line }) = (known.deadline(), known);
         Self {
             verdict: Verdict::of(hold.state.into(), unit),
             repeat,
@@ -44,7 +46,7 @@ impl Hold {
             amount: unit.show(hold.amount),
             currency: unit.code().into(),
             tag: line.and_then(|line| line.detail.tag).map(|tag| Tag(tag).to_string()),
-            expires_at: time::show(hold.until),
+            expires_at: deadline.map(time::show),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Holds by their ids, and a payee's answers. The ledger ends a hold only once, so an answer needs neither key nor tenure.
 
-use switchyard_client::{Hold, HoldAnswer};
+use switchyard_client::{Error, Hold, HoldAnswer};
 use switchyard_types::*;
 
 use crate::books::booked::Booked;
@@ -34,6 +34,22 @@ impl KnownHold {
         };
         Some(Self { hold, line: Some(booked.line.clone()) })
     }
+
+    /// What its `end` alone says of a hold, which is neither when it was placed nor its deadline.
+    fn ended_by(end: &Booked) -> Option<Self> {
+        let Transfer { from: payer, to: payee, amount, .. } = end.line.transfer;
+        let amount =
+            if let Operation::Accept { held, .. } = end.line.detail.operation { held } else { amount };
+        let (id, state, ended) = (end.hold?, end.hold_end()?, Some(end.height));
+        Some(Self {
+            hold: Hold { id, payer, payee, amount, until: Timestamp(0), state, placed: Height(0), ended },
+            line: None,
+        })
+    }
+
+    pub fn deadline(&self) -> Option<Timestamp> {
+        Some(self.hold.until).filter(|until| *until > Timestamp(0))
+    }
 }
 
 impl Index {
@@ -54,7 +70,14 @@ impl Adapter {
     pub async fn hold(&self, caller: &Caller, id: HoldId) -> Result<(KnownHold, Unit)> {
         let known = match self.read_fresh(|index| index.hold(id)).await? {
             Some(known) => known,
-            None => KnownHold { hold: Box::pin(self.client.hold(id)).await?, line: None },
+            None => match Box::pin(self.client.hold(id)).await {
+                // The ledger forgets a hold soon after its deadline.
+                Err(unknown @ Error::UnknownHold { .. }) => {
+                    let end = self.read_fresh(|index| index.end_of(id)).await?;
+                    end.as_ref().and_then(KnownHold::ended_by).ok_or(unknown)?
+                }
+                hold => KnownHold { hold: hold?, line: None },
+            },
         };
         self.as_party(caller, known).await
     }
@@ -99,6 +122,8 @@ impl Adapter {
         let answered = match shared {
             Some(outcome) => Ok((outcome, true)),
             None => {
+                self.accounts.forget_key(payee);
+                let (key, _) = self.key_for(caller, payee).await?;
                 Box::pin(self.client.answer_hold(&*self.keys.get(key).signer, id, known.line.clone(), answer))
                     .await
                     .map(|alone| (alone.outcome, !alone.repeat))

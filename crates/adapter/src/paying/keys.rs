@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
+use parking_lot::Mutex;
 use switchyard_client::{Error, Keys, Signer};
 use switchyard_types::*;
 
@@ -14,15 +15,13 @@ pub type KeyNumber = u32;
 pub struct Key {
     pub public: PublicKey,
     pub signer: Arc<dyn Keys>,
-    /// One of the accounts that have it.
-    pub account: AccountId,
+    /// The ledger finds a fence by an account. This one had the key when it was last read.
+    pub account: Mutex<AccountId>,
 }
 
 #[derive(Default)]
 pub struct KeySet {
     pub all: Vec<Key>,
-    /// They are a test network's founding keys, some of which may have been replaced since.
-    pub is_derived: bool,
     numbers: HashMap<PublicKey, KeyNumber>,
 }
 
@@ -45,7 +44,6 @@ impl KeySet {
                     set.add(test.key(TestKey::Account(account)).into(), account);
                 }
             }
-            set.is_derived = true;
         }
         Some(set)
             .filter(|set| !set.all.is_empty())
@@ -55,7 +53,7 @@ impl KeySet {
     fn add(&mut self, key: Signer, account: AccountId) {
         let public = key.public_key();
         self.numbers.entry(public).or_insert_with(|| {
-            self.all.push(Key { public, signer: Arc::new(key), account });
+            self.all.push(Key { public, signer: Arc::new(key), account: account.into() });
             self.all.len() as KeyNumber - 1
         });
     }

@@ -40,7 +40,15 @@ impl Adapter {
         loop {
             let mut claims = vec![self.claims.take(Subject::Key(key)).await?];
             // Only a look-up during the tenure shows that the key is unused.
-            let licence = self.licence(caller, line.transfer.from, unit).await;
+            let licence = async {
+                let (tenure, signing_key) = self.licence(caller, line.transfer.from, unit).await?;
+                Result::<_>::Ok((
+                    tenure,
+                    signing_key,
+                    self.require_history(&[line.transfer.from], Some(line)).await?,
+                ))
+            };
+            let licence = licence.await;
             if licence.is_err() || self.index.payment(caller, key)?.is_some() {
                 drop(claims);
                 if let Some(payment) = self.read_fresh(|index| index.earlier(caller, key, line)).await? {
@@ -50,7 +58,10 @@ impl Adapter {
                 licence?;
                 continue;
             }
-            let (tenure, signing_key) = licence?;
+            let (tenure, signing_key, unread) = licence?;
+            if !self.still_reaches(unread) {
+                continue;
+            }
             if let Some(original) = line.detail.tag.filter(|_| line.detail.is_return).map(Tag) {
                 claims.push(self.claims.take(Subject::ReturnsOf(original)).await?);
                 match self.require_returnable(original, &line.transfer, unit).await {
@@ -92,6 +103,7 @@ impl Adapter {
             // The fences say nothing of an adapter that had the account under another key after this tenure began.
             let (key, since) = self.key_for(caller, from).await?;
             match since {
+                _ if !self.is_fenced(&tenure, key, from).await? => {}
                 Some(height) if !self.reach(tenure.generation, height).await? => _ = tenure.ended().await,
                 _ => return Ok((tenure, key)),
             }
@@ -138,16 +150,20 @@ impl Adapter {
         };
         loop {
             drop(self.claims.take(Subject::Key(key)).await?);
-            let alone = match find(&self.index)? {
-                Found::None => self.pays_alone_from(payers).await,
-                _ => Ok(None),
+            let alone = async {
+                let Found::None = find(&self.index)? else { return Result::<_>::Ok(None) };
+                let Some(tenure) = self.pays_alone_from(payers).await? else { return Ok(None) };
+                Ok(Some((tenure, self.require_history(payers, None).await?)))
             };
+            let alone = alone.await;
             if let found @ (Found::One(_) | Found::Several(_)) = self.read_fresh(find).await? {
                 return Ok(found);
             }
             // A request may have come during those reads.
             let _claim = self.claims.take(Subject::Key(key)).await?;
-            if matches!(find(&self.index)?, Found::None) && alone?.is_some_and(|tenure| !tenure.has_ended()) {
+            if matches!(find(&self.index)?, Found::None)
+                && alone?.is_some_and(|(tenure, unread)| !tenure.has_ended() && self.still_reaches(unread))
+            {
                 return Ok(Found::None);
             }
         }
@@ -158,9 +174,10 @@ impl Adapter {
         let tenure = self.tenure().await?;
         for id in payers {
             let (_, account) = Box::pin(self.client.latest_account(*id, Proofs::Checked)).await?;
-            let key = self.keys.find(&account.key).filter(|key| tenure.terms(*key).is_some());
-            require!(key.is_some(), WrongKey, "only an adapter with the key of account {id} can tell");
-            if !self.lasts(&tenure, key).await? {
+            let unlisted =
+                || Kind::WrongKey.because(format!("only an adapter with the key of account {id} can tell"));
+            let key = self.keys.find(&account.key).ok_or_else(unlisted)?;
+            if !self.is_fenced(&tenure, key, *id).await? || !self.lasts(&tenure, Some(key)).await? {
                 return Ok(None);
             }
         }

@@ -1,10 +1,13 @@
 //! Signs the lines that are waiting, stores the signed bytes, and only then sends them. The lines that arrive during one
 //! sync share the next, and those of one key share a submission.
 
+use std::collections::VecDeque;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
+use foldhash::HashMap;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use rusqlite::Transaction;
@@ -19,7 +22,7 @@ use super::keys::KeyNumber;
 use super::tenure::{Ending, Tenure};
 use crate::books::booked::Booked;
 use crate::database::{self, decode};
-use crate::problem::{Kind, Problem, Result};
+use crate::problem::{Problem, Result};
 use crate::service::Adapter;
 
 const SETTINGS: &str = "PRAGMA synchronous = FULL";
@@ -28,6 +31,8 @@ const TABLES: &str =
 /// A longer submission saves little more, and the receipt of each of its lines takes longer to make.
 pub const SUBMISSION_LINES_MAX: usize = 100;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// A submission is given up once the network has answered twice in a row, so far apart, and it still has no end.
+const PATIENCE: Duration = Duration::from_secs(10);
 const EARLIER_RUN_WAIT: Duration = Duration::from_secs(2);
 
 pub struct Sender {
@@ -73,8 +78,9 @@ impl Sender {
             unfinished.extend(submissions);
             finish.send(number).ok();
         }
+        let mut lines_max = HashMap::default();
         let queue = database::group_commit("signer", move |orders| {
-            let (submissions, groups) = sign_all(orders);
+            let (submissions, groups) = sign_all(orders, &mut lines_max);
             match database.write(|transaction| store(transaction, &submissions, finished.try_iter())) {
                 Ok(number) => {
                     let stored = Arc::new(Stored(number, finish.clone()));
@@ -122,39 +128,43 @@ impl Adapter {
     }
 }
 
-fn sign_all(mut orders: Vec<Order>) -> (Vec<Submission>, Vec<Vec<Order>>) {
+/// A device may sign only a few kilobytes at once. `lines_max` has what each key's has signed after it refused more.
+fn sign_all(
+    mut orders: Vec<Order>,
+    lines_max: &mut HashMap<KeyNumber, usize>,
+) -> (Vec<Submission>, Vec<Vec<Order>>) {
     orders.retain(|order| !order.tenure.has_ended());
     // The sort is stable, so an account's lines keep the order of their requests.
     orders.sort_by_key(|order| order.key);
-    let (mut orders, mut signed) = (orders.into_iter().peekable(), (Vec::new(), Vec::new()));
-    while let Some(first) = orders.next() {
-        let (key, tenure, mut group) = (first.key, first.tenure.clone(), vec![first]);
-        let fits = |next: &Order| next.key == key && Arc::ptr_eq(&next.tenure, &tenure);
-        group.extend(std::iter::from_fn(|| orders.next_if(fits)).take(SUBMISSION_LINES_MAX - 1));
-        match sign(&group) {
+    let (mut orders, mut signed) = (VecDeque::from(orders), (Vec::new(), Vec::new()));
+    while let Some((key, tenure)) = orders.front().map(|first| (first.key, first.tenure.clone())) {
+        let fits = |next: &&Order| next.key == key && Arc::ptr_eq(&next.tenure, &tenure);
+        let most = lines_max.get(&key).copied().unwrap_or(SUBMISSION_LINES_MAX);
+        let mut count = orders.iter().take(most).take_while(fits).count();
+        let mut signing = sign(&orders.make_contiguous()[..count]);
+        while count > 1 && matches!(signing, Err(Error::Device { may_pass: false, .. })) {
+            count /= 2;
+            signing = sign(&orders.make_contiguous()[..count]).inspect(|_| _ = lines_max.insert(key, count));
+        }
+        let group = Vec::from_iter(orders.drain(..count));
+        match signing {
             Ok(submission) if submission.content.terms.generation == Some(tenure.generation.mark()) => {
                 group.iter().for_each(|order| _ = order.signed.set(submission.content.id));
                 signed.extend([(submission, group)]);
             }
             // The client has signed for a newer generation than the one in which the keys were looked up.
             Ok(_) => tenure.end(Ending::Interrupted),
-            Err(problem) => fail(group, &problem),
+            Err(error) => fail(group, &error.into()),
         }
     }
     signed
 }
 
-fn sign(group: &[Order]) -> Result<Submission> {
+fn sign(group: &[Order]) -> Result<Submission, Error> {
     let Order { adapter, tenure, key, .. } = &group[0];
-    let unfenced =
-        || Kind::WrongKey.because("the account's key was not in use when the adapter started, so restart it");
+    let terms = tenure.terms(*key).expect("a payment's tenure has the fence of its key");
     let action = Action::Lines(group.iter().map(|order| order.line.clone()).collect());
-    Ok(adapter.client.try_sign(
-        tenure.terms(*key).ok_or_else(unfenced)?,
-        &*adapter.keys.get(*key).signer,
-        None,
-        action,
-    )?)
+    adapter.client.try_sign(terms, &*adapter.keys.get(*key).signer, None, action)
 }
 
 fn fail(orders: impl IntoIterator<Item = Order>, problem: &Problem) {
@@ -182,15 +192,19 @@ fn store(
 /// Once the tenure has ended, the claims can go: the next one begins only when the index shows what became of these lines.
 async fn see_through(submission: Submission, orders: Vec<Order>, _stored: Arc<Stored>) {
     let (adapter, tenure, key) = (orders[0].adapter.clone(), orders[0].tenure.clone(), orders[0].key);
+    let has_receipt = AtomicBool::new(false);
     let settle = async {
         let receipt = loop {
             match adapter.client.submit(&submission, None).await {
                 Ok(receipt) => break Arc::new(receipt),
-                Err(Error::Refused { cause, .. }) => {
+                Err(error)
+                    if matches!(error, Error::Refused { .. })
+                        || error.refusal_for_now() == Some(Cause::Unauthorised) =>
+                {
                     submission.content.lines().for_each(|line| adapter.accounts.forget_key(line.actor()));
                     adapter.lasts(&tenure, Some(key)).await.ok();
                     // Only an expiry shows that no block can ever hold these bytes. After any other refusal, new fences see to that.
-                    if cause != Cause::Expired {
+                    if !error.is_refusal(Cause::Expired) {
                         tenure.end(Ending::Interrupted);
                     }
                     return sleep(RETRY_PAUSE).await;
@@ -198,17 +212,36 @@ async fn see_through(submission: Submission, orders: Vec<Order>, _stored: Arc<St
                 Err(_) => sleep(RETRY_PAUSE).await,
             }
         };
-        let mut claims = Vec::with_capacity(orders.len());
+        let (mut claims, mut rejections) = (Vec::with_capacity(orders.len()), Vec::new());
         for (order, movement) in orders.into_iter().zip(Movement::all_in(receipt.entry(), receipt.header())) {
-            order.reply.send(Ok(Included { booked: movement.into(), receipt: receipt.clone() })).ok();
+            let included = Included { booked: movement.into(), receipt: receipt.clone() };
+            match included.booked.outcome.is_success() {
+                true => drop(order.reply.send(Ok(included))),
+                false => rejections.push((order.reply, included)),
+            }
             claims.push(order.claims);
         }
-        if adapter.reach(tenure.generation, receipt.height()).await != Ok(true) {
-            tenure.end(Ending::Interrupted);
+        has_receipt.store(true, Ordering::Relaxed);
+        match adapter.reach(tenure.generation, receipt.height()).await {
+            // A rejection outlasts a recovery only if the index has had it.
+            Ok(true) => rejections.into_iter().for_each(|(reply, included)| drop(reply.send(Ok(included)))),
+            _ => tenure.end(Ending::Interrupted),
         }
+    };
+    // Validators may never decide on these bytes, as when they are dated ahead. New fences and the index then do.
+    let give_up = async {
+        let mut answers = 0;
+        while answers < 2 {
+            sleep(PATIENCE).await;
+            let is_overdue =
+                adapter.lasts(&tenure, Some(key)).await.is_ok() && !has_receipt.load(Ordering::Relaxed);
+            answers = if is_overdue { answers + 1 } else { 0 };
+        }
+        tenure.end(Ending::Interrupted);
     };
     tokio::select! {
         () = settle => {}
+        () = give_up => {}
         _ = tenure.ended() => {}
     }
 }

@@ -10,20 +10,24 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use futures_util::{StreamExt, TryFutureExt, stream};
+use parking_lot::Mutex;
 use switchyard_client::Proofs;
-use switchyard_types::{CurrencyId, Generation, Height, Terms};
+use switchyard_types::{AccountId, CurrencyId, Generation, Height, Terms};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::keys::KeyNumber;
+use crate::books::index::Index;
 use crate::problem::{Kind, Problem, Result, require};
 use crate::service::Adapter;
 
 const RAISES_AT_ONCE: usize = 2_000;
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+/// After so long without proof that its tenure lasts, the adapter does not call itself ready.
+const SILENCE_MAX: Duration = Duration::from_secs(10);
 /// Two adapters that start together can each get some of the fences. Pauses of different lengths let one get them all.
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
-const SUPERSEDED: &str = "another adapter has taken over, or somebody has raised the fence of one of the keys or replaced it. \
+const SUPERSEDED: &str = "another adapter has taken over, or somebody has raised the fence of one of the keys. \
     This adapter pays no more until it is restarted";
 
 #[derive(Clone)]
@@ -37,6 +41,8 @@ pub struct Tenure {
     pub generation: Generation,
     fences: Fences,
     ending: watch::Sender<Option<Ending>>,
+    /// When the network and the index were last found in order, or why they have not been since.
+    checked: Mutex<Result<Instant>>,
 }
 
 type Fences = HashMap<KeyNumber, u64>;
@@ -53,6 +59,22 @@ impl Tenure {
     /// None for a key that no account had when the tenure began.
     pub fn terms(&self, key: KeyNumber) -> Option<Terms> {
         self.fences.get(&key).map(|fence| Terms { fence: Some(*fence), ..Terms::of(self.generation) })
+    }
+
+    pub fn readiness(&self) -> Result<()> {
+        let silence = self.checked.lock().clone()?.elapsed();
+        require!(
+            silence < SILENCE_MAX,
+            Unavailable,
+            "the adapter has not got the newest block for {} seconds",
+            silence.as_secs()
+        );
+        require!(
+            !self.fences.is_empty(),
+            WrongKey,
+            "no account that adapter.toml names has its key, so list the present ones there"
+        );
+        Ok(())
     }
 
     pub fn end(&self, ending: Ending) {
@@ -83,17 +105,36 @@ impl Adapter {
         }
     }
 
+    /// Whether `tenure` has the fence of `key`. If not, and `account` has the key, a new tenure finds the fence by that account.
+    pub async fn is_fenced(&self, tenure: &Tenure, key: KeyNumber, account: AccountId) -> Result<bool> {
+        if tenure.fences.contains_key(&key) {
+            return Ok(true);
+        }
+        let (key, (_, latest)) =
+            (self.keys.get(key), Box::pin(self.client.latest_account(account, Proofs::Checked)).await?);
+        if latest.key == key.public {
+            *key.account.lock() = account;
+            tenure.end(Ending::Interrupted);
+        } else {
+            self.accounts.forget_key(account);
+        }
+        Ok(false)
+    }
+
     /// Whether `tenure` lasts now, by a proof of the fence of `key`. Without a `key` it looks at any one, and may miss
     /// a successor that has only some of them.
     pub async fn lasts(&self, tenure: &Tenure, key: Option<KeyNumber>) -> Result<bool> {
-        let number = key.or(tenure.fences.keys().next().copied()).expect("a tenure has a key");
-        let key = self.keys.get(number);
-        let read = Box::pin(self.client.latest_account(key.account, Proofs::Checked)).await;
+        let fenced = key.map_or(tenure.fences.iter().next(), |key| tenure.fences.get_key_value(&key));
+        let Some((key, own)) = fenced.map(|(number, fence)| (self.keys.get(*number), *fence)) else {
+            return Ok(key.is_none() && !tenure.has_ended());
+        };
+        let account = *key.account.lock();
+        let read = Box::pin(self.client.latest_account(account, Proofs::Checked)).await;
         let is_recovered = self.client.generation() != tenure.generation;
         match read.map(|(_, account)| (account.key == key.public).then_some(account.fence)) {
-            Ok(Some(fence)) if fence > tenure.fences[&number] => tenure.end(Ending::Superseded),
+            Ok(Some(fence)) if fence > own => tenure.end(Ending::Superseded),
             _ if is_recovered => tenure.end(Ending::Interrupted),
-            Ok(None) => tenure.end(Ending::Superseded),
+            Ok(None) => tenure.end(Ending::Interrupted),
             read => drop(read?),
         }
         Ok(!tenure.has_ended())
@@ -102,11 +143,13 @@ impl Adapter {
     pub async fn keep_tenure(&self) -> Infallible {
         self.sender.finish_earlier_run().await;
         let (log, mut reported, mut raised) = (self.options.log, None, Fences::default());
+        let mut held = Fences::default();
         loop {
-            match self.begin_tenure(&mut raised).await {
+            match self.begin_tenure(&mut held, &mut raised).await {
                 Ok(Some(tenure)) => {
                     log("ready to pay");
                     reported = None;
+                    held.extend(&tenure.fences);
                     self.phase.send_replace(Phase::Paying(tenure.clone()));
                     if self.watch(&tenure).await == Ending::Superseded {
                         break;
@@ -114,6 +157,7 @@ impl Adapter {
                     self.phase.send_replace(Phase::Starting);
                 }
                 Ok(None) => {}
+                Err(problem) if problem.kind == Kind::Superseded => break,
                 Err(problem) => {
                     if reported.replace(problem.kind) != Some(problem.kind) {
                         log(&format!("not paying yet: {problem}"));
@@ -135,49 +179,54 @@ impl Adapter {
     }
 
     async fn watch(&self, tenure: &Tenure) -> Ending {
-        loop {
-            match timeout(WATCH_INTERVAL, tenure.ended()).await {
-                Ok(ending) => return ending,
-                Err(_) => drop(self.lasts(tenure, None).await),
+        let check = async {
+            loop {
+                sleep(WATCH_INTERVAL).await;
+                let checked = self.lasts(tenure, None).and_then(|_| self.read_fresh(Index::span)).await;
+                *tenure.checked.lock() = checked.map(|_| Instant::now());
             }
+        };
+        tokio::select! {
+            ending = tenure.ended() => ending,
+            never = check => never,
         }
     }
 
     /// None if a recovery or another adapter has come in between. `raised` has the fences that earlier tries have raised, and
-    /// that no tenure has used.
-    async fn begin_tenure(&self, raised: &mut Fences) -> Result<Option<Arc<Tenure>>> {
+    /// that no tenure has used. `held` has those of earlier tenures that this process has not tried to raise since.
+    async fn begin_tenure(&self, held: &mut Fences, raised: &mut Fences) -> Result<Option<Arc<Tenure>>> {
         // An adapter that is still running goes on paying while this one catches up, and for good if this one cannot.
-        self.read_fresh(|_| Ok(())).await?;
+        self.read_fresh(Index::span).await?;
+        self.require_five_days().await?;
         self.read_unit(CurrencyId(0)).await?;
         let generation = self.client.generation();
         let raise = |number| async move {
             let key = self.keys.get(number);
-            self.client.raise_fence(&*key.signer, key.account).await.map(|(fence, _)| fence)
+            let account = *key.account.lock();
+            self.client.raise_fence(&*key.signer, account).await.map(|(fence, _)| fence)
         };
-        raise_the_rest(raised, self.read_fences().await?.1, raise).await?;
+        let (_, standing) = self.read_fences().await?;
+        let is_overtaken = standing.iter().any(|(key, fence)| held.get(key).is_some_and(|own| fence > own));
+        require!(!is_overtaken, Superseded, "{SUPERSEDED}");
+        held.retain(|key, _| !standing.contains_key(key));
+        raise_the_rest(raised, standing, raise).await?;
         let (height, fences) = self.read_fences().await?;
         let has_begun = fences == *raised
             && self.reach(generation, height).await?
             && self.client.generation() == generation;
-        let ending = watch::Sender::new(None);
-        Ok(has_begun.then(|| Arc::new(Tenure { generation, fences: std::mem::take(raised), ending })))
+        let (ending, checked) = (watch::Sender::new(None), Mutex::new(Ok(Instant::now())));
+        Ok(has_begun
+            .then(|| Arc::new(Tenure { generation, fences: std::mem::take(raised), ending, checked })))
     }
 
-    /// The latest fences, all at one height.
+    /// The latest fences, all at one height. A key whose account has another by now is left out.
     async fn read_fences(&self) -> Result<(Height, Fences)> {
-        let ids = Vec::from_iter(self.keys.all.iter().map(|key| key.account));
+        let ids = Vec::from_iter(self.keys.all.iter().map(|key| *key.account.lock()));
         let (read, mut fences) =
             (self.client.accounts(&ids, None, Proofs::Checked).await?, Fences::default());
         for ((number, key), account) in (0..).zip(&self.keys.all).zip(read.accounts) {
-            let (id, fits) = (key.account, account.key == key.public);
-            require!(
-                fits || self.keys.is_derived,
-                WrongKey,
-                "account {id} does not have the key that adapter.toml gives"
-            );
-            fences.extend(fits.then_some((number, account.fence)));
+            fences.extend((account.key == key.public).then_some((number, account.fence)));
         }
-        require!(!fences.is_empty(), WrongKey, "the accounts have new keys, so list them in adapter.toml");
         Ok((read.height, fences))
     }
 }
