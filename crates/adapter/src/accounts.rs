@@ -44,6 +44,17 @@ impl Accounts {
         }
     }
 
+    /// An account other than `lost` that had `key` when it was last read.
+    pub fn other_with(&self, key: KeyNumber, lost: AccountId) -> Option<AccountId> {
+        self.forget_key(lost);
+        self.0
+            .read()
+            .accounts
+            .iter()
+            .find(|(_, own)| own.is_some_and(|own| own.key == Some(key)))
+            .map(|(id, _)| *id)
+    }
+
     /// The account may have been given another key.
     pub fn forget_key(&self, account: AccountId) {
         if let Some(Some(own)) = self.0.write().accounts.get_mut(&account) {
@@ -131,6 +142,14 @@ impl Adapter {
             Some(unit) => Ok(unit),
             None => self.read_unit(currency).await,
         }
+    }
+
+    /// The members may name the network's first money at any time.
+    pub async fn look_for_a_name(&self) -> Result<()> {
+        if self.unit(CurrencyId(0)).await?.is_nameless() {
+            self.read_unit(CurrencyId(0)).await?;
+        }
+        Ok(())
     }
 
     pub async fn read_unit(&self, currency: CurrencyId) -> Result<Unit> {

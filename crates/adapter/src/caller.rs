@@ -8,20 +8,43 @@ use switchyard_client::FileError;
 use switchyard_types::AccountId;
 
 use crate::config::Config;
+use crate::http::Visit;
 
 /// As many as 128 random bits take in hexadecimal.
 const TOKEN_CHARACTERS_MIN: usize = 32;
 
-#[derive(Clone, Debug)]
-pub struct Caller(Arc<[RangeInclusive<u32>]>);
+#[derive(Clone)]
+pub struct Caller {
+    accounts: Arc<[RangeInclusive<u32>]>,
+    /// The adapter's own work has none.
+    visit: Option<Arc<Visit>>,
+}
 
 impl Caller {
     pub fn of_all_accounts() -> Self {
-        Self(Arc::new([0..=u32::MAX]))
+        Self::of(Arc::new([0..=u32::MAX]))
     }
 
     pub fn of_account(account: AccountId) -> Self {
-        Self(Arc::new([account.0..=account.0]))
+        Self::of(Arc::new([account.0..=account.0]))
+    }
+
+    fn of(accounts: Arc<[RangeInclusive<u32>]>) -> Self {
+        Self { accounts, visit: None }
+    }
+
+    pub fn during(&self, visit: Arc<Visit>) -> Self {
+        Self { accounts: self.accounts.clone(), visit: Some(visit) }
+    }
+
+    /// False once it has hung up or has cancelled the request.
+    pub fn is_waiting(&self) -> bool {
+        self.visit.as_ref().is_none_or(|visit| visit.is_awaited())
+    }
+
+    /// The request holds so many more bytes until it ends.
+    pub fn charge(&self, bytes: usize) {
+        self.visit.iter().for_each(|visit| visit.charge(bytes));
     }
 
     /// Reads `all`, or a list such as `7, 1000-1999`.
@@ -32,13 +55,13 @@ impl Caller {
         };
         match accounts {
             "all" => Some(Self::of_all_accounts()),
-            list => list.split(',').map(range).collect::<Option<_>>().map(Self),
+            list => list.split(',').map(range).collect::<Option<_>>().map(Self::of),
         }
     }
 
     /// An account is the caller's own if it is listed, and is the member's too.
     pub fn lists(&self, account: AccountId) -> bool {
-        self.0.iter().any(|range| range.contains(&account.0))
+        self.accounts.iter().any(|range| range.contains(&account.0))
     }
 }
 

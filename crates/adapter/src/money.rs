@@ -35,17 +35,17 @@ pub struct Unit {
 
 impl Unit {
     /// ISO 4217's code for no currency, which stands for money to which the members have given none.
-    const NAMELESS: [u8; 3] = *b"XXX";
+    pub const NAMELESS: Self = Self { code: *b"XXX", exponent: 0 };
 
     pub fn of(currency: &Currency) -> Self {
         Self {
-            code: currency.code.as_bytes().try_into().unwrap_or(Self::NAMELESS),
+            code: currency.code.as_bytes().try_into().unwrap_or(Self::NAMELESS.code),
             exponent: currency.exponent,
         }
     }
 
     pub fn is_nameless(self) -> bool {
-        self.code == Self::NAMELESS
+        self.code == Self::NAMELESS.code
     }
 
     pub fn code(&self) -> &str {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -11,7 +12,7 @@ use switchyard_types::Height;
 use tokio::time::{Instant, timeout_at};
 
 use super::booked::Booked;
-use super::index::{Cursor, Index};
+use super::index::{Among, Cursor, Index};
 use crate::caller::Caller;
 use crate::money::Unit;
 use crate::problem::{Kind, Problem, Result, require};
@@ -20,6 +21,8 @@ use crate::tag::Tag;
 
 /// A page looks at about so many of the member's lines.
 const PAGE_LINES_AMPLE: u32 = 5_000;
+/// Other members decide how many lines have a tag.
+const TAGGED_LINES_MAX: usize = 10_000;
 /// So long a request may pass over other callers' lines, beyond the wait that it has asked for.
 const SEARCH_MAX: Duration = Duration::from_secs(1);
 
@@ -57,9 +60,12 @@ impl Adapter {
         loop {
             let generation = self.client.generation();
             let mut read = self.in_time(self.feed_start(after)).await?;
+            let mut charged = 0;
             let page = loop {
                 let tip = self.index.span()?.tip;
                 let (lines, last) = self.index.page(read, tip.height, PAGE_LINES_AMPLE)?;
+                caller.charge(size_of_val(&*lines).saturating_sub(charged));
+                charged = charged.max(size_of_val(&*lines));
                 let base = self.index.span()?.base;
                 require!(
                     read >= base || after.is_none(),
@@ -124,10 +130,18 @@ impl Adapter {
     pub async fn tagged(&self, caller: &Caller, tag: Tag) -> Result<Vec<Entry>> {
         let read = |index: &Index| {
             let mut lines = Vec::new();
-            for first in index.with_tag(tag)? {
-                let payment = index.complete(first)?;
-                lines.extend([payment.first].into_iter().chain(payment.end));
-            }
+            index.scan(Among::Tagged(tag), |first| {
+                if first.line.as_ref().accounts().any(|account| caller.lists(account)) {
+                    let payment = index.complete(first)?;
+                    lines.extend([payment.first].into_iter().chain(payment.end));
+                }
+                require!(
+                    lines.len() <= TAGGED_LINES_MAX,
+                    TooLarge,
+                    "over {TAGGED_LINES_MAX} lines have this tag. The feed has them all"
+                );
+                Ok(ControlFlow::Continue(()))
+            })?;
             lines.sort_by_key(|booked| (booked.height, booked.index));
             Ok(lines)
         };

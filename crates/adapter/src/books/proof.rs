@@ -6,7 +6,7 @@ use switchyard_types::*;
 
 use super::booked::Booked;
 use crate::caller::Caller;
-use crate::problem::{Kind, Result};
+use crate::problem::{Kind, Result, require};
 use crate::service::Adapter;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -77,6 +77,18 @@ impl Adapter {
         }
         let proved = self.client.line_at(height, index).await?.ok_or_else(missing)?;
         self.any_own(caller, &Vec::from_iter(proved.line().accounts())).await?.ok_or_else(missing)?;
-        Ok(Proof::of(&self.client, &proved.receipt, proved.position))
+        let proof = Proof::of(&self.client, &proved.receipt, proved.position);
+        // A submission from before version 3 can be proved only as a whole.
+        if let Proof::OnlyLine(_) = proof {
+            for line in Vec::from_iter(proved.receipt.entry().submission.content.lines()) {
+                require!(
+                    self.any_own(caller, &Vec::from_iter(line.accounts())).await?.is_some(),
+                    Forbidden,
+                    "this line is from before release 0.7.0, so its receipt would show other lines that do not concern you. \
+                     The adapter's operator can fetch it with `switchyard receipt`"
+                );
+            }
+        }
+        Ok(proof)
     }
 }

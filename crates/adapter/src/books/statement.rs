@@ -41,6 +41,7 @@ impl Adapter {
         let (mut statement, mut rows) =
             (self.client.statement(Holder::Account(account), since, until).await?, Vec::new());
         while let Some(page) = statement.next().await? {
+            caller.charge(page.len() * size_of::<Row>());
             // The notice of an order would pass for a payment of nothing.
             rows.extend(page.into_iter().map(|one| one.row).filter(|row| row.order.is_none()));
             require!(

@@ -110,6 +110,18 @@ fn the_key_of_a_hold_is_kept_until_five_days_after_its_end() {
 }
 
 #[test]
+fn a_loss_undoes_payments_but_no_rejection() {
+    let (mut books, expired, paused) = (Books::new(), Tag([3; 16]), Tag([4; 16]));
+    books.add(0, line(KEY, 0, 1), Outcome::Frozen);
+    books.add(0, line(OTHER, 0, 1), Outcome::Settled);
+    books.add(0, line(paused, 0, 1), Outcome::Paused);
+    let placed = books.hold(0, expired);
+    books.release(0, placed);
+    books.writer.go_back(Height(0), &Digest::ZERO.into()).unwrap();
+    assert_eq!([KEY, expired, OTHER, paused].map(|key| books.knows(key)), [true, true, false, false]);
+}
+
+#[test]
 fn a_return_counts_only_against_what_was_paid_before_it() {
     let mut books = Books::new();
     let back = Line { detail: OTHER.stamp(Some(KEY), None, Operation::Pay), ..line(KEY, 1, 0) };

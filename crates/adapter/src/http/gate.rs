@@ -8,6 +8,8 @@ use axum::http::request::Parts;
 use axum::http::uri::Authority;
 use serde::de::DeserializeOwned;
 
+use super::Visit;
+use super::room::Holder;
 use crate::caller::{Caller, Callers};
 use crate::problem::{Kind, Problem, Result, require};
 use crate::service::Adapter;
@@ -16,17 +18,24 @@ impl FromRequestParts<Arc<Adapter>> for Caller {
     type Rejection = Problem;
 
     async fn from_request_parts(request: &mut Parts, adapter: &Arc<Adapter>) -> Result<Self> {
-        match &adapter.callers {
-            Callers::Local(caller) => require_local_program(request).map(|()| caller.clone()),
+        let (token, caller) = match &adapter.callers {
+            Callers::Local(caller) => require_local_program(request).map(|()| (None, caller))?,
             Callers::Listed(callers) => {
                 let credential = header(request, "authorization").and_then(|value| value.split_once(' '));
                 let token = credential.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
-                let caller = token.and_then(|(_, token)| callers.get(&blake3::hash(token.trim().as_bytes())));
-                caller
-                    .cloned()
-                    .ok_or_else(|| Kind::Unauthenticated.because("send `authorization: Bearer YOUR_TOKEN`"))
+                let token = token.map(|(_, token)| blake3::hash(token.trim().as_bytes()));
+                let caller = token.and_then(|token| callers.get(&token));
+                (
+                    token,
+                    caller.ok_or_else(|| {
+                        Kind::Unauthenticated.because("send `authorization: Bearer YOUR_TOKEN`")
+                    })?,
+                )
             }
-        }
+        };
+        let visit = request.extensions.get::<Arc<Visit>>().expect("the server has added it");
+        visit.is_from(Holder::Caller(token));
+        Ok(caller.during(visit.clone()))
     }
 }
 

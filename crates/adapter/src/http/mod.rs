@@ -1,8 +1,10 @@
 //! HTTP: connections, callers, bodies, and the description of the routes.
 
 mod body;
+mod connection;
 mod gate;
 mod reply;
+mod room;
 mod server;
 
 use std::sync::Arc;
@@ -15,9 +17,10 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::router::OpenApiRouter;
 
 pub use self::body::BodyRule;
+pub use self::connection::Visit;
 pub use self::gate::{Path, Query, is_loopback};
 pub use self::reply::{Error, Json};
-pub use self::server::{Server, read_certificates};
+pub use self::server::{Farewell, Server, read_certificates};
 use crate::problem::Kind;
 use crate::service::Adapter;
 

@@ -1,5 +1,6 @@
 //! JSON in requests and answers, errors included.
 
+use axum::Extension;
 use axum::extract::{FromRequest, Request};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -7,7 +8,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use utoipa::ToSchema;
 
-use super::BodyRule;
+use super::{BodyRule, Farewell};
 use crate::problem::{Kind, Problem, Result, require};
 
 pub const JSON: &str = "application/json";
@@ -67,6 +68,7 @@ impl IntoResponse for Problem {
         let status = (!kind.is_refusal()).then_some("unknown");
         let challenge = (kind == Kind::Unauthenticated).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
         let error = Error { error: kind.name(), status, reason: kind.reason(), message, kept_height, cursor };
-        (kind.status_code(), challenge, Json(error)).into_response()
+        let farewell = (kind == Kind::Superseded).then_some(Extension(Farewell));
+        (kind.status_code(), challenge, farewell, Json(error)).into_response()
     }
 }

@@ -147,7 +147,7 @@ pub struct Tagged {
 #[utoipa::path(get, path = "/v1/tags/{tag}", tag = "books",
     params(("tag" = String, Path, description = "A UUID such as a UETR, or the key that has given the tag")),
     responses(
-        (status = 200, description = "The entries of at least the last five days", body = Tagged),
+        (status = 200, description = "The entries of at least the last five days, of up to 10,000 lines", body = Tagged),
         (status = "default", description = "No result", body = Error),
     ),
 )]

@@ -4,7 +4,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use switchyard_types::limits::HOLD_LIFE_MAX;
-use switchyard_types::{AccountId, Line, Operation, Transfer};
+use switchyard_types::{AccountId, CurrencyId, Line, Operation, Transfer};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::books::booked::Booked;
@@ -162,7 +162,17 @@ pub async fn pay(
     let detail =
         Tag::of_key(&key)?.stamp(order.returns.as_deref().map(Tag::of_key).transpose()?, None, operation);
     let pay = async {
-        let unit = adapter.unit_named(&caller, from, &order.currency).await?;
+        let unit = match adapter.unit_named(&caller, from, &order.currency).await {
+            // It may repeat a request from before the money got its name. `pay` refuses it otherwise.
+            Err(problem)
+                if problem.kind == Kind::WrongCurrency
+                    && order.currency == Unit::NAMELESS.code()
+                    && adapter.own(&caller, from).await?.currency == CurrencyId(0) =>
+            {
+                Unit::NAMELESS
+            }
+            unit => unit?,
+        };
         let line =
             Line { transfer: Transfer { from, to, amount: unit.parse(&order.amount)?, reference }, detail };
         let paid = adapter.pay(&caller, &line, unit).await?;

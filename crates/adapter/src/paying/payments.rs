@@ -70,6 +70,12 @@ impl Adapter {
                     verdict => verdict?,
                 }
             }
+            // A caller that has given up may have been told since that no payment is on its way.
+            require!(
+                caller.is_waiting(),
+                Unavailable,
+                "the request's connection was closed before it was signed"
+            );
             if let Some(Included { booked, receipt }) =
                 self.send(tenure, signing_key, line.clone(), claims, &mut signings).await?
             {

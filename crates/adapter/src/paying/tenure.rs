@@ -125,16 +125,20 @@ impl Adapter {
     /// a successor that has only some of them.
     pub async fn lasts(&self, tenure: &Tenure, key: Option<KeyNumber>) -> Result<bool> {
         let fenced = key.map_or(tenure.fences.iter().next(), |key| tenure.fences.get_key_value(&key));
-        let Some((key, own)) = fenced.map(|(number, fence)| (self.keys.get(*number), *fence)) else {
+        let Some((&number, &own)) = fenced else {
             return Ok(key.is_none() && !tenure.has_ended());
         };
+        let key = self.keys.get(number);
         let account = *key.account.lock();
         let read = Box::pin(self.client.latest_account(account, Proofs::Checked)).await;
         let is_recovered = self.client.generation() != tenure.generation;
         match read.map(|(_, account)| (account.key == key.public).then_some(account.fence)) {
             Ok(Some(fence)) if fence > own => tenure.end(Ending::Superseded),
             _ if is_recovered => tenure.end(Ending::Interrupted),
-            Ok(None) => tenure.end(Ending::Interrupted),
+            Ok(None) => {
+                *key.account.lock() = self.accounts.other_with(number, account).unwrap_or(account);
+                tenure.end(Ending::Interrupted);
+            }
             read => drop(read?),
         }
         Ok(!tenure.has_ended())
@@ -147,7 +151,13 @@ impl Adapter {
         loop {
             match self.begin_tenure(&mut held, &mut raised).await {
                 Ok(Some(tenure)) => {
-                    log("ready to pay");
+                    match self.keys.all.len() - tenure.fences.len() {
+                        0 => log("ready to pay"),
+                        unfenced => log(&format!(
+                            "ready to pay, but {unfenced} of the keys are not those of the accounts that are named for them. \
+                             Each is taken up once an account that has it pays"
+                        )),
+                    }
                     reported = None;
                     held.extend(&tenure.fences);
                     self.phase.send_replace(Phase::Paying(tenure.clone()));
@@ -184,6 +194,7 @@ impl Adapter {
                 sleep(WATCH_INTERVAL).await;
                 let checked = self.lasts(tenure, None).and_then(|_| self.read_fresh(Index::span)).await;
                 *tenure.checked.lock() = checked.map(|_| Instant::now());
+                self.look_for_a_name().await.ok();
             }
         };
         tokio::select! {

@@ -132,3 +132,38 @@ fn messages_and_currencies_that_a_loss_has_undone_are_forgotten_and_a_pause_uses
     drop(b);
     assert_eq!(letters(&start(&doomed, 3)), 3);
 }
+
+#[test]
+fn after_a_loss_a_rejection_stands_and_the_line_of_an_undone_rival_does_not() {
+    let mut doomed = Doomed::start();
+    let start = |doomed: &Doomed| {
+        Adapter::start(
+            doomed.net.folder.command("adapter --member 2 --dir a --listen 127.0.0.1:0 --timeout 100"),
+        )
+    };
+    let order = |amount: &str| json!({"from": 2, "to": 9, "amount": amount, "currency": "XXX"});
+    let adapter = start(&doomed);
+    adapter.pay("undone", &order("600")).json(200);
+    adapter.pay("rejected", &order("500")).json(422);
+    drop(adapter);
+    doomed.recover(&ALL);
+
+    // Release 0.7.0 kept an undone line if the recovery built on a rival of its block.
+    let recovery = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let network = switchyard_client::Network::load(&doomed.net.folder.path("")).unwrap();
+        let client = switchyard_client::Client::new(network, Default::default()).unwrap();
+        client.latest_header().await.unwrap();
+        client.epochs().handoffs().recoveries().next().unwrap().header.height
+    });
+    let keep = format!(
+        "CREATE TRIGGER keep AFTER DELETE ON lines WHEN OLD.place >= {recovery} << 16 BEGIN
+         INSERT OR IGNORE INTO lines VALUES (({recovery} << 16) - 1, OLD.key, NULL, NULL, OLD.line); END"
+    );
+    rusqlite::Connection::open(doomed.net.folder.path("a/data/index.db"))
+        .unwrap()
+        .execute_batch(&keep)
+        .unwrap();
+    assert_eq!(start(&doomed).pay("rejected", &order("500")).json(422)["repeat"], true);
+    assert_eq!(start(&doomed).pay("undone", &order("600")).json(200)["repeat"], false);
+    assert_eq!(doomed.run("balance 9").done()["balance"], 1600);
+}

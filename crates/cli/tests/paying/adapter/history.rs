@@ -2,6 +2,7 @@
 
 use serde_json::json;
 
+use super::json::with;
 use super::service::Adapter;
 use crate::calendar::{Calendar, DAY, OPENING};
 
@@ -15,6 +16,12 @@ fn an_adapter_pays_only_if_it_has_the_last_five_days() {
     start(&calendar, "stale").pay("old", &order).json(200);
     let kept = start(&calendar, "kept");
     let height = kept.pay("new", &order).json(200)["height"].take();
+    let start_holder = |calendar: &Calendar, dir: &str| {
+        Adapter::start(calendar.command(&format!("adapter --member 3 --dir {dir} --listen 127.0.0.1:0")))
+    };
+    let deposit =
+        json!({"from": 7, "to": 5, "amount": "10", "currency": "XXX", "hold_seconds": 10 * DAY.as_secs()});
+    let hold = start_holder(&calendar, "holder").pay("deposit", &deposit).json(200)["hold"].take();
     calendar.write_file("others.csv", (0..260_000).map(|_| (8, 9, 1)));
     for round in 0.. {
         let is_pruned = |validator| {
@@ -53,4 +60,16 @@ fn an_adapter_pays_only_if_it_has_the_last_five_days() {
         assert_eq!(adapter.get("/v1/feed").json(200)["entries"].as_array().unwrap().len(), 1);
     }
     assert_eq!(calendar.balance(3), OPENING + 3);
+
+    // The hold's block is gone, so only its held money and then its end show that it may have any key.
+    let (holder, hold) = (start_holder(&calendar, "new-holder"), hold.as_str().unwrap());
+    for (round, is_open) in [("11", true), ("12", false)] {
+        holder.pay("deposit", &deposit).fails(503, "history_missing");
+        holder.get("/v1/payments/deposit?from=7").fails(503, "history_missing");
+        holder.get("/v1/payments/deposit?from=11").fails(404, "not_found");
+        holder.pay(round, &with(deposit.clone(), "amount", round)).json(200);
+        if is_open {
+            calendar.run(&format!("hold accept {hold}")).done();
+        }
+    }
 }

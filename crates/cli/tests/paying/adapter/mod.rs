@@ -6,10 +6,13 @@ mod crashes;
 mod history;
 mod iso;
 mod json;
+mod keys;
 mod messages;
+mod new_keys;
 mod rivals;
 mod service;
 mod stale;
+mod strangers;
 
 use switchyard_harness::testnet::Spec;
 use switchyard_types::FaultModel;

@@ -1,0 +1,213 @@
+//! The memory that connections make the adapter hold: themselves, their open requests, and their unread answers.
+//!
+//! Connections that have shown a caller's token share one room, and all others another. A full room takes space back from
+//! whoever holds the most, by closing that holder's largest connection.
+
+use std::collections::HashMap;
+use std::net::{IpAddr, Ipv6Addr};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+const STRANGERS_BYTES_MAX: usize = 256 << 20;
+const CALLERS_BYTES_MAX: usize = 1 << 30;
+/// Its buffers and those of TLS. In HTTP/1.1 each payment under way takes a connection, and the callers' room has 20,000.
+const CONNECTION_BYTES: usize = 40 << 10;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Holder {
+    Stranger(IpAddr),
+    /// By the hash of its token. An adapter without tokens has one caller.
+    Caller(Option<blake3::Hash>),
+}
+
+impl Holder {
+    /// One machine has all the addresses of an IPv6 subnet.
+    pub fn at(address: IpAddr) -> Self {
+        Self::Stranger(match address.to_canonical() {
+            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+            address => address,
+        })
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Rooms(Arc<Mutex<Both>>);
+
+#[derive(Default)]
+struct Both {
+    strangers: Room,
+    callers: Room,
+    /// Of each connection that still has a place.
+    holders: HashMap<u64, Holder>,
+    admitted: u64,
+}
+
+#[derive(Default)]
+struct Room {
+    bytes: usize,
+    holdings: HashMap<Holder, Holding>,
+}
+
+#[derive(Default)]
+struct Holding {
+    bytes: usize,
+    connections: HashMap<u64, Occupant>,
+}
+
+struct Occupant {
+    bytes: usize,
+    eviction: Arc<Notify>,
+}
+
+impl Room {
+    fn enter(&mut self, holder: Holder, number: u64, occupant: Occupant) {
+        let holding = self.holdings.entry(holder).or_default();
+        self.bytes += occupant.bytes;
+        holding.bytes += occupant.bytes;
+        holding.connections.insert(number, occupant);
+    }
+
+    fn change(&mut self, holder: Holder, number: u64, bytes: isize) -> Option<()> {
+        let holding = self.holdings.get_mut(&holder)?;
+        for sum in [&mut holding.connections.get_mut(&number)?.bytes, &mut holding.bytes, &mut self.bytes] {
+            *sum = sum.saturating_add_signed(bytes);
+        }
+        Some(())
+    }
+
+    fn leave(&mut self, holder: Holder, number: u64) -> Option<Occupant> {
+        let holding = self.holdings.get_mut(&holder)?;
+        let occupant = holding.connections.remove(&number)?;
+        self.bytes -= occupant.bytes;
+        holding.bytes -= occupant.bytes;
+        if holding.connections.is_empty() {
+            self.holdings.remove(&holder);
+        }
+        Some(occupant)
+    }
+
+    /// The largest connection of the largest holder. Among equals it is an old one, so a newcomer gets its turn.
+    fn greediest(&self) -> Option<u64> {
+        let age = |number: &u64| u64::MAX - number;
+        let holding =
+            self.holdings.values().max_by_key(|its| (its.bytes, its.connections.keys().next().map(age)))?;
+        holding
+            .connections
+            .iter()
+            .max_by_key(|(number, its)| (its.bytes, age(number)))
+            .map(|(number, _)| *number)
+    }
+}
+
+impl Both {
+    fn room_of(&mut self, holder: Holder) -> (&mut Room, usize) {
+        match holder {
+            Holder::Stranger(_) => (&mut self.strangers, STRANGERS_BYTES_MAX),
+            Holder::Caller(_) => (&mut self.callers, CALLERS_BYTES_MAX),
+        }
+    }
+
+    fn enter(&mut self, holder: Holder, number: u64, occupant: Occupant) {
+        self.holders.insert(number, holder);
+        self.room_of(holder).0.enter(holder, number, occupant);
+        self.enforce(holder);
+    }
+
+    fn leave(&mut self, number: u64) -> Option<Occupant> {
+        let holder = self.holders.remove(&number)?;
+        self.room_of(holder).0.leave(holder, number)
+    }
+
+    fn evict(&mut self, number: u64) {
+        self.leave(number).inspect(|occupant| occupant.eviction.notify_one());
+    }
+
+    fn enforce(&mut self, grown: Holder) {
+        while let (room, bytes_max) = self.room_of(grown)
+            && room.bytes > bytes_max
+            && let Some(number) = room.greediest()
+        {
+            self.evict(number);
+        }
+    }
+}
+
+impl Rooms {
+    pub fn admit(&self, holder: Holder) -> Place {
+        let (both, eviction) = (&mut *self.0.lock(), Arc::new(Notify::new()));
+        both.admitted += 1;
+        both.enter(holder, both.admitted, Occupant { bytes: CONNECTION_BYTES, eviction: eviction.clone() });
+        Place { rooms: self.clone(), number: both.admitted, eviction }
+    }
+
+    /// For when the process is out of files.
+    pub fn evict_a_stranger(&self) {
+        let both = &mut *self.0.lock();
+        both.strangers.greediest().inspect(|number| both.evict(*number));
+    }
+}
+
+/// One connection's place in a room.
+pub struct Place {
+    rooms: Rooms,
+    number: u64,
+    eviction: Arc<Notify>,
+}
+
+impl Place {
+    pub fn change(&self, bytes: isize) {
+        let both = &mut *self.rooms.0.lock();
+        if let Some(holder) = both.holders.get(&self.number).copied() {
+            both.room_of(holder).0.change(holder, self.number, bytes);
+            both.enforce(holder);
+        }
+    }
+
+    pub fn hand_to(&self, holder: Holder) {
+        let both = &mut *self.rooms.0.lock();
+        if let Some(occupant) = both.leave(self.number) {
+            both.enter(holder, self.number, occupant);
+        }
+    }
+
+    pub async fn evicted(&self) {
+        self.eviction.notified().await;
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.rooms.0.lock().leave(self.number);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_full_room_takes_space_back_from_whoever_holds_the_most() {
+        let stranger = |last| Holder::at([10, 0, 0, last].into());
+        let caller = |byte| Holder::Caller(Some([byte; 32].into()));
+        for (greedy, modest, outsider, room) in [
+            (stranger(1), stranger(2), caller(1), STRANGERS_BYTES_MAX as isize),
+            (caller(1), caller(2), stranger(1), CALLERS_BYTES_MAX as isize),
+        ] {
+            let rooms = Rooms::default();
+            let open =
+                |holder, bytes| Some(rooms.admit(holder)).inspect(|place| place.change(bytes)).unwrap();
+            let kept = [open(modest, room / 4), open(outsider, 200 << 20)];
+            let many = Vec::from_iter((0..100).map(|_| open(greedy, room / 10)));
+            let evicted =
+                |places: &[Place]| places.iter().filter_map(|place| place.evicted().now_or_never()).count();
+            assert_eq!((evicted(&kept), evicted(&many)), (0, 93));
+            drop((kept, many));
+            let both = rooms.0.lock();
+            assert_eq!((both.strangers.bytes, both.callers.bytes, both.holders.len()), (0, 0, 0));
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! What an adapter says of an idempotency key that is old, shared, used by hand, or given up by its caller.
+
+use std::io::Write;
+use std::net::TcpStream;
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use super::json::order;
+use super::service::Adapter;
+use super::{start_adapter, start_net};
+use crate::calendar::{Calendar, DAY};
+use crate::fixture::{Net, eventually, signal};
+
+const UETR: &str = "8a562c67-ca16-48ba-b074-65581be6f011";
+
+#[test]
+fn a_long_hold_keeps_its_key_and_its_end_after_a_lost_index() {
+    let mut calendar = Calendar::start(None);
+    let start = |calendar: &Calendar, dir: &str| {
+        Adapter::start(calendar.command(&format!("adapter --member 2 --dir {dir} --listen 127.0.0.1:0")))
+    };
+    let hold = |days: u64| json!({"from": 2, "to": 3, "amount": "1", "currency": "XXX", "hold_seconds": days * DAY.as_secs()});
+    let first = start(&calendar, "first");
+    let placed =
+        [("open", 30), ("ended", 13)].map(|(key, days)| first.pay(key, &hold(days)).json(200)["hold"].take());
+    drop(first);
+    for days in [7, 7] {
+        calendar.pass(days * DAY);
+        calendar.run("transfer --from 8 --to 9 --amount 1").done();
+    }
+    let second = start(&calendar, "second");
+    assert_eq!(second.pay("open", &hold(30)).json(200)["hold"], placed[0]);
+    assert_eq!(second.get("/v1/payments/ended?from=2").json(200)["cause"], "expired");
+    assert_eq!(
+        second.get(&format!("/v1/holds/{}", placed[1].as_str().unwrap())).json(200)["cause"],
+        "expired"
+    );
+    assert_eq!(second.get("/v1/tags/ended").json(200)["entries"][1]["operation"], "release");
+}
+
+#[test]
+fn a_look_up_gives_the_named_payers_payment_and_prefers_one_that_has_paid() {
+    let net = start_net();
+    let adapter = start_adapter(&net.folder, 0, "a");
+    let look_up = |query: &str| adapter.get(&format!("/v1/payments/{UETR}{query}"));
+    net.folder.run("account freeze 1 --member 1").done();
+    adapter.pay(UETR, &order(8, 1, "0.05")).json(422);
+    look_up("?from=0").fails(404, "not_found");
+    net.folder.run("account unfreeze 1 --member 1").done();
+    for payer in [8, 0] {
+        net.folder.run(&format!("transfer --from {payer} --to 1 --amount 5 --tag {UETR}")).done();
+        for answer in [
+            look_up(&format!("?from={payer}")).json(200),
+            adapter.pay(UETR, &order(payer, 1, "0.05")).json(200),
+        ] {
+            assert_eq!(
+                json!([answer["from"], answer["status"], answer["repeat"]]),
+                json!([payer, "settled", true])
+            );
+        }
+    }
+    look_up("").fails(400, "incomplete");
+}
+
+#[test]
+fn nothing_is_signed_for_a_caller_that_has_hung_up_and_a_cut_off_adapter_is_not_ready() {
+    let mut net = start_net();
+    let adapter = start_adapter(&net.folder, 0, "a");
+    adapter.pay("first", &order(0, 1, "0.01")).json(200);
+    signal(&adapter.process, Signal::STOP);
+    let stat = format!("/proc/{}/task", adapter.process.id());
+    let is_stopped = |task: std::fs::DirEntry| {
+        std::fs::read_to_string(task.path().join("stat")).is_ok_and(|it| it.contains(") T "))
+    };
+    eventually(|| std::fs::read_dir(&stat).unwrap().flatten().all(is_stopped).then_some(()));
+    let body = order(0, 1, "0.01").to_string();
+    for key in 0..20 {
+        let head = "HTTP/1.1\r\nhost: localhost\r\ncontent-type: application/json\r\ncontent-length:";
+        let request = format!("PUT /v1/payments/{key} {head} {}\r\n\r\n{body}", body.len());
+        TcpStream::connect(&adapter.address).unwrap().write_all(request.as_bytes()).unwrap();
+    }
+    signal(&adapter.process, Signal::CONT);
+    adapter.pay("second", &order(0, 1, "0.01")).json(200);
+    (0..20).for_each(|key| adapter.get(&format!("/v1/payments/{key}?from=0")).fails(404, "not_found"));
+
+    net.processes.kill_all();
+    eventually(|| (adapter.get("/v1/status").status == 503).then_some(()));
+}
+
+#[test]
+fn a_key_that_paid_nameless_money_is_still_known_once_that_has_a_name() {
+    let net = Net::start(1000);
+    let adapter = start_adapter(&net.folder, 2, "a");
+    let order = json!({"from": 2, "to": 3, "amount": "7", "currency": "XXX"});
+    adapter.pay("old", &order).json(200);
+    net.folder.run("currency now --code EUR --issuer 0 --existing-money").done();
+    eventually(|| (adapter.get("/v1/accounts/2").json(200)["currency"] == "EUR").then_some(()));
+    assert_eq!(adapter.pay("old", &order).json(200)["repeat"], true);
+    adapter.pay("new", &order).fails(400, "wrong_currency");
+}
