@@ -14,7 +14,15 @@ use crate::{Client, Confirmation, Error, Keys, Options, now};
 const LEARNING_WAIT_MAX: Duration = Duration::from_secs(2);
 const LEARNING_PAUSE: Duration = Duration::from_millis(50);
 /// In microseconds, and so far less than a recovery takes.
-const FENCE_STEP_MAX: u64 = 1 << 16;
+const FENCE_STEP_MAX: u64 = 1 << 20;
+/// A prime, so that the ranks of recoveries, which rise in even steps, leave different remainders.
+const FENCE_RANKS: u64 = 4_093;
+
+/// A number above `floor` that no other `rank` gives.
+fn fence_after(floor: u64, rank: u64) -> u64 {
+    let above = floor.saturating_add(rand::random_range(FENCE_RANKS..=FENCE_STEP_MAX));
+    (above - above % FENCE_RANKS).saturating_add(rank % FENCE_RANKS)
+}
 
 impl Client {
     /// The time for a new id: this machine's, or that of the newest block which this client has proved if that is later.
@@ -163,8 +171,8 @@ impl Client {
     /// Raises the fence of the key that owns `account`, and returns the new number with the order's receipt. No later block
     /// includes a submission of that key which has signed another number. Two callers never get the same one.
     ///
-    /// A loss can undo a raise, so counting would give its number out again. Numbers therefore follow the time, and have
-    /// a random part in case a clock has gone back.
+    /// A loss can undo a raise, so counting would give its number out again. Each recovery therefore has numbers of its own.
+    /// They also follow the time, in case two recoveries know nothing of each other.
     pub async fn raise_fence(
         &self,
         keys: &dyn Keys,
@@ -172,11 +180,15 @@ impl Client {
     ) -> Result<(u64, Confirmation), Error> {
         let mut fence = self.account(account, None).await?.1.fence;
         loop {
-            let number = fence.max(self.id_time().0).saturating_add(rand::random_range(1..=FENCE_STEP_MAX));
+            let rank = self.recovery_rank();
+            let number = fence_after(fence.max(self.id_time().0), rank);
             let order = Action::Account { account, order: AccountOrder::RaiseFence { number } };
             // The order signs the old number, so it is itself fenced off if another caller is first.
             let terms = Terms { fence: Some(fence), ..self.terms() };
             match self.pay_unnamed(keys, terms, &order, &[], |_| Ok(())).await {
+                Ok(receipt) if receipt.outcomes()[0].is_success() && self.recovery_rank() != rank => {
+                    fence = number
+                }
                 Ok(receipt) if receipt.outcomes()[0].is_success() => return Ok((number, receipt)),
                 Ok(receipt) => return Err(Error::Rejected { outcome: receipt.outcomes()[0] }),
                 Err(error) if error.is_refusal(Cause::Expired) => {
@@ -186,6 +198,15 @@ impl Client {
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    /// It is higher than that of any chain which the newest recovery has given up.
+    fn recovery_rank(&self) -> u64 {
+        let epochs = self.epochs();
+        let newest = epochs.handoffs().recoveries().next_back();
+        newest
+            .and_then(|its| its.certificate.statement.slot.round.attempt())
+            .map_or(0, |attempt| u64::from(attempt) + 1)
     }
 
     fn has_heard_generation(&self) -> bool {
@@ -243,5 +264,19 @@ impl Client {
         if !self.has_heard_generation() {
             self.shared.asked_generation.call_once(|| std::thread::scope(|scope| drop(scope.spawn(ask))));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    #[test]
+    fn no_fence_comes_back_after_a_recovery_even_if_the_time_stands_still() {
+        let numbers = |rank| HashSet::<u64>::from_iter((0..2_000).map(|_| fence_after(1 << 50, rank)));
+        assert!(numbers(0).is_disjoint(&numbers(1)));
+        assert!(numbers(0).iter().all(|number| *number > 1 << 50));
     }
 }

@@ -109,7 +109,7 @@ impl Round {
     }
 
     /// Present for the round of a decision of version 3.
-    pub(crate) fn attempt(self) -> Option<u32> {
+    pub fn attempt(self) -> Option<u32> {
         self.0.checked_sub(VERSION_3_ROUND_MIN).map(|beyond| (beyond >> ATTEMPT_SHIFT) as u32)
     }
 

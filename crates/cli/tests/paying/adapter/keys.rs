@@ -8,9 +8,9 @@ use serde_json::json;
 
 use super::json::order;
 use super::service::Adapter;
-use super::{start_adapter, start_net};
+use super::{eventually, start_adapter, start_net};
 use crate::calendar::{Calendar, DAY};
-use crate::fixture::{Net, eventually, signal};
+use crate::fixture::{Net, signal};
 
 const UETR: &str = "8a562c67-ca16-48ba-b074-65581be6f011";
 

@@ -19,7 +19,7 @@ use switchyard_types::FaultModel;
 
 use self::service::Adapter;
 use crate::OPENING;
-use crate::fixture::{Folder, Net};
+use crate::fixture::{Folder, Net, PATIENCE};
 
 /// Accounts 0 to 3 have euros, 4 to 7 dollars, 8 to 11 euros again, and so on. Account `a` is held at member `a % 4`.
 fn start_net() -> Net {
@@ -28,6 +28,18 @@ fn start_net() -> Net {
     let mut net = Net::write(&spec);
     net.start_all();
     net
+}
+
+#[track_caller]
+fn eventually<T>(mut attempt: impl FnMut() -> Option<T>) -> T {
+    let began = std::time::Instant::now();
+    loop {
+        if let Some(result) = attempt() {
+            return result;
+        }
+        assert!(began.elapsed() < PATIENCE, "it has not come about");
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
 }
 
 fn start_adapter(folder: &Folder, member: u16, dir: &str) -> Adapter {

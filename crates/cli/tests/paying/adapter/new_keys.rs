@@ -4,8 +4,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::json::{order, with};
-use super::{start_adapter, start_net};
-use crate::fixture::eventually;
+use super::{eventually, start_adapter, start_net};
 use crate::new_key;
 
 #[test]
