@@ -13,8 +13,10 @@ use tokio::sync::watch;
 
 use crate::accounts::Accounts;
 use crate::books::awaited::Awaited;
+use crate::books::coverage::{Coverage, LooseEnds};
 use crate::books::follower::Progress;
-use crate::books::index::{Index, IndexWriter};
+use crate::books::index::Index;
+use crate::books::index_writer::IndexWriter;
 use crate::caller::Callers;
 use crate::config::Config;
 use crate::database;
@@ -57,6 +59,8 @@ pub(crate) struct Adapter {
     pub accounts: Accounts,
     pub index: Index,
     pub progress: watch::Sender<Progress>,
+    pub coverage: watch::Sender<Coverage>,
+    pub loose_ends: tokio::sync::Mutex<LooseEnds>,
     pub phase: watch::Sender<Phase>,
     pub claims: Claims,
     pub sender: Sender,
@@ -79,8 +83,8 @@ impl Service {
         let config = Config::load(&options.folder, options.listen)?;
         let client = client.starting_at(options.member).map_err(|error| config.error(error))?;
         let (data, lock) = database::lock_folder(&options.folder)?;
-        let (index, writer) = Index::open(&data, client.network_id(), options.member)?;
         let server = Server::bind(options.listen, &config).await?;
+        let (index, writer) = Index::open(&data, client.network_id(), options.member, config.keeping())?;
         let adapter = Adapter {
             callers: Callers::load(&config)?,
             keys: KeySet::load(&config, &client.network().genesis, options.member)
@@ -88,6 +92,8 @@ impl Service {
                 .map_err(StartError::Key)?,
             accounts: Accounts::default(),
             progress: watch::Sender::new(Progress::Checking),
+            coverage: watch::Sender::new(Coverage::NONE),
+            loose_ends: Default::default(),
             phase: watch::Sender::new(Phase::Starting),
             claims: Claims::default(),
             sender: Sender::open(&data, client.clone())?,

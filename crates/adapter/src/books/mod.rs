@@ -2,9 +2,16 @@
 
 pub mod awaited;
 pub mod booked;
+pub mod coverage;
 pub mod feed;
 pub mod follower;
 pub mod index;
+pub mod index_writer;
+mod past;
 pub mod payment;
 pub mod proof;
+mod pruner;
+pub mod resolver;
 pub mod statement;
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,171 @@
+//! All that changes the index.
+
+use std::time::Duration;
+
+use rusqlite::{Transaction, params};
+use switchyard_client::{Bookmark, FeedBlock, Row};
+use switchyard_types::*;
+
+use super::booked::Booked;
+use super::index::{OF_HOLD, mark, place};
+use super::payment::Payment;
+use super::pruner::Pruner;
+use crate::database::{Ages, Database, decode};
+use crate::problem::Result;
+use crate::tag::Tag;
+
+/// Each commit drops up to this many old lines more than it adds.
+const PRUNING_LEAD_LINES: usize = 1_000;
+
+pub struct IndexWriter {
+    pub(super) database: Database,
+    pruner: Pruner,
+}
+
+impl IndexWriter {
+    pub(super) fn new(database: Database, keeping: Duration) -> Self {
+        Self { database, pruner: Pruner::new(keeping) }
+    }
+
+    /// Adds the next blocks, and drops some old ones.
+    pub fn extend(&mut self, blocks: &[FeedBlock]) -> Result<()> {
+        let last = blocks.last().expect("a feed gives at least one block");
+        Ok(self.database.write(|transaction| {
+            let added = insert(transaction, blocks)?;
+            self.pruner.ages.note(transaction, last.height.0 as i64)?;
+            if let Some(newest) = blocks.iter().rev().find_map(|block| block.rows.first()) {
+                self.pruner.prune(transaction, newest.time, added + PRUNING_LEAD_LINES)?;
+            }
+            set_tip(transaction, last.height, &last.bookmark)
+        })?)
+    }
+
+    /// Drops the blocks after `kept`, which a recovery has given up.
+    pub fn go_back(&mut self, kept: Height, bookmark: &Bookmark) -> Result<()> {
+        Ok(self.database.write(|transaction| {
+            undo(transaction, kept, Height(span(transaction)?.1 as u64))?;
+            Ages::go_back(transaction, kept.0 as i64)?;
+            set_tip(transaction, kept, bookmark)
+        })?)
+    }
+
+    /// Puts `blocks` in the place of those that the index has from the one `after` which they begin, up to their last.
+    pub fn replace(&mut self, after: Height, blocks: &[FeedBlock]) -> Result<()> {
+        let last = blocks.last().expect("a feed gives at least one block");
+        Ok(self.database.write(|transaction| {
+            undo(transaction, after, last.height)?;
+            insert(transaction, blocks).map(drop)
+        })?)
+    }
+
+    /// Adds the `blocks` after `before` up to `base`, unless the index has another base by now.
+    pub fn prepend(&mut self, before: &Header, base: Height, blocks: &[FeedBlock]) -> Result<()> {
+        let unread = if before.height == Height(0) { Timestamp(0) } else { before.time };
+        Ok(self.database.write(|transaction| {
+            if span(transaction)?.0 == base.0 as i64 {
+                insert(transaction, blocks)?;
+                transaction.execute("UPDATE span SET base = ?", [before.height.0 as i64])?;
+                let values = [before.height.0 as i64, unread.0 as i64];
+                transaction.execute("UPDATE unread SET base = ?, time = min(time, ?)", values)?;
+            }
+            Ok(())
+        })?)
+    }
+
+    pub fn note_unread(&mut self, unread: Timestamp) -> Result<()> {
+        Ok(self.database.write(|transaction| set_unread(transaction, unread))?)
+    }
+
+    /// Drops all blocks, to go on after `base`.
+    pub fn begin_after(&mut self, base: &Header, bookmark: &Bookmark) -> Result<()> {
+        Ok(self.database.write(|transaction| {
+            transaction.execute_batch("DELETE FROM lines; DELETE FROM blocks")?;
+            transaction.execute("UPDATE span SET base = ?", [base.height.0 as i64])?;
+            set_unread(transaction, base.time)?;
+            set_tip(transaction, base.height, bookmark)
+        })?)
+    }
+}
+
+/// Gives the number of lines.
+fn insert(transaction: &Transaction, blocks: &[FeedBlock]) -> rusqlite::Result<usize> {
+    let (mut insert, mut added) =
+        (transaction.prepare_cached("INSERT INTO lines VALUES (?, ?, ?, ?, ?)")?, 0);
+    for rows in blocks.iter().flat_map(|block| block.rows.chunk_by(|a, b| a.index == b.index)) {
+        if let Some([key, tag, hold]) = marks(rows).filter(|_| rows[0].order.is_none()) {
+            let booked = Booked::from(rows[0].clone());
+            added += insert.execute(params![
+                place(booked.height, booked.index),
+                key,
+                tag,
+                hold,
+                encode(&booked)
+            ])?;
+        }
+    }
+    for FeedBlock { height, bookmark, .. } in blocks.iter().filter(|block| !block.rows.is_empty()) {
+        transaction
+            .prepare_cached("INSERT INTO blocks VALUES (?, ?)")?
+            .execute(params![height.0 as i64, bookmark.to_string()])?;
+    }
+    Ok(added)
+}
+
+/// What a line is found by, given its `rows`. None for another member's refused line, which concerns nobody here.
+fn marks(rows: &[Row]) -> Option<[Option<i64>; 3]> {
+    let Row { line, outcome, hold, .. } = &rows[0];
+    let is_own = rows.iter().any(|row| row.effect.posting.account == line.as_ref().actor());
+    let (key, tag) = (Tag::key_of(&line.detail).filter(|_| is_own), line.detail.tag.map(Tag));
+    let is_answer = matches!(line.detail.operation, Operation::Accept { .. } | Operation::Reject { .. });
+    let (tag, hold) = (tag.filter(|_| tag != key && !is_answer), hold.filter(|_| outcome.is_success()));
+    let marks = [key.map(|key| mark(&key.0)), tag.map(|tag| mark(&tag.0)), hold.map(|hold| mark(&hold.0))];
+    (is_own || outcome.is_success()).then_some(marks)
+}
+
+fn set_tip(transaction: &Transaction, tip: Height, bookmark: &Bookmark) -> rusqlite::Result<()> {
+    let sql = "UPDATE span SET base = min(base, ?1), tip = ?1, bookmark = ?2";
+    transaction.prepare_cached(sql)?.execute(params![tip.0 as i64, bookmark.to_string()])?;
+    let follow = "UPDATE unread SET base = (SELECT base FROM span) WHERE base != (SELECT base FROM span)";
+    transaction.prepare_cached(follow)?.execute([]).map(drop)
+}
+
+fn set_unread(transaction: &Transaction, unread: Timestamp) -> rusqlite::Result<()> {
+    transaction.execute("DELETE FROM unread", [])?;
+    transaction.execute("INSERT INTO unread SELECT base, ? FROM span", [unread.0 as i64]).map(drop)
+}
+
+/// The base and the tip.
+fn span(transaction: &Transaction) -> rusqlite::Result<(i64, i64)> {
+    transaction.query_row("SELECT base, tip FROM span", [], |row| row.try_into())
+}
+
+/// Drops the blocks after `kept` up to `last`, but remembers the member's rejected payments in them.
+fn undo(transaction: &Transaction, kept: Height, last: Height) -> rusqlite::Result<()> {
+    let places = [place(kept.next(), 0), place(last.next(), 0)];
+    let mut keyed = transaction.prepare(
+        "SELECT key, line FROM lines NOT INDEXED WHERE place >= ? AND place < ? AND key IS NOT NULL",
+    )?;
+    let mut remember = transaction.prepare(
+        "INSERT INTO undone_rejections SELECT ?1, tip, ?2 FROM span
+         WHERE NOT EXISTS (SELECT * FROM undone_rejections WHERE key = ?1 AND payment = ?2)",
+    )?;
+    for row in keyed.query_map(places, |row| Ok((row.get::<_, i64>(0)?, decode::<Booked>(row, 1)?)))? {
+        let (key, first) = row?;
+        let end = first.placed_hold().map(|(hold, _)| end_of(transaction, hold)).transpose()?.flatten();
+        let payment = Payment { first, end };
+        if payment.first.is_payment() && payment.is_rejected() {
+            remember.execute(params![key, encode(&payment)])?;
+        }
+    }
+    transaction.execute("DELETE FROM lines WHERE place >= ? AND place < ?", places)?;
+    transaction
+        .execute("DELETE FROM blocks WHERE height > ? AND height <= ?", [kept.0 as i64, last.0 as i64])
+        .map(drop)
+}
+
+pub(super) fn end_of(transaction: &Transaction, hold: HoldId) -> rusqlite::Result<Option<Booked>> {
+    let mut of_hold = transaction.prepare_cached(OF_HOLD)?;
+    let lines: Vec<Booked> =
+        of_hold.query_map([mark(&hold.0)], |row| decode(row, 0))?.collect::<Result<_, _>>()?;
+    Ok(lines.into_iter().find(|its| its.hold == Some(hold) && its.hold_end().is_some()))
+}
