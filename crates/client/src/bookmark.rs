@@ -15,16 +15,26 @@ pub struct Bookmark {
 }
 
 /// The block that a recovery has made.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub(crate) struct Landmark {
     pub height: Height,
     hash_start: [u8; 8],
+    /// Its parent, which a stored bookmark lacks.
+    #[borsh(skip)]
+    pub base: Option<Digest>,
+}
+
+impl PartialEq for Landmark {
+    fn eq(&self, other: &Self) -> bool {
+        (self.height, self.hash_start) == (other.height, other.hash_start)
+    }
 }
 
 impl Landmark {
     pub fn of(header: &Header) -> Self {
         Self {
             height: header.height,
+            base: Some(header.parent),
             hash_start: *header.hash().0.first_chunk().expect("a hash has 32 bytes"),
         }
     }

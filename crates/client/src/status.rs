@@ -86,21 +86,28 @@ impl Client {
 
     /// Gives one validator the members' decision to recover. It judges it by its own seals, and says no more.
     pub async fn recover(&self, validator: ValidatorId, decision: &Approved<Decision>) -> Result<(), Error> {
-        self.send_decision(validator, decision, Vec::new()).await
+        self.recover_with(validator, decision, &[], &[]).await
     }
 
-    /// Gives the decision to a validator that is behind, with the `handoffs` that prove its approvers' keys. A new machine
-    /// that hears few peers does not catch up before it has checked those.
-    pub async fn summon(
+    /// The same, with the `later_approvals` by operator keys that the decision undoes, and with the `handoffs` that prove
+    /// its approvers' keys to a validator that is behind. A new machine that hears few peers does not catch up before it has
+    /// checked those.
+    pub async fn recover_with(
         &self,
         validator: ValidatorId,
         decision: &Approved<Decision>,
+        later_approvals: &[(ValidatorId, Signature)],
         handoffs: &[Handoff],
     ) -> Result<(), Error> {
-        let largest = handoffs.iter().map(|handoff| encode(handoff).len()).max().unwrap_or(1);
+        let (decision, later_approvals) = (encode(decision).into(), encode(&later_approvals).into());
+        let request = RecoverRequest { decision, later_approvals, ..RecoverRequest::default() };
+        let Some(largest) = handoffs.iter().map(|handoff| encode(handoff).len()).max() else {
+            return self.send_decision(validator, request).await;
+        };
         // The other half of a request is for the decision.
         for page in handoffs.chunks((REQUEST_BYTES_MAX / 2 / largest).max(1)) {
-            match self.send_decision(validator, decision, encode(&page)).await {
+            let request = RecoverRequest { handoffs: encode(&page).into(), ..request.clone() };
+            match self.send_decision(validator, request).await {
                 Err(Error::Refused { cause: Cause::Behind, .. }) => {}
                 answer => return answer,
             }
@@ -108,13 +115,7 @@ impl Client {
         Ok(())
     }
 
-    async fn send_decision(
-        &self,
-        validator: ValidatorId,
-        decision: &Approved<Decision>,
-        handoffs: Vec<u8>,
-    ) -> Result<(), Error> {
-        let request = RecoverRequest { decision: encode(decision).into(), handoffs: handoffs.into() };
+    async fn send_decision(&self, validator: ValidatorId, request: RecoverRequest) -> Result<(), Error> {
         let answer = tokio::time::timeout(self.timeout, self.api(validator)?.recover(request)).await;
         let status = answer.map_err(|_| Error::Unavailable { detail: "it does not answer".into() })?.err();
         status.map_or(Ok(()), |status| {

@@ -104,19 +104,65 @@ impl Trail {
 
     /// Fails if the chains part at `height` or before.
     pub async fn require_kept(&self, client: &Client, height: Height) -> Result<(), Error> {
-        let standing = client.shared.chain.recoveries();
-        let Some(parting) = self.parting(&standing).filter(|parting| *parting <= height) else {
+        let (standing, last) = (client.shared.chain.recoveries(), self.last_block().map(|last| last.block));
+        let Some(parting) = self.parting(&standing) else { return Ok(()) };
+        if height < parting {
+            let Some(last) = last else { return Ok(()) };
+            let (header, _) = client.header(height).await?;
+            if [header.parent, header.hash()].contains(&last) {
+                return Ok(());
+            }
+        }
+        let (base, own) = (Height(parting.0 - 1), self.passed().iter().find(|own| own.height == parting));
+        let mut kept = match standing.iter().find(|recovery| recovery.height == parting) {
+            Some(recovery) => (base, recovery.parent),
+            None => (base, client.header(base).await?.0.hash()),
+        };
+        let recoveries = Vec::from_iter(self.passed().iter().copied().take_while(|own| own.height < parting));
+        kept = match own.and_then(|own| own.base) {
+            Some(own_base) if own_base == kept.1 => kept,
+            // The follower's own recovery built on sealed blocks, and nothing that stands shows how many.
+            Some(_) => match standing[..recoveries.len()].last() {
+                Some(shared) => (shared.height, shared.hash()),
+                None => (Height(0), client.network().genesis.header().hash()),
+            },
+            None => last_undisputed(client, kept, last).await?,
+        };
+        let (kept_height, block) = kept;
+        if kept_height >= height {
             return Ok(());
-        };
-        let kept_height = Height(parting.0 - 1);
-        let block = match standing.iter().find(|recovery| recovery.height == parting) {
-            Some(recovery) => recovery.parent,
-            None => client.block(kept_height).await?.hash,
-        };
-        let recoveries = self.passed().iter().copied().take_while(|own| own.height < parting).collect();
-        let is_certain = self.last_block().is_some();
-        Err(Error::GivenUp { kept_height, kept_block: Bookmark { block, recoveries }, is_certain })
+        }
+        Err(Error::GivenUp {
+            kept_height,
+            kept_block: Bookmark { block, recoveries },
+            is_certain: last.is_some(),
+        })
     }
+}
+
+/// A recovery may build on blocks that were only sealed, while the chain that it gave up had certified their rivals. So this
+/// goes back from such a block, to one that has a certificate of the protocol's, or that the follower has `read` itself. A
+/// liar can only make it go further.
+async fn last_undisputed(
+    client: &Client,
+    (mut height, mut block): (Height, Digest),
+    read: Option<Digest>,
+) -> Result<(Height, Digest), Error> {
+    while read != Some(block) {
+        match client.header(height).await {
+            Ok((header, Some(finality))) if finality.certificate.statement.slot.round.is_decided() => {
+                // An earlier recovery's block is shared, or the chains would have parted there.
+                if client.shared.chain.recoveries().contains(&header) {
+                    break;
+                }
+                (height, block) = (Height(height.0 - 1), header.parent);
+            }
+            // Validators prune whole commits, so the block before the oldest that they hold has its own certificate.
+            Ok(_) | Err(Error::Pruned { .. }) => break,
+            Err(error) => return Err(error),
+        }
+    }
+    Ok((height, block))
 }
 
 impl Client {

@@ -115,6 +115,11 @@ impl Header {
         Ok(path.into_iter().collect::<Option<Vec<_>>>().filter(|path| !path.is_empty()))
     }
 
+    /// Whether it may descend from that block, as far as this header alone shows.
+    pub(crate) fn may_follow(&self, height: Height, block: Digest) -> bool {
+        height < self.height && (height.next() < self.height || block == self.parent)
+    }
+
     pub fn descends_from(&self, ancestor: &Self, ancestry: &[Digest]) -> bool {
         let route = route(ancestor.height, self.height);
         let step = |below, ((_, shown), sibling): (&(_, Shown), &Digest)| match shown {

@@ -6,6 +6,9 @@ use switchyard_crypto::{Context, Purpose};
 
 use crate::*;
 
+/// A member may approve a loss with its keys of several chains. No more of its approvals are checked than this.
+const KEYS_PER_MEMBER_MAX: usize = 4;
+
 /// A kind of motion. Each has a purpose of its own, so an approval of one is none of another. An approval signs its
 /// generation, so it cannot be used again after a recovery has undone its motion.
 pub trait Approvable: BorshSerialize + Sized {
@@ -53,6 +56,22 @@ impl Electorate {
         self.keys.get(member.index()).filter(|_| self.sets.iter().any(|set| set.contains(member)))
     }
 
+    /// How many of these members have approved `motion`. The other `approvals` may be by other keys, or false.
+    pub fn approvers(
+        &self,
+        motion: &impl Approvable,
+        generation: Generation,
+        approvals: &[(ValidatorId, Signature)],
+    ) -> usize {
+        let approves = |member: &ValidatorId| {
+            let mut own =
+                approvals.iter().filter(|(approver, _)| approver == member).take(KEYS_PER_MEMBER_MAX);
+            self.key_of(*member)
+                .is_some_and(|key| own.any(|(_, its)| motion.is_approved_by(generation, key, its)))
+        };
+        (0..self.keys.len() as u16).map(ValidatorId).filter(approves).count()
+    }
+
     /// How many of the `approvers` count, and how many it takes, in the set that is furthest from its quorum.
     pub fn count(&self, approvers: impl Iterator<Item = ValidatorId> + Clone) -> (usize, usize) {
         let count = |set: &ValidatorSet| {
@@ -91,17 +110,6 @@ impl<M: Approvable> Approved<M> {
             needed,
         )?;
         if found < needed { Err(ProofError::TooFewSigners { found, needed }) } else { Ok(()) }
-    }
-
-    /// How many of these `members` have approved it. The other approvals may be by other keys, or false.
-    pub fn approvers(&self, generation: Generation, members: &Electorate) -> usize {
-        let approves = |member: &ValidatorId| {
-            let approval = self.approvals.iter().find(|(approver, _)| approver == member);
-            (approval.zip(members.key_of(*member))).is_some_and(|((_, approval), operator)| {
-                self.motion.is_approved_by(generation, operator, approval)
-            })
-        };
-        (0..members.keys.len() as u16).map(ValidatorId).filter(approves).count()
     }
 
     pub fn into_verified(

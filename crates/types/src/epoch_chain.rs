@@ -148,9 +148,16 @@ impl EpochChain {
     /// This chain as a checkpoint of itself.
     pub fn pinned(self) -> Self {
         let newest = &self.current().config;
+        // A loss retires the numbers of undone newcomers, which changes nobody's seat or key.
         let is_unchanged = |Epoch { config: old, .. }: &&Epoch| {
-            (old.model, &old.validators, self.operators_in(old), old.committee())
-                == (newest.model, &newest.validators, self.operators(), newest.committee())
+            let has_same_keys = |member: ValidatorId| {
+                let its = member.index();
+                (old.validators[its], self.operators_in(old).get(its))
+                    == (newest.validators[its], self.operators().get(its))
+            };
+            old.model == newest.model
+                && old.committee().validators().eq(newest.committee().validators())
+                && old.committee().validators().all(has_same_keys)
         };
         let oldest = self.epochs.iter().rev().take_while(is_unchanged).last();
         Self { trusted_from: oldest.map_or(newest.number, |epoch| epoch.config.number), ..self }
@@ -217,6 +224,10 @@ impl EpochChain {
 
     pub fn network(&self) -> &NetworkId {
         &self.network
+    }
+
+    pub(crate) fn known_epochs(&self) -> &[Epoch] {
+        &self.epochs
     }
 
     pub fn current(&self) -> &Epoch {
@@ -321,7 +332,7 @@ impl EpochChain {
         let is_up_to = |Handoff { header: last, .. }: &Handoff| {
             let is_rival =
                 header.next_epoch.as_ref().is_some_and(|next| next.begins_era() || epoch == last.epoch);
-            header == last || height < last.height && time <= last.time && !is_rival
+            header == last || last.may_follow(height, header.hash()) && time <= last.time && !is_rival
         };
         if height < self.epochs[index].first_height || !self.handoffs.get(index).is_none_or(is_up_to) {
             return Err(ProofError::OutsideEpoch { height, epoch });

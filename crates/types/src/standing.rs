@@ -117,31 +117,6 @@ impl EpochChain {
         theirs.has_era(self.current().era()) || self.precedence(theirs, decision) != Precedence::Own
     }
 
-    /// Whether more members than can lie vouch for a `recovery` of `theirs`, with keys that are still theirs here. So
-    /// retired keys take nobody back, unless the members' `decision` shows that they have gone back to those keys themselves.
-    fn is_vouched_for(
-        &self,
-        theirs: &Self,
-        recovery: &Handoff,
-        decision: Option<&Approved<Decision>>,
-    ) -> bool {
-        let (present, liars_max) = (self.current(), self.current().committee().liars_max());
-        let keys_of = |handoff: &Handoff| theirs.signers(handoff.header.epoch).expect("it was checked").keys;
-        let is_sealed = |handoff: &Handoff| {
-            let (keys, sealers) = (keys_of(handoff), handoff.certificate.signatures.iter());
-            sealers.filter(|(sealer, _)| present.key_of(*sealer) == Ok(&keys[sealer.index()])).count()
-                > liars_max
-        };
-        let is_approved = |approved @ Approved { motion, .. }: &Approved<Decision>| {
-            motion.round() == recovery.certificate.statement.slot.round
-                && self.newest_recovery().is_none_or(|own| motion.comes_after(own))
-                && motion.validators[..] == keys_of(recovery)[..]
-                && approved.approvers(Generation::first(self.network()), &self.electorate()) > liars_max
-        };
-        let parting = theirs.handoffs().iter().find(|handoff| !self.holds(handoff));
-        is_sealed(recovery) || parting.is_some_and(is_sealed) || decision.is_some_and(is_approved)
-    }
-
     /// Whether a decision on `base`, which is of the chain `kept`, would [give up a crash epoch](Undone::crash_epoch)
     /// that this chain has come to, and which no recovery has given up yet.
     pub fn is_in_a_crash_epoch_beyond(&self, kept: &Self, base: &Frontier) -> bool {
@@ -175,7 +150,7 @@ impl EpochChain {
         }
         let is_other_end =
             seal.slot.sequence >= certificate.statement.slot.sequence || seal.slot.round.is_decided();
-        height >= last.height || epoch == last.epoch && is_other_end
+        !last.may_follow(height, hash) || epoch == last.epoch && is_other_end
     }
 
     /// Checks that `certificate` makes proposals of `epoch` final on this chain. If they made no block, the `newest` may

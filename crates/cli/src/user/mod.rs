@@ -10,6 +10,7 @@ pub mod document;
 pub mod holder;
 pub mod line_receipt;
 pub mod lines;
+pub mod lost_chains;
 pub mod money_file;
 pub mod motion_file;
 pub mod opened;

@@ -15,6 +15,7 @@ use switchyard_types::*;
 use crate::failure::Failure;
 use crate::report::Report;
 use crate::user::document::Document;
+use crate::user::lost_chains::LostChains;
 use crate::user::signing::{OperatorOptions, operators_after};
 
 /// Why a motion of another generation than the network's has lapsed.
@@ -54,6 +55,8 @@ pub struct MotionFile<M> {
     /// Those of them whose approvals no longer count.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     retired: BTreeSet<ValidatorId>,
+    #[serde(default, skip_serializing_if = "LostChains::is_empty")]
+    pub lost: LostChains,
 }
 
 impl<M: Business> Document for MotionFile<M> {
@@ -82,7 +85,7 @@ impl<M: Business> MotionFile<M> {
     ) -> Result<Report, Failure> {
         operators_after(client, newest).await?;
         let epochs = client.epochs();
-        Self::draft(client, motion, (epochs.generation(), &epochs), path)
+        Self::draft(client, motion, (epochs.generation(), &epochs), LostChains::default(), path)
     }
 
     /// Writes a file without approvals, for the newest members of these epochs in this generation.
@@ -90,6 +93,7 @@ impl<M: Business> MotionFile<M> {
         client: &Client,
         motion: M,
         (generation, epochs): (Generation, &EpochChain),
+        lost: LostChains,
         path: &Path,
     ) -> Result<Report, Failure> {
         if path.exists() {
@@ -99,7 +103,7 @@ impl<M: Business> MotionFile<M> {
         let retired = epochs.current().committee().retired().iter().collect();
         let operators = Some(epochs.operators().to_vec()).filter(|keys| *keys != genesis.operators());
         let (network, generation) = (*client.network_id(), Some(generation));
-        let file = Self { network, generation, motion, approvals: BTreeMap::new(), operators, retired };
+        let file = Self { network, generation, motion, approvals: BTreeMap::new(), operators, retired, lost };
         file.write(path)?;
         Ok(file.report(format!("wrote {}: the motion to", path.display()), genesis))
     }
@@ -116,18 +120,26 @@ impl<M: Business> MotionFile<M> {
         let genesis = read_genesis(&args.net.join(Network::GENESIS_FILE))?;
         let mut file = Self::load(&args.file, &genesis)?;
         let electorate = file.electorate(&genesis);
-        let (member, key) = args.operator.operator(&genesis, &electorate.keys, None)?;
+        let later_keys = file.lost.check(&genesis)?.into_iter().flat_map(|its| its.operators().to_vec());
+        let keys = Vec::from_iter(electorate.keys.iter().copied().chain(later_keys));
+        let (member, key) = args.operator.operator(&genesis, &keys, None)?;
+        let later = file.lost.holder_of(key.public_key(), &genesis)?;
+        let later = later.filter(|_| !electorate.keys.contains(&key.public_key()));
         let retired = || {
             Failure::input(
                 "usage",
                 format!("member {member} has retired, so its approval counts for nothing"),
             )
         };
-        if *electorate.key_of(member).ok_or_else(retired)? != key.public_key() {
+        if later.is_none() && *electorate.key_of(member).ok_or_else(retired)? != key.public_key() {
             return Err(Failure::input("usage", format!("that is not the operator key of member {member}")));
         }
         confirm(&file.motion)?;
-        file.approvals.insert(member, key.approve(&file.motion, file.generation())?);
+        let (member, approval) = (later.unwrap_or(member), key.approve(&file.motion, file.generation())?);
+        match later {
+            Some(_) => file.lost.add((member, approval)),
+            None => _ = file.approvals.insert(member, approval),
+        }
         file.write(&args.file)?;
         Ok(file.report(format!("member {member} approves the motion to"), &genesis))
     }
@@ -195,6 +207,7 @@ impl<M: Business> MotionFile<M> {
                 ));
             }
             all.approvals.extend(copy.approvals);
+            copy.lost.approvals.into_iter().for_each(|approval| all.lost.add(approval));
         }
         Ok(all)
     }

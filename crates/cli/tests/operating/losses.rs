@@ -35,7 +35,7 @@ fn noted(doomed: &Doomed, validator: u16) -> Option<(Handoffs, u32)> {
 }
 
 /// A validator that was not needed for a quorum may write that file later.
-fn await_noted(doomed: &Doomed, validators: &[u16], is_noted: impl Fn(&Handoffs, u32) -> bool) {
+pub fn await_noted(doomed: &Doomed, validators: &[u16], is_noted: impl Fn(&Handoffs, u32) -> bool) {
     let has_noted = |validator: &u16| {
         noted(doomed, *validator).is_some_and(|(handoffs, accounts)| is_noted(&handoffs, accounts))
     };
@@ -208,7 +208,8 @@ fn a_new_machine_takes_the_proof_of_a_decisions_keys_in_pages_and_only_in_order(
     let approvals = [0, 2, 3].map(ValidatorId).map(approval).into();
     let (decision, (handoffs, _)) = (encode(&Approved { motion, approvals }), noted(&doomed, 0).unwrap());
     let send = |page: Vec<u8>| {
-        let request = RecoverRequest { decision: decision.clone().into(), handoffs: page.into() };
+        let request =
+            RecoverRequest { decision: decision.clone().into(), handoffs: page.into(), ..Default::default() };
         let status = runtime.block_on(client.api(ValidatorId(1)).unwrap().recover(request)).unwrap_err();
         Refusal::from_status(&status).unwrap().cause()
     };

@@ -6,6 +6,7 @@ mod bench;
 mod checkpoints;
 mod damage;
 mod dates;
+mod decisions;
 mod exactly_once;
 mod fixture;
 mod founding;

@@ -101,6 +101,18 @@ impl Chain {
         self.recovery = Some(Handoff { header, certificate });
     }
 
+    /// The recovery builds on a sealed rival of the last block but one, which only its own certificate makes final.
+    pub fn recover_from_a_sealed_rival(&mut self) {
+        let [.., (_, base), (_, last)] = &mut self.blocks[..] else { panic!("it takes two blocks") };
+        base.header.entries_root = Digest::ZERO;
+        last.header.parent = base.header.hash();
+        let base = base.header.clone();
+        self.give_up_from(base.height.next());
+        let (Handoff { header, certificate }, place) =
+            (self.recovery.clone().unwrap(), self.blocks.len() - 2);
+        self.blocks[place].0 = Finality::new(vec![base, header], certificate);
+    }
+
     /// A checkpoint in which `member` has retired. The validators know nothing of it.
     pub fn without(&self, member: ValidatorId) -> EpochChain {
         let (first, mut next) = (

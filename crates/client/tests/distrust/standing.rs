@@ -192,6 +192,20 @@ async fn a_follower_that_has_waited_learns_that_its_last_block_was_given_up() {
 }
 
 #[tokio::test]
+async fn a_follower_goes_back_below_the_sealed_blocks_on_which_a_recovery_builds() {
+    let net = three_blocks(&[]);
+    let (mut follower, mut blocks) = (net.client.follow(Height(1)), Vec::new());
+    while blocks.len() < 3 {
+        blocks.extend(follower.next().await.unwrap());
+    }
+    let payment = net.payment(9, None);
+    net.chain.lock().order(payment).unwrap();
+    net.chain.lock().recover_from_a_sealed_rival();
+    let end = follower.confirm(&blocks[2].0.block.header).await;
+    assert!(matches!(end, Err(Error::GivenUp { kept_height: Height(2), .. })), "{end:?}");
+}
+
+#[tokio::test]
 async fn a_receipt_that_was_held_back_through_a_long_call_needs_the_witnesses() {
     let mut conducts = [Down; VALIDATORS];
     conducts[0] = HoldsBack;

@@ -11,15 +11,27 @@ use crate::context::Context;
 
 pub async fn recover(context: &Arc<Context>, request: RecoverRequest) -> Result<RecoverReply, Refusal> {
     let _turn = context.turns.decisions.turn(context, 1).await?;
-    let approved: Approved<Decision> = borsh::from_slice(&request.decision)
-        .map_err(|error| context.refusal(Cause::Malformed, error.to_string()))?;
+    let malformed = |error: std::io::Error| context.refusal(Cause::Malformed, error.to_string());
+    let approved: Approved<Decision> = borsh::from_slice(&request.decision).map_err(malformed)?;
     let (handoffs, Decision { epoch, base, .. }) = (context.view.handoffs(), &approved.motion);
     let height = context.view.height();
+    let mut approvals = approved.approvals.clone();
+    if !request.later_approvals.is_empty() {
+        approvals.extend(
+            borsh::from_slice::<Vec<(ValidatorId, Signature)>>(&request.later_approvals)
+                .map_err(malformed)?,
+        );
+    }
     let verify = |handoffs: &Handoffs| {
-        approved.clone().into_verified(
-            Generation::first(&context.network),
-            &handoffs.electorate(&context.sources.genesis),
-        )
+        let electorate = handoffs.electorate(&context.sources.genesis);
+        let verified = approved.clone().into_verified(Generation::first(&context.network), &electorate);
+        match verified.map_err(|error| error.to_string())? {
+            decision if context.sources.memory.knows_keys_against(handoffs, &decision, &approvals) => {
+                Err("its approvers' operator keys have been replaced, and too few later keys approve it"
+                    .into())
+            }
+            decision => Ok::<_, String>(decision),
+        }
     };
     // A decision whose base has changed the members goes on to end the next epoch too, on the approvals that it had before.
     let decision = verify(&handoffs).or_else(|error| match handoffs.last() {
@@ -37,7 +49,9 @@ pub async fn recover(context: &Arc<Context>, request: RecoverRequest) -> Result<
     });
     let own = approved.motion.starts.iter().find(|(validator, _)| *validator == context.config.me);
     if let Some(&(_, start)) = own {
-        let is_approved = taken.is_ok() || is_approved_by_later_keys(context, &approved, &request.handoffs)?;
+        let is_approved = taken.is_ok()
+            || shown_before(context, *epoch, &request.handoffs)?
+                .is_some_and(|shown| verify(shown.handoffs()).is_ok());
         (context.sources.engine)(Input::Summoned { start, is_approved });
     }
     if handoffs.epoch() < *epoch {
@@ -52,14 +66,10 @@ pub async fn recover(context: &Arc<Context>, request: RecoverRequest) -> Result<
 }
 
 /// A new machine knows only the founding keys, and will not catch up without an approved decision. So the client proves the
-/// later keys to it, and this is the next `page` of that proof.
-fn is_approved_by_later_keys(
-    context: &Context,
-    approved: &Approved<Decision>,
-    page: &[u8],
-) -> Result<bool, Refusal> {
+/// later keys to it, and this is the next `page` of that proof. Gives the chain that is proved so far, up to `epoch`.
+fn shown_before(context: &Context, epoch: EpochNumber, page: &[u8]) -> Result<Option<EpochChain>, Refusal> {
     if page.is_empty() {
-        return Ok(false);
+        return Ok(None);
     }
     let malformed =
         |error: &dyn Error| context.refusal(Cause::Malformed, format!("the handoffs do not hold: {error}"));
@@ -67,6 +77,5 @@ fn is_approved_by_later_keys(
     let mut shown = context.shown_epochs.lock();
     let shown = shown.get_or_insert_with(|| EpochChain::new(&context.sources.genesis));
     *shown = shown.branch(&page).map_err(|error| malformed(&error))?;
-    let epochs = shown.before(approved.motion.epoch);
-    Ok(approved.check(Generation::first(&context.network), &epochs.electorate()).is_ok())
+    Ok(Some(shown.before(epoch)))
 }

@@ -34,6 +34,7 @@ struct Kept {
 pub struct Memory {
     disk: Arc<dyn Disk>,
     network: NetworkId,
+    checkpoint: Option<EpochChain>,
     kept: Mutex<Kept>,
     writing: Mutex<()>,
 }
@@ -45,9 +46,37 @@ impl Memory {
         Self {
             disk: disks.mark.clone(),
             network: genesis.id(),
+            checkpoint: None,
             kept: Mutex::new(kept),
             writing: Mutex::default(),
         }
+    }
+
+    /// The operator's checkpoint stands in for what a new machine cannot remember.
+    #[must_use]
+    pub fn with_checkpoint(self, checkpoint: Option<EpochChain>) -> Self {
+        Self { checkpoint, ..self }
+    }
+
+    /// Whether this validator knows of later operator keys than those after `handoffs`, and too few of them are among the
+    /// `approvals`. Thieves of the earlier keys may then have made the `decision`.
+    pub fn knows_keys_against(
+        &self,
+        handoffs: &[Handoff],
+        decision: &Decision,
+        approvals: &[(ValidatorId, Signature)],
+    ) -> bool {
+        let recovery = handoffs.iter().rfind(|handoff| handoff.recovery().is_some());
+        let carried_out = recovery.and_then(|its| self.decision(its.certificate.statement.slot.round));
+        let epoch = handoffs.last().map_or(EpochNumber(1), |last| last.header.epoch.next());
+        let is_later = |known: &EpochChain| {
+            !known
+                .branch(handoffs)
+                .is_ok_and(|its| known.is_reached_by(&its.before(epoch), carried_out.as_ref()))
+        };
+        let remembered = self.epochs();
+        let mut known = remembered.iter().chain(&self.checkpoint);
+        known.any(|known| !known.has_honest_approver(decision, approvals) && is_later(known))
     }
 
     /// The furthest that this validator has been on the chain with the latest recovery.
@@ -90,12 +119,16 @@ impl Memory {
 
     /// Its approvals must have been checked.
     pub fn note_decision(&self, approved: Approved<Decision>) {
-        let Kept { stored: Stored { decisions, .. }, is_unsaved, .. } = &mut *self.kept.lock();
+        let Kept { stored: Stored { decisions, handoffs, .. }, is_unsaved, .. } = &mut *self.kept.lock();
+        // Anybody can send unused decisions again, and those must not displace the one that was carried out.
+        let carried_out = handoffs.recoveries().next_back().map(|its| its.certificate.statement.slot.round);
         if let Err(place) =
             decisions.binary_search_by_key(&approved.motion.round(), |kept| kept.motion.round())
         {
             decisions.insert(place, approved);
-            decisions.drain(..decisions.len().saturating_sub(DECISIONS_MAX));
+            if decisions.len() > DECISIONS_MAX {
+                decisions.remove(usize::from(Some(decisions[0].motion.round()) == carried_out));
+            }
             *is_unsaved = true;
         }
     }

@@ -1,6 +1,7 @@
 //! What the proofs refuse, and what the decoders survive.
 
 mod ancestry;
+mod authority;
 mod batches;
 mod certificates;
 mod decoders;

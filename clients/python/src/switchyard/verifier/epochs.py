@@ -50,11 +50,12 @@ class Epochs:
     def pin(self) -> None:
         """Makes this a checkpoint of itself. A recovery or an upgrade begins an era, but retires no key."""
 
-        def listed(epoch: Epoch) -> Epoch:
-            return epoch if epoch.era else replace(epoch, operator_keys=self._founding_operators)
+        def signers(epoch: Epoch) -> object:
+            operators = epoch.operator_keys if epoch.era else self._founding_operators
+            return epoch.model, {its: (epoch.validator_keys[its], operators[its]) for its in epoch.members()}
 
         for epoch in reversed(self._epochs):
-            if not listed(epoch).has_signers_of(listed(self.current())):
+            if signers(epoch) != signers(self.current()):
                 break
             self._trusted_from = epoch.era.first if epoch.era else epoch.number
 
@@ -122,6 +123,8 @@ class Epochs:
             return False
         if index == len(self._handoffs) or header == (last := self._handoffs[index].header):
             return True
+        if header.height + 1 == last.height and header.hash != last.parent:
+            return False
         is_rival = header.next_epoch and (header.next_epoch.begins_era() or header.epoch == last.epoch)
         return header.height < last.height and header.time_us <= last.time_us and not is_rival
 

@@ -10,8 +10,8 @@ use switchyard_node::survey::View;
 use switchyard_types::*;
 use tokio::time::timeout;
 
-/// A validator that takes longer to answer counts as down.
-const ANSWER_WAIT_MAX: Duration = Duration::from_secs(2);
+/// A validator that takes no connection for so long counts as down.
+pub const ANSWER_WAIT_MIN: Duration = Duration::from_secs(2);
 /// A liar could send pages for ever.
 const PAGES_MAX: usize = 64;
 
@@ -22,6 +22,7 @@ pub struct Answer {
     pub remembered: EpochChain,
     pub accounts: u32,
     decision: Option<Approved<Decision>>,
+    remembered_decision: Option<Approved<Decision>>,
 }
 
 /// What one validator says of its handoffs.
@@ -32,17 +33,30 @@ pub struct Pages {
     accounts: u32,
 }
 
-pub async fn ask(client: &Client, validator: ValidatorId, request: HandoffsRequest) -> Option<HandoffsReply> {
-    let reply = timeout(ANSWER_WAIT_MAX, client.api(validator).ok()?.get_handoffs(request)).await;
+/// A client, and how long it waits for each answer of a validator that has taken its connection.
+pub type Asker<'a> = (&'a Client, Duration);
+
+pub async fn ask(
+    (client, patience): Asker<'_>,
+    validator: ValidatorId,
+    request: HandoffsRequest,
+) -> Option<HandoffsReply> {
+    let reply =
+        timeout(patience.max(ANSWER_WAIT_MIN), client.api(validator).ok()?.get_handoffs(request)).await;
     Some(reply.ok()?.ok()?.into_inner())
 }
 
-pub async fn pages(client: &Client, validator: ValidatorId, remembered: bool) -> Option<Pages> {
+pub async fn height(asker: Asker<'_>, validator: ValidatorId) -> Option<Height> {
+    let request = HandoffsRequest { known_epoch: u64::MAX, ..Default::default() };
+    Some(Height(ask(asker, validator, request).await?.height))
+}
+
+pub async fn pages(asker: Asker<'_>, validator: ValidatorId, remembered: bool) -> Option<Pages> {
     let mut all = Pages::default();
     for _ in 0..PAGES_MAX {
         let request =
             HandoffsRequest { known_epoch: all.handoffs.epoch().0, remembered, ..Default::default() };
-        let page = ask(client, validator, request).await?;
+        let page = ask(asker, validator, request).await?;
         for handoff in &page.handoffs {
             all.handoffs.extend([borsh::from_slice(handoff).ok()?]);
         }
@@ -62,11 +76,15 @@ pub fn everyone(client: &Client) -> impl Iterator<Item = ValidatorId> {
 }
 
 /// Those of the validators that answer, the highest first, and apart from them the validators whose handoffs do not hold.
-pub async fn answers(client: &Client, without: &[ValidatorId]) -> (Vec<Answer>, Vec<ValidatorId>) {
-    let hasty = client.with_timeout(ANSWER_WAIT_MAX);
+pub async fn answers(asker: Asker<'_>, without: &[ValidatorId]) -> (Vec<Answer>, Vec<ValidatorId>) {
+    let (client, patience) = asker;
+    let [hasty, patient] = [ANSWER_WAIT_MIN, patience].map(|wait| client.with_timeout(wait));
     let look = async |validator| {
-        let view = View::of(&hasty, validator).await.ok()?;
-        timeout(ANSWER_WAIT_MAX, hasty.surveying(validator).learn_members()).await.ok();
+        let view = match tokio::join!(View::of(&hasty, validator), height(asker, validator)) {
+            (Err(_), Some(_)) => View::of(&patient, validator).await.ok()?,
+            (view, _) => view.ok()?,
+        };
+        timeout(ANSWER_WAIT_MIN, hasty.surveying(validator).learn_members()).await.ok();
         Some(view)
     };
     let survey = async || {
@@ -79,7 +97,7 @@ pub async fn answers(client: &Client, without: &[ValidatorId]) -> (Vec<Answer>, 
     }
     views.sort_by_key(|view| std::cmp::Reverse(view.engine.height));
     let both = async |view: &View| {
-        Some((pages(client, view.validator, false).await?, pages(client, view.validator, true).await?))
+        Some((pages(asker, view.validator, false).await?, pages(asker, view.validator, true).await?))
     };
     let said = join_all(views.iter().map(both)).await;
     let (genesis, mut proved) = (EpochChain::new(&client.network().genesis), HashMap::new());
@@ -95,7 +113,14 @@ pub async fn answers(client: &Client, without: &[ValidatorId]) -> (Vec<Answer>, 
     let answer = |(view, said): (View, Option<(Pages, Pages)>)| {
         let (held, noted) = said?;
         let (chain, remembered) = (prove(&held.handoffs)?, prove(&noted.handoffs)?);
-        Some(Answer { view, chain, remembered, accounts: noted.accounts, decision: held.decision })
+        Some(Answer {
+            view,
+            chain,
+            remembered,
+            accounts: noted.accounts,
+            decision: held.decision,
+            remembered_decision: noted.decision,
+        })
     };
     let mut unproved: Vec<_> = views.iter().map(|view| view.validator).collect();
     let answers: Vec<_> = views.into_iter().zip(said).filter_map(answer).collect();
@@ -105,7 +130,7 @@ pub async fn answers(client: &Client, without: &[ValidatorId]) -> (Vec<Answer>, 
 
 /// The header at `height` of the validator's `chain`, with the proof of it, which block 0 does not need.
 pub async fn header(
-    client: &Client,
+    asker @ (client, _): Asker<'_>,
     (validator, chain): (ValidatorId, &EpochChain),
     height: Height,
 ) -> Option<(Header, Option<Certificate>)> {
@@ -113,7 +138,7 @@ pub async fn header(
         return Some((client.network().genesis.header(), None));
     }
     let request = HandoffsRequest { known_epoch: u64::MAX, header: Some(height.0), ..Default::default() };
-    let finality: Finality = borsh::from_slice(&ask(client, validator, request).await?.finality).ok()?;
+    let finality: Finality = borsh::from_slice(&ask(asker, validator, request).await?.finality).ok()?;
     let Finality { headers, certificate, .. } = finality.check(chain).ok()?.into_inner();
     let header = headers.into_iter().find(|header| header.height == height)?;
     let is_handed_off = |next: &EpochConfig| chain.current().epoch >= next.number;
@@ -121,31 +146,26 @@ pub async fn header(
 }
 
 impl Answer {
-    fn is_ruled_out_by(&self, other: &EpochChain) -> bool {
-        other.rules_out(self.chain.current().era(), self.chain.current().epoch, self.view.engine.height)
+    fn has_parted_from(&self, other: &Self) -> bool {
+        let (height, frontier) = (self.view.engine.height, self.view.engine.frontier);
+        self.chain
+            .last_kept_by(&other.chain, height, (frontier.height == height).then_some(frontier.block))
+            .is_some()
     }
 
-    /// Only a recovery may part a chain from the user's checkpoint. Anything else is the work of retired keys.
-    fn heeds(&self, checkpoint: &EpochChain) -> bool {
-        if checkpoint.has_missed_a_recovery_of(&self.chain) {
-            return checkpoint.gives_way_to(&self.chain, self.decision.as_ref());
-        }
-        let missed = self.chain.missed_recoveries(checkpoint).next();
-        !self.is_ruled_out_by(
-            &missed.map_or(checkpoint.clone(), |missed| checkpoint.before(missed.header.epoch)),
-        )
+    fn is_discredited_by(&self, checkpoint: &EpochChain) -> bool {
+        checkpoint.discredits(&self.chain, self.view.engine.height, self.decision.as_ref())
     }
 
-    fn place(&self, standing: &EpochChain) -> Place {
-        let has_passed = !self.chain.has_missed_a_recovery_of(standing);
-        if standing.has_missed_a_recovery_of(&self.chain) {
+    fn place(&self, standing: &Self) -> Place {
+        if standing.chain.has_missed_a_recovery_of(&self.chain) {
             Place::Disputed
-        } else if has_passed
-            || standing.has_era(self.chain.current().era()) && !self.is_ruled_out_by(standing)
-        {
-            Place::Standing
+        } else if self.chain.has_missed_a_recovery_of(&standing.chain) {
+            if self.has_parted_from(standing) { Place::GivenUp } else { Place::Standing }
+        } else if standing.has_parted_from(self) {
+            Place::Disputed
         } else {
-            Place::GivenUp
+            Place::Standing
         }
     }
 }
@@ -156,22 +176,29 @@ pub enum Place {
     Standing,
     GivenUp,
     /// It holds a recovery that the other chain knows nothing of: an unrelated one, or one by keys that the other chain has
-    /// replaced. Only the members can tell which stands.
+    /// replaced. Or the two have parted without a recovery, which takes such keys too. Only the members can tell which stands.
     Disputed,
 }
 
 /// Where each answer is, beside the chain with the latest recovery that any of them holds.
 pub fn places(answers: &[Answer], checkpoint: Option<&EpochChain>) -> Vec<Place> {
-    let is_credible = |answer: &Answer| checkpoint.is_none_or(|checkpoint| answer.heeds(checkpoint));
+    let is_credible = |answer: &Answer| {
+        checkpoint.is_none_or(|its| !answer.is_discredited_by(its) && !its.is_unrelated_to(&answer.chain))
+    };
     let is_pinned = |recovery: &Handoff| checkpoint.is_some_and(|checkpoint| checkpoint.holds(recovery));
     let standing = answers.iter().filter(|answer| is_credible(answer)).reduce(|best, answer| {
         let gives_way = best.chain.gives_way_to(&answer.chain, answer.decision.as_ref())
             || best.chain.missed_recoveries(&answer.chain).any(is_pinned);
         if gives_way { answer } else { best }
     });
-    let is_chosen_against =
-        |answer: &Answer| checkpoint.is_some_and(|its| its.is_unrelated_to(&answer.chain));
-    let place = |answer: &Answer| match standing.map(|standing| answer.place(&standing.chain)) {
+    // A recovery that nobody vouches for may yet be the members' own, and later than the checkpoint.
+    let is_chosen_against = |answer: &Answer| {
+        checkpoint.is_some_and(|its| match its.has_missed_a_recovery_of(&answer.chain) {
+            true => its.is_unrelated_to(&answer.chain),
+            false => answer.is_discredited_by(its),
+        })
+    };
+    let place = |answer: &Answer| match standing.map(|standing| answer.place(standing)) {
         Some(Place::Standing) if !is_credible(answer) => Place::GivenUp,
         Some(Place::Disputed) if is_chosen_against(answer) => Place::GivenUp,
         place => place.unwrap_or(Place::GivenUp),
@@ -179,27 +206,38 @@ pub fn places(answers: &[Answer], checkpoint: Option<&EpochChain>) -> Vec<Place>
     answers.iter().map(place).collect()
 }
 
+/// The chains that validators hold or remember, the checkpoint's, and those that the drafter has `shown`. One that the
+/// checkpoint discredits counts only on the word of more validators than can lie.
+pub fn known<'a>(
+    answers: &'a [Answer],
+    checkpoint: Option<&'a EpochChain>,
+    shown: &'a [EpochChain],
+) -> Vec<&'a EpochChain> {
+    let is_credible = |(chain, decision): &(&EpochChain, &Option<Approved<Decision>>)| {
+        let era = chain.current().era();
+        let knowers = answers.iter().filter(|its| its.chain.has_era(era) || its.remembered.has_era(era));
+        let height = chain.handoffs().last().map_or(Height(0), |last| last.header.height);
+        checkpoint.is_none_or(|checkpoint| {
+            let members = checkpoint.current().committee();
+            !checkpoint.discredits(chain, height, decision.as_ref())
+                || knowers.filter(|its| members.has(its.view.validator)).count() > members.liars_max()
+        })
+    };
+    let said = answers
+        .iter()
+        .flat_map(|its| [(&its.chain, &its.decision), (&its.remembered, &its.remembered_decision)]);
+    let all = said.chain(shown.iter().map(|chain| (chain, &None)));
+    all.filter(is_credible).map(|(chain, _)| chain).chain(checkpoint).collect()
+}
+
 /// Whether an honest validator that remembers its chains is in every quorum that there can have been. With fewer, the
 /// answers are the same whether or not another recovery came before this one. A chain that goes on under the crash `model`
 /// trusts every member with more than this.
-pub fn is_past_remembered(answers: &[Answer], checkpoint: Option<&EpochChain>, model: FaultModel) -> bool {
-    let known = answers.iter().flat_map(|answer| [&answer.chain, &answer.remembered]).chain(checkpoint);
+pub fn is_past_remembered(answers: &[Answer], known: &[&EpochChain], model: FaultModel) -> bool {
     // One that remembers a recovery which its data lacks attests no chain.
     let remembers = |answer: &&Answer| answer.view.engine.attests || !answer.remembered.handoffs().is_empty();
-    let is_covered = |chain: &EpochChain| {
-        let committee = chain.current().committee();
-        let liars = if model == FaultModel::Crash { 0 } else { committee.liars_max() };
-        let members = answers.iter().filter(|answer| committee.has(answer.view.validator));
-        members.filter(remembers).count() > committee.size() - chain.least_quorum() + liars
-    };
-    // A laggard's members may long have been replaced.
-    let is_passed = |chain: &EpochChain| {
-        let era = chain.current().era();
-        known
-            .clone()
-            .any(|other| other.has_era(era) && other.current().committee() != chain.current().committee())
-    };
-    !answers.is_empty() && known.clone().all(|chain| is_covered(chain) || is_passed(chain))
+    let remembering = answers.iter().filter(remembers).map(|answer| answer.view.validator).collect();
+    !known.is_empty() && known.iter().all(|chain| chain.has_every_recovery_met(remembering, model))
 }
 
 /// Those of the `known` chains that have gone where `kept` does not: to another recovery, or beyond its `epoch`. The one
@@ -260,15 +298,17 @@ mod tests {
         let chain = remembered.branch(&[Handoff { header, certificate }]).unwrap();
         let engine = EngineStatus { height: Height(height), ..sample_status() };
         let view = View { validator: ValidatorId(0), node: Default::default(), engine };
-        Answer { view, chain, remembered, accounts: 0, decision: None }
+        Answer { view, chain, remembered, accounts: 0, decision: None, remembered_decision: None }
     }
 
     #[test]
     fn the_past_is_remembered_only_if_no_liar_and_no_absentee_could_be_all_who_remember() {
         let with_attesters = |count, model| {
             let mut answers = [(); 4].map(|()| answer(5, 0, 0));
-            (0..).zip(&mut answers).for_each(|(place, answer)| answer.view.engine.attests = place < count);
-            is_past_remembered(&answers, None, model)
+            for (place, Answer { view, .. }) in (0..).zip(&mut answers) {
+                (view.validator, view.engine.attests) = (ValidatorId(place), place < count);
+            }
+            is_past_remembered(&answers, &known(&answers, None, &[]), model)
         };
         assert_eq!([0, 2, 3].map(|count| with_attesters(count, FaultModel::Byzantine)), [false, false, true]);
         assert_eq!([1, 2].map(|count| with_attesters(count, FaultModel::Crash)), [false, true]);
@@ -288,5 +328,24 @@ mod tests {
         assert_eq!(places(&answers, None), [Place::Standing, Place::Disputed]);
         assert_eq!(places(&answers, Some(&answers[1].chain)), [Place::GivenUp, Place::Standing]);
         assert_eq!(lost((&answers[0].chain, EpochNumber(2)), [&answers[1].chain].into_iter()).len(), 1);
+    }
+
+    #[test]
+    fn a_longer_chain_of_replaced_keys_is_disputed_and_under_a_checkpoint_counts_for_nothing() {
+        let answers = [answer(20, 0, 1), answer(5, 0, 3)];
+        let checkpoint = Some(&answers[1].chain);
+        assert_eq!(places(&answers, None), [Place::Standing, Place::Disputed]);
+        assert_eq!(places(&answers, checkpoint), [Place::GivenUp, Place::Standing]);
+    }
+
+    #[test]
+    fn one_liars_forged_recovery_has_no_say_in_what_a_loss_undoes() {
+        let is_heeded_from = |holders| {
+            let mut answers = Vec::from_iter((0..holders).map(|_| answer(20, 1 << 63, 0)));
+            answers.push(answer(5, 0, 3));
+            let checkpoint = &answers[holders].chain;
+            !lost((checkpoint, EpochNumber(2)), known(&answers, Some(checkpoint), &[]).into_iter()).is_empty()
+        };
+        assert_eq!([1, 2].map(is_heeded_from), [false, true]);
     }
 }

@@ -32,6 +32,7 @@ use crate::failure::Failure;
 use crate::options::NetOptions;
 use crate::report::Report;
 use crate::user::destination::Destination;
+use crate::user::lost_chains::LostChains;
 use crate::user::motion_file::{ApproveArgs, Business, MotionFile};
 
 /// Validators may first have to catch up, so the decision is given to them again this often.
@@ -134,16 +135,16 @@ impl Asking {
         report.followed_by(open_holds::report(client, place, self.net.timeout).await)
     }
 
-    async fn findings(&self, client: &Client) -> Result<Findings, Failure> {
+    async fn findings(&self, client: &Client, lost: &LostChains) -> Result<Findings, Failure> {
         let (genesis, checkpoint) = (&client.network().genesis, client.network().checkpoint.as_ref());
         let proof_in = |path: &PathBuf| Ok(verify::check_from_genesis(path, genesis, checkpoint)?.finality);
         let proofs = self.receipt.iter().map(proof_in).collect::<Result<_, Failure>>()?;
-        let began = Instant::now();
+        let (asker, shown, began) = ((client, self.net.timeout), lost.check(genesis)?, Instant::now());
         loop {
-            let findings = Findings::gather(client, &self.without).await?;
+            let findings = Findings::gather(asker, &self.without, &shown).await?;
             // The links of a validator that has just started may yet come up.
             if findings.cut_off().is_empty() || began.elapsed() > self.net.timeout {
-                return Ok(findings.with_receipts(client, proofs).await);
+                return Ok(findings.with_receipts(asker, proofs).await);
             }
             sleep(DELIVERY_INTERVAL).await;
         }
@@ -271,26 +272,28 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     match args.step {
         Step::Propose { file, accept_loss, next_account, retiring, asking } => {
             let client = asking.net.connect()?;
-            let mut findings = asking.findings(&client).await?;
+            let mut findings = asking.findings(&client, &LostChains::default()).await?;
             if accept_loss
                 && !findings.has_quorum()
                 && standstill::copy_from(&client, &asking, &findings).await?
             {
-                findings = asking.findings(&client).await?;
+                findings = asking.findings(&client, &LostChains::default()).await?;
             }
             let decision = findings.draft(accept_loss, next_account.unwrap_or_default());
             findings.require_sound(&decision)?;
-            asking.outside.require_kept(&client, &findings.epochs, &decision).await?;
+            asking.outside.require_kept((&client, asking.net.timeout), &findings.epochs, &decision).await?;
             findings.require_risk_taken(&decision)?;
             findings.require_numbers_spared(&decision, retiring.highest_account)?;
             if next_account.is_none() {
                 findings.require_numbers_known(&decision)?;
             }
             let found = asking.with_holds(&client, findings.report(&decision), &findings, &decision).await;
+            let lost = LostChains::new(findings.chains_to_show(&decision));
             let report = MotionFile::draft(
                 &client,
                 decision,
                 (Generation::first(client.network_id()), &findings.epochs),
+                lost,
                 &file,
             )?;
             Ok(report.followed_by(found))
@@ -299,9 +302,12 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             let client = asking.net.connect()?;
             let genesis = &client.network().genesis;
             let file = MotionFile::<Decision>::load_all(&files, genesis)?;
-            let findings = asking.findings(&client).await?;
+            let findings = asking.findings(&client, &file.lost).await?;
             findings.require_sound(&file.motion)?;
-            asking.outside.require_kept(&client, &findings.epochs, &file.motion).await?;
+            asking
+                .outside
+                .require_kept((&client, asking.net.timeout), &findings.epochs, &file.motion)
+                .await?;
             findings.require_risk_taken(&file.motion)?;
             findings.require_numbers_spared(&file.motion, retiring.highest_account)?;
             let opening = "the validators bear out the motion to".into();
@@ -315,10 +321,11 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         Step::Submit { checkpoint, copies: Copies { files, asking } } => {
             let client = asking.net.connect()?;
             let genesis = &client.network().genesis;
-            let approved = MotionFile::<Decision>::load_all(&files, genesis)?.into_approved(genesis)?;
+            let file = MotionFile::<Decision>::load_all(&files, genesis)?;
+            let (lost, approved) = (file.lost.clone(), file.into_approved(genesis)?);
             let path = checkpoint.unwrap_or_else(|| files[0].with_extension("checkpoint.json"));
             let destination = Destination::reserve_checkpoint(&path)?;
-            let findings = submit(&client, &approved, &asking).await?;
+            let findings = submit(&client, &approved, &lost, &asking).await?;
             let recovered = recovered(&approved.motion, findings.epoch());
             let report =
                 checkpoint::save(findings.epochs.clone(), destination, &path)?.followed_by(recovered);
@@ -330,15 +337,16 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
 async fn submit(
     client: &Client,
     approved: &Approved<Decision>,
+    lost: &LostChains,
     asking: &Asking,
 ) -> Result<Findings, Failure> {
-    let (decision, deadline) = (&approved.motion, Instant::now() + asking.net.timeout);
-    let mut findings = asking.findings(client).await?;
+    let (decision, later) = (&approved.motion, &lost.approvals[..]);
+    let mut findings = asking.findings(client, lost).await?;
     if findings.has_carried_out(decision) {
         findings.require_receipts_kept(decision)?;
     } else {
         findings.require_sound(decision)?;
-        asking.outside.require_kept(client, &findings.epochs, decision).await?;
+        asking.outside.require_kept((client, asking.net.timeout), &findings.epochs, decision).await?;
         findings.require_fit_to_send(decision)?;
         approved.check(Generation::first(client.network_id()), &findings.epochs.electorate()).map_err(
             |error| {
@@ -348,8 +356,10 @@ async fn submit(
                 )
             },
         )?;
+        findings.require_later_keys(decision, &[&approved.approvals, later].concat())?;
     }
-    let (mut recovered_at, mut summonses) = (None, Summonses::new(client, approved, &findings.epochs));
+    let deadline = Instant::now() + asking.net.timeout;
+    let (mut recovered_at, mut summonses) = (None, Summonses::new(client, approved, later, &findings.epochs));
     loop {
         let is_recovered = findings.has_carried_out(decision) && findings.has_quorum();
         if is_recovered {
@@ -362,8 +372,10 @@ async fn submit(
             }
         }
         let hasty = client.with_timeout(DELIVERY_INTERVAL);
-        let answers =
-            join_all(chains::everyone(client).map(|validator| hasty.recover(validator, approved))).await;
+        let answers = join_all(
+            chains::everyone(client).map(|validator| hasty.recover_with(validator, approved, later, &[])),
+        )
+        .await;
         summonses.follow_up(&answers);
         if !is_recovered && Instant::now() > deadline {
             let refusals = answers.iter().enumerate().filter_map(|(validator, answer)| {
@@ -377,7 +389,9 @@ async fn submit(
             return Err(Failure::unknown("unknown", message));
         }
         sleep(DELIVERY_INTERVAL).await;
-        findings = Findings::gather(client, &asking.without).await.unwrap_or(findings);
+        findings = Findings::gather((client, chains::ANSWER_WAIT_MIN), &asking.without, &[])
+            .await
+            .unwrap_or(findings);
     }
 }
 

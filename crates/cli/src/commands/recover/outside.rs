@@ -1,12 +1,10 @@
 //! Asks the observers and the archives, which may hold blocks that every validator has lost.
 
-use switchyard_api::HandoffsRequest;
 use switchyard_archive::{Archive, Store};
-use switchyard_client::Client;
 use switchyard_types::*;
 use tokio::task::spawn_blocking;
 
-use super::chains;
+use super::chains::{self, Asker};
 use crate::failure::Failure;
 
 #[derive(clap::Args)]
@@ -27,7 +25,7 @@ impl Outside {
     /// Refuses a `decision` on the chain with these `epochs`, if it may give up a block of which there is a copy.
     pub async fn require_kept(
         &self,
-        client: &Client,
+        asker: Asker<'_>,
         epochs: &EpochChain,
         decision: &Decision,
     ) -> Result<(), Failure> {
@@ -38,7 +36,7 @@ impl Outside {
                 && (newest.height > base.height
                     || newest.height == base.height && newest.hash() != base.block)
         };
-        for (name, copy) in self.copies(client).await? {
+        for (name, copy) in self.copies(asker).await? {
             match copy {
                 Ok(copy) => {
                     later.extend(is_lost(&copy).then(|| format!("{name} holds block {}", copy.1.height)))
@@ -68,10 +66,13 @@ impl Outside {
         }
     }
 
-    async fn copies(&self, client: &Client) -> Result<Vec<(String, Result<Copy, String>)>, Failure> {
+    async fn copies(
+        &self,
+        asker @ (client, _): Asker<'_>,
+    ) -> Result<Vec<(String, Result<Copy, String>)>, Failure> {
         let mut copies = Vec::new();
         for (observer, address) in client.observers().zip(&client.network().observers) {
-            let copy = of_observer(client, observer).await.ok_or("it proves none".into());
+            let copy = of_observer(asker, observer).await.ok_or("it proves none".into());
             copies.push((format!("the observer at {address}"), copy));
         }
         for url in &self.archive {
@@ -90,13 +91,10 @@ impl Outside {
     }
 }
 
-async fn of_observer(client: &Client, observer: ValidatorId) -> Option<Copy> {
-    let height =
-        chains::ask(client, observer, HandoffsRequest { known_epoch: u64::MAX, ..Default::default() })
-            .await?
-            .height;
-    let handoffs = chains::pages(client, observer, false).await?.handoffs;
+async fn of_observer(asker @ (client, _): Asker<'_>, observer: ValidatorId) -> Option<Copy> {
+    let height = chains::height(asker, observer).await?;
+    let handoffs = chains::pages(asker, observer, false).await?.handoffs;
     let chain = EpochChain::new(&client.network().genesis).branch(&handoffs).ok()?;
-    let (newest, _) = chains::header(client, (observer, &chain), Height(height)).await?;
+    let (newest, _) = chains::header(asker, (observer, &chain), height).await?;
     Some((chain, newest))
 }

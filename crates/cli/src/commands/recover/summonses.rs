@@ -10,13 +10,21 @@ use switchyard_types::*;
 use tokio::task::JoinHandle;
 
 pub struct Summonses {
-    proof: (Client, Approved<Decision>, EpochChain),
+    proof: (Client, Approved<Decision>, Vec<(ValidatorId, Signature)>, EpochChain),
     sending: HashMap<ValidatorId, JoinHandle<Result<(), Error>>>,
 }
 
 impl Summonses {
-    pub fn new(client: &Client, approved: &Approved<Decision>, epochs: &EpochChain) -> Self {
-        Self { proof: (client.clone(), approved.clone(), epochs.clone()), sending: HashMap::new() }
+    pub fn new(
+        client: &Client,
+        approved: &Approved<Decision>,
+        later: &[(ValidatorId, Signature)],
+        epochs: &EpochChain,
+    ) -> Self {
+        Self {
+            proof: (client.clone(), approved.clone(), later.to_vec(), epochs.clone()),
+            sending: HashMap::new(),
+        }
     }
 
     /// Takes each validator's answer to the bare decision. One that is still behind gets the proof again, since it may have
@@ -25,8 +33,9 @@ impl Summonses {
         for (validator, answer) in (0..).map(ValidatorId).zip(answers) {
             let is_behind = matches!(answer, Err(Error::Refused { cause: Cause::Behind, .. }));
             if is_behind && self.sending.get(&validator).is_none_or(JoinHandle::is_finished) {
-                let (client, approved, epochs) = self.proof.clone();
-                let send = async move { client.summon(validator, &approved, epochs.handoffs()).await };
+                let (client, approved, later, epochs) = self.proof.clone();
+                let send =
+                    async move { client.recover_with(validator, &approved, &later, epochs.handoffs()).await };
                 self.sending.insert(validator, tokio::spawn(send));
             }
         }

@@ -12,6 +12,8 @@ use crate::mempool::pool::Pool;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Objection {
+    #[error("it was drafted without this start of the validator")]
+    OtherStart,
     #[error("it ends another epoch than this validator's")]
     OtherEpoch,
     #[error("this validator holds a higher certificate, for block {height}")]

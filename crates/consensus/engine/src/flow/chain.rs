@@ -57,7 +57,7 @@ impl Core {
 
     pub(super) fn on_certificate(&mut self, certificate: Verified<Quorum>) {
         let (Statement { slot, subject, .. }, own) = (certificate.statement, self.chain.position());
-        if slot.kind != SEAL || self.lineages.rules_out(own, &certificate.statement) {
+        if slot.kind != SEAL || self.lineages.rules_out(&self.chain.epochs, own, &certificate.statement) {
             return;
         }
         self.look_for_own_seal(&certificate);

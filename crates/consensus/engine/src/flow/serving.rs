@@ -6,6 +6,7 @@ use switchyard_protocol::Recipient;
 use super::*;
 use crate::budget::serving_time;
 use crate::sync::fetcher::Fetching;
+use crate::sync::lineage::is_on_another_chain;
 use crate::sync::server::answer_from_memory;
 use crate::wire::{Lane, Offer, Position, Request};
 
@@ -58,8 +59,10 @@ impl Core {
         let (own, opened) =
             (self.chain.position(), opening.as_ref().and_then(|its| Epoch::after(&its.header)));
         let era = opened.map_or(own.era, |epoch| epoch.era());
-        !self.lineages.is_given_up(own)
-            && self.lineages.is_given_up(Position { epoch: header.epoch, height: header.height, era, ..own })
+        let offered = Position { epoch: header.epoch, height: header.height, era, ..own };
+        self.lineages
+            .ahead(&self.chain.epochs, own)
+            .is_some_and(|standing| is_on_another_chain(standing, offered))
     }
 
     fn is_logged(&self, proposal: &Proposal) -> bool {

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::chain::Objection;
-use crate::sync::lineage::is_on_another_chain;
+use crate::sync::lineage::has_parted;
 use crate::wire::{Heartbeat, Position, Request};
 
 impl Core {
@@ -36,11 +36,9 @@ impl Core {
         (theirs, decision): (EpochChain, Option<Approved<Decision>>),
     ) {
         let own = &self.chain.epochs;
-        let newest = theirs.current();
-        // Of two chains, only the one in the later epoch can rule the other out.
-        let has_parted = is_on_another_chain(&theirs, self.chain.position())
-            || own.rules_out(newest.era(), newest.epoch, newest.first_height);
-        if has_parted && own.precedence(&theirs, decision.as_ref()) != Precedence::Own {
+        if has_parted((own, self.chain.position()), &theirs)
+            && own.precedence(&theirs, decision.as_ref()) != Precedence::Own
+        {
             self.lineages.note_holder(from, &theirs);
             self.learn_chain(theirs, decision.as_ref());
         }
@@ -52,15 +50,16 @@ impl Core {
     }
 
     fn heed_lineages(&mut self) {
-        let own = self.chain.position();
-        self.chain.forget_certificates_if(|seal| self.lineages.rules_out(own, seal));
+        let (epochs, own) = (self.chain.epochs.clone(), self.chain.position());
+        self.chain.forget_certificates_if(|seal| self.lineages.rules_out(&epochs, own, seal));
         self.leave_if_given_up();
     }
 
     fn leave_if_given_up(&mut self) {
         if self.lineages.is_stranded(&self.chain.epochs, self.chain.position()) {
             self.halt(Halt::Stranded { height: self.chain.tip.height });
-        } else if self.lineages.is_given_up(self.chain.position()) && !self.is_following() {
+        } else if self.lineages.is_given_up(&self.chain.epochs, self.chain.position()) && !self.is_following()
+        {
             self.follow("a recovery has given up its newest block".into());
         }
     }

@@ -174,6 +174,20 @@ fn a_recovered_chain_is_halted_by_one_that_supersedes_it_or_else_only_by_a_live_
 }
 
 #[test]
+fn one_peers_proof_halts_a_survivor_whose_era_began_beyond_the_epochs_that_stand() {
+    let mut core = survivor();
+    let (standing, ended) = (recovery(&core, 9), handoff(&core, Round(0), 1, FaultModel::Crash, None));
+    core.chain.epochs.extend(&ended).unwrap();
+    let next = handoff(&core, Round(0), 2, FaultModel::Byzantine, None).header.next_epoch;
+    let switch = certify_with(&core, (Round(0), 2), Digest([2; 32]), 2, next.map(|next| *next));
+    core.chain.epochs.extend(&switch).unwrap();
+    core.chain.tip.height = Height(2);
+    hear_of(&mut core, PEERS[0], &standing);
+    core.on_recovery(PEERS[0], &[standing]);
+    assert!(matches!(halt_of(&mut core), Some(Halt::Stranded { .. })));
+}
+
+#[test]
 fn a_validator_that_holds_one_recovery_and_remembers_an_unrelated_one_waits_for_a_live_quorum() {
     let mut core = survivor();
     let (held, recorded) = (recovery(&core, 8), core.chain.epochs.branch(&[recovery(&core, 9)]).unwrap());

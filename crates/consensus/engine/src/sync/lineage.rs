@@ -41,6 +41,12 @@ pub struct Lineages {
     next_request: Map<ValidatorId, Time>,
 }
 
+/// For this validator's own chain, whose handoffs show more than its position.
+pub fn has_parted((epochs, own): (&EpochChain, Position), standing: &EpochChain) -> bool {
+    epochs.last_kept_by(standing, own.height, None).is_some()
+}
+
+/// For a peer, of which only the position is known.
 pub fn is_on_another_chain(epochs: &EpochChain, position: Position) -> bool {
     epochs.rules_out(position.era, position.epoch, position.height)
 }
@@ -169,14 +175,19 @@ impl Lineages {
         (!is_forsaken && !self.is_outvoted(later)).then_some(later)
     }
 
-    pub fn is_given_up(&self, position: Position) -> bool {
-        self.standing().is_some_and(|standing| is_on_another_chain(standing, position))
+    /// Whether the chain that stands lacks the newest block of this validator, which has these `epochs`.
+    pub fn is_given_up(&self, epochs: &EpochChain, own: Position) -> bool {
+        self.standing().is_some_and(|standing| has_parted((epochs, own), standing))
+    }
+
+    /// The chain that stands, if this validator can still follow it.
+    pub fn ahead(&self, epochs: &EpochChain, own: Position) -> Option<&EpochChain> {
+        self.standing().filter(|standing| !has_parted((epochs, own), standing))
     }
 
     /// Whether a validator at `own` would leave the chain that stands by this certificate.
-    pub fn rules_out(&self, own: Position, seal: &Statement) -> bool {
-        !self.is_given_up(own)
-            && self.standing().is_some_and(|standing| standing.rules_out_seal(own.epoch, seal))
+    pub fn rules_out(&self, epochs: &EpochChain, own: Position, seal: &Statement) -> bool {
+        self.ahead(epochs, own).is_some_and(|standing| standing.rules_out_seal(own.epoch, seal))
     }
 
     /// Whether `peer` names a recovery that no proved chain has passed.
@@ -237,9 +248,11 @@ impl Lineages {
         // Validators that are all on a chain that was given up may still level with each other, for a decision.
         let is_before =
             |later: &EpochChain| news_to(later).is_none() && lineage.recovery != later.newest_recovery();
-        let is_given_up = self.later.as_ref().is_some_and(is_before)
-            && self.is_given_up(position)
-            && !self.is_given_up(own);
+        let has_left = |standing: &EpochChain| {
+            is_before(standing)
+                && (!standing.has_era(position.era) || is_on_another_chain(standing, position))
+        };
+        let is_given_up = self.ahead(epochs, own).is_some_and(has_left);
         !is_stray && !is_disowned && !is_given_up
     }
 
@@ -248,7 +261,7 @@ impl Lineages {
     pub fn is_stranded(&self, epochs: &EpochChain, own: Position) -> bool {
         let is_held =
             |later: &EpochChain| self.recovered.values().any(|its| later.handoffs().has_passed(*its));
-        self.is_given_up(own) && self.standing().is_some_and(is_held)
+        self.is_given_up(epochs, own) && self.standing().is_some_and(is_held)
             || self.disowning.len() >= self.words_needed(epochs)
     }
 

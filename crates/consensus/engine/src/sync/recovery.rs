@@ -194,9 +194,10 @@ impl Recovery {
         self.next_rejoin = now + REJOIN_REPEAT;
     }
 
+    /// It must name this start.
     pub fn take_decision(&mut self, decision: &Decision) {
         let proposal = decision.proposal().id();
-        if self.is_named_by(decision) && !self.readmitting.contains(&proposal) {
+        if !self.readmitting.contains(&proposal) {
             self.is_summoned = true;
             self.readmitting.push(proposal);
         }

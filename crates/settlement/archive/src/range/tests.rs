@@ -103,8 +103,8 @@ fn a_forged_range_is_named() {
 
 #[test]
 fn blocks_of_retired_keys_count_only_if_hashes_lead_on_to_the_checkpoint() {
-    let (root, truth) = (EpochChain::new(&genesis()), chain(&[1, 2]));
-    let (ended, mut header) = (&root.current().config, truth[1].headers().next().unwrap().clone());
+    let (root, truth) = (EpochChain::new(&genesis()), chain(&[1, 2, 3]));
+    let (ended, mut header) = (&root.current().config, truth[2].headers().next().unwrap().clone());
     let mut next = EpochConfig { number: EpochNumber(2), ..ended.clone() };
     next.validators[0] = SecretKey::from_seed(&[7; 32]).public_key();
     next.follow_by(ended, &header.parent, None);
@@ -116,5 +116,7 @@ fn blocks_of_retired_keys_count_only_if_hashes_lead_on_to_the_checkpoint() {
     scan(&forged).unwrap();
     let forged = forged.under(&checkpoint).unwrap().unwrap();
     assert!(scan(&forged).is_err() && forged.require_trusted(forged.tip()).is_err());
-    assert!(archive_of(&chain(&[99, 2])).0.under(&checkpoint).unwrap().is_none());
+    for longer in [&[99, 2][..], &[99, 2, 3]] {
+        assert!(archive_of(&chain(longer)).0.under(&checkpoint).unwrap().is_none());
+    }
 }

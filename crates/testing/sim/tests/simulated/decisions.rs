@@ -242,6 +242,34 @@ fn a_decision_readmits_no_later_start_of_a_validator() {
     });
 }
 
+/// The stall ends by itself. Later three disks go back to the decision's base, and somebody sends it to them.
+#[test]
+fn a_decision_that_was_never_needed_undoes_nothing_later() {
+    on_byzantine_protocols(4, |cluster| {
+        let (everyone, restored) = (cluster.everyone(), [1, 2, 3]);
+        all_settle(cluster, &everyone);
+        cluster.run_for(seconds(1));
+        cluster.kill(3);
+        lose_disks(cluster, &[2]);
+        let (unused, backups) = (decide(cluster, &[0, 1, 2]), restored.map(|its| cluster.back_up(its)));
+        cluster.restart(3);
+        cluster.expect_voting(&everyone, seconds(15));
+        let payment = cluster.settle(0, &everyone, SOON);
+
+        let cut = cluster.isolate(&[0]);
+        restored.iter().zip(&backups).for_each(|(&machine, backup)| cluster.restore_data(machine, backup));
+        restored.iter().for_each(|&machine| cluster.restart(machine));
+        cluster.run_for(seconds(10));
+        deliver(cluster, &unused, &restored);
+        cluster.run_for(seconds(2));
+        cluster.lift(cut);
+        cluster.run_for(seconds(5));
+        deliver(cluster, &decide(cluster, &everyone), &everyone);
+        cluster.expect_voting(&everyone, SOON);
+        assert!(everyone.iter().all(|&machine| cluster.has_committed(machine, &payment)));
+    });
+}
+
 #[test]
 fn a_decision_readmits_a_validator_that_has_seen_it_certified_first() {
     run(Setup::new("pbft", 4), |cluster| {

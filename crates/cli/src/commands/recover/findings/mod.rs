@@ -9,14 +9,13 @@ mod undone;
 
 use std::collections::BTreeSet;
 
-use switchyard_client::Client;
 use switchyard_engine::{EngineStatus, Phase};
 use switchyard_node::survey::View;
 use switchyard_types::*;
 
 use self::risk::Risk;
 use self::undone::ACCOUNTS_UNSEEN;
-use super::chains::{self, Answer, Place};
+use super::chains::{self, Answer, Asker, Place};
 use crate::failure::Failure;
 
 pub struct Findings {
@@ -37,10 +36,12 @@ pub struct Findings {
     unproved: Vec<ValidatorId>,
     /// The validators on a chain that was given up.
     strays: Vec<ValidatorId>,
-    /// Those with a recovery that this chain knows nothing of.
+    /// Those whose chains have left this one, by a recovery that it knows nothing of or by none.
     disputed: Vec<ValidatorId>,
     /// Chains of epochs that are proved, and whose blocks no validator holds. The furthest is the last.
     lost: Vec<EpochChain>,
+    /// The newest that each validator remembers.
+    eras_remembered: Vec<Era>,
     /// The most accounts that each validator has known of, the highest first.
     accounts: Vec<u32>,
     /// The fault models under which so many remember their chains that an honest one of them was in every quorum, also on
@@ -51,16 +52,20 @@ pub struct Findings {
 }
 
 impl Findings {
-    pub async fn gather(client: &Client, without: &[ValidatorId]) -> Result<Self, Failure> {
-        let (answers, mut unproved) = chains::answers(client, without).await;
+    /// The drafter of a decision has `shown` lost chains that no validator may know of.
+    pub async fn gather(
+        asker @ (client, _): Asker<'_>,
+        without: &[ValidatorId],
+        shown: &[EpochChain],
+    ) -> Result<Self, Failure> {
+        let (answers, mut unproved) = chains::answers(asker, without).await;
         let checkpoint = client.network().checkpoint.as_ref();
         let places = chains::places(&answers, checkpoint);
         let those = |place| {
             answers.iter().zip(&places).filter(move |(_, its)| **its == place).map(|(answer, _)| answer)
         };
         for Answer { view: View { validator: holder, engine, .. }, chain, .. } in those(Place::Standing) {
-            let Some((certified, certificate)) =
-                chains::header(client, (*holder, chain), engine.height).await
+            let Some((certified, certificate)) = chains::header(asker, (*holder, chain), engine.height).await
             else {
                 continue;
             };
@@ -86,11 +91,11 @@ impl Findings {
             }
             views.sort_by_key(|view| view.validator);
             let strays = those(Place::GivenUp).map(|answer| answer.view.validator).collect::<BTreeSet<_>>();
-            let known = answers.iter().flat_map(|answer| [&answer.chain, &answer.remembered]);
+            let known = chains::known(&answers, checkpoint, shown);
             let mut accounts: Vec<_> = answers.iter().map(|answer| answer.accounts).collect();
             accounts.sort_unstable_by(|a, b| b.cmp(a));
             let mut past_remembered_under = vec![FaultModel::Crash, FaultModel::Byzantine];
-            past_remembered_under.retain(|model| chains::is_past_remembered(&answers, checkpoint, *model));
+            past_remembered_under.retain(|model| chains::is_past_remembered(&answers, &known, *model));
             return Ok(Self {
                 certified,
                 slot,
@@ -101,7 +106,8 @@ impl Findings {
                 unproved,
                 disputed: those(Place::Disputed).map(|answer| answer.view.validator).collect(),
                 strays: strays.into_iter().collect(),
-                lost: chains::lost((&epochs, epoch), known.chain(checkpoint)),
+                lost: chains::lost((&epochs, epoch), known.into_iter()),
+                eras_remembered: answers.iter().map(|answer| answer.remembered.current().era()).collect(),
                 epochs,
                 accounts,
                 past_remembered_under,
@@ -117,11 +123,11 @@ impl Findings {
     }
 
     /// Takes the proofs of receipts that have been checked. The last block of each stands for those before it.
-    pub async fn with_receipts(mut self, client: &Client, proofs: Vec<Finality>) -> Self {
+    pub async fn with_receipts(mut self, asker: Asker<'_>, proofs: Vec<Finality>) -> Self {
         for Finality { mut headers, certificate, .. } in proofs {
             let block = headers.pop().expect("a proof that has been checked has a header");
             let is_certified = block.height <= self.certified.height
-                && match chains::header(client, (self.holder, &self.epochs), block.height).await {
+                && match chains::header(asker, (self.holder, &self.epochs), block.height).await {
                     Some((header, _)) => header == block,
                     // The block may be pruned. Handoffs never are, and they tell whether a recovery gave it up.
                     None => self.epochs.check_header(&block, &certificate).is_ok(),
@@ -147,12 +153,12 @@ impl Findings {
         self.views.iter().filter_map(|view| self.frontier_of(view)).collect()
     }
 
-    /// `accepts_loss` is recorded unless the answers rule a loss out. `next_account` is the least that the user asks for.
+    /// `accepts_loss` is recorded whatever the answers say, since machines that were restored from images falsify them.
+    /// `next_account` is the least that the user asks for.
     pub fn draft(&self, accepts_loss: bool, next_account: u32) -> Decision {
         let starts = self.views.iter().map(|view| (view.validator, view.engine.start)).collect();
         let base = self.frontiers().pop_last().expect("one of them proved that height");
         let trusts_answers = self.risk(base) != Risk::RuledOut;
-        let accepts_loss = accepts_loss && trusts_answers;
         let mut undone = self.undone(base);
         undone.next_account = (undone.next_account + ACCOUNTS_UNSEEN).max(next_account).min(ACCOUNTS_MAX);
         let undone = if accepts_loss { undone } else { Undone::default() };

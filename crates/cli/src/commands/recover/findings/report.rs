@@ -57,7 +57,8 @@ impl Findings {
         }
         text + match self.risk(base) {
             Risk::RuledOut => {
-                "risk        none with as many liars as the protocol allows for: every receipt is kept"
+                "risk        none with as many liars as the protocol allows for: every receipt is kept, unless a \
+                 machine was restored whole from an image"
             }
             Risk::Liars => {
                 "risk        if a validator with its own disk is lying, a later block may have receipts, and its payments \

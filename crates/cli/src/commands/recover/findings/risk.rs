@@ -2,12 +2,13 @@
 //!
 //! No risk is left only if a quorum has its own disks, and the validators agree on what they have sealed
 //! beyond the `proved` block. Under `raft`, they
-//! must have sealed nothing there. Three more cases are stricter:
+//! must have sealed nothing there. Four more cases are stricter:
 //!
 //! - If a validator has sealed the last block before a switch to `raft`, the others may have gone on under `raft`, so that
 //!   quorum applies.
 //! - On a network that has ever run `raft`, a majority may have recovered unseen. You need `--accept-loss` unless 25
 //!   validators have their own disks or their files `epochs`.
+//! - Any earlier set of members may have recovered unseen too, so enough of each set must have those.
 //! - A machine that was restored whole from an image counts as a liar, so give `--accept-loss` for it. Only such a decision
 //!   can be told from an earlier one that kept the same blocks.
 
@@ -41,17 +42,15 @@ impl Findings {
         // A sealed block may be the last of a crash epoch, and liars may have had the next.
         let has_no_liars = self.signers.model == FaultModel::Crash && base.height == self.certified.height;
         // An unseen recovery may have gone back into any epoch, and has a sealer only among those who would remember it.
-        let attesters = self.those(|view| view.engine.attests || own_disks.contains(&view.validator)).len();
-        let outside_a_recovery = committee.size() - self.epochs.least_quorum();
-        let is_beyond_liars = |count: usize, outside: usize| count > outside + committee.liars_max();
+        let attesters = self.those(|view| view.engine.attests || own_disks.contains(&view.validator));
+        let is_met = |model| self.epochs.has_every_recovery_met(attesters.iter().copied().collect(), model);
         if own_disks.len() <= outside_a_quorum
-            || attesters <= outside_a_recovery
+            || !is_met(FaultModel::Crash)
             || self.receipt_left_out(base).or(self.lost_block(base)).is_some()
         {
             Risk::Open
         } else if has_no_liars
-            || is_beyond_liars(witnesses.len(), outside_a_quorum)
-                && is_beyond_liars(attesters, outside_a_recovery)
+            || witnesses.len() > outside_a_quorum + committee.liars_max() && is_met(FaultModel::Byzantine)
         {
             Risk::RuledOut
         } else {

@@ -17,8 +17,8 @@ impl Findings {
     fn require_one_stalled_chain(&self) -> Result<(), Failure> {
         if !self.disputed.is_empty() && !self.has_quorum() {
             let message = format!(
-                "these validators hold a recovery that the chain of validator {} knows nothing of: {}. Only the \
-                 members can tell which stands. Put the checkpoint of the last recovery that they made in this folder as \
+                "these validators hold a recovery or a handoff that the chain of validator {} knows nothing of: {}. Only the \
+                 members can tell which stands. Put their newest checkpoint in this folder as \
                  checkpoint.json, or go --without the validators that are wrong",
                 self.holder,
                 list(&self.disputed)

@@ -28,6 +28,7 @@ fn findings(validators: usize, model: FaultModel, views: Vec<View>) -> Findings 
         strays: Vec::new(),
         disputed: Vec::new(),
         lost: Vec::new(),
+        eras_remembered: Vec::new(),
         accounts: vec![1],
         past_remembered_under: vec![FaultModel::Crash, FaultModel::Byzantine],
         receipted: Vec::new(),
@@ -228,4 +229,13 @@ fn a_decision_that_goes_back_from_raft_waits_for_the_exit_quorum() {
         findings.require_sound(&decision).is_ok()
     };
     assert_eq!([5, 6].map(is_sound), [false, true]);
+}
+
+/// Three machines of five that come back from images answer as if they had forgotten nothing.
+#[test]
+fn a_loss_is_recorded_with_its_numbers_even_if_the_answers_rule_one_out() {
+    let findings = findings(5, FaultModel::Byzantine, (0..3).map(|its| view(its, 9, 0, 9)).collect());
+    let decision = findings.draft(true, 100_000);
+    assert_eq!(risk_of(&findings), Risk::RuledOut);
+    assert_eq!((decision.accepts_loss, decision.undone.next_account), (true, 100_000));
 }

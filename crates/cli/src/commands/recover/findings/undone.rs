@@ -39,7 +39,7 @@ impl Findings {
             .map_or(self.epochs.protocol_of(&self.certified), |next| &next.protocol);
         let replaced = |keys: fn(&EpochChain) -> &[PublicKey]| {
             let differs = |member: &ValidatorId| {
-                furthest.is_some_and(|lost| {
+                self.lost.iter().any(|lost| {
                     keys(lost)
                         .get(member.index())
                         .is_some_and(|key| *key != keys(&self.epochs)[member.index()])
@@ -77,6 +77,37 @@ impl Findings {
                 .unwrap_or_default()
                 .to_vec(),
         }
+    }
+
+    /// The lost chains that the file of `decision` must carry: those that other members cannot learn from the validators,
+    /// and those whose operator keys may have to approve it too.
+    pub fn chains_to_show(&self, decision: &Decision) -> impl Iterator<Item = &EpochChain> {
+        self.lost.iter().filter(|lost| {
+            let members = lost.current().committee();
+            let keys = decision.electorate(&self.epochs.electorate()).keys;
+            let replaced =
+                members.validators().filter(|its| keys.get(its.index()) != lost.operators().get(its.index()));
+            replaced.count() + members.liars_max() >= members.quorum(FaultModel::Byzantine)
+                || !self.eras_remembered.contains(&lost.current().era())
+        })
+    }
+
+    /// Refuses a decision that validators would take for the work of replaced operator keys.
+    pub fn require_later_keys(
+        &self,
+        decision: &Decision,
+        approvals: &[(ValidatorId, Signature)],
+    ) -> Result<(), Failure> {
+        let Some(lost) = self.lost.iter().rfind(|lost| !lost.has_honest_approver(decision, approvals)) else {
+            return Ok(());
+        };
+        let message = format!(
+            "it undoes new operator keys, so at least {} members must also approve it with the key that they had in the lost \
+             epoch {}",
+            lost.current().committee().liars_max() + 1,
+            lost.current().epoch
+        );
+        Err(Failure::refused(Outcome::NotApproved.name(), message))
     }
 
     pub(super) fn gives_up_crash_epoch(&self, base: Frontier) -> bool {

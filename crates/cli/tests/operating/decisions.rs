@@ -1,0 +1,85 @@
+//! Whom the drafter of a decision must hear, and whose approvals it takes.
+
+use std::fs;
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use switchyard_api::Cause;
+use switchyard_types::*;
+use tokio::runtime::Runtime;
+
+use crate::fixture::*;
+use crate::given_up::{ALL, Doomed};
+use crate::recovery::{approve, await_stall_from};
+
+#[test]
+fn the_drafter_waits_for_a_slow_survivor() {
+    let mut doomed = Doomed::start();
+    let paid = doomed.pay(2)["height"].clone();
+    doomed.await_height(&paid);
+    doomed.net.processes.pause(ValidatorId(0));
+    (1..4).for_each(|validator| doomed.net.processes.kill(ValidatorId(validator)));
+    doomed.restore(&[1, 2, 3]);
+    await_stall_from(&doomed.net.folder, &[1, 2, 3], &json!(1));
+    let drafter = doomed.net.folder.spawn("recover propose decision.json --accept-loss --timeout 60");
+    std::thread::sleep(Duration::from_secs(7));
+    doomed.net.processes.resume(ValidatorId(0));
+    assert!(number(&Ran::of(drafter).done()["height"]) >= number(&paid));
+}
+
+/// Members 1 and 2 replace their operator keys, and every validator is then stopped.
+fn after_two_new_operator_keys() -> Doomed {
+    let (mut doomed, mut signers) = (Doomed::start(), ALL.map(|member| format!("--member {member}")));
+    for member in [1, 2] {
+        let key = doomed.run(&format!("keygen --out {member}.key")).done()["public_key"].clone();
+        let (file, key) = (format!("{member}.json"), key.as_str().unwrap());
+        doomed.run(&format!("operator propose {file} --member {member} --public-key {key}")).done();
+        signers.iter().for_each(|signer| _ = doomed.run(&format!("operator approve {file} {signer}")).done());
+        doomed.run(&format!("operator submit {file} --member 0")).done();
+        doomed.net.folder.await_status(|status| number(&status["epoch"]) > member as u64);
+        signers[member] = format!("--key {member}.key");
+    }
+    doomed.await_height(&doomed.pay(2)["height"]);
+    doomed.run("checkpoint --out later.json").done();
+    crate::losses::await_noted(&doomed, &ALL, |handoffs, _| handoffs.len() >= 2);
+    doomed.net.processes.kill_all();
+    doomed
+}
+
+#[test]
+fn replaced_operator_keys_approve_a_loss_only_beside_enough_later_ones() {
+    let (mut doomed, runtime) = (after_two_new_operator_keys(), Runtime::new().unwrap());
+    doomed.restore(&ALL);
+    await_stall_from(&doomed.net.folder, &ALL, &json!(1));
+    doomed.run("recover propose decision.json --accept-loss").done();
+    approve(&doomed.net.folder, "recover approve decision.json");
+
+    let file: Value = serde_json::from_str(&doomed.net.folder.read("decision.json")).unwrap();
+    let approval = |(member, its): (&String, &Value)| {
+        (member.parse().unwrap(), serde_json::from_value(its.clone()).unwrap())
+    };
+    let approvals = file["approvals"].as_object().unwrap().iter().map(approval).collect();
+    let by_old_keys = Approved { motion: serde_json::from_value(file["motion"].clone()).unwrap(), approvals };
+    let answer = runtime.block_on(doomed.client(&runtime).recover(ValidatorId(1), &by_old_keys));
+    assert!(answer.is_err_and(|error| error.is_refusal(Cause::Unauthorised)));
+
+    doomed.run("recover submit decision.json").fails(1, "must also approve it with the key");
+    doomed.run("recover approve decision.json --accept-risk --key 2.key").done();
+    doomed.run("recover submit decision.json").done();
+    assert_eq!(doomed.run("balance 1").done()["balance"], 1001);
+}
+
+#[test]
+fn a_member_without_the_drafters_checkpoint_can_check_the_decision() {
+    let mut doomed = after_two_new_operator_keys();
+    ALL.iter()
+        .for_each(|its| fs::remove_file(doomed.net.folder.path(format!("validator-{its}/epochs"))).unwrap());
+    doomed.restore(&ALL);
+    let folder = &doomed.net.folder;
+    await_stall_from(folder, &ALL, &json!(1));
+    fs::rename(folder.path("later.json"), folder.path("checkpoint.json")).unwrap();
+    let proposed = folder.run("recover propose decision.json --accept-loss --next-account 100").done();
+    assert_eq!(proposed["undone"]["operator_keys"], json!([1, 2]));
+    fs::remove_file(folder.path("checkpoint.json")).unwrap();
+    assert_eq!(folder.run("recover show decision.json").done()["undone"], proposed["undone"]);
+}

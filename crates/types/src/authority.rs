@@ -1,0 +1,91 @@
+//! Authority lapses. Old keys and old sets of members prove nothing against newer ones, and a decision binds only what its
+//! approvers saw. docs/internals/changes-and-recoveries.md has the argument.
+
+use crate::*;
+
+impl EpochChain {
+    /// Whether more members than can lie vouch for a `recovery` of `theirs`, with keys that are still theirs here. So
+    /// retired keys take nobody back, unless the members' `decision` shows that they have gone back to those keys themselves.
+    pub(crate) fn is_vouched_for(
+        &self,
+        theirs: &Self,
+        recovery: &Handoff,
+        decision: Option<&Approved<Decision>>,
+    ) -> bool {
+        let present = self.current();
+        let is_sealed = |handoff: &Handoff| {
+            let keys = theirs.signers(handoff.header.epoch).expect("it was checked").keys;
+            let sealers = handoff.certificate.signatures.iter();
+            sealers.filter(|(sealer, _)| present.key_of(*sealer) == Ok(&keys[sealer.index()])).count()
+                > present.committee().liars_max()
+        };
+        // Present keys have also sealed the handoffs that this chain has given up, and those hand nothing on.
+        let hands_on = |parting: &&Handoff| match parting.recovery() {
+            Some(its) => !self.handoffs().has_passed(its),
+            None => theirs.has_every_era_of(self),
+        };
+        let is_approved = |Approved { motion, approvals }: &Approved<Decision>| {
+            self.is_given_up_by(motion, theirs, recovery) && self.has_honest_approver(motion, approvals)
+        };
+        let parting = theirs.handoffs().iter().find(|handoff| !self.holds(handoff));
+        is_sealed(recovery)
+            || parting.filter(hands_on).is_some_and(is_sealed)
+            || decision.is_some_and(is_approved)
+    }
+
+    /// Whether `decision` has made that `recovery` of `theirs`, and its approvers knew that they were leaving the keys and
+    /// the members of this chain.
+    fn is_given_up_by(&self, decision: &Decision, theirs: &Self, recovery: &Handoff) -> bool {
+        let (Decision { base, undone, .. }, Handoff { header, certificate }) = (decision, recovery);
+        let (present, sealing) = (self.current(), theirs.signers(header.epoch).expect("it was checked"));
+        // A decision that finishes a half-sealed one has that one's block as its base.
+        let has_made_it = decision.round() == certificate.statement.slot.round
+            && [header.parent, header.hash()].contains(&base.block)
+            && decision.validators[..] == sealing.keys[..];
+        let goes_back = |member: &ValidatorId| {
+            present.key_of(*member).is_ok_and(|key| *key != sealing.keys[member.index()])
+        };
+        let members = present.committee().validators();
+        let undoes_them = decision.accepts_loss
+            && sealing
+                .committee()
+                .validators()
+                .filter(goes_back)
+                .all(|its| undone.validator_keys.contains(&its))
+            && (members.clone().eq(sealing.committee().validators())
+                || undone.member_sets.contains(&members.collect()));
+        let mut missed = self.missed_recoveries(theirs).filter_map(Handoff::generation_begun);
+        let follows_their_loss = missed.any(|begun| decision.follows.contains(&begun.mark()));
+        has_made_it
+            && self.newest_recovery().is_none_or(|own| decision.comes_after(own))
+            && (undoes_them || follows_their_loss)
+    }
+
+    /// Whether more of the present members than can lie have approved `decision`, with their present operator keys.
+    pub fn has_honest_approver(&self, decision: &Decision, approvals: &[(ValidatorId, Signature)]) -> bool {
+        let approvers = self.electorate().approvers(decision, Generation::first(self.network()), approvals);
+        approvers > self.current().committee().liars_max()
+    }
+
+    /// Whether this checkpoint shows `theirs`, which has come to `height`, to be the work of retired keys. Only a recovery
+    /// may part a chain from a checkpoint.
+    pub fn discredits(&self, theirs: &Self, height: Height, decision: Option<&Approved<Decision>>) -> bool {
+        if self.has_missed_a_recovery_of(theirs) {
+            return self.precedence(theirs, decision) == Precedence::Own;
+        }
+        let before_recovery = theirs.missed_recoveries(self).next().map(|its| self.before(its.header.epoch));
+        theirs.last_kept_by(before_recovery.as_ref().unwrap_or(self), height, None).is_some()
+    }
+
+    /// Whether every recovery that can have given up blocks of this chain has a sealer among `these`, and an honest one if
+    /// the `model` has liars. A recovery is sealed by the members of the epoch that it goes back into, so each set of
+    /// members that the chain has had counts by itself.
+    pub fn has_every_recovery_met(&self, these: ValidatorSet, model: FaultModel) -> bool {
+        let is_met = |committee: Committee, quorum: usize| {
+            let liars = if model == FaultModel::Crash { 0 } else { committee.liars_max() };
+            these.iter().filter(|its| committee.has(*its)).count() > committee.size() - quorum + liars
+        };
+        is_met(self.current().committee(), self.least_quorum())
+            && self.known_epochs().iter().all(|epoch| is_met(epoch.committee(), epoch.quorum()))
+    }
+}

@@ -1,0 +1,93 @@
+//! What old keys, old members and old decisions no longer prove.
+
+use switchyard_types::FaultModel::{Byzantine, Crash};
+use switchyard_types::*;
+
+use crate::history::*;
+use crate::network::KEYS;
+
+fn founded() -> History {
+    History::new(4, Byzantine).paid(1)
+}
+
+/// Whether `own` gives way to `theirs`, whose newest recovery every founder has approved as `decision`.
+fn gives_way(own: &History, theirs: &History, decision: &Decision) -> bool {
+    let generation = Generation::first(own.epochs.network());
+    let approve = |member| (member, decision.approve(generation, &KEYS.key(TestKey::Operator(member))));
+    let approvals = members(0..4).into_iter().map(approve).collect();
+    own.epochs.gives_way_to(&theirs.epochs, Some(&Approved { motion: decision.clone(), approvals }))
+}
+
+fn loss_of_keys(kept: &History, keys: u16) -> Decision {
+    let mut decision = kept.loss_of(kept);
+    decision.undone.validator_keys = members(0..keys);
+    decision
+}
+
+#[test]
+fn a_decision_brings_back_only_the_keys_that_it_says_it_does() {
+    let (kept, rekeyed) = (founded(), founded().with_new_keys(0..3));
+    let decisions = [kept.decision(), loss_of_keys(&kept, 0), loss_of_keys(&kept, 2), loss_of_keys(&kept, 3)];
+    assert_eq!(
+        decisions.map(|its| gives_way(&rekeyed, &kept.recovered(&its), &its)),
+        [false, false, false, true]
+    );
+}
+
+#[test]
+fn a_decision_vouches_for_no_other_blocks_than_its_base() {
+    let decision = loss_of_keys(&founded(), 3);
+    assert!(!gives_way(&founded().with_new_keys(0..3), &founded().paid(9).recovered(&decision), &decision));
+}
+
+#[test]
+fn a_later_decision_vouches_for_the_loss_that_it_follows() {
+    let first = founded().recovered(&loss_of_keys(&founded(), 3));
+    let decision = first.decision();
+    assert!(gives_way(&founded().with_new_keys(0..3), &first.recovered(&decision), &decision));
+}
+
+#[test]
+fn keys_that_a_loss_has_undone_cannot_supersede_it() {
+    let standing = founded().recovered(&loss_of_keys(&founded(), 3));
+    let undone = founded().with_new_keys(0..3);
+    let forged = undone.recovered(&undone.loss_of(&standing));
+    assert_eq!(standing.epochs.precedence(&forged.epochs, None), Precedence::Own);
+    assert!(founded().epochs.gives_way_to(&forged.epochs, None), "a laggard follows a change of keys");
+}
+
+#[test]
+fn a_checkpoint_discredits_a_forgery_however_many_eras_it_has() {
+    let checkpoint = founded().with_new_keys(0..3).epochs.pinned();
+    let forged = founded().changed(|_| ()).changed(|_| ()).with_new_keys([3]);
+    let chains = [founded(), founded().with_new_keys(0..3).with_newcomer(), founded().paid(2), forged];
+    assert_eq!(
+        chains.map(|its| checkpoint.discredits(&its.epochs, its.tip().height, None)),
+        [false, false, true, true]
+    );
+}
+
+#[test]
+fn a_newcomer_cannot_tell_that_the_founders_have_not_recovered() {
+    let epochs = founded().with_newcomer().epochs;
+    let is_met = |these| epochs.has_every_recovery_met(members(these).into_iter().collect(), Crash);
+    assert_eq!([[3, 4], [2, 3]].map(is_met), [false, true]);
+}
+
+#[test]
+fn a_loss_that_undoes_an_admission_retires_no_key() {
+    let kept = founded();
+    let checkpoint = kept.recovered(&kept.loss_of(&kept.with_newcomer())).epochs.pinned();
+    assert_eq!(checkpoint.check_header(kept.tip(), &kept.certificate(Round(0))), Ok(()));
+}
+
+#[test]
+fn a_recovery_rules_out_the_certified_rival_of_its_base() {
+    let (sealed, rival) = (founded().paid(1), founded().paid(2));
+    let checkpoint = sealed.recovered(&sealed.loss_of(&rival)).epochs.pinned();
+    for (block, is_kept) in [(sealed, true), (rival, false)] {
+        let certificate = block.certificate(Round(0));
+        assert_eq!(checkpoint.check_header(block.tip(), &certificate).is_ok(), is_kept);
+        assert_eq!(checkpoint.rules_out_seal(EpochNumber(1), &certificate.statement), !is_kept);
+    }
+}
