@@ -2,7 +2,7 @@
 
 It prints figures and judges nothing. HARM is calm, flood, stop (its validator, for 4 s),
 stutter (the same, 300 ms at a time), stall (all, for 1.3 s)
-or loss (its validator and two more die, and a fourth stops for 2 s).
+or loss (its validator and two more die, and a fourth stops for 2 s). PYTHONPATH must have the folder lib.
 """
 
 import json

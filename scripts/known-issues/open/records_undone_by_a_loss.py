@@ -8,7 +8,7 @@ from pathlib import Path
 
 from net import CONTROL, expect
 
-sys.path.append(str(Path(__file__).parents[1] / "year"))
+sys.path.append(str(Path(__file__).parents[2] / "year"))
 from run import Year
 from world import World
 
