@@ -93,7 +93,7 @@ pub use checkpoint::{checkpoint_text, read_checkpoint};
 pub use client::{Client, Options, now};
 pub use confirmation::Confirmation;
 pub use deals::DealStatus;
-pub use device::DeviceUri;
+pub use device::{DeviceUri, is_pin_file};
 pub use error::Error;
 pub use feed::{Feed, FeedBlock};
 pub use file::{Draft, FileError, Placement, create_folder, write_file};

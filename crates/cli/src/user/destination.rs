@@ -8,7 +8,7 @@ use std::io::Read;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use switchyard_client::{Draft, Network, Placement};
+use switchyard_client::{DeviceUri, Draft, Network, Placement, is_pin_file};
 
 use crate::failure::Failure;
 
@@ -78,6 +78,11 @@ impl Destination {
 
     /// Puts all that was pushed in place.
     pub fn finish(self) -> Result<(), Failure> {
+        // The command may have opened its keys only after it reserved this.
+        if is_pin_file(&self.path) {
+            let reason = std::io::Error::other("it holds a PIN, so it is not replaced");
+            return Err(Failure::output_lost(self.path.display(), reason));
+        }
         self.draft.finish().map_err(|error| Failure::output_lost(self.path.display(), error))
     }
 }
@@ -109,20 +114,20 @@ fn check_not_precious(path: &Path) -> Result<(), Failure> {
     File::open(&real).and_then(|file| file.take(HEAD_BYTES).read_to_end(&mut head)).map_err(|error| {
         Failure::file(path, format!("it exists and cannot be read, so it is not replaced: {error}"))
     })?;
-    let text = String::from_utf8_lossy(&head);
-    let holds = if hex::decode(text.trim()).is_ok_and(|seed| seed.len() == 32) {
-        "a key"
-    } else if text
-        .lines()
-        .any(|line| line.trim_start_matches([' ', '\t', '\u{feff}']).starts_with("-----BEGIN "))
-    {
-        "a key or a certificate"
-    } else if text.starts_with("SWYDDISK") {
-        "a validator's data"
-    } else if SETTINGS.iter().any(|name| real.ends_with(name) || path.ends_with(name)) {
-        "a network's settings"
-    } else {
-        return Ok(());
-    };
+    let text = String::from_utf8_lossy(&head).replace('\u{feff}', "");
+    let holds =
+        if hex::decode(text.trim()).is_ok_and(|seed| seed.len() == 32) || DeviceUri::is_one(text.trim()) {
+            "a key"
+        } else if is_pin_file(&real) {
+            "a PIN"
+        } else if text.lines().any(|line| line.trim_start_matches([' ', '\t']).starts_with("-----BEGIN ")) {
+            "a key or a certificate"
+        } else if text.starts_with("SWYDDISK") {
+            "a validator's data"
+        } else if SETTINGS.iter().any(|name| real.ends_with(name) || path.ends_with(name)) {
+            "a network's settings"
+        } else {
+            return Ok(());
+        };
     Err(Failure::file(path, format!("it holds {holds}, so it is not replaced: name another file")))
 }

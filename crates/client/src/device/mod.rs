@@ -2,8 +2,9 @@
 //!
 //! Every signature is checked before it is sent. A device that is absent, faulty or slow gives `device_unavailable` (exit 3),
 //! so try again later. A wrong PIN or a missing key gives `device_refused` (exit 2). In the libraries, the error's `may_pass`
-//! tells the two apart. A program logs in again by itself if the device has ended its session.
+//! tells the two apart. A program logs in again by itself if the device has ended its session, or has been away.
 
+mod library;
 mod pin;
 mod queue;
 mod token;
@@ -18,6 +19,7 @@ use switchyard_crypto::{Context, Digest, PublicKey, Signature};
 use tokio::sync::oneshot;
 
 use self::pin::Pin;
+pub use self::pin::is_pin_file;
 use self::queue::Queue;
 use self::token::Token;
 pub use self::uri::DeviceUri;

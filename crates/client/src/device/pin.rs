@@ -1,8 +1,10 @@
 //! Where a device's PIN comes from.
 
-use std::path::Path;
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 
 use cryptoki::types::AuthPin;
+use parking_lot::Mutex;
 use switchyard_crypto::{Digest, HashDomain};
 
 use super::Fault;
@@ -11,6 +13,13 @@ use crate::key_file::require_private;
 
 pub const PIN_VARIABLE: &str = "SWITCHYARD_PIN";
 const PIN: HashDomain = HashDomain::new("switchyard device pin");
+
+static FILES: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
+
+/// Whether this process has read a PIN from it. Nothing in such a file shows what it is.
+pub fn is_pin_file(path: &Path) -> bool {
+    path.canonicalize().is_ok_and(|real| FILES.lock().contains(&real))
+}
 
 pub struct Pin {
     pub secret: AuthPin,
@@ -21,6 +30,7 @@ pub struct Pin {
 impl Pin {
     /// None for a device that has its own keypad, or needs no PIN.
     pub fn find(file: Option<&Path>) -> Result<Option<Self>, Fault> {
+        FILES.lock().extend(file.and_then(|file| file.canonicalize().ok()));
         let text = match file {
             // The error leaves out the path, in case a user has written the PIN in its place.
             Some(file) => {

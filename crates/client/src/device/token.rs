@@ -1,9 +1,8 @@
 //! The calls to a device's library. Any of them may block for ever, so only the device's own thread makes them.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::path::{Path, PathBuf};
+use std::collections::BTreeMap;
 
-use cryptoki::context::{CInitializeArgs, CInitializeFlags, Pkcs11};
+use cryptoki::context::Pkcs11;
 use cryptoki::error::{Error as LibraryError, RvError};
 use cryptoki::mechanism::Mechanism;
 use cryptoki::mechanism::eddsa::{EddsaParams, EddsaSignatureScheme};
@@ -14,15 +13,16 @@ use parking_lot::Mutex;
 use switchyard_crypto::{Context, Digest, PublicKey, Signature};
 
 use super::Fault;
+use super::library::Library;
 use super::pin::{PIN_VARIABLE, Pin};
 use super::uri::{KeyName, TOKEN_ATTRIBUTES, TokenName};
 
 const LOCKED: &str = "its PIN is locked, and its security officer must unlock it";
 
-/// A library is set up once in a process, and is never unloaded.
-static LIBRARIES: Mutex<BTreeMap<PathBuf, Pkcs11>> = Mutex::new(BTreeMap::new());
-/// Tokens' serial numbers, with the PINs that they have refused.
-static WRONG_PINS: Mutex<BTreeSet<(String, Digest)>> = Mutex::new(BTreeSet::new());
+/// That a PIN has worked, or why it is not offered again.
+type Verdict = Result<(), String>;
+/// By the token's serial number and the PIN.
+static PINS: Mutex<BTreeMap<(String, Digest), Verdict>> = Mutex::new(BTreeMap::new());
 
 pub struct Token {
     name: TokenName,
@@ -31,6 +31,8 @@ pub struct Token {
 }
 
 struct Login {
+    /// Those of the library before this login.
+    restarts: u64,
     session: Session,
     private_keys: BTreeMap<KeyName, ObjectHandle>,
 }
@@ -64,24 +66,46 @@ impl Token {
         self.logged_in(|login| {
             let (mechanism, private) =
                 (Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure)), login.private_key(key)?);
-            let bytes = login.session.sign(&mechanism, private, &context.signed_bytes(message))?;
-            (bytes.try_into().ok().map(Signature))
+            let bytes = login.session.sign(&mechanism, private, &context.signed_bytes(message));
+            if bytes.is_err() && login.always_asks_for_pin(private) {
+                return Err(Fault::lasting(
+                    "the key asks for the PIN for each signature: make one without that",
+                ));
+            }
+            (bytes?.try_into().ok().map(Signature))
                 .filter(|signature| public.verifies(context, message, signature))
                 .ok_or_else(|| Fault::lasting(format!("it has signed with another key than {public}")))
         })
     }
 
-    /// A device may have ended an idle session or restarted, so what fails in an old session is tried in a new one.
+    /// A device that has been away may be found only by a library that has started anew.
     fn logged_in<T>(&mut self, work: impl Fn(&mut Login) -> Result<T, Fault>) -> Result<T, Fault> {
+        let library = Library::at(&self.name.module)?;
+        match self.in_session(&library, &work) {
+            Err(fault) if fault.may_pass && self.login.is_none() => {
+                library.restart().and_then(|()| self.in_session(&library, &work))
+            }
+            result => result,
+        }
+    }
+
+    /// A device may have ended an idle session or restarted, so what fails in an old session is tried in a new one.
+    fn in_session<T>(
+        &mut self,
+        library: &Library,
+        work: impl Fn(&mut Login) -> Result<T, Fault>,
+    ) -> Result<T, Fault> {
+        let (restarts, calls) = (library.restarts.read(), &library.calls);
+        // Its number may now be that of another token's session, which closing it would end.
+        std::mem::forget(self.login.take_if(|login| login.restarts != *restarts).map(|login| login.session));
         if let Some(Ok(done)) = self.login.as_mut().map(&work) {
             return Ok(done);
         }
         self.login = None;
-        let library = library(&self.name.module)?;
-        let slot = find_slot(&library, &self.name)?;
-        let session = library.open_ro_session(slot)?;
-        log_in(&session, &library.get_token_info(slot)?, self.pin.as_ref())?;
-        work(self.login.insert(Login { session, private_keys: BTreeMap::new() }))
+        let slot = find_slot(calls, &self.name)?;
+        let session = calls.open_ro_session(slot)?;
+        log_in(&session, &calls.get_token_info(slot)?, self.pin.as_ref())?;
+        work(self.login.insert(Login { restarts: *restarts, session, private_keys: BTreeMap::new() }))
     }
 }
 
@@ -91,6 +115,11 @@ impl Login {
             self.private_keys.insert(key.clone(), self.find(key, ObjectClass::PRIVATE_KEY, "private")?);
         }
         Ok(self.private_keys[key])
+    }
+
+    fn always_asks_for_pin(&self, key: ObjectHandle) -> bool {
+        let found = self.session.get_attributes(key, &[AttributeType::AlwaysAuthenticate]);
+        found.is_ok_and(|found| found == [Attribute::AlwaysAuthenticate(true)])
     }
 
     fn find(&self, key: &KeyName, class: ObjectClass, half: &str) -> Result<ObjectHandle, Fault> {
@@ -103,20 +132,6 @@ impl Login {
             _ => Err(Fault::lasting(format!("several of its {half} keys match the URI: add the key's `id`"))),
         }
     }
-}
-
-fn library(path: &Path) -> Result<Pkcs11, Fault> {
-    let mut libraries = LIBRARIES.lock();
-    if !libraries.contains_key(path) {
-        let library = Pkcs11::new(path)
-            .map_err(|error| Fault::lasting(format!("its library cannot be loaded: {error}")))?;
-        match library.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK)) {
-            Ok(()) | Err(LibraryError::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => {}
-            Err(error) => return Err(error.into()),
-        }
-        libraries.insert(path.into(), library);
-    }
-    Ok(libraries[path].clone())
 }
 
 /// The PIN must never be offered to a token for which it was not meant, so exactly one must match.
@@ -166,21 +181,40 @@ fn log_in(session: &Session, token: &TokenInfo, pin: Option<&Pin>) -> Result<(),
         let advice = format!("it needs a PIN: name a file with `pin-source`, or set {PIN_VARIABLE}");
         return if token.login_required() { Err(Fault::lasting(advice)) } else { Ok(()) };
     }
-    let wrong =
-        || Fault::lasting("the PIN is wrong, and is not tried again, since that could lock the device");
-    let (mut wrong_pins, attempt) =
-        (WRONG_PINS.lock(), pin.map(|pin| (token.serial_number().into(), pin.digest)));
-    if attempt.as_ref().is_some_and(|attempt| wrong_pins.contains(attempt)) {
-        return Err(wrong());
-    }
-    match session.login(UserType::User, pin.map(|pin| &pin.secret)) {
-        Ok(()) | Err(LibraryError::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => Ok(()),
+    let barred = |why: &str| {
+        Fault::lasting(format!("{why}, and is not tried again, since that could lock the device"))
+    };
+    let (mut pins, attempt) = (PINS.lock(), pin.map(|pin| (token.serial_number().into(), pin.digest)));
+    let earlier = attempt.as_ref().and_then(|attempt| pins.get(attempt)).cloned();
+    let has_worked = earlier.transpose().map_err(|why| barred(&why))?.is_some();
+    let verdict = match session.login(UserType::User, pin.map(|pin| &pin.secret)) {
+        Ok(()) => Ok(()),
+        Err(LibraryError::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => return Ok(()),
         Err(LibraryError::Pkcs11(RvError::PinIncorrect | RvError::PinInvalid | RvError::PinLenRange, _)) => {
-            wrong_pins.extend(attempt);
-            Err(wrong())
+            Err("the PIN is wrong".into())
         }
-        Err(error) => Err(error.into()),
-    }
+        Err(LibraryError::Pkcs11(code, _)) if pin.is_some() && !has_worked && may_blame_pin(code) => {
+            Err(format!("the login has failed with {code:?}, so the PIN may be wrong"))
+        }
+        Err(error) => return Err(error.into()),
+    };
+    pins.extend(attempt.zip(Some(verdict.clone())));
+    verdict.map_err(|why| barred(&why))
+}
+
+/// Some devices give a general error for a wrong PIN.
+fn may_blame_pin(code: RvError) -> bool {
+    use RvError::*;
+    !matches!(
+        code,
+        DeviceRemoved
+            | TokenNotPresent
+            | SessionClosed
+            | SessionHandleInvalid
+            | HostMemory
+            | PinLocked
+            | PinExpired
+    )
 }
 
 impl From<LibraryError> for Fault {

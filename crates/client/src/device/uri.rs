@@ -47,7 +47,7 @@ pub(super) struct KeyName {
 }
 
 impl DeviceUri {
-    pub(crate) fn is_one(text: &str) -> bool {
+    pub fn is_one(text: &str) -> bool {
         text.get(..SCHEME.len()).is_some_and(|start| start.eq_ignore_ascii_case(SCHEME))
     }
 

@@ -123,6 +123,7 @@ fn pay_through_the_adapter(hsm: &Hsm) {
     ["second", "abandoned"].iter().for_each(|key| adapter.pay(key, &order).fails(503, "device"));
     adapter.get("/v1/accounts/1").json(200);
     drop(hanging);
+    hsm.while_unplugged(|| (0..2).for_each(|_| adapter.pay("second", &order).fails(503, "device")));
     eventually(|| adapter.pay("second", &order).body.contains("settled").then_some(()));
 }
 
@@ -143,4 +144,22 @@ fn keys_in_a_device_do_all_that_files_do_and_a_device_that_fails_sends_nothing()
     recover(hsm, &mut processes);
     hsm.run("account freeze 1 --key operator-0.key").done();
     assert_eq!(balance(), 1363);
+}
+
+#[test]
+#[ignore = "needs SoftHSM and OpenSC"]
+fn no_output_replaces_a_devices_key_file_or_pin_and_a_key_that_never_signs_is_refused_for_good() {
+    let hsm = &Hsm::new();
+    let addresses =
+        Vec::from_iter(Host::free_on_loopback(4).unwrap().iter().map(|host| host.addresses().peer));
+    let _processes = found(hsm, &addresses);
+    let pay = "transfer --from 1 --to 2 --amount 5 --name rent --key";
+    for file in ["payer.key", "pin"] {
+        let before = hsm.0.read(file);
+        let reply = hsm.run(&format!("{pay} payer.key --receipt {file}")).json;
+        assert!(reply["error"] == "bad_file" || reply["receipt_saved"] == false, "{reply}");
+        assert_eq!(hsm.0.read(file), before);
+    }
+    hsm.tool("--pin env:PIN --keypairgen --key-type EC:edwards25519 --label strict --always-auth");
+    hsm.run(&format!("{pay} {}&pin-source=pin", uri("strict"))).fails(2, "for each signature");
 }
