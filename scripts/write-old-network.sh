@@ -5,6 +5,7 @@
 # usage: write-old-network.sh OLD_BINARY LAST_PROTOCOL ARCHIVE.tar.xz [TRANSFERS_PER_SECOND]
 # With LAPSE=1 it only pays, kills a job, and lets nine days pass so that the release forgets the names.
 # THEN=BINARY goes on to upgrade that network to a later release.
+# With REUSE=1, for release 0.3.0, two refused payments settle under the same names nine days later.
 # With PROGRAM=1 a program begins two lists with several payers. That needs a PYTHON that has the client of release 0.6.0.
 # With JOBS=1, for release 0.4.0 or later, that program runs, a file is paid and another is cut short. RECOVER=1 then adds a
 # recovery that accepts a loss. PRUNE_UNDER=BINARY instead goes on under that release, until it has pruned all of those blocks.
@@ -120,6 +121,19 @@ if [ -n "${LAPSE:-}" ]; then
     start_all
     pay upgraded
   fi
+  pack
+  exit
+fi
+
+if [ -n "${REUSE:-}" ]; then
+  pass_nine_days() { kill_all; FAKETIME=$((${FAKETIME%d} + 9))d; start_all; pay "day$FAKETIME"; }
+  "$old" transfer --from 1 --to 4 --amount 1000000000 >/dev/null
+  for name in same mended; do "$old" transfer --from 1 --to 30 --amount 100 --name $name >/dev/null || true; done
+  pass_nine_days
+  "$old" transfer --from 4 --to 1 --amount 1000 >/dev/null
+  "$old" transfer --from 1 --to 30 --amount 100 --name same >/dev/null
+  "$old" transfer --from 1 --to 30 --amount 90 --name mended >/dev/null
+  pass_nine_days
   pack
   exit
 fi

@@ -9,7 +9,7 @@ use crate::call::{Answer, answer};
 use crate::session::Session;
 use crate::values::{self, class};
 
-pub fn answered(session: &Session, Answered { outcome, repeat, line }: Answered) -> Answer {
+pub fn answered(session: &Session, Answered { outcome, repeat, line, .. }: Answered) -> Answer {
     let confirmation = line.map(|line| session.confirmation(line.receipt, repeat));
     answer(move |py| class!(py, Answered).call1((outcome.name(), outcome.is_success(), repeat, confirmation)))
 }

@@ -217,25 +217,34 @@ impl Engine {
         })
     }
 
-    /// Tries the refused lines of a final payment once more, and gives each line's newest result.
-    #[pyo3(signature = (key, lines, name, *, terms=None))]
-    fn retry(&self, key: &PyKey, lines: &Object, name: &Object, terms: Option<&Object>) -> PyResult<Call> {
-        let (key, job) = (key.key.clone(), job(lines, name, terms)?);
+    /// Tries the refused lines of a final payment once more, and gives each line's newest result. If a release before 0.7.0
+    /// ran the payment, it raises `ValueError` until `checked_unpaid` states that no other name has paid those lines.
+    #[pyo3(signature = (key, lines, name, *, terms=None, checked_unpaid=false))]
+    fn retry(
+        &self,
+        key: &PyKey,
+        lines: &Object,
+        name: &Object,
+        terms: Option<&Object>,
+        checked_unpaid: bool,
+    ) -> PyResult<Call> {
+        let (key, job) = (key.key.clone(), job(lines, name, terms)?.checked_unpaid(checked_unpaid));
         self.call(|session| async move {
             Ok(paying::payment(&session, &job, session.client.retry(&key, &job).await?))
         })
     }
 
     /// As `retry`, for a job of `pay_list`.
-    #[pyo3(signature = (keys, lines, name, *, terms=None))]
+    #[pyo3(signature = (keys, lines, name, *, terms=None, checked_unpaid=false))]
     fn retry_list(
         &self,
         keys: &Object,
         lines: &Object,
         name: &Object,
         terms: Option<&Object>,
+        checked_unpaid: bool,
     ) -> PyResult<Call> {
-        let (keys, job) = (paying::keys(keys)?, job(lines, name, terms)?);
+        let (keys, job) = (paying::keys(keys)?, job(lines, name, terms)?.checked_unpaid(checked_unpaid));
         self.call(|session| async move {
             let keys = paying::signer(&session.client, keys, &job).await?;
             Ok(paying::list_payment(&session, &job, session.client.retry_list(keys, &job).await?))

@@ -19,12 +19,12 @@ use crate::backlog::Backlog;
 use crate::chain::Chain;
 use crate::channel::Channels;
 use crate::distances::Distances;
-use crate::first_look::FirstLook;
 use crate::health::Health;
 use crate::latest::LatestReads;
 use crate::line::{Line, TRANSFER_MAX, TRICKLE_MAX};
 use crate::link::Link;
 use crate::links::Links;
+use crate::look::Looks;
 use crate::names::NameReads;
 use crate::overtime::{REVIEW_INTERVAL, first_review};
 use crate::pace::{Pace, Payments};
@@ -40,6 +40,8 @@ use crate::{Confirmation, Error, Network, channel};
 /// What the client takes to be normal until it has timed an answer.
 const SUBMIT_WAIT_ASSUMED: Duration = Duration::from_millis(250);
 const READ_WAIT_ASSUMED: Duration = Duration::from_millis(125);
+/// A longer timeout counts as this, which can safely be added to an instant.
+const TIMEOUT_MAX: Duration = Duration::from_secs(100 * 365 * 86_400);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -82,7 +84,7 @@ pub(crate) struct Shared {
     pub backlog: Backlog,
     pub pace: Arc<Pace>,
     pub standing: Standing,
-    pub first_look: FirstLook,
+    pub looks: Arc<Looks>,
     pub latest: LatestReads,
     pub statuses: StatusReads,
     pub names: NameReads,
@@ -131,6 +133,7 @@ impl Client {
         network: Network,
         options: Options,
     ) -> Result<Self, Error> {
+        let (only, timeout) = (options.only, options.timeout.min(TIMEOUT_MAX));
         let (committee, distances) = (chain.seats.get(), Distances::new());
         let submissions = Arc::new(Health::new(chain.seats.clone(), distances.clone(), SUBMIT_WAIT_ASSUMED));
         let reads = Arc::new(Health::new(chain.seats.clone(), distances, READ_WAIT_ASSUMED));
@@ -152,14 +155,14 @@ impl Client {
             backlog: Backlog::new(),
             pace: Pace::new(payments),
             standing: Standing::default(),
-            first_look: FirstLook::default(),
+            looks: Arc::default(),
             latest: LatestReads::default(),
             statuses: StatusReads::default(),
             names: NameReads::default(),
             made: tokio::time::Instant::now(),
             unsent: Unsent::default(),
             is_reviewing: AtomicBool::new(false),
-            timeout: options.timeout,
+            timeout,
             asked_generation: std::sync::Once::new(),
             recovery_look: Arc::default(),
             refused_for_now: Mutex::default(),
@@ -167,7 +170,6 @@ impl Client {
             submissions,
             network,
         };
-        let Options { only, timeout } = options;
         let client = Self {
             shared: Arc::new(shared),
             only,
@@ -210,7 +212,7 @@ impl Client {
 
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { timeout, ..self.clone() }
+        Self { timeout: timeout.min(TIMEOUT_MAX), ..self.clone() }
     }
 
     /// A clone for long messages. They have a second connection to each validator, so single payments do not queue

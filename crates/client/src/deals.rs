@@ -9,7 +9,7 @@ use crate::link::Link;
 use crate::records::{self, Records};
 use crate::setback::Setback;
 use crate::witness::{Backing, unproved};
-use crate::{Answered, Client, Error, Job, Keys, ProvedLine};
+use crate::{Answered, Cause, Client, Error, Job, Keys, ProvedLine};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DealStatus {
@@ -124,8 +124,12 @@ impl Client {
         let party = deal
             .party(account)
             .ok_or(SubmissionError::Inconsistent { reason: "the account is no party to the deal" })?;
-        if let Some(done) = self.acted_before(deal, account, aim).await? {
+        let (status, generation) = (self.deal(deal).await?, self.generation());
+        if let Some(done) = self.acted_before(deal, &status, account, aim).await {
             return Ok(done);
+        }
+        if aim == DealState::Settled {
+            self.require_no_lost_cancellation(deal, &status).await?;
         }
         let (operation, amount) = match aim {
             DealState::Settled => (Operation::Join(deal.clone().into()), party.debit()),
@@ -135,44 +139,75 @@ impl Client {
             Line::new(operation, Transfer { from: account, to: account, amount, reference: String::new() });
         // The name only makes the ledger keep the deal's end for good. A refusal uses it up, so each attempt has its own.
         let label = format!("deal {:.32} {:016x}", deal.id().to_string(), rand::random::<u64>());
-        let payment = self.pay(keys, &Job::new(label, [line])).await?;
+        let payment = match self.pay_in(generation, &Default::default(), keys, &Job::new(label, [line])).await
+        {
+            // What was read above may have been undone, and what was sent may have been kept.
+            _ if self.generation() != generation => {
+                return match Box::pin(self.act_in(keys, deal, account, aim)).await {
+                    Err(error) if !error.is_refusal(Cause::Conflict) => Err(records::unread(error)),
+                    answer => answer,
+                };
+            }
+            payment => payment?,
+        };
         let outcome = payment.outcome();
         let sent = Answered {
             outcome,
             repeat: false,
+            lack: None,
             line: payment.receipt.map(|receipt| ProvedLine { receipt, position: 0 }),
         };
         if outcome.is_success() {
             return Ok(sent);
         }
-        Ok(self.acted_before(deal, account, aim).await.map_err(records::unread)?.unwrap_or(sent))
+        let status = self.deal(deal).await.map_err(records::unread)?;
+        Ok(self.acted_before(deal, &status, account, aim).await.unwrap_or(sent))
+    }
+
+    /// A loss that keeps a party's join may have undone its cancellation, and the debts may have been settled in another way.
+    /// A pause gives that party time to cancel again, but only a currency with an issuer is paused.
+    async fn require_no_lost_cancellation(&self, deal: &Deal, status: &DealStatus) -> Result<(), Error> {
+        let epochs = self.epochs();
+        let loss =
+            epochs.handoffs().iter().rfind(|handoff| handoff.loss().is_some()).map(|loss| loss.header.height);
+        if !status.joined.iter().any(|(_, joined)| Some(*joined) <= loss) {
+            return Ok(());
+        }
+        let (own, all) = (self.deal_currencies(deal).await?, self.currencies().await?);
+        if own.iter().any(|id| all.get(usize::from(id.0)).is_some_and(|currency| currency.issuer.is_some())) {
+            return Ok(());
+        }
+        let detail = "the deal was open before an accepted loss, which may have undone its cancellation, so it was not joined. \
+                      Cancel it, and make a new deal for whatever is still owed";
+        Err(Error::Refused { cause: Cause::Conflict, detail: detail.into() })
     }
 
     async fn acted_before(
         &self,
         deal: &Deal,
+        status: &DealStatus,
         account: AccountId,
         aim: DealState,
-    ) -> Result<Option<Answered>, Error> {
-        let (status, hasty) = (self.deal(deal).await?, self.hasty());
+    ) -> Option<Answered> {
+        let hasty = self.hasty();
         let joined = status.joined.iter().find(|(party, _)| *party == account && aim == DealState::Settled);
         let (outcome, line) = match (status.state, joined) {
-            (DealState::Open, None) => return Ok(None),
+            (DealState::Open, None) => return None,
             (DealState::Open, Some(&(_, height))) => (
                 Outcome::Held,
                 hasty.line_in(height, deal.id(), move |line, _| line.actor() == account).await,
             ),
             (DealState::Settled, _) if aim == status.state => {
-                (Outcome::Settled, hasty.deal_receipt(deal, &status).await)
+                (Outcome::Settled, hasty.deal_receipt(deal, status).await)
             }
             (DealState::Cancelled, _) if aim == status.state => {
-                (Outcome::Released, hasty.deal_receipt(deal, &status).await)
+                (Outcome::Released, hasty.deal_receipt(deal, status).await)
             }
             (DealState::Settled, _) => (Outcome::AlreadySettled, Ok(None)),
             (DealState::Cancelled, _) => (Outcome::AlreadyCancelled, Ok(None)),
             (DealState::Expired, _) => (Outcome::DeadlinePassed, Ok(None)),
         };
-        Ok(Some(Answered { outcome, repeat: outcome.is_success(), line: line.ok().flatten() }))
+        Some(Answered::before(outcome, line))
     }
 }
 

@@ -124,8 +124,12 @@ impl Client {
         }
     }
 
-    /// Finds the receipt of a submission by its id or its name.
-    pub async fn receipt(&self, scope: Scope, lookup: &Lookup) -> Result<Confirmation, Error> {
+    /// The receipt that the validators' records give for an id or a name.
+    pub(crate) async fn recorded_receipt(
+        &self,
+        scope: Scope,
+        lookup: &Lookup,
+    ) -> Result<Confirmation, Error> {
         let plan = Plan { kind: Kind::Read, prefer: self.validator_for(scope), width: 1, queues: false };
         let client = self.for_bulk();
         let ask = |validator| receipt(client.link(validator).clone(), scope, lookup.clone());

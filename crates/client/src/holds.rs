@@ -179,9 +179,7 @@ impl Client {
             HoldState::Rejected { .. } => (Outcome::Released, Outcome::AlreadyRejected),
         };
         Some(match hold.state == answer.end(hold.amount) {
-            true => {
-                Answered { outcome: success, repeat: true, line: self.hasty().hold_receipt(hold).await.ok() }
-            }
+            true => Answered::before(success, self.hasty().hold_receipt(hold).await.map(Some)),
             false => Answered::refused(refusal),
         })
     }

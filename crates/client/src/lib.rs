@@ -41,7 +41,6 @@ mod distances;
 mod error;
 mod feed;
 mod file;
-mod first_look;
 mod follow;
 mod founding;
 mod genesis_file;
@@ -56,6 +55,7 @@ mod latest;
 mod line;
 mod link;
 mod links;
+mod look;
 mod members;
 mod movements;
 mod name_proof;
@@ -103,7 +103,8 @@ pub use history::FinalBlock;
 pub use holder::Holder;
 pub use holds::{Hold, HoldAnswer, Placed};
 pub use job::{
-    Job, LineResult, Payment, RefusedLine, Results, Run, Verdict, claim_label, is_claim, refused_label,
+    Job, LineResult, NameFamily, NamePart, Payment, RefusedLine, Results, Run, Verdict, claim_label,
+    is_claim, refused_label,
 };
 pub use keys::{KeyRing, Keys, Signing};
 pub use names::FirstUses;

@@ -31,6 +31,7 @@ const BYTE_TIME: Duration = Duration::from_micros(500);
 /// One connection to a validator, across its reopenings.
 #[derive(Debug, Default)]
 pub(crate) struct Line {
+    accepted_at: Mutex<Option<Instant>>,
     heard_at: Mutex<Option<Instant>>,
     /// Until when the slowest line would be busy with the bytes so far, in either direction.
     busy_until: Mutex<Option<Instant>>,
@@ -59,6 +60,15 @@ impl Copies {
 }
 
 impl Line {
+    /// When the other end's machine last accepted a connection. It does that even while the validator is paused.
+    pub fn accepted_at(&self) -> Option<Instant> {
+        *self.accepted_at.lock()
+    }
+
+    pub fn note_acceptance(&self) {
+        *self.accepted_at.lock() = Some(Instant::now());
+    }
+
     /// When bytes last came, if that was after `since`.
     pub fn heard_since(&self, since: Instant) -> Option<Instant> {
         self.heard_at.lock().filter(|heard_at| *heard_at > since)

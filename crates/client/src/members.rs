@@ -40,8 +40,14 @@ impl Witnesses {
     pub const ONE: Self = Self(None);
 
     pub fn needed(&self) -> usize {
-        self.0.as_ref().map_or(1, |seats| seats.get().liars_max() + 1)
+        self.0.as_ref().map_or(1, |seats| witnesses_among(seats.get()))
     }
+}
+
+/// One more than can lie, even if a member has just been admitted. A liar can keep that from a client until its next
+/// [look](crate::look).
+pub(crate) fn witnesses_among(committee: Committee) -> usize {
+    Committee::new(limits::VALIDATORS_MAX.min(committee.size() + 1)).liars_max() + 1
 }
 
 impl Client {
@@ -106,4 +112,15 @@ async fn ask(client: Client, link: Arc<Link>, floor: Height) -> Result<Backing<R
     let reply = link.api.clone().get_roster(RosterRequest { nonce: challenge.nonce() }).await?.into_inner();
     let header = challenge.check(&client, &link, &reply.block.unwrap_or_default(), floor).await?;
     link.chain.take_roster(&reply.roster, &header, true).map(Backing::Proof)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn witnesses_outnumber_the_liars_although_a_client_has_missed_an_admission() {
+        let needed = |size| Witnesses(Some(Committee::new(size).into())).needed();
+        assert_eq!([1, 2, 3, 4, 6, 7, 48, 49].map(needed), [1, 1, 2, 2, 3, 3, 17, 17]);
+    }
 }

@@ -70,7 +70,7 @@ impl Client {
     }
 
     async fn proof(&self, scope: Scope, lookup: Lookup) -> Result<Option<Confirmation>, Error> {
-        match self.receipt(scope, &lookup).await {
+        match self.recorded_receipt(scope, &lookup).await {
             Err(
                 Error::Pruned { .. }
                 | Error::MaybePruned { .. }

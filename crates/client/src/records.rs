@@ -25,6 +25,8 @@ pub struct Answered {
     pub repeat: bool,
     /// The line that has that outcome. There is none if its block cannot be read, or for a refusal that took no line.
     pub line: Option<ProvedLine>,
+    /// Why its block could not be read.
+    pub lack: Option<Error>,
 }
 
 impl Answered {
@@ -33,11 +35,17 @@ impl Answered {
             outcome: receipt.outcomes()[0],
             repeat: false,
             line: Some(ProvedLine { receipt, position: 0 }),
+            lack: None,
         }
     }
 
     pub(crate) fn refused(outcome: Outcome) -> Self {
-        Self { outcome, repeat: false, line: None }
+        Self::before(outcome, Ok(None))
+    }
+
+    /// For what was settled before the call, given the search for its `line`.
+    pub(crate) fn before(outcome: Outcome, line: Result<Option<ProvedLine>, Error>) -> Self {
+        Self { outcome, repeat: outcome.is_success(), lack: line.clone().err(), line: line.ok().flatten() }
     }
 }
 

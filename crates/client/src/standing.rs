@@ -162,7 +162,7 @@ impl Client {
 async fn request_proof(client: Client, prefer: Option<ValidatorId>) -> Result<Proved, Error> {
     let plan = Plan { kind: Kind::Read, prefer, width: 1, queues: false };
     let ask = |validator| check_proof(client.link(validator).clone());
-    let proved = client.beside_first_look(client.run_race(plan, None, ask, Verdict::Done)).await;
+    let proved = client.beside_look(client.run_race(plan, None, ask, Verdict::Done)).await;
     proved.inspect(|proved| client.shared.standing.note(*proved))
 }
 

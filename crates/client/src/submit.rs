@@ -136,7 +136,10 @@ impl Client {
     ) -> Result<Confirmation, Error> {
         self.require_own_name(&submission.content).await?;
         let receipt = self.first_receipt(submission, prefer).await?;
-        require_fresh(&submission.content, &receipt).map(|()| receipt)
+        match require_fresh(&submission.content, &receipt) {
+            Ok(()) => Ok(receipt),
+            Err(_) => Err(Box::pin(self.lapsed(receipt)).await),
+        }
     }
 
     /// As [`Self::submit`], but it takes the receipt of a name that had lapsed too.
@@ -340,7 +343,7 @@ impl Client {
         {
             Box::pin(self.require_known_generation(mark)).await?;
         }
-        let (mut has_closed, mut has_raced, mut outlived_actor) = (false, false, None);
+        let (mut has_closed, mut has_raced, mut has_news, mut outlived_actor) = (false, false, false, None);
         let is_in_no_block = |actor| Box::pin(self.is_in_no_block(actor, &outgoing.content));
         let expired = || Error::Refused { cause: Expired, detail: OUTLIVED.into() };
         loop {
@@ -350,6 +353,7 @@ impl Client {
                 outgoing.clone().answer(self.link(validator).clone(), ticket)
             };
             let asking = self.asking_since(outgoing.began);
+            self.look_ahead();
             let answer = tokio::select! {
                 biased;
                 // A recovery ends all that are in flight at once. They stop trying, and share their questions.
@@ -383,14 +387,17 @@ impl Client {
                 }
             }
             let receipt = answer.map_err(|error| self.with_first_cause(outgoing.content.id, error))?;
+            let unknown = |error: Error| Error::Unknown { last: None, detail: error.to_string() };
+            self.await_look(outgoing.began).await.map_err(unknown)?;
+            has_news |= self.has_news(asking);
             let is_new = outgoing.new_since.is_some_and(|since| since.elapsed() <= RECEIPT_DELAY_MAX);
-            if is_new && receipt.id() == outgoing.content.id {
+            if is_new && !has_news && receipt.id() == outgoing.content.id {
                 return Ok(receipt);
             }
             match self.stands(asking).await {
                 Ok(true) => return Ok(receipt),
                 Ok(false) => {}
-                Err(error) => return Err(Error::Unknown { last: None, detail: error.to_string() }),
+                Err(error) => return Err(unknown(error)),
             }
         }
     }

@@ -115,7 +115,7 @@ impl Link {
         answer_in(testimony)
     }
 
-    async fn require_generation_of(&self, testimony: &Testimony) -> Result<(), Setback> {
+    pub async fn require_generation_of(&self, testimony: &Testimony) -> Result<(), Setback> {
         self.chain
             .require_generation(decode(&testimony.generation)?, EpochNumber(testimony.epoch), &self.api)
             .await

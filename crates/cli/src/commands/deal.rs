@@ -153,7 +153,7 @@ async fn act(PartyOptions { file, account, signer }: PartyOptions, act: Act) -> 
         _ => DealState::Open,
     });
     let end = Report::new(format!("the deal is {state}"), json!({"deal": deal.id(), "state": state}));
-    Ok(answers::report(&client, answered, destination)?.followed_by(end))
+    Ok(answers::report(&client, deal.id(), answered, destination)?.followed_by(end))
 }
 
 async fn show(client: &Client, file: &Path, receipt: Option<&Path>) -> Result<Report, Failure> {

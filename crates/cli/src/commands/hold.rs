@@ -151,7 +151,10 @@ async fn answer(Target { hold: id, signer }: Target, answer: HoldAnswer) -> Resu
         true => Some(Hold { state: answer.end(before.amount), ended, ..before }),
         false => client.hold(id).await.ok(),
     };
-    Ok(after.iter().map(report).fold(answers::report(&client, answered, destination)?, Report::followed_by))
+    Ok(after
+        .iter()
+        .map(report)
+        .fold(answers::report(&client, id, answered, destination)?, Report::followed_by))
 }
 
 fn state_name(state: HoldState) -> &'static str {

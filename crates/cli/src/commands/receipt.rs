@@ -4,7 +4,7 @@ mod renew;
 use std::path::PathBuf;
 
 use clap::ArgGroup;
-use switchyard_client::{Client, Error};
+use switchyard_client::{Client, Error, NamePart};
 use switchyard_types::*;
 
 use self::renew::Prover;
@@ -40,7 +40,7 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 0, conflicts_with = "id")]
     part: u32,
     /// Only the line with this `index` in a job's results. Its receipt shows no other line, so it suits the payee
-    #[arg(long, value_name = "I", requires = "id")]
+    #[arg(long, value_name = "I", requires = "id", conflicts_with = "name")]
     index: Option<u32>,
     /// Save the receipt, which `verify` checks offline
     #[arg(long, value_name = "FILE")]
@@ -98,25 +98,19 @@ fn from_archive(
             None => Ok(Summary::of_receipt(&receipt).saved_as(Some(&receipt), to)),
         };
     };
-    let (receipt, retry) = archived::by_name(offline, scope, label, args.part)?;
+    let (receipt, family) = archived::by_name(offline, scope, label, args.part)?;
     let found = Summary::of_receipt(&receipt);
-    let found = if found.success { found } else { mention_retry(retry.as_ref(), label, found) };
+    let found = if found.success { found } else { mention_retry(Some(&family), label, found) };
     Ok(found.saved_as(Some(&receipt), to))
 }
 
 /// The receipt of the payer's submission number `part`, or else the results that are kept with the name.
 async fn by_name(client: &Client, scope: Scope, label: String, part: u32) -> Result<Summary, Failure> {
-    let mut lookup = Lookup::Name { label: label.clone(), part };
-    if part > 0
-        && let [NameState::Job(job)] = &client.name_states(&label, None, &[scope]).await?[..]
-    {
-        let line = job.cuts.get(part as usize).map_or(job.total, |cut| cut.first);
-        lookup = Lookup::Line { label: label.clone(), line };
-    }
+    let lookup = Lookup::Name { label: label.clone(), part };
     match client.receipt(scope, &lookup).await {
         Err(pruned @ (Error::Pruned { .. } | Error::MaybePruned { .. })) => {
-            match client.first_uses(&label, &[(scope, part)]).await?.uses.remove(0) {
-                Some(first) => {
+            match client.name_family(&label, scope).await?.part_for(&lookup) {
+                Some(NamePart { first, .. }) => {
                     Summary::recalled(&label, (first.height, first.time), first.result, None, pruned)
                 }
                 None => Err(pruned.into()),

@@ -62,6 +62,9 @@ pub struct PaymentOptions {
     /// The ledger has refused the payment under this --name, or its hold has expired: try it again, mended if need be. It still pays only once
     #[arg(long, requires = "name")]
     retry: bool,
+    /// For a retry of a payment from before release 0.7.0: a statement shows that no other name has paid it
+    #[arg(long, requires = "retry")]
+    checked_unpaid: bool,
     /// The number from `fence raise`. No block can include the payment once its key has another
     #[arg(long, value_name = "N")]
     fence: Option<u64>,
@@ -95,7 +98,12 @@ impl PaymentOptions {
         let (tag, is_return) = (self.tag.or(self.returns), self.returns.is_some());
         let detail = LineDetail { operation, linked: false, tag, digest: self.digest, is_return };
         let action = Action::of_lines(vec![Line { transfer, detail }]);
-        let manner = Manner { expires_in, is_retry: self.retry, fence: self.fence };
+        let manner = Manner {
+            expires_in,
+            is_retry: self.retry,
+            is_checked_unpaid: self.checked_unpaid,
+            fence: self.fence,
+        };
         match self.name.as_deref().and_then(|label| Some((label, values::check_new_name(label).err()?))) {
             Some((label, refusal)) => earlier_run(client, label, &action).await?.ok_or(refusal),
             None => send_as(manner, client, &key, self.name.clone(), action).await,

@@ -219,21 +219,28 @@ impl Summary {
                 let file = ReceiptFile { receipt: hex::encode(encode(receipt)) };
                 destination.write(&file.to_text()).map(|()| true)
             }
-            None => self.is_saved_at(destination.path()),
+            None => Self::is_saved_at(destination.path(), self.lack.as_ref(), |entry| {
+                entry.submission.content.id == self.id
+            }),
         };
         self.json["receipt_saved"] = json!(matches!(saved, Ok(true)));
         self.report().unless(saved.map(drop))
     }
 
-    /// For a receipt that could not be fetched. Fails unless it is pruned, or if another file at `path` could be taken for it.
-    fn is_saved_at(&self, path: &Path) -> Result<bool, Failure> {
-        let is_this = |receipt: Receipt| receipt.inclusion.entry.submission.content.id == self.id;
+    /// For a receipt that the `lack` has kept away. Fails unless it is pruned, or if another file at `path` could be taken for
+    /// it. A copy is told by `is_this`.
+    pub fn is_saved_at(
+        path: &Path,
+        lack: Option<&Error>,
+        is_this: impl Fn(&Entry) -> bool,
+    ) -> Result<bool, Failure> {
+        let is_this = |receipt: Receipt| is_this(&receipt.inclusion.entry);
         let bytes = ReceiptFile::read(path).ok().and_then(|file| hex::decode(file.receipt).ok());
         if bytes.and_then(|bytes| borsh::from_slice(&bytes).ok()).is_some_and(is_this) {
             return Ok(true);
         }
         let lost = |cause: String| Err(Failure::output_lost(path.display(), cause));
-        let lack = match &self.lack {
+        let lack = match lack {
             Some(Error::MaybePruned { .. }) => "this receipt is pruned at every validator that answers",
             Some(Error::Pruned { .. }) | None => "this receipt is pruned",
             Some(error) => {
@@ -380,11 +387,8 @@ mod tests {
     #[test]
     fn a_receipt_that_could_not_be_fetched_is_not_taken_for_pruned() {
         let folder = tempfile::tempdir().unwrap();
-        let is_passed_over = |lack| {
-            let place = (Height(1), 0, Timestamp(0));
-            let summary = Summary::vouched(None, None, SubmissionId([0; 16]), &[], place, |_, _| None, "");
-            Summary { lack: Some(lack), ..summary }.is_saved_at(&folder.path().join("receipt")).is_ok()
-        };
+        let is_passed_over =
+            |lack| Summary::is_saved_at(&folder.path().join("receipt"), Some(&lack), |_| true).is_ok();
         let detail = String::new;
         let lacks = [Error::MaybePruned { detail: detail() }, Error::Unavailable { detail: detail() }];
         assert_eq!(lacks.map(is_passed_over), [true, false]);

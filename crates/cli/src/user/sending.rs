@@ -2,7 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use switchyard_client::{Cause, Client, Confirmation, Error, Job, Payment, Signer, refused_label};
+use switchyard_client::{
+    Cause, Client, Confirmation, Error, Job, NameFamily, Payment, Signer, refused_label,
+};
 use switchyard_types::*;
 
 use crate::failure::Failure;
@@ -20,6 +22,8 @@ pub struct Manner {
     pub expires_in: Option<Duration>,
     /// The ledger has refused the payment under its name, and it is to be tried again.
     pub is_retry: bool,
+    /// See [`Job::checked_unpaid`].
+    pub is_checked_unpaid: bool,
     pub fence: Option<u64>,
 }
 
@@ -33,7 +37,7 @@ impl Manner {
     /// Gives `job` the deadline and the fence.
     pub fn impose(self, job: Job, client: &Client, began: Instant) -> Job {
         let job = self.not_after(client, began).into_iter().fold(job, Job::not_after);
-        self.fence.into_iter().fold(job, Job::fence)
+        self.fence.into_iter().fold(job, Job::fence).checked_unpaid(self.is_checked_unpaid)
     }
 }
 
@@ -56,7 +60,10 @@ pub async fn send_as(
     let (scope, began) = (action.scope(), Instant::now());
     let validator = client.ready(client.validator_for(scope)).await?;
     if let Some(refusal) = lack_of_authority(client, validator, scope, key.public_key()).await? {
-        return unless_done(client, label.as_deref().filter(|_| !manner.is_retry), &action, refusal).await;
+        return match label {
+            Some(label) if manner.is_retry => unless_retried(client, &Job::of(label, action), refusal).await,
+            label => unless_done(client, label.as_deref(), &action, refusal).await,
+        };
     }
     let Some(label) = label else {
         let not_after = manner.not_after(client, began);
@@ -72,36 +79,46 @@ pub async fn send_as(
     };
     let job = manner.impose(Job::of(label, action), client, began);
     let paid = if manner.is_retry { client.retry(key, &job).await } else { client.pay(key, &job).await };
-    let is_old_refusal = paid.as_ref().is_ok_and(|paid| paid.is_repeat() && !paid.outcome().is_success());
     let summary = summarise(client, &job, paid).await?;
-    Ok(if is_old_refusal && !manner.is_retry {
-        with_retry(client, scope, job.label(), summary).await
-    } else {
-        summary
-    })
+    Ok(if manner.is_retry { summary } else { of_first_try(client, &job, summary).await })
+}
+
+async fn of_first_try(client: &Client, job: &Job, summary: Summary) -> Summary {
+    match summary.json["repeat"] == true
+        && !summary.success
+        && summary.json["status"] != Outcome::Settled.name()
+    {
+        true => with_retry(client, job.action().scope(), job.label(), summary).await,
+        false => summary,
+    }
 }
 
 /// A refusal that has been tried again must not pass for an unpaid invoice.
 pub async fn with_retry(client: &Client, scope: Scope, label: &str, refusal: Summary) -> Summary {
-    let states = client.with_timeout(RECEIPT_WAIT).name_states(&refused_label(label), None, &[scope]).await;
-    mention_retry(states.unwrap_or_default().first(), label, refusal)
+    let family = client.with_timeout(RECEIPT_WAIT).name_family(label, scope).await;
+    mention_retry(family.ok().as_ref(), label, refusal)
 }
 
-/// The same, given the `state` of the retry's name, if that is known.
-pub fn mention_retry(state: Option<&NameState>, label: &str, mut refusal: Summary) -> Summary {
+/// The same, given the name's `family`, if that is known.
+pub fn mention_retry(family: Option<&NameFamily>, label: &str, mut refusal: Summary) -> Summary {
     let retry = refused_label(label);
-    let verb = match state {
-        Some(NameState::Unused) => return refusal,
-        Some(NameState::Job(_) | NameState::Closed(_)) => {
+    let warning = match family {
+        Some(family) if family.is_retried() => {
             refusal.json["retried_as"] = retry.as_str().into();
-            "has"
+            format!(
+                "It has been tried again as {retry:?}, which may have settled. Do not pay it under a new name"
+            )
         }
-        _ => "may have",
+        Some(family) if family.may_be_retried_elsewhere() => {
+            "A release before 0.7.0 ran it, and it may have been paid in another way since. Check a statement"
+                .into()
+        }
+        Some(_) => return refusal,
+        None => format!(
+            "It may have been tried again as {retry:?}, which may have settled. Do not pay it under a new name"
+        ),
     };
-    refusal.text = format!(
-        "{}\nIt {verb} been tried again as {retry:?}, which may have settled. Do not pay it under a new name\n",
-        refusal.text.trim_end()
-    );
+    refusal.text = format!("{}\n{warning}\n", refusal.text.trim_end());
     refusal
 }
 
@@ -188,8 +205,22 @@ async fn unless_done(
 ) -> Result<Summary, Failure> {
     let Some(label) = label else { return Err(refusal.into()) };
     match earlier_run(client, label, action).await {
-        Err(failure) if failure.is_conflict() => Err(refusal.into()),
+        Err(failure) if failure.is_conflict() => {
+            match client.name_family(label, action.scope()).await?.is_retried() {
+                true => Err(failure),
+                false => Err(refusal.into()),
+            }
+        }
         first => first?.ok_or_else(|| refusal.into()),
+    }
+}
+
+/// A retry that has settled gets its result under any key too.
+async fn unless_retried(client: &Client, job: &Job, refusal: Error) -> Result<Summary, Failure> {
+    match client.newest_results(job).await {
+        Ok(payment) if payment.outcome().is_success() => summarise(client, job, Ok(payment)).await,
+        Ok(_) | Err(Error::NotRefused { .. }) => Err(refusal.into()),
+        Err(error) => Err(error.into()),
     }
 }
 
@@ -197,7 +228,7 @@ async fn unless_done(
 pub async fn earlier_run(client: &Client, label: &str, action: &Action) -> Result<Option<Summary>, Failure> {
     let job = Job::of(label, action.clone());
     match client.payment(&job).await.transpose() {
-        Some(found) => summarise(client, &job, found).await.map(Some),
+        Some(found) => Ok(Some(of_first_try(client, &job, summarise(client, &job, found).await?).await)),
         None => Ok(None),
     }
 }

@@ -398,7 +398,7 @@ fn a_feed_goes_back_to_the_first_recovery_if_newer_backups_give_that_up() {
 
 /// A copy of the network that never hears of the recovery plays the liar, at validator 0's address.
 /// The chain that is given up goes on running, and clients are `shown` it in place of these validators.
-fn recover_beside_old_machines(doomed: &mut Doomed, shown: &[usize]) -> Net {
+pub fn recover_beside_old_machines(doomed: &mut Doomed, shown: &[usize]) -> Net {
     doomed.net.processes.kill_all();
     let mut spec = Spec::local(4, 100, "pbft", FaultModel::Byzantine).unwrap();
     spec.test = Network::load(&doomed.net.folder.path("")).unwrap().genesis.test.unwrap();

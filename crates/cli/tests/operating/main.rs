@@ -15,6 +15,7 @@ mod members;
 mod night;
 mod observers;
 mod old_jobs;
+mod old_machines;
 mod old_settlements;
 mod overload;
 mod recovery;

@@ -209,3 +209,53 @@ fn a_name_that_every_validator_has_lost_is_free_only_once_the_members_have_accep
     folder.run("old-names submit gap.json --list gap.list").done();
     assert_eq!(folder.run(FURTHER_PAYERS_NAME).done()["repeat"], false);
 }
+
+#[test]
+fn an_old_refusal_is_retried_only_once_its_payer_has_checked_that_no_other_name_has_paid_it() {
+    let mut net = unpack("0.4.0", "jobs");
+    net.start_all();
+    net.folder.run("transfer --from 0 --to 1 --amount 1 --name imported").done();
+    let retry = "transfer --from 3 --to 2 --amount 700 --name short --key firm.key --retry";
+    net.folder.run(retry).fails(2, "may have been paid since under another name");
+    assert_eq!(net.folder.run(&format!("{retry} --checked-unpaid")).done()["repeat"], false);
+    assert_eq!(net.folder.run(retry).done()["repeat"], true);
+}
+
+#[test]
+fn every_part_and_line_of_an_old_job_has_its_receipt_by_name() {
+    let mut net = unpack("0.6.0", "jobs");
+    net.start_all();
+    net.folder.run("transfer --from 0 --to 1 --amount 1 --name imported").done();
+    finish_the_cut_job(&net.folder);
+    let part = |part: u32| net.folder.run(&format!("receipt --from 8 --name cut --part {part}"));
+    assert_eq!(part(49).done()["name"], "cut+rest");
+    part(50).fails(1, "not_found");
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(Network::load(&net.folder.path("")).unwrap(), Options::default()).unwrap();
+        for line in [1, 1_999, 2_000, 99_999] {
+            let found = client
+                .receipt(Scope::Account(AccountId(8)), &Lookup::Line { label: "cut".into(), line })
+                .await;
+            assert_eq!(part(line / 2_000).done()["id"], found.unwrap().id().to_string());
+        }
+    });
+}
+
+/// Release 0.3.0 refused 100 under each name. Nine days later it paid 100 under `same`, and 90 under `mended`.
+#[test]
+fn a_refused_name_that_settled_once_it_was_free_again_is_not_called_refused() {
+    let mut net = Net::unpack("reused");
+    net.start_all();
+    let folder = &net.folder;
+    folder.run("transfer --from 0 --to 2 --amount 1 --name imported").done();
+    let invoice =
+        |name, options| folder.run(&format!("transfer --from 1 --to 30 --name {name} --amount {options}"));
+    for (name, paid) in [("same", "100"), ("mended", "90")] {
+        folder.run(&format!("receipt --from 1 --name {name}")).done();
+        assert_eq!(invoice(name, paid).json["status"], "settled");
+        for retry in ["95 --retry", "95 --retry --checked-unpaid", "100 --retry --checked-unpaid"] {
+            assert_eq!(invoice(name, retry).exit, 1);
+        }
+    }
+    assert_eq!(folder.run("balance 30").done()["balance"], 1_000_000_190);
+}

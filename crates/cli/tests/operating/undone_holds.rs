@@ -80,3 +80,22 @@ fn neither_the_retry_of_an_expired_hold_nor_an_undone_fence_pays_twice_after_a_l
     doomed.run(&pay(old)).fails(1, "expired");
     assert_eq!(doomed.run("balance 5").done()["balance"], 1100);
 }
+
+#[test]
+fn a_deal_whose_cancellation_a_loss_has_undone_takes_no_further_join_if_nothing_pauses_it() {
+    let mut doomed = Doomed::start();
+    doomed.net.folder.write("net.csv", "account,net\n6,-10\n7,10\n");
+    let make = |doomed: &Doomed, file| {
+        doomed.run(&format!("deal make {file} --from net.csv --expires-in 900")).done()
+    };
+    make(&doomed, "first");
+    doomed.back_up(&doomed.run("deal join first --account 6").done()["height"]);
+    doomed.await_height(&doomed.run("deal cancel first --account 6").done()["height"]);
+
+    doomed.recover(&ALL);
+    doomed.run("deal join first --account 7").fails(1, "may have undone its cancellation");
+    doomed.run("deal cancel first --account 7").done();
+    make(&doomed, "second");
+    [6, 7].iter().for_each(|party| _ = doomed.run(&format!("deal join second --account {party}")).done());
+    assert_eq!(doomed.run("balance 7").done()["balance"], 1010);
+}

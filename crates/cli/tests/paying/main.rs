@@ -15,6 +15,7 @@ mod files;
 mod fixture;
 mod mixed;
 mod names;
+mod one_name;
 mod output;
 mod settling;
 mod statements;

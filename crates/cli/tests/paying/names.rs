@@ -163,7 +163,7 @@ fn names_refused(calendar: &Calendar) -> u64 {
 
 /// Accounts 0 and 4 are at one member.
 #[test]
-fn an_account_that_is_out_of_names_is_told_so_and_stops_nobody_else() {
+fn an_account_that_is_out_of_names_is_told_so_and_stops_only_the_files_that_it_is_in() {
     let mut calendar = Calendar::start(Some(600));
     let client =
         || Client::new(Network::load(&calendar.net.folder.path("")).unwrap(), Options::default()).unwrap();
@@ -201,7 +201,7 @@ fn an_account_that_is_out_of_names_is_told_so_and_stops_nobody_else() {
     refused.fails(1, "no further name before midnight UTC");
     assert_eq!(refused.json["error"], "out_of_names");
     calendar.write_file("pay.csv", [(4, 6, 1), (0, 6, 10)]);
-    calendar.run("submit pay.csv --name wages").fails(1, "1 not sent");
+    calendar.run("submit pay.csv --name wages").fails(1, "no further name before midnight UTC");
     calendar.run("transfer --from 0 --to 5 --amount 1 --name rent").done();
     // Two files at once share only that payer.
     let rival = |payer| {
@@ -209,15 +209,16 @@ fn an_account_that_is_out_of_names_is_told_so_and_stops_nobody_else() {
         calendar.spawn(&format!("submit {payer}.csv --name bonus"))
     };
     let errors = [1, 2].map(rival).map(|job| Ran::of(job).json["error"].clone());
-    let loser = 1 + errors.iter().position(|error| error == "conflict").expect("both have paid");
-    assert_eq!(calendar.balance(7), OPENING + 700);
+    assert_eq!(errors, ["out_of_names"; 2]);
+    assert_eq!([6, 7].map(|payee| calendar.balance(payee)), [OPENING; 2]);
     calendar.run("account freeze 4 --name stop").done();
     calendar.run("account unfreeze 4 --name go-on").done();
 
     calendar.pass(DAY);
     calendar.run(transfer).done();
     calendar.run("submit pay.csv --name wages").done();
-    calendar.run(&format!("submit {loser}.csv --name bonus")).fails(1, "other contents");
+    calendar.run("submit 1.csv --name bonus").done();
+    calendar.run("submit 2.csv --name bonus").fails(1, "other contents");
     assert_eq!([6, 7].map(|payee| calendar.balance(payee) - OPENING), [11, 700]);
 }
 

@@ -11,7 +11,7 @@ use crate::{Client, Error};
 
 /// Clones share the ids.
 #[derive(Clone, Default)]
-pub(super) struct Signed(Arc<Mutex<HashSet<SubmissionId>>>);
+pub(crate) struct Signed(Arc<Mutex<HashSet<SubmissionId>>>);
 
 impl Signed {
     pub fn add(&self, ids: impl Iterator<Item = SubmissionId>) {

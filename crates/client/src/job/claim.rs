@@ -5,12 +5,15 @@
 //! Where a rival was first, it claims the second place. The name puts all payers in an order, and of two lists the one
 //! pays that was first at the first payer which they share.
 //!
+//! A list pays nothing until it has claimed every payer, since any one of them may be all that it shares with a rival.
+//!
 //! Claims never change, so whatever they prove holds for every later run. A job says `conflict` only on such a proof.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::future::try_join;
 use switchyard_api::Cause;
 use switchyard_crypto::HashDomain;
 use switchyard_types::*;
@@ -27,10 +30,6 @@ const GROUP_SIZES: [usize; 3] = [1, 1024, 16_384];
 const RIVAL_WAIT_MIN: Duration = Duration::from_secs(5);
 const RIVAL_WAIT_PER_PAYER: Duration = Duration::from_micros(300);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// Jobs that start within this of each other meet at an id. Twice this is half of an id's life.
-const ID_PERIOD: Duration = Duration::from_secs(limits::ID_LATE_MAX.as_secs() / 4);
-/// No list has this digest, so a name that is used with it can pay none.
-const WITHDRAWN: [u8; 16] = [0xff; 16];
 
 /// The marks of the jobs that are first and second at one payer.
 type Queue = [Option<[u8; 8]>; 2];
@@ -42,13 +41,6 @@ enum Standing {
     Behind,
     /// A rival that is first at some payer may yet come second at an earlier one.
     Undecided,
-}
-
-/// The payers at which a job did not get the name that it wanted.
-#[derive(Default)]
-struct Missed {
-    taken: Vec<AccountId>,
-    out_of_names: Vec<AccountId>,
 }
 
 fn claim_of(payer: AccountId) -> Transfer {
@@ -63,6 +55,10 @@ pub fn claim_label(label: &str, place: usize) -> String {
 /// Such a transfer is no attempt to pay.
 pub fn is_claim(Transfer { from, to, amount, reference }: &Transfer) -> bool {
     from == to && *amount == 0 && (reference.is_empty() || reference.starts_with(PLACES[0]))
+}
+
+fn is_about_rivals(error: &Error) -> bool {
+    matches!(error, Error::Refused { cause: Cause::Conflict, .. } | Error::Undecided { .. })
 }
 
 /// The job with the mark `own` is ahead if it is ahead of each rival where they first meet. Once it has claimed everywhere,
@@ -92,10 +88,52 @@ impl Run {
     pub async fn claim(&mut self, keys: &Arc<dyn Keys>) -> Result<(), Error> {
         if self.is_new() && !self.has_claimed && self.job.action().lines().next().is_some() {
             self.check(&**keys)?;
-            self.claim_payers(keys).await?;
+            self.job.require_no_former_issue(&self.client).await?;
+            let claimed = self.claim_payers(keys).await;
+            // A single submission makes no claims, and may have used the name meanwhile, for these lines or for others.
+            if claimed.as_ref().err().is_none_or(is_about_rivals) {
+                self.read().await.map_err(|error| self.unclaimed(error))?;
+            }
+            if self.is_new() {
+                claimed?;
+                self.conflict().map_or(Ok(()), Err)?;
+            }
             self.has_claimed = true;
         }
         Ok(())
+    }
+
+    /// Fails if the job is new, and another list has claimed its name or a former issuer has used it. It sends nothing.
+    pub async fn require_free_name(&self) -> Result<(), Error> {
+        let obstacle =
+            match try_join(self.require_no_rival(), self.job.require_no_former_issue(&self.client)).await {
+                Err(error) if is_about_rivals(&error) || error.is_refusal(Cause::Used) => error,
+                free => return free.map(drop),
+            };
+        let mut now = Self::unread(&self.client, &self.job, self.generation);
+        now.read().await?;
+        if now.is_new() { Err(now.conflict().unwrap_or(obstacle)) } else { Ok(()) }
+    }
+
+    async fn require_no_rival(&self) -> Result<(), Error> {
+        let (payers, own) = (self.payers(), job_mark(&self.job.digest));
+        if self.holders(&claim_label(self.label(), 0), &payers).await?.iter().flatten().all(|job| *job == own)
+        {
+            return Ok(());
+        }
+        match standing(own, self.queues(&payers).await?) {
+            Standing::Ahead => Ok(()),
+            Standing::Behind => Err(self.lost()),
+            Standing::Undecided => Err(self.undecided()),
+        }
+    }
+
+    /// In the order in which they are claimed.
+    fn payers(&self) -> Vec<AccountId> {
+        let account = |actor| if let Scope::Account(account) = actor { Some(account) } else { None };
+        let mut payers = Vec::from_iter(self.job.actors().filter_map(account));
+        payers.sort_by_cached_key(|payer| CLAIM.hash_value(&(self.label(), payer)).0);
+        payers
     }
 
     fn label(&self) -> &str {
@@ -103,33 +141,22 @@ impl Run {
     }
 
     async fn claim_payers(&self, keys: &Arc<dyn Keys>) -> Result<(), Error> {
-        let account = |actor| if let Scope::Account(account) = actor { Some(account) } else { None };
-        let (mut payers, began): (Vec<_>, _) =
-            (self.job.actors().filter_map(account).collect(), Instant::now());
-        payers.sort_by_cached_key(|payer| CLAIM.hash_value(&(self.label(), payer)).0);
-        let place = |place| (claim_label(self.label(), place), self.job.digest);
-        let (mut claimed, mut out_of_names) = (0, Vec::new());
-        let mut sizes = GROUP_SIZES.into_iter();
+        let (payers, began) = (self.payers(), Instant::now());
+        let (mut claimed, mut sizes) = (0, GROUP_SIZES.into_iter());
         while claimed < payers.len() {
             let group = &payers[claimed..payers.len().min(claimed + sizes.next().unwrap_or(GROUP_SIZES[2]))];
-            let missed = self.use_name(place(0), group, keys).await?;
-            if missed.taken == payers[..1] {
+            let taken = self.claim_place(0, group, keys).await?;
+            if taken == payers[..1] {
                 return Err(self.lost());
             }
             claimed += group.len();
-            if !missed.taken.is_empty() {
-                self.use_name(place(1), &missed.taken, keys).await?;
+            if !taken.is_empty() {
+                self.claim_place(1, &taken, keys).await?;
                 let wait = RIVAL_WAIT_MIN + RIVAL_WAIT_PER_PAYER * payers.len() as u32 + 2 * began.elapsed();
                 self.await_rivals(&payers[..claimed], Instant::now() + wait).await?;
             }
-            out_of_names.extend(missed.out_of_names);
         }
-        match payers.iter().find(|payer| !out_of_names.contains(payer)) {
-            Some(claimed) if !self.claim_ids(&out_of_names, &**keys).await? => {
-                Err(self.withdraw(*claimed, keys).await)
-            }
-            _ => Ok(()),
-        }
+        Ok(())
     }
 
     async fn await_rivals(&self, payers: &[AccountId], deadline: Instant) -> Result<(), Error> {
@@ -147,71 +174,33 @@ impl Run {
         }
     }
 
-    /// A payer that is out of names must hold up no other, and yet may be all that two rivals share. So they meet there at
-    /// an id, which follows from the name and the time. The loser stops at the first that is taken. True for the winner.
-    async fn claim_ids(&self, payers: &[AccountId], keys: &dyn Keys) -> Result<bool, Error> {
-        let reference = format!("{} {}", PLACES[0], hex::encode(job_mark(&self.job.digest)));
-        let claim =
-            |payer| Action::Transfers(vec![Transfer { reference: reference.clone(), ..claim_of(payer) }]);
-        let label = *CLAIM.hash_value(&self.label()).0.first_chunk().expect("a digest has 32 bytes");
-        for &payer in payers {
-            let present = (self.client.id_time() - Timestamp(0)).div_duration_f64(ID_PERIOD) as u32;
-            for period in [present - 1, present] {
-                let id = SubmissionId::new(Timestamp(0) + ID_PERIOD * period, &label);
-                let content =
-                    Content { id, terms: Terms::of(self.generation), name: None, action: claim(payer) };
-                let submission = keys.sign_content_async(self.client.network_id(), content).await?;
-                match self.client.submit(&submission, None).await {
-                    Ok(_) => {}
-                    Err(error) if error.is_refusal(Cause::Conflict) => return Ok(false),
-                    Err(error) => return Err(self.unclaimed(error)),
-                }
-            }
-        }
-        Ok(true)
-    }
-
-    /// An id is soon forgotten, so a job that has lost at one makes that final: it spends its name at one `payer`.
-    async fn withdraw(&self, payer: AccountId, keys: &Arc<dyn Keys>) -> Error {
-        if let Err(error) = self.use_name((self.label().into(), WITHDRAWN), &[payer], keys).await {
-            return error;
-        }
-        match self.client.begin(&self.job).await {
-            Err(error) if error.is_refusal(Cause::Conflict) => self.lost(),
-            _ => self.undecided(),
-        }
-    }
-
-    /// Has each of `payers` send nothing under this name and digest.
-    async fn use_name(
+    /// Claims a `place` at each of `payers`, and returns those at which a rival has it.
+    async fn claim_place(
         &self,
-        (label, digest): (String, [u8; 16]),
+        place: usize,
         payers: &[AccountId],
         keys: &Arc<dyn Keys>,
-    ) -> Result<Missed, Error> {
-        let claims = Job { digest, ..Job::new(label, payers.iter().copied().map(claim_of)) };
-        let mut run = Self::unread(&self.client, &claims, self.generation);
-        if let Some(error) = run.send(keys, |_| ()).await.filter(|error| !error.is_refusal(Cause::OutOfNames))
-        {
+    ) -> Result<Vec<AccountId>, Error> {
+        let claims = Job::new(claim_label(self.label(), place), payers.iter().copied().map(claim_of));
+        let mut run = Self::unread(&self.client, &Job { digest: self.job.digest, ..claims }, self.generation);
+        if let Some(error) = run.send(keys, |_| ()).await {
             return Err(self.unclaimed(error));
         }
-        let results = run.results(None);
-        let mut missed = Missed::default();
-        for (payer, verdict) in payers.iter().zip(results.verdicts) {
-            match verdict {
-                Verdict::Conflict => missed.taken.push(*payer),
-                Verdict::NotSent => missed.out_of_names.push(*payer),
-                _ => {}
-            }
-        }
-        Ok(missed)
+        let verdicts = payers.iter().zip(run.results(None).verdicts);
+        Ok(verdicts.filter(|(_, verdict)| *verdict == Verdict::Conflict).map(|(payer, _)| *payer).collect())
     }
 
-    /// For each of `payers`, the mark of the job that has the name `label` there.
+    /// For each of `payers`, the mark of the job that has the name `label` there. The ledger takes no new name of a payer
+    /// whose old names it has yet to import.
     async fn holders(&self, label: &str, payers: &[AccountId]) -> Result<Vec<Option<[u8; 8]>>, Error> {
-        let parts: Vec<_> = payers.iter().map(|payer| (Scope::Account(*payer), 0)).collect();
-        let found = self.client.first_uses(label, &parts).await.map_err(|error| self.unclaimed(error))?;
-        Ok(found.uses.into_iter().map(|first| first.map(|first| first.job)).collect())
+        let scopes = Vec::from_iter(payers.iter().copied().map(Scope::Account));
+        let states =
+            self.client.name_states(label, None, &scopes).await.map_err(|error| self.unclaimed(error))?;
+        let holder = |state| match state {
+            NameState::Job(JobProgress { job, .. }) | NameState::Closed(ClosedName { job, .. }) => Some(job),
+            NameState::Unused | NameState::HistoryUnknown => None,
+        };
+        Ok(states.into_iter().map(holder).collect())
     }
 
     async fn queues(&self, payers: &[AccountId]) -> Result<impl Iterator<Item = Queue> + use<>, Error> {
@@ -244,9 +233,9 @@ impl Run {
     }
 
     fn unclaimed(&self, error: Error) -> Error {
-        use Cause::{Unauthorised, UnknownPayer};
+        use Cause::{OutOfNames, Unauthorised, UnknownPayer};
         match error {
-            Error::Refused { cause: cause @ (Unauthorised | UnknownPayer), detail }
+            Error::Refused { cause: cause @ (OutOfNames | Unauthorised | UnknownPayer), detail }
             | Error::Unknown { last: Some(cause @ (Unauthorised | UnknownPayer)), detail } => {
                 Error::Refused { cause, detail: format!("this run has sent no payment: {detail}") }
             }

@@ -1,12 +1,11 @@
 //! The results of a job that version 1 or 2 has run. Those recorded submissions and not lines, so a part counts only once
 //! its hash, or its receipt, shows which lines it held.
 
-use switchyard_api::Cause;
 use switchyard_types::limits::{SUBMISSION_TRANSFERS_MAX, VERSION_1_NAME_LIFETIME};
 use switchyard_types::*;
 
 use super::lane::{Bar, Progress};
-use super::{Job, LineResult, Verdict, actor_at, claim_label, line_at};
+use super::{Job, LineResult, Verdict, actor_at, line_at};
 use crate::{Client, Confirmation, Error, now};
 
 fn has_lapsed(used_at: Timestamp) -> bool {
@@ -22,9 +21,15 @@ impl Confirmation {
     }
 }
 
-/// The results that the ledger has kept for the submission that `scope` led, if it has kept them.
-fn kept_results(scope: Scope, first: &FirstUse) -> Option<Vec<LineResult>> {
+/// The results that the ledger has kept for the submission that `scope` led, if it has kept them and they are the last word.
+fn kept_results(client: &Client, scope: Scope, first: &FirstUse) -> Option<Vec<LineResult>> {
     let (&FirstUse { height, time, .. }, kept) = (first, first.result.as_ref()?);
+    if client.is_of_version_1(height)
+        && client.was_freed(time)
+        && kept.outcomes().any(|one| !one.is_success())
+    {
+        return None;
+    }
     let result = |(outcome, position)| LineResult {
         outcome,
         height,
@@ -53,35 +58,20 @@ impl Client {
         self.network().genesis.version == 1 && begun.all(|epoch| epoch.version == FormatVersion::V1)
     }
 
-    /// None if no validator that answers can find it.
-    async fn old_receipt(
-        &self,
-        scope: Scope,
-        label: &str,
-        part: u32,
-        old: &OldPart,
-    ) -> Result<Option<Confirmation>, Error> {
-        match self.receipt(scope, &Lookup::Name { label: label.into(), part }).await {
-            Err(Error::Pruned { .. } | Error::MaybePruned { .. }) => Ok(None),
-            Err(error) if error.is_refusal(Cause::NotFound) => Ok(None),
-            receipt => Ok(Some(receipt?).filter(|receipt| receipt.height() == old.first.height)),
-        }
-    }
-
     /// The results under a closed name, whatever its job was. It fails unless it can tell which are of the lines of `scope`.
     pub(super) async fn old_results(
         &self,
         scope: Scope,
         label: &str,
         name: &ClosedName,
+        is_claimed: bool,
     ) -> Result<Vec<LineResult>, Error> {
         let mut results = Vec::new();
         for (old, part) in name.parts.iter().zip(0..) {
-            let kept = kept_results(scope, &old.first).unwrap_or_default();
+            let kept = kept_results(self, scope, &old.first).unwrap_or_default();
             // Those of a program's submission may be of further payers' lines too. The command, which claimed its names,
             // gave each payer submissions of its own.
-            let claim = async || self.name_states(&claim_label(label, 0), None, &[scope]).await;
-            if kept.len() == 1 || !kept.is_empty() && matches!(claim().await?[..], [NameState::Closed(_)]) {
+            if kept.len() == 1 || !kept.is_empty() && is_claimed {
                 results.extend(kept);
             } else if let Some(receipt) = self.old_receipt(scope, label, part, old).await? {
                 results.extend(results_of_actor(&receipt, scope));
@@ -119,7 +109,7 @@ impl Job {
             return Ok(None);
         }
         let scope = self.actor_at(places[0]);
-        let results = match kept_results(scope, &old.first) {
+        let results = match kept_results(client, scope, &old.first) {
             None => {
                 let receipt = client.old_receipt(scope, &self.label, part, old).await?;
                 receipt.map(|receipt| LineResult::of_receipt(&receipt, true).collect())

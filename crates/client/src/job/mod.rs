@@ -7,6 +7,7 @@
 //! 2. A line's result comes from a receipt, or from the state of the name. A refusal is never a result. It only makes the
 //!    run read that state, and cut what is left.
 //! 3. A list first [claims](claim) its name, so that two different lists do not share its payers out between them.
+//!    A single submission cannot be shared out, so it only reads the claims.
 //! 4. A refused line is [retried](retry) under a name that follows from the first, and only in a generation that holds
 //!    its refusal. The same goes for the [rest] of a job that an earlier version began.
 
@@ -14,7 +15,10 @@ mod call;
 mod claim;
 mod closed;
 mod derived;
+mod family;
+mod issuers;
 mod lane;
+mod old_receipts;
 mod pay;
 mod rest;
 mod results;
@@ -30,6 +34,7 @@ use switchyard_types::*;
 
 pub use self::claim::{claim_label, is_claim};
 pub use self::derived::refused_label;
+pub use self::family::{NameFamily, NamePart};
 pub use self::results::{LineResult, Payment, Results, Verdict};
 use self::retry::Basis;
 pub use self::retry::RefusedLine;
@@ -50,6 +55,8 @@ pub struct Job {
     basis: Option<Arc<Basis>>,
     /// See [`Self::only_if_begun`].
     unless_begun: Option<Error>,
+    /// See [`Self::checked_unpaid`].
+    is_checked_unpaid: bool,
 }
 
 struct List {
@@ -86,7 +93,7 @@ impl Job {
         let terms = Terms { generation: None, after: None, not_after: None, fence: None };
         let (list, unless_begun) =
             (Arc::new(List { action, actors, numbers }), derived::reservation_of(&label));
-        Self { label, digest, list, terms, basis: None, unless_begun }
+        Self { label, digest, list, terms, basis: None, unless_begun, is_checked_unpaid: false }
     }
 
     /// It is reported and finished, but never begun. Paying it fails with `otherwise` on a chain that holds none of its
@@ -94,6 +101,13 @@ impl Job {
     #[must_use]
     pub fn only_if_begun(self, otherwise: Error) -> Self {
         Self { unless_begun: Some(otherwise), ..self }
+    }
+
+    /// States that the job's refused lines have not been paid under another name. A retry needs this if a release before
+    /// 0.7.0 ran the job, since those [may have retried it elsewhere](NameFamily::may_be_retried_elsewhere).
+    #[must_use]
+    pub fn checked_unpaid(self, is_checked_unpaid: bool) -> Self {
+        Self { is_checked_unpaid, ..self }
     }
 
     /// No block with a later time includes any of its lines. Like the other conditions, this is no part of the job's

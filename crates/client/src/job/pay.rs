@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use switchyard_api::Cause;
 use switchyard_types::*;
 
 use super::call::Signed;
 use super::lane::{Bar, Lane, Progress};
+use super::old_receipts::used;
 use super::{Job, Payment, Results, Run, Verdict};
 use crate::{Client, Confirmation, Error, Keys};
 
@@ -16,7 +16,7 @@ impl Client {
     /// Call it again with the same job after any error or crash, on any machine and at any later time. If the job is final
     /// already, the call moves no money and returns the first results.
     pub async fn pay(&self, keys: &dyn Keys, job: &Job) -> Result<Payment, Error> {
-        self.pay_within(&Signed::default(), keys, job).await
+        self.mentioning_retry(job, self.pay_within(&Signed::default(), keys, job).await).await
     }
 
     pub(super) async fn pay_within(
@@ -25,39 +25,44 @@ impl Client {
         keys: &dyn Keys,
         job: &Job,
     ) -> Result<Payment, Error> {
-        if job.check()? > 1 {
-            let reason = "the job does not fit one submission, so it must be paid as a list";
-            return Err(SubmissionError::Inconsistent { reason }.into());
-        }
-        job.require_one_key(keys, &Vec::from_iter(0..job.actors().len()))?;
+        job.require_one_submission(keys)?;
         self.ask_generation().await;
-        self.in_one_generation(signed, |generation| async move {
-            self.refusals(job).await?;
-            let (mut run, mut receipt) =
-                (Run { signed: signed.clone(), ..Run::unread(self, job, generation) }, None);
-            // Most names are new, and the ledger answers a repeat with the first receipt, so most are not read first.
-            if job.unless_begun.is_some() {
-                Box::pin(run.read()).await?;
-                run.conflict().map_or_else(|| run.check_beginning(), Err)?;
-            }
-            let mut lane = Lane::new(run.actors.drain(..).enumerate().collect(), signed);
-            lane.pay((self, job, generation), keys, |one| receipt = Some(one)).await?;
-            run.actors.extend(lane.actors.into_iter().map(|(_, progress)| progress));
-            run.conflict().or_else(|| run.unfinished_at_upgrade()).map_or(Ok(()), Err)?;
-            // Lines are left only if an earlier version has begun the job.
-            for (actor, progress) in run.actors.iter_mut().enumerate() {
-                let mut lane = Lane::new(vec![(actor, std::mem::take(progress))], signed);
-                lane.pay((self, job, generation), keys, drop).await?;
-                *progress = lane.actors.remove(0).1;
-            }
-            let receipt = receipt.filter(|one| one.outcomes().len() == job.action().weight());
-            let payment = run.payment(receipt)?.expect("a lane ends well only if no line is open");
-            if run.actors.iter().any(|actor| actor.had_lapsed) {
-                return Err(self.lapse(payment).await);
-            }
-            Ok(payment)
-        })
-        .await
+        self.in_one_generation(signed, |generation| self.pay_in(generation, signed, keys, job)).await
+    }
+
+    /// Its answer counts only if the client is still in `generation` afterwards.
+    pub(crate) async fn pay_in(
+        &self,
+        generation: Generation,
+        signed: &Signed,
+        keys: &dyn Keys,
+        job: &Job,
+    ) -> Result<Payment, Error> {
+        self.refusals(job).await?;
+        let (mut run, mut receipt) =
+            (Run { signed: signed.clone(), ..Run::unread(self, job, generation) }, None);
+        // Most names are new, and the ledger answers a repeat with the first receipt, so most are not read first.
+        if job.unless_begun.is_some() {
+            Box::pin(run.read()).await?;
+            run.conflict().map_or_else(|| run.check_beginning(), Err)?;
+        }
+        Box::pin(run.require_free_name()).await?;
+        let mut lane = Lane::new(run.actors.drain(..).enumerate().collect(), signed);
+        lane.pay((self, job, generation), keys, |one| receipt = Some(one)).await?;
+        run.actors.extend(lane.actors.into_iter().map(|(_, progress)| progress));
+        run.conflict().or_else(|| run.unfinished_at_upgrade()).map_or(Ok(()), Err)?;
+        // Lines are left only if an earlier version has begun the job.
+        for (actor, progress) in run.actors.iter_mut().enumerate() {
+            let mut lane = Lane::new(vec![(actor, std::mem::take(progress))], signed);
+            lane.pay((self, job, generation), keys, drop).await?;
+            *progress = lane.actors.remove(0).1;
+        }
+        let receipt = receipt.filter(|one| one.outcomes().len() == job.action().weight());
+        let payment = run.payment(receipt)?.expect("a lane ends well only if no line is open");
+        if run.actors.iter().any(|actor| actor.had_lapsed) {
+            return Err(self.lapse(payment).await);
+        }
+        Ok(payment)
     }
 
     /// The results of `job`, or None unless all its lines are final. It sends nothing and needs no key.
@@ -110,16 +115,21 @@ impl Client {
             Some(receipt) => Ok(receipt),
             None => self.receipt(results[0].scope, &Lookup::Id(results[0].id)).await,
         };
-        first.map_or_else(|_| used(results[0].height), |first| Error::UsedBeforeUpgrade { first })
+        match first {
+            Ok(first) => Box::pin(self.lapsed(first)).await,
+            Err(_) => used(results[0].height),
+        }
     }
 }
 
-fn used(height: Height) -> Error {
-    let detail = format!(
-        "an earlier run under this name is final in block {height}, from before the upgrade, whose result is pruned. Only a \
-         statement of that time shows whether it settled: do not pay it again without one"
-    );
-    Error::Refused { cause: Cause::Used, detail }
+impl Job {
+    fn require_one_submission(&self, keys: &dyn Keys) -> Result<(), Error> {
+        if self.check()? > 1 {
+            let reason = "the job does not fit one submission, so it must be paid as a list";
+            return Err(SubmissionError::Inconsistent { reason }.into());
+        }
+        self.require_one_key(keys, &Vec::from_iter(0..self.actors().len()))
+    }
 }
 
 impl Run {

@@ -5,6 +5,8 @@
 //! 1. The name follows from the first one, and the payer stays the same. So each refusal is tried again at most once.
 //! 2. The try signs the generation in which it has just read the refusal. Every chain that includes it therefore holds the
 //!    refusal. A loss undoes the try alone or both, and after that the call finds out anew whether the line is refused.
+//!
+//! Releases before 0.7.0 did not always keep rule 1, so only the caller can say that their refusals are still unpaid.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -13,10 +15,13 @@ use switchyard_api::Cause;
 use switchyard_types::*;
 
 use super::call::Signed;
-use super::derived::{refused_label, rest_label};
-use super::{Job, LineResult, Payment, Results, Verdict};
-use crate::names::history_unknown;
+use super::derived::refused_label;
+use super::{Job, LineResult, NameFamily, Payment, Results, Verdict};
 use crate::{Client, Error, Keys};
+
+const UNCHECKED: &str = "a release before 0.7.0 ran this job, and its refused lines may have been paid since under another name, \
+                         so nothing was sent. Check a statement. If they are unpaid, add --checked-unpaid to the command, or \
+                         `checked_unpaid` to the call";
 
 /// Where the chain has a line's refusal, as its [`LineResult`] says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -92,6 +97,13 @@ impl Client {
         .await
     }
 
+    /// The newest result of each line of a final `job`, in any of its tries. It sends nothing and needs no key.
+    pub async fn newest_results(&self, job: &Job) -> Result<Payment, Error> {
+        let signed = &Signed::default();
+        let (results, _) = self.in_one_generation(signed, |_| self.tries(signed, job)).await?;
+        Ok(Payment { results, receipt: None })
+    }
+
     /// Follows `job` through its tries, up to the first that is not final.
     async fn tries(&self, signed: &Signed, job: &Job) -> Result<Tries, Error> {
         let unfinished = Error::NotRefused { line: None, has_succeeded: false };
@@ -107,7 +119,8 @@ impl Client {
                 return Ok((results, None));
             }
             let refusals = places.iter().map(|place| results[*place].into()).collect();
-            let next = Job { terms: job.terms, ..Job::resting_on(&label, refusals, job.action_at(&places)) };
+            let next = Job { terms: job.terms, ..Job::resting_on(&label, refusals, job.action_at(&places)) }
+                .checked_unpaid(job.is_checked_unpaid);
             let Some(newer) = self.final_results(&next).await? else {
                 return Ok((results, Some((next, places))));
             };
@@ -135,7 +148,7 @@ impl Client {
             found => return Ok(found?.map(|payment| payment.results)),
         };
         let mut all = vec![None; job.action().weight()];
-        for (actor, results) in job.list.actors.iter().zip(self.results_under(&job.label, job).await?) {
+        for (actor, (_, results)) in job.list.actors.iter().zip(self.results_under(&job.label, job).await?) {
             if let Some(success @ LineResult { outcome, height, .. }) =
                 results.iter().find(|line| line.outcome.is_success())
                 && !(results.len() == 1 && self.is_expired_hold(job, success).await?)
@@ -159,8 +172,13 @@ impl Client {
     /// with [`Error::NotRefused`] if the chain lacks one. Any other job has none.
     pub async fn refusals(&self, job: &Job) -> Result<Vec<LineResult>, Error> {
         let Some(basis) = &job.basis else { return Ok(Vec::new()) };
-        let mut held = HashMap::new();
-        for (actor, results) in job.list.actors.iter().zip(self.results_under(&basis.label, job).await?) {
+        let (mut held, all) = (HashMap::new(), self.results_under(&basis.label, job).await?);
+        let any = |test: fn(&NameFamily) -> bool| all.iter().any(|(family, _)| test(family));
+        if any(NameFamily::may_be_retried_elsewhere) && !any(NameFamily::is_retried) && !job.is_checked_unpaid
+        {
+            return Err(SubmissionError::Inconsistent { reason: UNCHECKED }.into());
+        }
+        for (actor, (_, results)) in job.list.actors.iter().zip(all) {
             held.extend(results.into_iter().map(|result| ((actor.scope, RefusedLine::from(result)), result)));
         }
         let first = basis.refusals.first().and_then(|refusal| held.get(&(job.actor_at(0), *refusal)));
@@ -178,25 +196,21 @@ impl Client {
         basis.refusals.iter().enumerate().map(take).collect()
     }
 
-    /// For each actor of `job`, its results under the name `label`, whichever job has that.
-    async fn results_under(&self, label: &str, job: &Job) -> Result<Vec<Vec<LineResult>>, Error> {
+    /// For each actor of `job`, the family of the name `label` and its results, whichever job has that name.
+    async fn results_under(
+        &self,
+        label: &str,
+        job: &Job,
+    ) -> Result<Vec<(NameFamily, Vec<LineResult>)>, Error> {
         let (scopes, mut all): (Vec<_>, _) = (job.actors().collect(), Vec::new());
-        for (scope, state) in scopes.iter().zip(self.name_states(label, None, &scopes).await?) {
-            all.push(match state {
-                NameState::Unused => Vec::new(),
-                NameState::HistoryUnknown => return Err(history_unknown()),
-                NameState::Job(job) => LineResult::of_job(&job).collect(),
-                NameState::Closed(name) => {
-                    let mut results = self.old_results(*scope, label, &name).await?;
-                    if let [NameState::Job(rest)] =
-                        &self.name_states(&rest_label(label), None, &[*scope]).await?[..]
-                        && rest.job == name.job
-                    {
-                        results.extend(LineResult::of_job(rest));
-                    }
-                    results
-                }
-            });
+        for (scope, family) in scopes.iter().zip(self.name_families(label, &scopes).await?) {
+            let mut results = match &family.own {
+                NameState::Unused | NameState::HistoryUnknown => Vec::new(),
+                NameState::Job(job) => LineResult::of_job(job).collect(),
+                NameState::Closed(name) => self.old_results(*scope, label, name, family.is_claimed()).await?,
+            };
+            results.extend(family.rest.iter().flat_map(LineResult::of_job));
+            all.push((family, results));
         }
         Ok(all)
     }

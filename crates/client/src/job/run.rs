@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 
 use super::call::Signed;
 use super::lane::{Bar, Lane, Progress};
-use super::{Job, Results, Verdict};
+use super::{Job, NameFamily, Results, Verdict, refused_label};
 use crate::{Client, Confirmation, Error, Keys};
 
 /// A submission and its receipt take about as many bytes as this many lines.
@@ -19,6 +19,7 @@ const SUBMISSION_LINES: usize = 6;
 /// payer that is prompt. With a round trip of 200 ms, the most allows 160,000 payers a second.
 const WINDOW_LINES: RangeInclusive<usize> = 20_000..=230_000;
 const PROMPT: Duration = Duration::from_secs(limits::ID_LATE_MAX.as_secs() / 12);
+const NEEDS_NEW_NAME: &str = "A rerun needs the very same contents, and a new payment needs a new name";
 
 /// The steps of [`Client::pay_list`], for a caller that wants to look between them, or to stop at a recovery.
 pub struct Run {
@@ -39,13 +40,33 @@ impl Client {
     pub async fn begin(&self, job: &Job) -> Result<Run, Error> {
         job.check()?;
         self.latest_header().await?;
-        self.in_one_generation(&Signed::default(), |generation| async move {
-            self.refusals(job).await?;
-            let mut run = Run::unread(self, job, generation);
-            run.read().await?;
-            run.conflict().filter(|_| run.is_new()).map_or(Ok(run), Err)
-        })
-        .await
+        let begun = self
+            .in_one_generation(&Signed::default(), |generation| async move {
+                self.refusals(job).await?;
+                let mut run = Run::unread(self, job, generation);
+                run.read().await?;
+                run.conflict().filter(|_| run.is_new()).map_or(Ok(run), Err)
+            })
+            .await;
+        self.mentioning_retry(job, begun).await
+    }
+
+    /// A conflict invites a new name, but the other contents may be those of a refused try that has been mended and paid.
+    pub(super) async fn mentioning_retry<T>(&self, job: &Job, answer: Result<T, Error>) -> Result<T, Error> {
+        let Err(Error::Refused { cause: cause @ Cause::Conflict, detail }) = &answer else { return answer };
+        let (Some(fact), scopes) = (detail.strip_suffix(NEEDS_NEW_NAME), Vec::from_iter(job.actors())) else {
+            return answer;
+        };
+        let verb = match Box::pin(self.name_families(job.label(), &scopes)).await {
+            Ok(families) if !families.iter().any(NameFamily::is_retried) => return answer,
+            Ok(_) => "has",
+            Err(_) => "may have",
+        };
+        let detail = format!(
+            "{fact}It {verb} been tried again as {:?}, which may have settled these contents. Do not pay them under a new name",
+            refused_label(job.label())
+        );
+        Err(Error::Refused { cause: *cause, detail })
     }
 }
 
@@ -223,7 +244,7 @@ impl Run {
                 "That was a retry of this job's refused lines, and it may have settled them. Look at its receipt, and do not \
                  pay them again under a new name"
             }
-            false => "A rerun needs the very same contents, and a new payment needs a new name",
+            false => NEEDS_NEW_NAME,
             true => {
                 "That was under release 0.3.0, which let a name be used again after a week. So these contents may have \
                  settled under it too: check a statement before you pay them under a new name"

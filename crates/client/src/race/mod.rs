@@ -116,7 +116,7 @@ impl Client {
             let (has_sent, members) = (std::mem::replace(&mut has_raced, true), self.committee());
             let (asking, race) = (self.asking(), pin!(self.run_race(plan, load, &mut ask, judge.clone())));
             let result = match plan.kind {
-                Kind::Read => self.beside_first_look(race).await,
+                Kind::Read => self.beside_look(race).await,
                 Kind::Submit => race.await.map_err(|error| error.after_sending(has_sent)),
             };
             // Witnesses count only if they have a seat in the newest epoch. A receipt proves itself.

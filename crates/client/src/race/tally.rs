@@ -5,6 +5,7 @@ use switchyard_types::{Committee, ValidatorId, ValidatorSet};
 
 use super::Kind;
 use crate::Error;
+use crate::members::witnesses_among;
 use crate::setback::Setback;
 
 pub(super) struct Tally {
@@ -57,7 +58,7 @@ pub(crate) fn is_for_now(cause: Cause) -> bool {
 impl Tally {
     pub fn new(committee: Committee, first_observer: Option<ValidatorId>, sole_source: bool) -> Self {
         Self {
-            witnesses: committee.liars_max() + 1,
+            witnesses: witnesses_among(committee),
             committee,
             first_observer,
             sole_source,

@@ -4,6 +4,7 @@ mod clock;
 mod fake;
 mod ledger;
 mod lines;
+mod looks;
 mod names;
 mod newer;
 mod observers;

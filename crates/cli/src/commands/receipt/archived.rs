@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use switchyard_client::refused_label;
+use switchyard_client::{NameFamily, NamePart};
 use switchyard_ledger::{NameReader, Wanted};
 use switchyard_types::limits::{ID_EARLY_MAX, ID_LATE_MAX};
 use switchyard_types::*;
@@ -16,31 +16,27 @@ pub fn by_id(offline: &Offline, scope: Scope, id: SubmissionId) -> Result<Receip
     find(offline, heights, scope, &Lookup::Id(id))
 }
 
-/// The receipt of the payer's submission number `part`, and what has become of the name for a retry.
+/// The receipt of the payer's submission number `part`, and the name's family.
 pub fn by_name(
     offline: &Offline,
     scope: Scope,
     label: &str,
     part: u32,
-) -> Result<(Receipt, Option<NameState>), Failure> {
+) -> Result<(Receipt, NameFamily), Failure> {
     let (ledger, _) = offline.ledger_at(offline.archive.tip().height)?;
     let state = |label: &str| {
         let wanted = Wanted { job: None, start: 0, submissions_max: part as usize + 1 };
         NameReader { names: ledger.live().ok()?, scope, label }.state(wanted).ok()
     };
-    let place = match state(label) {
-        Some(NameState::Job(job)) => job
-            .cuts
-            .get(part as usize)
-            .map(|cut| (cut.height, Lookup::Line { label: label.into(), line: cut.first })),
-        Some(NameState::Closed(closed)) => closed
-            .parts
-            .get(part as usize)
-            .map(|old| (old.first.height, Lookup::Name { label: label.into(), part })),
-        _ => None,
+    let [Some(own), Some(rest), Some(claim), Some(retry)] =
+        NameFamily::labels(label).map(|label| state(&label))
+    else {
+        return Err(unknown(offline));
     };
-    let (height, lookup) = place.ok_or_else(|| unknown(offline))?;
-    Ok((find(offline, height..=height, scope, &lookup)?, state(&refused_label(label))))
+    let family = NameFamily::new(label, [own, rest, claim, retry]);
+    let NamePart { first, lookup } =
+        family.parts().into_iter().nth(part as usize).ok_or_else(|| unknown(offline))?;
+    Ok((find(offline, first.height..=first.height, scope, &lookup)?, family))
 }
 
 fn find(

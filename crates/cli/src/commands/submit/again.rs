@@ -8,7 +8,7 @@
 //! For a job whose submissions a program has signed itself, you must also give `--name`. That is the name under which the
 //! program has retried any lines, or else `NAME+refused`.
 
-use switchyard_client::{Client, Job, claim_label};
+use switchyard_client::{Client, Job, NameFamily};
 
 use crate::failure::Failure;
 
@@ -21,19 +21,16 @@ pub async fn label(
     retry: &Job,
     given: Option<String>,
 ) -> Result<String, Failure> {
-    let parts: Vec<_> = retry.actors().map(|payer| (payer, 0)).collect();
-    let users_of = async |label: &str| {
-        client.first_uses(label, &parts).await.map(|found| found.uses.iter().flatten().count())
-    };
-    if let Some(given) = &given
-        && users_of(given).await? > 0
+    let payers = Vec::from_iter(retry.actors());
+    if let Some(given) = given.as_ref().filter(|given| *given != first_job)
+        && client.name_families(given, &payers).await?.iter().any(|family| !family.parts().is_empty())
     {
         return Ok(given.clone());
     }
-    let label = retry.label().to_owned();
+    let (label, families) = (retry.label().to_owned(), client.name_families(first_job, &payers).await?);
     if given.as_ref() == Some(&label)
-        || users_of(&claim_label(first_job, 0)).await? == parts.len()
-        || users_of(&label).await? > 0
+        || families.iter().all(NameFamily::is_claimed)
+        || families.iter().any(NameFamily::is_retried)
     {
         return Ok(label);
     }

@@ -132,6 +132,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let plan = format!("{count} lines, {total} in all, under the name {label}");
     let earlier = run.results(None).verdicts;
     if args.dry_run {
+        run.require_free_name().await?;
         payees::require_known(&client, &job, &earlier, &lines).await?;
         let json = json!({"name": label, "count": count, "total": values::wide(total), "dry_run": true});
         let json = values::with_texts(json, &["total"]);
@@ -158,7 +159,8 @@ async fn job_of_refused(
     given_name: Option<String>,
     is_one_group: bool,
 ) -> Result<(Job, Option<Failure>), Failure> {
-    let retry = Job::of_refused(first_job, refusals::listed_in(file).zip(records));
+    // Where the user's word is needed, `again::label` demands it.
+    let retry = Job::of_refused(first_job, refusals::listed_in(file).zip(records)).checked_unpaid(true);
     let rewritten = refusals::check(client, first_job, &retry, lines, is_one_group).await?;
     let label = again::label(client, first_job, &retry, given_name).await?;
     if label == retry.label() {

@@ -36,7 +36,19 @@ fn a_member_is_funded_and_defunded_during_the_day() {
     banks.run("currency now --code USD --issuer 2").done();
     banks.run("issue --to 5 --amount 700 --name morning").fails(2, "give --issuer 200");
     assert_eq!(banks.run("issue --to 5 --amount 700 --name morning --issuer 4").done()["repeat"], true);
+    banks
+        .run("issue --to 5 --amount 700 --name morning --issuer 200")
+        .fails(1, "when account 4 was the issuer");
     assert_eq!(supply(), "USD 200 100000400");
+
+    assert_eq!(banks.run("redeem --amount 9 --name night --issuer 200").json["status"], "insufficient_funds");
+    banks.run("issue --to 200 --amount 50 --name noon --issuer 200").done();
+    banks.run("redeem --amount 9 --name night --issuer 200 --retry").done();
+    banks.run("currency now --code USD --issuer 3").done();
+    for rerun in ["issue --to 201 --amount 50 --name noon", "redeem --amount 9 --name night"] {
+        banks.run(&format!("{rerun} --issuer 201")).fails(1, "when account 200 was the issuer");
+    }
+    assert_eq!(supply(), "USD 201 100000441");
 }
 
 #[test]

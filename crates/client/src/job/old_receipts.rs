@@ -1,0 +1,135 @@
+//! The receipts of a name that version 1 or 2 has used.
+//!
+//! Validators know only the first use of each part. But version 1 freed a name after a week, so a refused payment may have
+//! settled under the same name later. Only the payer's movements show that.
+
+use switchyard_api::Cause;
+use switchyard_types::limits::VERSION_1_NAME_LIFETIME;
+use switchyard_types::*;
+use tokio::time::timeout;
+
+use crate::movements::Pages;
+use crate::{Client, Confirmation, Error, Holder};
+
+/// The error for a name from before the upgrade whose result cannot be found.
+pub(super) fn used(height: Height) -> Error {
+    let detail = format!(
+        "an earlier run under this name is final in block {height}, from before the upgrade, whose result is pruned or \
+         cannot be read. Only a statement from that block on shows whether it settled: do not pay it again without one"
+    );
+    Error::Refused { cause: Cause::Used, detail }
+}
+
+fn is_success(receipt: &Confirmation) -> bool {
+    receipt.outcomes().iter().all(|outcome| outcome.is_success())
+}
+
+fn name_of(receipt: &Confirmation) -> Option<&Name> {
+    receipt.entry().submission.content.name.as_ref()
+}
+
+impl Client {
+    /// Finds the receipt of a submission by its id or its name. The parts and lines of a job that an earlier release began are
+    /// counted on through those that have finished it.
+    pub async fn receipt(&self, scope: Scope, lookup: &Lookup) -> Result<Confirmation, Error> {
+        let first = match (self.recorded_receipt(scope, lookup).await, lookup) {
+            (found, Lookup::Id(_)) => return found,
+            (
+                Err(Error::Refused { cause: Cause::NotFound | Cause::Malformed, .. }),
+                Lookup::Name { label, part: 1.. } | Lookup::Line { label, line: 1.. },
+            ) => {
+                let part = self.name_family(label, scope).await?.part_for(lookup);
+                let missing =
+                    || Error::Refused { cause: Cause::NotFound, detail: "no block holds it so far".into() };
+                self.recorded_receipt(scope, &part.ok_or_else(missing)?.lookup).await?
+            }
+            (found, _) => found?,
+        };
+        let height = first.height();
+        self.binding_use(scope, first, None).await?.ok_or_else(|| used(height))
+    }
+
+    /// The receipt of an `old` part. None if no validator that answers can find it.
+    pub(super) async fn old_receipt(
+        &self,
+        scope: Scope,
+        label: &str,
+        part: u32,
+        old: &OldPart,
+    ) -> Result<Option<Confirmation>, Error> {
+        match self.recorded_receipt(scope, &Lookup::Name { label: label.into(), part }).await {
+            Err(Error::Pruned { .. } | Error::MaybePruned { .. }) => Ok(None),
+            Err(error) if error.is_refusal(Cause::NotFound) => Ok(None),
+            first => self.binding_use(scope, first?, Some(old.first.job)).await,
+        }
+    }
+
+    /// The error for a rerun that may well be meant as a new payment, given the name's `first` use.
+    pub(crate) async fn lapsed(&self, first: Confirmation) -> Error {
+        let (scope, height) = (first.entry().submission.content.scope(), first.height());
+        let job = name_of(&first).map(|name| job_mark(&name.job));
+        match self.binding_use(scope, first, job).await {
+            Ok(Some(first)) => Error::UsedBeforeUpgrade { first },
+            _ => used(height),
+        }
+    }
+
+    /// Whether version 1 lasted until it had freed a name that was used at this `time`.
+    pub(super) fn was_freed(&self, time: Timestamp) -> bool {
+        self.last_block_of(FormatVersion::V1).is_some_and(|last| last.time >= time + VERSION_1_NAME_LIFETIME)
+    }
+
+    /// None unless the network began in `version` or an earlier one, and has left it.
+    fn last_block_of(&self, version: FormatVersion) -> Option<Header> {
+        let epochs = self.epochs();
+        let mut headers = epochs.handoffs().iter().map(|handoff| &handoff.header);
+        let ends = |header: &&Header| header.next_epoch.as_ref().is_some_and(|next| next.version > version);
+        headers.find(ends).cloned()
+    }
+
+    /// Among the uses of one part of a name, from the `first` on, the earliest that has succeeded, or else the newest. If a
+    /// `job` is given, only its uses count. None if they cannot all be read.
+    async fn binding_use(
+        &self,
+        scope: Scope,
+        first: Confirmation,
+        job: Option<[u8; 8]>,
+    ) -> Result<Option<Confirmation>, Error> {
+        let Some(&Name { ref label, cut: Cut::Part(part), .. }) = name_of(&first) else {
+            return Ok(Some(first));
+        };
+        let lookup = Lookup::Name { label: label.clone(), part };
+        let counts = |one: &Confirmation| {
+            one.entry().submission.content.is_found_by(scope, &lookup)
+                && job.is_none_or(|job| name_of(one).is_some_and(|name| job_mark(&name.job) == job))
+        };
+        if counts(&first) && (is_success(&first) || first.header().protocol.is_some()) {
+            return Ok(Some(first));
+        }
+        // This also proves the handoffs that have ended the old versions.
+        let newest = self.latest_header().await?;
+        if counts(&first) && !self.was_freed(first.header().time) {
+            return Ok(Some(first));
+        }
+        let holder = match scope {
+            Scope::Account(account) => Holder::Account(account),
+            Scope::Member(member) => Holder::Member(member),
+        };
+        let last = self.last_block_of(FormatVersion::V2).unwrap_or(newest).height;
+        let (mut pages, mut binding) = (Pages::new(self, holder, first.height()..=last), None);
+        let read = Box::pin(async {
+            while let Some((_, page)) = pages.next().await? {
+                for one in page.into_iter().filter(counts) {
+                    if is_success(binding.insert(one)) {
+                        return Ok(());
+                    }
+                }
+            }
+            Ok(())
+        });
+        match timeout(self.timeout, read).await {
+            Err(_) | Ok(Err(Error::Pruned { .. } | Error::MaybePruned { .. })) => Ok(None),
+            Ok(read) => read.map(|()| binding),
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! A client asks every address that it has whether there has been a recovery or a change of members.
+//!
+//! A proof of freshness is only as good as its keys. If the old machines of a whole quorum run on after a recovery, cut off
+//! from the new ones, the same keys attest both chains. One outdated address must not then decide what a client believes.
+//! Nor must one liar be able to keep a change of members from it.
+//!
+//! 1. No answer is given without a look that has ended in the last few seconds. A busy client looks again in the background.
+//! 2. A look ends once so many have replied that one of them would have sealed any recovery.
+//! 3. A client must work though it can reach only one validator, so a look also ends once the rest are out of reach.
+//! 4. An address that has just accepted a connection is within reach. The look waits while more of those are silent than
+//!    can be faulty.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::Shared;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use parking_lot::{Mutex, RwLock};
+use prost::Message;
+use switchyard_api::question::Call;
+use switchyard_api::{HandoffsRequest, Question, WitnessRequest};
+use switchyard_types::ValidatorSet;
+use tokio::sync::oneshot;
+use tokio::task::unconstrained;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::link::Link;
+use crate::observers::put;
+use crate::setback::Setback;
+use crate::{Client, Error};
+
+/// How long a look waits for addresses that may be out of reach.
+const SILENCE_MAX: Duration = Duration::from_secs(1);
+/// How long after its end a look covers answers. The next begins when half of this has passed.
+const COVER: Duration = Duration::from_secs(5);
+/// Late replies are heard for this long.
+const LISTENING_MAX: Duration = Duration::from_secs(30);
+
+/// Fails if rule 4 has kept it waiting throughout.
+type Look = Shared<oneshot::Receiver<()>>;
+
+#[derive(Default)]
+pub(crate) struct Looks {
+    covered_since: RwLock<Option<Instant>>,
+    newest: Mutex<Option<Look>>,
+    /// Those that a look has waited for in vain. Only rule 4 has the next wait for them.
+    silent: Mutex<ValidatorSet>,
+}
+
+impl Looks {
+    fn is_younger_than(&self, age: Duration) -> bool {
+        self.covered_since.read().is_some_and(|since| since.elapsed() < age)
+    }
+
+    fn cover(&self) {
+        *self.covered_since.write() = Some(Instant::now());
+    }
+}
+
+impl Client {
+    /// Runs `read`, and holds a good answer back until a look covers it. The caller must then see whether that has brought news.
+    pub(crate) async fn beside_look<T>(
+        &self,
+        read: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        self.look_ahead();
+        let (began, answer) = (Instant::now(), read.await?);
+        self.await_look(began).await.map(|()| answer)
+    }
+
+    /// Begins a look if one will soon be needed.
+    pub(crate) fn look_ahead(&self) {
+        if self.only.is_none() && !self.shared.looks.is_younger_than(COVER / 2) {
+            drop(self.look());
+        }
+    }
+
+    /// Rule 1, for the answer to a call that `began` then.
+    pub(crate) async fn await_look(&self, began: Instant) -> Result<(), Error> {
+        let looks = &self.shared.looks;
+        if self.only.is_some() || looks.is_younger_than(COVER) {
+            return Ok(());
+        }
+        let deadline = (began + self.timeout).max(Instant::now() + SILENCE_MAX);
+        let look = async { while self.look().await.is_err() {} };
+        Box::pin(timeout_at(deadline, look)).await.map(|()| looks.cover()).map_err(|_| Error::Unavailable {
+            detail: "too many validators accept a connection and do not answer, so they may know of a recovery that the \
+                     others have missed"
+                .into(),
+        })
+    }
+
+    fn look(&self) -> Look {
+        let start = || {
+            let (ended, end) = oneshot::channel();
+            let links =
+                self.validators().chain(self.observers()).map(|one| self.shared.links.get(one).clone());
+            let epoch = self.epochs();
+            let survey = Survey {
+                looks: self.shared.looks.clone(),
+                waiting: links.collect(),
+                needed: epoch.current().attesters_needed(),
+                faulty_max: epoch.current().committee().size() - epoch.current().quorum(),
+                patient_until: Instant::now() + SILENCE_MAX.min(self.timeout / 4),
+            };
+            tokio::spawn(survey.run(ended));
+            end.shared()
+        };
+        let mut newest = self.shared.looks.newest.lock();
+        newest.take_if(|look| unconstrained(look.clone()).now_or_never().is_some());
+        newest.get_or_insert_with(start).clone()
+    }
+}
+
+/// One look.
+struct Survey {
+    looks: Arc<Looks>,
+    waiting: Vec<Arc<Link>>,
+    /// How many more validators must reply for rule 2.
+    needed: usize,
+    faulty_max: usize,
+    patient_until: Instant,
+}
+
+impl Survey {
+    async fn run(mut self, ended: oneshot::Sender<()>) {
+        let (looks, last) = (self.looks.clone(), *self.looks.covered_since.read());
+        let hear = async |link: Arc<Link>| {
+            let has_replied = ask_while_in_reach(&link, last.is_none()).await;
+            if has_replied {
+                looks.silent.lock().remove(link.validator);
+            }
+            // An observer can show a recovery, but it seals none, so its lack of one counts for nothing.
+            (link.validator, has_replied && link.require_validator().is_ok())
+        };
+        let mut replies: FuturesUnordered<_> = self.waiting.iter().map(|link| hear(link.clone())).collect();
+        let listen = async move {
+            while self.needed > 0 && self.must_wait(last) {
+                let reply = match Instant::now() < self.patient_until {
+                    true => timeout_at(self.patient_until, replies.next()).await.ok().flatten(),
+                    false => replies.next().await,
+                };
+                if let Some((source, counts)) = reply {
+                    self.waiting.retain(|link| link.validator != source);
+                    self.needed -= usize::from(counts);
+                }
+            }
+            let is_whole = self.needed == 0;
+            if !is_whole {
+                self.waiting.iter().for_each(|link| _ = self.looks.silent.lock().insert(link.validator));
+            }
+            // A look that has found too few may have met an outage, which the answer has outlasted. So it only prolongs a cover.
+            if is_whole || self.looks.is_younger_than(COVER) {
+                self.looks.cover();
+            }
+            ended.send(()).ok();
+            replies.count().await
+        };
+        timeout(LISTENING_MAX, listen).await.ok();
+    }
+
+    /// Rules 3 and 4. The `last` look ended then.
+    fn must_wait(&self, last: Option<Instant>) -> bool {
+        let is_in_reach =
+            |link: &&Arc<Link>| link.require_validator().is_ok() && link.line.accepted_at() > last;
+        let is_expected = |link: &Arc<Link>| !self.looks.silent.lock().contains(link.validator);
+        self.waiting.iter().filter(is_in_reach).count() > self.faulty_max
+            || Instant::now() < self.patient_until && self.waiting.iter().any(is_expected)
+    }
+}
+
+/// Whether it has replied. A connection to a paused process times out, and is then accepted again.
+async fn ask_while_in_reach(link: &Link, is_first: bool) -> bool {
+    loop {
+        let began = Instant::now();
+        match ask(link, is_first).await {
+            Err(Setback::Unreachable { .. })
+                if link.line.accepted_at() >= Some(began) && began.elapsed() > SILENCE_MAX => {}
+            reply => return reply.is_ok(),
+        }
+    }
+}
+
+/// Only this address may answer, since a validator that carried the question would take it to its own peers. The first look
+/// fetches all the handoffs, and a later one only if the validator names an epoch or a generation that is news.
+async fn ask(link: &Link, is_first: bool) -> Result<(), Setback> {
+    if is_first {
+        return link.chain.take_recovery(&link.api).await.map(drop);
+    }
+    if link.require_validator().is_err() {
+        return link.chain.keep_up(&link.api).await;
+    }
+    let call = Call::GetHandoffs(HandoffsRequest { known_epoch: u64::MAX, ..Default::default() });
+    let question = Question { challenge: vec![0; 16].into(), call: Some(call) }.encode_to_vec().into();
+    let (word, _) =
+        put(std::slice::from_ref(&link.api), WitnessRequest { question, validator: None }).await?;
+    link.require_generation_of(&word).await
+}
