@@ -7,8 +7,8 @@
 //! 1. No answer is given without a look that has ended in the last few seconds. A busy client looks again in the background.
 //! 2. A look ends once so many have replied that one of them would have sealed any recovery.
 //! 3. A client must work though it can reach only one validator, so a look also ends once the rest are out of reach.
-//! 4. An address that has just accepted a connection is within reach. The look waits while more of those are silent than
-//!    can be faulty.
+//! 4. An address that has just accepted a connection may be a paused validator. The look waits much longer while more of those
+//!    are silent than can be faulty. It does not wait for ever, since a proxy may accept what it never passes on.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,12 +32,13 @@ use crate::{Client, Error};
 
 /// How long a look waits for addresses that may be out of reach.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
+/// How long it waits under rule 4. A call with a shorter timeout fails meanwhile.
+const PAUSE_MAX: Duration = Duration::from_secs(15);
 /// How long after its end a look covers answers. The next begins when half of this has passed.
 const COVER: Duration = Duration::from_secs(5);
 /// Late replies are heard for this long.
 const LISTENING_MAX: Duration = Duration::from_secs(30);
 
-/// Fails if rule 4 has kept it waiting throughout.
 type Look = Shared<oneshot::Receiver<()>>;
 
 #[derive(Default)]
@@ -46,6 +47,8 @@ pub(crate) struct Looks {
     newest: Mutex<Option<Look>>,
     /// Those that a look has waited for in vain. Only rule 4 has the next wait for them.
     silent: Mutex<ValidatorSet>,
+    /// Those for which even rule 4 has waited in vain.
+    mute: Mutex<ValidatorSet>,
 }
 
 impl Looks {
@@ -103,6 +106,7 @@ impl Client {
                 needed: epoch.current().attesters_needed(),
                 faulty_max: epoch.current().committee().size() - epoch.current().quorum(),
                 patient_until: Instant::now() + SILENCE_MAX.min(self.timeout / 4),
+                ends_at: Instant::now() + PAUSE_MAX,
             };
             tokio::spawn(survey.run(ended));
             end.shared()
@@ -121,6 +125,7 @@ struct Survey {
     needed: usize,
     faulty_max: usize,
     patient_until: Instant,
+    ends_at: Instant,
 }
 
 impl Survey {
@@ -129,29 +134,30 @@ impl Survey {
         let hear = async |link: Arc<Link>| {
             let has_replied = ask_while_in_reach(&link, last.is_none()).await;
             if has_replied {
-                looks.silent.lock().remove(link.validator);
+                [&looks.silent, &looks.mute].iter().for_each(|set| _ = set.lock().remove(link.validator));
             }
             // An observer can show a recovery, but it seals none, so its lack of one counts for nothing.
             (link.validator, has_replied && link.require_validator().is_ok())
         };
         let mut replies: FuturesUnordered<_> = self.waiting.iter().map(|link| hear(link.clone())).collect();
         let listen = async move {
-            while self.needed > 0 && self.must_wait(last) {
-                let reply = match Instant::now() < self.patient_until {
-                    true => timeout_at(self.patient_until, replies.next()).await.ok().flatten(),
-                    false => replies.next().await,
-                };
-                if let Some((source, counts)) = reply {
+            while let Some(until) =
+                self.wait_until(last).filter(|until| self.needed > 0 && Instant::now() < *until)
+            {
+                if let Ok(Some((source, counts))) = timeout_at(until, replies.next()).await {
                     self.waiting.retain(|link| link.validator != source);
                     self.needed -= usize::from(counts);
                 }
             }
-            let is_whole = self.needed == 0;
-            if !is_whole {
-                self.waiting.iter().for_each(|link| _ = self.looks.silent.lock().insert(link.validator));
+            let (is_whole, has_waited_long) = (self.needed == 0, Instant::now() >= self.ends_at);
+            for link in self.waiting.iter().filter(|_| !is_whole) {
+                self.looks.silent.lock().insert(link.validator);
+                if has_waited_long {
+                    self.looks.mute.lock().insert(link.validator);
+                }
             }
             // A look that has found too few may have met an outage, which the answer has outlasted. So it only prolongs a cover.
-            if is_whole || self.looks.is_younger_than(COVER) {
+            if is_whole || has_waited_long || self.looks.is_younger_than(COVER) {
                 self.looks.cover();
             }
             ended.send(()).ok();
@@ -161,12 +167,17 @@ impl Survey {
     }
 
     /// Rules 3 and 4. The `last` look ended then.
-    fn must_wait(&self, last: Option<Instant>) -> bool {
-        let is_in_reach =
-            |link: &&Arc<Link>| link.require_validator().is_ok() && link.line.accepted_at() > last;
-        let is_expected = |link: &Arc<Link>| !self.looks.silent.lock().contains(link.validator);
-        self.waiting.iter().filter(is_in_reach).count() > self.faulty_max
-            || Instant::now() < self.patient_until && self.waiting.iter().any(is_expected)
+    fn wait_until(&self, last: Option<Instant>) -> Option<Instant> {
+        let (silent, mute) = (*self.looks.silent.lock(), *self.looks.mute.lock());
+        let may_be_paused = |link: &&Arc<Link>| {
+            link.require_validator().is_ok()
+                && link.line.accepted_at() > last
+                && !mute.contains(link.validator)
+        };
+        if self.waiting.iter().filter(may_be_paused).count() > self.faulty_max {
+            return Some(self.ends_at);
+        }
+        self.waiting.iter().any(|link| !silent.contains(link.validator)).then_some(self.patient_until)
     }
 }
 

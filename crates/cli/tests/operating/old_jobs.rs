@@ -254,7 +254,7 @@ fn a_refused_name_that_settled_once_it_was_free_again_is_not_called_refused() {
         folder.run(&format!("receipt --from 1 --name {name}")).done();
         assert_eq!(invoice(name, paid).json["status"], "settled");
         for retry in ["95 --retry", "95 --retry --checked-unpaid", "100 --retry --checked-unpaid"] {
-            assert_eq!(invoice(name, retry).exit, 1);
+            invoice(name, retry).fails(1, "");
         }
     }
     assert_eq!(folder.run("balance 30").done()["balance"], 1_000_000_190);

@@ -145,7 +145,10 @@ fn a_mended_results_file_pays_only_its_refused_lines() {
     assert_eq!(folder.run("submit pay.csv --name first --results results.csv").exit, 1);
     folder.write("results.csv", &folder.read("results.csv").replace(",777777,", ",2,"));
     folder.run("submit results.csv --name second").fails(2, "--only-refused");
-    folder.run("submit results.csv --name first --only-refused").fails(1, "other contents");
+    assert_eq!(
+        folder.run("submit results.csv --name first --only-refused --dry-run").done()["name"],
+        "first+refused"
+    );
     let again = folder.run("submit results.csv --only-refused").done();
     assert_eq!(again["name"], "first+refused");
     assert_eq!(folder.run("receipt --from 1 --name first+refused").done()["transfers"][0]["reference"], "=b");

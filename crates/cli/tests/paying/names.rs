@@ -219,7 +219,7 @@ fn an_account_that_is_out_of_names_is_told_so_and_stops_only_the_files_that_it_i
     calendar.run("submit pay.csv --name wages").done();
     calendar.run("submit 1.csv --name bonus").done();
     calendar.run("submit 2.csv --name bonus").fails(1, "other contents");
-    assert_eq!([6, 7].map(|payee| calendar.balance(payee) - OPENING), [11, 700]);
+    assert_eq!([6, 7].map(|payee| calendar.balance(payee) - OPENING), [12, 700]);
 }
 
 #[test]

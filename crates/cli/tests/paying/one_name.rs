@@ -22,33 +22,39 @@ fn connect(folder: &Folder) -> (Client, std::sync::Arc<dyn switchyard_client::Ke
     (Client::new(network, Options::default()).unwrap(), keys)
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn a_lists_claims_bind_single_payments_and_dry_runs() {
+#[test]
+fn a_lists_claims_bind_single_payments_and_dry_runs() {
     let net = Net::start(OPENING);
-    let (folder, (client, keys)) = (&net.folder, connect(&net.folder));
-    let wages = list("wages", &[(1, 20, 100), (2, 21, 200)]);
-    client.begin(&wages).await.unwrap().claim(&keys).await.unwrap();
-    folder.run("transfer --from 2 --to 20 --amount 100 --name wages").fails(1, "a list with other contents");
-    folder.write("other.csv", "from,to,amount\n2,20,100\n");
-    folder.run("submit other.csv --name wages --dry-run").fails(1, "a list with other contents");
-    assert!(client.pay_list(keys.clone(), &wages).await.unwrap().is_success());
-    assert_eq!(balance(folder, 20), OPENING + 100);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (folder, (client, keys)) = (&net.folder, connect(&net.folder));
+        let wages = list("wages", &[(1, 20, 100), (2, 21, 200)]);
+        client.begin(&wages).await.unwrap().claim(&keys).await.unwrap();
+        folder
+            .run("transfer --from 2 --to 20 --amount 100 --name wages")
+            .fails(1, "a list with other contents");
+        folder.write("other.csv", "from,to,amount\n2,20,100\n");
+        folder.run("submit other.csv --name wages --dry-run").fails(1, "a list with other contents");
+        assert!(client.pay_list(keys.clone(), &wages).await.unwrap().is_success());
+        assert_eq!(balance(folder, 20), OPENING + 100);
 
-    let rent = list("rent", &[(3, 22, 5)]);
-    client.begin(&rent).await.unwrap().claim(&keys).await.unwrap();
-    folder.run("transfer --from 3 --to 22 --amount 5 --name rent").done();
+        let rent = list("rent", &[(3, 22, 5)]);
+        client.begin(&rent).await.unwrap().claim(&keys).await.unwrap();
+        folder.run("transfer --from 3 --to 22 --amount 5 --name rent").done();
+    });
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn a_list_heeds_a_single_payment_that_comes_between_its_reading_and_its_claims() {
+#[test]
+fn a_list_heeds_a_single_payment_that_comes_between_its_reading_and_its_claims() {
     let net = Net::start(OPENING);
-    let (folder, (client, keys)) = (&net.folder, connect(&net.folder));
-    let run = client.begin(&list("bills", &[(1, 20, 100), (2, 21, 200)])).await.unwrap();
-    let single = "transfer --from 1 --to 21 --amount 200 --name bills";
-    folder.run(single).done();
-    assert!(run.pay(&keys, drop).await.unwrap_err().is_refusal(switchyard_client::Cause::Conflict));
-    assert_eq!(folder.run(single).done()["repeat"], true, "the loser's claims hide no result");
-    assert_eq!(balance(folder, 21), OPENING + 200);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (folder, (client, keys)) = (&net.folder, connect(&net.folder));
+        let run = client.begin(&list("bills", &[(1, 20, 100), (2, 21, 200)])).await.unwrap();
+        let single = "transfer --from 1 --to 21 --amount 200 --name bills";
+        folder.run(single).done();
+        assert!(run.pay(&keys, drop).await.unwrap_err().is_refusal(switchyard_client::Cause::Conflict));
+        assert_eq!(folder.run(single).done()["repeat"], true, "the loser's claims hide no result");
+        assert_eq!(balance(folder, 21), OPENING + 200);
+    });
 }
 
 #[test]

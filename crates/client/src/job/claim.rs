@@ -11,12 +11,12 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use futures_util::future::try_join;
 use switchyard_api::Cause;
 use switchyard_crypto::HashDomain;
 use switchyard_types::*;
+use tokio::time::{Duration, Instant};
 
 use super::{Job, Run, Verdict};
 use crate::{Error, Keys};
@@ -194,8 +194,19 @@ impl Run {
     /// whose old names it has yet to import.
     async fn holders(&self, label: &str, payers: &[AccountId]) -> Result<Vec<Option<[u8; 8]>>, Error> {
         let scopes = Vec::from_iter(payers.iter().copied().map(Scope::Account));
-        let states =
-            self.client.name_states(label, None, &scopes).await.map_err(|error| self.unclaimed(error))?;
+        let deadline = Instant::now() + self.client.timeout;
+        // A payment outlasts a stall or a restart within its timeout, and so must this read.
+        let states = loop {
+            let client = self.client.with_timeout(deadline.saturating_duration_since(Instant::now()));
+            match client.name_states(label, None, &scopes).await {
+                Err(Error::Behind { .. } | Error::Unavailable { .. })
+                    if Instant::now() + 2 * POLL_INTERVAL < deadline =>
+                {
+                    tokio::time::sleep(POLL_INTERVAL).await;
+                }
+                states => break states.map_err(|error| self.unclaimed(error))?,
+            }
+        };
         let holder = |state| match state {
             NameState::Job(JobProgress { job, .. }) | NameState::Closed(ClosedName { job, .. }) => Some(job),
             NameState::Unused | NameState::HistoryUnknown => None,

@@ -73,7 +73,7 @@ impl Client {
             // gave each payer submissions of its own.
             if kept.len() == 1 || !kept.is_empty() && is_claimed {
                 results.extend(kept);
-            } else if let Some(receipt) = self.old_receipt(scope, label, part, old).await? {
+            } else if let Some(receipt) = self.old_receipt(scope, label, part, None).await? {
                 results.extend(results_of_actor(&receipt, scope));
             } else {
                 let detail = format!(
@@ -111,7 +111,7 @@ impl Job {
         let scope = self.actor_at(places[0]);
         let results = match kept_results(client, scope, &old.first) {
             None => {
-                let receipt = client.old_receipt(scope, &self.label, part, old).await?;
+                let receipt = client.old_receipt(scope, &self.label, part, Some(old.first.job)).await?;
                 receipt.map(|receipt| LineResult::of_receipt(&receipt, true).collect())
             }
             kept => kept,
@@ -164,7 +164,11 @@ impl Job {
             }
             // A payer that has shared submissions may have further parts, after a gap in their numbers.
             is_read = false;
-            let Some(receipt) = client.old_receipt(actor.scope, &self.label, part, old).await? else { break };
+            let Some(receipt) =
+                client.old_receipt(actor.scope, &self.label, part, Some(old.first.job)).await?
+            else {
+                break;
+            };
             let (sent, results) =
                 (&receipt.entry().submission.content.action, results_of_actor(&receipt, actor.scope));
             let is_next = |(result, place): (&LineResult, &usize)| {

@@ -49,18 +49,18 @@ impl Client {
         self.binding_use(scope, first, None).await?.ok_or_else(|| used(height))
     }
 
-    /// The receipt of an `old` part. None if no validator that answers can find it.
+    /// The receipt of an old `part`, of this `job` or of any. None if no validator that answers can find it.
     pub(super) async fn old_receipt(
         &self,
         scope: Scope,
         label: &str,
         part: u32,
-        old: &OldPart,
+        job: Option<[u8; 8]>,
     ) -> Result<Option<Confirmation>, Error> {
         match self.recorded_receipt(scope, &Lookup::Name { label: label.into(), part }).await {
             Err(Error::Pruned { .. } | Error::MaybePruned { .. }) => Ok(None),
             Err(error) if error.is_refusal(Cause::NotFound) => Ok(None),
-            first => self.binding_use(scope, first?, Some(old.first.job)).await,
+            first => self.binding_use(scope, first?, job).await,
         }
     }
 

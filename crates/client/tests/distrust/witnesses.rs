@@ -47,14 +47,17 @@ async fn a_word_that_is_repeated_after_a_recovery_counts_once() {
 }
 
 #[tokio::test]
-async fn a_leaver_is_no_witness_and_two_of_the_six_that_stay_are_enough() {
+async fn a_leaver_is_no_witness_and_three_of_the_six_that_stay_are_enough() {
     let (net, leaver) = (Fakes::start(&[]), ValidatorId(6));
     net.client.submit(&net.payment(5, None), None).await.unwrap();
     let mut network = net.client.network().clone();
     network.checkpoint = Some(net.chain.lock().without(leaver));
     let client = Client::new(network, Options::default()).unwrap();
     (0..VALIDATORS).for_each(|validator| {
-        net.set(validator, Refuses(if validator % 6 == 0 { Cause::BadSignature } else { Cause::Busy }))
+        net.set(
+            validator,
+            Refuses(if [0, 2, 6].contains(&validator) { Cause::BadSignature } else { Cause::Busy }),
+        )
     });
     let (payment, hasty) = (net.payment(5, None), client.with_timeout(std::time::Duration::from_secs(1)));
     assert!(matches!(hasty.submit(&payment, Some(leaver)).await, Err(Error::Unknown { .. })));

@@ -112,7 +112,12 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         }
         false => (Job::new(label, records), unless_begun),
     };
-    let manner = Manner { expires_in: args.expires_in, fence: args.fence, ..Manner::default() };
+    let manner = Manner {
+        expires_in: args.expires_in,
+        fence: args.fence,
+        is_retry: false,
+        is_checked_unpaid: args.only_refused,
+    };
     if manner.expires_in.is_some() {
         // Block time may be ahead of this machine's clock.
         client.latest_header().await?;

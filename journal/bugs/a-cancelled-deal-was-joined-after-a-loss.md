@@ -1,0 +1,15 @@
+# After a loss, a cancelled deal settled beside the one that replaced it
+
+**Found by** a model that tested release 0.7.0 on real processes.
+
+**How it showed.** A loss undid a deal's cancellation. A `deal join` that had waited through the outage settled it before anybody could cancel again.
+
+**Cause.** Only the pause after a loss gives parties time to cancel, and a currency without an issuer is not paused. A join that met a recovery was also signed anew without another look at the deal.
+
+**Fix.** A client does not join a deal that a party had joined before an accepted loss, unless one of its currencies has an issuer. A join is signed only for the generation in which the deal was read.
+
+**Test.** `a_deal_whose_cancellation_a_loss_has_undone_takes_no_further_join_if_nothing_pauses_it`. It was seen to fail with the program of 0.7.0.
+
+**Cost.** Such a deal must be cancelled and made anew, even if nobody had cancelled it.
+
+**What is left.** Raw lines and clients of 0.7.0 can still join, and so can anyone once an issuer has resumed too early. That needs [version 4](../decisions/what-version-4-must-change.md).
