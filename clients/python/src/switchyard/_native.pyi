@@ -134,10 +134,22 @@ class Engine:
         self, keys: _Keys, lines: Lines, name: str, *, terms: Terms | None = None
     ) -> Call[Payment]: ...
     def retry(
-        self, key: SecretKey, lines: Lines, name: str, *, terms: Terms | None = None, checked_unpaid: bool = False
+        self,
+        key: SecretKey,
+        lines: Lines,
+        name: str,
+        *,
+        terms: Terms | None = None,
+        checked_unpaid: bool = False,
     ) -> Call[Payment]: ...
     def retry_list(
-        self, keys: _Keys, lines: Lines, name: str, *, terms: Terms | None = None, checked_unpaid: bool = False
+        self,
+        keys: _Keys,
+        lines: Lines,
+        name: str,
+        *,
+        terms: Terms | None = None,
+        checked_unpaid: bool = False,
     ) -> Call[Payment]: ...
     def payment(self, lines: Lines, name: str) -> Call[Payment | None]: ...
     def pay_unnamed(
