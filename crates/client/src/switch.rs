@@ -24,6 +24,8 @@ pub struct Support {
     pub lacking: ValidatorSet,
     /// The seals that the last block before the switch needs.
     pub needed: usize,
+    /// Those that a switch out of `raft` waits for, since they have missed a change of members.
+    pub laggards: ValidatorSet,
 }
 
 impl Support {
@@ -47,20 +49,37 @@ impl Support {
             able: agreed(&|peer| peer.voting && can_run(peer)),
             lacking: agreed(&|peer| !peer.protocols.is_empty() && !can_run(peer)),
             needed,
+            laggards: ValidatorSet::default(),
         }
     }
 
     pub fn is_enough(&self) -> bool {
-        self.able.len() >= self.needed
+        self.able.len() >= self.needed && self.laggards.is_empty()
     }
+}
+
+/// By the median of the `views`. A validator that has restarted does not know how far those have come that are down.
+fn laggards_of_pilot(epochs: &EpochChain, views: &[Overview]) -> ValidatorSet {
+    let in_view = |view: &Overview| {
+        let seen = |member| view.peers.iter().find(|peer| peer.validator == member);
+        epochs.laggards_of_pilot(|member| seen(member).map_or(Height(0), |peer| peer.height))
+    };
+    let mut all = Vec::from_iter(views.iter().map(in_view));
+    all.sort_by_key(ValidatorSet::len);
+    all.get(all.len() / 2).copied().unwrap_or_default()
 }
 
 impl Client {
     /// Asks every validator about its peers. It first waits for the end of an epoch that is ending.
     pub async fn support(&self, switch: &Switch, newest: &Header) -> Result<Support, Error> {
-        let needed =
-            self.epoch_after(&self.await_new_keys(newest).await?).await?.sealers_needed(switch.model);
-        Ok(self.survey(needed, |peer| peer.protocols.contains(&switch.protocol)).await)
+        let signers = self.epoch_after(&self.await_new_keys(newest).await?).await?;
+        let needed = signers.sealers_needed(switch.model);
+        let (mut support, views) =
+            self.survey(needed, |peer| peer.protocols.contains(&switch.protocol)).await;
+        if switch.model > signers.model {
+            support.laggards = laggards_of_pilot(&self.epochs(), &views);
+        }
+        Ok(support)
     }
 
     /// The same for going on without `absent`, as while its key is being replaced, through any pending switch.
@@ -69,7 +88,7 @@ impl Client {
         let signers = self.epoch_after(&newest).await?;
         let needed =
             signers.sealers_needed(newest.pending_switch.map_or(signers.model, |switch| switch.model));
-        Ok(self.survey(needed, |peer| peer.validator != absent).await)
+        Ok(self.survey(needed, |peer| peer.validator != absent).await.0)
     }
 
     /// The same for the members that `motion` leaves. A newcomer is not among the able, since the others must readmit it.
@@ -78,7 +97,8 @@ impl Client {
         let size = motion.size_after(signers.committee().validators().collect());
         Ok(self
             .survey(Committee::new(size).quorum(signers.model), |peer| peer.validator != motion.member)
-            .await)
+            .await
+            .0)
     }
 
     /// A header from after any new keys that `newest` has ordered. Their validators vote until then, and no longer.
@@ -100,7 +120,11 @@ impl Client {
     }
 
     /// Enough must be able twice in a row. What a validator said under older keys does not count.
-    async fn survey(&self, needed: usize, can_run: impl Fn(&PeerOverview) -> bool) -> Support {
+    async fn survey(
+        &self,
+        needed: usize,
+        can_run: impl Fn(&PeerOverview) -> bool,
+    ) -> (Support, Vec<Overview>) {
         let era_began =
             self.epochs().handoffs().iter().rfind(|last| last.begins_era()).map(|last| last.header.height);
         let hasty = self.with_timeout(SURVEY_WAIT_MAX.min(self.timeout));
@@ -116,7 +140,7 @@ impl Client {
             let support = Support::of(&views, needed, &can_run);
             let is_settled = if support.is_enough() { was_enough } else { began.elapsed() > STATUS_LAG_MAX };
             if is_settled {
-                return support;
+                return (support, views);
             }
             was_enough = support.is_enough();
             sleep(STATUS_LAG_MAX / 5).await;

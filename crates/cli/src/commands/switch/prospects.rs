@@ -84,17 +84,21 @@ fn refusal(committee: Committee, switch: &Switch, support: &Support, leave_behin
 pub fn describe_support(
     committee: Committee,
     switch: &Switch,
-    Support { able, lacking, needed }: &Support,
+    Support { able, lacking, needed, laggards }: &Support,
 ) -> String {
     let absent = committee
         .validators()
         .filter(|validator| !able.contains(*validator) && !lacking.contains(*validator));
     let protocol = switch.protocol.escape_debug();
     format!(
-        "{} validators are live and can run {protocol}, and it takes {needed}{}{}",
+        "{} validators are live and can run {protocol}, and it takes {needed}{}{}{}",
         able.len(),
         listed("not voting", absent),
         listed("their release lacks it", lacking.iter()),
+        listed(
+            "not known to have seen a change of members, so they must first catch up or be retired",
+            laggards.iter()
+        ),
     )
 }
 
@@ -143,7 +147,7 @@ mod tests {
     fn validators_that_lack_the_protocol_are_left_behind_only_on_purpose() {
         let switch = Switch { protocol: "paxos".into(), model: FaultModel::Byzantine, height: Height(9) };
         let [able, lacking] = [0..5, 5..7].map(|validators| validators.map(ValidatorId).collect());
-        let support = Support { able, lacking, needed: 5 };
+        let support = Support { able, lacking, needed: 5, laggards: ValidatorSet::default() };
         let refused = refusal(Committee::new(7), &switch, &support, false);
         assert!(format!("{refused:?}").contains("their release lacks it: 5, 6"), "{refused:?}");
         assert!(refusal(Committee::new(7), &switch, &support, true).is_none());

@@ -5,7 +5,8 @@
 //! certificate when this process started. No earlier process of this validator can then have entered the new epoch.
 //!
 //! That takes a majority, which may be all the voters that there are. So they hold back their seals of the last block
-//! until enough validators vote or have their answers. Safety does not rest on that.
+//! until enough validators vote or have their answers. Safety does not rest on that. It does rest on their also waiting for
+//! the [laggards of the pilot](EpochChain::laggards_of_pilot).
 //!
 //! The answers go with the epoch, whose keys gave them. So a validator says that it has them only once it has caught up with
 //! the voter that asks, and has saved them. After a restart they show only that no process before the one that asked has
@@ -167,15 +168,16 @@ impl Core {
             && !seal.slot.round.is_decided()
             && self.chain.sealed_height() < height
             && !self.epoch.tally.has_votes(seal.slot)
-            && self
-                .chain
-                .epochs
-                .current()
-                .committee()
-                .validators()
-                .filter(|its| self.is_ready_for_exit(*its))
-                .count()
-                < self.chain.epochs.current().sealers_needed(needs)
+            && !self.are_ready_for_exit(needs)
+    }
+
+    fn are_ready_for_exit(&self, next: FaultModel) -> bool {
+        let (epochs, epoch) = (&self.chain.epochs, self.chain.epochs.current());
+        let ready = epoch.committee().validators().filter(|its| self.is_ready_for_exit(*its));
+        let reached = |member| {
+            if member == self.me() { self.chain.tip.height } else { self.peers[member].position.height }
+        };
+        ready.count() >= epoch.sealers_needed(next) && epochs.laggards_of_pilot(reached).is_empty()
     }
 
     pub(super) fn review_held_seals(&mut self) {
