@@ -35,6 +35,10 @@ pub const CLOCK_SLEW_DIVISOR: u32 = 100;
 pub const CLOCK_DISSENT_MIN: Duration = ms(45_000);
 /// For how long a validator that starts listens for a peer that gives an earlier time.
 pub const CLOCK_DISSENT_SPAN: Duration = ms(15_000);
+/// A longer gap between two blocks' times is a pause, in which deadlines may have passed unattended.
+pub const PAUSE_MIN: Duration = ms(1000);
+/// For so long after a pause, submissions wait for overdue money to be freed.
+pub const RELEASES_FIRST: Duration = ms(1000);
 
 /// Between two heartbeats, for each 64 validators. It bounds how soon a frozen leader is noticed.
 pub const HEARTBEAT_STEP: Duration = ms(100);

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use mio::{Events, Poll, Token, Waker};
 use switchyard_types::link::{Delivery, Lane, Recipient};
-use switchyard_types::{Committee, EpochChain, ValidatorId, ValidatorSet};
+use switchyard_types::{Committee, EpochChain, Era, ValidatorId, ValidatorSet};
 
 use self::receiving::Receiving;
 use self::sending::Sending;
@@ -36,7 +36,7 @@ const DIVERSION_UNREMARKED: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
 pub enum Event<'a> {
-    /// The members have changed, and are now those of the newest of these epochs. It comes before a newcomer's link.
+    /// The links now go by another era, which is that of the newest of these epochs. It comes before a newcomer's link.
     Proved(&'a EpochChain),
     Frame {
         from: ValidatorId,
@@ -87,9 +87,9 @@ pub struct Transport {
     porter: Porter,
     next_inspection: Instant,
     next_inspected: usize,
-    /// The members, and when they last changed.
-    seated: (Committee, Instant),
-    /// What proves them, until it has been reported.
+    /// The era by which the links go, and since when.
+    seated: (Era, Instant),
+    /// What proves it, until that has been reported.
     proved: Option<EpochChain>,
     woke: Instant,
 }
@@ -134,6 +134,7 @@ impl Transport {
     /// At most `outbound_bytes_per_peer` wait to be sent to each peer.
     pub fn start(options: Options, outbound_bytes_per_peer: usize, wan: Option<Wan>) -> io::Result<Self> {
         let (me, committee, now) = (options.me, options.epochs.current().committee(), Instant::now());
+        let era = options.epochs.current().era();
         let (poll, port) = (Poll::new()?, options.listener.local_addr()?.port());
         let waker = Arc::new(Waker::new(poll.registry(), WAKE)?);
         let (arrive, arrivals) = mpsc::sync_channel(committee.size());
@@ -161,7 +162,7 @@ impl Transport {
             porter: Porter::start()?,
             next_inspection: now,
             next_inspected: 0,
-            seated: (committee, now),
+            seated: (era, now),
             proved: None,
             woke: now,
         })
@@ -234,7 +235,8 @@ impl Transport {
         let Some(epochs) = self.connector.epochs_unless(self.seated.0) else { return };
         let (members, now) = (epochs.current().committee(), Instant::now());
         let committee = members.padded_to(self.links.committee.numbers());
-        (self.seated, self.proved, self.links.committee) = ((members, now), Some(epochs), committee);
+        self.seated = (epochs.current().era(), now);
+        (self.proved, self.links.committee) = (Some(epochs), committee);
         self.links.open.resize_with(committee.numbers(), || None);
         self.links.clamps.resize(committee.numbers(), Clamp::Off);
         self.receiving.reseat(now, committee);

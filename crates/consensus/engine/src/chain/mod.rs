@@ -46,7 +46,7 @@ pub struct Chain {
     has_postponed: bool,
     /// The proposal of a decision that has yet to be judged, and what it builds on.
     decision: Option<(ProposalId, Frontier)>,
-    /// The commit that leaves a crash epoch for a Byzantine one, and its ticket, until it is on disk. Members may lie
+    /// The commit that begins an era, and its ticket, until it is on disk. Members may lie, leave or drop their keys
     /// as soon as anybody acts on it, and its certificate could not be made again without their seals.
     exit: Option<(Arc<Commit>, u64)>,
 }
@@ -101,7 +101,11 @@ impl Chain {
 
     /// Has the proposal and its ancestors fetched, unless they are here. `backers` have voted for it.
     pub fn want(&mut self, now: Time, id: ProposalId, sequence: Sequence, backers: ValidatorSet) {
-        self.tree.want(now, id, sequence, Backing::Quorum, backers);
+        let backing = match self.epochs.current().config.model {
+            FaultModel::Crash => Backing::Quorum,
+            FaultModel::Byzantine => Backing::Prepared,
+        };
+        self.tree.want(now, id, sequence, backing, backers);
         self.stirred = true;
     }
 
@@ -309,8 +313,8 @@ impl Chain {
         let (epoch, steps) = (self.position().epoch, self.steps_to(subject, pool));
         let commit = Arc::new(Commit { epoch, steps, certificate: self.certificates.commit_lowest() });
         outbox.log(Record::Commit(commit.clone()));
-        // A leaver stops once it hears that the others hold this certificate, which they may be unable to make again.
-        if self.is_exit(claim) || commit.handoff().is_some_and(|handoff| self.is_parting(&handoff)) {
+        // Old keys are given up once this certificate is known, so it may be impossible to make again.
+        if self.is_exit(claim) || commit.handoff().is_some_and(|handoff| handoff.begins_era()) {
             self.exit = Some((commit, outbox.want_sync()));
             return Ok(None);
         }
@@ -328,16 +332,6 @@ impl Chain {
     /// Whether a seal with this claim ends a crash epoch before a Byzantine one.
     pub fn is_exit(&self, claim: Claim) -> bool {
         matches!(claim, Claim::Block { needs, .. } if needs > self.epochs.current().config.model)
-    }
-
-    /// Whether `handoff` ends the current epoch, and retires one of its members.
-    pub fn is_parting(&self, Handoff { header, .. }: &Handoff) -> bool {
-        let current = self.epochs.current();
-        header.epoch == current.epoch
-            && header
-                .next_epoch
-                .as_ref()
-                .is_some_and(|next| next.committee().size() < current.committee().size())
     }
 
     /// Acts on a commit that has been logged.

@@ -37,6 +37,8 @@ pub enum Backing {
     #[default]
     Proposer,
     Quorum,
+    /// A Byzantine quorum has voted for it, so an honest validator has judged its time.
+    Prepared,
     Certificate,
 }
 
@@ -45,7 +47,7 @@ impl Backing {
     fn pinned_bytes_max(self) -> usize {
         match self {
             Self::Proposer => PINNED_BYTES_MAX,
-            Self::Quorum | Self::Certificate => PINNED_OR_UNWRITTEN_BYTES_MAX,
+            Self::Quorum | Self::Prepared | Self::Certificate => PINNED_OR_UNWRITTEN_BYTES_MAX,
         }
     }
 }

@@ -10,14 +10,9 @@ const HURRIED_PROPOSALS_MAX: u64 = 32;
 
 impl Core {
     pub(super) fn accept_proposal(&mut self, proposal: Proposal) {
-        let is_certified = self
-            .chain
-            .tree
-            .wants
-            .get(&proposal.id())
-            .is_some_and(|want| want.backing == Backing::Certificate);
-        if is_certified || self.peers.clock.admits(self.now, proposal.time, self.chain.epochs.current().model)
-        {
+        let is_judged =
+            self.chain.tree.wants.get(&proposal.id()).is_some_and(|want| want.backing >= Backing::Prepared);
+        if is_judged || self.peers.clock.admits(self.now, proposal.time, self.chain.epochs.current().model) {
             self.chain.accept(self.now, proposal, &mut self.mempool.pool);
         }
     }
@@ -107,8 +102,7 @@ impl Core {
         }
         for proposal in ready {
             let batches = proposal.batches.iter().filter_map(|batch| self.mempool.pool.checked(batch.id));
-            let ids = batches.flat_map(Batch::glances).map(|glance| glance.id);
-            self.peers.clock.review(self.now, proposal.time, ids);
+            self.peers.clock.review(self.now, proposal.time, batches.flat_map(Batch::glances));
             self.cadence.record(self.now, self.peers.round_trip());
             self.mempool.deadline.note_proposal(&proposal);
             if !proposal.round.is_decided() {
@@ -157,7 +151,7 @@ impl Core {
             self.recovery.look_for_refused_rejoin(step);
             self.epoch.last_proposer = Some(step.proposal.proposer);
         }
-        self.peers.clock.note_block(self.now, self.chain.tip.time);
+        self.peers.clock.note_block(self.now, &self.chain.tip);
         self.work_stirred = true;
         if commit.epoch == self.epoch_number() { self.move_anchor() } else { self.start_epoch(commit) }
     }

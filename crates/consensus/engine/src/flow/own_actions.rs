@@ -28,10 +28,31 @@ impl Core {
     /// Gives the leader work, by an announcement that need not be news.
     pub(super) fn nudge_leader(&mut self) {
         let is_due = self.now >= self.timers.announcement;
-        let has_moved = self.chain.last_commit + ANNOUNCEMENT_REPEAT > self.timers.announcement;
-        if self.is_read_held_up() && (is_due || has_moved) {
+        if self.is_read_held_up() && (is_due || self.has_moved_since_announcement()) {
             self.announce_version();
         }
+    }
+
+    /// While block time is ahead of the clocks, only blocks move it, and only a submission makes a block before a
+    /// deadline. The leader makes that submission, and the others take turns if it does not.
+    pub(super) fn keep_time_running(&mut self) {
+        let turn = self.peers.clock.wall_time(self.now).0 / ANNOUNCEMENT_REPEAT.as_micros() as u64;
+        let is_due = self.now >= self.timers.announcement;
+        let is_called = match self.leader == Some(self.me()) {
+            true => is_due || self.has_moved_since_announcement(),
+            false => {
+                is_due
+                    && self.now - self.chain.last_commit > ANNOUNCEMENT_REPEAT
+                    && self.peers.committee().in_turn(turn) == self.me()
+            }
+        };
+        if is_called && self.peers.clock.stands(self.now) && self.own_batches.oldest().is_none() {
+            self.announce_version();
+        }
+    }
+
+    fn has_moved_since_announcement(&self) -> bool {
+        self.chain.last_commit + ANNOUNCEMENT_REPEAT > self.timers.announcement
     }
 
     fn announce_version(&mut self) {

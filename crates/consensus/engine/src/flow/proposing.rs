@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::*;
-use crate::tuning::EMPTY_BLOCK_INTERVAL;
+use crate::tuning::{EMPTY_BLOCK_INTERVAL, PAUSE_MIN};
 
 impl Core {
     pub(super) fn select_batches(&self, parent: ProposalId) -> Vec<BatchRef> {
@@ -27,6 +27,14 @@ impl Core {
         let pooled = batches.iter().filter_map(|batch| self.mempool.pool.get(batch.id));
         let ids = pooled.flat_map(|pooled| pooled.batch.glances()).map(|glance| glance.id);
         self.peers.clock.date(self.now, parent, ids)
+    }
+
+    /// Whether a proposal of this `time` must be empty. A block frees overdue money only after its lines have run, so
+    /// after a pause they would be refused for want of money that their payers should have back.
+    pub(super) fn must_submissions_wait(&self, parent: ProposalId, time: Timestamp) -> bool {
+        let (newest, clock) = (self.chain.newest_after(parent).unwrap_or(&self.chain.tip), &self.peers.clock);
+        let is_overdue = newest.due().is_some_and(|due| time - due > PAUSE_MIN);
+        clock.doubts(self.now, time) || is_overdue && clock.is_resuming(self.now, time)
     }
 
     /// Whether earlier leaders' forks may leave a follower no room for a proposal of `round`. An empty one needs

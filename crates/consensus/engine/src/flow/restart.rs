@@ -106,7 +106,7 @@ impl Core {
         core.halt_if_outdated();
         core.chain.restore(now, uncertified, &mut core.mempool.pool, &mut core.outbox);
         core.chain.restore_sealed(saved.sealed);
-        core.peers.clock.note_block(now, core.chain.tip.time);
+        core.peers.clock.note_block(now, &core.chain.tip);
         core
     }
 

@@ -11,7 +11,7 @@ use super::*;
 impl Core {
     pub fn on_proved(&mut self, epochs: EpochChain) {
         self.proved = Some(epochs);
-        self.take_proved_parting();
+        self.take_proved_handoff();
         self.reseat();
     }
 
@@ -38,12 +38,12 @@ impl Core {
         next.rfind(|members| *members != own.committee().validators().collect())
     }
 
-    /// Takes the certificate that has cost a member its links. A liar may have shown the only copy, and the rest may be too
-    /// few to make another.
-    pub(super) fn take_proved_parting(&mut self) {
+    /// Takes the certificate that ends this epoch, if the links go by it. A liar may have shown the only copy, and the
+    /// keys that still get links may be too few to make another.
+    pub(super) fn take_proved_handoff(&mut self) {
         let own = self.chain.epochs.current();
         if let Some(handoff) = self.proved_epochs().handoffs().after(own.epoch).first()
-            && self.chain.is_parting(handoff)
+            && handoff.header.epoch == own.epoch
             && (self.may_sign() || self.guides().is_none())
             && let Ok(certificate) = own.check_quorum(handoff.certificate.clone())
         {

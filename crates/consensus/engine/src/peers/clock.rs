@@ -5,7 +5,9 @@
 //! *trusted* time, which runs by the monotonic clock. While the median is a leap ahead of that, one of the two is wrong.
 //! The validator then *holds* to the trusted time, until a payer's clock sides with the median.
 //!
-//! A start has no trusted time. It takes the median, unless a peer gives a much earlier time that nothing refutes.
+//! A start has no trusted time. It takes what more peers trust than can lie, or else the median. If fewer give a much
+//! earlier time that nothing refutes, they may be right, or the network may have been down for that long. Such a
+//! [`Dissent`] can cost time, but decides no deadline.
 //!
 //! If block time gets ahead all the same, it runs slowly until the clocks have caught up. It must not stand, since ids
 //! expire and epochs end by it.
@@ -18,7 +20,7 @@ use switchyard_types::*;
 use super::ranked;
 use crate::tuning::{
     CLOCK_DISSENT_MIN, CLOCK_DISSENT_SPAN, CLOCK_LEAP_MAX, CLOCK_SLEW_DIVISOR, CREEP_ALLOWED, CREEP_PROPOSED,
-    CreepPace, FUTURE_STALL_MAX, TIME_AHEAD_MAX, TIME_STEP_MAX,
+    CreepPace, FUTURE_STALL_MAX, PAUSE_MIN, RELEASES_FIRST, TIME_AHEAD_MAX, TIME_BEHIND_MAX, TIME_STEP_MAX,
 };
 
 /// One validator's clocks. Each time here is an offset in microseconds from this process's monotonic clock.
@@ -29,12 +31,22 @@ pub struct Reading {
     pub trusted: Option<i64>,
 }
 
+/// An earlier time than the median, which too few peers give to be believed.
+#[derive(Clone, Copy)]
+enum Dissent {
+    /// A running peer trusts it, and no hold or deal is open. It becomes the trusted time if it outlasts the start.
+    Heeded(i64),
+    /// Any other lapses with the start. No submission gets a block by it meanwhile.
+    Doubted(i64),
+}
+
 enum Stage {
-    /// Too few clocks have been heard to outvote this machine's own.
-    Alone,
-    /// The `dissent` is the earliest time that a peer gives. It becomes the trusted time if it stands at the `end`.
+    /// Fewer than a quorum have been heard, so a minority of slow clocks may be setting the median.
+    Few,
     Starting {
-        dissent: Option<i64>,
+        dissent: Option<Dissent>,
+        /// The most clocks that have been heard together.
+        heard: usize,
         end: Time,
     },
     Running,
@@ -62,6 +74,10 @@ pub struct Clock {
     trusted: i64,
     stage: Stage,
     newest_block: Timestamp,
+    /// A hold or deal is open after that block.
+    has_deadline: bool,
+    /// When the last block came that followed a pause.
+    resumed: Time,
     /// What this validator proposes while block time is ahead, and the most that it votes for.
     proposed: Creep,
     allowed: Creep,
@@ -84,7 +100,7 @@ fn is_past(from: i64, to: i64, span: Duration) -> bool {
 
 impl Clock {
     pub fn new(now: Time, own: i64) -> Self {
-        let (stage, newest_block) = (Stage::Alone, Timestamp(0));
+        let (stage, newest_block) = (Stage::Few, Timestamp(0));
         let [proposed, allowed] =
             [&CREEP_PROPOSED, &CREEP_ALLOWED].map(|pace| Creep { pace, time: newest_block, at: now });
         Self {
@@ -92,6 +108,8 @@ impl Clock {
             trusted: own,
             stage,
             newest_block,
+            has_deadline: false,
+            resumed: now,
             proposed,
             allowed,
             refusing_since: None,
@@ -100,12 +118,14 @@ impl Clock {
     }
 
     pub fn is_known(&self) -> bool {
-        !matches!(self.stage, Stage::Alone)
+        !matches!(self.stage, Stage::Few)
     }
 
     fn held(&self) -> i64 {
         match self.stage {
-            Stage::Starting { dissent: Some(dissent), .. } => dissent.min(self.trusted),
+            Stage::Starting {
+                dissent: Some(Dissent::Heeded(dissent) | Dissent::Doubted(dissent)), ..
+            } => dissent.min(self.trusted),
             _ => self.trusted,
         }
     }
@@ -131,9 +151,32 @@ impl Clock {
         time_at(now, self.median)
     }
 
-    /// For peers that start.
+    /// Whether block time is ahead, and can creep no further without another block.
+    pub fn stands(&self, now: Time) -> bool {
+        self.newest_block > self.wall_time(now) + TIME_AHEAD_MAX
+            && self.block_time(now) == self.newest_block + CREEP_PROPOSED.lead_max
+    }
+
+    /// Whether a proposal of this `time` is among the first after a pause.
+    pub fn is_resuming(&self, now: Time, time: Timestamp) -> bool {
+        time - self.newest_block > PAUSE_MIN || now - self.resumed < RELEASES_FIRST
+    }
+
+    fn has_leapt(&self) -> bool {
+        is_past(self.trusted, self.median, CLOCK_LEAP_MAX)
+    }
+
+    /// For peers that start. One that is starting itself has something to tell only if the clocks have left its time.
     pub fn trusted_time(&self, now: Time) -> Option<Timestamp> {
-        matches!(self.stage, Stage::Running).then(|| time_at(now, self.trusted.min(self.median)))
+        (matches!(self.stage, Stage::Running) || self.has_leapt())
+            .then(|| time_at(now, self.trusted.min(self.median)))
+    }
+
+    /// Whether only a doubted dissent speaks for so early a `time`.
+    pub fn doubts(&self, now: Time, time: Timestamp) -> bool {
+        let believed = if self.has_leapt() { self.trusted } else { self.median };
+        matches!(self.stage, Stage::Starting { dissent: Some(Dissent::Doubted(_)), .. })
+            && time_at(now, believed) - time > TIME_BEHIND_MAX
     }
 
     /// Voters allow a leap that they would not make themselves, since only the leader may have seen what bears it out.
@@ -163,10 +206,25 @@ impl Clock {
         }
     }
 
-    /// Takes the `ids` in a proposal of this `time`. If its leader has held on against a payer, this validator does
+    /// Takes the `submissions` in a proposal of this `time`. If its leader has held on against a payer, this validator does
     /// not, and then finds the proposal too old for a vote. If the leader has followed, so will it with that block.
-    pub fn review(&mut self, now: Time, time: Timestamp, ids: impl Iterator<Item = SubmissionId>) {
-        self.hear_payers(now, ids.filter(|id| id.time() > time + ID_EARLY_MAX));
+    ///
+    /// Payers also bear out clocks that have gone back, as far as the newest block allows.
+    pub fn review<'a>(
+        &mut self,
+        now: Time,
+        time: Timestamp,
+        mut submissions: impl Iterator<Item = Glance<'a>>,
+    ) {
+        let (wall, trusted) = (self.wall_time(now), time_at(now, self.trusted));
+        let sides_with_median = |Glance { id, is_order, .. }| {
+            !is_order && (id.time() - wall).max(wall - id.time()) < ID_EARLY_MAX
+        };
+        if trusted - wall <= CLOCK_LEAP_MAX || self.is_holding() {
+            self.hear_payers(now, submissions.map(|its| its.id).filter(|id| id.time() > time + ID_EARLY_MAX));
+        } else if self.newest_block <= wall && submissions.any(sides_with_median) {
+            self.trusted = self.median;
+        }
     }
 
     /// The time of a proposal that holds submissions with these `ids`. It is later than its `parent`'s if voters will
@@ -182,37 +240,44 @@ impl Clock {
         if self.is_ahead(now, next) { self.block_time(now) } else { self.block_time(now).max(next) }
     }
 
-    /// Takes the live validators' clocks. The median is a slower one while they are few, since a slow estimate
-    /// passes but a fast one is for ever. Without a majority, the old estimate runs on.
-    pub fn update(&mut self, now: Time, committee: Committee, readings: &[Reading]) {
+    /// Takes the live validators' clocks. Where some may lie, the median is a slower one while they are few, since a slow
+    /// estimate passes but a fast one is for ever. Without a majority, the old estimate runs on.
+    pub fn update(&mut self, now: Time, committee: Committee, model: FaultModel, readings: &[Reading]) {
         if readings.len() < committee.quorum(FaultModel::Crash) {
             return;
         }
-        let (was_holding, liars_max) = (self.is_holding(), committee.liars_max());
-        let rank = readings.len().div_ceil(2).min(readings.len() - liars_max);
+        let (was_holding, had_leapt, liars_max) =
+            (self.is_holding(), self.has_leapt(), committee.liars_max());
+        let honest = readings.len() - if model == FaultModel::Crash { 0 } else { liars_max };
+        let rank = readings.len().div_ceil(2).min(honest);
         self.median = ranked(readings.iter().map(|reading| reading.wall), rank).expect("there is a majority");
         // What so many trust, an honest validator trusts.
         let trusted = || readings.iter().filter_map(|reading| reading.trusted);
         let vouched = ranked(trusted(), trusted().count().saturating_sub(liars_max));
         let vouched = vouched.map_or(i64::MIN, |vouched| vouched.min(self.median));
 
-        match self.stage {
-            Stage::Alone => {
+        match &mut self.stage {
+            Stage::Few => {
                 self.trusted = self.median;
-                self.stage = Stage::Starting { dissent: None, end: now + CLOCK_DISSENT_SPAN };
+                self.stage = match readings.len() {
+                    heard if heard < committee.quorum(model) => Stage::Few,
+                    heard => Stage::Starting { dissent: None, heard, end: now + CLOCK_DISSENT_SPAN },
+                };
             }
-            Stage::Starting { end, .. } if now >= end => {
-                (self.trusted, self.stage) = (self.held(), Stage::Running)
+            // A median that moves because more clocks are heard has not leapt.
+            Stage::Starting { heard, .. } if *heard < readings.len() && !had_leapt => {
+                (*heard, self.trusted) = (readings.len(), self.median);
+            }
+            Stage::Starting { dissent, end, .. } if now >= *end => {
+                if let Some(Dissent::Heeded(earlier)) = *dissent {
+                    self.trusted = self.trusted.min(earlier);
+                }
+                self.stage = Stage::Running;
             }
             _ => {}
         }
-        if let Stage::Starting { dissent, .. } = &mut self.stage {
-            let proved = offset_us(self.newest_block, now).max(vouched);
-            let given = readings.iter().map(|reading| reading.trusted.unwrap_or(reading.wall));
-            let earliest = given.filter(|&given| !is_past(given, proved, CLOCK_LEAP_MAX)).min();
-            *dissent = earliest.filter(|&earliest| is_past(earliest, self.median, CLOCK_DISSENT_MIN));
-        }
-        if !is_past(self.trusted, self.median, CLOCK_LEAP_MAX) {
+        self.hear_earlier_times(readings, offset_us(self.newest_block, now).max(vouched), liars_max);
+        if !self.has_leapt() {
             let slew = ((now - self.updated) / CLOCK_SLEW_DIVISOR).as_micros() as i64;
             self.trusted = self.median.clamp(self.trusted, self.trusted + slew);
         }
@@ -227,8 +292,35 @@ impl Clock {
         }
     }
 
-    pub fn note_block(&mut self, now: Time, time: Timestamp) {
-        self.refusing_since = None;
+    /// At a start. The time is `proved` to be no earlier than that offset.
+    fn hear_earlier_times(&mut self, readings: &[Reading], proved: i64, liars_max: usize) {
+        let Stage::Starting { dissent, .. } = &mut self.stage else { return };
+        let stands = |given: &i64| !is_past(*given, proved, CLOCK_LEAP_MAX);
+        let trusted = || readings.iter().filter_map(|reading| reading.trusted).filter(stands);
+        let believed = ranked(trusted().chain([i64::MAX]), liars_max + 1);
+        self.trusted =
+            believed.filter(|its| is_past(*its, self.trusted, CLOCK_LEAP_MAX)).unwrap_or(self.trusted);
+
+        let dissents = |given: &i64| is_past(*given, self.median.min(self.trusted), CLOCK_DISSENT_MIN);
+        let starting = readings.iter().filter(|reading| reading.trusted.is_none());
+        *dissent = match trusted().filter(dissents).min() {
+            Some(earlier) if !self.has_deadline => Some(Dissent::Heeded(earlier)),
+            Some(earlier) => Some(Dissent::Doubted(earlier)),
+            None => starting
+                .map(|reading| reading.wall)
+                .filter(stands)
+                .filter(dissents)
+                .min()
+                .map(Dissent::Doubted),
+        };
+    }
+
+    pub fn note_block(&mut self, now: Time, newest: &Header) {
+        let time = newest.time;
+        (self.refusing_since, self.has_deadline) = (None, newest.due().is_some());
+        if time - self.newest_block > PAUSE_MIN {
+            self.resumed = now;
+        }
         let before = std::mem::replace(&mut self.newest_block, time);
         self.proposed.note_block(now, [before, time]);
         self.allowed.note_block(now, [before, time]);

@@ -61,3 +61,13 @@ fn a_retirement_that_a_recovery_gave_up_neither_counts_nor_prevents_a_link() {
     link(&mut nodes);
     assert_eq!(nodes[0].proved, None);
 }
+
+#[test]
+fn new_keys_that_a_handshake_proves_are_reported() {
+    let network = Network::new(2);
+    let mut nodes = [
+        network.start(0),
+        Node::start(Options { epochs: network.epochs(2), key_seed: key_seed(1, 2), ..network.options(1) }),
+    ];
+    run_until(&mut nodes, |[laggard, _]| laggard.proved.is_some());
+}

@@ -99,8 +99,10 @@ impl Cluster {
 
     fn pin(&mut self, machine: MachineId, epochs: EpochChain) {
         let before = std::mem::replace(&mut self.process(machine).pinned, epochs.clone());
+        if before.current().era() != epochs.current().era() {
+            self.give(machine, Input::Proved(epochs.clone().into()));
+        }
         if before.current().committee() != epochs.current().committee() {
-            self.give(machine, Input::Proved(epochs.into()));
             self.links_changed();
         }
     }

@@ -47,7 +47,7 @@ fn a_long_delay_on_every_link_does_not_slow_the_time() {
     });
 }
 
-const HOUR_US: i64 = 3_600_000_000;
+pub const HOUR_US: i64 = 3_600_000_000;
 
 fn skew_three(cluster: &mut Cluster, skew_us: i64) {
     (0..3).for_each(|machine| cluster.skew_clock(machine, skew_us));
@@ -139,7 +139,7 @@ fn payments_bring_block_time_forward_when_a_leap_is_real() {
     }
 }
 
-fn restart(cluster: &mut Cluster, machines: &[MachineId]) {
+pub fn restart(cluster: &mut Cluster, machines: &[MachineId]) {
     machines.iter().for_each(|&machine| cluster.kill(machine));
     machines.iter().for_each(|&machine| cluster.restart(machine));
     cluster.expect_voting(machines, SOON);
@@ -175,7 +175,7 @@ fn validators_that_restart_while_the_clocks_are_fast_learn_the_time_from_those_t
 }
 
 /// Any submission shows its signer's clock, though no block may take it.
-fn submit_dated(cluster: &mut Cluster, skew_us: i64) {
+pub fn submit_dated(cluster: &mut Cluster, skew_us: i64) {
     let time = Timestamp(cluster.true_wall_clock().0.saturating_add_signed(skew_us));
     let content = Content { id: SubmissionId::new(time, &cluster.dice.bytes()), ..junk(cluster, 1).content };
     cluster.submit(3, &Submission::sign(&cluster.genesis.id(), &SecretKey::from_seed(&[66; 32]), content));
@@ -294,4 +294,38 @@ fn a_lying_leader_cannot_hold_block_time_back_after_an_outage() {
         assert!(cluster.true_wall_clock() - cluster.status(honest[0]).unwrap().network_time > seconds(45));
         cluster.settle(honest[0], &honest, SOON);
     }
+}
+
+/// The two that are locked on it need the vote of one that was away.
+#[test]
+fn a_proposal_that_was_prepared_while_the_clocks_were_fast_does_not_stall_the_chain() {
+    on_byzantine_protocols(4, |cluster| {
+        cluster.kill(1);
+        cluster.settle(0, &[0, 2, 3], SOON);
+        (0..4).for_each(|machine| cluster.skew_clock(machine, HOUR_US));
+        cluster.run_for(seconds(3));
+        cluster.impose(Rule::one_way(&[3], &[0, 2], Effect::Lose).only(&[Topic::Seal, Topic::Other]));
+        submit_dated(cluster, HOUR_US);
+        cluster.expect("machine 3 commits it", SOON, |cluster| {
+            cluster.newest().time > cluster.true_wall_clock()
+        });
+        cluster.kill(3);
+        (0..4).for_each(|machine| cluster.skew_clock(machine, 0));
+        cluster.run_for(seconds(3));
+        cluster.restart(1);
+        cluster.expect_voting(&[0, 1, 2], 3 * SOON);
+        let before = cluster.newest().height;
+        cluster.pay(1);
+        cluster.expect("a block is made", SOON, |cluster| cluster.newest().height > before);
+    });
+}
+
+#[test]
+fn a_minority_of_slow_clocks_in_a_bare_quorum_of_raft_stops_no_payment() {
+    run(Setup::new("raft", 13), |cluster| {
+        (7..13).for_each(|machine| cluster.kill(machine));
+        (4..7).for_each(|machine| cluster.skew_clock(machine, -HOUR_US));
+        cluster.run_for(seconds(10));
+        assert_pays_on_time(cluster);
+    });
 }

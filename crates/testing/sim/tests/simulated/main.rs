@@ -13,6 +13,7 @@ mod clocks;
 mod conspiracies;
 mod crash_epochs;
 mod dawdling;
+mod deadlines;
 mod dealing;
 mod decisions;
 mod decoys;

@@ -1,5 +1,6 @@
 //! Members that are admitted and retired.
 
+use switchyard_engine::Input;
 use switchyard_sim::Change::{Admit, Retire};
 use switchyard_sim::suite::{self, Plan};
 
@@ -87,6 +88,64 @@ fn a_leaver_that_alone_holds_its_handoff_hands_it_on_after_a_power_cut() {
             all_settle(cluster, &rest);
         });
     }
+}
+
+/// Those that are cut off are still in the first epoch, where they and the later liars would be a majority.
+#[test]
+fn a_pilot_does_not_end_while_liars_could_go_on_with_an_earlier_set_of_its_members() {
+    for (newcomers, cut_off, changes) in
+        [(0, &[3, 4][..], &[Retire(4)][..]), (2, &[4], &[Admit(5), Admit(6)])]
+    {
+        run(Setup { newcomers, ..Setup::new("raft", 5 + newcomers) }, |cluster| {
+            let cut = cluster.isolate(cut_off);
+            changes.iter().for_each(|&change| make(cluster, change));
+            cluster.expect_voting(&cluster.others(cut_off), SOON);
+            let order = cluster.switch_order("pbft", 4);
+            cluster.submit(0, &order);
+            cluster.run_for(SOON);
+            assert!(cluster.is_final(&order));
+            assert_eq!(cluster.epoch().config.protocol, "raft");
+            cluster.lift(cut);
+            cluster.expect("the pilot ends", SOON, |cluster| cluster.epoch().config.protocol == "pbft");
+            all_settle(cluster, &cluster.members());
+        });
+    }
+}
+
+#[test]
+fn a_pilot_ends_without_a_member_that_saw_its_changes_before_it_went_down() {
+    run(Setup { newcomers: 2, ..Setup::new("raft", 7) }, |cluster| {
+        [Admit(5), Admit(6)].into_iter().for_each(|change| make(cluster, change));
+        cluster.expect_voting(&cluster.members(), SOON);
+        cluster.run_for(seconds(1));
+        cluster.kill(4);
+        let rest = cluster.others(&[4]);
+        all_settle(cluster, &rest);
+        switch(cluster, "pbft", &rest);
+    });
+}
+
+/// Machine 3 alone has the certificate, and shows it only in a handshake. Without machine 1's old key, the rest cannot make another.
+#[test]
+fn a_change_of_key_that_only_a_handshake_proves_ends_the_epoch() {
+    on_byzantine_protocols(4, |cluster| {
+        let (key, rest) = (SecretKey::from_seed(&[7; 32]), [0, 1, 2]);
+        let order = cluster.order(1, MemberOrder::rekey_validator(&cluster.genesis.id(), id(1), &key));
+        cluster.kill(1);
+        cluster.settle(0, &[0, 2, 3], SOON);
+        cluster.impose(Rule::one_way(&[3], &rest, Effect::Lose).only(&[Topic::Seal, Topic::Other]));
+        cluster.submit(0, &order);
+        cluster.expect("machine 3 ends the epoch", SOON, |cluster| cluster.epoch().epoch == EpochNumber(2));
+        cluster.kill(3);
+        for machine in [0, 2] {
+            assert_eq!(cluster.status(machine).unwrap().epoch, EpochNumber(1));
+            cluster.give(machine, Input::Proved(cluster.witness.chain.epochs().clone().into()));
+        }
+        cluster.machines[1].key = key;
+        cluster.restart(1);
+        cluster.expect_voting(&rest, SOON * 2);
+        all_settle(cluster, &rest);
+    });
 }
 
 /// Machine 0 sleeps while all the other founders are replaced.

@@ -1,0 +1,168 @@
+//! Wrong clocks may cost time, but a hold must end when it is due.
+
+use std::time::Duration;
+
+use switchyard_engine::wire::Message;
+
+use crate::clocks::{HOUR_US, restart, submit_dated};
+use crate::fixture::*;
+
+const ALL: [MachineId; 4] = [0, 1, 2, 3];
+const PAYER: AccountId = AccountId(2);
+const PAYEE: AccountId = AccountId(3);
+
+fn skew_all(cluster: &mut Cluster, skew_us: i64) {
+    cluster.everyone().into_iter().for_each(|machine| cluster.skew_clock(machine, skew_us));
+}
+
+/// By a signer whose clock shows `time`.
+fn send(cluster: &mut Cluster, time: Timestamp, operation: Operation) -> Submission {
+    let line = Line::new(operation, Transfer { from: PAYER, to: PAYEE, amount: 1, reference: String::new() });
+    let (id, terms) = (SubmissionId::new(time, &cluster.dice.bytes()), cluster.epoch().config.terms());
+    let key = cluster.account_key(line.as_ref().actor());
+    let content = Content { id, terms, name: None, action: Action::Lines(vec![line]) };
+    let submission = Submission::sign(&cluster.genesis.id(), key, content);
+    cluster.submit(2, &submission);
+    submission
+}
+
+fn place_hold(cluster: &mut Cluster, life: Duration) -> Operation {
+    let time = cluster.true_wall_clock().max(cluster.newest().time);
+    let placing = send(cluster, time, Operation::Hold { until: time + life });
+    cluster.expect("the hold is placed", SOON, |cluster| cluster.is_final(&placing));
+    cluster.run_for(millis(500));
+    Operation::Accept { hold: cluster.witness.books.open_holds().next().unwrap().0, held: 1 }
+}
+
+fn go_down_for_ten_minutes(cluster: &mut Cluster) {
+    cluster.everyone().into_iter().for_each(|machine| cluster.kill(machine));
+    cluster.run_for(seconds(600));
+}
+
+/// The payee tries at once, and again when the validators' starts are over.
+fn expect_no_late_accept(cluster: &mut Cluster, accept: Operation) {
+    for _ in 0..2 {
+        send(cluster, Timestamp(cluster.true_wall_clock().0 - 600_000_000), accept.clone());
+        cluster.run_for(seconds(20));
+    }
+    assert_eq!(cluster.witness.books.held(), 0);
+    assert!(cluster.witness.books.has_seen(Outcome::Released), "the hold was accepted");
+    all_settle(cluster, &cluster.honest());
+}
+
+#[test]
+fn one_slow_clock_after_an_outage_revives_no_hold() {
+    on_every_protocol(4, |cluster| {
+        let accept = place_hold(cluster, seconds(120));
+        go_down_for_ten_minutes(cluster);
+        cluster.skew_clock(1, -600_000_000);
+        restart(cluster, &ALL);
+        cluster.run_for(seconds(1));
+        expect_no_late_accept(cluster, accept);
+    });
+}
+
+#[test]
+fn slow_clocks_that_are_among_the_first_to_start_revive_no_hold() {
+    on_byzantine_protocols(7, |cluster| {
+        let accept = place_hold(cluster, seconds(120));
+        go_down_for_ten_minutes(cluster);
+        [0, 1].into_iter().for_each(|machine| cluster.skew_clock(machine, -600_000_000));
+        ALL.into_iter().for_each(|machine| cluster.restart(machine));
+        cluster.run_for(seconds(20));
+        restart(cluster, &[4, 5, 6]);
+        cluster.run_for(seconds(1));
+        expect_no_late_accept(cluster, accept);
+    });
+}
+
+#[test]
+fn a_leader_that_lies_about_the_time_after_an_outage_revives_no_hold() {
+    on_byzantine_protocols(4, |cluster| {
+        let accept = place_hold(cluster, seconds(120));
+        go_down_for_ten_minutes(cluster);
+        let then = cluster.newest().time + seconds(3);
+        let mut rewrite =
+            liars::equivocator([1, 2, 3].map(id).into_iter().collect(), move |rival| rival.time = then);
+        let lie = move |pen: &mut liars::Pen, to, mut message: Message| {
+            if let Message::Heartbeat(heartbeat) = &mut message {
+                heartbeat.trusted_time = Some(then);
+            }
+            rewrite(pen, to, message)
+        };
+        cluster.corrupt(0, Box::new(lie));
+        restart(cluster, &ALL);
+        cluster.run_for(seconds(1));
+        expect_no_late_accept(cluster, accept);
+    });
+}
+
+#[test]
+fn money_whose_deadline_passed_in_an_outage_is_freed_before_the_first_payment() {
+    on_every_protocol(4, |cluster| {
+        place_hold(cluster, seconds(120));
+        go_down_for_ten_minutes(cluster);
+        cluster.skew_clock(1, -600_000_000);
+        restart(cluster, &[0, 1, 2]);
+        cluster.run_for(seconds(1));
+        let (before, payment) = (cluster.newest().height, cluster.pay(2));
+        cluster.expect("it is paid", SOON, |cluster| cluster.is_final(&payment));
+        assert_eq!((cluster.newest().height.0, cluster.witness.books.held()), (before.0 + 2, 0));
+    });
+}
+
+fn expect_time_to_hold_through_a_spell(cluster: &mut Cluster, skew_us: i64, restarted: &[MachineId]) {
+    skew_all(cluster, skew_us);
+    for &machine in restarted {
+        cluster.run_for(seconds(2));
+        restart(cluster, &[machine]);
+    }
+    cluster.run_for(seconds(4));
+    skew_all(cluster, 0);
+    assert!(cluster.newest().time <= cluster.true_wall_clock() + seconds(1));
+    cluster.run_for(seconds(18));
+}
+
+#[test]
+fn restarts_in_one_spell_of_fast_clocks_do_not_let_the_next_move_block_time() {
+    for (skew_us, restarted) in [(HOUR_US, &[1][..]), (30_000_000, &[1]), (HOUR_US, &ALL)] {
+        run(Setup::new("hotstuff", 4), |cluster| {
+            cluster.set_load(Some(millis(200)));
+            expect_time_to_hold_through_a_spell(cluster, skew_us, restarted);
+            expect_time_to_hold_through_a_spell(cluster, skew_us, &[]);
+        });
+    }
+}
+
+#[test]
+fn validators_that_started_with_fast_clocks_learn_the_time_from_their_payers() {
+    on_every_protocol(4, |cluster| {
+        skew_all(cluster, HOUR_US);
+        restart(cluster, &ALL);
+        cluster.run_for(seconds(20));
+        skew_all(cluster, 0);
+        cluster.run_for(seconds(3));
+        cluster.set_load(Some(millis(200)));
+        cluster.run_for(seconds(2));
+        expect_time_to_hold_through_a_spell(cluster, HOUR_US, &[]);
+    });
+}
+
+#[test]
+fn a_hold_expires_on_an_idle_network_while_block_time_is_ahead() {
+    on_every_protocol(4, |cluster| {
+        skew_all(cluster, 20_000_000);
+        cluster.run_for(seconds(3));
+        submit_dated(cluster, 20_000_000);
+        cluster.run_for(seconds(1));
+        skew_all(cluster, 0);
+        cluster.run_for(seconds(3));
+        assert!(cluster.newest().time > cluster.true_wall_clock() + seconds(15));
+        place_hold(cluster, seconds(3));
+        cluster.expect("it expires at half speed", seconds(7), |cluster| cluster.witness.books.held() == 0);
+        cluster.run_for(seconds(35));
+        let caught_up = cluster.newest().height;
+        cluster.run_for(SOON);
+        assert_eq!(cluster.newest().height, caught_up);
+    });
+}

@@ -1,0 +1,17 @@
+# One slow clock revived a hold after an outage
+
+**Found by** a model that stepped the clocks of real validators.
+
+**How it showed.** All four validators started a day after a power cut, one with yesterday's time. All adopted it, and a payee accepted a hold a day after its deadline. If the payer came first, it was refused for want of the held money.
+
+**Cause.** Any one peer's earlier time became the trusted one after 15 s. A median of too few clocks did too, which reading showed. And a block releases overdue holds only after its lines.
+
+**Fix.** A minority's earlier time gets no submission a block or a vote, and lapses after 15 s. A start waits for a quorum's clocks, and takes the median again as more are heard. After a pause, leaders propose empty blocks for up to a second while a deadline is overdue.
+
+One running peer that has seen the others' clocks leap cannot be told from one liar after an outage. It is still believed if no hold or deal is open, and otherwise the majority wins.
+
+**Test.** The four tests of outages in `deadlines.rs` of the simulator. All failed without the fix.
+
+**Cost.** If over two thirds of the validators start together with fast clocks, payments can wait for 15 s, and block time can then leap.
+
+**What remains.** A lying leader can still put a payment before the release of its payer's hold. So can a backlog that takes over a second to release.
