@@ -6,9 +6,11 @@
 
 **Cause.** Any one peer's earlier time became the trusted one after 15 s. A median of too few clocks did too, which reading showed. And a block releases overdue holds only after its lines.
 
-**Fix.** A minority's earlier time gets no submission a block or a vote, and lapses after 15 s. A start waits for a quorum's clocks, and takes the median again as more are heard. After a pause, leaders propose empty blocks for up to a second while a deadline is overdue.
+**Fix.** A minority's earlier time gets no submission a block or a vote, and lapses after 15 s. A start lasts until a quorum's clocks have been heard, and takes the median again as more are heard. After a pause, leaders propose empty blocks for up to a second while a deadline is overdue.
 
 One running peer that has seen the others' clocks leap cannot be told from one liar after an outage. It is still believed if no hold or deal is open, and otherwise the majority wins.
+
+**A wrong guess.** At first a validator did not vote before it had heard a quorum's clocks. That needlessly delayed every start, and four simulated scenarios in `ambition.rs` and `late_machines.rs` turned out otherwise.
 
 **Test.** The four tests of outages in `deadlines.rs` of the simulator. All failed without the fix.
 

@@ -41,8 +41,8 @@ enum Dissent {
 }
 
 enum Stage {
-    /// Fewer than a quorum have been heard, so a minority of slow clocks may be setting the median.
-    Few,
+    /// Too few clocks have been heard to outvote this machine's own.
+    Alone,
     Starting {
         dissent: Option<Dissent>,
         /// The most clocks that have been heard together.
@@ -100,7 +100,7 @@ fn is_past(from: i64, to: i64, span: Duration) -> bool {
 
 impl Clock {
     pub fn new(now: Time, own: i64) -> Self {
-        let (stage, newest_block) = (Stage::Few, Timestamp(0));
+        let (stage, newest_block) = (Stage::Alone, Timestamp(0));
         let [proposed, allowed] =
             [&CREEP_PROPOSED, &CREEP_ALLOWED].map(|pace| Creep { pace, time: newest_block, at: now });
         Self {
@@ -118,7 +118,7 @@ impl Clock {
     }
 
     pub fn is_known(&self) -> bool {
-        !matches!(self.stage, Stage::Few)
+        !matches!(self.stage, Stage::Alone)
     }
 
     fn held(&self) -> i64 {
@@ -257,12 +257,10 @@ impl Clock {
         let vouched = vouched.map_or(i64::MIN, |vouched| vouched.min(self.median));
 
         match &mut self.stage {
-            Stage::Few => {
-                self.trusted = self.median;
-                self.stage = match readings.len() {
-                    heard if heard < committee.quorum(model) => Stage::Few,
-                    heard => Stage::Starting { dissent: None, heard, end: now + CLOCK_DISSENT_SPAN },
-                };
+            // Among fewer than a quorum, a minority of slow clocks may have set the median, so the start begins again.
+            Stage::Alone => self.begin(now, readings.len()),
+            Stage::Starting { heard, .. } if *heard < committee.quorum(model) => {
+                self.begin(now, readings.len())
             }
             // A median that moves because more clocks are heard has not leapt.
             Stage::Starting { heard, .. } if *heard < readings.len() && !had_leapt => {
@@ -290,6 +288,11 @@ impl Clock {
                 "the wall clocks have leapt ahead; block time follows only if a payer does"
             );
         }
+    }
+
+    fn begin(&mut self, now: Time, heard: usize) {
+        (self.trusted, self.stage) =
+            (self.median, Stage::Starting { dissent: None, heard, end: now + CLOCK_DISSENT_SPAN });
     }
 
     /// At a start. The time is `proved` to be no earlier than that offset.
