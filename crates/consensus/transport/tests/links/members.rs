@@ -65,9 +65,9 @@ fn a_retirement_that_a_recovery_gave_up_neither_counts_nor_prevents_a_link() {
 #[test]
 fn new_keys_that_a_handshake_proves_are_reported() {
     let network = Network::new(2);
-    let mut nodes = [
-        network.start(0),
-        Node::start(Options { epochs: network.epochs(2), key_seed: key_seed(1, 2), ..network.options(1) }),
-    ];
+    let (mut epochs, key) = (network.epochs(1), SecretKey::from_seed(&key_seed(1, 2)).public_key());
+    network.end_epoch(&mut epochs, Round(0), 1, |next| next.validators[1] = key);
+    let mut nodes =
+        [network.start(0), Node::start(Options { epochs, key_seed: key_seed(1, 2), ..network.options(1) })];
     run_until(&mut nodes, |[laggard, _]| laggard.proved.is_some());
 }
