@@ -94,7 +94,7 @@ impl Service {
             sender: Sender::open(&data, client.clone())?,
             answers: Answers::default(),
             awaited: Awaited::default(),
-            iso: Iso::open(&config, &data, client.network().genesis.test.is_some())?,
+            iso: Iso::open(&config, &data, client.network().genesis.test.is_some(), options.log)?,
             index,
             options,
             config,

@@ -167,6 +167,14 @@ impl Index {
         Ok(lines)
     }
 
+    pub fn line_at(&self, height: Height, index: u32) -> Result<Option<Booked>> {
+        let lines =
+            self.0.query("SELECT line FROM lines WHERE place = ?", [place(height, index)], |row| {
+                decode(row, 0)
+            })?;
+        Ok(lines.into_iter().find(|its: &Booked| (its.height, its.index) == (height, index)))
+    }
+
     pub fn end_of(&self, hold: HoldId) -> Result<Option<Booked>> {
         Ok(self.of_hold(hold)?.into_iter().find(|booked| booked.hold_end().is_some()))
     }

@@ -1,15 +1,46 @@
 //! Writes camt.053 and camt.054. They list only debits and credits, since a hold books nothing.
 
 use switchyard_client::{Row, now};
-use switchyard_types::{AccountId, EffectKind};
+use switchyard_types::{AccountId, EffectKind, Line};
 
+use super::message::Ids;
 use super::xml::Writer;
+use crate::books::booked::Booked;
 use crate::books::statement::Statement;
 use crate::money::Unit;
+use crate::problem::Result;
+use crate::service::Adapter;
 use crate::tag::Tag;
 use crate::time;
 
-pub fn statement(Statement { account, unit, opening, closing, rows }: &Statement) -> String {
+impl Adapter {
+    /// For each row, the ids in its message, if the adapter has that and the line may lack some of them.
+    pub(super) async fn ids_of(&self, rows: &[Row]) -> Result<Vec<Option<Ids>>> {
+        let mut all = Vec::new();
+        for row in rows {
+            let placed = row.hold.map(|hold| self.index.of_hold(hold)).transpose()?.unwrap_or_default();
+            let placed = placed.into_iter().find(|booked| booked.placed_hold().is_some());
+            let text = self.text_of(&placed.unwrap_or_else(|| Booked::from(row.clone())))?;
+            let uetr = Tag(row.line.detail.tag.unwrap_or_default()).to_string();
+            all.push(match text.filter(|text| may_be_cut(&row.line) || !text.contains(&uetr)) {
+                Some(text) => self.iso.for_callers.instruction(text).await.ok().map(|message| message.ids),
+                None => None,
+            });
+            tokio::task::consume_budget().await;
+        }
+        Ok(all)
+    }
+}
+
+fn may_be_cut(Line { transfer, detail }: &Line) -> bool {
+    detail.digest.is_some() && Ids::may_be_cut(&transfer.reference)
+}
+
+/// `ids` is what [`Adapter::ids_of`] gives.
+pub fn statement(
+    Statement { account, unit, opening, closing, rows }: &Statement,
+    ids: &[Option<Ids>],
+) -> String {
     let balances = [
         ("OPBD", opening.time, opening.money.balance + opening.money.held),
         ("CLBD", closing.time, closing.money.balance + closing.money.held),
@@ -32,18 +63,18 @@ pub fn statement(Statement { account, unit, opening, closing, rows }: &Statement
                     out.leaf("Dt/DtTm", &time::show(time));
                 });
             }
-            rows.iter().for_each(|row| write_entry(row, *unit, out));
+            rows.iter().zip(ids).for_each(|(row, ids)| write_entry(row, ids.as_ref(), *unit, out));
         });
     })
 }
 
-pub fn notification<'a>(account: AccountId, unit: Unit, rows: impl Iterator<Item = &'a Row>) -> String {
+pub fn notification(account: AccountId, unit: Unit, rows: &[Row], ids: &[Option<Ids>]) -> String {
     Writer::document("camt.054.001.08", "BkToCstmrDbtCdtNtfctn", |out| {
         let id = write_header(out);
         out.nest("Ntfctn", |out| {
             out.leaf("Id", &id);
             write_account(account, unit, out);
-            rows.for_each(|row| write_entry(row, unit, out));
+            rows.iter().zip(ids).for_each(|(row, ids)| write_entry(row, ids.as_ref(), unit, out));
         });
     })
 }
@@ -71,13 +102,18 @@ fn write_account(account: AccountId, unit: Unit, out: &mut Writer) {
     });
 }
 
-fn write_entry(Row { height, time, index, line, effect, .. }: &Row, unit: Unit, out: &mut Writer) {
+fn write_entry(
+    Row { height, time, index, line, effect, .. }: &Row,
+    ids: Option<&Ids>,
+    unit: Unit,
+    out: &mut Writer,
+) {
     let side = match effect.kind {
         EffectKind::Debit => "DBIT",
         EffectKind::Credit => "CRDT",
         _ => return,
     };
-    let ((from, to), tag, time) = (line.as_ref().ends(effect), line.detail.tag.map(Tag), time::show(*time));
+    let ((from, to), time) = (line.as_ref().ends(effect), time::show(*time));
     out.nest("Ntry", |out| {
         write_amount("Amt", effect.amount, unit, out);
         out.leaf("CdtDbtInd", side);
@@ -90,18 +126,22 @@ fn write_entry(Row { height, time, index, line, effect, .. }: &Row, unit: Unit, 
             if line.detail.is_return { "return" } else { line.detail.operation.name() },
         );
         out.nest("NtryDtls/TxDtls", |out| {
-            out.nest("Refs", |out| {
-                out.leaf("EndToEndId", &line.transfer.reference);
-                match tag {
-                    Some(tag) if tag.is_uetr() => out.leaf("UETR", &tag.to_string()),
-                    Some(tag) => out.leaf("TxId", &hex::encode(tag.0)),
-                    None => {}
-                }
-            });
+            out.nest("Refs", |out| write_references(line, ids, out));
             out.nest("RltdPties", |out| {
                 out.leaf("DbtrAcct/Id/Othr/Id", &from.to_string());
                 out.leaf("CdtrAcct/Id/Othr/Id", &to.to_string());
             });
         });
     });
+}
+
+fn write_references(line: &Line, ids: Option<&Ids>, out: &mut Writer) {
+    let whole = if may_be_cut(line) { "" } else { &line.transfer.reference };
+    out.leaf("EndToEndId", ids.map_or(whole, |ids| &ids.end_to_end));
+    match (ids.filter(|ids| ids.uetr.is_none()), line.detail.tag.map(Tag)) {
+        (Some(ids), _) => out.leaf("TxId", &ids.transaction),
+        (None, Some(tag)) if tag.is_uetr() => out.leaf("UETR", &tag.to_string()),
+        (None, Some(tag)) => out.leaf("TxId", &hex::encode(tag.0)),
+        (None, None) => {}
+    }
 }

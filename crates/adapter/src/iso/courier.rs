@@ -2,7 +2,6 @@
 
 use std::error::Error;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,17 +10,18 @@ use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper::{Request, Uri};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use rustls::pki_types::ServerName;
-use rustls::{ClientConfig, RootCertStore};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 
-use crate::http::{is_loopback, read_certificates};
+use super::peer_trust::connector;
+use crate::http::is_loopback;
 use crate::tag::Tag;
 
 pub const DELIVERY_PATH: &str = "/v1/peer/deliveries";
+pub const REDELIVERY_PATH: &str = "/v1/peer/redeliveries";
 pub const REMINDER_PATH: &str = "/v1/peer/reminders";
 pub const DELIVERY_TYPE: &str = "application/octet-stream";
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -29,19 +29,24 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 
 type Link = SendRequest<Full<Bytes>>;
+type Dialled = Result<Link, Box<dyn Error + Send + Sync>>;
 
 pub struct Courier {
     uri: Uri,
+    redelivery_uri: Uri,
     reminder_uri: Uri,
     tls: Option<TlsConnector>,
+    log: fn(&str),
+    /// Why the last try to dial has failed. The log gets each new reason.
+    failure: parking_lot::Mutex<Option<String>>,
     /// Its lock is held while dialling, so an adapter that is down gets one call at a time however many messages wait.
-    link: Mutex<Option<Link>>,
+    link: Mutex<Option<(Link, Instant)>>,
 }
 
 impl Courier {
     /// The adapter's certificate must be in the file `trusted`, or be signed by one that is.
-    pub fn new(url: &str, trusted: Option<PathBuf>) -> Result<Self, String> {
-        let [uri, reminder_uri]: [Uri; 2] = [DELIVERY_PATH, REMINDER_PATH]
+    pub fn new(url: &str, trusted: Option<PathBuf>, log: fn(&str)) -> Result<Self, String> {
+        let [uri, redelivery_uri, reminder_uri]: [Uri; 3] = [DELIVERY_PATH, REDELIVERY_PATH, REMINDER_PATH]
             .map(|path| format!("{}{path}", url.trim_end_matches('/')).parse().unwrap_or_default());
         let tls = match (uri.scheme_str(), trusted) {
             (Some("http"), None) if uri.host().is_some_and(is_loopback) => None,
@@ -51,12 +56,26 @@ impl Courier {
                     .into(),
             ),
         };
-        Ok(Self { uri, reminder_uri, tls, link: Mutex::default() })
+        Ok(Self {
+            uri,
+            redelivery_uri,
+            reminder_uri,
+            tls,
+            log,
+            failure: Default::default(),
+            link: Mutex::default(),
+        })
     }
 
     /// Tries until the other adapter has stored the delivery or has refused it, and says which.
     pub async fn deliver(&self, delivery: Bytes) -> bool {
         self.post(&self.uri, delivery).await
+    }
+
+    /// As [`Self::deliver`]. The first delivery may have gone to an adapter that is no longer behind the address.
+    pub async fn redeliver(&self, redelivery: Bytes) -> bool {
+        self.hang_up(SILENCE_MAX).await;
+        self.post(&self.redelivery_uri, redelivery).await
     }
 
     /// Tries until the other adapter has delivered its message under `key` again or has refused to.
@@ -74,50 +93,55 @@ impl Courier {
                 }
                 _ => sleep(RETRY_PAUSE).await,
             }
+            self.hang_up(RETRY_PAUSE).await;
         }
+    }
+
+    /// Has the next request dial again if the connection has this `age`, since the address may lead to a standby by now.
+    /// Requests that are under way keep the old connection.
+    async fn hang_up(&self, age: Duration) {
+        self.link.lock().await.take_if(|(_, opened)| opened.elapsed() >= age);
     }
 
     async fn link(&self) -> Link {
         let mut link = self.link.lock().await;
         loop {
-            if let Some(open) = link.as_ref().filter(|link| !link.is_closed()) {
+            if let Some((open, _)) = link.as_ref().filter(|(link, _)| !link.is_closed()) {
                 return open.clone();
             }
-            match timeout(SILENCE_MAX, Box::pin(self.dial())).await {
-                Ok(Some(new)) => *link = Some(new),
-                _ => sleep(RETRY_PAUSE).await,
+            let dialled =
+                timeout(SILENCE_MAX, Box::pin(self.dial())).await.unwrap_or_else(|late| Err(late.into()));
+            let failure = dialled.as_ref().err().map(ToString::to_string);
+            if std::mem::replace(&mut *self.failure.lock(), failure.clone()) != failure
+                && let Some(reason) = failure
+            {
+                (self.log)(&format!("cannot reach {}: {reason}", self.uri));
+            }
+            match dialled {
+                Ok(new) => *link = Some((new, Instant::now())),
+                Err(_) => sleep(RETRY_PAUSE).await,
             }
         }
     }
 
-    async fn dial(&self) -> Option<Link> {
-        let (host, usual_port) =
-            (self.uri.host()?.trim_matches(['[', ']']), if self.tls.is_some() { 443 } else { 80 });
-        let socket = TcpStream::connect((host, self.uri.port_u16().unwrap_or(usual_port))).await.ok()?;
-        socket.set_nodelay(true).ok()?;
+    async fn dial(&self) -> Dialled {
+        let (host, usual_port) = (
+            self.uri.host().unwrap_or_default().trim_matches(['[', ']']),
+            if self.tls.is_some() { 443 } else { 80 },
+        );
+        let socket = TcpStream::connect((host, self.uri.port_u16().unwrap_or(usual_port))).await?;
+        socket.set_nodelay(true)?;
         match &self.tls {
-            Some(tls) => {
-                greet(tls.connect(ServerName::try_from(host.to_string()).ok()?, socket).await.ok()?).await
-            }
+            Some(tls) => greet(tls.connect(ServerName::try_from(host.to_string())?, socket).await?).await,
             None => greet(socket).await,
         }
     }
 }
 
-async fn greet(stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) -> Option<Link> {
+async fn greet(stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) -> Dialled {
     let mut builder = Builder::new(TokioExecutor::new());
     builder.timer(TokioTimer::new()).keep_alive_interval(SILENCE_MAX / 2).keep_alive_timeout(SILENCE_MAX);
-    let (link, connection) = builder.handshake(TokioIo::new(stream)).await.ok()?;
+    let (link, connection) = builder.handshake(TokioIo::new(stream)).await?;
     tokio::spawn(connection);
-    Some(link)
-}
-
-fn connector(trusted: PathBuf) -> Result<TlsConnector, Box<dyn Error>> {
-    let mut roots = RootCertStore::empty();
-    read_certificates(&trusted)?.into_iter().try_for_each(|certificate| roots.add(certificate))?;
-    let builder = ClientConfig::builder_with_provider(switchyard_trust::PROVIDER.clone());
-    let mut tls =
-        builder.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth();
-    tls.alpn_protocols = vec![b"h2".into()];
-    Ok(Arc::new(tls).into())
+    Ok(link)
 }

@@ -1,15 +1,16 @@
 //! The file `directory.toml`, which gives each bank's accounts and adapter.
 
 use std::collections::{BTreeSet, HashMap};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::Deserialize;
 use switchyard_client::FileError;
-use switchyard_types::AccountId;
+use switchyard_types::{AccountId, Timestamp};
 
 use super::courier::Courier;
-use crate::config::{Config, read_optional};
+use super::former::{Former, FormerAccount};
+use crate::config::{Config, DAY, HISTORY_DAYS, read_optional};
 use crate::problem::{Kind, Result};
 
 #[derive(Deserialize)]
@@ -39,12 +40,15 @@ pub struct Bank {
 
 pub struct Directory {
     banks: HashMap<String, Arc<Bank>>,
-    /// The way to the adapter of each listed account.
+    /// For each clearing id, the BICs whose entries have had it or may have.
+    bics_by_clearing_id: HashMap<String, BTreeSet<String>>,
+    former_accounts: Vec<FormerAccount>,
+    /// The way to the adapter of each account that a listed bank has or has had.
     pub couriers: HashMap<AccountId, Arc<Courier>>,
 }
 
 impl Directory {
-    pub fn load(config: &Config) -> Result<Self, FileError> {
+    pub fn load(config: &Config, data: &Path, log: fn(&str)) -> Result<Self, FileError> {
         let (path, mut banks, mut couriers) = (config.path("directory.toml"), HashMap::new(), HashMap::new());
         for Entry { bic, clearing_ids, accounts, adapter, certificate } in read_optional::<File>(&path)?.banks
         {
@@ -54,7 +58,7 @@ impl Directory {
             {
                 return Err(fault("a BIC has 8 or 11 capital letters and digits"));
             }
-            let courier = Courier::new(&adapter, certificate.as_ref().map(|file| config.path(file)))
+            let courier = Courier::new(&adapter, certificate.as_ref().map(|file| config.path(file)), log)
                 .map_err(|reason| fault(&reason))?;
             // The banks behind one adapter share a connection.
             let courier = couriers.entry((adapter, certificate)).or_insert(Arc::new(courier)).clone();
@@ -65,9 +69,53 @@ impl Directory {
                 }
             }
         }
-        let ways =
-            banks.values().flat_map(|bank| bank.accounts.values().map(|id| (*id, bank.courier.clone())));
-        Ok(Self { couriers: ways.collect(), banks })
+        Self::with_past(banks, data)
+    }
+
+    fn with_past(banks: HashMap<String, Arc<Bank>>, data: &Path) -> Result<Self, FileError> {
+        let (entries, ids): (Vec<_>, Vec<_>) = banks.iter().partition(|(name, bank)| **name == bank.bic);
+        let accounts = Vec::from_iter(
+            entries.into_iter().flat_map(|(bic, bank)| bank.accounts.values().map(|id| (*id, bic.clone()))),
+        );
+        // A clearing id may have come from any entry that shares an account with its own.
+        let clearing_ids = Vec::from_iter(ids.into_iter().flat_map(|(id, bank)| {
+            accounts
+                .iter()
+                .filter(|(account, _)| bank.has(*account))
+                .map(|(_, bic)| (id.clone(), bic.clone()))
+        }));
+        let (former, (bics_by_clearing_id, couriers)) =
+            (Former::update(data, &clearing_ids, &accounts)?, Default::default());
+        let mut directory = Self { banks, bics_by_clearing_id, former_accounts: former.accounts, couriers };
+        for (id, bic) in former.clearing_ids {
+            directory.bics_by_clearing_id.entry(id).or_default().insert(bic);
+        }
+        let all = directory.former_accounts.iter().map(|its| (its.account, its.bic.clone())).chain(accounts);
+        directory.couriers = all
+            .filter_map(|(account, bic)| Some((account, directory.bank(&bic).ok()?.courier.clone())))
+            .collect();
+        Ok(directory)
+    }
+
+    /// Whether the bank may have had `account` at `time`. Another adapter may get a new directory days after this one.
+    pub fn gave(&self, name: &str, account: AccountId, time: Timestamp) -> bool {
+        let fits = |its: &FormerAccount| {
+            its.account == account
+                && time <= its.dropped + DAY * HISTORY_DAYS
+                && self.bics_of(name).contains(&its.bic)
+        };
+        self.bank(name).is_ok_and(|bank| bank.has(account)) || self.former_accounts.iter().any(fits)
+    }
+
+    /// The BIC of the entry for `name`, and then all the others that it may have had.
+    pub fn bics_of(&self, name: &str) -> Vec<String> {
+        let mut others = self.bics_by_clearing_id.get(name).cloned().unwrap_or_default();
+        if [8, 11].contains(&name.len()) {
+            others.extend([format!("{name:X<11}"), format!("{name:.8}XXX")]);
+        }
+        let present = self.bank(name).ok().map(|bank| bank.bic.clone());
+        others.retain(|other| Some(other) != present.as_ref());
+        present.into_iter().chain(others).collect()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -76,6 +124,17 @@ impl Directory {
 
     pub fn accounts(&self) -> BTreeSet<AccountId> {
         self.couriers.keys().copied().collect()
+    }
+
+    /// Whether there is a `name`, and its bank has `account`.
+    pub fn gives(&self, name: &Option<String>, account: AccountId) -> bool {
+        let bank = name.as_ref().and_then(|name| self.bank(name).ok());
+        bank.is_some_and(|bank| bank.has(account))
+    }
+
+    pub fn is_one_bank(&self, first: &str, second: &str) -> bool {
+        first == second
+            || matches!([first, second].map(|name| self.bank(name)), [Ok(a), Ok(b)] if a.bic == b.bic)
     }
 
     /// A branch that is not listed counts as its head office.
@@ -88,6 +147,10 @@ impl Directory {
 }
 
 impl Bank {
+    fn has(&self, account: AccountId) -> bool {
+        self.accounts.values().any(|its| *its == account)
+    }
+
     pub fn account(&self, currency: &str) -> Result<AccountId> {
         let missing = || Kind::WrongCurrency.because(format!("{} has no account in {currency:.3}", self.bic));
         self.accounts.get(currency).copied().ok_or_else(missing)

@@ -1,17 +1,23 @@
 //! The messages that other banks have sent. The chain does not have them, so each is synced before its sender is answered.
+//!
+//! A letter's number is the microsecond of its arrival, and a cursor is the number of a letter. No other database has that
+//! number, unless it is a copy with the same earlier letters. So a cursor is good here exactly if its letter is here.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{ToSql, Transaction, params};
 use switchyard_client::{Client, FileError, now};
-use switchyard_types::{AccountId, GenerationMark, GenerationPlace, Height, encode};
+use switchyard_types::{AccountId, GenerationMark, GenerationPlace, Height, Line, Timestamp, encode};
 use tokio::time::{Instant, timeout_at};
 
+use super::search::CANDIDATES_MAX;
+use super::standing::Proved;
 use crate::books::booked::Booked;
 use crate::caller::Caller;
-use crate::database::{self, Readers, Writer, decode};
+use crate::database::{self, Ages, Readers, Writer, decode};
 use crate::problem::Result;
 use crate::tag::Tag;
 use crate::time;
@@ -21,33 +27,27 @@ const TABLES: &str = "
     CREATE TABLE IF NOT EXISTS letters
         (number INTEGER PRIMARY KEY, tag BLOB NOT NULL, payee INTEGER NOT NULL, line BLOB NOT NULL, message TEXT NOT NULL);
     CREATE INDEX IF NOT EXISTS by_tag ON letters (tag);
+    CREATE TABLE IF NOT EXISTS details (number INTEGER PRIMARY KEY, header TEXT, transaction_id BLOB);
+    CREATE INDEX IF NOT EXISTS by_transaction_id ON details (transaction_id) WHERE transaction_id IS NOT NULL;
+    CREATE TABLE IF NOT EXISTS compared_accounts (accounts BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS compared (place BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS missing (number INTEGER PRIMARY KEY, payer INTEGER NOT NULL, line BLOB NOT NULL);
     CREATE INDEX IF NOT EXISTS by_payer ON missing (payer)";
+const LAST_NUMBER: &str = "SELECT coalesce(max(number), 0) FROM letters";
 /// A page looks at so many of all callers' letters.
 const PAGE_LETTERS_MAX: usize = 500;
 /// Each commit drops up to this many old letters more than it adds.
 const PRUNING_LEAD_LETTERS: usize = 100;
-
-/// A payment's line, as its receipt has shown it.
-#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct Proved {
-    pub generation: GenerationMark,
-    pub booked: Booked,
-}
-
-impl Proved {
-    /// Whether its block has outlasted the recoveries that `client` has heard of.
-    pub fn stands(&self, client: &Client) -> bool {
-        self.generation == client.generation().mark()
-            || matches!(client.epochs().place_of(self.generation),
-                GenerationPlace::Earlier { last } if self.booked.height <= last.height)
-    }
-}
+/// Each note of the comparison's progress drops up to this many missing lines that the index no longer has.
+const PRUNED_MISSING_MAX: u32 = 10_000;
+/// While the clock is behind the numbers, each run skips up to this many. Two copies of a database then share no new number.
+const NUMBERS_SKIPPED_MAX: i64 = 1 << 32;
 
 pub struct Letter {
     pub proved: Proved,
     pub message: String,
+    /// The `AppHdr` of its envelope.
+    pub header: Option<String>,
 }
 
 /// Up to this block, each line that needs a letter has one or has been listed as missing.
@@ -58,10 +58,13 @@ pub struct Compared {
 }
 
 pub enum Change {
-    Add(Box<Letter>),
+    /// With the `TxId` of a hold that also has a UETR.
+    Add(Box<Letter>, Option<String>),
     /// The comparison has come this far, and has found these further lines without letters.
     Compared(Compared, Vec<Proved>),
     NoLongerMissing(i64),
+    /// The index begins after this block.
+    ForgetMissing(Height),
 }
 
 pub struct Inbox {
@@ -70,12 +73,28 @@ pub struct Inbox {
 }
 
 impl Inbox {
-    pub fn open(data: &Path, keeping: Duration) -> Result<Self, FileError> {
-        let path = data.join("inbox.db");
-        let database = database::open(&path, SETTINGS, TABLES)?;
-        let readers = database.readers();
-        let writer =
-            Writer::start("inbox", database, move |transaction, all| store(transaction, all, keeping));
+    /// The comparison covers only the directory's `accounts`, so it begins again if those have changed.
+    pub fn open(data: &Path, keeping: Duration, accounts: &BTreeSet<AccountId>) -> Result<Self, FileError> {
+        let (path, accounts) = (data.join("inbox.db"), encode(accounts));
+        let mut database = database::open(&path, SETTINGS, TABLES)?;
+        let prepare = |transaction: &Transaction| {
+            if !transaction
+                .prepare("SELECT * FROM compared_accounts WHERE accounts = ?")?
+                .exists([&accounts])?
+            {
+                transaction.execute_batch(
+                    "DELETE FROM compared; DELETE FROM missing; DELETE FROM compared_accounts",
+                )?;
+                transaction.execute("INSERT INTO compared_accounts VALUES (?)", [&accounts])?;
+            }
+            transaction.query_row(LAST_NUMBER, [], |row| row.get(0))
+        };
+        let mut number: i64 = database.write(prepare).map_err(database::damaged(&path))?;
+        if number >= now().0 as i64 {
+            number += rand::random_range(0..NUMBERS_SKIPPED_MAX);
+        }
+        let (readers, mut store) = (database.readers(), Store { number, keeping, ages: Ages::new(keeping) });
+        let writer = Writer::start("inbox", database, move |transaction, all| store.apply(transaction, all));
         Ok(Self { readers, writer })
     }
 
@@ -103,9 +122,16 @@ impl Inbox {
             .query(sql, params![payer.0, below, most], |row| Ok((row.get(0)?, decode(row, 1)?)))?)
     }
 
+    /// The next lines from any payer that are listed as missing, with their numbers.
+    pub fn missing_after(&self, number: i64) -> Result<Vec<(i64, Proved)>> {
+        let sql = "SELECT number, line FROM missing WHERE number > ? ORDER BY number LIMIT ?";
+        Ok(self
+            .readers
+            .query(sql, [number, PAGE_LETTERS_MAX as i64], |row| Ok((row.get(0)?, decode(row, 1)?)))?)
+    }
+
     pub fn has(&self, booked: &Booked) -> Result<bool> {
-        let filed = self.with_tag(Tag(booked.line.detail.tag.unwrap_or_default()))?;
-        Ok(filed.iter().any(|its| its.booked == *booked))
+        Ok(self.message(booked)?.is_some())
     }
 
     pub fn with_tag(&self, tag: Tag) -> Result<Vec<Proved>> {
@@ -114,27 +140,52 @@ impl Inbox {
             .query("SELECT line FROM letters WHERE tag = ? ORDER BY number", [tag.0], |row| decode(row, 0))?)
     }
 
-    /// The caller's next letters after the one with this number, and the number to go on from. It waits up to `wait` for one.
-    /// It leaves out those whose payments have been undone.
+    pub fn message(&self, booked: &Booked) -> Result<Option<String>> {
+        let sql = "SELECT message FROM letters WHERE tag = ?1 AND substr(line, -length(?2)) = ?2 LIMIT 1";
+        Ok(self.readers.query(sql, params![booked.line.detail.tag, encode(booked)], |row| row.get(0))?.pop())
+    }
+
+    /// The newest holds from `payer` whose messages have a UETR beside this `TxId`.
+    pub fn holds_with(&self, payer: AccountId, transaction_id: &str) -> Result<Vec<Proved>> {
+        let sql = "SELECT line FROM details JOIN letters USING (number) WHERE transaction_id = ?
+                   ORDER BY number DESC LIMIT ?";
+        let values = params![encode(&(payer, transaction_id)), CANDIDATES_MAX as i64];
+        Ok(self.readers.query(sql, values, |row| decode(row, 0))?)
+    }
+
+    /// The cursor after all letters.
+    pub fn end(&self) -> Result<i64> {
+        Ok(self.readers.query(LAST_NUMBER, [], |row| row.get(0))?.remove(0))
+    }
+
+    /// A `cursor` that is not of this database says nothing of which letters have been read, so its reader begins again.
+    pub fn resume(&self, cursor: i64) -> Result<i64> {
+        let sql = "SELECT number FROM letters WHERE number = ?";
+        Ok(self.readers.query(sql, [cursor], |row| row.get(0))?.pop().unwrap_or(0))
+    }
+
+    /// The caller's next letters after the one with this number, and the number to go on from. It waits for one until the
+    /// `deadline`. Their payments may have been undone.
     pub async fn page(
         &self,
-        client: &Client,
         caller: &Caller,
         mut after: i64,
-        wait: Duration,
+        deadline: Instant,
     ) -> Result<(Vec<Letter>, i64)> {
-        let (deadline, mut commits) = (Instant::now() + wait, self.writer.commits.clone());
+        let mut commits = self.writer.commits.clone();
         loop {
             commits.mark_unchanged();
             let sql =
-                "SELECT number, payee, line, message FROM letters WHERE number > ? ORDER BY number LIMIT ?";
+                "SELECT number, payee, line, message, header FROM letters LEFT JOIN details USING (number)
+                       WHERE number > ? ORDER BY number LIMIT ?";
             let seen = self.readers.query(sql, [after, PAGE_LETTERS_MAX as i64], |row| {
                 after = row.get(0)?;
-                let letter = || Ok(Letter { proved: decode(row, 2)?, message: row.get(3)? });
+                let letter =
+                    || Ok(Letter { proved: decode(row, 2)?, message: row.get(3)?, header: row.get(4)? });
                 caller.lists(AccountId(row.get(1)?)).then(letter).transpose()
             })?;
             let is_end = seen.len() < PAGE_LETTERS_MAX;
-            let letters = Vec::from_iter(seen.into_iter().flatten().filter(|its| its.proved.stands(client)));
+            let letters = Vec::from_iter(seen.into_iter().flatten());
             if !letters.is_empty()
                 || is_end
                     && (Instant::now() >= deadline || timeout_at(deadline, commits.changed()).await.is_err())
@@ -146,33 +197,94 @@ impl Inbox {
     }
 }
 
-/// Numbers follow the clock. So they go on rising if the database is lost or restored, and a reader's cursor skips nothing new.
-fn store(transaction: &Transaction, changes: &[Change], keeping: Duration) -> rusqlite::Result<()> {
-    let insert =
-        "INSERT INTO letters VALUES (max(?, (SELECT coalesce(max(number), 0) + 1 FROM letters)), ?, ?, ?, ?)";
-    let run = |sql, values: &[&dyn ToSql]| transaction.prepare_cached(sql)?.execute(values).map(drop);
-    let mut block_time = None;
-    for change in changes {
-        match change {
-            Change::Add(letter) => {
-                let Booked { line, time, .. } = &letter.proved.booked;
-                let (tag, payee) = (line.detail.tag, line.transfer.to.0);
-                run(insert, params![now().0 as i64, tag, payee, encode(&letter.proved), letter.message])?;
-                block_time = Some(*time);
-            }
-            Change::Compared(compared, missing) => {
-                run("DELETE FROM compared", &[])?;
-                run("INSERT INTO compared VALUES (?)", params![encode(compared)])?;
-                for proved in missing {
-                    let payer = proved.booked.line.transfer.from.0;
-                    run("INSERT INTO missing VALUES (NULL, ?, ?)", params![payer, encode(proved)])?;
+struct Store {
+    /// Every new letter gets a higher one.
+    number: i64,
+    keeping: Duration,
+    ages: Ages,
+}
+
+fn run(transaction: &Transaction, sql: &str, values: &[&dyn ToSql]) -> rusqlite::Result<()> {
+    transaction.prepare_cached(sql)?.execute(values).map(drop)
+}
+
+impl Store {
+    fn apply(&mut self, transaction: &Transaction, changes: &[Change]) -> rusqlite::Result<()> {
+        let mut block_time = None;
+        for change in changes {
+            match change {
+                Change::Add(letter, transaction_id) => {
+                    self.add(transaction, letter, transaction_id.as_deref())?;
+                    block_time = Some(letter.proved.booked.time);
                 }
+                Change::Compared(compared, missing) => {
+                    run(transaction, "DELETE FROM compared", &[])?;
+                    run(transaction, "INSERT INTO compared VALUES (?)", params![encode(compared)])?;
+                    for proved in missing {
+                        let payer = proved.booked.line.transfer.from.0;
+                        run(
+                            transaction,
+                            "INSERT INTO missing VALUES (NULL, ?, ?)",
+                            params![payer, encode(proved)],
+                        )?;
+                    }
+                }
+                Change::NoLongerMissing(number) => {
+                    run(transaction, "DELETE FROM missing WHERE number = ?", &[number])?
+                }
+                Change::ForgetMissing(base) => forget_missing(transaction, *base)?,
             }
-            Change::NoLongerMissing(number) => run("DELETE FROM missing WHERE number = ?", params![number])?,
+        }
+        let Some(block_time) = block_time else { return Ok(()) };
+        self.prune(transaction, time::ago(self.keeping, block_time), changes.len() + PRUNING_LEAD_LETTERS)
+    }
+
+    fn add(
+        &mut self,
+        transaction: &Transaction,
+        letter: &Letter,
+        transaction_id: Option<&str>,
+    ) -> rusqlite::Result<()> {
+        self.number = (self.number + 1).max(now().0 as i64);
+        let (Letter { proved, message, header }, number) = (letter, self.number);
+        let Line { transfer, detail } = &proved.booked.line;
+        let insert = "INSERT INTO letters VALUES (?, ?, ?, ?, ?)";
+        run(transaction, insert, params![number, detail.tag, transfer.to.0, encode(proved), message])?;
+        match (header, transaction_id.map(|id| encode(&(transfer.from, id)))) {
+            (None, None) => Ok(()),
+            (header, id) => {
+                run(transaction, "INSERT INTO details VALUES (?, ?, ?)", params![number, header, id])
+            }
         }
     }
-    let Some(block_time) = block_time else { return Ok(()) };
-    let prune = "DELETE FROM letters WHERE number IN (SELECT number FROM letters WHERE number < ? LIMIT ?)";
-    let (keep_from, most) = (time::ago(keeping, block_time), changes.len() + PRUNING_LEAD_LETTERS);
-    run(prune, params![keep_from.0 as i64, most as i64])
+
+    /// Drops some letters that have come before `keep_from`, if they are old by the adapter's running time too.
+    fn prune(
+        &mut self,
+        transaction: &Transaction,
+        keep_from: Timestamp,
+        most: usize,
+    ) -> rusqlite::Result<()> {
+        self.ages.note(transaction, self.number)?;
+        let last = Ages::held_for(transaction, self.keeping)?.min(keep_from.0 as i64);
+        ["letters", "details"].iter().try_for_each(|table| {
+            let sql = format!(
+                "DELETE FROM {table} WHERE number IN (SELECT number FROM {table} WHERE number <= ? LIMIT ?)"
+            );
+            run(transaction, &sql, params![last, most as i64])
+        })
+    }
+}
+
+fn forget_missing(transaction: &Transaction, base: Height) -> rusqlite::Result<()> {
+    let mut oldest =
+        transaction.prepare_cached("SELECT number, line FROM missing ORDER BY number LIMIT ?")?;
+    let (mut rows, mut last) = (oldest.query([PRUNED_MISSING_MAX])?, 0i64);
+    while let Some(row) = rows.next()?
+        && decode::<Proved>(row, 1)?.booked.height <= base
+    {
+        last = row.get(0)?;
+    }
+    drop(rows);
+    run(transaction, "DELETE FROM missing WHERE number <= ?", &[&last])
 }

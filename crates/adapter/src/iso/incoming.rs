@@ -8,14 +8,17 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use switchyard_types::*;
 
-use super::inbox::{Change, Letter, Proved};
-use super::message::{self, Instruction, Message, Origin};
+use super::inbox::{Change, Letter};
+use super::message::Instruction;
+use super::standing::{Proved, generation_at};
 use crate::books::booked::Booked;
+use crate::books::index::Index;
 use crate::books::proof::Proof;
 use crate::caller::Caller;
 use crate::paying::claims::Subject;
 use crate::paying::holds::{KnownHold, rejection};
 use crate::paying::payments::is_same;
+use crate::paying::tenure::Phase;
 use crate::problem::{Kind, Result, require};
 use crate::service::Adapter;
 use crate::tag::Tag;
@@ -30,24 +33,62 @@ pub struct Delivery {
     pub message: String,
 }
 
+/// A delivery whose line the payee looks up in its own index.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Redelivery {
+    pub height: Height,
+    pub index: u32,
+    pub salt: [u8; 32],
+    pub message: String,
+}
+
 /// The newest blocks whose certificates have been checked, since many receipts share each.
 #[derive(Default)]
 pub struct Certified(Mutex<BTreeMap<Height, Arc<Verified<Finality>>>>);
 
 impl Adapter {
-    /// Puts the message into the inbox, once. If it is its payer's own but does not fit its hold, that is rejected at once.
     pub(super) async fn receive(&self, Delivery { proof, salt, message }: Delivery) -> Result<()> {
-        let (proved @ Proved { booked, .. }, anyone) =
-            (&self.check_receipt(&proof)?, &Caller::of_all_accounts());
+        self.take_in(&self.check_receipt(&proof)?, salt, message).await
+    }
+
+    pub(super) async fn receive_again(
+        &self,
+        Redelivery { height, index, salt, message }: Redelivery,
+    ) -> Result<()> {
+        let read = |books: &Index| {
+            let generation = generation_at(&self.client, height);
+            Ok(books.line_at(height, index)?.map(|booked| Proved { generation, booked }))
+        };
+        let proved = self.in_time(self.read_fresh(read)).await?;
+        self.take_in(
+            &proved.ok_or_else(|| Kind::NotFound.because("the adapter has no such line"))?,
+            salt,
+            message,
+        )
+        .await
+    }
+
+    /// The bank reads its successor's inbox, so a letter that this adapter took would reach nobody.
+    pub(super) fn require_not_superseded(&self) -> Result<()> {
+        match &*self.phase.borrow() {
+            Phase::Refusing(problem) if problem.kind == Kind::Superseded => Err(problem.clone()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Puts the message into the inbox, once. If it is its payer's own but does not fit its hold, that is rejected at once.
+    async fn take_in(&self, proved: &Proved, salt: [u8; 32], message: String) -> Result<()> {
+        let (booked, anyone) = (&proved.booked, &Caller::of_all_accounts());
+        self.require_not_superseded()?;
         require!(proved.stands(&self.client), Forbidden, "a recovery has undone this payment");
         require!(booked.outcome.is_success(), Forbidden, "the ledger has refused this payment");
         self.own(anyone, booked.line.transfer.to).await?;
-        let instruction = match message::decode(message.as_bytes(), &mut Origin::default())? {
-            Message::Payments(mut all) if all.len() == 1 => all.remove(0),
-            _ => return Err(Kind::Malformed.because("a delivery has one payment")),
-        };
+        let instruction = self.iso.for_peers.instruction(message.clone()).await?;
         let is_its_message = Tag::has_digest(&booked.line.detail, instruction.digest(&salt));
         require!(is_its_message, Forbidden, "the receipt is that of another message");
+        if instruction.envelope() != message {
+            self.iso.for_peers.require_faithful(&instruction).await?;
+        }
         let filed = self.file(proved, &instruction, &salt).await;
         if let Some((problem, hold)) = filed.as_ref().err().zip(KnownHold::placed_by(booked))
             && problem.kind.is_refusal()
@@ -67,15 +108,24 @@ impl Adapter {
         }
         let unit = self.unit_named(&Caller::of_all_accounts(), payee, &instruction.currency).await?;
         let (_, until) = booked.placed_hold().unwrap_or_default();
-        let fits = instruction.line(&self.iso.directory, unit, salt, until)? == booked.line;
+        let (directory, identities) = (&self.iso.directory, instruction.identities(&self.iso.directory));
+        let Transfer { from, to, .. } = booked.line.transfer;
+        let were_theirs = directory.gave(&instruction.payer, from, booked.time)
+            && directory.gave(&instruction.payee, to, booked.time);
+        let accounts = if were_theirs { [from, to] } else { instruction.accounts(directory)? };
+        let identity =
+            *identities.iter().find(|identity| identity.is_of(&booked.line)).unwrap_or(&identities[0]);
+        let fits = instruction.line(accounts, identity, unit, salt, until)? == booked.line;
         require!(fits, Mismatch, "the line has other accounts or another amount than its message");
         // A bank answers by UETR, so only one hold may have that. One that a recovery has undone may come
         // again, but unchanged, since the bank may still answer its first message.
         let is_rival = |other: &Booked| {
             other != booked && other.placed_hold().is_some() && other.line.transfer.to == payee
         };
-        if booked.placed_hold().is_some() && filed.iter().chain(&self.index.with_tag(tag)?).any(is_rival) {
-            let standing = self.read_fresh(|index| index.with_tag(tag)).await?;
+        if booked.placed_hold().is_some()
+            && filed.iter().chain(&self.index.candidates(tag, is_rival)?).any(is_rival)
+        {
+            let standing = self.read_fresh(|index| index.candidates(tag, is_rival)).await?;
             let is_first = |other: &Booked| {
                 filed.contains(other) || (other.height, other.index) < (booked.height, booked.index)
             };
@@ -86,10 +136,10 @@ impl Adapter {
                 "another payment has this UETR"
             );
         }
-        self.iso
-            .inbox
-            .change(Change::Add(Letter { proved: proved.clone(), message: instruction.alone() }.into()))
-            .await
+        let (header, ids) = (instruction.frame.application_header.clone(), &instruction.ids);
+        let letter = Letter { proved: proved.clone(), message: instruction.alone(), header };
+        let has_both = booked.placed_hold().is_some() && ids.uetr.is_some() && !ids.transaction.is_empty();
+        self.iso.inbox.change(Change::Add(letter.into(), has_both.then(|| ids.transaction.clone()))).await
     }
 
     /// An adapter that has just started knows of none, and so cannot tell which of its letters stand.

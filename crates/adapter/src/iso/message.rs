@@ -3,20 +3,20 @@
 
 use std::sync::Arc;
 
-use jiff::civil::Date;
 use roxmltree::Node;
 
-use super::xml::{self, Element, Writer};
+use super::copy::{ESCAPE_BYTES_MAX, Part, essence};
+use super::date::{SettlementDate, zone_of};
+use super::frame::{Frame, TOTALS};
+use super::mention::{Mention, mentions};
+use super::xml::{self, Element};
 use crate::money::Decimal;
 use crate::problem::{Kind, Result, require};
 use crate::tag::Tag;
 
 pub const MESSAGE_BYTES_MAX: usize = 4 << 20;
-/// Of a group header, and of one payment.
-pub const PART_BYTES_MAX: usize = 64 << 10;
 const TRANSACTIONS_MAX: usize = 2_000;
 const ID_CHARACTERS_MAX: usize = 35;
-const TOTALS: [&str; 3] = ["CtrlSum", "TtlIntrBkSttlmAmt", "TtlRtrdIntrBkSttlmAmt"];
 
 /// A message's `MsgId`, and its name such as `pacs.008.001.08`. Either is empty if it is not known.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -62,29 +62,26 @@ pub struct Instruction {
     pub payee: String,
     pub amount: Decimal,
     pub currency: String,
-    pub date: Option<Date>,
-    /// Its whole element, as [`Writer::copy`] gives it.
-    pub contents: String,
-    /// What comes before and after that in a message which has no other payment.
-    frame: Arc<[String; 2]>,
-}
-
-/// What an enquiry or an answer says of an earlier payment.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Mention {
-    pub origin: Origin,
-    pub ids: Ids,
-    pub payer: Option<String>,
-    pub payee: Option<String>,
-    pub amount: Option<Decimal>,
-    pub status: String,
-    pub reason: String,
+    pub date: Option<SettlementDate>,
+    /// Its `DbtrAgt` and its `CdtrAgt`.
+    pub end_agents: [Option<String>; 2],
+    pub message_id: String,
+    /// What its digest covers of its element.
+    pub essence: String,
+    /// Its whole element.
+    contents: String,
+    pub frame: Arc<Frame>,
 }
 
 impl Instruction {
     /// The message for the payee's bank, which must not see the payments to others.
     pub fn alone(&self) -> String {
-        [&*self.frame[0], &self.contents, &self.frame[1]].concat()
+        self.frame.document(&self.contents)
+    }
+
+    /// The text for the payee's adapter.
+    pub fn envelope(&self) -> String {
+        self.frame.envelope(&self.contents)
     }
 }
 
@@ -105,8 +102,6 @@ pub fn decode(bytes: &[u8], origin: &mut Origin) -> Result<Message> {
     *origin = Origin { id: id(root, "GrpHdr/MsgId")?, name: name.unwrap_or(family).into() };
     require!(!origin.id.is_empty(), Incomplete, "GrpHdr/MsgId is missing");
     require!(roots.next().is_none(), Malformed, "send one Document at a time");
-    // Each transaction looks into the header, so its size is checked first.
-    copy(root.at("GrpHdr")?.0)?;
     match family {
         "pacs.028" => mentions(root, false).map(Message::Enquiries),
         "pacs.002" => mentions(root, true).map(Message::Answers),
@@ -116,16 +111,16 @@ pub fn decode(bytes: &[u8], origin: &mut Origin) -> Result<Message> {
 
 fn family_of(node: Node) -> Option<&'static str> {
     Some(match node.tag_name().name() {
-        "FIToFICstmrCdtTrf" => "pacs.008",
-        "FICdtTrf" | "FinInstnCdtTrf" => "pacs.009",
-        "PmtRtr" => "pacs.004",
+        "FIToFICstmrCdtTrf" | "pacs.008.001.01" => "pacs.008",
+        "FICdtTrf" | "FinInstnCdtTrf" | "pacs.009.001.01" => "pacs.009",
+        "PmtRtr" | "pacs.004.001.01" => "pacs.004",
         "FIToFIPmtStsReq" => "pacs.028",
-        "FIToFIPmtStsRpt" => "pacs.002",
+        "FIToFIPmtStsRpt" | "pacs.002.001.01" | "pacs.002.001.02" => "pacs.002",
         _ => return None,
     })
 }
 
-fn transactions<'a>(root: Element<'a>, name: &str) -> Result<Vec<Element<'a>>> {
+pub fn transactions<'a>(root: Element<'a>, name: &str) -> Result<Vec<Element<'a>>> {
     let all = Vec::from_iter(root.all(name));
     require!(!all.is_empty(), Incomplete, "{name} is missing");
     require!(
@@ -138,19 +133,34 @@ fn transactions<'a>(root: Element<'a>, name: &str) -> Result<Vec<Element<'a>>> {
 
 fn payments<'a>(node: Node<'a, 'a>, family: &str, message_id: &str) -> Result<Vec<Instruction>> {
     let (root, is_return) = (Element(Some(node)), family == "pacs.004");
-    let (header, frame) = (root.at("GrpHdr")?, Arc::new(frame(node)?));
+    let header = root.at("GrpHdr")?;
     // The banks that instruct and are instructed settle. Where a message leaves them out, they are the nearest in its chain.
     let (element, amount, payers, payees): (_, _, &[_], &[_]) = match is_return {
-        true => ("TxInf", "RtrdIntrBkSttlmAmt", &["OrgnlTxRef/CdtrAgt"], &["OrgnlTxRef/DbtrAgt"]),
+        true => (
+            "TxInf",
+            "RtrdIntrBkSttlmAmt",
+            &["OrgnlTxRef/CdtrAgt", "RtrChain/DbtrAgt", "RtrChain/Dbtr/Agt"],
+            &["OrgnlTxRef/DbtrAgt", "RtrChain/IntrmyAgt1", "RtrChain/CdtrAgt", "RtrChain/Cdtr/Agt"],
+        ),
         false => ("CdtTrfTxInf", "IntrBkSttlmAmt", &["DbtrAgt", "Dbtr"], &["IntrmyAgt1", "CdtrAgt", "Cdtr"]),
     };
+    let (frame, shared_date) = (Arc::new(Frame::of(node, element)?), header.text("IntrBkSttlmDt")?);
+    let (instructing, instructed) = (Role::of(header, "InstgAgt"), Role::of(header, "InstdAgt"));
+    let zone = header.text("CreDtTm").ok().flatten().and_then(|text| zone_of(&text));
+    let mut copied = 0;
     let read = |one: Element<'a>| {
-        let party = |role, others| {
-            party(one, header, role, others)?
-                .ok_or_else(|| Kind::Incomplete.because(format!("{role} is missing")))
+        let party = |role: &Role, others| {
+            role.bank(one, others)?
+                .ok_or_else(|| Kind::Incomplete.because(format!("{} is missing", role.name)))
         };
-        let date = one.text("IntrBkSttlmDt")?.or(header.text("IntrBkSttlmDt")?);
-        let date = date.map(|text| text.get(..10).unwrap_or_default().parse()).transpose();
+        let whole = one.0.expect("it has been found");
+        let contents = Part::of(whole, xml::namespace_of(node))?;
+        // A copy spells a namespace out wherever the message has only its prefix.
+        copied += contents.len();
+        require!(copied <= ESCAPE_BYTES_MAX * MESSAGE_BYTES_MAX, TooLarge, "the namespaces are too long");
+        let date = one.text("IntrBkSttlmDt")?;
+        let date = date.as_ref().or(shared_date.as_ref());
+        let date = date.map(|text| SettlementDate::parse(text, zone)).transpose();
         Ok(Instruction {
             form: match family {
                 "pacs.008" => Form::Instant,
@@ -160,12 +170,16 @@ fn payments<'a>(node: Node<'a, 'a>, family: &str, message_id: &str) -> Result<Ve
                 ),
             },
             ids: ids(one, if is_return { "Orgnl" } else { "PmtId/" })?,
-            payer: party("InstgAgt", payers)?,
-            payee: party("InstdAgt", payees)?,
+            payer: party(&instructing, payers)?,
+            payee: party(&instructed, payees)?,
             amount: Decimal::parse(&one.required(amount)?)?,
-            currency: currency(one.at(amount)?).unwrap_or_default().into(),
-            date: date.map_err(|_| Kind::BadDate.because("IntrBkSttlmDt is not a date"))?,
-            contents: copy(one.0)?,
+            currency: currency(one.at(amount)?)?.unwrap_or_default().into(),
+            date: date?,
+            end_agents: ["DbtrAgt", "CdtrAgt"]
+                .map(|path| agent(one, path).ok()?.filter(|name| !name.is_empty())),
+            message_id: message_id.into(),
+            essence: essence(whole),
+            contents,
             frame: frame.clone(),
         })
     };
@@ -186,52 +200,15 @@ fn check_totals(header: Element, all: &[Instruction]) -> Result<()> {
         require!(Some(Decimal::parse(&total)?) == sum, WrongSum, "{name} is not the sum of the amounts");
         let is_shared = |code| all.iter().all(|one| one.currency == code);
         require!(
-            currency(header.at(name)?).is_none_or(is_shared),
+            currency(header.at(name)?)?.is_none_or(is_shared),
             WrongCurrency,
             "{name} has another currency"
         );
     }
-    let mut seen = foldhash::HashSet::default();
-    let is_new = |one: &Instruction| {
-        seen.insert((
-            one.form.clone(),
-            one.ids.uetr.ok_or_else(|| (one.payer.clone(), one.ids.transaction.clone())),
-        ))
-    };
-    require!(all.iter().all(is_new), Conflict, "two transactions of the message have the same UETR or TxId");
     Ok(())
 }
 
-fn mentions<'a>(root: Element<'a>, are_answers: bool) -> Result<Vec<Mention>> {
-    let (element, group, [payer_role, payee_role]) = match are_answers {
-        true => ("TxInfAndSts", "OrgnlGrpInfAndSts", ["InstdAgt", "InstgAgt"]),
-        false => ("TxInf", "OrgnlGrpInf", ["InstgAgt", "InstdAgt"]),
-    };
-    let origin_in = |group: Element| {
-        Result::<_>::Ok(Origin { id: id(group, "OrgnlMsgId")?, name: id(group, "OrgnlMsgNmId")? })
-    };
-    // Several groups say nothing about any one transaction.
-    let (header, group) = (root.at("GrpHdr")?, root.at(group).unwrap_or(Element(None)));
-    let reason_in = |it: Element| it.all("StsRsnInf").next().map(|first| id(first, "Rsn/Cd")).transpose();
-    let (group_origin, group_status, group_reason) =
-        (origin_in(group)?, id(group, "GrpSts")?, reason_in(group)?);
-    let read = |one: Element<'a>| {
-        Ok(Mention {
-            origin: Some(origin_in(one.at("OrgnlGrpInf")?)?)
-                .filter(|its| !its.id.is_empty())
-                .unwrap_or(group_origin.clone()),
-            ids: ids(one, "Orgnl")?,
-            payer: party(one, header, payer_role, &["OrgnlTxRef/DbtrAgt"])?,
-            payee: party(one, header, payee_role, &["OrgnlTxRef/CdtrAgt"])?,
-            amount: one.text("OrgnlTxRef/IntrBkSttlmAmt")?.as_deref().map(Decimal::parse).transpose()?,
-            status: one.text("TxSts")?.unwrap_or(group_status.clone()),
-            reason: reason_in(one)?.or(group_reason.clone()).unwrap_or_default(),
-        })
-    };
-    transactions(root, element)?.into_iter().map(read).collect()
-}
-
-fn id(parent: Element, path: &str) -> Result<String> {
+pub fn id(parent: Element, path: &str) -> Result<String> {
     let id = parent.text(path)?.unwrap_or_default();
     require!(
         id.chars().count() <= ID_CHARACTERS_MAX,
@@ -241,7 +218,7 @@ fn id(parent: Element, path: &str) -> Result<String> {
     Ok(id)
 }
 
-fn ids(one: Element, prefix: &str) -> Result<Ids> {
+pub fn ids(one: Element, prefix: &str) -> Result<Ids> {
     let id = |name| id(one, &format!("{prefix}{name}"));
     let parse = |text: String| {
         Tag::parse(&text)
@@ -255,39 +232,40 @@ fn ids(one: Element, prefix: &str) -> Result<Ids> {
     Ok(ids)
 }
 
-/// The bank in the `role`, which the header may give for all transactions, or else in the first of the `others`.
-fn party<'a>(one: Element<'a>, header: Element<'a>, role: &str, others: &[&str]) -> Result<Option<String>> {
-    for agent in [one.at(role), header.at(role)].into_iter().chain(others.iter().map(|path| one.at(path))) {
-        let bank = agent?.at("FinInstnId")?;
-        if bank.0.is_some() {
-            let (bic, member) = (bank.text("BICFI")?.or(bank.text("BIC")?), bank.at("ClrSysMmbId")?);
-            let system = member.text("ClrSysId/Cd")?.map(|code| code + ":").unwrap_or_default();
-            return Ok(bic.or(member.text("MmbId")?.map(|id| system + &id)));
-        }
+/// An agent that the group header may name for all transactions.
+pub struct Role {
+    name: &'static str,
+    in_header: Result<Option<String>>,
+}
+
+impl Role {
+    pub fn of(header: Element, name: &'static str) -> Self {
+        Self { name, in_header: agent(header, name) }
     }
-    Ok(None)
-}
 
-fn currency(amount: Element<'_>) -> Option<&str> {
-    amount.0?.attribute("Ccy")
-}
-
-fn copy(node: Option<Node>) -> Result<String> {
-    let mut writer = Writer::default();
-    node.map_or(Ok(()), |node| writer.copy(node, PART_BYTES_MAX)).map(|()| writer.0)
-}
-
-fn frame(root: Node) -> Result<[String; 2]> {
-    let (mut start, name) = (Writer(xml::DECLARATION.into()), root.tag_name().name());
-    start.open("Document", [("xmlns", xml::namespace_of(root))]);
-    [name, "GrpHdr"].iter().for_each(|name| start.open(name, []));
-    for field in Element(Some(root)).at("GrpHdr")?.0.iter().flat_map(Node::children).filter(Node::is_element)
-    {
-        match field.tag_name().name() {
-            "NbOfTxs" => start.leaf("NbOfTxs", "1"),
-            name if TOTALS.contains(&name) => {}
-            _ => start.copy(field, PART_BYTES_MAX)?,
-        }
+    /// The transaction's bank in this role, or else in the first of the `others`.
+    pub fn bank(&self, one: Element, others: &[&str]) -> Result<Option<String>> {
+        let own = [agent(one, self.name), self.in_header.clone()];
+        let first =
+            own.into_iter().chain(others.iter().map(|path| agent(one, path))).find_map(Result::transpose);
+        Ok(first.transpose()?.filter(|name| !name.is_empty()))
     }
-    Ok([start.0 + "</GrpHdr>", format!("</{name}></Document>")])
+}
+
+/// The BIC or the clearing id of the bank at `path`. It is empty if the message names that bank in some other way.
+pub fn agent(parent: Element, path: &str) -> Result<Option<String>> {
+    let bank = parent.at(path)?.at("FinInstnId")?;
+    let (bics, member) = ([id(bank, "BICFI")?, id(bank, "BIC")?], bank.at("ClrSysMmbId")?);
+    let name = match (id(member, "ClrSysId/Cd")?, id(member, "MmbId")?) {
+        (system, id) if system.is_empty() || id.is_empty() => id,
+        (system, id) => format!("{system}:{id}"),
+    };
+    Ok(bank.0.map(|_| bics.into_iter().find(|bic| !bic.is_empty()).unwrap_or(name)))
+}
+
+/// It refuses a `Ccy` with a prefix, since readers differ in whether that is the currency.
+pub fn currency(amount: Element<'_>) -> Result<Option<&str>> {
+    let all = || amount.0.into_iter().flat_map(|node| node.attributes()).filter(|its| its.name() == "Ccy");
+    require!(all().all(|its| its.namespace().is_none()), Malformed, "Ccy must have no prefix");
+    Ok(all().next().map(|its| its.value()))
 }

@@ -1,17 +1,31 @@
 //! ISO 20022. The ledger carries a payment's amount, its UETR and the salted digest of its message. The message itself goes
 //! from the payer's adapter to the payee's, with the receipt of that line.
 
+mod agreement;
+mod answers;
 mod camt;
+mod copy;
 mod courier;
+mod date;
+mod decoder;
 mod directory;
 mod enquiries;
+mod former;
+mod frame;
 mod inbox;
 mod incoming;
+mod keys;
+mod letters;
+mod mention;
 mod message;
 mod outbox;
 mod outgoing;
+mod peer_trust;
 mod reminders;
+mod repeats;
 mod routes;
+mod search;
+mod standing;
 mod status;
 #[cfg(test)]
 mod tests;
@@ -29,6 +43,9 @@ pub struct Iso {
     directory: directory::Directory,
     inbox: inbox::Inbox,
     outbox: outbox::Outbox,
+    for_callers: decoder::Decoder,
+    /// Anybody may bring a delivery, so those have threads of their own.
+    for_peers: decoder::Decoder,
     /// Reminders take turns at it.
     reminded: tokio::sync::Mutex<()>,
     certified: incoming::Certified,
@@ -37,8 +54,13 @@ pub struct Iso {
 }
 
 impl Iso {
-    pub fn open(config: &Config, data: &Path, is_test_network: bool) -> Result<Self, FileError> {
-        let directory = directory::Directory::load(config)?;
+    pub fn open(
+        config: &Config,
+        data: &Path,
+        is_test_network: bool,
+        log: fn(&str),
+    ) -> Result<Self, FileError> {
+        let directory = directory::Directory::load(config, data, log)?;
         let secret = match &config.salt_file {
             Some(file) => key_file::read_seed(&config.path(file))?,
             None if is_test_network || directory.is_empty() => [0; 32],
@@ -49,9 +71,11 @@ impl Iso {
             }
         };
         Ok(Self {
-            directory,
-            inbox: inbox::Inbox::open(data, config.keeping())?,
+            inbox: inbox::Inbox::open(data, config.keeping(), &directory.couriers.keys().copied().collect())?,
             outbox: outbox::Outbox::open(data)?,
+            directory,
+            for_callers: Default::default(),
+            for_peers: Default::default(),
             reminded: Default::default(),
             certified: Default::default(),
             secret,

@@ -1,14 +1,15 @@
-//! The messages of payments that settle without the payee's answer. Each is synced before its payment is signed, and is
-//! kept in case the payee [asks for it](super::reminders).
+//! The payer's copies of its messages. Each is synced before its payment is signed, and is kept in case the payee
+//! [asks for it](super::reminders) or the bank uses its ids again.
 
 use std::path::Path;
+use std::time::Duration;
 
 use rusqlite::{Transaction, params};
 use switchyard_client::FileError;
 use switchyard_types::{Digest, Timestamp};
 
 use crate::config::{DAY, HISTORY_DAYS};
-use crate::database::{self, Readers, Writer};
+use crate::database::{self, Ages, Readers, Writer};
 use crate::problem::Result;
 use crate::time;
 
@@ -16,6 +17,8 @@ const SETTINGS: &str = "PRAGMA synchronous = FULL; PRAGMA cache_size = -65536";
 const TABLES: &str = "
     CREATE TABLE IF NOT EXISTS sent (time INTEGER NOT NULL, digest BLOB NOT NULL UNIQUE, message TEXT NOT NULL);
     CREATE INDEX IF NOT EXISTS by_time ON sent (time)";
+/// The payee counts its days from the payment's block, which is a little later.
+const KEEPING: Duration = DAY.saturating_mul(HISTORY_DAYS + 1);
 /// Each commit drops up to this many old messages more than it adds.
 const PRUNING_LEAD_MESSAGES: usize = 100;
 
@@ -25,6 +28,8 @@ pub struct Sent {
     /// The one in the payment's line.
     pub digest: Digest,
     pub message: String,
+    /// Nothing has been paid under this digest, so the copy of any earlier try gives way.
+    pub is_new: bool,
 }
 
 pub struct Outbox {
@@ -34,9 +39,11 @@ pub struct Outbox {
 
 impl Outbox {
     pub fn open(data: &Path) -> Result<Self, FileError> {
-        let path = data.join("outbox.db");
-        let database = database::open(&path, SETTINGS, TABLES)?;
-        Ok(Self { readers: database.readers(), writer: Writer::start("outbox", database, store) })
+        let database = database::open(&data.join("outbox.db"), SETTINGS, TABLES)?;
+        let (readers, mut ages) = (database.readers(), Ages::new(KEEPING));
+        let writer =
+            Writer::start("outbox", database, move |transaction, all| store(transaction, all, &mut ages));
+        Ok(Self { readers, writer })
     }
 
     pub async fn add(&self, sent: Sent) -> Result<()> {
@@ -51,15 +58,20 @@ impl Outbox {
     }
 }
 
-/// A repeat renews the time, since it may be the try that pays.
-fn store(transaction: &Transaction, all: &[Sent]) -> rusqlite::Result<()> {
-    let insert = "INSERT INTO sent VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET time = max(time, ?1)";
-    for Sent { time, digest, message } in all {
+fn store(transaction: &Transaction, all: &[Sent], ages: &mut Ages) -> rusqlite::Result<()> {
+    let insert = "INSERT INTO sent VALUES (?, ?, ?) ON CONFLICT DO NOTHING";
+    for Sent { time, digest, message, is_new } in all {
+        if *is_new {
+            transaction.prepare_cached("DELETE FROM sent WHERE digest = ?")?.execute([digest.0])?;
+        }
         transaction.prepare_cached(insert)?.execute(params![time.0 as i64, digest.0, message])?;
     }
-    let prune = "DELETE FROM sent WHERE rowid IN (SELECT rowid FROM sent WHERE time < ? LIMIT ?)";
-    // The payee counts its days from the payment's block, which is a little later.
-    let keep_from = time::ago(DAY * (HISTORY_DAYS + 1), all[0].time);
-    let most = all.len() + PRUNING_LEAD_MESSAGES;
-    transaction.prepare_cached(prune)?.execute([keep_from.0 as i64, most as i64]).map(drop)
+    let newest =
+        transaction.prepare_cached("SELECT max(rowid) FROM sent")?.query_row([], |row| row.get(0))?;
+    ages.note(transaction, newest)?;
+    let prune =
+        "DELETE FROM sent WHERE rowid IN (SELECT rowid FROM sent WHERE time < ? LIMIT ?) AND rowid + 0 <= ?";
+    let (keep_from, most) = (time::ago(KEEPING, all[0].time), all.len() + PRUNING_LEAD_MESSAGES);
+    let bounds = [keep_from.0 as i64, most as i64, Ages::held_for(transaction, KEEPING)?];
+    transaction.prepare_cached(prune)?.execute(bounds).map(drop)
 }

@@ -11,68 +11,68 @@ use switchyard_types::*;
 use tokio::time::timeout;
 
 use super::courier::Courier;
-use super::directory::{Bank, Directory};
-use super::incoming::Delivery;
+use super::directory::Directory;
+use super::incoming::{Delivery, Redelivery};
+use super::keys::Identity;
 use super::message::{Form, Ids, Instruction};
 use super::outbox::Sent;
 use super::status::Status;
 use crate::books::booked::Booked;
-use crate::books::payment::{Payment, State};
+use crate::books::payment::State;
 use crate::books::proof::Proof;
 use crate::caller::Caller;
 use crate::money::Unit;
-use crate::problem::{Result, require};
+use crate::paying::claims::Subject;
+use crate::paying::payments::Paid;
+use crate::problem::{Kind, Problem, Result, require};
 use crate::service::Adapter;
 use crate::tag::Tag;
-use crate::time;
 
-/// No place on earth is further ahead of UTC.
-const ZONE_AHEAD_MAX: Duration = Duration::from_secs(14 * 3600);
 /// So long the report of a settled payment waits for the payee's adapter to take its message.
 pub const DELIVERY_WAIT: Duration = Duration::from_secs(5);
 const UNDELIVERED: &str =
     "undelivered: the payee's adapter has not taken the message yet. It can ask for it for five days.";
 
 impl Ids {
-    /// A payment without a UETR is known by its `TxId`, which is unique only at its `payer`.
-    pub fn tag(&self, directory: &Directory, payer: &str) -> Result<Tag> {
-        let derive = |bank: &Bank| {
-            Tag::derive(
-                "switchyard adapter 1 transaction",
-                &[bank.bic.as_bytes(), self.transaction.as_bytes()],
-            )
-        };
-        self.uetr.map_or_else(|| directory.bank(payer).map(derive), Ok)
+    /// Whether a longer `EndToEndId` gives this `reference`. The id has up to 35 characters, and the reference as many bytes.
+    pub fn may_be_cut(reference: &str) -> bool {
+        reference.chars().count() < REFERENCE_BYTES_MAX
+            && reference.len() + char::MAX.len_utf8() > REFERENCE_BYTES_MAX
+    }
+
+    /// As much of the `EndToEndId` as a line has room for.
+    pub fn reference(&self) -> &str {
+        &self.end_to_end[..self.end_to_end.floor_char_boundary(REFERENCE_BYTES_MAX)]
     }
 }
 
-pub fn return_key(original: Tag, id: &str) -> Tag {
-    Tag::derive("switchyard adapter 1 return", &[&original.0, id.as_bytes()])
-}
-
 impl Instruction {
-    /// Its idempotency key, and the tag of the payment that it returns.
-    fn identity(&self, directory: &Directory) -> Result<(Tag, Option<Tag>)> {
-        let Form::Return(id) = &self.form else {
-            return Ok((self.ids.tag(directory, &self.payer)?, None));
-        };
-        let original = self.ids.tag(directory, &self.payee)?;
-        Ok((return_key(original, id), Some(original)))
+    /// Whether the payer keeps a copy: the payee may ask for it, or the line may lack a part of its ids.
+    fn is_kept(&self) -> bool {
+        self.form != Form::Instant || self.ids.uetr.is_none() || Ids::may_be_cut(self.ids.reference())
     }
 
     /// It covers the banks, since they may stand in the header.
     pub fn digest(&self, salt: &[u8; 32]) -> Digest {
-        Digest(blake3::keyed_hash(salt, &encode(&(&self.payer, &self.payee, &self.contents))).into())
+        Digest(blake3::keyed_hash(salt, &encode(&(&self.payer, &self.payee, &self.essence))).into())
+    }
+
+    /// Those of its payer and of its payee.
+    pub fn accounts(&self, directory: &Directory) -> Result<[AccountId; 2]> {
+        let account = |bank| directory.bank(bank)?.account(&self.currency);
+        Ok([account(&self.payer)?, account(&self.payee)?])
     }
 
     /// The line that pays it. The payee's adapter works that out too, and compares it with the receipt's.
-    pub fn line(&self, directory: &Directory, unit: Unit, salt: &[u8; 32], until: Timestamp) -> Result<Line> {
-        let account = |bank| directory.bank(bank)?.account(&self.currency);
-        let reference =
-            self.ids.end_to_end[..self.ids.end_to_end.floor_char_boundary(REFERENCE_BYTES_MAX)].into();
-        let (from, to, amount) =
-            (account(&self.payer)?, account(&self.payee)?, unit.minor_units(self.amount)?);
-        let (key, original) = self.identity(directory)?;
+    pub fn line(
+        &self,
+        [from, to]: [AccountId; 2],
+        Identity { key, original }: Identity,
+        unit: Unit,
+        salt: &[u8; 32],
+        until: Timestamp,
+    ) -> Result<Line> {
+        let (amount, reference) = (unit.minor_units(self.amount)?, self.ids.reference().into());
         let operation = if self.form == Form::Instant { Operation::Hold { until } } else { Operation::Pay };
         let detail = key.stamp(original, Some(self.digest(salt)), operation);
         Ok(Line { transfer: Transfer { from, to, amount, reference }, detail })
@@ -86,45 +86,38 @@ impl Adapter {
         caller: &Caller,
         instruction: &Instruction,
     ) -> Result<Status> {
-        let (key, _) = instruction.identity(&self.iso.directory)?;
-        let salt = self.iso.salt(key);
-        let refusal = match self.carry_out(caller, instruction, salt).await {
-            Err(problem) if problem.kind.is_refusal() => problem,
-            result => return result,
-        };
-        // The directory may have changed since this very message was paid.
-        let is_its_own =
-            |payment: &Payment| Tag::has_digest(&payment.first.line.detail, instruction.digest(&salt));
-        let payment =
-            self.read_fresh(|index| index.payment(caller, key)).await?.filter(is_its_own).ok_or(refusal)?;
-        Ok(self.status_of(caller, &payment).await?.repeated(true))
+        match self.carry_out(caller, instruction).await {
+            Err(problem) if problem.kind.is_refusal() => self.refuse(caller, instruction, problem).await,
+            result => result,
+        }
     }
 
-    async fn carry_out(
-        self: &Arc<Self>,
+    /// Gives the `refusal`, unless this very message has been paid, as it may have been under an earlier directory.
+    pub(super) async fn refuse(
+        &self,
         caller: &Caller,
         instruction: &Instruction,
-        salt: [u8; 32],
+        refusal: Problem,
     ) -> Result<Status> {
+        let (_, payment) = self.earlier_payment(caller, instruction).await?.ok_or(refusal)?;
+        let mut status = self.status_of(caller, &payment).await?;
+        if payment.first.outcome == Outcome::Settled {
+            status.notes.extend(self.deliver_settled(instruction, &payment.first, None).await);
+        }
+        Ok(status.repeated(true))
+    }
+
+    async fn carry_out(self: &Arc<Self>, caller: &Caller, instruction: &Instruction) -> Result<Status> {
         let (directory, Instruction { payer, currency, date, .. }) = (&self.iso.directory, instruction);
-        let is_due = date.is_none_or(|date| date.to_string() <= time::show(now() + ZONE_AHEAD_MAX));
+        let is_due = date.is_none_or(|date| date.start <= now());
         require!(is_due, BadDate, "IntrBkSttlmDt is still to come, and the adapter pays at once");
         let unit = self.unit_named(caller, directory.bank(payer)?.account(currency)?, currency).await?;
-        // The hold's few seconds must not pass while the adapter is starting.
-        self.tenure().await.ok();
-        let line =
-            instruction.line(directory, unit, &salt, self.client.id_time() + self.config.instant_life())?;
-        if let (Operation::Pay, Some(digest)) = (&line.detail.operation, line.detail.digest) {
-            self.iso
-                .outbox
-                .add(Sent { time: self.client.id_time(), digest, message: instruction.alone() })
-                .await?;
-        }
         let courier = &directory.bank(&instruction.payee)?.courier;
-        let mut paid = self.pay(caller, &line, unit).await?;
+        self.iso.for_callers.require_faithful(instruction).await?;
+        let mut paid = self.pay_for(caller, instruction, unit).await?;
         let deliver =
-            || self.deliver(courier, &paid.payment.first, paid.receipt.as_deref(), instruction.alone());
-        let mut is_undelivered = false;
+            || self.deliver(courier, &paid.payment.first, paid.receipt.as_deref(), instruction.envelope());
+        let mut note = None;
         match (paid.payment.state(), paid.payment.first.placed_hold()) {
             (State::Held, Some((hold, _))) => {
                 let end = tokio::select! {
@@ -134,14 +127,79 @@ impl Adapter {
                 paid.payment.end = Some(end);
             }
             (State::Settled { .. }, None) => {
-                is_undelivered = timeout(DELIVERY_WAIT, deliver()).await != Ok(Ok(true));
+                note = self.deliver_settled(instruction, &paid.payment.first, paid.receipt.as_deref()).await;
             }
             _ => {}
         }
-        let mut status =
-            Status::of(paid.payment.state(), line.transfer.amount, unit).decided_by(paid.payment.last());
-        status.notes.extend(is_undelivered.then(|| UNDELIVERED.into()));
+        let mut status = Status::of(paid.payment.state(), paid.payment.first.line.transfer.amount, unit)
+            .decided_by(paid.payment.last());
+        status.notes.extend(note);
         Ok(status.repeated(paid.is_repeat))
+    }
+
+    /// Pays unless the message has been paid under any of its keys. The outbox has its copy first.
+    async fn pay_for(
+        self: &Arc<Self>,
+        caller: &Caller,
+        instruction: &Instruction,
+        unit: Unit,
+    ) -> Result<Paid> {
+        let (directory, identities) = (&self.iso.directory, instruction.identities(&self.iso.directory));
+        let line = |identity: Identity| {
+            let until = self.client.id_time() + self.config.instant_life();
+            instruction.line(
+                instruction.accounts(directory)?,
+                identity,
+                unit,
+                &self.iso.salt(identity.key),
+                until,
+            )
+        };
+        // The hold's few seconds must not pass while the adapter is starting.
+        let tenure = self.tenure().await;
+        if !instruction.is_kept() {
+            return self.pay(caller, &line(identities[0])?, unit).await;
+        }
+        let _claim = self.claims.take(Subject::Message(identities[0].key)).await?;
+        for identity in &identities {
+            drop(self.claims.take(Subject::Key(identity.key)).await?);
+        }
+        // During a tenure, the index lacks no payment whose key is unclaimed.
+        let earlier = match tenure.is_ok() && self.paid_for(&self.index, caller, instruction)?.is_none() {
+            true => None,
+            false => self.earlier_payment(caller, instruction).await?,
+        };
+        let (tenure, line) = match earlier {
+            Some((identity, _)) => (None, line(identity)?),
+            None => (Some(tenure?), line(self.new_identity(instruction).await?)?),
+        };
+        let (time, digest) = (self.client.id_time(), line.detail.digest.expect("a message has one"));
+        self.iso
+            .outbox
+            .add(Sent { time, digest, message: instruction.envelope(), is_new: tenure.is_some() })
+            .await?;
+        let paying = self.pay(caller, &line, unit);
+        let Some(tenure) = tenure.filter(|_| identities.len() > 1) else { return paying.await };
+        // Before the next tenure, another adapter may pay under another of the keys.
+        tokio::select! {
+            biased;
+            _ = tenure.ended() => Err(Kind::Unknown.because("the adapter was interrupted. Send the message again")),
+            paid = paying => paid,
+        }
+    }
+
+    /// Gives a note for the payer unless the payee's adapter soon takes the message.
+    async fn deliver_settled(
+        &self,
+        instruction: &Instruction,
+        first: &Booked,
+        receipt: Option<&Confirmation>,
+    ) -> Option<String> {
+        let deliver = async {
+            let courier = &self.iso.directory.bank(&instruction.payee)?.courier;
+            self.deliver(courier, first, receipt, instruction.envelope()).await
+        };
+        (timeout(DELIVERY_WAIT, deliver).await != Ok(Ok(true))).then(|| UNDELIVERED.into())
     }
 
     /// False if the payee's adapter refuses the message.
@@ -153,6 +211,14 @@ impl Adapter {
         message: String,
     ) -> Result<bool> {
         let salt = self.iso.salt(Tag::key_of(&first.line.detail).expect("the line has been stamped"));
+        // The validators may have pruned the block by now. Only an adapter of release 0.7.0 needs a receipt in any case.
+        if receipt.is_none() {
+            let again =
+                Redelivery { height: first.height, index: first.index, salt, message: message.clone() };
+            if courier.redeliver(encode(&again).into()).await {
+                return Ok(true);
+            }
+        }
         let proved = match receipt {
             Some(receipt) => Some(Proof::of(&self.client, receipt, first.index - receipt.index())),
             None => Box::pin(self.client.line_at(first.height, first.index))

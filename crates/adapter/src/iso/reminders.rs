@@ -9,13 +9,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use switchyard_types::{AccountId, Outcome, Timestamp};
+use switchyard_types::{AccountId, Digest, Outcome, Timestamp};
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::courier::Courier;
-use super::inbox::{Change, Compared, Proved};
+use super::inbox::{Change, Compared};
 use super::outgoing::DELIVERY_WAIT;
+use super::standing::Proved;
 use crate::books::booked::Booked;
 use crate::caller::Caller;
 use crate::config::{DAY, HISTORY_DAYS};
@@ -54,11 +55,11 @@ impl Adapter {
     }
 
     async fn compare_during_tenure(&self) -> Result<()> {
-        let (tenure, banks) = (self.tenure().await?, self.iso.directory.accounts());
+        let (tenure, banks) = (self.tenure().await?, &self.iso.directory.couriers);
         let (generation, inbox) = (tenure.generation.mark(), &self.iso.inbox);
         let (mut height, mut noted) = (inbox.compared(&self.client)?, Instant::now());
         while !tenure.has_ended() {
-            let (tip, oldest) = (self.index.span()?.tip.height, self.oldest_due());
+            let (base, tip) = self.index.span().map(|span| (span.base, span.tip.height))?;
             sleep(PAUSE).await;
             while height < tip {
                 let lines;
@@ -67,8 +68,7 @@ impl Adapter {
                 for booked in lines {
                     let parties = [booked.line.transfer.from, booked.line.transfer.to];
                     if has_message(&booked)
-                        && booked.time >= oldest
-                        && parties.iter().all(|account| banks.contains(account))
+                        && parties.iter().all(|account| banks.contains_key(account))
                         && self.find_own(&Caller::of_all_accounts(), parties[1]).await?.is_some()
                         && !inbox.has(&booked)?
                     {
@@ -81,6 +81,7 @@ impl Adapter {
                 }
                 if !missing.is_empty() || noted.elapsed() >= NOTE_INTERVAL {
                     inbox.change(Change::Compared(Compared { generation, height }, missing)).await?;
+                    inbox.change(Change::ForgetMissing(base)).await?;
                     noted = Instant::now();
                 }
             }
@@ -88,19 +89,25 @@ impl Adapter {
         Ok(())
     }
 
+    /// A payer has usually dropped its copies of earlier messages. Wrong clocks only change how often they are asked for.
     fn oldest_due(&self) -> Timestamp {
         time::ago(DAY * HISTORY_DAYS, self.client.id_time())
     }
 
     /// Each round takes the newest, and goes on through the older ones. So those that are not to be had hold up no other.
+    /// It takes only one at a time of those that are no longer [due](Self::oldest_due).
     async fn keep_reminding(self: Arc<Self>, payer: AccountId, courier: Arc<Courier>) -> Infallible {
-        let page = |below| self.iso.inbox.missing(payer, below, REMINDERS_AT_ONCE / 2).unwrap_or_default();
-        let mut reached = i64::MAX;
+        let page = |below, most| self.iso.inbox.missing(payer, below, most).unwrap_or_default();
+        let (mut reached, mut slowly_reached) = (i64::MAX, i64::MAX);
         loop {
-            let mut missing = page(i64::MAX);
-            let older = page(missing.last().map_or(0, |(number, _)| reached.min(*number)));
-            reached = older.last().map_or(i64::MAX, |(number, _)| *number);
-            missing.extend(older);
+            let mut missing = page(i64::MAX, REMINDERS_AT_ONCE / 2);
+            let (below, oldest) = (missing.last().map_or(0, |(number, _)| *number), self.oldest_due());
+            let mut due = page(reached.min(below), REMINDERS_AT_ONCE / 2);
+            due.retain(|(_, proved)| proved.booked.time >= oldest);
+            let any = page(slowly_reached.min(below), 1);
+            [reached, slowly_reached] =
+                [&due, &any].map(|page| page.last().map_or(i64::MAX, |(number, _)| *number));
+            missing.extend(due.into_iter().chain(any));
             let pursuits = missing.iter().map(|(number, proved)| self.pursue(*number, proved, &courier));
             if !join_all(pursuits).await.contains(&Ok(true)) {
                 sleep(PAUSE).await;
@@ -108,13 +115,13 @@ impl Adapter {
         }
     }
 
-    /// True once the message has come or is no longer due. A refusal settles nothing, since it may be that of a standby
+    /// True once the message has come or its payment has been undone. A refusal settles nothing, since it may be that of a standby
     /// which lacks the payer's outbox.
     async fn pursue(&self, number: i64, proved: &Proved, courier: &Courier) -> Result<bool> {
         // An adapter that has been superseded would only have the message sent to its successor.
         self.tenure().await?;
         let (booked, inbox) = (&proved.booked, &self.iso.inbox);
-        if proved.stands(&self.client) && booked.time >= self.oldest_due() && !inbox.has(booked)? {
+        if proved.stands(&self.client) && !inbox.has(booked)? {
             let key = Tag::key_of(&booked.line.detail).expect("a line with a message has a key");
             timeout(2 * DELIVERY_WAIT, courier.remind(key)).await.ok();
             if !inbox.has(booked)? {
@@ -146,7 +153,11 @@ impl Adapter {
     }
 }
 
-/// A hold is left out, since its money goes back unless the payee has read its message and has accepted it.
+/// A hold is left out, since its money goes back unless the payee has read its message and has accepted it. So is a
+/// return by the JSON route, whose digest holds only its key.
 fn has_message(Booked { line, outcome, .. }: &Booked) -> bool {
-    *outcome == Outcome::Settled && line.detail.digest.is_some() && Tag::key_of(&line.detail).is_some()
+    *outcome == Outcome::Settled
+        && line.detail.digest.is_some()
+        && !Tag::has_digest(&line.detail, Digest::default())
+        && Tag::key_of(&line.detail).is_some()
 }

@@ -7,37 +7,41 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use futures_util::future::join_all;
-use serde::Serialize;
 use switchyard_types::AccountId;
 use tokio::spawn;
-use utoipa::ToSchema;
 use utoipa_axum::routes;
 
-use super::courier::{DELIVERY_PATH, DELIVERY_TYPE, REMINDER_PATH};
-use super::message::{self, Form, Instruction, MESSAGE_BYTES_MAX, Mention, Message, Origin, PART_BYTES_MAX};
+use super::copy::{ESCAPE_BYTES_MAX, PART_BYTES_MAX};
+use super::courier::{DELIVERY_PATH, DELIVERY_TYPE, REDELIVERY_PATH, REMINDER_PATH};
+use super::frame::FRAME_BYTES_MAX;
+use super::keys::{Twin, twins};
+use super::mention::Mention;
+use super::message::{Form, Instruction, MESSAGE_BYTES_MAX, Message, Origin};
 use super::status::{self, Status, Transaction};
-use super::{camt, inbox};
+use super::{camt, letters};
 use crate::caller::Caller;
-use crate::http::{BodyRule, Error, Json, Path, Query, Routes, Shared};
+use crate::http::{BodyRule, Error, Path, Query, Routes, Shared};
 use crate::json::{Following, Period};
 use crate::problem::{Kind, Result};
 use crate::service::Adapter;
 use crate::tag::Tag;
-use crate::time;
 
 const XML: [(&str, &str); 1] = [("content-type", "application/xml")];
 static MESSAGE: BodyRule = BodyRule::new(&["application/xml", "text/xml"], MESSAGE_BYTES_MAX);
-/// A header, a payment, and a receipt with the certificate of the largest network.
-static DELIVERY: BodyRule = BodyRule::new(&[DELIVERY_TYPE], 2 * PART_BYTES_MAX + (256 << 10));
+/// A frame, a payment, and a receipt with the certificate of the largest network.
+static DELIVERY: BodyRule =
+    BodyRule::new(&[DELIVERY_TYPE], FRAME_BYTES_MAX + ESCAPE_BYTES_MAX * PART_BYTES_MAX + (256 << 10));
 static REMINDER: BodyRule = BodyRule::new(&[DELIVERY_TYPE], size_of::<Tag>());
 
 pub fn routes() -> Routes {
     Routes::new()
         .routes(routes!(send_message))
-        .routes(routes!(get_inbox))
+        .routes(routes!(letters::get_inbox))
+        .routes(routes!(letters::get_missing))
         .routes(routes!(get_camt_053))
         .routes(routes!(get_camt_054))
         .route(DELIVERY_PATH, post(take_delivery))
+        .route(REDELIVERY_PATH, post(take_redelivery))
         .route(REMINDER_PATH, post(take_reminder))
 }
 
@@ -53,8 +57,11 @@ pub fn routes() -> Routes {
     ),
 )]
 async fn send_message(State(adapter): Shared, caller: Caller, request: Request) -> Response {
-    let mut origin = Origin::default();
-    let message = match MESSAGE.read(request).await.and_then(|body| message::decode(&body, &mut origin)) {
+    let (origin, message) = match MESSAGE.read(request).await {
+        Ok(body) => adapter.iso.for_callers.decode(body).await,
+        Err(problem) => (Origin::default(), Err(problem)),
+    };
+    let message = match message {
         Ok(message) => message,
         Err(problem) => {
             return (
@@ -70,7 +77,11 @@ async fn send_message(State(adapter): Shared, caller: Caller, request: Request) 
         (matches!(message, Message::Payments(_)), matches!(message, Message::Answers(_)));
     let tasks: Vec<_> = match message {
         Message::Payments(all) => {
-            all.into_iter().map(|one| spawn(pay(adapter.clone(), caller.clone(), one))).collect()
+            let twins = twins(&all, &adapter.iso.directory);
+            all.into_iter()
+                .zip(twins)
+                .map(|(one, twin)| spawn(pay(adapter.clone(), caller.clone(), one, twin)))
+                .collect()
         }
         Message::Enquiries(all) | Message::Answers(all) => all
             .into_iter()
@@ -83,9 +94,19 @@ async fn send_message(State(adapter): Shared, caller: Caller, request: Request) 
     (XML, status::report(&origin, &group, &transactions)).into_response()
 }
 
-async fn pay(adapter: Arc<Adapter>, caller: Caller, instruction: Instruction) -> Transaction {
-    let status =
-        adapter.in_time(adapter.instruct(&caller, &instruction)).await.unwrap_or_else(Status::of_unpaid);
+async fn pay(
+    adapter: Arc<Adapter>,
+    caller: Caller,
+    instruction: Instruction,
+    twin: Option<Twin>,
+) -> Transaction {
+    let taken = || Kind::Conflict.because("an earlier transaction of the message has the same UETR or TxId");
+    let status = match twin {
+        None => adapter.in_time(adapter.instruct(&caller, &instruction)).await,
+        Some(Twin::Different) => adapter.in_time(adapter.refuse(&caller, &instruction, taken())).await,
+        Some(Twin::Identical) => Err(taken()),
+    };
+    let status = status.unwrap_or_else(Status::of_unpaid);
     let mut ids = instruction.ids;
     if let Form::Return(id) = instruction.form {
         ids.transaction = id;
@@ -113,62 +134,17 @@ async fn take_delivery(State(adapter): Shared, request: Request) -> Result<Statu
     received.await.expect("a task has panicked").map(|()| StatusCode::NO_CONTENT)
 }
 
+async fn take_redelivery(State(adapter): Shared, request: Request) -> Result<StatusCode> {
+    let redelivery =
+        borsh::from_slice(&DELIVERY.read(request).await?).map_err(|error| Kind::Malformed.because(error))?;
+    let received = spawn(async move { adapter.receive_again(redelivery).await });
+    received.await.expect("a task has panicked").map(|()| StatusCode::NO_CONTENT)
+}
+
 async fn take_reminder(State(adapter): Shared, request: Request) -> Result<StatusCode> {
     let key =
         borsh::from_slice(&REMINDER.read(request).await?).map_err(|error| Kind::Malformed.because(error))?;
     adapter.in_time(adapter.deliver_again(Tag(key))).await.map(|()| StatusCode::NO_CONTENT)
-}
-
-/// A message from another bank. Its amount, its UETR and its banks are those of a line on the chain.
-#[derive(Serialize, ToSchema)]
-struct Letter {
-    /// A pacs.008, a pacs.009 or a pacs.004 with one transaction.
-    message: String,
-    tag: String,
-    /// The hold of a pacs.008, which waits for your answer.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    hold: Option<String>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    expires_at: Option<String>,
-    /// With `index`, it names the line. A message comes again with the same two if the adapter has lost it.
-    height: u64,
-    index: u32,
-}
-
-#[derive(Serialize, ToSchema)]
-struct InboxPage {
-    letters: Vec<Letter>,
-    /// Give it as `after` to get the next page.
-    cursor: String,
-}
-
-/// Fetch the messages that other banks have sent to you.
-#[utoipa::path(get, path = "/v1/iso20022/inbox", tag = "iso20022", params(Following), responses(
-    (status = 200, description = "The next messages, which are none only if no more have come", body = InboxPage),
-    (status = "default", description = "No result", body = Error),
-))]
-async fn get_inbox(
-    State(adapter): Shared,
-    caller: Caller,
-    Query(query): Query<Following>,
-) -> Result<Json<InboxPage>> {
-    let after = match query.after.as_deref().unwrap_or("0") {
-        "now" => switchyard_client::now().0 as i64,
-        cursor => {
-            cursor.parse().map_err(|_| Kind::Malformed.because("`after` is not a cursor of the inbox"))?
-        }
-    };
-    adapter.hear_of_recoveries().await?;
-    let (letters, cursor) = adapter.iso.inbox.page(&adapter.client, &caller, after, query.wait()).await?;
-    let letter = |inbox::Letter { proved: inbox::Proved { booked, .. }, message }| Letter {
-        message,
-        tag: Tag(booked.line.detail.tag.unwrap_or_default()).to_string(),
-        hold: booked.placed_hold().map(|(id, _)| id.to_string()),
-        expires_at: booked.placed_hold().map(|(_, until)| time::show(until)),
-        height: booked.height.0,
-        index: booked.index,
-    };
-    Ok(Json(InboxPage { letters: letters.into_iter().map(letter).collect(), cursor: cursor.to_string() }))
 }
 
 /// Read an account's statement as a camt.053.
@@ -185,7 +161,8 @@ async fn get_camt_053(
     Path(account): Path<AccountId>,
     Query(Period { since, until }): Query<Period>,
 ) -> Result<impl IntoResponse> {
-    Ok((XML, camt::statement(&adapter.statement(&caller, account, &since, until.as_deref()).await?)))
+    let statement = adapter.statement(&caller, account, &since, until.as_deref()).await?;
+    Ok((XML, camt::statement(&statement, &adapter.ids_of(&statement.rows).await?)))
 }
 
 /// Follow an account's debits and credits, with a camt.054 for each page of its feed.
@@ -205,6 +182,7 @@ async fn get_camt_054(
 ) -> Result<impl IntoResponse> {
     let unit = adapter.unit(adapter.own(&caller, account).await?.currency).await?;
     let page = adapter.feed(&Caller::of_account(account), query.after.as_deref(), query.wait()).await?;
-    let message = camt::notification(account, unit, page.entries.iter().map(|entry| &entry.row));
+    let rows = Vec::from_iter(page.entries.into_iter().map(|entry| entry.row));
+    let message = camt::notification(account, unit, &rows, &adapter.ids_of(&rows).await?);
     Ok((XML, [("switchyard-cursor", page.cursor.to_string())], message))
 }

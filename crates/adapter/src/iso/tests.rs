@@ -34,8 +34,7 @@ fn every_spelling_of_a_message_gives_the_same_payment() {
         format!("\u{feff}{}", PAYMENT.replace("UTF-8", "UTF-16")).encode_utf16().flat_map(bytes).collect()
     };
     let spellings: [Vec<u8>; _] = [
-        format!("<Envelope xmlns='urn:bank'><AppHdr><BizMsgIdr>7</BizMsgIdr></AppHdr>{prefixed}</Envelope>")
-            .into(),
+        format!("<Envelope xmlns='urn:bank'><Route>7</Route>{prefixed}</Envelope>").into(),
         prefixed.into(),
         format!("\u{feff}\r\n{}", PAYMENT.replace('\n', "\r\n")).into(),
         PAYMENT.replace("10.50", "1<!-- ten -->0.<![CDATA[5]]>&#48;").into(),
@@ -62,6 +61,14 @@ fn a_faulty_message_gets_its_reason_code() {
         ("10.50", "1<b/>0", "FF01"),
         ("<ChrgBr>", "<IntrBkSttlmAmt Ccy='EUR'>99</IntrBkSttlmAmt><ChrgBr>", "FF01"),
         ("<ChrgBr>", "<IntrBkSttlmDt>2027-02-30</IntrBkSttlmDt><ChrgBr>", "DT01"),
+        (" Ccy=", " xml:Ccy='JPY' Ccy=", "FF01"),
+        ("UTF-8", "ISO-8859-1", "FF01"),
+        (
+            "<Document",
+            &(0..8_000).fold("<Document".into(), |tag: String, n| tag + &format!(" xmlns:p{n}='u'")),
+            "FF01",
+        ),
+        ("BBBBFRPP", &"B".repeat(60_000), "FF01"),
         ("-4f6e-", "-1f6e-", "FF01"),
         ("UETR>", "Other>", "CH21"),
         ("INV-17", &"x".repeat(36), "FF01"),
@@ -135,4 +142,64 @@ fn a_damaged_message_is_refused_in_good_xml_or_reaches_the_payee_unchanged() {
         xml::parse(&reply).unwrap();
     }
     assert!(accepted > 500, "only {accepted} damaged payments were whole enough to test");
+}
+
+#[test]
+fn the_payees_copy_keeps_what_other_schemas_need() {
+    let note =
+        r#"<n:Note xmlns="urn:types" xmlns:n="urn:notes" i:type="Long"><n:b>a</n:b> <n:c>t:X</n:c></n:Note>"#;
+    let message = PAYMENT
+        .replace("<Document", "<Document xmlns:i='http://www.w3.org/2001/XMLSchema-instance' xmlns:t='urn:t'")
+        .replace("</CdtrAcct>", &format!("</CdtrAcct><SplmtryData><Envlp>{note}</Envlp></SplmtryData>"));
+    let all = payments(message).unwrap();
+    let copy = all[0].alone();
+    let kept = r#"xmlns:ns0="urn:types" i:type="ns0:Long"><b>a</b> <c xmlns:t="urn:t">t:X</c></Note>"#;
+    assert!(copy.contains(kept), "{copy}");
+    assert_eq!(payments(copy).unwrap(), all);
+}
+
+#[test]
+fn the_digest_covers_what_it_has_in_every_release() {
+    let message = SAMPLES[1].replace("</Cdtr>", "</Cdtr><N xmlns='n' xml:lang='en' a='1'>x<b>\"\n</b></N>");
+    let end = r#"</Cdtr><N xmlns="n" a="1"><b>&quot;&#10;</b></N></CdtTrfTxInf>"#;
+    let essence = &payments(message).unwrap()[0].essence;
+    assert!(essence.starts_with("<CdtTrfTxInf><PmtId><EndToEndId>") && essence.ends_with(end), "{essence}");
+}
+
+#[test]
+fn sound_messages_within_the_limits_are_read() {
+    let note = |text: &str| {
+        format!("<SplmtryData><Envlp><N xmlns='n'>{text}</N></Envlp></SplmtryData></CdtTrfTxInf>")
+    };
+    let one = &document()[document().find("<CdtTrfTxInf>").unwrap()..document().find("</FIToFI").unwrap()];
+    let many = document().replace(one, &one.repeat(2_000)).replace("Txs>1<", "Txs>2000<");
+    let prefixes = String::from_iter((0..20).map(|n| format!(" xmlns:p{n}='urn:{n}'")));
+    let chained = SAMPLES[2]
+        .replace("<InstgAgt>", "<RtrChain><InstgAgt>")
+        .replace("</InstdAgt>", "</InstdAgt></RtrChain>");
+    for (message, count, payer) in [
+        (format!("<E{prefixes}>{}</E>", many.replace("</CdtTrfTxInf>", &note("x"))), 2_000, "AAAADEFF"),
+        (
+            PAYMENT.replace("</CdtTrfTxInf>", &note(&format!("<![CDATA[{}]]>", "\"&".repeat(30_000)))),
+            1,
+            "AAAADEFF",
+        ),
+        (SAMPLES[1].replace("FICdtTrf", "pacs.009.001.01").replace("UTF-8", "ISO-8859-1"), 1, "AAAADEFF"),
+        (chained.replace("InstgAgt", "DbtrAgt").replace("InstdAgt", "CdtrAgt"), 1, "BBBBFRPP"),
+    ] {
+        let all = payments(message).unwrap();
+        assert_eq!((all.len(), &*all[0].payer), (count, payer));
+        assert_eq!(payments(all[0].envelope()).unwrap(), all[..1]);
+    }
+}
+
+#[test]
+fn a_date_begins_in_its_own_zone() {
+    let start = |date: &str, creation| {
+        let dated = PAYMENT.replace("<ChrgBr>", &format!("<IntrBkSttlmDt>{date}</IntrBkSttlmDt><ChrgBr>"));
+        crate::time::show(payments(dated.replace(":00Z", creation)).unwrap()[0].date.unwrap().start)
+    };
+    assert_eq!(start("2027-01-05Z", ":00+14:00"), "2027-01-05T00:00:00.000000Z");
+    assert_eq!(start("2027-01-05-05:00", ":00Z"), "2027-01-05T05:00:00.000000Z");
+    assert_eq!(start("2027-01-05", ":00+14:00"), "2027-01-04T10:00:00.000000Z");
 }

@@ -2,6 +2,8 @@
 
 use std::borrow::Cow;
 
+use quick_xml::events::Event;
+use quick_xml::name::PrefixDeclaration;
 use roxmltree::{Document, Node, ParsingOptions};
 
 use crate::problem::{Kind, Result, require};
@@ -9,7 +11,10 @@ use crate::problem::{Kind, Result, require};
 const DEPTH_MAX: usize = 32;
 const NODES_MAX: u32 = 500_000;
 const ATTRIBUTES_MAX: u32 = 32;
-const NAMESPACES_MAX: u32 = 8_192;
+/// Of those that are declared on an element and its ancestors. The parser searches them for each name.
+const PREFIXES_MAX: usize = 128;
+/// The parser counts all the inherited ones again at each element that declares one.
+const NAMESPACES_MAX: u32 = 4_000_000;
 pub const DECLARATION: &str = r#"<?xml version="1.0" encoding="UTF-8"?>"#;
 
 /// Takes UTF-8, or UTF-16 after a byte-order mark.
@@ -37,11 +42,43 @@ pub fn parse(text: &str) -> Result<Document<'_>> {
         namespaces_limit: NAMESPACES_MAX,
         entity_resolver: None,
     };
-    let document = Document::parse_with_options(text.trim_start(), limits)
-        .map_err(|error| Kind::Malformed.because(error))?;
-    let is_deep = |node: Node| node.is_element() && node.ancestors().nth(DEPTH_MAX + 1).is_some();
-    require!(!document.descendants().any(is_deep), TooLarge, "elements are nested at most {DEPTH_MAX} deep");
-    Ok(document)
+    let text = text.trim_start();
+    survey(text)?;
+    Document::parse_with_options(text, limits).map_err(|error| Kind::Malformed.because(error))
+}
+
+/// Checks what the parser of the tree does not: the declared encoding, and the two limits that keep its time linear.
+fn survey(text: &str) -> Result<()> {
+    // It has the number of prefixes in force at each open element.
+    let (mut reader, mut open) = (quick_xml::Reader::from_str(text), Vec::new());
+    reader.config_mut().expand_empty_elements = true;
+    loop {
+        match reader.read_event().map_err(|error| Kind::Malformed.because(error))? {
+            Event::Decl(declaration) => {
+                let Some(Ok(name)) = declaration.encoding() else { continue };
+                let is_unicode = name.to_ascii_uppercase().starts_with("UTF");
+                require!(is_unicode || text.is_ascii(), Malformed, "write UTF-8 or UTF-16, not {name:.40}");
+            }
+            Event::Start(element) => {
+                let mut prefixes = open.last().copied().unwrap_or(0);
+                for attribute in element.attributes().with_checks(false) {
+                    let name = attribute.map_err(|error| Kind::Malformed.because(error))?.key;
+                    prefixes +=
+                        usize::from(matches!(name.as_namespace_binding(), Some(PrefixDeclaration::Named(_))));
+                }
+                require!(
+                    prefixes <= PREFIXES_MAX,
+                    TooLarge,
+                    "at most {PREFIXES_MAX} prefixes may be in force at once"
+                );
+                require!(open.len() < DEPTH_MAX, TooLarge, "elements are nested at most {DEPTH_MAX} deep");
+                open.push(prefixes);
+            }
+            Event::End(_) => _ = open.pop(),
+            Event::Eof => return Ok(()),
+            _ => {}
+        }
+    }
 }
 
 /// An element that may be absent. Its children are found by their local names, whatever their prefixes are.
@@ -76,7 +113,7 @@ impl<'a> Element<'a> {
     }
 }
 
-fn text_of(node: Node) -> String {
+pub fn text_of(node: Node) -> String {
     node.children().filter(Node::is_text).filter_map(|child| child.text()).collect()
 }
 
@@ -133,25 +170,6 @@ impl Writer {
 
     pub fn close(&mut self, name: &str) {
         self.0.extend(["</", name, ">"]);
-    }
-
-    /// Writes an element without its prefixes, comments and indentation, so that every spelling of it gives the same text.
-    pub fn copy(&mut self, node: Node, bytes_max: usize) -> Result<()> {
-        let (name, namespace) = (node.tag_name().name(), namespace_of(node));
-        let changed =
-            node.parent().filter(|parent| namespace_of(*parent) != namespace).map(|_| ("xmlns", namespace));
-        let plain =
-            node.attributes().filter(|its| its.namespace().is_none()).map(|its| (its.name(), its.value()));
-        self.open(name, changed.into_iter().chain(plain));
-        match node.first_element_child() {
-            Some(_) => {
-                node.children().filter(Node::is_element).try_for_each(|child| self.copy(child, bytes_max))?
-            }
-            None => self.text(&text_of(node)),
-        }
-        self.close(name);
-        require!(self.0.len() <= bytes_max, TooLarge, "a header or a payment has at most {bytes_max} bytes");
-        Ok(())
     }
 }
 

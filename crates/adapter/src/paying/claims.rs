@@ -18,6 +18,8 @@ pub enum Subject {
     /// It is claimed after the key of the return, so no two requests wait for each other.
     ReturnsOf(Tag),
     Delivery(Tag),
+    /// An ISO 20022 message whose copy is kept. It is claimed before any key.
+    Message(Tag),
 }
 
 /// Dropping a subject's sender wakes those who wait. Most subjects never need one.

@@ -1,5 +1,8 @@
 //! A bank's adapter across a recovery that undoes its payments and its fences.
 
+#[allow(dead_code, reason = "the payers' tests use the rest")]
+#[path = "../paying/adapter/iso_banks.rs"]
+mod iso_banks;
 #[path = "../paying/adapter/messages.rs"]
 mod messages;
 #[allow(dead_code, reason = "the payers' tests use the rest")]
@@ -131,4 +134,33 @@ fn messages_and_currencies_that_a_loss_has_undone_are_forgotten_and_a_pause_uses
     add_currency(&doomed, "JPY:0");
     drop(b);
     assert_eq!(letters(&start(&doomed, 3)), 3);
+}
+
+#[test]
+fn a_reader_of_the_inbox_can_tell_which_letters_a_loss_has_undone() {
+    use self::iso_banks::*;
+
+    let (mut doomed, mut banks) = (Doomed::start(), Banks::new());
+    banks.directory = banks.directory.replace("EUR", "XXX");
+    let [a, c] = [(0, "a"), (2, "c")].map(|(member, dir)| banks.start(&doomed.net.folder, member, dir));
+    doomed.back_up(&doomed.pay(2)["height"]);
+    let (message, cursor) = (pacs_009(A, C, &uetr(1)).replace("EUR", "XXX"), &mut "0".to_string());
+    expect(&send(&a, &message), "<TxSts>ACSC<");
+    let undone = await_letter(&c, cursor, &uetr(1));
+
+    doomed.recover(&ALL);
+    expect(&send(&a, &message), "<TxSts>ACSC<");
+    let (standing, page) = (await_letter(&c, cursor, &uetr(1)), inbox(&c, "after=0"));
+    assert_eq!(page["letters"], json!([standing]));
+    assert_ne!(standing["generation"], undone["generation"]);
+    assert_eq!(standing["generation"], page["generation"]);
+    let kept = &page["kept_heights"][undone["generation"].as_str().unwrap()];
+    assert!(kept.as_u64().unwrap() < undone["height"].as_u64().unwrap());
+
+    // An adapter that reaches no validator cannot know of a further loss.
+    drop(c);
+    let impatient = |line: &str| doomed.net.folder.command(&line.replace("--timeout 100", "--timeout 3"));
+    let c = banks.start_by(impatient, &doomed.net.folder, 2, "c");
+    doomed.net.processes.kill_all();
+    assert!(c.get("/v1/iso20022/inbox").status >= 500);
 }

@@ -121,6 +121,7 @@ fn a_delivered_message_outlasts_the_loss_of_the_database() {
         expect(&replies.find(|reply| !reply.contains("undelivered")).unwrap(), "<TxSts>ACSC<");
     };
     deliver(&banks.a, &message("009", 1));
+    let first_cursor = inbox_end(&banks.b);
     // A standby takes over with no data, and the payer has only what is on its disk.
     banks.adapters = [None, None];
     rename("1/data", "1/first");
@@ -135,7 +136,11 @@ fn a_delivered_message_outlasts_the_loss_of_the_database() {
     banks.lose(1);
     rename("1/first", "1/data");
     banks.restart(1);
-    expect(&next_letter(&banks.b, &cursor), "SECOND");
+    expect(&next_letter(&banks.b, &first_cursor), "SECOND");
+    // The standby's cursor does not show that the bank has read the first adapter's letter.
+    let letters =
+        |cursor| banks.b.get(&format!("/v1/iso20022/inbox?after={cursor}")).json(200)["letters"].take();
+    assert_eq!((letters(&*cursor), letters("0").as_array().unwrap().len()), (letters("0"), 2));
 
     // The sender has lost its copy of the first return, which does not hold up the second. A repeat brings that one too.
     deliver(&banks.b, &return_of(2).replace("R-1", "R-2"));
@@ -198,8 +203,8 @@ fn a_payee_is_never_told_that_its_payment_is_unknown(Banks { a, b, .. }: &Banks)
         let agents = agent("InstgAgt", "BBBBFRPP") + &agent("InstdAgt", whom);
         send(b, &message("028", 1).replace("</GrpHdr>", &(agents + "</GrpHdr>")))
     };
-    expect(&ask("AAAADEFF"), SETTLED);
-    // It may mean the next leg of the chain, which it has not paid.
+    // It may mean a payment of its own to that bank, such as the next leg of the chain, which it has not made.
+    expect(&ask("AAAADEFF"), "</OrgnlUETR><StsRsnInf><Rsn><Cd>CH21<");
     expect(&ask("CCCCITMM"), "</OrgnlUETR><StsRsnInf><Rsn><Cd>CH21<");
     expect(&send(b, &message("028", 1)), "</OrgnlUETR><StsRsnInf><Rsn><Cd>CH21<");
     let by_id = message("028", 1).replace("UETR", "TxId").replace("5b0e7c1a-", "");
@@ -302,13 +307,14 @@ fn each_payment_of_a_message_has_its_own_status_and_reader(Banks { a, b, .. }: &
         .replace("</FICdtTrf>", &others)
         .replace("1</NbOfTxs>", "3</NbOfTxs><CtrlSum>31.5</CtrlSum>");
     expect(&send(a, &three.replace("31.5", "31")), "<GrpSts>RJCT</GrpSts><StsRsnInf><Rsn><Cd>AM10<");
-    expect(&send(a, &three.replace("005<", "004<")), "<GrpSts>RJCT</GrpSts><StsRsnInf><Rsn><Cd>AM05<");
     let (cursor, report) = (inbox_end(b), send(a, &three));
     expect(&report, "<GrpSts>PART<");
     assert_eq!(report.matches(SETTLED).count(), 2);
     let letter = next_letter(b, &cursor);
     expect(&letter, "<NbOfTxs>1</NbOfTxs><SttlmInf>");
     assert!(!letter.contains("CCCC"));
+    let with_twins = send(a, &three.replace("005<", "004<"));
+    [REPEATED, &rejected("AM05")].iter().for_each(|status| expect(&with_twins, status));
 }
 
 fn it_outlasts_the_loss_of_either_database(banks: &mut Banks) {

@@ -1,0 +1,138 @@
+//! Whether a line is the payment that a message mentions. A key alone does not show that: a UETR stays the same along a chain
+//! of banks and in a cover payment, a bank may use a `TxId` again, and anybody can pay under any tag.
+
+use switchyard_types::{AccountId, Line, Operation, Transfer};
+
+use super::directory::Directory;
+use super::keys::{Identity, return_key};
+use super::mention::{About, Mention, NOT_PROVIDED};
+use super::message::{Ids, Instruction};
+use crate::money::Unit;
+use crate::tag::Tag;
+
+/// Whether an id that a message has `named` may be the `actual` one.
+pub fn may_be(named: &str, actual: &str) -> bool {
+    named == actual || [named, actual].iter().any(|id| ["", NOT_PROVIDED].contains(id))
+}
+
+impl Ids {
+    /// Whether these may be the ids of a payment from `payer` with this `line`, and with this `message` if that is at hand.
+    pub fn fit(
+        &self,
+        directory: &Directory,
+        payer: &str,
+        line: &Line,
+        message: Option<&Instruction>,
+    ) -> bool {
+        let place = self.tags(directory, payer).iter().position(|tag| Some(tag.0) == line.detail.tag);
+        // Under a tag of an earlier directory, only the message tells a branch from its head office.
+        let is_payers = match message.filter(|_| self.uetr.is_none()) {
+            Some(message) => place.is_some() && directory.is_one_bank(payer, message.first_payer()),
+            None => place == Some(0),
+        };
+        is_payers && may_be(self.reference(), &line.transfer.reference)
+    }
+}
+
+impl Mention {
+    fn banks(&self) -> impl Iterator<Item = &String> {
+        [&self.sender, &self.receiver, &self.debtor_agent].into_iter().flatten()
+    }
+
+    /// All those that the payment may have.
+    pub fn identities(&self, directory: &Directory) -> Vec<Identity> {
+        let Ids { uetr, transaction, instruction, .. } = &self.ids;
+        let mut all = Vec::new();
+        for tag in self.banks().flat_map(|bank| self.ids.tags(directory, bank)).chain(*uetr) {
+            let identities = match self.about {
+                About::Return => [if uetr.is_some() { transaction } else { instruction }, &self.origin.id]
+                    .map(|id| Identity { key: return_key(tag, id), original: Some(tag) })
+                    .to_vec(),
+                _ => vec![Identity { key: tag, original: None }],
+            };
+            for identity in identities {
+                if !all.contains(&identity) {
+                    all.push(identity);
+                }
+            }
+        }
+        all
+    }
+
+    /// Whether its agents may be the `first` account's bank, writing to the `second` one's.
+    pub fn may_go(&self, directory: &Directory, first: AccountId, second: AccountId) -> bool {
+        let allows = |bank: &Option<String>, account| bank.is_none() || directory.gives(bank, account);
+        allows(&self.sender, first) && allows(&self.receiver, second)
+    }
+
+    /// Whether an enquiry may be that of the payer of `transfer`. One about a return may name the banks of its original.
+    pub fn may_be_payers(&self, directory: &Directory, &Transfer { from, to, .. }: &Transfer) -> bool {
+        self.may_go(directory, from, to) || self.about == About::Return && self.may_go(directory, to, from)
+    }
+
+    /// Whether an enquiry says that it is the payee's. One that merely goes to the payer looks like one about a payment to it.
+    pub fn is_payees(&self, directory: &Directory, &Transfer { from, to, .. }: &Transfer) -> bool {
+        let Self { sender, receiver, debtor_agent, creditor_agent, .. } = self;
+        let roles = match self.about {
+            About::Return if sender.is_some() => &[(sender, from)][..],
+            About::Return => &[(debtor_agent, from)],
+            _ => &[(sender, from), (receiver, to), (debtor_agent, from), (creditor_agent, to)],
+        };
+        roles.iter().any(|(bank, account)| directory.gives(bank, *account))
+            && (self.may_go(directory, from, to) || self.may_go(directory, to, from))
+    }
+
+    /// Compares what can be compared with a line alone, apart from the agents.
+    pub fn fits(&self, line @ Line { transfer, detail }: &Line, identity: Identity) -> bool {
+        let is_kind = match self.about {
+            About::Unnamed | About::Return => true,
+            About::Instant => matches!(detail.operation, Operation::Hold { .. }),
+            About::Transfer => detail.operation == Operation::Pay,
+            About::Unclear => false,
+        };
+        is_kind && identity.is_of(line) && may_be(self.ids.reference(), &transfer.reference)
+    }
+
+    /// The amount of a return's original, which is no smaller, will do for the return's own.
+    pub fn fits_money(&self, amount: u64, unit: Unit) -> bool {
+        let is_right = |named| named == amount || self.about == About::Return && named > amount;
+        self.currency.as_ref().is_none_or(|code| code == unit.code())
+            && self.amount.is_none_or(|named| unit.minor_units(named).is_ok_and(is_right))
+    }
+
+    /// Whether a line without a UETR has the tag of a bank that is named.
+    pub fn fits_tag(&self, directory: &Directory, line: &Line, message: Option<&Instruction>) -> bool {
+        self.ids.uetr.is_some() || self.banks().any(|bank| self.ids.fit(directory, bank, line, message))
+    }
+
+    /// Compares the rest, as far as the adapter has the line's `message`.
+    pub fn fits_message(&self, directory: &Directory, line: &Line, message: Option<&Instruction>) -> bool {
+        let Self { ids, origin, sender, receiver, .. } = self;
+        if self.about == About::Return {
+            // A return that has been found by its `MsgId` is not the one whose `RtrId` is given.
+            let key = return_key(Tag(line.detail.tag.unwrap_or_default()), &origin.id);
+            return Tag::key_of(&line.detail) != Some(key)
+                || [&origin.id, ""].contains(&&*ids.transaction)
+                || message.is_some_and(|message| message.ids.transaction == ids.transaction);
+        }
+        let may_end_at = |named: &Option<String>, account, end: usize| {
+            let Some(name) = named.as_ref().filter(|_| !directory.gives(named, account)) else { return true };
+            match message.and_then(|message| message.end_agents[end].as_ref()) {
+                Some(actual) => directory.is_one_bank(name, actual),
+                None => {
+                    directory.bank(name).is_err()
+                        || [sender, receiver].iter().any(|agent| directory.gives(agent, account))
+                }
+            }
+        };
+        // A repeat may have a new `MsgId`, so that counts only where the key may have been used again.
+        let has_ids = |message: &Instruction| {
+            may_be(&ids.transaction, &message.ids.transaction)
+                && may_be(&ids.instruction, &message.ids.instruction)
+                && (ids.uetr.is_some() || may_be(&origin.id, &message.message_id))
+        };
+        may_end_at(&self.debtor_agent, line.transfer.from, 0)
+            && may_end_at(&self.creditor_agent, line.transfer.to, 1)
+            && message.is_none_or(has_ids)
+    }
+}

@@ -1,0 +1,101 @@
+//! The payee's pacs.002.
+
+use switchyard_client::HoldAnswer;
+use switchyard_types::Transfer;
+
+use super::mention::{About, Mention};
+use super::search::another_payment;
+use super::status::Status;
+use crate::books::booked::Booked;
+use crate::caller::Caller;
+use crate::money::Unit;
+use crate::paying::holds::{KnownHold, rejection};
+use crate::problem::{Kind, Result, require};
+use crate::service::Adapter;
+
+/// ISO's code for a reason that the bank does not give.
+const UNSPECIFIED: &str = "MS03";
+
+impl Adapter {
+    pub(super) async fn take_answer(&self, caller: &Caller, mention: &Mention) -> Result<Status> {
+        let answer = match &*mention.status {
+            "ACCP" | "ACTC" | "ACSP" | "ACSC" | "ACCC" | "ACWP" => HoldAnswer::Accept(None),
+            "RJCT" => rejection(if mention.reason.is_empty() { UNSPECIFIED } else { &mention.reason })?,
+            _ => return Err(Kind::Malformed.because("an answer has the TxSts ACCP or RJCT")),
+        };
+        let is_awaited = matches!(mention.about, About::Unnamed | About::Instant);
+        require!(
+            is_awaited,
+            Malformed,
+            "OrgnlMsgNmId must name a pacs.008, since no other message takes an answer"
+        );
+        let (booked, unit) = self.answered_hold(caller, mention).await?;
+        if mention.ids.uetr.is_none() {
+            self.require_no_namesake(mention, &booked, unit).await?;
+        }
+        let known = KnownHold::placed_by(&booked).expect("only holds are candidates");
+        let (state, is_new) = self.answer(caller, &known, answer).await?;
+        let is_repeat = !is_new && state == answer.end(known.hold.amount);
+        Ok(Status::of(state.into(), known.hold.amount, unit).repeated(is_repeat))
+    }
+
+    async fn answered_hold(&self, caller: &Caller, mention: &Mention) -> Result<(Booked, Unit)> {
+        let (directory, identities) = (&self.iso.directory, mention.identities(&self.iso.directory));
+        require!(!identities.is_empty(), Incomplete, "without OrgnlUETR, give OrgnlTxRef/DbtrAgt");
+        self.hear_of_recoveries().await?;
+        let is_hold = |booked: &Booked| {
+            booked.placed_hold().is_some()
+                && !booked.line.detail.is_return
+                && caller.lists(booked.line.transfer.to)
+        };
+        let (mut candidates, mut is_used) = (Vec::new(), false);
+        for identity in identities {
+            let fits = |booked: &Booked| {
+                let Transfer { from, to, .. } = booked.line.transfer;
+                is_hold(booked) && mention.fits(&booked.line, identity) && mention.may_go(directory, to, from)
+            };
+            let mut filed = self.iso.inbox.with_tag(identity.key)?;
+            filed.retain(|its| is_hold(&its.booked));
+            let holds = match filed.is_empty() {
+                // The inbox may have been lost since the bank read it.
+                true => {
+                    self.read_fresh(|index| match index.candidates(identity.key, fits)? {
+                        none if none.is_empty() => index.candidates(identity.key, is_hold),
+                        fitting => Ok(fitting),
+                    })
+                    .await?
+                }
+                false => {
+                    filed.into_iter().filter(|its| its.stands(&self.client)).map(|its| its.booked).collect()
+                }
+            };
+            for booked in holds {
+                if self.find_own(caller, booked.line.transfer.to).await?.is_some() {
+                    is_used = true;
+                    candidates.extend(Some(booked).filter(fits));
+                }
+            }
+        }
+        self.choose(caller, mention, candidates).await?.ok_or_else(|| match is_used {
+            true => another_payment(),
+            false => mention.unknown(Kind::NotFound.because("no hold in your favour has this UETR")),
+        })
+    }
+
+    /// An answer by `TxId` may mean a payment that has a UETR too, and that therefore has another tag.
+    async fn require_no_namesake(&self, mention: &Mention, booked: &Booked, unit: Unit) -> Result<()> {
+        for other in self.iso.inbox.holds_with(booked.line.transfer.from, &mention.ids.transaction)? {
+            let (line, message) = (&other.booked.line, self.message_of(&other.booked).await?);
+            let fits = super::agreement::may_be(mention.ids.reference(), &line.transfer.reference)
+                && line.transfer.to == booked.line.transfer.to
+                && mention.fits_money(line.transfer.amount, unit)
+                && mention.fits_message(&self.iso.directory, line, message.as_ref());
+            require!(
+                !fits,
+                Incomplete,
+                "a payment with a UETR has this TxId too, so give OrgnlMsgId or OrgnlUETR"
+            );
+        }
+        Ok(())
+    }
+}

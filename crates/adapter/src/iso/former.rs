@@ -1,0 +1,67 @@
+//! What the adapter remembers of its earlier directories, since payments and their messages outlast a directory.
+
+use std::path::Path;
+
+use rusqlite::{Transaction, params};
+use switchyard_client::{FileError, now};
+use switchyard_types::{AccountId, Timestamp};
+
+use crate::database;
+
+const TABLES: &str = "
+    CREATE TABLE IF NOT EXISTS clearing_ids (id TEXT NOT NULL, bic TEXT NOT NULL, UNIQUE (id, bic));
+    CREATE TABLE IF NOT EXISTS accounts (bic TEXT NOT NULL, account INTEGER NOT NULL, dropped INTEGER, UNIQUE (bic, account))";
+
+pub struct Former {
+    /// Each with a BIC that it has or has had.
+    pub clearing_ids: Vec<(String, String)>,
+    pub accounts: Vec<FormerAccount>,
+}
+
+pub struct FormerAccount {
+    pub bic: String,
+    pub account: AccountId,
+    /// When the adapter first started without it.
+    pub dropped: Timestamp,
+}
+
+impl Former {
+    /// Notes what the present directory pairs with BICs, and reads the earlier notes.
+    pub fn update(
+        data: &Path,
+        clearing_ids: &[(String, String)],
+        accounts: &[(AccountId, String)],
+    ) -> Result<Self, FileError> {
+        let path = data.join("directory.db");
+        let update = |transaction: &Transaction| {
+            for (id, bic) in clearing_ids {
+                transaction
+                    .execute("INSERT INTO clearing_ids VALUES (?, ?) ON CONFLICT DO NOTHING", [id, bic])?;
+            }
+            transaction.execute("UPDATE accounts SET dropped = ? WHERE dropped IS NULL", [now().0 as i64])?;
+            for (account, bic) in accounts {
+                let list =
+                    "INSERT INTO accounts VALUES (?, ?, NULL) ON CONFLICT DO UPDATE SET dropped = NULL";
+                transaction.execute(list, params![bic, account.0])?;
+            }
+            Self::read(transaction)
+        };
+        database::open(&path, "PRAGMA synchronous = FULL", TABLES)?
+            .write(update)
+            .map_err(database::damaged(&path))
+    }
+
+    fn read(transaction: &Transaction) -> rusqlite::Result<Self> {
+        let mut ids = transaction.prepare("SELECT id, bic FROM clearing_ids")?;
+        let mut accounts =
+            transaction.prepare("SELECT bic, account, dropped FROM accounts WHERE dropped NOT NULL")?;
+        let accounts = accounts.query_map([], |row| {
+            let (bic, account, dropped): (_, _, i64) = row.try_into()?;
+            Ok(FormerAccount { bic, account: AccountId(account), dropped: Timestamp(dropped as u64) })
+        })?;
+        Ok(Self {
+            clearing_ids: ids.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?,
+            accounts: accounts.collect::<Result<_, _>>()?,
+        })
+    }
+}

@@ -1,0 +1,85 @@
+//! Tells a message that has been paid from a new one, and gives each its key.
+
+use super::keys::Identity;
+use super::message::Instruction;
+use crate::books::booked::Booked;
+use crate::books::index::{Among, Index};
+use crate::books::payment::Payment;
+use crate::caller::Caller;
+use crate::problem::{Kind, Result, require};
+use crate::service::Adapter;
+use crate::tag::Tag;
+
+const ANOTHER_DAYS: &str =
+    "a payment with another date or other terms has this TxId, so this one was not made";
+
+impl Adapter {
+    /// The caller's payment that has the digest of `instruction`, under any of its keys.
+    pub(super) fn paid_for(
+        &self,
+        index: &Index,
+        caller: &Caller,
+        instruction: &Instruction,
+    ) -> Result<Option<(Identity, Payment)>> {
+        for identity in instruction.identities(&self.iso.directory) {
+            let is_its_own = |booked: &Booked| {
+                caller.lists(booked.line.transfer.from)
+                    && Tag::has_digest(&booked.line.detail, instruction.digest(&self.iso.salt(identity.key)))
+            };
+            if let Some(payment) = index.resolve(Among::Sent(identity.key), is_its_own)?.any() {
+                return Ok(Some((identity, payment)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The payment that this very message has made. The digest leaves the group header out, and a bank that numbers each
+    /// day's transactions from 1 may have the date only there. So a message without a UETR is compared with the copy too.
+    pub(super) async fn earlier_payment(
+        &self,
+        caller: &Caller,
+        instruction: &Instruction,
+    ) -> Result<Option<(Identity, Payment)>> {
+        let found = self.read_fresh(|index| self.paid_for(index, caller, instruction)).await?;
+        let Some((_, Payment { first, .. })) = found.as_ref().filter(|_| instruction.ids.uetr.is_none())
+        else {
+            return Ok(found);
+        };
+        if let Some(copy) = self.message_of(first).await? {
+            require!(copy.frame.terms == instruction.frame.terms, Conflict, "{ANOTHER_DAYS}");
+        } else if let Some(date) = instruction.date {
+            require!(date.earliest_start <= first.time, Conflict, "{ANOTHER_DAYS}");
+            require!(
+                date.start <= first.time,
+                Unknown,
+                "the same transaction was paid on the day before, and the adapter lacks its message. See your statement"
+            );
+        }
+        Ok(found)
+    }
+
+    /// That of a message which has not been paid. A return takes the tag under which its original has come.
+    pub(super) async fn new_identity(&self, instruction: &Instruction) -> Result<Identity> {
+        let (directory, Instruction { ids, payee, .. }) = (&self.iso.directory, instruction);
+        let [from, to] = instruction.accounts(directory)?;
+        let identities = instruction.identities(directory);
+        if ids.uetr.is_some() || identities[0].original.is_none() {
+            return Ok(identities[0]);
+        }
+        let is_original = |Booked { line, outcome, .. }: &Booked| {
+            outcome.is_success()
+                && !line.detail.is_return
+                && (line.transfer.from, line.transfer.to) == (to, from)
+        };
+        for identity in identities {
+            let tag = identity.original.expect("it is a return");
+            for original in self.read_fresh(|index| index.candidates(tag, is_original)).await? {
+                if ids.fit(directory, payee, &original.line, self.message_of(&original).await?.as_ref()) {
+                    return Ok(identity);
+                }
+            }
+        }
+        Err(Kind::NotFound
+            .because("no payment without a UETR has come with these ids. If it has one, give OrgnlUETR"))
+    }
+}

@@ -1,0 +1,121 @@
+//! A pacs.028 or a pacs.002 concerns only a payment that agrees with all that it names.
+
+use rand::{RngExt, SeedableRng};
+
+use super::iso_banks::*;
+use super::messages::{expect, rejected, send};
+use super::service::Adapter;
+use super::start_net;
+
+const PAID: &str = "<TxSts>ACSC<";
+
+fn with_banks(test: impl FnOnce(&[Adapter; 3])) {
+    let (net, banks) = (start_net(), Banks::new());
+    test(&[0, 1, 2].map(|member| banks.start(&net.folder, member, &member.to_string())));
+}
+
+#[track_caller]
+fn expect_no_status(reply: &str, reason: &str) {
+    assert!(!reply.contains("<TxSts>"), "{reply}");
+    expect(reply, &element("Cd", reason));
+}
+
+fn amount(currency: &str, amount: &str) -> String {
+    element("OrgnlTxRef", &format!("<IntrBkSttlmAmt Ccy='{currency}'>{amount}</IntrBkSttlmAmt>"))
+}
+
+#[test]
+fn with_three_keys_for_all_an_enquiry_confirms_exactly_the_payments_that_were_made() {
+    with_banks(|banks| {
+        let (random, mut tried) = (&mut rand::rngs::StdRng::seed_from_u64(0), Vec::new());
+        for _ in 0..60 {
+            let (payer, bics) = (random.random_range(0..3), [A, B, C]);
+            let payee = (payer + random.random_range(1..3)) % 3;
+            let key = [uetr(1), uetr(2), element("TxId", "1")][random.random_range(0..3)].clone();
+            let [reference, currency, sum] =
+                [["X", "Y"], ["EUR", "USD"], ["5.00", "7.00"]].map(|pool| pool[random.random_range(0..2)]);
+            let ids = element("EndToEndId", reference) + &key;
+            let message =
+                pacs_009(bics[payer], bics[payee], &ids).replace("EUR", currency).replace("5.00", sum);
+            let enquiry =
+                pacs_028(&[&original(&ids), &agents(bics[payer], bics[payee]), &amount(currency, sum)]);
+            tried.push(([payer, payee], enquiry, send(&banks[payer], &message).contains(PAID)));
+        }
+        assert!(tried.iter().filter(|(.., is_paid)| *is_paid).count() >= 9);
+        for (parties, enquiry, is_paid) in tried {
+            for reply in parties.map(|party| send(&banks[party], &enquiry)) {
+                assert_eq!(reply.contains(PAID), is_paid, "{enquiry} got {reply}");
+            }
+        }
+    });
+}
+
+#[test]
+fn a_bank_in_the_middle_hears_of_the_leg_that_it_names() {
+    with_banks(|[a, b, c]| {
+        let ids = original(&uetr(1));
+        expect(&send(a, &pacs_009(A, B, &uetr(1))), PAID);
+        let onward = hold(b, c, pacs_008(B, C, &uetr(1)));
+        send(c, &pacs_002("RJCT", &[&ids]));
+        expect(&onward.join().unwrap(), &rejected("MS03"));
+        let debtor = element("OrgnlTxRef", &agent("DbtrAgt", A));
+        expect(&send(b, &pacs_028(&[&ids, &agents(B, A), &debtor])), PAID);
+        expect(&send(b, &pacs_028(&[&ids, &agents(B, C), &debtor])), &rejected("MS03"));
+        expect_no_status(&send(b, &pacs_028(&[&about("M", "009"), &ids, &agents(B, C)])), "AM05");
+    });
+}
+
+#[test]
+fn an_enquiry_about_a_return_is_not_one_about_its_original() {
+    with_banks(|[a, b, _]| {
+        let (both, only_id) = (element("TxId", "1") + &uetr(1), element("TxId", "2"));
+        [&both, &only_id].iter().for_each(|ids| expect(&send(a, &pacs_009(A, B, ids)), PAID));
+        let unmade = pacs_028(&[&original(&(element("TxId", "R-1") + &uetr(1))), &agents(B, A)]);
+        for (second, reason) in [("004", "NOOR"), ("009", "CH21")] {
+            let groups = format!("</GrpHdr>{}{}", about("X", "004"), about("Y", second));
+            expect_no_status(&send(b, &unmade.replace("</GrpHdr>", &groups)), reason);
+        }
+        let ask =
+            |message_id, ids| send(b, &pacs_028(&[&about(message_id, "004"), &original(ids), &agents(B, A)]));
+        for ids in [&both, &only_id] {
+            expect(&send(b, &pacs_004(B, A, &original(ids))), PAID);
+            expect(&ask("M", ids), r#"Ccy="EUR">1.00<"#);
+        }
+        let named = pacs_004(B, A, &(element("RtrId", "R-2") + &original(&both))).replace(">M<", ">N<");
+        expect(&send(b, &named), PAID);
+        expect_no_status(&ask("N", &both), "CH21");
+    });
+}
+
+#[test]
+fn an_answer_by_transaction_id_is_not_taken_for_an_earlier_payments() {
+    with_banks(|[a, b, _]| {
+        let id = element("TxId", "1");
+        let answer = |message_id| {
+            send(b, &pacs_002("ACCP", &[&about(message_id, "008"), &original(&id), &agents(B, A)]))
+        };
+        hold(a, b, pacs_008(A, B, &id));
+        expect(&answer("M"), PAID);
+        hold(a, b, pacs_008(A, B, &(id.clone() + &uetr(1))).replace(">M<", ">N<"));
+        expect_no_status(&answer("N"), "AM05");
+        expect(&answer("M"), PAID);
+        hold(a, b, pacs_008(A, B, &(id.clone() + &uetr(2))));
+        expect_no_status(&answer("M"), "CH21");
+    });
+}
+
+#[test]
+fn an_answer_ends_only_the_hold_that_it_names() {
+    with_banks(|[a, b, c]| {
+        let (ids, named) = (original(&uetr(1)), hold(a, b, pacs_008(A, B, &uetr(1))));
+        let accept = |parts: &[&str]| send(b, &pacs_002("ACCP", parts));
+        expect_no_status(&accept(&[&about("M", "009"), &ids]), "FF01");
+        expect_no_status(&accept(&[&ids, &agents(B, C)]), "AM05");
+        expect_no_status(&accept(&[&ids, &amount("USD", "5.00")]), "AM09");
+        hold(c, b, pacs_008(C, B, &uetr(1)).replace("EUR", "USD"));
+        expect_no_status(&accept(&[&ids]), "AM05");
+        expect(&accept(&[&ids, &agents(B, A)]), PAID);
+        expect(&named.join().unwrap(), PAID);
+        expect(&send(c, &pacs_028(&[&ids])), "<TxSts>PDNG<");
+    });
+}

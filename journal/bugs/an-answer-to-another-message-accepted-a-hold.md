@@ -1,0 +1,22 @@
+# An answer to another message accepted a hold
+
+A model that tested release 0.7.0 on real processes found this. A payee confirmed one bank's cover payment, and that accepted another bank's
+pacs.008 with the same UETR.
+
+## The cause
+
+An answer's payer and kind of message were ignored.
+
+## The fix
+
+An answer that names another kind than pacs.008 is refused. `iso/agreement.rs` compares a line, and its message where the adapter has that,
+with everything that the request names.
+
+## The test
+
+`adapter::iso_mentions::an_answer_ends_only_the_hold_that_it_names` in the `paying` tests shows it. It was seen to fail with the program of
+0.7.0 in the place of the new one.
+
+## What it costs, and what is left
+
+An answer whose `InstgAgt` or `InstdAgt` is not the hold's bank no longer accepts it.

@@ -1,0 +1,23 @@
+# Sound messages within the limits were refused
+
+A model that tested release 0.7.0 on real processes found this. The adapter refused 2,000 transactions with namespaces, a transaction with
+many quotation marks, first versions, a return with only an `RtrChain`, and a whole message for one UETR that came twice.
+
+## The cause
+
+The limit on namespaces counted inherited ones, sizes were measured after escaping, and the decoder did not know those names.
+
+## The fix
+
+The limit now counts the prefixes in force, an escape counts as one byte, and the names are known. Only the later of two transactions with
+one key is rejected.
+
+## The test
+
+`iso::tests::sound_messages_within_the_limits_are_read` in the adapter's crate shows it. It was written with the fix, and was not run
+without it.
+
+## What it costs, and what is left
+
+A payee that still runs 0.7.0 cannot read the long, first-version and `RtrChain` messages. Its payer is told `undelivered`, and the message
+comes after the payee's upgrade.
