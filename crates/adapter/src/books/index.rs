@@ -175,10 +175,6 @@ impl Index {
         self.all(Among::Sent(key))
     }
 
-    pub fn with_tag(&self, tag: Tag) -> Result<Vec<Booked>> {
-        self.all(Among::Tagged(tag))
-    }
-
     fn all(&self, among: Among) -> Result<Vec<Booked>> {
         let mut lines = Vec::new();
         self.scan(among, |booked| {
