@@ -1,5 +1,8 @@
 //! A bank's adapter across a recovery that undoes its payments and its fences.
 
+#[allow(dead_code, reason = "the payers' tests use the rest")]
+#[path = "../paying/adapter/iso_banks.rs"]
+mod iso_banks;
 #[path = "../paying/adapter/messages.rs"]
 mod messages;
 #[allow(dead_code, reason = "the payers' tests use the rest")]
@@ -131,4 +134,68 @@ fn messages_and_currencies_that_a_loss_has_undone_are_forgotten_and_a_pause_uses
     add_currency(&doomed, "JPY:0");
     drop(b);
     assert_eq!(letters(&start(&doomed, 3)), 3);
+}
+
+#[test]
+fn after_a_loss_a_rejection_stands_and_the_line_of_an_undone_rival_does_not() {
+    let mut doomed = Doomed::start();
+    let start = |doomed: &Doomed| {
+        Adapter::start(
+            doomed.net.folder.command("adapter --member 2 --dir a --listen 127.0.0.1:0 --timeout 100"),
+        )
+    };
+    let order = |amount: &str| json!({"from": 2, "to": 9, "amount": amount, "currency": "XXX"});
+    let adapter = start(&doomed);
+    adapter.pay("undone", &order("600")).json(200);
+    adapter.pay("rejected", &order("500")).json(422);
+    drop(adapter);
+    doomed.recover(&ALL);
+
+    // Release 0.7.0 kept an undone line if the recovery built on a rival of its block.
+    let recovery = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let network = switchyard_client::Network::load(&doomed.net.folder.path("")).unwrap();
+        let client = switchyard_client::Client::new(network, Default::default()).unwrap();
+        client.latest_header().await.unwrap();
+        client.epochs().handoffs().recoveries().next().unwrap().header.height
+    });
+    let keep = format!(
+        "CREATE TRIGGER keep AFTER DELETE ON lines WHEN OLD.place >= {recovery} << 16 BEGIN
+         INSERT OR IGNORE INTO lines VALUES (({recovery} << 16) - 1, OLD.key, NULL, NULL, OLD.line); END"
+    );
+    rusqlite::Connection::open(doomed.net.folder.path("a/data/index.db"))
+        .unwrap()
+        .execute_batch(&keep)
+        .unwrap();
+    assert_eq!(start(&doomed).pay("rejected", &order("500")).json(422)["repeat"], true);
+    assert_eq!(start(&doomed).pay("undone", &order("600")).json(200)["repeat"], false);
+    assert_eq!(doomed.run("balance 9").done()["balance"], 1600);
+}
+
+#[test]
+fn a_reader_of_the_inbox_can_tell_which_letters_a_loss_has_undone() {
+    use self::iso_banks::*;
+
+    let (mut doomed, mut banks) = (Doomed::start(), Banks::new());
+    banks.directory = banks.directory.replace("EUR", "XXX");
+    let [a, c] = [(0, "a"), (2, "c")].map(|(member, dir)| banks.start(&doomed.net.folder, member, dir));
+    doomed.back_up(&doomed.pay(2)["height"]);
+    let (message, cursor) = (pacs_009(A, C, &uetr(1)).replace("EUR", "XXX"), &mut "0".to_string());
+    expect(&send(&a, &message), "<TxSts>ACSC<");
+    let undone = await_letter(&c, cursor, &uetr(1));
+
+    doomed.recover(&ALL);
+    expect(&send(&a, &message), "<TxSts>ACSC<");
+    let (standing, page) = (await_letter(&c, cursor, &uetr(1)), inbox(&c, "after=0"));
+    assert_eq!(page["letters"], json!([standing]));
+    assert_ne!(standing["generation"], undone["generation"]);
+    assert_eq!(standing["generation"], page["generation"]);
+    let kept = &page["kept_heights"][undone["generation"].as_str().unwrap()];
+    assert!(kept.as_u64().unwrap() < undone["height"].as_u64().unwrap());
+
+    // An adapter that reaches no validator cannot know of a further loss.
+    drop(c);
+    let impatient = |line: &str| doomed.net.folder.command(&line.replace("--timeout 100", "--timeout 3"));
+    let c = banks.start_by(impatient, &doomed.net.folder, 2, "c");
+    doomed.net.processes.kill_all();
+    assert!(c.get("/v1/iso20022/inbox").status >= 500);
 }
