@@ -134,7 +134,7 @@ impl Survey {
         let hear = async |link: Arc<Link>| {
             let has_replied = ask_while_in_reach(&link, last.is_none()).await;
             if has_replied {
-                [&looks.silent, &looks.mute].iter().for_each(|set| _ = set.lock().remove(link.validator));
+                [&looks.silent, &looks.mute].iter().for_each(|set| set.lock().remove(link.validator));
             }
             // An observer can show a recovery, but it seals none, so its lack of one counts for nothing.
             (link.validator, has_replied && link.require_validator().is_ok())
