@@ -127,7 +127,7 @@ impl From<ArchiveError> for Failure {
             Object { name, .. } => Self::not_now("damaged_archive", &error).with("object", name),
             Newer { .. } => Self::newer_format(error),
             Ends(_) | CutShort { .. } => Self::not_now("behind", error),
-            Unreachable(_) | Gap { .. } | OtherChain(_) | Overwrites | History(_) | Disk(_) => {
+            Unreachable(_) | Gap { .. } | OtherChain(_) | Overwrites | Unproved | History(_) | Disk(_) => {
                 Self::not_now("unavailable", error)
             }
         }

@@ -33,6 +33,8 @@ struct State {
     current_at: Option<Instant>,
     /// When its tasks last ran. None while it reads its disk.
     alive_at: Option<Instant>,
+    /// When the last look for the latest block ended.
+    looked_at: Option<Instant>,
     /// Why the last look for the latest block failed, if it did.
     blindness: Option<String>,
     /// Why it has left the last source.
@@ -48,6 +50,7 @@ impl Default for Progress {
             started: Instant::now(),
             current_at,
             alive_at,
+            looked_at: None,
             blindness,
             trouble,
         }))
@@ -86,7 +89,15 @@ impl Progress {
             state.owed.push_back((height, Instant::now()));
             state.settle();
         }
-        state.blindness = latest.err();
+        (state.looked_at, state.blindness) = (Some(Instant::now()), latest.err());
+    }
+
+    /// Whether a quorum has just proved how far the chain reaches. None until a look has ended since its start, or since a
+    /// pause.
+    pub fn has_fresh_proof(&self) -> Option<bool> {
+        let state = self.0.lock();
+        (state.looked_at?.elapsed() <= LAG_MAX || state.blindness.is_some())
+            .then(|| state.blindness.is_none())
     }
 
     pub fn note_source(&self, name: String) {
@@ -111,10 +122,6 @@ impl Progress {
     /// For how long it has known of a block that it lacks.
     pub fn owed_for(&self) -> Duration {
         self.0.lock().owed.front().map_or(Duration::ZERO, |(_, proved_at)| proved_at.elapsed())
-    }
-
-    pub fn is_current(&self) -> bool {
-        self.problem().is_none()
     }
 
     pub fn blocks_behind(&self) -> u64 {

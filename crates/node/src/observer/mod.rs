@@ -231,11 +231,14 @@ impl Observer {
                 Archiver::new(store.clone(), reader.clone(), &genesis, self.config.genesis.clone());
             let (history, memory, progress) =
                 (reader.history().clone(), memory.clone(), self.progress.clone());
+            let client = self.client.clone();
             Box::new(move |archive, goes_on| {
+                // The first look may show that a recovery has given up this chain.
+                let Some(is_proved) = progress.has_fresh_proof() else { return Ok(()) };
                 let decision_of =
                     |recovery: &Handoff| memory.decision(recovery.certificate.statement.slot.round);
                 let decision = history.handoffs().recoveries().next_back().and_then(decision_of);
-                archiver.round(archive, Standing { is_proved: progress.is_current(), decision }, goes_on)
+                archiver.round(archive, Standing { known: client.epochs(), is_proved, decision }, goes_on)
             })
         });
         Some(Archivist { store, genesis, reader: reader.clone(), monitor, write })

@@ -5,13 +5,14 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use switchyard_replica::Reader;
-use switchyard_store::{ReadError, StoreError};
+use switchyard_store::{Point, StoreError};
 use switchyard_types::*;
 
+use crate::filler::Filler;
 use crate::format::*;
-use crate::{Archive, ArchiveError, Store, in_order, snapshot};
+use crate::upload::Run;
+use crate::{Archive, ArchiveError, Store, snapshot};
 
-const UPLOADS_AT_ONCE: usize = 3;
 /// A snapshot is added once the commits since the last take this many times its size.
 const SNAPSHOT_SPACING: u64 = 4;
 /// An archiver leaves the work to another that has kept within this much block time of it.
@@ -29,11 +30,14 @@ pub struct Archiver {
     genesis_file: PathBuf,
     /// How many entries the index had when the last round ended.
     entries: Option<u64>,
+    filler: Filler,
 }
 
 /// What the observer knows of its own chain.
 pub struct Standing {
-    /// A live quorum has just proved that it stands.
+    /// The chain as its sources have shown it.
+    pub known: EpochChain,
+    /// A live quorum has just proved that the `known` chain stands.
     pub is_proved: bool,
     /// That of its newest recovery.
     pub decision: Option<Approved<Decision>>,
@@ -52,8 +56,6 @@ impl From<ArchiveError> for Stop {
     }
 }
 
-type Commits = Box<dyn Iterator<Item = Commit>>;
-
 impl Archiver {
     pub fn new(store: Store, reader: Reader, genesis: &Genesis, genesis_file: PathBuf) -> Self {
         Self {
@@ -63,10 +65,11 @@ impl Archiver {
             epochs: EpochChain::new(genesis),
             genesis_file,
             entries: None,
+            filler: Filler::default(),
         }
     }
 
-    /// Adds what the replica has beyond the `archive`, for as long as the caller `goes_on`.
+    /// Adds what the replica has beyond the `archive`, for as long as the caller `goes_on`, and some of what its gaps lack.
     pub fn round(
         &mut self,
         archive: Option<&Archive>,
@@ -80,30 +83,44 @@ impl Archiver {
         let has_rival = self.entries.replace(entries).is_some_and(|before| before < entries);
         let is_near =
             |archive: &Archive| self.reader.history().tip().time - archive.tip().time < RIVAL_LAG_MAX;
-        if has_rival && archive.is_some_and(is_near) {
+        // In this order, the handoffs reach as far as the end.
+        let (end, handoffs) = (self.reader.history().end(), self.reader.history().handoffs());
+        let is_left_to_rival = has_rival && archive.is_some_and(is_near);
+        self.epochs = self.epochs.branch(&handoffs).map_err(|error| ArchiveError::Disk(error.into()))?;
+        // That recovery may have given up any of the replica's blocks, which either comes to it or halts.
+        if self.epochs.has_missed_a_recovery_of(&standing.known) {
             return Ok(());
         }
-        match self.extend(archive, standing, goes_on) {
-            Err(Stop::Failed(error)) => Err(error),
-            _ => Ok(()),
+        // An archive that exists goes on without a quorum, since it may be about to hold the last copy.
+        if archive.is_none() && !standing.is_proved {
+            return Err(ArchiveError::Unproved);
         }
+        let extended =
+            match (!is_left_to_rival).then(|| self.extend(archive, (end, handoffs), standing, &goes_on)) {
+                Some(Err(Stop::Failed(error))) => Err(error),
+                _ => Ok(()),
+            };
+        let is_of_own_chain = |Archive { epochs, .. }: &&Archive| {
+            !epochs.has_missed_a_recovery_of(&self.epochs) && !self.epochs.has_missed_a_recovery_of(epochs)
+        };
+        let archive = archive.filter(is_of_own_chain).filter(|_| goes_on());
+        extended.and(archive.map_or(Ok(()), |archive| self.filler.round(archive, self.reader.history())))
     }
 
     fn extend(
         &mut self,
         archive: Option<&Archive>,
+        (end, handoffs): (Point, Handoffs),
         standing: Standing,
         goes_on: impl Fn() -> bool,
     ) -> Result<(), Stop> {
-        // In this order, the handoffs reach as far as the end.
-        let (end, handoffs) = (self.reader.history().end(), self.reader.history().handoffs());
-        self.epochs = self.epochs.branch(&handoffs).map_err(|error| ArchiveError::Disk(error.into()))?;
         let (mut last, given_up) = match archive {
             Some(archive) => self.settle_recoveries(archive, standing.is_proved)?,
             None => (None, Vec::new()),
         };
         let mut snapshots = Ok(());
-        if let Some((commits, mut resumes_at)) = self.commits_after(last.as_ref())? {
+        let start = last.as_ref().map_or_else(|| Start::of_chain(&self.origin), |entry| entry.end.start());
+        if let Some(Run { commits, mut resumes_at }) = self.run_after(&start)? {
             let lineage = Lineage { handoffs, decision: standing.decision };
             let handoffs =
                 self.store.write(&format!("handoffs/{:010}", lineage.handoffs.epoch().0), &lineage)?;
@@ -111,13 +128,7 @@ impl Archiver {
             let is_within = move |commit: &Commit| {
                 (commit.epoch, commit.steps[0].proposal.sequence) <= (end.epoch, end.sequence)
             };
-            let newest = last.as_ref().map_or(&self.origin, |entry| &entry.end.header).clone();
-            let (store, ranges) = (self.store.clone(), into_ranges(commits.take_while(is_within), newest));
-            let upload = |(stem, commits, end): (String, _, _)| {
-                store.write(&stem, &commits).map(|object| (object, end))
-            };
-            in_order(ranges, UPLOADS_AT_ONCE, upload, |uploaded| {
-                let (object, end) = uploaded?;
+            self.store.clone().upload(commits.take_while(is_within), start.header, |object, end| {
                 let (snapshot, bytes) =
                     last.take().map(|its| (its.snapshot, its.bytes_since_snapshot)).unwrap_or_default();
                 let entry = self.append(IndexEntry {
@@ -176,44 +187,24 @@ impl Archiver {
         ))
     }
 
-    /// The commits after the `last` entry, if there are any, and their first block if a gap comes before it. They end where
-    /// the history cannot be read, which the next round then reports.
-    fn commits_after(
-        &self,
-        last: Option<&IndexEntry>,
-    ) -> Result<Option<(Commits, Option<Height>)>, ArchiveError> {
-        let origin = || origin_of(&Epoch::after(&self.origin).expect("it names the first epoch"));
-        let (history, place) = (self.reader.history(), last.map_or_else(origin, |entry| entry.end.place()));
-        if history.end() <= place.0 {
+    fn run_after(&self, start: &Start) -> Result<Option<Run>, ArchiveError> {
+        let (history, custody) = (self.reader.history(), self.reader.custody());
+        if history.end() <= start.point() {
             return Ok(None);
         }
-        let mut commits = history.commits_after(place.0);
-        let gap = history.gaps().into_iter().rfind(|gap| gap.end.point > place.0);
-        let since =
-            last.map_or(0, |entry| entry.end.header.time.0).saturating_sub(OVERLAP.as_micros() as u64);
-        let (wanted_since, custody) = (gap.as_ref().map(|_| Timestamp(since)), self.reader.custody());
+        let since = Timestamp(start.header.time.0.saturating_sub(OVERLAP.as_micros() as u64));
+        let wanted_since = history.gaps().iter().any(|gap| gap.end.point > start.point()).then_some(since);
         custody.lock().wanted_since = wanted_since;
-        match (commits.next().transpose(), gap) {
-            (Ok(None), _) => Ok(None),
-            (Ok(Some(first)), _) if begins_at(place, &first) => {
-                Ok(Some((Box::new([first].into_iter().chain(commits.map_while(Result::ok))), None)))
-            }
-            (Ok(Some(_)), _) => {
-                Err(ArchiveError::OtherChain(last.map_or(Height(0), |its| its.end.header.height)))
-            }
-            // A gap is for good, so every source must have said that it lacks those blocks.
-            (Err(ReadError::Pruned { .. }), Some(gap)) if custody.lock().complete_since == wanted_since => {
-                let mut commits = history.commits_from(gap.end.height.next());
-                let Some(first) = commits.next().and_then(Result::ok) else { return Ok(None) };
-                let resumes_at = first.headers().next().map(|header| header.height);
-                tracing::warn!(
-                    ?resumes_at,
-                    "the archive gets a gap, since no source holds the blocks before"
-                );
-                Ok(Some((Box::new([first].into_iter().chain(commits.map_while(Result::ok))), resumes_at)))
-            }
-            (Err(error), _) => Err(error.into()),
+        // Only an archiver can fill a gap, so every source must have said that it lacks those blocks.
+        let has_all = wanted_since.is_some() && custody.lock().complete_since == wanted_since;
+        if !has_all {
+            history.commits_after(start.point()).next().transpose()?;
         }
+        let run = Run::after(history, start)?;
+        if let Some(resumes_at) = run.as_ref().and_then(|run| run.resumes_at) {
+            tracing::warn!(%resumes_at, "the archive gets a gap, since no source holds the blocks before");
+        }
+        Ok(run)
     }
 
     fn add_snapshot(&mut self, last: &mut IndexEntry) -> Result<(), Stop> {
@@ -246,25 +237,4 @@ impl Archiver {
         let parts: Result<Vec<_>, _> = text.chunks(OBJECT_BYTES_AMPLE).enumerate().map(write).collect();
         self.store.write("genesis/parts", &parts?)
     }
-}
-
-/// Cuts `commits`, which follow the `newest` header, into objects. Each comes with the stem of its name, and its end.
-fn into_ranges(
-    commits: impl Iterator<Item = Commit>,
-    mut newest: Header,
-) -> impl Iterator<Item = (String, Vec<Commit>, End)> {
-    let mut commits = commits.fuse();
-    std::iter::from_fn(move || {
-        let (mut range, mut bytes, mut end) = (Vec::new(), 0, None);
-        while bytes < OBJECT_BYTES_AMPLE
-            && let Some(commit) = commits.next()
-        {
-            bytes += borsh::object_length(&commit).expect("counting cannot fail");
-            newest = end.insert(End::after(Some(&newest), &commit)?).header.clone();
-            range.push(commit);
-        }
-        let (first, last) =
-            (range.iter().flat_map(Commit::headers).next().unwrap_or(&newest).height.0, newest.height.0);
-        Some((format!("commits/{:06}/{first:012}-{last:012}", first / 1_000_000), range, end?))
-    })
 }

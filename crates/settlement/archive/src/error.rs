@@ -31,6 +31,10 @@ pub enum ArchiveError {
     OtherChain(Height),
     #[error("the archive's store ignores `If-None-Match`, so two archivers could overwrite each other")]
     Overwrites,
+    #[error(
+        "a new archive begins only once a quorum of validators has proved that this machine's chain stands"
+    )]
+    Unproved,
     #[error("this machine's own history cannot be read yet: {0}")]
     History(#[from] ReadError),
     #[error(transparent)]
@@ -40,6 +44,10 @@ pub enum ArchiveError {
 impl ArchiveError {
     pub(crate) fn object(name: &str, fault: impl Display) -> Self {
         Self::Object { name: name.into(), fault: fault.to_string() }
+    }
+
+    pub(crate) fn out_of_order(name: &str) -> Self {
+        Self::object(name, "does not follow the entry before")
     }
 
     pub(crate) fn unproved(name: &str, error: ProofError) -> Self {

@@ -14,6 +14,8 @@ use crate::{ArchiveError, Store};
 const MAGIC: &[u8; 8] = b"SWYDARCH";
 const VERSION: u32 = 1;
 const OBJECT: HashDomain = HashDomain::new("switchyard 1 archive object");
+const GAP: HashDomain = HashDomain::new("switchyard 1 archive gap");
+pub(crate) const INDEX: &str = "index";
 const ZSTD_LEVEL: i32 = 1;
 /// An object of commits or of a snapshot's pieces takes no more once it has this many bytes, before compression.
 pub(crate) const OBJECT_BYTES_AMPLE: usize = 8 << 20;
@@ -57,6 +59,14 @@ pub(crate) struct End {
     pub certificate: Certificate,
 }
 
+/// What the next commit follows.
+#[derive(Clone, PartialEq)]
+pub(crate) struct Start {
+    /// The newest so far.
+    pub header: Header,
+    pub place: (Point, ProposalId),
+}
+
 /// Entries of the index that lead to a chain which a recovery has given up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GivenUp {
@@ -90,7 +100,23 @@ pub(crate) struct Lineage {
     pub decision: Option<Approved<Decision>>,
 }
 
+impl Start {
+    /// `origin` is block 0.
+    pub fn of_chain(origin: &Header) -> Self {
+        let place = origin_of(&Epoch::after(origin).expect("it names the first epoch"));
+        Self { header: origin.clone(), place }
+    }
+
+    pub fn point(&self) -> Point {
+        self.place.0
+    }
+}
+
 impl End {
+    pub fn start(&self) -> Start {
+        Start { header: self.header.clone(), place: self.place() }
+    }
+
     /// Where the next commit begins, and its first proposal's parent.
     pub fn place(&self) -> (Point, ProposalId) {
         let Statement { slot, subject, .. } = self.certificate.statement;
@@ -111,7 +137,7 @@ impl End {
     }
 }
 
-pub(crate) fn origin_of(epoch: &Epoch) -> (Point, ProposalId) {
+fn origin_of(epoch: &Epoch) -> (Point, ProposalId) {
     let Anchor { id, sequence, .. } = epoch.origin();
     (Point { epoch: epoch.config.number, sequence }, id)
 }
@@ -120,14 +146,20 @@ pub(crate) fn begins_at((point, parent): (Point, ProposalId), commit: &Commit) -
     commit.epoch == point.epoch && commit.steps.first().is_some_and(|step| step.proposal.parent == parent)
 }
 
-/// No folder holds over a thousand names, so four short lists find the newest entry.
 pub(crate) fn entry_name(number: u64) -> String {
-    let [a, b, c] = [1_000_000_000, 1_000_000, 1_000].map(|unit| number / unit % 1_000);
-    format!("index/{a:03}/{b:03}/{c:03}/{number:012}")
+    name_in(INDEX, number)
 }
 
-fn entry_number(name: &str) -> Option<u64> {
-    name.rsplit('/').next()?.parse().ok().filter(|number| entry_name(*number) == name)
+/// No folder holds over a thousand names, so four short lists find the newest entry.
+pub(crate) fn name_in(folder: &str, number: u64) -> String {
+    let [a, b, c] = [1_000_000_000, 1_000_000, 1_000].map(|unit| number / unit % 1_000);
+    format!("{folder}/{a:03}/{b:03}/{c:03}/{number:012}")
+}
+
+/// Where the entries lie that fill the gap after `start`, which an entry with this `end` has left.
+pub(crate) fn fill_folder(start: &Start, resumes_at: Height, end: &End) -> String {
+    let sides = GAP.hash_value(&(start.place.1, end.place().1)).to_string();
+    format!("fills/{:012}-{:012}-{sides:.32}", start.header.height.0, resumes_at.0)
 }
 
 pub(crate) fn seal(value: &impl BorshSerialize) -> (Bytes, Digest) {
@@ -183,7 +215,16 @@ impl Store {
     }
 
     pub(crate) fn entry(&self, network: &NetworkId, number: u64) -> Result<IndexEntry, ArchiveError> {
-        let name = entry_name(number);
+        self.entry_in(INDEX, network, number)
+    }
+
+    pub(crate) fn entry_in(
+        &self,
+        folder: &str,
+        network: &NetworkId,
+        number: u64,
+    ) -> Result<IndexEntry, ArchiveError> {
+        let name = name_in(folder, number);
         match unseal::<IndexEntry>(&name, &self.require(&name)?)? {
             entry if entry.network != *network => Err(ArchiveError::OtherNetwork(entry.network)),
             entry if entry.number != number => Err(ArchiveError::object(&name, "is a copy of another")),
@@ -191,19 +232,32 @@ impl Store {
         }
     }
 
+    /// The number after that of the last entry in `folder`.
+    pub(crate) fn entries_in(&self, folder: &str) -> Result<u64, ArchiveError> {
+        let count = |name: &str| {
+            let number = name.rsplit('/').next()?.parse().ok();
+            number.filter(|number| name_in(folder, *number) == name)?.checked_add(1)
+        };
+        Ok(self.last_in(folder, &|name| count(name).is_some())?.and_then(|name| count(&name)).unwrap_or(0))
+    }
+
     pub(crate) fn newest_entry(&self, network: &NetworkId) -> Result<Option<IndexEntry>, ArchiveError> {
         self.landmark.iter().try_for_each(|landmark| landmark.require_in(self, network))?;
-        let name = self.last_in("index", &|name| entry_number(name).is_some())?;
-        let Some(number) = name.and_then(|name| entry_number(&name)) else { return Ok(None) };
+        let Some(number) = self.entries_in(INDEX)?.checked_sub(1) else { return Ok(None) };
         let entry = self.entry(network, number)?;
         self.landmark.iter().for_each(|landmark| landmark.advance_to(&entry));
         Ok(Some(entry))
     }
 
     /// False if another archiver has taken its number.
-    pub(crate) fn append(&self, entry: &IndexEntry) -> Result<bool, ArchiveError> {
+    pub(crate) fn append_in(&self, folder: &str, entry: &IndexEntry) -> Result<bool, ArchiveError> {
         self.landmark.iter().try_for_each(|landmark| landmark.require_in(self, &entry.network))?;
-        let is_added = self.create(&entry_name(entry.number), seal(entry).0)?;
+        self.create(&name_in(folder, entry.number), seal(entry).0)
+    }
+
+    /// The same for the index.
+    pub(crate) fn append(&self, entry: &IndexEntry) -> Result<bool, ArchiveError> {
+        let is_added = self.append_in(INDEX, entry)?;
         self.landmark.iter().filter(|_| is_added).for_each(|landmark| landmark.advance_to(entry));
         Ok(is_added)
     }

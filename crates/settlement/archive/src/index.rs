@@ -118,12 +118,26 @@ impl Archive {
         self.store.entry(self.epochs.network(), number)
     }
 
+    pub(crate) fn entry_in(&self, folder: &str, number: u64) -> Result<IndexEntry, ArchiveError> {
+        self.store.entry_in(folder, self.epochs.network(), number)
+    }
+
+    fn mark_on(&self, number: u64) -> Option<&GivenUp> {
+        self.given_up.iter().find(|its| (its.first_entry..=its.last_entry).contains(&number))
+    }
+
+    pub(crate) fn last_standing(&self, numbers: std::ops::Range<u64>) -> Option<u64> {
+        let mut number = numbers.end.checked_sub(1)?;
+        while let Some(span) = self.mark_on(number) {
+            number = span.first_entry.checked_sub(1)?;
+        }
+        numbers.contains(&number).then_some(number)
+    }
+
     /// Those of the `numbers` whose entries have not been given up.
     pub(crate) fn standing(&self, numbers: std::ops::Range<u64>) -> impl Iterator<Item = u64> {
         let from = |mut number: u64| {
-            while let Some(span) =
-                self.given_up.iter().find(|its| (its.first_entry..=its.last_entry).contains(&number))
-            {
+            while let Some(span) = self.mark_on(number) {
                 number = span.last_entry.checked_add(1)?;
             }
             Some(number)

@@ -10,6 +10,7 @@
 
 mod archiver;
 mod error;
+mod filler;
 mod format;
 mod in_order;
 mod index;
@@ -18,6 +19,8 @@ mod range;
 mod read_back;
 mod snapshot;
 mod store;
+mod upload;
+mod walk;
 
 pub use archiver::{Archiver, Standing};
 pub use error::ArchiveError;

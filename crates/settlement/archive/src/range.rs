@@ -5,7 +5,8 @@ use std::ops::RangeInclusive;
 
 use switchyard_types::*;
 
-use crate::format::{End, IndexEntry, Object, begins_at, entry_name, origin_of};
+use crate::format::{End, IndexEntry, Object, Start, begins_at};
+use crate::walk::{Listed, Walk};
 use crate::{Archive, ArchiveError, in_order};
 
 /// So many ranges are read at once even on one core, since a distant store answers slowly.
@@ -20,8 +21,8 @@ fn at_once() -> usize {
 pub struct Range<'a> {
     archive: &'a Archive,
     object: Object,
-    /// The newest header before it, and where its first commit begins. Neither is known after a gap.
-    start: Option<(Header, (switchyard_store::Point, ProposalId))>,
+    /// It is not known after a gap.
+    start: Option<Start>,
     first: Height,
     end: End,
 }
@@ -34,8 +35,15 @@ impl Range<'_> {
 
     /// They are linked by hashes, and are those that the index promises. No signature is checked.
     pub fn commits(&self) -> Result<Vec<Commit>, ArchiveError> {
-        let commits: Vec<Commit> = self.archive.store.read(&self.object)?;
-        let (mut newest, mut place) = self.start.clone().unzip();
+        let mut commits: Vec<Commit> = self.archive.store.read(&self.object)?;
+        let (mut newest, mut place) = self.start.clone().map(|start| (start.header, start.place)).unzip();
+        // A fill reaches into the range after its gap.
+        if let Some((passed, _)) = place {
+            commits.retain_mut(|Commit { epoch, steps, .. }| {
+                steps.retain(|step| (*epoch, step.proposal.sequence) > (passed.epoch, passed.sequence));
+                !steps.is_empty()
+            });
+        }
         for commit in &commits {
             let mut is_linked = commit.is_chained() && place.is_none_or(|place| begins_at(place, commit));
             for header in commit.headers() {
@@ -52,7 +60,7 @@ impl Range<'_> {
 
     /// Gives `each` of its blocks, with the commit that holds it, once certificates and hashes have proved it.
     pub fn prove(&self, mut each: impl FnMut(&Commit, Block)) -> Result<(), ArchiveError> {
-        let (commits, mut newest) = (self.commits()?, self.start.as_ref().map(|(header, _)| header));
+        let (commits, mut newest) = (self.commits()?, self.start.as_ref().map(|start| &start.header));
         for commit in &commits {
             newest = commit.headers().next_back().or(newest);
             let sealed = newest.expect("linked commits have a header");
@@ -95,53 +103,41 @@ impl Archive {
         heights: RangeInclusive<Height>,
     ) -> impl Iterator<Item = Result<Range<'_>, ArchiveError>> {
         let (first, last) = heights.into_inner();
-        let start = || Ok(self.search(|entry| entry.end.header.height >= from)?.0);
-        let mut before = (first <= last).then(start);
+        let begin = || self.walk_from(from, |entry| entry.end.header.height >= from);
+        let mut rest = (first <= last).then(begin);
         std::iter::from_fn(move || {
-            let next = before.take()?.and_then(|before| self.range_after(before, first));
-            Some(next.map(|(range, entry)| {
-                before = (entry.end.header.height < last).then_some(Ok(Some(entry)));
-                range
+            Some(rest.take()?.and_then(|(start, mut walk)| {
+                let range = self.next_range(&start, &mut walk)?;
+                // A gap matters only if it lies after the block before the first that is wanted.
+                if range.start.is_none() && range.first > first {
+                    return Err(ArchiveError::Gap { after: start.header.height, before: range.first });
+                }
+                rest = (range.end.header.height < last).then(|| Ok((range.end.start(), walk)));
+                Ok(range)
             }))
         })
     }
 
-    /// A gap matters only if it lies after the block before the `first` that is wanted.
-    fn range_after(
-        &self,
-        mut before: Option<IndexEntry>,
-        first: Height,
-    ) -> Result<(Range<'_>, IndexEntry), ArchiveError> {
+    /// The first that leads beyond `start`.
+    fn next_range(&self, start: &Start, walk: &mut Walk) -> Result<Range<'_>, ArchiveError> {
         loop {
-            let numbers = before.as_ref().map_or(0, |entry| entry.number + 1)..self.head.number + 1;
-            let entry =
-                self.entry(self.standing(numbers).next().ok_or(ArchiveError::Ends(self.tip().height))?)?;
-            let (header, place) = match &before {
-                Some(IndexEntry { end, .. }) => (&end.header, end.place()),
-                None => {
-                    (&self.origin, origin_of(&Epoch::after(&self.origin).expect("it names the first epoch")))
-                }
-            };
-            if let Some(resumed) = entry.resumes_at.filter(|resumed| *resumed > first) {
-                return Err(ArchiveError::Gap { after: header.height, before: resumed });
+            let Listed { name, entry, .. } = walk.next()?.ok_or(ArchiveError::Ends(self.tip().height))?;
+            if entry.end.place().0 > start.point() {
+                return self.range_of(entry, start).ok_or_else(|| ArchiveError::out_of_order(&name));
             }
-            let is_true = match entry.resumes_at {
-                Some(resumed) => resumed > header.height && entry.commits.is_some(),
-                None => entry.commits.is_some() || (&entry.end.header, entry.end.place()) == (header, place),
-            };
-            if !is_true {
-                return Err(ArchiveError::object(
-                    &entry_name(entry.number),
-                    "does not follow the entry before",
-                ));
-            }
-            if let Some(object) = entry.commits.clone() {
-                let start = entry.resumes_at.is_none().then(|| (header.clone(), place));
-                let first = entry.resumes_at.unwrap_or(header.height.next());
-                return Ok((Range { archive: self, object, start, first, end: entry.end.clone() }, entry));
-            }
-            before = Some(entry);
         }
+    }
+
+    /// What `entry` has after `start`, if it has commits.
+    pub(crate) fn range_of(&self, entry: IndexEntry, start: &Start) -> Option<Range<'_>> {
+        let resumes_at = entry.resumes_at.filter(|resumed| *resumed > start.header.height);
+        Some(Range {
+            archive: self,
+            object: entry.commits?,
+            start: resumes_at.is_none().then(|| start.clone()),
+            first: resumes_at.unwrap_or(Height(start.header.height.0.saturating_add(1))),
+            end: entry.end,
+        })
     }
 
     /// Proves the blocks at `heights` on all cores, and gives what `look` makes of each to `take`, in order. What it has
@@ -188,16 +184,17 @@ impl Archive {
         in_order(self.ranges(heights), at_once(), read, stop_at_any).err().transpose()
     }
 
-    /// Heights that cover all the archive's blocks of these `times`, on the index's word.
+    /// Heights that cover all the archive's blocks of these `times`. That is the index's word, so it can only say where to
+    /// look for something of which there is at most one.
     pub fn heights_around(
         &self,
         times: RangeInclusive<Timestamp>,
     ) -> Result<RangeInclusive<Height>, ArchiveError> {
-        let (before, opening) = self.search(|entry| entry.end.header.time >= *times.start())?;
-        let after = before.map_or(Height(0), |entry| entry.end.header.height);
-        let (_, closing) = self.search(|entry| entry.end.header.time > *times.end())?;
-        let first = opening.and_then(|entry| entry.resumes_at).unwrap_or(after.next());
-        Ok(first..=closing.map_or(self.tip().height, |entry| entry.end.header.height))
+        let (start, mut walk) = self.walk_from(Height(0), |entry| entry.end.header.time >= *times.start())?;
+        let resumes_at = walk.next()?.and_then(|opening| opening.entry.resumes_at);
+        let first = Height(start.header.height.0.saturating_add(1)).max(resumes_at.unwrap_or_default());
+        let (_, mut walk) = self.walk_from(Height(0), |entry| entry.end.header.time > *times.end())?;
+        Ok(first..=walk.next()?.map_or(self.tip().height, |closing| closing.entry.end.header.height))
     }
 
     /// If the keys of the block at `height` are retired, the next header that the checkpoint holds.
@@ -262,21 +259,26 @@ impl Archive {
 
     /// The last block before `time` among those of the archive, or 0. The blocks on either side prove it.
     pub fn height_before(&self, time: Timestamp) -> Result<Height, ArchiveError> {
-        let (before, Some(reaching)) = self.search(|entry| entry.end.header.time >= time)? else {
-            return Ok(self.tip().height);
-        };
+        if self.tip().time < time {
+            return self.require_trusted(self.tip()).map(|_| self.tip().height);
+        }
         if time <= self.origin.time {
             return Ok(Height(0));
         }
-        let after = before.map_or(Height(0), |entry| entry.end.header.height);
-        let first = reaching.resumes_at.unwrap_or(after.next());
-        let mut found = reaching.resumes_at.is_none().then_some(after);
-        for range in self.ranges(first..=reaching.end.header.height) {
-            range?.prove(|_, Block { header, .. }| {
-                found = found.max((header.time < time).then_some(header.height))
-            })?;
+        let (start, mut walk) = self.walk_from(Height(0), |entry| entry.end.header.time >= time)?;
+        let range = self.next_range(&start, &mut walk)?;
+        let (mut before, mut reaching) = (start.header, None);
+        range.prove(|_, Block { header, .. }| match header.time < time {
+            true => before = header,
+            false => _ = reaching.get_or_insert(header),
+        })?;
+        match reaching {
+            Some(next) if next.parent == before.hash() && before.time < time => {
+                self.require_trusted(&next).map(|_| before.height)
+            }
+            Some(next) => Err(ArchiveError::Gap { after: before.height, before: next.height }),
+            None => Err(range.flaw("it does not reach the time that the index says")),
         }
-        found.filter(|found| found.next() >= first).ok_or(ArchiveError::Gap { after, before: first })
     }
 }
 

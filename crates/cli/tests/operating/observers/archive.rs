@@ -16,7 +16,7 @@ use crate::given_up::{ALL, Doomed};
 use crate::recovery::{approve, await_stall_from};
 use crate::short_genesis;
 
-const AUDIT: &str = "audit --archive vault";
+pub(super) const AUDIT: &str = "audit --archive vault";
 
 /// Its validators prune what is a second old, once the archive has it.
 pub(super) fn pruning_net() -> Net {
@@ -50,7 +50,7 @@ pub(super) fn await_archived(archiver: &mut Observer, paid: &Value) {
 }
 
 /// In the order of their names.
-fn files_in(folder: &Path) -> Vec<PathBuf> {
+pub(super) fn files_in(folder: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).into_iter().flatten().map(|entry| entry.unwrap().path());
     let mut files =
         Vec::from_iter(paths.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }));
@@ -260,7 +260,7 @@ fn an_archiver_that_starts_while_its_archive_is_away_begins_no_second_one() {
 }
 
 /// The validators have gone back to a backup, and only an observer and its archive hold the payment of 500.
-fn lose_a_payment() -> (Doomed, Observer, Value) {
+pub(super) fn lose_a_payment() -> (Doomed, Observer, Value) {
     let mut doomed = Doomed::start();
     let kept = doomed.pay(2);
     doomed.back_up(&kept["height"]);

@@ -17,7 +17,7 @@ fn pay_much(folder: &Folder, name: &str) {
 }
 
 /// Restarts it with these `settings` in place of those on pruning.
-fn restart_with(net: &mut Net, validator: u16, settings: &str) {
+pub(super) fn restart_with(net: &mut Net, validator: u16, settings: &str) {
     let (folder, file) = (&net.folder, format!("validator-{validator}/config.toml"));
     let is_other = |line: &&str| !line.starts_with("prune_after_seconds") && !line.starts_with("archive");
     let rest = String::from_iter(folder.read(&file).split_inclusive('\n').filter(is_other));

@@ -3,6 +3,7 @@
 mod archive;
 mod custody;
 mod fixture;
+mod gaps;
 
 use std::fs;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};

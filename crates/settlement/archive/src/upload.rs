@@ -1,0 +1,80 @@
+//! Takes commits from a replica's history, and writes them as objects.
+
+use switchyard_store::{History, ReadError};
+use switchyard_types::*;
+
+use crate::format::{End, OBJECT_BYTES_AMPLE, Object, Start, begins_at};
+use crate::{ArchiveError, Store, in_order};
+
+pub(crate) const UPLOADS_AT_ONCE: usize = 3;
+
+/// Commits that follow each other. They end where the history cannot be read, which the next round then reports.
+pub(crate) struct Run {
+    pub commits: Box<dyn Iterator<Item = Commit>>,
+    /// Their first block, if a gap comes before it.
+    pub resumes_at: Option<Height>,
+}
+
+impl Run {
+    /// The oldest that the `history` holds after `start`.
+    pub fn after(history: &History, start: &Start) -> Result<Option<Self>, ArchiveError> {
+        let mut commits = history.commits_after(start.point());
+        match commits.next().transpose() {
+            Ok(None) => Ok(None),
+            Ok(Some(first)) if begins_at(start.place, &first) => Ok(Some(Self::of(first, commits, None))),
+            Ok(Some(_)) => Err(ArchiveError::OtherChain(start.header.height)),
+            Err(ReadError::Pruned { .. }) => {
+                let mut gaps = history.gaps().into_iter().rev().filter(|gap| gap.end.point > start.point());
+                Ok(gaps.find_map(|gap| {
+                    let mut commits = history.commits_from(gap.end.height.next());
+                    let first = commits.next()?.ok()?;
+                    let resumes_at = first.headers().next()?.height;
+                    Some(Self::of(first, commits, Some(resumes_at)))
+                }))
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn of(
+        first: Commit,
+        rest: impl Iterator<Item = Result<Commit, ReadError>> + 'static,
+        resumes_at: Option<Height>,
+    ) -> Self {
+        Self { commits: Box::new([first].into_iter().chain(rest.map_while(Result::ok))), resumes_at }
+    }
+}
+
+impl Store {
+    /// Writes the `commits`, which come after the `newest` header, and gives each object to `list` with its end.
+    pub(crate) fn upload<Error: From<ArchiveError>>(
+        &self,
+        commits: impl Iterator<Item = Commit>,
+        newest: Header,
+        mut list: impl FnMut(Object, End) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let write = |(stem, commits, end): (String, _, _)| (self.write(&stem, &commits), end);
+        in_order(into_ranges(commits, newest), UPLOADS_AT_ONCE, write, |(object, end)| list(object?, end))
+    }
+}
+
+/// Cuts `commits`, which follow the `newest` header, into objects. Each comes with the stem of its name, and its end.
+fn into_ranges(
+    commits: impl Iterator<Item = Commit>,
+    mut newest: Header,
+) -> impl Iterator<Item = (String, Vec<Commit>, End)> {
+    let mut commits = commits.fuse();
+    std::iter::from_fn(move || {
+        let (mut range, mut bytes, mut end) = (Vec::new(), 0, None);
+        while bytes < OBJECT_BYTES_AMPLE
+            && let Some(commit) = commits.next()
+        {
+            bytes += borsh::object_length(&commit).expect("counting cannot fail");
+            newest = end.insert(End::after(Some(&newest), &commit)?).header.clone();
+            range.push(commit);
+        }
+        let (first, last) =
+            (range.iter().flat_map(Commit::headers).next().unwrap_or(&newest).height.0, newest.height.0);
+        Some((format!("commits/{:06}/{first:012}-{last:012}", first / 1_000_000), range, end?))
+    })
+}
