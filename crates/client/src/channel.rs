@@ -163,6 +163,11 @@ impl Dialler {
     }
 }
 
+/// Says why no client could dial `address`, if that is so.
+pub fn check_address(address: &str) -> Result<(), String> {
+    parse(address, true).map(drop)
+}
+
 fn parse(address: &str, has_tls: bool) -> Result<(Uri, ServerName<'static>), String> {
     let uri = format!("http://{address}").parse().ok().filter(|uri: &Uri| uri.port().is_some());
     let uri = uri.ok_or("it is not of the form host:port")?;

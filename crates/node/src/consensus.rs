@@ -138,10 +138,8 @@ impl<R: Interposer> Consensus<'_, R> {
         if let Input::Submit(batch) = &input {
             self.recorder.submitted(batch.id());
         }
-        if let Input::Decision(decision) = &input
-            && self.engine.is_taken_back_by(decision)
-        {
-            self.transport.connector().go_back_to(self.engine.epochs());
+        if let Some(kept) = self.engine.kept_by(&input) {
+            self.transport.connector().go_back_to(kept);
         }
         self.engine.handle(now, input);
     }

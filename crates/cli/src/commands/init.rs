@@ -63,9 +63,9 @@ pub fn run(args: Args) -> Result<Report, Failure> {
         return Err(Failure::file(&config_path, "a validator is set up here already"));
     }
     let member = args.member(&network.genesis)?;
-    network.validators = network.newest_addresses();
+    let mut newest = network.newest_addresses();
     // The new client folder must know this member, or its clients would never ask the one validator that admits them.
-    let Some(own) = network.validators.get_mut(member.index()).filter(|own| !own.peer.is_empty()) else {
+    let Some(own) = newest.get_mut(member.index()).filter(|own| !own.peer.is_empty()) else {
         let remedy = "for a later one, copy a recent members.json from any member's client folder into --net";
         return Err(Failure::input(
             "usage",
@@ -73,11 +73,12 @@ pub fn run(args: Args) -> Result<Report, Failure> {
         ));
     };
     args.address.iter().for_each(|host| *own = host.addresses());
-    let parse = |peer: &String| peer.parse::<Host>().map_err(|error| Failure::input("bad_address", error));
-    let (host, peers) =
-        (&parse(&own.peer)?, Vec::from_iter(network.validators.iter().map(|of| of.peer.clone())));
-    let hosts: Vec<Host> =
-        peers.iter().filter(|peer| !peer.is_empty()).map(parse).collect::<Result<_, _>>()?;
+    let host = &own.peer.parse::<Host>().map_err(|error| Failure::input("bad_address", error))?;
+    // What others have posted stays in members.json, where clients pass over an address that they cannot use.
+    network.validators.resize(network.validators.len().max(member.index() + 1), Default::default());
+    network.validators[member.index()] = own.clone();
+    let peers = Vec::from_iter(newest.into_iter().map(|of| of.peer));
+    let hosts: Vec<Host> = peers.iter().filter_map(|peer| peer.parse().ok()).collect();
     let mut config = Config::new(member, Network::GENESIS_FILE.into(), peers, args.listen.private_at(host));
     if let Some(key) = &args.key {
         config.key = fs::canonicalize(key).map_err(|error| Failure::file(key, error))?;

@@ -72,11 +72,14 @@ pub fn check_from_genesis(
     path: &Path,
     genesis: &Genesis,
     checkpoint: Option<&EpochChain>,
-) -> Result<Receipt, Failure> {
-    let receipt: Receipt = decode(&ReceiptFile::read(path)?.receipt)?;
-    let start = checkpoint.zip(receipt.finality.tie.starts_in).map(|(known, epoch)| known.before(epoch));
-    receipt.check_from(start.unwrap_or_else(|| EpochChain::new(genesis))).map_err(unproved)?;
-    Ok(receipt)
+) -> Result<Finality, Failure> {
+    let finality = match read(path)? {
+        Saved::Whole(receipt) => receipt.finality,
+        Saved::Line(receipt) => receipt.finality,
+    };
+    let start = checkpoint.zip(finality.tie.starts_in).map(|(known, epoch)| known.before(epoch));
+    check_either(path, start.unwrap_or_else(|| EpochChain::new(genesis)))?;
+    Ok(finality)
 }
 
 fn decode<R: borsh::BorshDeserialize>(encoded: &str) -> Result<R, Failure> {

@@ -83,3 +83,32 @@ fn a_member_without_the_drafters_checkpoint_can_check_the_decision() {
     fs::remove_file(folder.path("checkpoint.json")).unwrap();
     assert_eq!(folder.run("recover show decision.json").done()["undone"], proposed["undone"]);
 }
+
+#[test]
+fn the_validators_checkpoints_tell_the_drafter_what_a_loss_undoes() {
+    let mut doomed = after_two_new_operator_keys();
+    let path = |doomed: &Doomed, name: &str| doomed.net.folder.path(name);
+    ALL.iter().for_each(|its| fs::remove_file(path(&doomed, &format!("validator-{its}/epochs"))).unwrap());
+    fs::rename(path(&doomed, "later.json"), path(&doomed, "checkpoint.json")).unwrap();
+    doomed.restore(&ALL);
+    await_stall_from(&doomed.net.folder, &ALL, &json!(1));
+    fs::remove_file(path(&doomed, "checkpoint.json")).unwrap();
+    let proposed = doomed.run("recover propose decision.json --accept-loss --next-account 100").done();
+    assert_eq!(proposed["undone"]["operator_keys"], json!([1, 2]));
+    approve(&doomed.net.folder, "recover approve decision.json");
+    doomed.run("recover approve decision.json --accept-risk --key 1.key").done();
+    doomed.run("recover submit decision.json").done();
+}
+
+#[test]
+fn the_receipt_of_one_line_counts_against_a_decision() {
+    let mut doomed = Doomed::start();
+    fs::write(doomed.net.folder.path("two.csv"), "from,to,amount,reference\n0,1,2,a\n0,2,3,b\n").unwrap();
+    doomed.run("submit two.csv --name two").done();
+    doomed.run("receipt --from 0 --name two --index 1 --receipt line.json").done();
+    assert!(doomed.net.folder.read("line.json").contains("line receipt"));
+    doomed.net.processes.kill_all();
+    doomed.restore(&ALL);
+    await_stall_from(&doomed.net.folder, &ALL, &json!(1));
+    doomed.run("recover propose decision.json --receipt line.json").fails(3, "your receipt proves block");
+}

@@ -70,7 +70,12 @@ pub enum Input {
     Decision(Box<Verified<Decision>>),
     /// A decision names this start. That only lets a new machine catch up: from anybody if the members have approved the
     /// decision, and otherwise only from validators in a standstill.
-    Summoned { start: StartId, is_approved: bool },
+    Summoned {
+        start: StartId,
+        is_approved: bool,
+        /// The chain that an approved loss keeps, if the validator has yet to come so far. It is for the links.
+        kept: Option<Box<EpochChain>>,
+    },
     /// The epochs that this validator had reached before this start, whatever its data holds now. It comes first.
     Remembered(Box<EpochChain>),
     /// The chain of the operator's `checkpoint.json`. Nothing that its recoveries gave up is copied.
@@ -240,8 +245,8 @@ pub enum Halt {
     /// If only one is given, the other is that of this validator's newest commit, which it made before this start.
     Fork { epoch: EpochNumber, certificates: Vec<Certificate> },
     #[error(
-        "the network has certified a chain without this validator's block {height}, as after a recovery that it \
-         missed: keep a copy of its data, and see \"A fork\" in docs/operations/runbooks.md"
+        "the network has certified a chain without this validator's block {height} or the empty proposals after \
+         it, as after a recovery that it missed: keep a copy of its data, and see \"A fork\" in docs/operations/runbooks.md"
     )]
     Stranded { height: Height },
     #[error("epoch {epoch} runs the protocol {protocol:?}, which this version lacks: upgrade it")]

@@ -1,8 +1,8 @@
 //! Tells of a recovery where keys allow no link. A validator that has missed one may hold keys that it has undone, or know
 //! only such keys of its peers. It would otherwise never learn that its chain was given up.
 //!
-//! The validator that holds the recovery dials, so handoffs go to no stranger. It proves its chain from the genesis, and
-//! that chain must list the key that it has shown.
+//! The dialler proves its chain from the genesis, and that chain must list the key that it has shown. If it lacks a recovery,
+//! the answerer then proves its own. So handoffs go to no stranger, and still reach an undone newcomer, whom nobody dials.
 
 use std::time::Duration;
 
@@ -51,18 +51,29 @@ impl Notices {
         newest.map(|epoch| epoch.committee().retired()).unwrap_or_default()
     }
 
-    /// The round of the newest recovery that is held, unless a peer whose newest is `theirs` is sure to have passed it.
-    fn round_that_may_be_news_after(&self, theirs: Option<RecoveryId>) -> Option<Round> {
-        let held = self.held.lock();
-        let newest = held.recoveries().next_back()?;
-        let is_passed =
-            theirs.zip(newest.recovery()).is_some_and(|(theirs, ours)| theirs.is_no_earlier_than(ours));
-        (!is_passed).then_some(newest.certificate.statement.slot.round)
+    /// The dialler's part. Nothing more is said between two validators with the same newest recovery.
+    pub async fn open(&self, greeting: &mut Greeting<'_>, peer: ValidatorId) -> Result<(), LinkError> {
+        let theirs: Option<RecoveryId> = greeting.read(size_of::<Option<RecoveryId>>()).await?;
+        if theirs != self.newest_recovery() {
+            self.give(greeting).await?;
+            self.take(greeting, peer).await?;
+        }
+        Ok(())
     }
 
-    pub async fn give(&self, greeting: &mut Greeting<'_>) -> Result<(), LinkError> {
-        let theirs: Option<RecoveryId> = greeting.read(size_of::<Option<RecoveryId>>()).await?;
-        let Some(round) = self.round_that_may_be_news_after(theirs) else { return Ok(()) };
+    pub async fn answer(&self, greeting: &mut Greeting<'_>, peer: ValidatorId) -> Result<(), LinkError> {
+        let ours = self.newest_recovery();
+        greeting.write(&ours).await?;
+        let theirs = self.take(greeting, peer).await?;
+        if theirs.zip(ours).is_some_and(|(theirs, ours)| !theirs.has_passed(ours)) {
+            self.give(greeting).await?;
+            // The peer closes the connection once it has read all that.
+            greeting.read::<()>(0).await.ok();
+        }
+        Ok(())
+    }
+
+    async fn give(&self, greeting: &mut Greeting<'_>) -> Result<(), LinkError> {
         for place in 0.. {
             let handoff = self.held.lock().get(place).cloned();
             greeting.write(&handoff).await?;
@@ -70,17 +81,19 @@ impl Notices {
                 break;
             }
         }
-        greeting.write(&(self.noticer.decision)(round)).await?;
-        // The peer closes the connection once it has read all that.
-        greeting.read::<()>(0).await.ok();
-        Ok(())
+        let round = self.held.lock().recoveries().next_back().map(|its| its.certificate.statement.slot.round);
+        Ok(greeting.write(&round.and_then(&self.noticer.decision)).await?)
     }
 
-    pub async fn take(&self, greeting: &mut Greeting<'_>, from: ValidatorId) -> Result<(), LinkError> {
+    /// Gives the handoffs that the peer has proved, if it has sent any.
+    async fn take(
+        &self,
+        greeting: &mut Greeting<'_>,
+        from: ValidatorId,
+    ) -> Result<Option<Handoffs>, LinkError> {
         let mut bytes_max = handoff_bytes_max(greeting.epochs.lock().current().committee());
-        greeting.write(&self.newest_recovery()).await?;
         // A peer that has no other recovery hangs up.
-        let Ok(mut next) = greeting.read::<Option<Handoff>>(bytes_max).await else { return Ok(()) };
+        let Ok(mut next) = greeting.read::<Option<Handoff>>(bytes_max).await else { return Ok(None) };
         let _turn = self.turn.lock().await;
         let (mut epochs, mut has_parted) = (greeting.epochs.lock().clone(), false);
         let mut reached = EpochNumber(1);
@@ -98,10 +111,13 @@ impl Notices {
         let epochs = if has_parted { epochs } else { epochs.before(reached) };
         let decision = greeting.read(bytes_max).await?;
         check_key(&epochs, from, greeting.peer_key()).map_err(LinkError::Refused)?;
-        leave_given_up_keys(&mut greeting.epochs.lock(), &epochs, Option::as_ref(&decision));
-        (self.noticer.take)(Notice { from, epochs, decision });
+        let handoffs = epochs.handoffs().clone();
+        if greeting.may_learn && epochs.newest_recovery().is_some() {
+            leave_given_up_keys(&mut greeting.epochs.lock(), &epochs, Option::as_ref(&decision));
+            (self.noticer.take)(Notice { from, epochs, decision });
+        }
         tokio::time::sleep(NOTICE_INTERVAL_MIN).await;
-        Ok(())
+        Ok(Some(handoffs))
     }
 }
 

@@ -49,10 +49,11 @@ pub async fn recover(context: &Arc<Context>, request: RecoverRequest) -> Result<
     });
     let own = approved.motion.starts.iter().find(|(validator, _)| *validator == context.config.me);
     if let Some(&(_, start)) = own {
-        let is_approved = taken.is_ok()
-            || shown_before(context, *epoch, &request.handoffs)?
-                .is_some_and(|shown| verify(shown.handoffs()).is_ok());
-        (context.sources.engine)(Input::Summoned { start, is_approved });
+        let shown =
+            shown_before(context, *epoch, &request.handoffs)?.filter(|its| verify(its.handoffs()).is_ok());
+        let is_approved = taken.is_ok() || shown.is_some();
+        let kept = shown.filter(|_| approved.motion.accepts_loss && handoffs.epoch() < *epoch).map(Box::new);
+        (context.sources.engine)(Input::Summoned { start, is_approved, kept });
     }
     if handoffs.epoch() < *epoch {
         return Err(context.refusal(Cause::Behind, format!("this validator has yet to reach epoch {epoch}")));

@@ -58,6 +58,10 @@ impl Memory {
         Self { checkpoint, ..self }
     }
 
+    pub fn checkpoint(&self) -> Option<&EpochChain> {
+        self.checkpoint.as_ref()
+    }
+
     /// Whether this validator knows of later operator keys than those after `handoffs`, and too few of them are among the
     /// `approvals`. Thieves of the earlier keys may then have made the `decision`.
     pub fn knows_keys_against(

@@ -91,3 +91,12 @@ fn a_recovery_rules_out_the_certified_rival_of_its_base() {
         assert_eq!(checkpoint.rules_out_seal(EpochNumber(1), &certificate.statement), !is_kept);
     }
 }
+
+/// A known issue. Only the blocks in between tie that height to the recovery, and no checkpoint holds them.
+#[test]
+#[should_panic(expected = "the rival passes")]
+fn known_bug_a_rival_two_blocks_below_a_recovery_passes_for_kept() {
+    let (sealed, rival) = (founded().paid(1).paid(1), founded().paid(2));
+    let checkpoint = sealed.recovered(&sealed.loss_of(&rival)).epochs.pinned();
+    assert!(checkpoint.check_header(rival.tip(), &rival.certificate(Round(0))).is_err(), "the rival passes");
+}

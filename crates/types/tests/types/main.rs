@@ -15,3 +15,4 @@ mod network;
 mod partings;
 mod standing;
 mod succession;
+mod thresholds;

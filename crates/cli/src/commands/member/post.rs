@@ -1,6 +1,6 @@
 use std::path::PathBuf;
 
-use switchyard_client::certificate_fingerprint;
+use switchyard_client::{certificate_fingerprint, check_address};
 use switchyard_node::ports::Host;
 use switchyard_types::*;
 
@@ -42,6 +42,11 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     });
     if let Some(flaw) = contact.flaw() {
         return Err(Failure::input("usage", flaw));
+    }
+    if let Some(address) = &contact.api {
+        check_address(address).map_err(|reason| {
+            Failure::input("bad_address", format!("clients cannot use {address}: {reason}"))
+        })?;
     }
     args.options.give(MemberOrder::PostContact(contact.into()), None).await
 }

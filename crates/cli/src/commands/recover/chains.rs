@@ -20,6 +20,8 @@ pub struct Answer {
     pub view: View,
     pub chain: EpochChain,
     pub remembered: EpochChain,
+    /// That of its checkpoint, or else the one that it holds.
+    pinned: EpochChain,
     pub accounts: u32,
     decision: Option<Approved<Decision>>,
     remembered_decision: Option<Approved<Decision>>,
@@ -51,11 +53,11 @@ pub async fn height(asker: Asker<'_>, validator: ValidatorId) -> Option<Height> 
     Some(Height(ask(asker, validator, request).await?.height))
 }
 
-pub async fn pages(asker: Asker<'_>, validator: ValidatorId, remembered: bool) -> Option<Pages> {
+/// Those of the chain that a request of this `kind` asks for.
+pub async fn pages(asker: Asker<'_>, validator: ValidatorId, kind: HandoffsRequest) -> Option<Pages> {
     let mut all = Pages::default();
     for _ in 0..PAGES_MAX {
-        let request =
-            HandoffsRequest { known_epoch: all.handoffs.epoch().0, remembered, ..Default::default() };
+        let request = HandoffsRequest { known_epoch: all.handoffs.epoch().0, ..kind };
         let page = ask(asker, validator, request).await?;
         for handoff in &page.handoffs {
             all.handoffs.extend([borsh::from_slice(handoff).ok()?]);
@@ -96,10 +98,13 @@ pub async fn answers(asker: Asker<'_>, without: &[ValidatorId]) -> (Vec<Answer>,
         views = survey().await;
     }
     views.sort_by_key(|view| std::cmp::Reverse(view.engine.height));
-    let both = async |view: &View| {
-        Some((pages(asker, view.validator, false).await?, pages(asker, view.validator, true).await?))
+    let all_of = async |view: &View| {
+        let of = |remembered, pinned| {
+            pages(asker, view.validator, HandoffsRequest { remembered, pinned, ..Default::default() })
+        };
+        Some([of(false, false).await?, of(true, false).await?, of(false, true).await?])
     };
-    let said = join_all(views.iter().map(both)).await;
+    let said = join_all(views.iter().map(all_of)).await;
     let (genesis, mut proved) = (EpochChain::new(&client.network().genesis), HashMap::new());
     // Most validators hold the same headers, so each run of them is checked once.
     let mut prove = |handoffs: &Handoffs| -> Option<EpochChain> {
@@ -110,13 +115,14 @@ pub async fn answers(asker: Asker<'_>, without: &[ValidatorId]) -> (Vec<Answer>,
         }
         proved.get(&names).cloned()
     };
-    let answer = |(view, said): (View, Option<(Pages, Pages)>)| {
-        let (held, noted) = said?;
+    let answer = |(view, said): (View, Option<[Pages; 3]>)| {
+        let [held, noted, pinned] = said?;
         let (chain, remembered) = (prove(&held.handoffs)?, prove(&noted.handoffs)?);
         Some(Answer {
             view,
             chain,
             remembered,
+            pinned: prove(&pinned.handoffs)?,
             accounts: noted.accounts,
             decision: held.decision,
             remembered_decision: noted.decision,
@@ -146,6 +152,10 @@ pub async fn header(
 }
 
 impl Answer {
+    fn chains(&self) -> [(&EpochChain, &Option<Approved<Decision>>); 3] {
+        [(&self.chain, &self.decision), (&self.remembered, &self.remembered_decision), (&self.pinned, &None)]
+    }
+
     fn has_parted_from(&self, other: &Self) -> bool {
         let (height, frontier) = (self.view.engine.height, self.view.engine.frontier);
         self.chain
@@ -215,7 +225,7 @@ pub fn known<'a>(
 ) -> Vec<&'a EpochChain> {
     let is_credible = |(chain, decision): &(&EpochChain, &Option<Approved<Decision>>)| {
         let era = chain.current().era();
-        let knowers = answers.iter().filter(|its| its.chain.has_era(era) || its.remembered.has_era(era));
+        let knowers = answers.iter().filter(|its| its.chains().iter().any(|(chain, _)| chain.has_era(era)));
         let height = chain.handoffs().last().map_or(Height(0), |last| last.header.height);
         checkpoint.is_none_or(|checkpoint| {
             let members = checkpoint.current().committee();
@@ -223,9 +233,7 @@ pub fn known<'a>(
                 || knowers.filter(|its| members.has(its.view.validator)).count() > members.liars_max()
         })
     };
-    let said = answers
-        .iter()
-        .flat_map(|its| [(&its.chain, &its.decision), (&its.remembered, &its.remembered_decision)]);
+    let said = answers.iter().flat_map(Answer::chains);
     let all = said.chain(shown.iter().map(|chain| (chain, &None)));
     all.filter(is_credible).map(|(chain, _)| chain).chain(checkpoint).collect()
 }
@@ -265,7 +273,7 @@ pub fn lost<'a>(
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use switchyard_engine::EngineStatus;
 
     use super::*;
@@ -274,7 +282,7 @@ mod tests {
     const KEYS: TestNetwork = TestNetwork::new(1, 1, 0);
 
     /// The first epoch has ended with block 1, in `round`, and with so many new keys.
-    fn answer(height: u64, round: u64, new_keys: u8) -> Answer {
+    pub fn answer(height: u64, round: u64, new_keys: u8) -> Answer {
         let genesis = KEYS.genesis(Committee::new(4), "any", FaultModel::Byzantine, Timestamp(0));
         let (remembered, parent) = (EpochChain::new(&genesis), genesis.header().hash());
         let first = remembered.current();
@@ -298,7 +306,15 @@ mod tests {
         let chain = remembered.branch(&[Handoff { header, certificate }]).unwrap();
         let engine = EngineStatus { height: Height(height), ..sample_status() };
         let view = View { validator: ValidatorId(0), node: Default::default(), engine };
-        Answer { view, chain, remembered, accounts: 0, decision: None, remembered_decision: None }
+        Answer {
+            view,
+            chain,
+            pinned: remembered.clone(),
+            remembered,
+            accounts: 0,
+            decision: None,
+            remembered_decision: None,
+        }
     }
 
     #[test]

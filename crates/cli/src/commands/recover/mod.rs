@@ -137,7 +137,7 @@ impl Asking {
 
     async fn findings(&self, client: &Client, lost: &LostChains) -> Result<Findings, Failure> {
         let (genesis, checkpoint) = (&client.network().genesis, client.network().checkpoint.as_ref());
-        let proof_in = |path: &PathBuf| Ok(verify::check_from_genesis(path, genesis, checkpoint)?.finality);
+        let proof_in = |path: &PathBuf| verify::check_from_genesis(path, genesis, checkpoint);
         let proofs = self.receipt.iter().map(proof_in).collect::<Result<_, Failure>>()?;
         let (asker, shown, began) = ((client, self.net.timeout), lost.check(genesis)?, Instant::now());
         loop {

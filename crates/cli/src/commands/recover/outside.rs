@@ -30,17 +30,11 @@ impl Outside {
         decision: &Decision,
     ) -> Result<(), Failure> {
         let (base, mut later, mut silent) = (decision.base, Vec::new(), Vec::new());
-        // What an earlier recovery has given up is no further loss.
-        let is_lost = |(chain, newest): &Copy| {
-            (!chain.has_missed_a_recovery_of(epochs) || chain.is_unrelated_to(epochs))
-                && (newest.height > base.height
-                    || newest.height == base.height && newest.hash() != base.block)
-        };
         for (name, copy) in self.copies(asker).await? {
             match copy {
-                Ok(copy) => {
-                    later.extend(is_lost(&copy).then(|| format!("{name} holds block {}", copy.1.height)))
-                }
+                Ok(copy) => later.extend(
+                    is_lost(&copy, epochs, base).then(|| format!("{name} holds block {}", copy.1.height)),
+                ),
                 Err(reason) => silent.push(format!("{name} may hold later blocks: {reason}")),
             }
         }
@@ -93,8 +87,32 @@ impl Outside {
 
 async fn of_observer(asker @ (client, _): Asker<'_>, observer: ValidatorId) -> Option<Copy> {
     let height = chains::height(asker, observer).await?;
-    let handoffs = chains::pages(asker, observer, false).await?.handoffs;
+    let handoffs = chains::pages(asker, observer, Default::default()).await?.handoffs;
     let chain = EpochChain::new(&client.network().genesis).branch(&handoffs).ok()?;
     let (newest, _) = chains::header(asker, (observer, &chain), height).await?;
     Some((chain, newest))
+}
+
+/// Whether a decision on `base`, of the chain with these `epochs`, gives up blocks of that copy. What an earlier recovery has
+/// given up is no further loss.
+fn is_lost((chain, newest): &Copy, epochs: &EpochChain, base: Frontier) -> bool {
+    let has_parted = chain.last_kept_by(epochs, newest.height, Some(newest.hash())).is_some()
+        || epochs.last_kept_by(chain, base.height, Some(base.block)).is_some();
+    newest.hash() != base.block
+        && (!chain.has_missed_a_recovery_of(epochs) || chain.is_unrelated_to(epochs))
+        && (newest.height >= base.height || has_parted)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_shorter_copy_is_lost_if_it_has_a_recovery_that_the_decision_lacks() {
+        let answer = chains::tests::answer(1, 1 << 63, 0);
+        let (recovered, base) =
+            (answer.chain, Frontier { height: Height(20), ..answer.view.engine.frontier });
+        let copy = (recovered.clone(), recovered.handoffs()[0].header.clone());
+        assert_eq!([&answer.remembered, &recovered].map(|kept| is_lost(&copy, kept, base)), [true, false]);
+    }
 }

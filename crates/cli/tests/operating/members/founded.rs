@@ -143,6 +143,27 @@ fn move_and_replace(Net { processes, folder }: &mut Net) {
 }
 
 #[test]
+fn an_unusable_address_is_not_posted_and_spoils_no_new_folder() {
+    let Net { processes: _running, folder } = &found();
+    run(folder, 1, "member post --api-address ::1:7401 --key HOME/operator.key")
+        .fails(2, "clients cannot use");
+    run(folder, 1, "member post --api-address [::1]:7401 --key HOME/operator.key").done();
+    run(folder, 0, "member list").done();
+    let roster = folder.read("validator-0/client/members.json");
+    assert!(roster.contains("[::1]:7401"));
+    fs::write(folder.path("draft/members.json"), roster.replace("[::1]", "::1")).unwrap();
+    folder.run("init --net draft --dir new --key validator-2/validator.key --replace 2 --tls").done();
+    for name in ["client.key", "client.pem", "api-ca.pem"] {
+        fs::copy(
+            folder.path(format!("validator-2/client/{name}")),
+            folder.path(format!("new/client/{name}")),
+        )
+        .unwrap();
+    }
+    folder.run("member list --net new/client").done();
+}
+
+#[test]
 fn a_founded_network_admits_renews_moves_replaces_and_retires() {
     let net = &mut found();
     admit(net);

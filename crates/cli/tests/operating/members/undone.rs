@@ -9,7 +9,7 @@ use tokio::runtime::Runtime;
 
 use super::{admit, eventually, voters};
 use crate::fixture::*;
-use crate::given_up::copy;
+use crate::given_up::{Doomed, copy};
 
 fn start(net: &mut Net, validators: &[u16]) {
     validators.iter().for_each(|&validator| net.processes.start(ValidatorId(validator)).unwrap());
@@ -96,16 +96,32 @@ fn undo_two_changes(before_start: impl FnOnce(&mut Net)) -> Net {
 }
 
 #[test]
-fn empty_disks_copy_a_leavers_backup_only_once_a_member_has_restored_it() {
-    undo_two_changes(|net| {
-        wipe(net, &[1, 2, 3]);
-        start(net, &[0, 1, 2, 3]);
-        let refusal = || net.folder.run("recover propose early.json --accept-loss").json.to_string();
-        eventually(|| refusal().contains("no link to any that holds it: 1, 2, 3"));
-        net.processes.kill_all();
-        wipe(net, &[1]);
-        copy(&net.folder, "validator-0/data", "validator-1/data");
-    });
+fn empty_disks_copy_a_leavers_only_backup() {
+    undo_two_changes(|net| wipe(net, &[1, 2, 3]));
+}
+
+#[test]
+fn a_leaver_on_an_empty_disk_helps_to_go_back_into_a_later_epoch_than_the_first() {
+    let mut doomed = Doomed::start();
+    doomed.run("switch now --to hotstuff --in-blocks 3").done();
+    doomed.back_up(&doomed.pay(2)["height"]);
+    doomed.run("member now --retire 3").done();
+    eventually(|| !doomed.net.processes.reap().is_empty());
+    doomed.net.processes.kill_all();
+    wipe(&doomed.net, &[3]);
+    doomed.restore(&[0, 1]);
+    start(&mut doomed.net, &[3]);
+    propose(&doomed.net.folder, "undo.json", 3);
+    approve(&doomed.net.folder, "undo.json", &[0, 1, 3]);
+    doomed.run("recover submit undo.json").done();
+    assert_eq!(doomed.run("balance 1").done()["balance"], 1003);
+}
+
+#[test]
+fn an_undone_newcomer_halts_although_nobody_dials_it() {
+    let net = &mut undo_two_changes(|_| ());
+    start(net, &[4]);
+    eventually(|| net.folder.path("validator-4/data/given-up").exists());
 }
 
 #[test]

@@ -82,6 +82,8 @@ pub async fn handoffs(
     let (height, kept) = (context.view.height(), context.view.handoffs());
     let memory = &context.sources.memory;
     let kept = if request.remembered { Arc::new(memory.handoffs()) } else { kept };
+    let kept =
+        memory.checkpoint().filter(|_| request.pinned).map_or(kept, |its| its.handoffs().clone().into());
     let count = |context: &Context| Ok(context.sources.reader.ledger().read().accounts());
     let accounts = match request.remembered {
         true => context.read(Source::Ledger, count).await?.max(memory.accounts()),

@@ -22,7 +22,7 @@ pub fn decide(cluster: &Cluster, asked: &[MachineId]) -> Verified<Decision> {
     approve(cluster, motion)
 }
 
-pub fn approve(cluster: &Cluster, motion: Decision) -> Verified<Decision> {
+pub fn with_approvals(cluster: &Cluster, motion: Decision) -> Approved<Decision> {
     let (network, keys) = (cluster.genesis.id(), cluster.genesis.test.unwrap());
     let members = cluster.epoch().committee().validators();
     let approvals = members
@@ -31,7 +31,11 @@ pub fn approve(cluster: &Cluster, motion: Decision) -> Verified<Decision> {
         })
         .collect();
     Approved { motion, approvals }
-        .into_verified(Generation::first(&network), &cluster.witness.chain.epochs().electorate())
+}
+
+pub fn approve(cluster: &Cluster, motion: Decision) -> Verified<Decision> {
+    with_approvals(cluster, motion)
+        .into_verified(Generation::first(&cluster.genesis.id()), &cluster.witness.chain.epochs().electorate())
         .unwrap()
 }
 

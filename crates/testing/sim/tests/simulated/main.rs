@@ -43,6 +43,7 @@ mod oversize_reports;
 mod panels;
 mod passed_quorums;
 mod relays;
+mod rival_chains;
 mod rolling;
 mod slow_disks;
 mod snapshots;

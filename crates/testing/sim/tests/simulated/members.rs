@@ -12,7 +12,7 @@ fn with_newcomers(founders: usize, newcomers: usize, scenario: impl Fn(&mut Clus
     }
 }
 
-fn make(cluster: &mut Cluster, change: Change) {
+pub fn make(cluster: &mut Cluster, change: Change) {
     let order = cluster.change_order(change);
     cluster.members().into_iter().for_each(|member| cluster.submit(member, &order));
     cluster.insist(&order);

@@ -154,7 +154,16 @@ impl Findings {
         let holders = self.those(|view| view.engine.height == self.certified.height);
         let hears_one =
             |view: &View| view.engine.peers.iter().any(|peer| peer.live && holders.contains(&peer.validator));
-        let cut_off = self.those(|view| !holders.contains(&view.validator) && !hears_one(view));
+        // Links may go by the keys and seats of a lost chain, until the decision takes them back.
+        let shut_out = self.those(|view| {
+            self.lost
+                .iter()
+                .any(|lost| lost.current().key_of(view.validator).ok() != view.engine.key.as_ref())
+        });
+        let will_link =
+            |view: &View| shut_out.iter().any(|its| *its == view.validator || holders.contains(its));
+        let cut_off =
+            self.those(|view| !holders.contains(&view.validator) && !hears_one(view) && !will_link(view));
         let quorum = self.signers.quorum();
         let matters = (quorum..quorum + cut_off.len()).contains(&self.views.len());
         if matters { cut_off } else { Vec::new() }

@@ -1,0 +1,98 @@
+//! Two runs from one genesis stand for the two sides of a recovery, since one run's witness allows only one chain.
+
+use switchyard_engine::{Halt, Input, Output};
+
+use crate::decisions::{approve, decide, deliver, lose_disks, with_approvals};
+use crate::fixture::*;
+use crate::members::make;
+
+fn setup() -> Setup {
+    Setup { newcomers: 1, ..Setup::new("pbft", 5) }
+}
+
+/// The chain of a run in which the founders recover after the `prelude`, and their decision.
+fn recovered(
+    accepts_loss: bool,
+    prelude: impl FnOnce(&mut Cluster),
+) -> (EpochChain, Option<Approved<Decision>>) {
+    let mut proof = None;
+    run(setup(), |cluster| {
+        let founders = cluster.members();
+        prelude(cluster);
+        lose_disks(cluster, &[0, 1, 2]);
+        let decision = Decision { accepts_loss, ..decide(cluster, &founders).into_inner() };
+        deliver(cluster, &approve(cluster, decision.clone()), &founders);
+        cluster.expect_voting(&founders, SOON);
+        proof = Some((cluster.witness.chain.epochs().clone(), Some(with_approvals(cluster, decision))));
+    });
+    proof.unwrap()
+}
+
+fn halts_on(
+    cluster: &mut Cluster,
+    machine: MachineId,
+    proof: (EpochChain, Option<Approved<Decision>>),
+) -> bool {
+    let (mut engine, mut outputs) = (cluster.take_engine(machine), Vec::new());
+    engine.handle(cluster.now(), Input::Notice { from: id(0), proof: proof.into() });
+    engine.flush(cluster.now(), &mut outputs);
+    outputs.iter().any(|output| matches!(output, Output::Halt(Halt::Stranded { .. })))
+}
+
+#[test]
+fn replaced_keys_that_carry_out_an_unused_decision_halt_nobody() {
+    let by_thieves = recovered(false, |_| ());
+    run(setup(), |cluster| {
+        for machine in 0..3 {
+            let key = SecretKey::from_seed(&[machine as u8; 32]);
+            let order = cluster
+                .order(machine, MemberOrder::rekey_validator(&cluster.genesis.id(), id(machine), &key));
+            cluster.submit(3, &order);
+            cluster.expect("the key is listed", SOON, |cluster| {
+                cluster.epoch().keys[machine] == key.public_key()
+            });
+            cluster.kill(machine);
+            cluster.machines[machine].key = key;
+            cluster.restart(machine);
+            cluster.expect_voting(&[machine], SOON);
+        }
+        assert!(!halts_on(cluster, 3, by_thieves));
+    });
+}
+
+#[test]
+fn an_undone_newcomer_halts_however_many_epochs_its_chain_is_ahead() {
+    let standing = recovered(true, |_| ());
+    run(setup(), |cluster| {
+        let order = cluster.switch_order("hotstuff", 2);
+        cluster.submit(0, &order);
+        cluster.expect("it switches", SOON, |cluster| cluster.epoch().epoch == EpochNumber(2));
+        make(cluster, Change::Admit(4));
+        cluster.expect_voting(&[4], SOON);
+        assert!(halts_on(cluster, 4, standing));
+    });
+}
+
+#[test]
+fn a_recovery_on_a_sealed_block_rules_out_its_certified_rival() {
+    let (standing, decision) = recovered(true, |cluster| {
+        cluster.run_for(seconds(1));
+        let founders = cluster.members();
+        cluster.impose(Rule::one_way(&founders, &founders, Effect::Lose).only(&[Topic::Seal]));
+        cluster.pay(0);
+        cluster.expect("it is sealed", SOON, |cluster| {
+            cluster.status(3).is_some_and(|its| its.frontier.height > its.height)
+        });
+        (0..3).for_each(|machine| cluster.wipe_data(machine));
+        cluster.heal_network();
+    });
+    run(setup(), |cluster| {
+        cluster.settle(2, &cluster.members(), SOON);
+        let base = decision.unwrap().motion.base;
+        let commit = cluster.history(2).commits_from(base.height).next().unwrap().unwrap();
+        let rival = commit.headers().last().unwrap();
+        assert_eq!(rival.height, base.height);
+        assert!(cluster.witness.chain.epochs().check_header(rival, &commit.certificate).is_ok());
+        assert!(standing.check_commit(commit.epoch, rival, &commit.certificate).is_err());
+    });
+}
