@@ -75,6 +75,8 @@ pub struct Recovered {
     pub evidence: Vec<Equivocation>,
     /// Why the disk may have forgotten a vote: empty, damaged, short of the mark, or without a mark.
     pub amnesia: Option<String>,
+    /// A log that stays short of this is taken for a restored one at the next start too.
+    pub marked: Mark,
     /// Why the ledger, and with it `tip`, falls short of the log's end. The validator then signs nothing, and is
     /// started again once it has fetched what it lacks.
     pub standstill: Option<String>,

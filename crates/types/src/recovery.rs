@@ -55,6 +55,16 @@ pub struct Loss {
     pub version: Option<FormatVersion>,
 }
 
+impl Loss {
+    /// Whether it retires, supersedes and activates all that `other` does.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.next_account >= other.next_account
+            && self.next_member >= other.next_member
+            && self.version >= other.version
+            && other.supersedes.iter().all(|its| self.supersedes.contains(its))
+    }
+}
+
 impl Proposal {
     /// Present if it is the proposal of a decision.
     pub fn recovery(&self) -> Option<Recovery> {

@@ -105,7 +105,10 @@ fn the_receipt_of_one_line_counts_against_a_decision() {
     let mut doomed = Doomed::start();
     fs::write(doomed.net.folder.path("two.csv"), "from,to,amount,reference\n0,1,2,a\n0,2,3,b\n").unwrap();
     doomed.run("submit two.csv --name two").done();
-    doomed.run("receipt --from 0 --name two --index 1 --receipt line.json").done();
+    let id = doomed.run("receipt --from 0 --name two").done()["id"].clone();
+    doomed
+        .run(&format!("receipt --from 0 --id {} --index 1 --receipt line.json", id.as_str().unwrap()))
+        .done();
     assert!(doomed.net.folder.read("line.json").contains("line receipt"));
     doomed.net.processes.kill_all();
     doomed.restore(&ALL);

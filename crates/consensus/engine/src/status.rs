@@ -99,6 +99,10 @@ pub struct EngineStatus {
     pub evidence: Vec<Equivocation>,
     /// These are what a decision to recover is drafted from.
     pub frontier: Frontier,
+    /// The encoded headers that only its seal covers, newest first and in hexadecimal. They prove which of the other
+    /// validators' seals lie under its own. Releases up to 0.7.0 do not say.
+    #[serde(default)]
+    pub sealed_headers: Option<Vec<String>>,
     /// The next members, if it has sealed a block that changes them and has seen no certificate for that.
     #[serde(default)]
     pub sealed_members: Option<ValidatorSet>,

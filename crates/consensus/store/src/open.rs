@@ -104,8 +104,16 @@ impl Scan {
         uncertified
             .retain(|(proposal, _)| Point { sequence: proposal.sequence, ..reach.point } > Point::of(&tip));
         let checkpoint = checkpoint.map(|stored| stored.checkpoint);
-        let recovered =
-            Recovered { epochs, tip, checkpoint, uncertified, evidence, amnesia, standstill: None };
+        let recovered = Recovered {
+            epochs,
+            tip,
+            checkpoint,
+            uncertified,
+            evidence,
+            amnesia,
+            marked: marked.mark,
+            standstill: None,
+        };
         Ok(Store { recovered, log, upkeep: Upkeep::new(history.clone(), mark), history })
     }
 

@@ -132,6 +132,7 @@ fn cause_of_stall(committee: Committee, view: &EngineStatus) -> String {
 pub fn sample_status() -> EngineStatus {
     EngineStatus {
         sealed_members: None,
+        sealed_headers: None,
         frontier: Frontier {
             round: Round(0),
             sequence: Sequence(0),

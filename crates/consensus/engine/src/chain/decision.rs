@@ -54,6 +54,14 @@ impl Chain {
         }
     }
 
+    /// The headers from the block of `frontier` back towards the certified chain.
+    pub fn headers_under(&self, frontier: Frontier) -> impl Iterator<Item = &Header> {
+        let nodes = std::iter::successors(self.tree.get(frontier.proposal), |node| {
+            self.tree.get(node.proposal.parent)
+        });
+        nodes.filter_map(|node| node.executed.as_ref()).flat_map(|its| its.execution.headers.iter().rev())
+    }
+
     pub fn turn_at(&self, frontier: Frontier) -> Option<Turn> {
         let (newest, model) = (self.newest_after(frontier.proposal)?, self.epochs.current().model);
         if self.ends_epoch(newest) {
@@ -118,13 +126,22 @@ impl Chain {
         })
     }
 
-    /// Such a proposal ends the epoch, so no leader may slip one in. Only a decision or a certificate brings it.
+    /// Such a proposal ends the epoch, so no leader may slip one in. Only a decision or a certificate brings it. One liar's
+    /// word can put it under a decision's base, so its loss must take no more than the members have approved.
     pub(super) fn is_smuggled(&self, proposal: &Proposal) -> bool {
         let is_certified = self.tree.wants.get(&proposal.id()).is_some_and(|want| want.is_final());
         let is_decided =
             self.decision.is_some_and(|(closing, base)| [closing, base.proposal].contains(&proposal.id()));
         let has_decided_child =
             || self.tree.child_of(proposal.id()).is_some_and(|child| child.proposal.round.is_decided());
-        proposal.round.is_decided() && !(is_certified || is_decided || has_decided_child())
+        let is_approved = |loss: Loss| {
+            self.decision.is_some_and(|(closing, _)| {
+                let approved = self.tree.get(closing).and_then(|node| node.proposal.loss());
+                closing == proposal.id() || approved.is_some_and(|approved| approved.covers(&loss))
+            })
+        };
+        proposal.round.is_decided()
+            && !(is_certified
+                || (is_decided || has_decided_child()) && proposal.loss().is_none_or(is_approved))
     }
 }

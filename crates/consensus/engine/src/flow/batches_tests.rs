@@ -38,7 +38,16 @@ pub(super) fn laggard(height: Height) -> Core {
     let mut core = Core::new(
         NOW,
         config,
-        Recovered { epochs, tip, checkpoint, uncertified, evidence, amnesia, standstill: None },
+        Recovered {
+            epochs,
+            tip,
+            checkpoint,
+            uncertified,
+            evidence,
+            amnesia,
+            marked: Mark::default(),
+            standstill: None,
+        },
     );
     let own = core.chain.position();
     let heartbeat = Heartbeat { position: Position { height, ..own }, ..Heartbeat::default() };

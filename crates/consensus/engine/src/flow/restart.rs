@@ -48,7 +48,8 @@ pub fn high_water_of(checkpoint: &Checkpoint) -> Vec<Statement> {
 
 impl Core {
     pub fn new(now: Time, config: Config, recovered: Recovered) -> Self {
-        let Recovered { epochs, tip, checkpoint, uncertified, evidence, amnesia, standstill } = recovered;
+        let Recovered { epochs, tip, checkpoint, uncertified, evidence, amnesia, marked, standstill } =
+            recovered;
         let (me, committee) = (config.me, epochs.current().committee().padded_to(config.me.index() + 1));
         let saved = restore(checkpoint.as_ref(), epochs.current().config.number);
         let mark = checkpoint.map(|checkpoint| checkpoint.mark).unwrap_or_default();
@@ -93,6 +94,7 @@ impl Core {
             chain: Chain::new(now, epochs, tip),
             config,
         };
+        core.recovery.marked = marked;
         if let Some(reason) = standstill {
             tracing::warn!(reason, "standing still until its peers have supplied what its disk has lost");
             core.recovery.stand_still(reason);

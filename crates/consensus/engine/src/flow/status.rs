@@ -49,6 +49,7 @@ impl Core {
             peers,
             evidence: self.evidence.clone(),
             frontier: self.frontier(),
+            sealed_headers: Some(self.sealed_headers()),
             sealed_members: self.sealed_members(),
             turn: self.chain.turn_at(self.frontier()),
             start: self.recovery.id,

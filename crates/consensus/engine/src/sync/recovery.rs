@@ -28,6 +28,8 @@ pub struct Recovery {
     has_suggested_vouching: bool,
     /// How far the log reached at the start.
     pub logged: Mark,
+    /// What the mark held then.
+    pub marked: Mark,
     /// Only checkpoints beyond this mark know that it has been readmitted.
     pub readmitted_at: Option<Mark>,
     /// The position of each peer that has reported with its own disk intact.
@@ -70,6 +72,7 @@ impl Recovery {
             vouched,
             has_suggested_vouching,
             logged,
+            marked: logged,
             readmitted_at: None,
             reports,
             reported: vec![None; committee.numbers()],

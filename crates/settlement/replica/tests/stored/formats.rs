@@ -140,7 +140,7 @@ fn open_the_sample(version: u32, rules: FormatVersion, tip_hash: &str) {
         };
         let Replica { recovered, reader, .. } =
             open(&Disks::memory(&data, &mark), &genesis, opening, PROTOCOLS, SETTINGS).unwrap();
-        let Recovered { epochs, tip, checkpoint, uncertified, evidence, amnesia, standstill } = recovered;
+        let Recovered { epochs, tip, checkpoint, uncertified, evidence, amnesia, standstill, .. } = recovered;
         assert_eq!(standstill, None);
         assert_eq!(tip.header.hash().to_string(), tip_hash);
         assert_eq!((epochs.handoffs().len(), uncertified.len(), evidence.len()), (1, 3, 1));

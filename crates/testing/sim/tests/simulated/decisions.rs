@@ -394,6 +394,53 @@ fn a_leader_cannot_end_the_epoch_with_a_decision_that_nobody_approved() {
     });
 }
 
+/// Machine 3 stands for a liar, which seals a loss that nobody else has been shown.
+#[test]
+fn a_loss_under_the_base_of_a_decision_counts_only_as_far_as_that_decision_approves_it() {
+    run(Setup::new("pbft", 4), |cluster| {
+        let everyone = cluster.everyone();
+        cluster.witness.presumes_liars = false;
+        lose_disks(cluster, &[0, 1]);
+        let loss = |cluster: &Cluster, next_member| {
+            let undone = Undone { next_member, ..Undone::default() };
+            approve(
+                cluster,
+                Decision { accepts_loss: true, undone, ..decide(cluster, &everyone).into_inner() },
+            )
+        };
+        deliver(cluster, &loss(cluster, 4), &[3]);
+        cluster.run_for(seconds(1));
+        for (next_member, epoch) in [(0, 1), (4, 3)] {
+            let decision = loss(cluster, next_member);
+            for _ in 0..2 {
+                deliver(cluster, &decision, &everyone[..3]);
+                cluster.run_for(seconds(3));
+            }
+            assert_eq!(cluster.epoch().config.number, EpochNumber(epoch));
+        }
+    });
+}
+
+#[test]
+fn a_validator_that_was_readmitted_under_slow_clocks_votes_after_a_restart() {
+    run(Setup::new("pbft", 4), |cluster| {
+        let everyone = cluster.everyone();
+        for skew_us in [0, -600_000_000] {
+            everyone.iter().for_each(|&machine| cluster.kill(machine));
+            everyone.iter().for_each(|&machine| cluster.skew_clock(machine, skew_us));
+            cluster.restart(3);
+            lose_disks(cluster, &[0, 1, 2]);
+            deliver(cluster, &decide(cluster, &everyone), &everyone);
+            cluster.expect_voting(&everyone, SOON);
+            cluster.run_for(seconds(3));
+        }
+        everyone.iter().for_each(|&machine| cluster.kill(machine));
+        everyone.iter().for_each(|&machine| cluster.skew_clock(machine, 0));
+        everyone.iter().for_each(|&machine| cluster.restart(machine));
+        cluster.expect_voting(&everyone, SOON);
+    });
+}
+
 /// Power fails everywhere under load, with a switch perhaps pending, and half the disks are lost. Those that
 /// are left are enough for one of them to have sealed every block, so the witness would see any loss as a fork.
 fn recovers_from_a_disaster(protocol: &'static str, validators: usize, seed: u64) {

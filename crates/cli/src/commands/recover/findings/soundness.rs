@@ -1,5 +1,7 @@
 //! Whether a decision is needed, keeps all that is known, and can end the stall.
 
+use std::collections::HashMap;
+
 use switchyard_node::survey::View;
 use switchyard_types::*;
 
@@ -46,7 +48,10 @@ impl Findings {
         // Once the decision is under way, its own proposal is the furthest.
         let closing = decision.proposal().id();
         let is_left_out = |its: Frontier| its.proposal != closing && (its > base || its.height > base.height);
-        let left_out = self.those(|view| self.frontier_of(view).is_some_and(is_left_out));
+        let displaced = self.displaced_by(decision);
+        let left_out = self.those(|view| {
+            self.frontier_of(view).is_some_and(is_left_out) || displaced.contains(&view.validator)
+        });
         let mut recoveries = self.lost.iter().chain([&self.epochs]).filter_map(EpochChain::newest_recovery);
         if decision.epoch != self.signers.epoch
             || base.height < height
@@ -73,6 +78,29 @@ impl Findings {
         } else {
             Ok(())
         }
+    }
+
+    /// The validators whose seals a `decision` without loss is not proved to keep. Nothing proves the round of its base, so a
+    /// liar may have named a rival of their block, unless more validators than can lie have sealed that base.
+    fn displaced_by(&self, decision: &Decision) -> Vec<ValidatorId> {
+        let (base, closing) = (decision.base, decision.proposal().id());
+        let sealers = self.those(|view| [base.proposal, closing].contains(&view.engine.frontier.proposal));
+        let is_honest = !base.round.is_decided() && sealers.len() > self.signers.committee().liars_max();
+        if decision.accepts_loss || is_honest || self.signers.model == FaultModel::Crash {
+            return Vec::new();
+        }
+        let shown = self.views.iter().flat_map(|view| view.engine.sealed_headers.iter().flatten());
+        let headers = shown.filter_map(|text| borsh::from_slice::<Header>(&hex::decode(text).ok()?).ok());
+        let parents: HashMap<_, _> = headers.map(|header| (header.hash(), header.parent)).collect();
+        let kept =
+            Vec::from_iter(std::iter::successors(Some(base.block), |block| parents.get(block).copied()));
+        let is_displaced = |its: Frontier| {
+            its.height > self.certified.height && !its.round.is_decided() && !kept.contains(&its.block)
+        };
+        // Release 0.7.0 shows no headers, so among its validators every lower seal would look displaced.
+        self.those(|view| {
+            view.engine.sealed_headers.is_some() && self.frontier_of(view).is_some_and(is_displaced)
+        })
     }
 
     fn require_enough_validators(&self, decision: &Decision) -> Result<(), Failure> {

@@ -239,3 +239,26 @@ fn a_loss_is_recorded_with_its_numbers_even_if_the_answers_rule_one_out() {
     assert_eq!(risk_of(&findings), Risk::RuledOut);
     assert_eq!((decision.accepts_loss, decision.undone.next_account), (true, 100_000));
 }
+
+#[test]
+fn one_validators_higher_seal_is_the_base_only_if_it_proves_that_the_lower_ones_lie_under_it() {
+    let is_sound = |is_rival: bool| {
+        let mut findings =
+            findings(4, FaultModel::Byzantine, vec![view(0, 9, 2, 10), view(1, 9, 0, 9), view(2, 9, 7, 11)]);
+        let child = |parent: &Header, tag| Header {
+            height: parent.height.next(),
+            parent: parent.hash(),
+            state_root: Digest([tag; 32]),
+            ..parent.clone()
+        };
+        let (sealed, between) = (child(&findings.certified, 0), child(&findings.certified, is_rival.into()));
+        let paths = [vec![sealed], vec![findings.certified.clone()], vec![child(&between, 0), between]];
+        for (View { engine, .. }, path) in findings.views.iter_mut().zip(paths) {
+            (engine.frontier.block, engine.frontier.proposal) = (path[0].hash(), path[0].hash());
+            engine.sealed_headers = Some(path.iter().map(|header| hex::encode(encode(header))).collect());
+            engine.phase = Phase::Following { reason: String::new() };
+        }
+        findings.require_sound(&findings.draft(false, 0)).is_ok()
+    };
+    assert_eq!([false, true].map(is_sound), [true, false]);
+}
