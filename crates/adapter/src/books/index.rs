@@ -175,10 +175,6 @@ impl Index {
         self.all(Among::Sent(key))
     }
 
-    pub fn with_tag(&self, tag: Tag) -> Result<Vec<Booked>> {
-        self.all(Among::Tagged(tag))
-    }
-
     fn all(&self, among: Among) -> Result<Vec<Booked>> {
         let mut lines = Vec::new();
         self.scan(among, |booked| {
@@ -193,6 +189,14 @@ impl Index {
         let mut lines: Vec<Booked> = self.0.query(OF_HOLD, [mark(&hold.0)], |row| decode(row, 0))?;
         lines.retain(|its| its.hold == Some(hold));
         Ok(lines)
+    }
+
+    pub fn line_at(&self, height: Height, index: u32) -> Result<Option<Booked>> {
+        let lines =
+            self.0.query("SELECT line FROM lines WHERE place = ?", [place(height, index)], |row| {
+                decode(row, 0)
+            })?;
+        Ok(lines.into_iter().find(|its: &Booked| (its.height, its.index) == (height, index)))
     }
 
     pub fn end_of(&self, hold: HoldId) -> Result<Option<Booked>> {
