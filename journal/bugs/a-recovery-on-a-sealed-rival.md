@@ -7,11 +7,11 @@
 **Cause.** All three took any block below the recovery's height for its ancestor.
 
 **Fix.** A follower goes back to a block that has a certificate of the protocol's, or that it has read itself. If its own recovery was superseded and had another base, it goes back to the last shared recovery.
-Checks of headers and seals refuse a block just below a handoff unless it is that handoff's parent, in Python too.
+Checks of headers and seals refuse a block just below a handoff unless it is that handoff's parent, in Python too. A checkpoint also holds the headers that only a loss has made final, which rules out the rivals of those.
 
 **Test.** `a_follower_goes_back_below_the_sealed_blocks_on_which_a_recovery_builds` and `a_recovery_rules_out_the_certified_rival_of_its_base`. It has not been run without the fix.
 
 **Cost.** A follower that confirms a block while a recovery lies ahead of it reads one more header.
 
-**What is left.** If two or more blocks were only sealed, handoffs alone do not expose the lower rivals, unless those are dated later. Demanding ancestry would refuse every true stored receipt.
+**What is left.** If two or more blocks were only sealed, handoffs alone do not expose the lower rivals, unless those are dated later. That concerns mending, checkpoints of release 0.7.0, and new ones that are made after those blocks were pruned. Demanding ancestry would refuse every true stored receipt.
 A stored bookmark lacks the base of its recoveries, so it is still misled if a second loss returns to the certified rival. A longer bookmark would be misread by release 0.7.0.

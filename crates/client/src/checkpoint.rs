@@ -17,14 +17,23 @@ struct CheckpointFile {
     network: NetworkId,
     /// Each an encoded [`Handoff`], in hexadecimal.
     handoffs: Vec<String>,
+    /// The same for the [headers that only a recovery has made final](EpochChain::pin_sealed).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    sealed: Vec<String>,
 }
 
 /// The file's contents for the current era of `epochs`. Only the seals in them differ between copies.
 pub fn checkpoint_text(epochs: &EpochChain) -> String {
     let handoffs = epochs.handoffs().between(EpochNumber(1), epochs.current().epoch);
     let handoffs = handoffs.iter().map(|handoff| hex::encode(encode(handoff))).collect();
-    let file =
-        CheckpointFile { format: FORMAT.into(), version: VERSION, network: *epochs.network(), handoffs };
+    let sealed = epochs.sealed().iter().map(|header| hex::encode(encode(header))).collect();
+    let file = CheckpointFile {
+        format: FORMAT.into(),
+        version: VERSION,
+        network: *epochs.network(),
+        handoffs,
+        sealed,
+    };
     serde_json::to_string_pretty(&file).expect("a checkpoint is plain data") + "\n"
 }
 
@@ -34,7 +43,7 @@ pub fn read_checkpoint(path: &Path, genesis: &Genesis) -> Result<EpochChain, Fil
 }
 
 fn parse(text: &str, genesis: &Genesis) -> Result<EpochChain, Box<dyn std::error::Error>> {
-    let CheckpointFile { format, version, network, handoffs } = serde_json::from_str(text)?;
+    let CheckpointFile { format, version, network, handoffs, sealed } = serde_json::from_str(text)?;
     if (&format[..], version) != (FORMAT, VERSION) {
         return Err(format!("it is a {format:?} file of version {version}").into());
     }
@@ -45,5 +54,9 @@ fn parse(text: &str, genesis: &Genesis) -> Result<EpochChain, Box<dyn std::error
     for handoff in handoffs {
         decoded.push(borsh::from_slice(&hex::decode(handoff)?)?);
     }
-    Ok(EpochChain::from_checkpoint(genesis, &decoded)?)
+    let mut epochs = EpochChain::from_checkpoint(genesis, &decoded)?;
+    for header in sealed {
+        epochs.pin_sealed(borsh::from_slice(&hex::decode(header)?)?);
+    }
+    Ok(epochs)
 }

@@ -126,7 +126,14 @@ impl Trail {
                 Some(shared) => (shared.height, shared.hash()),
                 None => (Height(0), client.network().genesis.header().hash()),
             },
-            None => last_undisputed(client, kept, last).await?,
+            None if last == Some(kept.1) => kept,
+            None => {
+                let sealed = client.only_sealed_up_to(base).await?;
+                let read =
+                    sealed.iter().map(|its| (its.height, its.hash())).find(|(_, its)| last == Some(*its));
+                read.or(sealed.last().map(|lowest| (Height(lowest.height.0 - 1), lowest.parent)))
+                    .unwrap_or(kept)
+            }
         };
         let (kept_height, block) = kept;
         if kept_height >= height {
@@ -140,32 +147,27 @@ impl Trail {
     }
 }
 
-/// A recovery may build on blocks that were only sealed, while the chain that it gave up had certified their rivals. So this
-/// goes back from such a block, to one that has a certificate of the protocol's, or that the follower has `read` itself. A
-/// liar can only make it go further.
-async fn last_undisputed(
-    client: &Client,
-    (mut height, mut block): (Height, Digest),
-    read: Option<Digest>,
-) -> Result<(Height, Digest), Error> {
-    while read != Some(block) {
-        match client.header(height).await {
-            Ok((header, Some(finality))) if finality.certificate.statement.slot.round.is_decided() => {
-                // An earlier recovery's block is shared, or the chains would have parted there.
-                if client.shared.chain.recoveries().contains(&header) {
-                    break;
+impl Client {
+    /// The headers from `height` down that only a recovery has made final. The chain that it gave up may have certified their
+    /// rivals. A liar can only make the list longer.
+    pub async fn only_sealed_up_to(&self, mut height: Height) -> Result<Vec<Header>, Error> {
+        let mut sealed = Vec::new();
+        loop {
+            match self.header(height).await {
+                Ok((header, Some(finality)))
+                    if finality.certificate.statement.slot.round.is_decided()
+                        && !self.shared.chain.recoveries().contains(&header) =>
+                {
+                    height = Height(height.0 - 1);
+                    sealed.push(header);
                 }
-                (height, block) = (Height(height.0 - 1), header.parent);
+                // Validators prune whole commits, so the block before the oldest that they hold has its own certificate.
+                Ok(_) | Err(Error::Pruned { .. }) => return Ok(sealed),
+                Err(error) => return Err(error),
             }
-            // Validators prune whole commits, so the block before the oldest that they hold has its own certificate.
-            Ok(_) | Err(Error::Pruned { .. }) => break,
-            Err(error) => return Err(error),
         }
     }
-    Ok((height, block))
-}
 
-impl Client {
     /// The bookmark of the block that stands at `height`, for a feed that begins after it.
     pub async fn bookmark(&self, height: Height) -> Result<Bookmark, Error> {
         let ask = || async {

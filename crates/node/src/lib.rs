@@ -43,6 +43,7 @@ pub mod test_keys;
 pub mod test_network;
 pub mod tls;
 mod watcher;
+mod withdrawals;
 mod workers;
 
 pub use config::*;

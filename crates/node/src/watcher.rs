@@ -11,13 +11,14 @@ use parking_lot::{Mutex, RwLock};
 use sd_notify::NotifyState;
 use switchyard_engine::budget::Budget;
 use switchyard_gateway::Tls;
-use switchyard_replica::{AnyLedger, Reader};
-use switchyard_types::{Genesis, Roster, ValidatorId};
+use switchyard_replica::{AnyLedger, History, Reader};
+use switchyard_types::{Genesis, NetworkId, Roster, ValidatorId};
 use tokio::sync::watch;
 
 use crate::descriptors::Connections;
 use crate::folder::{FilePair, TlsFiles};
 use crate::monitor::{DiskSpace, Monitor, Surroundings};
+use crate::withdrawals::{Reach, Withdrawals};
 use crate::{ApiTls, Config, NodeError};
 
 const INTERVAL: Duration = Duration::from_millis(500);
@@ -39,6 +40,8 @@ struct Sources {
     tls: Option<TlsFiles>,
     roster: Arc<Roster>,
     ledger: Weak<RwLock<AnyLedger>>,
+    chain: Option<(NetworkId, History)>,
+    withdrawals: Withdrawals,
 }
 
 /// Each part is taken by itself, so that trouble with one never keeps a withdrawn client in.
@@ -50,8 +53,11 @@ struct Files {
 
 impl Live {
     pub fn new(config: &Config) -> Result<Self, NodeError> {
-        let sources =
-            Sources { tls: config.api_tls.as_ref().map(TlsFiles::read).transpose()?, ..Sources::default() };
+        let sources = Sources {
+            tls: config.api_tls.as_ref().map(TlsFiles::read).transpose()?,
+            withdrawals: Withdrawals::open(&config.mark_folder),
+            ..Sources::default()
+        };
         let tls = sources.tls.as_ref().map(|files| files.parse(&sources.roster)).transpose()?;
         let [peers, listed_peers] = [(); 2].map(|()| watch::Sender::new(config.peers.clone()));
         Ok(Self {
@@ -64,7 +70,8 @@ impl Live {
     }
 
     /// From now on it heeds the members' records in the ledger of this `reader`.
-    pub fn follow(&self, reader: &Reader) {
+    pub fn follow(&self, network: NetworkId, reader: &Reader) {
+        self.sources.lock().chain = Some((network, reader.history().clone()));
         self.sources.lock().ledger = Arc::downgrade(reader.ledger());
         self.take_roster();
     }
@@ -84,6 +91,11 @@ impl Live {
             .ledger
             .upgrade()
             .and_then(|ledger| Some(ledger.try_read_for(INTERVAL / 5)?.live().ok()?.roster()));
+        let roster = roster.zip(sources.chain.as_ref()).map(|(roster, (network, history))| {
+            let reach =
+                Reach { network: *network, handoffs: history.handoffs(), height: history.tip().height };
+            sources.withdrawals.heed(roster, reach)
+        });
         let Some(roster) = roster.filter(|roster| *roster != sources.roster) else { return };
         tracing::info!(records = roster.contacts.len(), "took the members' records from the chain");
         self.send_peers(&roster);

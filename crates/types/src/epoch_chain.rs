@@ -123,6 +123,8 @@ pub struct EpochChain {
     handoffs: Handoffs,
     /// No header of an earlier epoch is accepted, but for those of the handoffs and their proved ancestors.
     trusted_from: EpochNumber,
+    /// Headers that only a recovery has made final, each after its child. A lost chain may have certified their rivals.
+    sealed: Vec<Header>,
 }
 
 impl EpochChain {
@@ -134,6 +136,7 @@ impl EpochChain {
             epochs: vec![Epoch::after(&header).expect("the genesis names the first epoch")],
             handoffs: Handoffs::default(),
             trusted_from: EpochNumber(0),
+            sealed: Vec::new(),
         }
     }
 
@@ -163,6 +166,20 @@ impl EpochChain {
         Self { trusted_from: oldest.map_or(newest.number, |epoch| epoch.config.number), ..self }
     }
 
+    /// Rules out the rivals of `header`, if a recovery's header or one that was pinned before names it as its parent.
+    pub fn pin_sealed(&mut self, header: Header) {
+        let recoveries = self.handoffs.recoveries().map(|recovery| &recovery.header);
+        let hash = header.hash();
+        if recoveries.chain(&self.sealed).any(|child| child.parent == hash) && !self.sealed.contains(&header)
+        {
+            self.sealed.push(header);
+        }
+    }
+
+    pub fn sealed(&self) -> &[Header] {
+        &self.sealed
+    }
+
     /// This chain as one who had no checkpoint would believe it.
     pub fn unpinned(self) -> Self {
         Self { trusted_from: EpochNumber(0), ..self }
@@ -177,6 +194,7 @@ impl EpochChain {
             epochs: self.epochs[..=handoffs.len()].to_vec(),
             handoffs,
             trusted_from: EpochNumber(0),
+            sealed: Vec::new(),
         }
     }
 
@@ -334,7 +352,11 @@ impl EpochChain {
                 header.next_epoch.as_ref().is_some_and(|next| next.begins_era() || epoch == last.epoch);
             header == last || last.may_follow(height, header.hash()) && time <= last.time && !is_rival
         };
-        if height < self.epochs[index].first_height || !self.handoffs.get(index).is_none_or(is_up_to) {
+        let is_displaced = self.sealed.iter().any(|kept| kept.height == height && kept != header);
+        if is_displaced
+            || height < self.epochs[index].first_height
+            || !self.handoffs.get(index).is_none_or(is_up_to)
+        {
             return Err(ProofError::OutsideEpoch { height, epoch });
         }
         // The certificate comes first, so that no liar can tell a checker that it is out of date.

@@ -1,8 +1,8 @@
 //! Tells of a recovery where keys allow no link. A validator that has missed one may hold keys that it has undone, or know
 //! only such keys of its peers. It would otherwise never learn that its chain was given up.
 //!
-//! The dialler proves its chain from the genesis, and that chain must list the key that it has shown. If it lacks a recovery,
-//! the answerer then proves its own. So handoffs go to no stranger, and still reach an undone newcomer, whom nobody dials.
+//! The dialler proves its chain from the genesis, and that chain must list the key that it has shown. If a recovery has undone
+//! one of its eras, the answerer then proves its own. So handoffs go to no stranger, and still reach an undone newcomer, whom nobody dials.
 
 use std::time::Duration;
 
@@ -65,7 +65,13 @@ impl Notices {
         let ours = self.newest_recovery();
         greeting.write(&ours).await?;
         let theirs = self.take(greeting, peer).await?;
-        if theirs.zip(ours).is_some_and(|(theirs, ours)| !theirs.has_passed(ours)) {
+        // A chain that merely lies behind may be all that the thief of a replaced key can show.
+        let is_stray =
+            |its: &Handoff| its.begins_era() && self.held.lock().iter().all(|own| own.header != its.header);
+        if theirs
+            .zip(ours)
+            .is_some_and(|(theirs, ours)| !theirs.has_passed(ours) && theirs.iter().any(is_stray))
+        {
             self.give(greeting).await?;
             // The peer closes the connection once it has read all that.
             greeting.read::<()>(0).await.ok();

@@ -92,11 +92,22 @@ fn a_recovery_rules_out_the_certified_rival_of_its_base() {
     }
 }
 
-/// A known issue. Only the blocks in between tie that height to the recovery, and no checkpoint holds them.
+#[test]
+fn a_checkpoint_rules_out_the_rivals_of_the_sealed_blocks_that_hashes_tie_to_its_recovery() {
+    let (kept, rival) = (founded().paid(1), founded().paid(2));
+    let base = kept.paid(1);
+    let mut checkpoint = base.recovered(&base.loss_of(&rival)).epochs.pinned();
+    [&base, &kept, &rival].iter().for_each(|its| checkpoint.pin_sealed(its.tip().clone()));
+    let passes = |its: History| checkpoint.check_header(its.tip(), &its.certificate(Round(0))).is_ok();
+    assert_eq!([kept, rival].map(passes), [true, false]);
+}
+
+/// A known issue. A validator mends its history by its handoffs alone, and those do not hold the blocks in between.
 #[test]
 #[should_panic(expected = "the rival passes")]
-fn known_bug_a_rival_two_blocks_below_a_recovery_passes_for_kept() {
+fn known_bug_mending_takes_a_rival_two_blocks_below_a_recovery() {
     let (sealed, rival) = (founded().paid(1).paid(1), founded().paid(2));
-    let checkpoint = sealed.recovered(&sealed.loss_of(&rival)).epochs.pinned();
-    assert!(checkpoint.check_header(rival.tip(), &rival.certificate(Round(0))).is_err(), "the rival passes");
+    let epochs = sealed.recovered(&sealed.loss_of(&rival)).epochs;
+    let checked = epochs.check_commit(EpochNumber(1), rival.tip(), &rival.certificate(Round(0)));
+    assert!(checked.is_err(), "the rival passes");
 }

@@ -32,6 +32,8 @@ class Epochs:
         # The handoff at index `i` begins the epoch at index `i + 1`.
         self._handoffs: list[Handoff] = []
         self._trusted_from = 0
+        # By height, the hashes of the blocks that only a recovery has made final.
+        self._sealed: dict[int, bytes] = {}
 
     @classmethod
     def from_checkpoint(cls, genesis: Genesis, path: Path) -> Self:
@@ -44,6 +46,12 @@ class Epochs:
         epochs = cls(genesis)
         for handoff in fields["handoffs"]:
             epochs.extend(decode(bytes.fromhex(handoff), Handoff.read))
+        parents = {handoff.header.parent for handoff in epochs._handoffs}
+        for text in fields.get("sealed", []):
+            header = decode(bytes.fromhex(text), Header.read)
+            if header.hash in parents:
+                epochs._sealed[header.height] = header.hash
+                parents.add(header.parent)
         epochs.pin()
         return epochs
 
@@ -120,6 +128,8 @@ class Epochs:
     def _lies_within_its_epoch(self, header: Header) -> bool:
         index = self._index_of(header.epoch)
         if header.height <= self._opening(index).height:
+            return False
+        if self._sealed.get(header.height, header.hash) != header.hash:
             return False
         if index == len(self._handoffs) or header == (last := self._handoffs[index].header):
             return True

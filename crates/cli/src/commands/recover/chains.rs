@@ -151,6 +151,20 @@ pub async fn header(
     header.next_epoch.as_deref().is_none_or(is_handed_off).then_some((header, Some(certificate)))
 }
 
+/// Pins the validator's blocks from `height` down, as far as only a recovery has made them final.
+pub async fn pin_sealed(
+    asker: Asker<'_>,
+    (validator, chain): (ValidatorId, &mut EpochChain),
+    mut height: Height,
+) {
+    while let Some((header, Some(certificate))) = header(asker, (validator, chain), height).await
+        && certificate.statement.slot.round.is_decided()
+    {
+        chain.pin_sealed(header);
+        height = Height(height.0 - 1);
+    }
+}
+
 impl Answer {
     fn chains(&self) -> [(&EpochChain, &Option<Approved<Decision>>); 3] {
         [(&self.chain, &self.decision), (&self.remembered, &self.remembered_decision), (&self.pinned, &None)]

@@ -327,8 +327,10 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             let destination = Destination::reserve_checkpoint(&path)?;
             let findings = submit(&client, &approved, &lost, &asking).await?;
             let recovered = recovered(&approved.motion, findings.epoch());
-            let report =
-                checkpoint::save(findings.epochs.clone(), destination, &path)?.followed_by(recovered);
+            let mut epochs = checkpoint::pinned(&client, findings.epochs.clone());
+            let asker = (&client, asking.net.timeout);
+            chains::pin_sealed(asker, (findings.holder, &mut epochs), approved.motion.base.height).await;
+            let report = checkpoint::save(epochs, destination, &path)?.followed_by(recovered);
             Ok(asking.with_holds(&client, report, &findings, &approved.motion).await)
         }
     }

@@ -164,6 +164,57 @@ fn an_unusable_address_is_not_posted_and_spoils_no_new_folder() {
 }
 
 #[test]
+fn a_withdrawn_client_stays_out_after_a_loss() {
+    let net = &mut found();
+    let restart = |net: &mut Net, from: &str, to: &str| {
+        let running = net.processes.running();
+        net.processes.kill_all();
+        for [from, to] in running.iter().map(|its| [from, to].map(|name| format!("validator-{its}/{name}"))) {
+            fs::remove_dir_all(net.folder.path(&to)).ok();
+            crate::given_up::copy(&net.folder, &from, &to);
+        }
+        running.into_iter().for_each(|validator| net.processes.start(validator).unwrap());
+    };
+    let is_admitted = |net: &Net| {
+        net.folder.run("status --net guest --validator 0 --timeout 2").json["validators"].is_array()
+    };
+    let post = |net: &Net, guest| {
+        run(
+            &net.folder,
+            1,
+            &format!(
+                "member post --client-certificates HOME/client/client.pem {guest} --key HOME/operator.key"
+            ),
+        )
+        .done()
+    };
+    crate::given_up::copy(&net.folder, "validator-1/client", "guest");
+    ["key", "pem"]
+        .iter()
+        .for_each(|its| fs::remove_file(net.folder.path(format!("guest/client.{its}"))).unwrap());
+    net.folder.run("keygen --client-tls guest").done();
+    post(net, "guest/client.pem");
+    eventually(|| is_admitted(net));
+    restart(net, "data", "backup");
+    await_voters(&net.folder, 0, &[0, 1, 2]);
+    post(net, "");
+    eventually(|| !is_admitted(net));
+
+    restart(net, "backup", "data");
+    eventually(|| {
+        let status = run(&net.folder, 0, "status").json;
+        (0..3).all(|its| status["validators"][its]["state"] == "following")
+    });
+    run(&net.folder, 0, "recover propose decision.json --accept-loss").done();
+    for member in 0..3 {
+        run(&net.folder, member, "recover approve decision.json --accept-risk --key HOME/operator.key")
+            .done();
+    }
+    run(&net.folder, 0, "recover submit decision.json").done();
+    assert!(!is_admitted(net));
+}
+
+#[test]
 fn a_founded_network_admits_renews_moves_replaces_and_retires() {
     let net = &mut found();
     admit(net);

@@ -1,0 +1,139 @@
+//! Keeps clients out whose certificates were withdrawn in blocks that this machine no longer has, as after a restored backup
+//! or an accepted loss. What it remembers only ever refuses, since a thief may have posted on a lost chain.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use switchyard_client::{Placement, write_file};
+use switchyard_types::*;
+
+/// It lies beside the mark, and so outlasts the data.
+const FILE: &str = "withdrawn.json";
+/// The oldest are forgotten beyond this.
+const PER_MEMBER_MAX: usize = 256;
+
+/// How far this machine's chain has come.
+pub(crate) struct Reach {
+    pub network: NetworkId,
+    pub handoffs: Handoffs,
+    pub height: Height,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Withdrawal {
+    member: ValidatorId,
+    certificate: Digest,
+    generation: GenerationMark,
+    height: Height,
+}
+
+impl Withdrawal {
+    /// Whether that chain has kept its block. None if the chain has yet to come so far.
+    fn is_kept_by(&self, reach: &Reach) -> Option<bool> {
+        match reach.handoffs.place_of(&reach.network, self.generation) {
+            GenerationPlace::Current => (self.height <= reach.height).then_some(true),
+            GenerationPlace::Earlier { last } => Some(self.height < last.height),
+            GenerationPlace::Superseded => Some(false),
+            GenerationPlace::Unknown => None,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Withdrawals {
+    path: PathBuf,
+    all: Vec<Withdrawal>,
+    saved: Vec<Withdrawal>,
+    last_look: Option<(Arc<Roster>, Reach)>,
+}
+
+fn clients_of(roster: &Roster, member: ValidatorId) -> &[Digest] {
+    roster.contacts.get(&member).and_then(|its| its.client_certificates.as_deref()).unwrap_or_default()
+}
+
+impl Withdrawals {
+    /// A file that cannot be read counts as none.
+    pub fn open(mark_folder: &Path) -> Self {
+        let path = mark_folder.join(FILE);
+        let all: Vec<_> = std::fs::read(&path)
+            .ok()
+            .and_then(|bytes| serde_json::from_slice(&bytes).ok())
+            .unwrap_or_default();
+        Self { path, saved: all.clone(), all, last_look: None }
+    }
+
+    /// Takes the chain's `roster`, and gives it without the certificates that missing blocks have withdrawn.
+    pub fn heed(&mut self, roster: Arc<Roster>, reach: Reach) -> Arc<Roster> {
+        if let Some((earlier, then)) = self.last_look.take() {
+            let has_posted =
+                |member: &&ValidatorId| clients_of(&earlier, **member) != clients_of(&roster, **member);
+            for &member in earlier.contacts.keys().filter(has_posted) {
+                let listed = clients_of(&roster, member);
+                // A list that is posted after a withdrawal is the member's newer word.
+                self.all.retain(|its| {
+                    its.member != member
+                        || !listed.contains(&its.certificate)
+                        || its.is_kept_by(&then).is_none()
+                });
+                let gone = clients_of(&earlier, member).iter().filter(|its| !listed.contains(its));
+                gone.for_each(|certificate| self.note(member, *certificate, &reach));
+            }
+            self.save();
+        }
+        let mut heeded = roster.clone();
+        for missed in self.all.iter().filter(|its| its.is_kept_by(&reach) != Some(true)) {
+            let contact = Arc::make_mut(&mut heeded).contacts.get_mut(&missed.member);
+            if let Some(listed) = contact.and_then(|its| its.client_certificates.as_mut()) {
+                listed.retain(|its| *its != missed.certificate);
+            }
+        }
+        self.last_look = Some((roster, reach));
+        heeded
+    }
+
+    fn note(&mut self, member: ValidatorId, certificate: Digest, reach: &Reach) {
+        let generation = reach.handoffs.generation(&reach.network).mark();
+        self.all.push(Withdrawal { member, certificate, generation, height: reach.height });
+        let count = self.all.iter().filter(|its| its.member == member).count();
+        self.all
+            .extract_if(.., |its| its.member == member)
+            .take(count.saturating_sub(PER_MEMBER_MAX))
+            .for_each(drop);
+    }
+
+    fn save(&mut self) {
+        if self.all != self.saved {
+            let text = serde_json::to_string(&self.all).expect("they are plain data");
+            // A full disk is reported elsewhere, and the next look tries again.
+            if write_file(&self.path, text, Placement::Replace).is_ok() {
+                self.saved = self.all.clone();
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The certificates that are admitted, if the chain lists these at `height`.
+    fn admitted(withdrawals: &mut Withdrawals, height: u64, listed: &[u8]) -> Vec<u8> {
+        let client_certificates = Some(listed.iter().map(|its| Digest([*its; 32])).collect());
+        let contacts = [(ValidatorId(0), Contact { client_certificates, ..Contact::default() })].into();
+        let reach = Reach { network: Digest::ZERO, handoffs: Handoffs::default(), height: Height(height) };
+        let heeded = withdrawals.heed(Roster { contacts, ..Roster::default() }.into(), reach);
+        clients_of(&heeded, ValidatorId(0)).iter().map(|its| its.0[0]).collect()
+    }
+
+    #[test]
+    fn a_withdrawal_outlasts_the_data_until_the_member_lists_the_certificate_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let first = &mut Withdrawals::open(folder.path());
+        assert_eq!([admitted(first, 1, &[1, 2]), admitted(first, 5, &[2])], [vec![1, 2], vec![2]]);
+        let wiped = &mut Withdrawals::open(folder.path());
+        assert_eq!([admitted(wiped, 0, &[]), admitted(wiped, 1, &[1, 2])], [vec![], vec![2]]);
+        assert_eq!([admitted(wiped, 5, &[2]), admitted(wiped, 7, &[1, 2])], [vec![2], vec![1, 2]]);
+        assert_eq!(admitted(&mut Withdrawals::open(folder.path()), 1, &[1, 2]), [1, 2]);
+    }
+}
