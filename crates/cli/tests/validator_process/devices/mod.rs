@@ -153,13 +153,17 @@ fn no_output_replaces_a_devices_key_file_or_pin_and_a_key_that_never_signs_is_re
     let addresses =
         Vec::from_iter(Host::free_on_loopback(4).unwrap().iter().map(|host| host.addresses().peer));
     let _processes = found(hsm, &addresses);
-    let pay = "transfer --from 1 --to 2 --amount 5 --name rent --key";
+    let pay = "transfer --from 1 --to 2 --amount 5 --key";
     for file in ["payer.key", "pin"] {
         let before = hsm.0.read(file);
-        let reply = hsm.run(&format!("{pay} payer.key --receipt {file}")).json;
+        let reply = hsm.run(&format!("{pay} payer.key --name rent --receipt {file}")).json;
         assert!(reply["error"] == "bad_file" || reply["receipt_saved"] == false, "{reply}");
         assert_eq!(hsm.0.read(file), before);
     }
     hsm.tool("--pin env:PIN --keypairgen --key-type EC:edwards25519 --label strict --always-auth");
-    hsm.run(&format!("{pay} {}&pin-source=pin", uri("strict"))).fails(2, "for each signature");
+    let key = format!("{}&pin-source=pin", uri("strict"));
+    let shown = hsm.run(&format!("keygen --show {key}")).done();
+    let public = shown["public_key"].as_str().unwrap();
+    hsm.run(&format!("account rekey 1 --public-key {public} --key operator-0.key")).done();
+    hsm.run(&format!("{pay} {key} --name never")).fails(2, "for each signature");
 }
