@@ -13,6 +13,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::booked::Booked;
 use super::index::{Among, Cursor, Index};
+use super::labels::Placings;
 use crate::caller::Caller;
 use crate::money::Unit;
 use crate::problem::{Kind, Problem, Result, require};
@@ -165,6 +166,8 @@ impl Adapter {
                 entries.push(Entry { row: booked.row(effect), unit: units[&effect.posting.account] });
             }
         }
+        let placings = Placings::of(entries.iter().map(|entry| &entry.row), &self.index)?;
+        entries.iter_mut().for_each(|entry| placings.label(&mut entry.row));
         Ok(entries)
     }
 }

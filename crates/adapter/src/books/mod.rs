@@ -7,6 +7,7 @@ pub mod feed;
 pub mod follower;
 pub mod index;
 pub mod index_writer;
+mod labels;
 mod past;
 pub mod payment;
 pub mod proof;

@@ -35,7 +35,8 @@ impl Found {
 
 impl Index {
     /// The payment whose first line `fits` all that a request names. Its payer's rejected tries give way to it. A line that
-    /// met a paused currency counts for nothing, since it leaves its key free, as it would leave a name.
+    /// met a paused currency counts for nothing, since it leaves its key free, as it would leave a name. So does a
+    /// [void](Self::is_void) hold.
     pub fn resolve(&self, among: Among, fits: impl Fn(&Booked) -> bool) -> Result<Found> {
         let (mut best, mut are_several) = (None::<Payment>, false);
         let mut weigh = |next: Payment| {
@@ -55,7 +56,10 @@ impl Index {
             }
         };
         self.scan(among, |booked| match booked.is_payment() && fits(&booked) {
-            true => self.complete(booked).map(&mut weigh),
+            true => match self.complete(booked)? {
+                void if self.is_void(&void)? => Ok(ControlFlow::Continue(())),
+                payment => Ok(weigh(payment)),
+            },
             false => Ok(ControlFlow::Continue(())),
         })?;
         // A rejection is final, since its caller may have paid under another key.

@@ -50,6 +50,7 @@ impl Adapter {
                 "the period has over {ROWS_MAX} entries, so ask for it in parts"
             );
         }
+        self.label_statement(account, since, &mut rows).await?;
         let standing = |Position { time, height, balances }| Standing {
             time,
             height,

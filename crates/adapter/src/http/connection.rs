@@ -77,6 +77,10 @@ impl Visit {
         }
     }
 
+    pub fn holder(&self) -> Option<Holder> {
+        self.connection.place.holder()
+    }
+
     pub fn is_awaited(&self) -> bool {
         !self.is_cancelled.load(Relaxed) && self.connection.is_open()
     }

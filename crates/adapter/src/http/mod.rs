@@ -20,6 +20,7 @@ pub use self::body::BodyRule;
 pub use self::connection::Visit;
 pub use self::gate::{Path, Query, is_loopback};
 pub use self::reply::{Error, Json};
+pub use self::room::Holder;
 pub use self::server::{Farewell, Server, read_certificates};
 use crate::problem::Kind;
 use crate::service::Adapter;

@@ -157,6 +157,11 @@ pub struct Place {
 }
 
 impl Place {
+    /// None once it has been evicted.
+    pub fn holder(&self) -> Option<Holder> {
+        self.rooms.0.lock().holders.get(&self.number).copied()
+    }
+
     pub fn change(&self, bytes: isize) {
         let both = &mut *self.rooms.0.lock();
         if let Some(holder) = both.holders.get(&self.number).copied() {

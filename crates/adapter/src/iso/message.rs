@@ -63,6 +63,8 @@ pub struct Instruction {
     pub amount: Decimal,
     pub currency: String,
     pub date: Option<SettlementDate>,
+    /// The day of its `CreDtTm`.
+    pub created: Option<SettlementDate>,
     /// Its `DbtrAgt` and its `CdtrAgt`.
     pub end_agents: [Option<String>; 2],
     pub message_id: String,
@@ -74,6 +76,11 @@ pub struct Instruction {
 }
 
 impl Instruction {
+    /// About what it holds in memory beside its frame.
+    pub fn own_bytes(&self) -> usize {
+        size_of::<Self>() + self.contents.len() + self.essence.len()
+    }
+
     /// The message for the payee's bank, which must not see the payments to others.
     pub fn alone(&self) -> String {
         self.frame.document(&self.contents)
@@ -146,7 +153,9 @@ fn payments<'a>(node: Node<'a, 'a>, family: &str, message_id: &str) -> Result<Ve
     };
     let (frame, shared_date) = (Arc::new(Frame::of(node, element)?), header.text("IntrBkSttlmDt")?);
     let (instructing, instructed) = (Role::of(header, "InstgAgt"), Role::of(header, "InstdAgt"));
-    let zone = header.text("CreDtTm").ok().flatten().and_then(|text| zone_of(&text));
+    let creation = header.text("CreDtTm").ok().flatten().unwrap_or_default();
+    let zone = zone_of(&creation);
+    let created = creation.get(..10).and_then(|day| SettlementDate::parse(day, zone).ok());
     let mut copied = 0;
     let read = |one: Element<'a>| {
         let party = |role: &Role, others| {
@@ -175,6 +184,7 @@ fn payments<'a>(node: Node<'a, 'a>, family: &str, message_id: &str) -> Result<Ve
             amount: Decimal::parse(&one.required(amount)?)?,
             currency: currency(one.at(amount)?)?.unwrap_or_default().into(),
             date: date?,
+            created,
             end_agents: ["DbtrAgt", "CdtrAgt"]
                 .map(|path| agent(one, path).ok()?.filter(|name| !name.is_empty())),
             message_id: message_id.into(),

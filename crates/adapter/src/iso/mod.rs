@@ -29,6 +29,7 @@ mod standing;
 mod status;
 #[cfg(test)]
 mod tests;
+mod turns;
 mod xml;
 
 use std::path::Path;
@@ -46,8 +47,7 @@ pub struct Iso {
     for_callers: decoder::Decoder,
     /// Anybody may bring a delivery, so those have threads of their own.
     for_peers: decoder::Decoder,
-    /// Reminders take turns at it.
-    reminded: tokio::sync::Mutex<()>,
+    turns: turns::Turns,
     certified: incoming::Certified,
     /// Each payment's salt follows from it, so a repeat has the same digest even if the database has been lost.
     secret: [u8; 32],
@@ -76,7 +76,7 @@ impl Iso {
             directory,
             for_callers: Default::default(),
             for_peers: Default::default(),
-            reminded: Default::default(),
+            turns: Default::default(),
             certified: Default::default(),
             secret,
         })

@@ -99,7 +99,10 @@ impl Adapter {
         instruction: &Instruction,
         refusal: Problem,
     ) -> Result<Status> {
-        let (_, payment) = self.earlier_payment(caller, instruction).await?.ok_or(refusal)?;
+        let covered = self.require_days_of(instruction).await;
+        let Some((_, payment)) = self.earlier_payment(caller, instruction).await? else {
+            return covered.and(Err(refusal));
+        };
         let mut status = self.status_of(caller, &payment).await?;
         if payment.first.outcome == Outcome::Settled {
             status.notes.extend(self.deliver_settled(instruction, &payment.first, None).await);
@@ -125,6 +128,8 @@ impl Adapter {
                     never = deliver().then(|_| pending()) => never,
                 };
                 paid.payment.end = Some(end);
+                let is_void = self.index.is_void(&paid.payment)?;
+                require!(!is_void, Unknown, "a recovery has undone the payment. Send the message again");
             }
             (State::Settled { .. }, None) => {
                 note = self.deliver_settled(instruction, &paid.payment.first, paid.receipt.as_deref()).await;
@@ -156,8 +161,13 @@ impl Adapter {
             )
         };
         // The hold's few seconds must not pass while the adapter is starting.
-        let tenure = self.tenure().await;
-        if !instruction.is_kept() {
+        let tenure = async {
+            self.tenure().await?;
+            self.require_days_of(instruction).await?;
+            self.tenure().await
+        };
+        let tenure = tenure.await;
+        if !instruction.is_kept() && tenure.is_ok() {
             return self.pay(caller, &line(identities[0])?, unit).await;
         }
         let _claim = self.claims.take(Subject::Message(identities[0].key)).await?;

@@ -20,6 +20,7 @@ use super::standing::Proved;
 use crate::books::booked::Booked;
 use crate::caller::Caller;
 use crate::config::{DAY, HISTORY_DAYS};
+use crate::http::Holder;
 use crate::paying::claims::Subject;
 use crate::problem::{Result, require};
 use crate::service::Adapter;
@@ -33,8 +34,6 @@ const NOTE_INTERVAL: Duration = Duration::from_secs(60);
 const PAGE_LINES_AMPLE: u32 = 2_000;
 /// To one payer.
 const REMINDERS_AT_ONCE: u32 = 16;
-/// Anybody may send reminders, and each costs a read of the chain. So they are served this far apart.
-const SERVICE_INTERVAL: Duration = Duration::from_millis(2);
 
 impl Adapter {
     pub async fn keep_inbox_whole(self: Arc<Self>) -> Infallible {
@@ -132,7 +131,7 @@ impl Adapter {
     }
 
     /// The payer's side of a reminder. Callers with different accounts may each have paid under `key`.
-    pub(super) async fn deliver_again(&self, key: Tag) -> Result<()> {
+    pub(super) async fn deliver_again(&self, sender: Holder, key: Tag) -> Result<()> {
         // From then on, the index lacks no line that another adapter has paid, and a claim covers each of this one's.
         self.tenure().await?;
         drop(self.claims.take(Subject::Key(key)).await?);
@@ -140,11 +139,10 @@ impl Adapter {
         for booked in self.index.with_key(key)?.into_iter().filter(has_message) {
             if let Some(digest) = booked.line.detail.digest
                 && let Some(courier) = self.iso.directory.couriers.get(&booked.line.transfer.to)
+                && self.iso.outbox.message(digest)?.is_some()
             {
-                let turn = self.iso.reminded.lock().await;
+                self.iso.turns.wait(sender, key).await?;
                 let Some(message) = self.iso.outbox.message(digest)? else { continue };
-                sleep(SERVICE_INTERVAL).await;
-                drop(turn);
                 is_delivered |= self.deliver(courier, &booked, None, message).await?;
             }
         }

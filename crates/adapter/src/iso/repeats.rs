@@ -1,11 +1,17 @@
 //! Tells a message that has been paid from a new one, and gives each its key.
 
+use std::time::Duration;
+
+use switchyard_types::Height;
+use switchyard_types::limits::HOLD_LIFE_MAX;
+
 use super::keys::Identity;
 use super::message::Instruction;
 use crate::books::booked::Booked;
 use crate::books::index::{Among, Index};
 use crate::books::payment::Payment;
 use crate::caller::Caller;
+use crate::config::HISTORY;
 use crate::problem::{Kind, Result, require};
 use crate::service::Adapter;
 use crate::tag::Tag;
@@ -56,6 +62,27 @@ impl Adapter {
             );
         }
         Ok(found)
+    }
+
+    /// Makes sure that the index has any payment that a message with this date can have made. It is not paid otherwise, since
+    /// the adapter would have forgotten its key.
+    pub(super) async fn require_days_of(&self, instruction: &Instruction) -> Result<()> {
+        let mut known = self.require_five_days().await?;
+        let Some(start) = instruction.date.or(instruction.created).map(|day| day.earliest_start) else {
+            return Ok(());
+        };
+        let age = Duration::from_micros(self.client.id_time().0.saturating_sub(start.0));
+        if known.unread >= start {
+            known = self.reach_back_for(age.saturating_sub(HISTORY).min(HOLD_LIFE_MAX)).await;
+        }
+        let may_be_forgotten = known.unread >= start || age >= self.config.keeping();
+        require!(
+            !may_be_forgotten || self.index.span()?.base == Height(0),
+            HistoryMissing,
+            "the message is dated before the payments that the adapter remembers, so it may have been paid. If your statements \
+             lack it, send it with today's date"
+        );
+        Ok(())
     }
 
     /// That of a message which has not been paid. A return takes the tag under which its original has come.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
@@ -20,7 +21,7 @@ use super::message::{Form, Instruction, MESSAGE_BYTES_MAX, Message, Origin};
 use super::status::{self, Status, Transaction};
 use super::{camt, letters};
 use crate::caller::Caller;
-use crate::http::{BodyRule, Error, Path, Query, Routes, Shared};
+use crate::http::{BodyRule, Error, Farewell, Path, Query, Routes, Shared, Visit};
 use crate::json::{Following, Period};
 use crate::problem::{Kind, Result};
 use crate::service::Adapter;
@@ -77,6 +78,7 @@ async fn send_message(State(adapter): Shared, caller: Caller, request: Request) 
         (matches!(message, Message::Payments(_)), matches!(message, Message::Answers(_)));
     let tasks: Vec<_> = match message {
         Message::Payments(all) => {
+            caller.charge(all.iter().map(Instruction::own_bytes).sum());
             let twins = twins(&all, &adapter.iso.directory);
             all.into_iter()
                 .zip(twins)
@@ -91,7 +93,8 @@ async fn send_message(State(adapter): Shared, caller: Caller, request: Request) 
     let transactions =
         Vec::from_iter(join_all(tasks).await.into_iter().map(|done| done.expect("a task has panicked")));
     let group = if is_payment { Status::of_group(&transactions) } else { Status::default() };
-    (XML, status::report(&origin, &group, &transactions)).into_response()
+    let farewell = adapter.require_not_superseded().err().map(|_| Extension(Farewell));
+    (XML, farewell, status::report(&origin, &group, &transactions)).into_response()
 }
 
 async fn pay(
@@ -142,9 +145,11 @@ async fn take_redelivery(State(adapter): Shared, request: Request) -> Result<Sta
 }
 
 async fn take_reminder(State(adapter): Shared, request: Request) -> Result<StatusCode> {
+    let sender = request.extensions().get::<Arc<Visit>>().and_then(|visit| visit.holder());
+    let sender = sender.ok_or_else(|| Kind::Unavailable.because("the adapter is busy"))?;
     let key =
         borsh::from_slice(&REMINDER.read(request).await?).map_err(|error| Kind::Malformed.because(error))?;
-    adapter.in_time(adapter.deliver_again(Tag(key))).await.map(|()| StatusCode::NO_CONTENT)
+    adapter.in_time(adapter.deliver_again(sender, Tag(key))).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Read an account's statement as a camt.053.

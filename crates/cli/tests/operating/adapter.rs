@@ -199,3 +199,33 @@ fn a_reader_of_the_inbox_can_tell_which_letters_a_loss_has_undone() {
     doomed.net.processes.kill_all();
     assert!(c.get("/v1/iso20022/inbox").status >= 500);
 }
+
+#[test]
+fn an_instant_payment_whose_accept_a_loss_has_undone_can_be_sent_again() {
+    use self::iso_banks::*;
+
+    let (mut doomed, mut banks) = (Doomed::start(), Banks::new());
+    (banks.directory, banks.instant_seconds) = (banks.directory.replace("EUR", "XXX"), 40);
+    let [a, c] = [(0, "a"), (2, "c")].map(|(member, dir)| banks.start(&doomed.net.folder, member, dir));
+    let (message, answer) =
+        (pacs_008(A, C, &uetr(1)).replace("EUR", "XXX"), pacs_002("ACCP", &[&original(&uetr(1))]));
+    let paying = hold(&a, &c, message.clone());
+    doomed.back_up(&doomed.pay(2)["height"]);
+    expect(&send(&c, &answer), "<TxSts>ACSC<");
+    expect(&paying.join().unwrap(), SETTLED);
+
+    doomed.recover(&ALL);
+    let has_left = |_| {
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        inbox(&c, "after=0")["letters"] == json!([])
+    };
+    assert!((0..200).any(has_left), "the letter has outlasted its hold");
+    let paying = hold(&a, &c, message.clone());
+    expect(&send(&c, &answer), "<TxSts>ACSC<");
+    expect(&paying.join().unwrap(), SETTLED);
+    expect(&send(&a, &message), REPEATED);
+    for bank in [&a, &c] {
+        expect(&send(bank, &pacs_028(&[&original(&uetr(1)), &agents(A, C)])), SETTLED);
+    }
+    assert_eq!(doomed.run("balance 2").done()["balance"], 1005);
+}

@@ -42,11 +42,16 @@ pub struct Banks {
     balancers: [Balancer; 3],
     /// The one that adapters get as they start.
     pub directory: String,
+    pub instant_seconds: u16,
 }
 
 impl Banks {
     pub fn new() -> Self {
-        let mut banks = Self { balancers: [(); 3].map(|()| Balancer::start()), directory: String::new() };
+        let mut banks = Self {
+            balancers: [(); 3].map(|()| Balancer::start()),
+            directory: String::new(),
+            instant_seconds: 600,
+        };
         banks.directory = [A, B, C].iter().zip(0..).map(|(bic, member)| banks.entry(bic, member)).collect();
         banks
     }
@@ -71,7 +76,7 @@ impl Banks {
     ) -> Adapter {
         std::fs::create_dir_all(folder.path(dir)).unwrap();
         folder.write(&format!("{dir}/directory.toml"), &self.directory);
-        folder.write(&format!("{dir}/adapter.toml"), "instant_seconds = 600");
+        folder.write(&format!("{dir}/adapter.toml"), &format!("instant_seconds = {}", self.instant_seconds));
         let line = format!("adapter --member {member} --dir {dir} --listen 127.0.0.1:0 --timeout 100");
         let adapter = Adapter::start(command(&line));
         adapter.address.clone_into(&mut self.balancers[member].target.lock().unwrap());

@@ -213,3 +213,25 @@ fn the_directory_may_list_an_adapters_own_certificate() {
     banks.directory = format!("{}[[banks]]\nbic = '{B}'\naccounts.EUR = 1\n{way}", banks.entry(A, 0));
     deliver(&banks.start(&net.folder, 0, "a"), &pacs_009(A, B, &uetr(1)));
 }
+
+#[test]
+fn a_message_from_before_all_that_the_adapter_remembers_is_not_paid_again() {
+    let (mut calendar, mut banks) = (Calendar::start(None), Banks::new());
+    banks.directory = banks.directory.replace("EUR", "XXX");
+    let start = |calendar: &Calendar, dir| {
+        banks.start_by(|line| calendar.command(line), &calendar.net.folder, 0, dir)
+    };
+    let dated = |number, calendar: &Calendar| {
+        let day = format!("{:.10}Z", (jiff::Timestamp::now() + calendar.ahead).to_string());
+        let message = pacs_009(A, A, &uetr(number)).replace("EUR", "XXX");
+        message.replace("</GrpHdr>", &(element("IntrBkSttlmDt", &day) + "</GrpHdr>"))
+    };
+    let old = dated(1, &calendar);
+    deliver(&start(&calendar, "lost"), &old);
+    calendar.pass(40 * DAY);
+    // A new index counts its days back from the newest block.
+    calendar.run("transfer --from 2 --to 3 --amount 1").done();
+    let a = start(&calendar, "new");
+    expect(&send(&a, &old), "PDNG</TxSts><StsRsnInf><Rsn><Cd>NARR</Cd></Rsn><AddtlInf>history_missing");
+    deliver(&a, &dated(2, &calendar));
+}

@@ -1,6 +1,8 @@
 //! A pacs.028 or a pacs.002 concerns only a payment that agrees with all that it names.
 
 use rand::{RngExt, SeedableRng};
+use switchyard_client::{Client, HoldAnswer, Network, Options};
+use switchyard_types::{AccountId, Line, TestKey, Transfer};
 
 use super::iso_banks::*;
 use super::messages::{expect, rejected, send};
@@ -118,4 +120,34 @@ fn an_answer_ends_only_the_hold_that_it_names() {
         expect(&named.join().unwrap(), PAID);
         expect(&send(c, &pacs_028(&[&ids])), "<TxSts>PDNG<");
     });
+}
+
+#[test]
+fn a_payee_cannot_relabel_its_payers_debit() {
+    let (net, banks) = (start_net(), Banks::new());
+    let [a, b] = [0, 1].map(|member| banks.start(&net.folder, member, &member.to_string()));
+    let ids = element("EndToEndId", "ORDER-1") + &uetr(1);
+    let paying = hold(&a, &b, pacs_008(A, B, &ids));
+    let hold = await_letter(&b, &mut "0".into(), &ids)["hold"].as_str().unwrap().parse().unwrap();
+    let mut forged = Line::from(Transfer {
+        from: AccountId(0),
+        to: AccountId(1),
+        amount: 500,
+        reference: "ORDER-2".into(),
+    });
+    forged.detail.tag = Some([2; 16]);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(Network::load(&net.folder.path("")).unwrap(), Options::default()).unwrap();
+        let key = client.network().genesis.test.unwrap().key(TestKey::Account(AccountId(1)));
+        let answered = client.answer_hold(&key, hold, Some(forged), HoldAnswer::Accept(None)).await;
+        assert!(answered.unwrap().outcome.is_success());
+    });
+    expect(&paying.join().unwrap(), PAID);
+    for report in ["statement?since=2020-01-01", "notifications"] {
+        expect(&a.get(&format!("/v1/iso20022/accounts/0/{report}")).body, &element("Refs", &ids));
+    }
+    for path in ["/v1/feed", "/v1/accounts/0/statement?since=2020-01-01"] {
+        let entries = a.get(path).body;
+        assert!(entries.contains("debit") && !entries.contains("ORDER-2"), "{entries}");
+    }
 }
