@@ -228,9 +228,11 @@ fn a_message_from_before_all_that_the_adapter_remembers_is_not_paid_again() {
     };
     let old = dated(1, &calendar);
     deliver(&start(&calendar, "lost"), &old);
-    calendar.pass(40 * DAY);
-    // A new index counts its days back from the newest block.
-    calendar.run("transfer --from 2 --to 3 --amount 1").done();
+    // A new index reads back beyond one gap between blocks, which may be a leap of the clocks.
+    for _ in 0..2 {
+        calendar.pass(40 * DAY);
+        calendar.run("transfer --from 2 --to 3 --amount 1").done();
+    }
     let a = start(&calendar, "new");
     expect(&send(&a, &old), "PDNG</TxSts><StsRsnInf><Rsn><Cd>NARR</Cd></Rsn><AddtlInf>history_missing");
     deliver(&a, &dated(2, &calendar));
