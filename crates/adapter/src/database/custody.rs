@@ -3,6 +3,9 @@
 //!
 //! After each commit, a note takes the files' inode numbers and times of change. The system sets those, so no copy has
 //! them. A note that is lost or out of date only costs that check, so it is not synced.
+//!
+//! A kill during a commit leaves that note out of date. So another is taken before the commit, of the main file and of the
+//! seals before and after. If the main file is unchanged, the log's own checksums and either seal vouch for the rest.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -13,6 +16,10 @@ use parking_lot::RwLock;
 use rusqlite::ffi;
 
 const NOTE: &str = "db-custody";
+const INTENT: &str = "db-intent";
+
+/// A file's device, inode, length and time of change.
+type Identity = (u64, u64, u64, i64, i64);
 
 /// The files as the writer has left them.
 pub struct Custody {
@@ -83,18 +90,35 @@ fn see(path: &Path) -> Option<[Seen; 2]> {
 }
 
 fn note(path: &Path) -> io::Result<()> {
-    let mut note =
-        File::options().create(true).write(true).truncate(false).open(path.with_extension(NOTE))?;
-    note.write_all(&identity(path)?)
+    overwrite(&path.with_extension(NOTE), &identities(path)?)
+}
+
+pub fn note_intent(path: &Path, seals: [i64; 2]) -> io::Result<()> {
+    overwrite(&path.with_extension(INTENT), &(identities(path)?, seals))
+}
+
+fn overwrite(path: &Path, value: &impl borsh::BorshSerialize) -> io::Result<()> {
+    File::options().create(true).write(true).truncate(false).open(path)?.write_all(&borsh::to_vec(value)?)
+}
+
+fn read<T: borsh::BorshDeserialize>(path: &Path) -> Option<T> {
+    borsh::from_slice(&fs::read(path).ok()?).ok()
 }
 
 pub fn is_unbroken(path: &Path) -> bool {
-    matches!((fs::read(path.with_extension(NOTE)), identity(path)), (Ok(noted), Ok(found)) if noted == found)
+    identities(path).is_ok_and(|found| read(&path.with_extension(NOTE)) == Some(found))
 }
 
-fn identity(path: &Path) -> io::Result<Vec<u8>> {
+/// The seals of which the database must have one, if only its log has been written since its last commit began.
+pub fn intended_seals(path: &Path) -> Option<[i64; 2]> {
+    let ([main, log], seals): ([Identity; 2], _) = read(&path.with_extension(INTENT))?;
+    let [main_now, log_now] = identities(path).ok()?;
+    (main == main_now && (log.0, log.1) == (log_now.0, log_now.1) && log.2 <= log_now.2).then_some(seals)
+}
+
+fn identities(path: &Path) -> io::Result<[Identity; 2]> {
     let of = |path: &Path| {
         fs::metadata(path).map(|file| (file.dev(), file.ino(), file.len(), file.ctime(), file.ctime_nsec()))
     };
-    borsh::to_vec(&(of(path)?, of(&path.with_extension("db-wal"))?))
+    Ok([of(path)?, of(&path.with_extension("db-wal"))?])
 }

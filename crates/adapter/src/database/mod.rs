@@ -40,7 +40,7 @@ pub fn lock_folder(folder: &Path) -> Result<(PathBuf, File), FileError> {
 
 /// Opens the file's one writer with these `settings`, and runs the statements that make its empty `tables`.
 pub fn open(path: &Path, settings: &str, tables: &str) -> Result<Database, FileError> {
-    let is_own = custody::is_unbroken(path);
+    let (is_unbroken, seals) = (custody::is_unbroken(path), custody::intended_seals(path));
     let mut connection = Connection::open(path).map_err(damaged(path))?;
     // Closing would otherwise write a log that has been refused into a file that may be good.
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).map_err(damaged(path))?;
@@ -50,6 +50,8 @@ pub fn open(path: &Path, settings: &str, tables: &str) -> Result<Database, FileE
     if format > FORMAT {
         return Err(FileError::new(path, "a later release has written this database"));
     }
+    let is_own = is_unbroken
+        || seals.zip(seal::value(&connection).ok()).is_some_and(|(seals, seal)| seals.contains(&seal));
     if !is_own && !seal::is_intact(&connection).map_err(damaged(path))? {
         return Err(FileError::new(path, TORN));
     }
@@ -83,7 +85,8 @@ impl Database {
     ) -> rusqlite::Result<T> {
         self.custody.change(|| {
             let transaction = self.connection.transaction()?;
-            let result = change(&transaction)?;
+            let (before, result) = (seal::value(&transaction)?, change(&transaction)?);
+            custody::note_intent(&self.custody.path, [before, seal::value(&transaction)?]).ok();
             transaction.commit().map(|()| result)
         })
     }

@@ -23,6 +23,10 @@ pub fn keep(connection: &Connection) -> Result<()> {
     Ok(())
 }
 
+pub fn value(connection: &Connection) -> Result<i64> {
+    connection.prepare_cached("SELECT value FROM seal")?.query_row([], |row| row.get(0))
+}
+
 /// Reads the whole database. The seal vouches for the rows, and SQLite's own check for the indexes and the free pages.
 pub fn is_intact(connection: &Connection) -> Result<bool> {
     if connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get::<_, String>(0))? != "ok" {
@@ -33,7 +37,7 @@ pub fn is_intact(connection: &Connection) -> Result<bool> {
         return Ok(true);
     }
     define_hash(connection)?;
-    let mut rest: i64 = connection.query_row("SELECT value FROM seal", [], |row| row.get(0))?;
+    let mut rest = value(connection)?;
     for table in tables {
         let sql = format!("SELECT {} FROM {}", table.toggled("0", &table.name), table.name);
         for hash in connection.prepare(&sql)?.query_map([], |row| row.get::<_, i64>(0))? {

@@ -88,3 +88,37 @@ fn only_files_that_another_has_written_need_the_check() {
         assert!(!custody::is_unbroken(&path));
     }
 }
+
+/// Whether a start after a kill during the last commit reads all rows. Only that would find the false seal.
+fn reads_everything_after_a_kill(settings: &str, is_log_restored: bool) -> bool {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, log) = (folder.path().join("own.db"), folder.path().join("own.db-wal"));
+    let mut database = open(&path, settings, TABLES).unwrap();
+    let mut commit =
+        |statements| database.write(|transaction| transaction.execute_batch(statements)).unwrap();
+    commit("UPDATE seal SET value = 1");
+    let mut old_log = fs::read(&log).unwrap();
+    commit(COMMITS[0]);
+    commit("INSERT INTO a VALUES (zeroblob(100000))");
+    drop(database);
+    fs::remove_file(path.with_extension("db-custody")).unwrap();
+    if is_log_restored {
+        old_log.resize(fs::read(&log).unwrap().len(), 0);
+        fs::write(log, old_log).unwrap();
+    }
+    open(&path, settings, TABLES).is_err()
+}
+
+#[test]
+fn a_kill_during_a_commit_costs_no_check_unless_the_log_is_older() {
+    assert_eq!(
+        [false, true].map(|is_restored| reads_everything_after_a_kill("", is_restored)),
+        [false, true]
+    );
+}
+
+#[test]
+#[should_panic = "it has read everything"]
+fn a_kill_during_a_checkpoint_costs_no_check() {
+    assert!(!reads_everything_after_a_kill("PRAGMA wal_autocheckpoint = 1", false), "it has read everything");
+}

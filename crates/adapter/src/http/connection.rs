@@ -5,7 +5,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -77,6 +77,10 @@ impl Visit {
         }
     }
 
+    pub fn is_evicted(&self) -> bool {
+        self.connection.place.is_evicted()
+    }
+
     pub fn is_awaited(&self) -> bool {
         !self.is_cancelled.load(Relaxed) && self.connection.is_open()
     }
@@ -125,6 +129,7 @@ impl AsyncRead for Wire {
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         if !self.connection.is_callers.load(Relaxed) {
+            ready!(self.connection.place.poll_cleared(context));
             if self.is_backed_up {
                 return Poll::Pending;
             }

@@ -6,11 +6,14 @@
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 const STRANGERS_BYTES_MAX: usize = 256 << 20;
+/// No stranger is read from while the requests of evicted ones still hold more than this.
+const LEAVING_BYTES_MAX: usize = 16 << 20;
 const CALLERS_BYTES_MAX: usize = 1 << 30;
 /// Its buffers and those of TLS. In HTTP/1.1 each payment under way takes a connection, and the callers' room has 20,000.
 const CONNECTION_BYTES: usize = 40 << 10;
@@ -42,6 +45,25 @@ struct Both {
     /// Of each connection that still has a place.
     holders: HashMap<u64, Holder>,
     admitted: u64,
+    leaving: Leaving,
+}
+
+/// An evicted connection's requests end only when their tasks next run, which takes long during a flood.
+#[derive(Default)]
+struct Leaving {
+    bytes: usize,
+    connections: HashMap<u64, usize>,
+    waiting: HashMap<u64, Waker>,
+}
+
+impl Leaving {
+    fn set(&mut self, number: u64, bytes: Option<usize>) {
+        self.bytes = self.bytes + bytes.unwrap_or(0) - self.connections.remove(&number).unwrap_or(0);
+        self.connections.extend(bytes.map(|bytes| (number, bytes)));
+        if self.bytes <= LEAVING_BYTES_MAX && !self.waiting.is_empty() {
+            self.waiting.drain().for_each(|(_, waker)| waker.wake());
+        }
+    }
 }
 
 #[derive(Default)]
@@ -121,7 +143,11 @@ impl Both {
     }
 
     fn evict(&mut self, number: u64) {
-        self.leave(number).inspect(|occupant| occupant.eviction.notify_one());
+        let is_strangers = matches!(self.holders.get(&number), Some(Holder::Stranger(_)));
+        if let Some(Occupant { bytes, eviction }) = self.leave(number) {
+            self.leaving.set(number, is_strangers.then_some(bytes));
+            eviction.notify_one();
+        }
     }
 
     fn enforce(&mut self, grown: Holder) {
@@ -162,7 +188,23 @@ impl Place {
         if let Some(holder) = both.holders.get(&self.number).copied() {
             both.room_of(holder).0.change(holder, self.number, bytes);
             both.enforce(holder);
+        } else if let Some(held) = both.leaving.connections.get(&self.number) {
+            both.leaving.set(self.number, Some(held.saturating_add_signed(bytes)));
         }
+    }
+
+    pub fn is_evicted(&self) -> bool {
+        !self.rooms.0.lock().holders.contains_key(&self.number)
+    }
+
+    /// It is ready unless evicted strangers still hold much.
+    pub fn poll_cleared(&self, context: &Context) -> Poll<()> {
+        let leaving = &mut self.rooms.0.lock().leaving;
+        if leaving.bytes <= LEAVING_BYTES_MAX {
+            return Poll::Ready(());
+        }
+        leaving.waiting.insert(self.number, context.waker().clone());
+        Poll::Pending
     }
 
     pub fn hand_to(&self, holder: Holder) {
@@ -179,7 +221,10 @@ impl Place {
 
 impl Drop for Place {
     fn drop(&mut self) {
-        self.rooms.0.lock().leave(self.number);
+        let both = &mut *self.rooms.0.lock();
+        both.leave(self.number);
+        both.leaving.waiting.remove(&self.number);
+        both.leaving.set(self.number, None);
     }
 }
 
@@ -207,7 +252,7 @@ mod tests {
             assert_eq!((evicted(&kept), evicted(&many)), (0, 93));
             drop((kept, many));
             let both = rooms.0.lock();
-            assert_eq!((both.strangers.bytes, both.callers.bytes, both.holders.len()), (0, 0, 0));
+            assert_eq!((both.strangers.bytes, both.callers.bytes, both.leaving.bytes), (0, 0, 0));
         }
     }
 }

@@ -137,6 +137,9 @@ async fn converse(
         request.extensions_mut().insert(awaiting.0.clone());
         let (answer, farewell) = (router.call(request), farewell.clone());
         async move {
+            if awaiting.0.is_evicted() {
+                return Err(axum::Error::new("the connection has been closed"));
+            }
             let Ok(response) = answer.await;
             let ((head, body), visit) = (response.into_parts(), awaiting.0.clone());
             head.extensions.get::<Farewell>().inspect(|_| farewell.notify_one());

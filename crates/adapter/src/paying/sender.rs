@@ -140,12 +140,9 @@ fn sign_all(
     while let Some((key, tenure)) = orders.front().map(|first| (first.key, first.tenure.clone())) {
         let fits = |next: &&Order| next.key == key && Arc::ptr_eq(&next.tenure, &tenure);
         let most = lines_max.get(&key).copied().unwrap_or(SUBMISSION_LINES_MAX);
-        let mut count = orders.iter().take(most).take_while(fits).count();
-        let mut signing = sign(&orders.make_contiguous()[..count]);
-        while count > 1 && matches!(signing, Err(Error::Device { may_pass: false, .. })) {
-            count /= 2;
-            signing = sign(&orders.make_contiguous()[..count]).inspect(|_| _ = lines_max.insert(key, count));
-        }
+        let wanted = orders.iter().take(most).take_while(fits).count();
+        let (count, signing) = sign_most(wanted, |count| sign(&orders.make_contiguous()[..count]));
+        lines_max.extend((count < wanted && signing.is_ok()).then_some((key, count)));
         let group = Vec::from_iter(orders.drain(..count));
         match signing {
             Ok(submission) if submission.content.terms.generation == Some(tenure.generation.mark()) => {
@@ -158,6 +155,19 @@ fn sign_all(
         }
     }
     signed
+}
+
+/// Halves the `count` of lines for as long as the device refuses them.
+fn sign_most<T>(
+    mut count: usize,
+    mut sign: impl FnMut(usize) -> Result<T, Error>,
+) -> (usize, Result<T, Error>) {
+    loop {
+        match sign(count) {
+            Err(Error::Device { may_pass: false, .. }) if count > 1 => count /= 2,
+            signing => return (count, signing),
+        }
+    }
 }
 
 fn sign(group: &[Order]) -> Result<Submission, Error> {
@@ -243,5 +253,25 @@ async fn see_through(submission: Submission, orders: Vec<Order>, _stored: Arc<St
         () = settle => {}
         () = give_up => {}
         _ = tenure.ended() => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_submission_shrinks_until_its_device_signs_it() {
+        let signed = |most, may_pass| {
+            let device = |count| {
+                if count <= most { Ok(()) } else { Err(Error::Device { detail: String::new(), may_pass }) }
+            };
+            let (count, signing) = sign_most(100, device);
+            (count, signing.is_ok())
+        };
+        assert_eq!(
+            [signed(30, false), signed(0, false), signed(0, true)],
+            [(25, true), (1, false), (100, false)]
+        );
     }
 }

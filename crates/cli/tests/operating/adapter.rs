@@ -199,3 +199,27 @@ fn a_reader_of_the_inbox_can_tell_which_letters_a_loss_has_undone() {
     doomed.net.processes.kill_all();
     assert!(c.get("/v1/iso20022/inbox").status >= 500);
 }
+
+#[test]
+fn a_receipt_from_before_the_upgrade_goes_only_to_a_caller_whom_all_its_lines_concern() {
+    let mut net = Net::unpack_of("0.6.0", "jobs");
+    net.start_all();
+    let folder = &net.folder;
+    folder.write("wages.csv", "from,to,amount\n5,7,10\n6,7,20\n");
+    let line = folder.run("submit wages.csv --name wages").done()["lines"][0].take();
+    std::fs::create_dir(folder.path("a")).unwrap();
+    let callers = [("a", "5", 403), ("b", "all", 200)];
+    let entries = callers.map(|(name, accounts, _)| {
+        folder.write(&format!("a/{name}"), &name.repeat(32));
+        format!("[[callers]]\ntoken_file = '{name}'\naccounts = '{accounts}'\n")
+    });
+    folder.write("a/adapter.toml", &entries.concat());
+    for (member, (name, _, status)) in [1, 3].into_iter().zip(callers) {
+        std::fs::remove_dir_all(folder.path("a/data")).ok();
+        let adapter = Adapter::start(
+            folder.command(&format!("adapter --member {member} --dir a --listen 127.0.0.1:0")),
+        );
+        let caller = adapter.with("authorization", &format!("Bearer {}", name.repeat(32)));
+        caller.get(&format!("/v1/receipts/{}/{}", line["height"], line["index"])).json(status);
+    }
+}

@@ -1,5 +1,6 @@
 //! Not a module: a library that the tests build and preload, so that the program under test is the one that is
 //! shipped. It puts the wall clock ahead by `CLOCK_AHEAD_SECONDS`, and fails reads of the files in `UNREADABLE`.
+//! If `CLOCK_AHEAD_WHILE` names a file, the clock is ahead only while that exists.
 
 use std::ffi::{c_char, c_int, c_void};
 use std::mem::transmute;
@@ -24,7 +25,9 @@ unsafe extern "C" fn clock_gettime(clock: c_int, time: *mut i64) -> c_int {
     static AHEAD: OnceLock<i64> = OnceLock::new();
     let result =
         unsafe { REAL.get_or_init(|| transmute(dlsym(RTLD_NEXT, c"clock_gettime".as_ptr())))(clock, time) };
-    if clock == CLOCK_REALTIME {
+    let is_ahead =
+        || std::env::var_os("CLOCK_AHEAD_WHILE").is_none_or(|file| std::path::Path::new(&file).exists());
+    if clock == CLOCK_REALTIME && is_ahead() {
         unsafe {
             *time += AHEAD.get_or_init(|| std::env::var("CLOCK_AHEAD_SECONDS").unwrap().parse().unwrap())
         };

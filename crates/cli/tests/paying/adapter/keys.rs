@@ -99,3 +99,22 @@ fn a_key_that_paid_nameless_money_is_still_known_once_that_has_a_name() {
     assert_eq!(adapter.pay("old", &order).json(200)["repeat"], true);
     adapter.pay("new", &order).fails(400, "wrong_currency");
 }
+
+#[test]
+fn a_key_that_was_signed_under_a_fast_clock_is_paid_once_that_is_right() {
+    let mut calendar = Calendar::of(start_net());
+    calendar.ahead = DAY;
+    let (mut command, folder) = (
+        calendar.command("adapter --member 0 --dir a --listen 127.0.0.1:0 --timeout 2"),
+        &calendar.net.folder,
+    );
+    command.env("CLOCK_AHEAD_WHILE", folder.path("fast"));
+    let adapter = Adapter::start(command);
+    let insist = |key| eventually(|| (adapter.pay(key, &order(0, 1, "0.01")).status == 200).then_some(()));
+    insist("first");
+    folder.write("fast", "");
+    adapter.pay("second", &order(0, 1, "0.01")).fails(504, "unknown");
+    std::fs::remove_file(folder.path("fast")).unwrap();
+    insist("second");
+    assert_eq!(folder.run("balance 1").done()["balance"], crate::OPENING + 2);
+}
