@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, Waker};
 
 use parking_lot::Mutex;
@@ -80,7 +81,13 @@ struct Holding {
 
 struct Occupant {
     bytes: usize,
-    eviction: Arc<Notify>,
+    eviction: Arc<Eviction>,
+}
+
+#[derive(Default)]
+struct Eviction {
+    has_come: AtomicBool,
+    notice: Notify,
 }
 
 impl Room {
@@ -146,7 +153,8 @@ impl Both {
         let is_strangers = matches!(self.holders.get(&number), Some(Holder::Stranger(_)));
         if let Some(Occupant { bytes, eviction }) = self.leave(number) {
             self.leaving.set(number, is_strangers.then_some(bytes));
-            eviction.notify_one();
+            eviction.has_come.store(true, Ordering::Relaxed);
+            eviction.notice.notify_one();
         }
     }
 
@@ -162,7 +170,7 @@ impl Both {
 
 impl Rooms {
     pub fn admit(&self, holder: Holder) -> Place {
-        let (both, eviction) = (&mut *self.0.lock(), Arc::new(Notify::new()));
+        let (both, eviction) = (&mut *self.0.lock(), Arc::new(Eviction::default()));
         both.admitted += 1;
         both.enter(holder, both.admitted, Occupant { bytes: CONNECTION_BYTES, eviction: eviction.clone() });
         Place { rooms: self.clone(), number: both.admitted, eviction }
@@ -179,7 +187,7 @@ impl Rooms {
 pub struct Place {
     rooms: Rooms,
     number: u64,
-    eviction: Arc<Notify>,
+    eviction: Arc<Eviction>,
 }
 
 impl Place {
@@ -194,7 +202,7 @@ impl Place {
     }
 
     pub fn is_evicted(&self) -> bool {
-        !self.rooms.0.lock().holders.contains_key(&self.number)
+        self.eviction.has_come.load(Ordering::Relaxed)
     }
 
     /// It is ready unless evicted strangers still hold much.
@@ -215,7 +223,7 @@ impl Place {
     }
 
     pub async fn evicted(&self) {
-        self.eviction.notified().await;
+        self.eviction.notice.notified().await;
     }
 }
 

@@ -1,10 +1,12 @@
 //! Accepts connections in HTTP/1.1 and HTTP/2, with or without TLS.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use axum::Router;
@@ -137,10 +139,13 @@ async fn converse(
         request.extensions_mut().insert(awaiting.0.clone());
         let (answer, farewell) = (router.call(request), farewell.clone());
         async move {
-            if awaiting.0.is_evicted() {
-                return Err(axum::Error::new("the connection has been closed"));
-            }
-            let Ok(response) = answer.await;
+            // Thousands of an evicted connection's requests may run before its own task gets to close it.
+            let mut answer = pin!(answer);
+            let Ok(response) = poll_fn(|context| match awaiting.0.is_evicted() {
+                true => Poll::Ready(Err(axum::Error::new("the connection has been closed"))),
+                false => answer.as_mut().poll(context).map(Ok),
+            })
+            .await?;
             let ((head, body), visit) = (response.into_parts(), awaiting.0.clone());
             head.extensions.get::<Farewell>().inspect(|_| farewell.notify_one());
             let body = to_bytes(body, usize::MAX).await?;

@@ -22,7 +22,7 @@ use super::keys::KeyNumber;
 use super::tenure::{Ending, Tenure};
 use crate::books::booked::Booked;
 use crate::database::{self, decode};
-use crate::problem::{Problem, Result};
+use crate::problem::{Kind, Problem, Result};
 use crate::service::Adapter;
 
 const SETTINGS: &str = "PRAGMA synchronous = FULL";
@@ -151,7 +151,13 @@ fn sign_all(
             }
             // The client has signed for a newer generation than the one in which the keys were looked up.
             Ok(_) => tenure.end(Ending::Interrupted),
-            Err(error) => fail(group, &error.into()),
+            Err(error) => {
+                let problem = Problem::from(error);
+                if problem.kind == Kind::Device {
+                    tenure.silent_devices.lock().insert(key, problem.clone());
+                }
+                fail(group, &problem);
+            }
         }
     }
     signed

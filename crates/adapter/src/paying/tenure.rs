@@ -11,8 +11,8 @@ use std::time::Duration;
 use foldhash::HashMap;
 use futures_util::{StreamExt, TryFutureExt, stream};
 use parking_lot::Mutex;
-use switchyard_client::Proofs;
-use switchyard_types::{AccountId, CurrencyId, Generation, Height, Terms};
+use switchyard_client::{Error, Proofs};
+use switchyard_types::{AccountId, AccountOrder, Action, CurrencyId, Generation, Height, Terms};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -43,6 +43,8 @@ pub struct Tenure {
     ending: watch::Sender<Option<Ending>>,
     /// When the network and the index were last found in order, or why they have not been since.
     checked: Mutex<Result<Instant>>,
+    /// The keys whose devices have failed to sign, until they do again.
+    pub silent_devices: Mutex<HashMap<KeyNumber, Problem>>,
 }
 
 type Fences = HashMap<KeyNumber, u64>;
@@ -74,7 +76,7 @@ impl Tenure {
             WrongKey,
             "no account that adapter.toml names has its key, so list the present ones there"
         );
-        Ok(())
+        self.silent_devices.lock().values().next().cloned().map_or(Ok(()), Err)
     }
 
     pub fn end(&self, ending: Ending) {
@@ -200,6 +202,28 @@ impl Adapter {
         tokio::select! {
             ending = tenure.ended() => ending,
             never = check => never,
+            never = self.keep_trying_devices(tenure) => match never {},
+        }
+    }
+
+    /// A load balancer sends no payments to an adapter that is not ready, so those cannot show that a device is back.
+    async fn keep_trying_devices(&self, tenure: &Tenure) -> Infallible {
+        loop {
+            sleep(WATCH_INTERVAL).await;
+            let silent = Vec::from_iter(tenure.silent_devices.lock().keys().copied());
+            for number in silent {
+                let key = self.keys.get(number);
+                // It is never sent, and could change nothing.
+                let trial = Action::Account {
+                    account: *key.account.lock(),
+                    order: AccountOrder::RaiseFence { number: 1 },
+                };
+                let terms = tenure.terms(number).expect("it has tried to pay with the key");
+                let signed = self.client.sign_with(terms, &*key.signer, None, trial).await;
+                if !matches!(signed, Err(Error::Device { .. })) {
+                    tenure.silent_devices.lock().remove(&number);
+                }
+            }
         }
     }
 
@@ -226,8 +250,15 @@ impl Adapter {
             && self.reach(generation, height).await?
             && self.client.generation() == generation;
         let (ending, checked) = (watch::Sender::new(None), Mutex::new(Ok(Instant::now())));
-        Ok(has_begun
-            .then(|| Arc::new(Tenure { generation, fences: std::mem::take(raised), ending, checked })))
+        Ok(has_begun.then(|| {
+            Arc::new(Tenure {
+                generation,
+                fences: std::mem::take(raised),
+                ending,
+                checked,
+                silent_devices: Mutex::default(),
+            })
+        }))
     }
 
     /// The latest fences, all at one height. A key whose account has another by now is left out.

@@ -208,18 +208,13 @@ fn a_receipt_from_before_the_upgrade_goes_only_to_a_caller_whom_all_its_lines_co
     folder.write("wages.csv", "from,to,amount\n5,7,10\n6,7,20\n");
     let line = folder.run("submit wages.csv --name wages").done()["lines"][0].take();
     std::fs::create_dir(folder.path("a")).unwrap();
-    let callers = [("a", "5", 403), ("b", "all", 200)];
-    let entries = callers.map(|(name, accounts, _)| {
-        folder.write(&format!("a/{name}"), &name.repeat(32));
-        format!("[[callers]]\ntoken_file = '{name}'\naccounts = '{accounts}'\n")
-    });
-    folder.write("a/adapter.toml", &entries.concat());
-    for (member, (name, _, status)) in [1, 3].into_iter().zip(callers) {
-        std::fs::remove_dir_all(folder.path("a/data")).ok();
-        let adapter = Adapter::start(
-            folder.command(&format!("adapter --member {member} --dir a --listen 127.0.0.1:0")),
-        );
-        let caller = adapter.with("authorization", &format!("Bearer {}", name.repeat(32)));
-        caller.get(&format!("/v1/receipts/{}/{}", line["height"], line["index"])).json(status);
-    }
+    folder.write("a/token", &"a".repeat(32));
+    folder.write("a/adapter.toml", "callers = [{ token_file = 'token', accounts = '1, 5' }]");
+    let adapter = Adapter::start(folder.command("adapter --member 1 --dir a --listen 127.0.0.1:0"));
+    let caller = adapter.with("authorization", &format!("Bearer {}", "a".repeat(32)));
+    let fetch = |height| caller.get(&format!("/v1/receipts/{height}/0"));
+    // Account 5 paid alone. Before that, accounts 1 and 3 paid in one submission.
+    let alone = line["height"].as_u64().unwrap();
+    fetch(alone).json(200);
+    assert!((1..alone).map(fetch).any(|reply| reply.status == 403 && reply.body.contains("other lines")));
 }

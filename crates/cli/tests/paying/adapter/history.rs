@@ -72,4 +72,8 @@ fn an_adapter_pays_only_if_it_has_the_last_five_days() {
             calendar.run(&format!("hold accept {hold}")).done();
         }
     }
+    // The ledger forgets the hold after its deadline.
+    calendar.pass(5 * DAY);
+    holder.pay("later", &deposit).json(200);
+    assert_eq!(holder.get(&format!("/v1/holds/{hold}")).json(200)["status"], "settled");
 }

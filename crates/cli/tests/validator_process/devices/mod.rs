@@ -122,8 +122,10 @@ fn pay_through_the_adapter(hsm: &Hsm) {
     let hanging = hsm.hang();
     ["second", "abandoned"].iter().for_each(|key| adapter.pay(key, &order).fails(503, "device"));
     adapter.get("/v1/accounts/1").json(200);
+    adapter.get("/v1/status").fails(503, "device");
     drop(hanging);
     hsm.while_unplugged(|| (0..2).for_each(|_| adapter.pay("second", &order).fails(503, "device")));
+    eventually(|| (adapter.get("/v1/status").status == 200).then_some(()));
     eventually(|| adapter.pay("second", &order).body.contains("settled").then_some(()));
 }
 
