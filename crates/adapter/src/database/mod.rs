@@ -16,7 +16,7 @@ use borsh::BorshDeserialize;
 use parking_lot::Mutex;
 use rusqlite::config::DbConfig;
 use rusqlite::types::Type;
-use rusqlite::{Connection, OpenFlags, Row, Transaction};
+use rusqlite::{Connection, ErrorCode, OpenFlags, Row, Transaction};
 use switchyard_client::FileError;
 
 pub use self::ages::Ages;
@@ -94,6 +94,10 @@ impl Database {
 
 pub fn damaged(path: &Path) -> impl Fn(rusqlite::Error) -> FileError {
     move |error| {
+        // A copy that was torn while the file grew is shorter than its first page says.
+        if error.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt) {
+            return FileError::new(path, TORN);
+        }
         FileError::new(
             path,
             format!("{error}. If it is damaged, remove it and its -wal file: nothing is paid twice"),

@@ -78,6 +78,17 @@ fn a_database_that_is_restored_while_it_is_open_is_neither_read_nor_written() {
 }
 
 #[test]
+fn a_copy_that_lacks_its_last_page_is_called_torn() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, copy) = (folder.path().join("own.db"), folder.path().join("copy.db"));
+    open_small(&path).unwrap().connection.execute_batch("PRAGMA wal_checkpoint").unwrap();
+    let whole = fs::read(path).unwrap();
+    fs::write(&copy, &whole[..whole.len() - PAGE_BYTES]).unwrap();
+    let error = open_small(&copy).err().unwrap().to_string();
+    assert!(error.contains("from another time"), "{error}");
+}
+
+#[test]
 fn only_files_that_another_has_written_need_the_check() {
     let folder = tempfile::tempdir().unwrap();
     let (path, copy) = (folder.path().join("own.db"), folder.path().join("copy"));

@@ -81,6 +81,10 @@ impl Visit {
         self.connection.place.is_evicted()
     }
 
+    pub fn holder(&self) -> Option<Holder> {
+        self.connection.place.holder()
+    }
+
     pub fn is_awaited(&self) -> bool {
         !self.is_cancelled.load(Relaxed) && self.connection.is_open()
     }

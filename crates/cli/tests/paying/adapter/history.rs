@@ -74,6 +74,6 @@ fn an_adapter_pays_only_if_it_has_the_last_five_days() {
     }
     // The ledger forgets the hold after its deadline.
     calendar.pass(5 * DAY);
-    holder.pay("later", &deposit).json(200);
+    calendar.run("transfer --from 8 --to 9 --amount 1").done();
     assert_eq!(holder.get(&format!("/v1/holds/{hold}")).json(200)["status"], "settled");
 }
