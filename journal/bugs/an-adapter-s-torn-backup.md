@@ -19,8 +19,8 @@ A unit test joins the files of any two of eight moments at every page, with and 
 
 ## What it costs
 
-The check reads the whole database. CHECKCOST So each commit also notes the inode numbers and
+The check reads the whole database. That was never timed on a large one. So each commit also notes the inode numbers and
 times of change of the two files, and a start that finds them unchanged skips the check. A kill in the middle of a commit, or a loss of power, still leads to it. That is likely at a high rate,
-and **with hundreds of millions of lines, such a restart would take tens of minutes**. A standby avoids that wait. Checking each page as it is read would remove it, and was not built.
+and **with hundreds of millions of lines, such a restart would take tens of minutes**. A standby avoids that wait. Checking each page as it is read would remove it, and was not built. [A later change](an-adapter-s-slow-start-after-a-kill.md) spares some kills the check.
 
 The seal adds about 4 µs of processor time to a payment in JSON, and about 28 µs at each bank to one in ISO 20022. [The runs](../measurements/the-adapter-on-a-quiet-machine.md) have the waits.
