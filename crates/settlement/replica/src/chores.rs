@@ -109,17 +109,17 @@ impl Chores {
             return self.mender.take_resumption(now, *peer, end.as_deref());
         }
         if let DownloadInput::Reply { peer, bytes } = &input
-            && self.repair.awaited() == Some(*peer)
-            && let Ok(Reply::Names { bytes: Some(page), .. }) = borsh::from_slice(bytes)
+            && self.repair.awaited().contains(*peer)
+            && let Ok(Reply::Names { number, bytes }) = borsh::from_slice(bytes)
         {
-            self.repair.take(now, &page, &mut self.download.requests)?;
+            self.repair.take(now, (*peer, number), bytes, &mut self.download.requests)?;
         }
         if let DownloadInput::Reply { peer, bytes } = &input
             && self.anchorer.awaited().contains(*peer)
         {
             match borsh::from_slice(bytes) {
                 Ok(Reply::Anchor(anchor)) => {
-                    return self.anchorer.take_anchor(*peer, anchor, &mut self.mender);
+                    return self.anchorer.take_anchor(now, *peer, anchor, &mut self.mender);
                 }
                 Ok(Reply::Piece { height, number, bytes }) => {
                     self.anchorer.take_piece(now, (*peer, height, number), bytes, &mut self.mender)?;
@@ -135,7 +135,7 @@ impl Chores {
     pub fn awaited(&self) -> ValidatorSet {
         self.repair
             .awaited()
-            .into_iter()
+            .iter()
             .chain(self.mender.awaited().iter())
             .chain(self.anchorer.awaited().iter())
             .collect()

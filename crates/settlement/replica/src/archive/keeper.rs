@@ -26,9 +26,10 @@ impl Keeper {
     pub fn open(disks: &Disks, network: NetworkId, run_pages: u64) -> Result<Self, StoreError> {
         let slots = Slots::open(&disks.data, PAGES_FILE, &network, PAGE_SLOT_BYTES)?;
         let (index, salt) = sound_runs(disks, &network, &slots)?;
-        let (last_read, damaged, wants_restart) = Default::default();
+        let (last_read, damaged, wants_restart, has_let_go) = Default::default();
         let (disk, index) = (disks.data.clone(), RwLock::new(index));
-        let archive = Archive { disk, network, slots, salt, index, last_read, damaged, wants_restart };
+        let archive =
+            Archive { disk, network, slots, salt, index, last_read, damaged, wants_restart, has_let_go };
         let mut keeper = Self { archive: Arc::new(archive), run_pages, merges: Vec::new() };
         keeper.take_stored(u64::MAX)?;
         Ok(keeper)

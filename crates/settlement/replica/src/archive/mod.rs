@@ -46,6 +46,8 @@ pub(crate) struct Archive {
     damaged: Mutex<BTreeSet<u64>>,
     /// The executor has stopped for want of a record, or a run has been lost. A new start mends either.
     wants_restart: AtomicBool,
+    /// That start will do without the damaged pages.
+    has_let_go: AtomicBool,
 }
 
 #[derive(Default)]
@@ -205,8 +207,19 @@ impl Archive {
         self.wants_restart.store(true, Relaxed);
     }
 
+    /// Whether only a damaged page keeps a new start waiting.
+    fn waits_for_page(&self) -> bool {
+        self.wants_restart.load(Relaxed) && !self.must_restart()
+    }
+
+    fn restart_without_damaged(&self) -> Result<(), StoreError> {
+        self.let_go_of_damaged()?;
+        self.has_let_go.store(true, Relaxed);
+        Ok(())
+    }
+
     pub fn must_restart(&self) -> bool {
-        self.wants_restart.load(Relaxed) && self.damaged.lock().is_empty()
+        self.wants_restart.load(Relaxed) && (self.has_let_go.load(Relaxed) || self.damaged.lock().is_empty())
     }
 }
 

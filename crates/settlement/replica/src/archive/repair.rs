@@ -1,4 +1,5 @@
-//! Reads all pages slowly, and fetches from peers those that any read has found damaged.
+//! Reads all pages slowly, and fetches from peers those that any read has found damaged. If the peers lack a page that
+//! execution waits for, a new start makes it again from the log.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,14 +17,29 @@ use crate::download::Requests;
 const PAGES_SCRUBBED_PER_STEP: u64 = 2;
 /// From the end of one pass to the next.
 const SCRUB_REST: Duration = Duration::from_secs(24 * 3600);
-/// After this long, the next peer is asked.
+/// After this long, the next peer is asked too. It doubles with each round, so that repeats do not fill a narrow line.
 const PATIENCE: Duration = Duration::from_millis(500);
+const PATIENCE_DOUBLINGS_MAX: usize = 4;
+/// A replay can take long, so the peers that have not answered are given this time after all have been asked.
+const LAST_CALL: Duration = Duration::from_secs(10);
+
+/// For one page.
+#[derive(Default)]
+struct Search {
+    /// A page proves itself, so any of these may still send it, however late.
+    asked: ValidatorSet,
+    lacking: ValidatorSet,
+    asks: usize,
+    next_ask: Time,
+    /// When the last of the peers was first asked.
+    widened: Time,
+}
 
 pub(crate) struct Repair {
     archive: Arc<Archive>,
     peers: Vec<ValidatorId>,
-    /// The first of `peers` was then asked for a page.
-    asked: Option<Time>,
+    liars_max: usize,
+    search: Search,
     /// The next page to scrub.
     bookmark: Bookmark<u64>,
     scrub_due: Time,
@@ -45,7 +61,8 @@ impl Repair {
         Self {
             archive,
             peers,
-            asked: None,
+            liars_max: committee.liars_max(),
+            search: Search::default(),
             is_resumed: bookmark.place > 0,
             bookmark,
             scrub_due: Time(0),
@@ -54,19 +71,28 @@ impl Repair {
     }
 
     pub fn reseat(&mut self, me: ValidatorId, committee: Committee) {
-        (self.peers, self.asked) = (committee.validators().filter(|peer| *peer != me).collect(), None);
+        self.peers = committee.validators().filter(|peer| *peer != me).collect();
+        (self.liars_max, self.search) = (committee.liars_max(), Search::default());
     }
 
-    pub fn awaited(&self) -> Option<ValidatorId> {
-        self.asked.and(self.peers.first().copied())
+    pub fn awaited(&self) -> ValidatorSet {
+        self.search.asked
     }
 
     pub fn step(&mut self, now: Time, requests: &mut Requests) -> Result<(), StoreError> {
         self.scrub(now)?;
-        if self.asked.take_if(|asked| now - *asked >= PATIENCE).is_some() {
-            self.peers.rotate_left(1);
+        self.ask(now, requests)?;
+        if self.owed.is_none() && self.archive.waits_for_page() && self.is_in_vain(now) {
+            tracing::warn!("no peer has a damaged page of names, so it will be made again from the log");
+            self.archive.restart_without_damaged()?;
         }
-        self.ask(now, requests)
+        Ok(())
+    }
+
+    fn is_in_vain(&self, now: Time) -> bool {
+        let Search { asked, lacking, widened, .. } = self.search;
+        let has_waited = asked.len() == self.peers.len() && now - widened > LAST_CALL;
+        lacking.len() == self.peers.len() || has_waited && lacking.len() > self.liars_max
     }
 
     /// Passes over the owed pages that the file has, newest first, and asks for a new start once it has all.
@@ -99,13 +125,21 @@ impl Repair {
 
     fn ask(&mut self, now: Time, requests: &mut Requests) -> Result<(), StoreError> {
         self.count_owed()?;
-        if self.asked.is_none()
-            && let Some((number, _)) = self.wanted()
-            && let Some(&peer) = self.peers.first()
-        {
-            self.asked = Some(now);
-            requests.push((peer, Request::Names { number }.frame()));
+        if now < self.search.next_ask {
+            return Ok(());
         }
+        let Some((number, _)) = self.wanted().filter(|_| !self.peers.is_empty()) else {
+            self.search = Search::default();
+            return Ok(());
+        };
+        let (search, count) = (&mut self.search, self.peers.len());
+        let (round, peer) = (search.asks / count, self.peers[search.asks % count]);
+        search.asks += 1;
+        search.next_ask = now + PATIENCE * (1 << round.min(PATIENCE_DOUBLINGS_MAX));
+        if search.asked.insert(peer) {
+            search.widened = now;
+        }
+        requests.push((peer, Request::Names { number }.frame()));
         Ok(())
     }
 
@@ -120,18 +154,25 @@ impl Repair {
         Some((number, last.or_else(|| Some(self.archive.page(number + 1).ok()?.before))?))
     }
 
-    /// A peer that sends the right page keeps its turn.
-    pub fn take(&mut self, now: Time, page: &[u8], requests: &mut Requests) -> Result<(), StoreError> {
-        if let Some((number, digest)) = self.wanted()
-            && let Some(page) =
-                borsh::from_slice::<NamePage>(page).ok().filter(|page| page.digest() == digest)
-        {
+    /// A peer that sends the right page is the first to be asked for the next.
+    pub fn take(
+        &mut self,
+        now: Time,
+        (peer, number): (ValidatorId, u64),
+        bytes: Option<Vec<u8>>,
+        requests: &mut Requests,
+    ) -> Result<(), StoreError> {
+        let Some((_, digest)) = self.wanted().filter(|(wanted, _)| *wanted == number) else { return Ok(()) };
+        let page = bytes.and_then(|bytes| borsh::from_slice::<NamePage>(&bytes).ok());
+        if let Some(page) = page.filter(|page| page.digest() == digest) {
             self.archive.store(number, &page)?;
             self.archive.sync()?;
             tracing::info!(number, "mended a page of names");
-            self.asked = None;
-            self.ask(now, requests)?;
+            self.peers.sort_by_key(|other| *other != peer);
+            self.search = Search::default();
+        } else if self.search.lacking.insert(peer) {
+            self.search.next_ask = now;
         }
-        Ok(())
+        self.ask(now, requests)
     }
 }

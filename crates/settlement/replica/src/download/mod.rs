@@ -73,6 +73,25 @@ enum Phase {
     Installed,
 }
 
+/// The transfers that went on, but too slowly.
+#[derive(Default)]
+struct CutOffs {
+    /// Of the time that a transfer may take.
+    doublings: u32,
+    /// The offerers of those since the last doubling.
+    slow: ValidatorSet,
+}
+
+impl CutOffs {
+    /// The line is to blame only once an honest peer has been slow, or no other offerer is left to try.
+    fn note(&mut self, offerers: ValidatorSet, liars_max: usize) {
+        let new = offerers.iter().filter(|peer| self.slow.insert(*peer)).count();
+        if new == 0 || self.slow.len() > liars_max {
+            *self = Self { doublings: self.doublings + 1, slow: ValidatorSet::default() };
+        }
+    }
+}
+
 pub(crate) struct Download {
     genesis: Arc<Genesis>,
     archive: Arc<Archive>,
@@ -90,8 +109,7 @@ pub(crate) struct Download {
     declined: Height,
     reminder_due: Time,
     failures: u32,
-    /// How many of those were transfers that went on, but too slowly.
-    cut_offs: u32,
+    cut_offs: CutOffs,
     /// Those whose offer came to nothing.
     failed: ValidatorSet,
     phase: Phase,
@@ -116,7 +134,7 @@ impl Download {
             reminder_due: Time(0),
             peers: ValidatorSet::default(),
             failures: 0,
-            cut_offs: 0,
+            cut_offs: CutOffs::default(),
             failed: ValidatorSet::default(),
             phase: Phase::Idle,
             requests: Vec::new(),
@@ -195,9 +213,9 @@ impl Download {
                 tracing::warn!(height = %transfer.proof.header.height, "the peers did not deliver a snapshot");
                 self.fail(transfer.offerers)?
             }
-            Phase::Transfer(transfer) if transfer.is_too_slow(now, self.peers, self.cut_offs) => {
+            Phase::Transfer(transfer) if transfer.is_too_slow(now, self.peers, self.cut_offs.doublings) => {
                 tracing::warn!(height = %transfer.proof.header.height, "a snapshot comes slowly, so trying other peers");
-                self.cut_offs += 1;
+                self.cut_offs.note(transfer.offerers, self.company.liars_max());
                 self.fail(transfer.offerers)?
             }
             phase => phase,
@@ -310,5 +328,22 @@ impl Download {
         }
         tracing::info!(%height, "downloaded and checked a snapshot");
         Ok(Phase::Installed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn liars_that_drip_in_turn_earn_no_more_time_but_a_slow_line_does() {
+        let doublings = |offerers: Vec<u16>| {
+            let mut cut_offs = CutOffs::default();
+            offerers
+                .into_iter()
+                .for_each(|peer| cut_offs.note([ValidatorId(peer)].into_iter().collect(), 16));
+            cut_offs.doublings
+        };
+        assert_eq!([(0..16).collect(), (0..17).collect(), vec![3, 3]].map(doublings), [0, 1, 1]);
     }
 }

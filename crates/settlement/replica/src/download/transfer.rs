@@ -135,11 +135,11 @@ impl Transfer {
     }
 
     /// Whether to try those `peers` that are no sources, since the whole snapshot takes too long at the speed so far. The time
-    /// that has passed counts too, so a liar gains nothing by beginning well. The limit doubles with each of the `cut_offs`,
+    /// that has passed counts too, so a liar gains nothing by beginning well. The limit has so many `doublings`,
     /// in case the line is slow.
-    pub fn is_too_slow(&self, now: Time, peers: ValidatorSet, cut_offs: u32) -> bool {
+    pub fn is_too_slow(&self, now: Time, peers: ValidatorSet, doublings: u32) -> bool {
         let (elapsed, pieces) = (now - self.began, self.landing.size().pieces);
-        let limit = (2 * RUN_UP + TIME_PER_PIECE * pieces) * 2_u32.saturating_pow(cut_offs);
+        let limit = (2 * RUN_UP + TIME_PER_PIECE * pieces) * 2_u32.saturating_pow(doublings);
         let has_rivals = self.sources != peers && !self.landing.has_snapshot();
         has_rivals && elapsed > RUN_UP && elapsed * pieces / self.pieces_checked().max(1) > limit
     }

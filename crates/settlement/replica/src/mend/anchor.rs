@@ -15,7 +15,7 @@ use switchyard_engine::wire::{Offer, Request};
 use switchyard_store::{History, Reach, StoreError};
 use switchyard_types::*;
 
-use super::{BYTES_PER_SECOND, BYTES_PER_SECOND_MIN, Mender, PATIENCE, QUIET_START, time_for};
+use super::{BYTES_PER_SECOND, BYTES_PER_SECOND_MIN, Mender, Patience, QUIET_START, time_for};
 use crate::AnyLedger;
 use crate::chores::STEP_INTERVAL;
 use crate::download::Requests;
@@ -107,11 +107,13 @@ impl Anchorer {
         Self { me, genesis, catalog, phase: Phase::Idle, idle, surveys, waits_since, tries, is_in_vain }
     }
 
-    /// The first snapshot that accounts can be read from, if that is a downloaded one, and younger than history is kept for.
+    /// The first snapshot that accounts can be read from, if that is younger than history is kept for. If an older one is
+    /// held too, a full disk has given up the blocks between them, and they must not come back.
     fn too_young(&self, mender: &Mender) -> Option<Listed> {
         let oldest = Some(mender.history.oldest()).filter(|oldest| *oldest > Height(1))?;
         let first = self.catalog.followed_by(oldest).into_iter().next()?;
-        (first.downloaded && first.time > mender.since()).then_some(first)
+        let is_oldest = self.catalog.listed.lock().iter().all(|listed| listed.height >= first.height);
+        ((first.downloaded || is_oldest) && first.time > mender.since()).then_some(first)
     }
 
     /// The blocks that it holds, and can read no account at, as far as any peer may change that.
@@ -145,14 +147,16 @@ impl Anchorer {
         if !matches!(self.phase, Phase::Idle) || now < mender.rests_until {
             self.waits_since = now;
         }
+        let patience = mender.patience.span();
         match &mut self.phase {
             Phase::Idle => self.begin_survey(now, mender, requests),
-            Phase::Survey(survey) if survey.awaited.is_empty() || now - survey.began > PATIENCE => {
+            Phase::Survey(survey) if survey.awaited.is_empty() || now - survey.began > patience => {
+                survey.awaited.iter().for_each(|peer| mender.patience.note_silence(peer, mender.committee()));
                 self.choose(now, mender)?;
             }
             Phase::Survey(_) => {}
-            Phase::Transfer(transfer) if transfer.is_overdue(now) => self.abandon(now)?,
-            Phase::Transfer(transfer) => transfer.ask(now, requests),
+            Phase::Transfer(transfer) if transfer.is_overdue(now, &mender.patience) => self.abandon(now)?,
+            Phase::Transfer(transfer) => transfer.ask(now, patience, requests),
         }
         Ok(())
     }
@@ -184,6 +188,7 @@ impl Anchorer {
 
     pub fn take_anchor(
         &mut self,
+        now: Time,
         peer: ValidatorId,
         anchor: Anchor,
         mender: &mut Mender,
@@ -194,6 +199,7 @@ impl Anchorer {
             return Ok(());
         }
         survey.awaited.remove(peer);
+        mender.patience.note_answer(peer, now - survey.began, mender.committee());
         mender.learn_epochs()?;
         let manifest = match anchor {
             Anchor::Genesis => None,
@@ -313,15 +319,16 @@ impl Transfer {
         self.manifest.proof.header.height
     }
 
-    fn is_overdue(&self, now: Time) -> bool {
-        let is_silent = self.asked.is_some_and(|first| now - first > PATIENCE * ASKS_IN_HAND);
-        is_silent || now - self.began > PATIENCE * ASKS_IN_HAND + time_for(self.bytes, BYTES_PER_SECOND_MIN)
+    fn is_overdue(&self, now: Time, patience: &Patience) -> bool {
+        let (in_hand, earned) = (patience.span() * ASKS_IN_HAND, time_for(self.bytes, BYTES_PER_SECOND_MIN));
+        let trips = patience.excess() * 2 * self.checker.next_piece();
+        self.asked.is_some_and(|first| now - first > in_hand) || now - self.began > in_hand + earned + trips
     }
 
-    fn ask(&mut self, now: Time, requests: &mut Requests) {
+    fn ask(&mut self, now: Time, patience: Duration, requests: &mut Requests) {
         if now + STEP_INTERVAL >= self.next_ask {
             self.asked.get_or_insert(now);
-            self.next_ask = now + PATIENCE;
+            self.next_ask = now + patience;
             let request = Request::SnapshotPiece { height: self.height(), number: self.checker.next_piece() };
             requests.push((self.peer, request.frame()));
         }

@@ -7,6 +7,7 @@ mod anchor;
 mod leads;
 mod lengths;
 mod page;
+mod patience;
 mod poll;
 mod proof;
 mod scrub;
@@ -22,6 +23,7 @@ use leads::{Hole, Leads};
 use lengths::{Lengths, Overrun};
 use page::{PAGE_BYTES_MAX, READS_PER_BYTE_MAX};
 pub(crate) use page::{Page, PageAsk};
+use patience::Patience;
 use poll::Poll;
 use proof::{Flaw, Proof};
 pub(crate) use scrub::Scrub;
@@ -39,8 +41,7 @@ use crate::download::Requests;
 /// A validator that has just started, or has just been behind, has catching up to do first.
 const QUIET_START: Duration = Duration::from_secs(3);
 const BYTES_PER_SECOND: u64 = 8 << 20;
-/// A peer has this long to prove a commit, and more for each byte that it sends.
-const PATIENCE: Duration = Duration::from_secs(1);
+/// Beyond the [`Patience`], a peer earns time at this rate with each byte that it sends.
 const BYTES_PER_SECOND_MIN: u64 = 128 << 10;
 /// A peer keeps its turn while it proves history this fast, so that a near one is found and used.
 const BYTES_PER_SECOND_AMPLE: u64 = 2 << 20;
@@ -63,6 +64,7 @@ pub(crate) struct Mender {
     /// Whom to ask within a patch, whoever has begun it.
     helpers: Sources,
     lengths: Lengths,
+    patience: Patience,
     /// When the pages so far are paid for. It may ask for one step's worth ahead.
     paid_until: Time,
     /// Until then it asks for no further commit.
@@ -113,8 +115,8 @@ impl Turn {
         PageAsk { after: self.proof.point(), offset: self.page.len() as u32 }
     }
 
-    fn is_overdue(&self, now: Time, committee: Committee) -> bool {
-        let first_wait = PATIENCE + serving_time(committee, PAGE_BYTES_MAX);
+    fn is_overdue(&self, now: Time, patience: Duration, committee: Committee) -> bool {
+        let first_wait = patience + serving_time(committee, PAGE_BYTES_MAX);
         self.is_asked && now - self.began > first_wait + self.earned(committee)
     }
 
@@ -144,6 +146,7 @@ impl Mender {
             leads,
             helpers,
             lengths,
+            patience: Patience::default(),
             paid_until,
             rests_until: Time(0),
             job: None,
@@ -208,16 +211,18 @@ impl Mender {
     }
 
     pub fn step(&mut self, now: Time, requests: &mut Requests) -> Result<(), StoreError> {
-        let committee = self.committee();
-        if let Some(job) = self.job.take_if(|job| job.turn.is_overdue(now, committee)) {
+        let (committee, patience) = (self.committee(), self.patience.span());
+        if let Some(job) = self.job.take_if(|job| job.turn.is_overdue(now, patience, committee)) {
+            self.patience.note_silence(job.turn.peer, committee);
             self.blame(now, job)?;
         }
-        if let Some(seek) = self.seek.take_if(|seek| seek.asked.is_some_and(|asked| now - asked > PATIENCE)) {
+        if let Some(seek) = self.seek.take_if(|seek| seek.asked.is_some_and(|asked| now - asked > patience)) {
+            self.patience.note_silence(seek.peer, committee);
             self.leads.sources.shun(now, seek.peer);
         }
         if let Some(poll) = self.job.as_mut().and_then(|job| job.turn.poll.as_mut()) {
             poll.ask_once(now, requests);
-            return if poll.is_over(now) { self.end_poll(now) } else { Ok(()) };
+            return if poll.is_over(now, patience) { self.end_poll(now) } else { Ok(()) };
         }
         // Within a commit the peer's time is running, so a rest there would count against it.
         let rests = now < self.rests_until && self.job.as_ref().is_none_or(|job| job.turn.bytes == 0);
@@ -382,6 +387,9 @@ impl Mender {
         let Some(mut job) = self.job.take_if(|job| job.turn.is_asked && job.turn.ask() == page.ask) else {
             return Ok(());
         };
+        if job.turn.bytes == 0 {
+            self.patience.note_answer(job.turn.peer, now - job.turn.began, self.committee());
+        }
         job.turn.is_asked = false;
         job.turn.bytes += page.bytes.len();
         self.paid_until = self.paid_until.max(job.turn.began) + time_for(page.bytes.len(), BYTES_PER_SECOND);

@@ -1,11 +1,12 @@
 //! Asks the other peers where a commit of few but large steps ends, while its sender waits. They could show that they
 //! hold no shorter one by sending it too, but a certificate is a thousand times smaller.
 
+use std::time::Duration;
+
 use switchyard_engine::wire::Request;
 use switchyard_store::{Passage, Point};
 use switchyard_types::*;
 
-use super::PATIENCE;
 use super::proof::ALLOWED_STEPS;
 use crate::download::Requests;
 
@@ -45,8 +46,8 @@ impl Poll {
         self.ends.extend(end.filter(|end| near.contains(&end.0)));
     }
 
-    pub fn is_over(&self, now: Time) -> bool {
-        self.awaited.is_empty() || self.asked.is_some_and(|asked| now - asked > PATIENCE)
+    pub fn is_over(&self, now: Time, patience: Duration) -> bool {
+        self.awaited.is_empty() || self.asked.is_some_and(|asked| now - asked > patience)
     }
 
     /// The nearest end, if the sender has not passed it, and an honest peer is among the sender and those that agree.

@@ -1,5 +1,6 @@
 //! One validator's disks, and a replica that follows a [`Chain`] on them.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use switchyard_engine::LedgerJob;
@@ -267,6 +268,27 @@ impl<'a> Process<'a> {
             }
         }
         Ok(())
+    }
+
+    /// The same with peers that all answer as `peer` does, a `round_trip` later.
+    pub fn ask_afar(&mut self, peer: &Reader, round_trip: Duration, seconds: u64) {
+        let (end, mut asked) = (self.now + Duration::from_secs(seconds), VecDeque::new());
+        while self.now < end && !self.replica.chores.must_reopen() {
+            self.do_chores().unwrap();
+            asked.extend(
+                self.replica.chores.take_frames().into_iter().map(|ask| (self.now + round_trip, ask)),
+            );
+            while let Some((_, (from, frame))) = asked.pop_front_if(|(due, _)| *due <= self.now) {
+                let Ok(Message::Request(request)) = Message::decode(&frame) else { panic!("not a request") };
+                for frame in peer.serve(&request).frames {
+                    let Ok(Message::Stored(bytes)) = Message::decode(&frame) else { continue };
+                    self.replica
+                        .chores
+                        .download(self.now, DownloadInput::Reply { peer: from, bytes })
+                        .unwrap();
+                }
+            }
+        }
     }
 
     pub fn do_chores(&mut self) -> Result<(), StoreError> {

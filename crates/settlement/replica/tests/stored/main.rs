@@ -1,6 +1,7 @@
 //! The replica and the store together, fed by a seeded chain with real blocks and certificates.
 
 mod activity;
+mod anchors;
 mod chain;
 mod damage;
 mod download;

@@ -220,6 +220,34 @@ fn an_executor_that_meets_damage_stands_still_until_it_is_mended() {
 }
 
 #[test]
+fn a_page_that_no_peer_has_either_is_made_again_from_a_whole_log() {
+    let (machine, _) = Machine::at_tip(&CHAIN, KEEPING);
+    let copy = machine.backup();
+    let (mut process, peer) = (machine.start().unwrap(), copy.start().unwrap().replica.reader);
+    [&machine, &copy].iter().for_each(|its| its.spoil("names", PAGE_BYTES + 900));
+    assert!(!executes_old_names(&mut process));
+    process.ask(&[&peer], 5).unwrap();
+    assert!(process.replica.chores.must_reopen());
+    let mut process = machine.start().unwrap();
+    assert_eq!(process.replica.recovered.amnesia, None);
+    assert_whole(&process, 7);
+    assert!(executes_old_names(&mut process));
+}
+
+#[test]
+fn distant_peers_mend_a_page() {
+    for round_trip in [600, 5000].map(Duration::from_millis) {
+        let (machine, _) = Machine::at_tip(&CHAIN, FORGETTING);
+        let mut process = machine.start().unwrap();
+        machine.spoil("names", PAGE_BYTES + 900);
+        assert!(!executes_old_names(&mut process));
+        process.ask_afar(&PEER, round_trip, 10);
+        assert!(process.replica.chores.must_reopen());
+        assert!(executes_old_names(&mut machine.start().unwrap()));
+    }
+}
+
+#[test]
 fn lost_names_are_made_again_from_a_whole_log_and_fetched_after_a_pruned_one() {
     let harms: [fn(&Machine); 2] = [
         |machine| machine.data.remove("names").unwrap(),

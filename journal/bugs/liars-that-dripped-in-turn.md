@@ -1,0 +1,13 @@
+# Each dripping liar got twice the time of the last
+
+**Found by** a model that tried downloads of snapshots.
+
+**How it showed.** By reading: the time allowed for a download doubled with each one that was cut off as too slow, so 16 liars in turn could hold a new validator for months.
+
+**Cause.** The doubling is for a slow line, but liars alone could bring it about.
+
+**Fix.** It doubles only once more offerers than can lie have been too slow, or no other is left to try.
+
+**Test.** `liars_that_drip_in_turn_earn_no_more_time_but_a_slow_line_does` tests the new rule alone, so it could not be run without the fix.
+
+**Cost.** A slow line may take more attempts to earn its time. Each liar can still hold a download of the largest size for 200 s.
