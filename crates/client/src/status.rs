@@ -46,6 +46,12 @@ pub struct PeerOverview {
 }
 
 impl Overview {
+    /// How far this machine's clock is from a validator's times, if that is too far for its submissions to be taken.
+    pub fn clock_gap(network_time: Timestamp, wall_time: Timestamp) -> Option<Duration> {
+        let agrees = |time: Timestamp| now() - time <= ID_EARLY_MAX && time - now() <= ID_LATE_MAX / 2;
+        (!agrees(network_time) && !agrees(wall_time)).then(|| (now() - wall_time).max(wall_time - now()))
+    }
+
     fn check_ready(&self) -> Result<(), Setback> {
         let Self { voters, quorum, network_time, wall_time, .. } = *self;
         if self.phase.phase == "recovering" {
@@ -55,9 +61,8 @@ impl Overview {
             let detail = format!("there is no quorum: {voters} validators vote, and it takes {quorum}");
             return Err(Setback::refused(Cause::Behind, detail));
         }
-        let agrees = |time: Timestamp| now() - time <= ID_EARLY_MAX && time - now() <= ID_LATE_MAX / 2;
-        if !agrees(network_time) && !agrees(wall_time) {
-            let seconds = (now() - wall_time).max(wall_time - now()).as_secs();
+        if let Some(gap) = Self::clock_gap(network_time, wall_time) {
+            let seconds = gap.as_secs();
             return Err(Setback::unreachable(format!(
                 "this machine's clock is {seconds} s off the network's"
             )));

@@ -32,3 +32,15 @@ fn validators_that_are_all_slow_to_reach_are_waited_for() {
     processes.resume(ValidatorId(0));
     assert_eq!(Ran::of(status).json["validators"][0]["answered"], true);
 }
+
+#[test]
+fn a_validator_that_has_just_died_does_not_count_towards_the_quorum() {
+    for command in ["status", "status --validator 0"].repeat(2) {
+        let Net { processes, folder } = &mut Net::start(10);
+        processes.kill(ValidatorId(3));
+        folder.await_status(|status| status["missing"] == json!([3]) && status["state"] == "idle");
+        folder.run(command).done();
+        processes.kill(ValidatorId(2));
+        assert_eq!(folder.run(command).exit, 3);
+    }
+}

@@ -55,7 +55,9 @@ impl Diagnosis {
             }
             false => explain(viewer, committee, view),
         };
-        let explanation = explanation + &slow_disks(view).unwrap_or_default();
+        let explanation = explanation
+            + &activation(view).filter(|_| state == State::Stalled).unwrap_or_default()
+            + &slow_disks(view).unwrap_or_default();
         let switch_quorum = passage(committee, view).map(|(_, needed)| needed);
         let may_fail = view.voters.saturating_sub(switch_quorum.unwrap_or(view.quorum));
         Self { state, explanation, missing, may_fail, switch_quorum }
@@ -95,6 +97,15 @@ fn explain(viewer: ValidatorId, committee: Committee, view: &EngineStatus) -> (S
         _ if waited.is_zero() => (State::Idle, "a quorum is up, and no transfer is waiting".into()),
         _ => (State::Settling, "transfers are being ordered and certified".into()),
     }
+}
+
+/// A validator that lacks the version may have committed its activation, and stopped before anybody else had the certificate.
+fn activation(view: &EngineStatus) -> Option<String> {
+    let versions = view.versions.as_ref()?;
+    (versions.ready.len() >= versions.needed?).then(|| {
+        let next = versions.active.next();
+        format!(". Version {next} is due and may be active already, which stops validators that lack it: upgrade those")
+    })
 }
 
 /// Names the slow disks, if no quorum can do without them.
@@ -207,6 +218,14 @@ mod tests {
             |slow| diagnose(|view| view.peers = (0..26).map(|its| peer(slow, its)).collect()).explanation;
         assert!(!explain(1).contains("Disks"));
         assert!(explain(2).ends_with("a synced write takes 700 ms or more at validators 0, 1"));
+    }
+
+    #[test]
+    fn a_stall_at_an_activation_names_the_new_version() {
+        let (active, ready) = (FormatVersion::V3, (0..25).map(ValidatorId).collect());
+        let versions = switchyard_engine::Versions { active, runs: active.next(), ready, needed: Some(25) };
+        let stalled = diagnose(|view| (view.voters, view.versions) = (24, Some(versions)));
+        assert!(stalled.explanation.contains("Version 4 is due"), "{stalled:?}");
     }
 
     fn leave_raft_at(view: &mut EngineStatus, height: u64) {

@@ -1,3 +1,4 @@
+mod confirm;
 mod diagnosis;
 mod text;
 
@@ -117,8 +118,20 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             .or_default()
             .push(view.validator);
     }
+    for laggard in awaited_by_switch(&client, viewer).iter() {
+        let warning = format!(
+            "the switch waits for validator {laggard}, which is not known to have seen a change of members"
+        );
+        status.warnings.insert(warning, vec![viewer.validator]);
+    }
     let exit = match status.diagnosis.state {
-        State::Idle | State::Settling => Exit::Done,
+        State::Idle | State::Settling => match confirm::obstacle(&client, viewer, &views).await {
+            Some(obstacle) => {
+                (status.diagnosis.state, status.diagnosis.explanation) = (State::Stalled, obstacle);
+                Exit::NotNow
+            }
+            None => Exit::Done,
+        },
         State::Stalled | State::Behind => Exit::NotNow,
     };
     Ok(Report::new(text::render(&status), status).exit(exit))
@@ -153,10 +166,21 @@ fn typical<'a>(views: &[&'a View]) -> Option<&'a View> {
     Some(candidates[candidates.len() / 2])
 }
 
+fn awaited_by_switch(client: &Client, View { engine, .. }: &View) -> ValidatorSet {
+    if engine.pending_switch.as_ref().is_none_or(|switch| switch.model <= engine.model) {
+        return ValidatorSet::default();
+    }
+    let seen = |member| engine.peers.iter().find(|peer| peer.validator == member);
+    client.epochs().laggards_of_pilot(|member| seen(member).map_or(Height(0), |peer| peer.height))
+}
+
+fn votes(view: &View) -> bool {
+    view.engine.phase == Phase::Voting && !view.node.hung
+}
+
 /// A view lags by a moment, so a validator's own word that it does not vote comes first.
 fn corrected(viewer: &View, views: &[&View]) -> View {
     let mut viewer = viewer.clone();
-    let votes = |view: &View| view.engine.phase == Phase::Voting && !view.node.hung;
     let abstains = |id| views.iter().any(|view| view.validator == id && !votes(view));
     for peer in
         viewer.engine.peers.iter_mut().filter(|peer| peer.live && peer.voting && abstains(peer.validator))

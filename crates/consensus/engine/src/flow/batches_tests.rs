@@ -115,3 +115,13 @@ fn a_laggard_names_no_origin_for_batches_that_were_proposed_before_its_link_had_
         assert_eq!(core.mempool.quarantine.is_named(core.now, LEADER), is_named, "{age:?}");
     }
 }
+
+#[test]
+fn a_validator_whose_quorum_needs_a_peer_that_is_far_ahead_says_how_far() {
+    let mut core = laggard(Height(0));
+    core.peers.committee().validators().for_each(|validator| core.peers[validator].voting = true);
+    core.peers[LEADER].position.height = Height(17_000);
+    assert_eq!(core.status(NOW, None).network_height, Height(0));
+    core.peers.set_link(NOW, ValidatorId(3), false);
+    assert_eq!(core.status(NOW, None).network_height, Height(17_000));
+}

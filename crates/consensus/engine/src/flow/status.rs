@@ -3,6 +3,20 @@
 use super::*;
 
 impl Core {
+    /// The height that this validator must reach to make a quorum with the voters that it hears. Too few may claim it for
+    /// one to be honest, but it can commit nothing without them either.
+    fn quorum_height(&self, now: Time) -> Height {
+        let voters = self.peers.others().filter(|&peer| self.peers.is_voter(now, peer));
+        let mut heights =
+            Vec::from_iter(voters.map(|peer| self.peers[peer].position.height).chain([Height(0)]));
+        heights.sort_unstable();
+        heights
+            .get(self.chain.epochs.current().quorum() - 1)
+            .copied()
+            .unwrap_or_default()
+            .max(self.chain.tip.height)
+    }
+
     pub fn status(&self, now: Time, module: Option<switchyard_protocol::Status>) -> EngineStatus {
         let (epoch, tree) = (self.chain.epochs.current(), &self.chain.tree);
         let work = tree
@@ -41,7 +55,7 @@ impl Core {
             motions: self.chain.tip.motions,
             quorum: epoch.quorum(),
             voters: self.peers.voters(now),
-            network_height: self.peers.network_height().max(self.chain.tip.height),
+            network_height: self.peers.network_height().max(self.quorum_height(now)),
             waiting_us: work.map_or(0, |since| (now - since.max(self.chain.last_commit)).as_micros() as u64),
             network_time: self.peers.network_time(now),
             wall_time: self.peers.clock.wall_time(now),
