@@ -247,6 +247,9 @@ pub const PROBE_REPEAT: Duration = ms(300);
 /// After this a read is answered that the validator is behind, and its client tries another.
 pub const READ_PATIENCE: Duration = ms(2000);
 
+/// For so long a voter may stay far behind and gain no ground, before its peers try another leader.
+pub const OUTRUN_MAX: Duration = ms(10_000);
+
 /// Between two passes over all that expires or must be asked for again. None of it is urgent.
 pub const SWEEP: Duration = ms(250);
 

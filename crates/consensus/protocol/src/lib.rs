@@ -124,6 +124,8 @@ pub enum Reason {
     Late,
     #[error("proposals were not certified in time")]
     Stalled,
+    #[error("a voter stayed far behind under the leader")]
+    Outran,
     #[error("the votes were split")]
     Split,
     #[error("the panel did not prepare in time")]

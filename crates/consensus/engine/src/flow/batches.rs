@@ -8,7 +8,7 @@ use crate::tuning::{LINK_SETTLED, PIECES_FIRST, SLOW_TRAILING, WITHHELD_SLACK};
 use crate::wire::{BatchNumber, DEALT_BYTES_MIN};
 
 /// Further behind its peers than this, a validator sends its clients elsewhere.
-const BEHIND_BLOCKS: u64 = 200;
+pub(super) const BEHIND_BLOCKS: u64 = 200;
 
 impl Core {
     pub(super) fn is_behind(&self) -> bool {

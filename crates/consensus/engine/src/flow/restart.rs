@@ -85,6 +85,7 @@ impl Core {
             gathering: Default::default(),
             early: vec![Default::default(); committee.numbers()],
             evidence,
+            laggards: BTreeMap::new(),
             timers: Timers::default(),
             leader: None,
             work_stirred: false,

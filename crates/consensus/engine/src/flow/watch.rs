@@ -185,6 +185,7 @@ impl Core {
             self.mempool.deadline.excuse(now);
         }
         let Some(leader) = self.leader else { return };
+        let outruns = self.outruns_a_voter(leader, outlook.liars_max);
         if leader == self.me() {
             return self.fetch_reported(&outlook);
         }
@@ -199,10 +200,14 @@ impl Core {
         if late && !absent {
             self.peers.distrust(now, self.mempool.deadline.surety.answering_for(now, leader));
         }
+        if outruns {
+            self.peers.distrust(now, leader);
+        }
         let reasons = [
             (convicted, Reason::Convicted),
             (absent, Reason::Absent),
             (late, Reason::Late),
+            (outruns, Reason::Outran),
             (panel_frozen_from.is_some_and(|from| now >= from), Reason::PanelStalled),
         ];
         if let Some((_, reason)) = reasons.into_iter().find(|(holds, _)| *holds) {

@@ -26,6 +26,7 @@ impl Cluster {
             Job::Log | Job::Chores | Job::Download(_) | Job::Serve { .. } if self.now() < hung_until => {
                 self.schedule(machine, hung_until.min(self.now() + TICK / 10), job);
             }
+            Job::Log if self.begin_slow_sync(machine) => self.run_job(machine, job),
             Job::Wake => self.run_engine(machine),
             Job::Tick => {
                 self.inspect(machine);
@@ -297,6 +298,16 @@ impl Cluster {
         if phase != Phase::Voting {
             self.log(Detail::Events, format_args!("{machine} is {phase:?}"));
         }
+    }
+
+    /// False if the disk is quick, or its wait has just ended.
+    fn begin_slow_sync(&mut self, machine: MachineId) -> bool {
+        let (now, machine) = (self.now(), &mut self.machines[machine]);
+        machine.is_syncing = !machine.is_syncing && !machine.sync_time.is_zero();
+        if machine.is_syncing {
+            machine.disk_hung_until = now + machine.sync_time;
+        }
+        machine.is_syncing
     }
 
     /// A disk is whole again once its validator has voted for a tick, by when its mark is written too.

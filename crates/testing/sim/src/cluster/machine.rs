@@ -32,6 +32,9 @@ pub struct Machine {
     pub skew_us: i64,
     /// Its disk finishes nothing before this.
     pub disk_hung_until: Time,
+    /// Its disk hangs for so long before each turn of the log's thread.
+    pub sync_time: Duration,
+    pub(super) is_syncing: bool,
     /// Its operator's word at the next start that the disk is current.
     pub vouched: bool,
     /// If it is faulty, it takes no notice of any quorum but a certificate, and so leads from too far back.
@@ -156,6 +159,8 @@ impl Machine {
             skew_us: 0,
             release: Build::THIS,
             disk_hung_until: Time(0),
+            sync_time: Duration::ZERO,
+            is_syncing: false,
             vouched: false,
             ignores_locks: false,
             is_ambitious: false,

@@ -34,3 +34,19 @@ fn a_leader_that_outruns_one_honest_validator_cannot_censor_another() {
     let payment = cluster.pay(VICTIM);
     assert!(race(&mut cluster, SOON, |cluster| cluster.is_final(&payment)), "the payment waits\n{cluster}");
 }
+
+#[test]
+fn a_leader_that_keeps_an_honest_validator_behind_is_replaced() {
+    let mut cluster = quiet(Setup { seed: seed(), pace_floor: Duration::ZERO, ..lean("pbft", 4) });
+    cluster.impose(Rule::between(&[STARVED], &cluster.others(&[STARVED]), Effect::Delay(millis(75))));
+    cluster.run_for(seconds(5));
+    assert_eq!(cluster.leader(), Some(LEADER));
+    cluster.impose(Rule::one_way(&[LEADER], &[STARVED], Effect::Lose).only(KEPT_BACK));
+    cluster.impose(Rule::one_way(&[1, 2], &[STARVED], Effect::Delay(millis(150))).only(&[Topic::Other]));
+    assert!(race(&mut cluster, SOON, |cluster| !cluster.takes_submissions(STARVED)), "nobody falls behind");
+    assert!(
+        race(&mut cluster, 3 * SOON, |cluster| cluster.leader() != Some(LEADER)),
+        "it leads on\n{cluster}"
+    );
+    cluster.settle(STARVED, &[STARVED], 4 * SOON);
+}

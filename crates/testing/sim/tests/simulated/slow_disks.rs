@@ -28,3 +28,19 @@ fn payments_settle_under_one_leader_while_every_sync_takes_most_of_a_second() {
         });
     }
 }
+
+#[test]
+fn a_bare_quorum_waits_for_its_one_slow_disk() {
+    for protocol in switchyard_modules::all() {
+        run(Setup { seed: seed(), ..lean(protocol.name, 4) }, |cluster| {
+            cluster.kill(3);
+            cluster.machines[2].sync_time = millis(2200);
+            cluster.settle(0, &[0, 1], seconds(40));
+            let before = cluster.status(0).unwrap().counters.view_changes;
+            for _ in 0..4 {
+                cluster.settle(0, &[0, 1], seconds(20));
+            }
+            assert_eq!(cluster.status(0).unwrap().counters.view_changes, before);
+        });
+    }
+}
