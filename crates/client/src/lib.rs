@@ -41,7 +41,6 @@ mod distances;
 mod error;
 mod feed;
 mod file;
-mod first_look;
 mod follow;
 mod founding;
 mod genesis_file;
@@ -56,6 +55,7 @@ mod latest;
 mod line;
 mod link;
 mod links;
+mod look;
 mod members;
 mod movements;
 mod name_proof;
@@ -93,7 +93,7 @@ pub use checkpoint::{checkpoint_text, read_checkpoint};
 pub use client::{Client, Options, now};
 pub use confirmation::Confirmation;
 pub use deals::DealStatus;
-pub use device::DeviceUri;
+pub use device::{DeviceUri, is_pin_file};
 pub use error::Error;
 pub use feed::{Feed, FeedBlock};
 pub use file::{Draft, FileError, Placement, create_folder, write_file};
@@ -103,7 +103,8 @@ pub use history::FinalBlock;
 pub use holder::Holder;
 pub use holds::{Hold, HoldAnswer, Placed};
 pub use job::{
-    Job, LineResult, Payment, RefusedLine, Results, Run, Verdict, claim_label, is_claim, refused_label,
+    Job, LineResult, NameFamily, NamePart, Payment, RefusedLine, Results, Run, Verdict, claim_label,
+    is_claim, refused_label,
 };
 pub use keys::{KeyRing, Keys, Signing};
 pub use names::FirstUses;
