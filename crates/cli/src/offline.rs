@@ -1,7 +1,7 @@
 //! What the commands share that answer from an archive, without any validator.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use serde_json::json;
 use switchyard_archive::{Archive, ArchiveError, Range, SnapshotRef, Store, in_order};
@@ -30,8 +30,8 @@ pub struct Offline {
     pub archive: Archive,
     /// In its short form, if it has one.
     pub genesis: Genesis,
-    checkpoint: Option<EpochChain>,
-    scratch: Arc<Scratch>,
+    pub checkpoint: Option<EpochChain>,
+    scratch: Mutex<Arc<Scratch>>,
 }
 
 impl Offline {
@@ -41,17 +41,19 @@ impl Offline {
         let genesis = genesis.shortened().unwrap_or(genesis);
         crate::protocols::check_genesis(&genesis)?;
         let mut archive = Archive::open(&Store::at(url)?, &genesis)?;
+        archive.iter().try_for_each(Archive::require_newest)?;
         let path = Some(net.join(Network::CHECKPOINT_FILE)).filter(|path| path.exists());
         let checkpoint = path.map(|path| read_checkpoint(&path, &genesis)).transpose()?;
         if let Some(checkpoint) = &checkpoint {
             archive = archive.map_or(Ok(None), |archive| archive.under(checkpoint))?;
         }
+        let archive = archive.map_or(Ok(None), Archive::after_noted_recoveries)?;
         let archive =
             archive.ok_or_else(|| Failure::not_now("behind", format!("{url} holds no block that stands")))?;
         switchyard_node::release()
             .require(archive.epochs().current().version)
             .map_err(Failure::newer_format)?;
-        Ok(Self { scratch: Scratch::new(genesis.id())?, archive, genesis, checkpoint })
+        Ok(Self { scratch: Scratch::new(genesis.id())?.into(), archive, genesis, checkpoint })
     }
 
     pub fn pedigree(&self, epoch: EpochNumber) -> Pedigree {
@@ -73,7 +75,7 @@ impl Offline {
 
     /// Without a snapshot it starts from the genesis.
     pub fn auditor(&self, snapshot: Option<&SnapshotRef>) -> Result<Auditor, ArchiveError> {
-        let Self { archive, genesis, scratch, .. } = self;
+        let (Self { archive, genesis, .. }, scratch) = (self, self.scratch().clone());
         let pins = archive.epochs().handoffs().iter().map(|handoff| &handoff.header);
         let Some(snapshot) = snapshot else {
             let whole =
@@ -85,11 +87,32 @@ impl Offline {
         Ok(Auditor::resume(base, ledger, scratch.clone(), pins))
     }
 
+    fn scratch(&self) -> std::sync::MutexGuard<'_, Arc<Scratch>> {
+        self.scratch.lock().expect("nothing panics while it is held")
+    }
+
+    /// From the newest snapshot up to `height` that is whole. It comes with the damage that it has passed over.
+    fn auditor_before(&self, mut height: Height) -> Result<(Auditor, Option<ArchiveError>), Failure> {
+        let mut damage = None;
+        loop {
+            let [snapshot, _] = self.archive.snapshots_around(height)?;
+            match (self.auditor(snapshot.as_ref()), snapshot.and_then(|its| its.height.0.checked_sub(1))) {
+                (Ok(auditor), _) => return Ok((auditor, damage)),
+                (Err(error @ ArchiveError::Object { .. }), Some(earlier)) => {
+                    note!("warning: {error}, so this starts from further back");
+                    // That snapshot may have left false names there.
+                    *self.scratch() = Scratch::new(self.genesis.id())?;
+                    (height, damage) = (Height(earlier), damage.or(Some(error)));
+                }
+                (Err(error), _) => return Err(error.into()),
+            }
+        }
+    }
+
     /// The ledger at the end of the commit that holds the block at `height`, and the blocks that follow it there. Certificates
     /// stand in for the clients' signatures.
-    pub fn ledger_at(&self, height: Height) -> Result<(AnyLedger, Vec<Block>), ArchiveError> {
-        let [snapshot, _] = self.archive.snapshots_around(height)?;
-        let (mut auditor, mut beyond) = (self.auditor(snapshot.as_ref())?, Vec::new());
+    pub fn ledger_at(&self, height: Height) -> Result<(AnyLedger, Vec<Block>), Failure> {
+        let ((mut auditor, damage), mut beyond) = (self.auditor_before(height)?, Vec::new());
         let ranges = self.archive.ranges_after(auditor.newest().height, height);
         in_order(ranges, RANGES_AHEAD, read, |read| {
             let (range, commits) = read?;
@@ -108,7 +131,8 @@ impl Offline {
                 );
             }
             Ok::<_, ArchiveError>(())
-        })?;
+        })
+        .map_err(|error| damage.unwrap_or(error))?;
         Ok((auditor.into_ledger(), beyond))
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{RecvTimeoutError, TryRecvError, channel};
 use std::time::{Duration, Instant};
 
-use switchyard_archive::{Archive, ArchiveError, Store};
+use switchyard_archive::{Archive, ArchiveError, SnapshotChecker, Store};
 use switchyard_replica::{Disks, Point, Reader, Settings, StoreError};
 use switchyard_types::{Genesis, Height};
 
@@ -27,12 +27,12 @@ pub(crate) fn make_room(
     settings: &Settings,
 ) -> Result<(), StoreError> {
     let Some(store) = store.filter(|_| settings.retain.is_some()) else { return Ok(()) };
-    let mut seen = None;
+    let (mut seen, checker) = (None, SnapshotChecker::default());
     switchyard_replica::make_room_behind_archive(disks, genesis, settings, |first, own| {
         tracing::info!(%first, last = %own.height, "the disk is full, so it reads blocks back from the archive");
         let mut holds = || {
             seen = Archive::reopen(store, genesis, seen.as_ref())?;
-            seen.as_ref().ok_or(ArchiveError::Ends(Height(0)))?.require_past(first, own)
+            seen.as_ref().ok_or(ArchiveError::Ends(Height(0)))?.require_past(first, own, (&checker, genesis))
         };
         holds().inspect_err(|error| tracing::warn!(%error, "it may not prune those blocks")).is_ok()
     })
@@ -56,12 +56,14 @@ impl Archivist {
             crate::workers::give_way();
             let (monitor, goes_on) =
                 (self.monitor.clone(), || stopped.try_recv() == Err(TryRecvError::Empty));
-            let reader = self.reader.clone();
+            let (reader, checker) = (self.reader.clone(), SnapshotChecker::default());
             let mut round = || {
                 seen = Archive::reopen(&self.store, &self.genesis, seen.as_ref())?;
                 self.note_lag(seen.as_ref(), &mut owed);
                 let written = self.write.as_mut().map_or(Ok(()), |write| write(seen.as_ref(), &goes_on));
-                written.and(seen.as_ref().map_or(Ok(()), |archive| archive.read_back(&reader, goes_on)))
+                let read_back =
+                    |archive: &Archive| archive.read_back(&reader, (&checker, &self.genesis), goes_on);
+                written.and(seen.as_ref().map_or(Ok(()), read_back))
             };
             loop {
                 let trouble = round().inspect_err(|_| reader.custody().lock().read_back = Height(0)).err();

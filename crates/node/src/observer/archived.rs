@@ -1,6 +1,7 @@
 //! The archive as a source: of the genesis, of a first snapshot, and of commits.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use switchyard_archive::{Archive, ArchiveError, Range, Store, in_order};
@@ -13,8 +14,8 @@ use tokio::time::timeout;
 use super::Observer;
 use crate::commits::SignedCommit;
 
-/// An archive that has not answered by then is passed over.
-pub(super) const ARCHIVE_WAIT_MAX: Duration = Duration::from_secs(30);
+/// An archive that is silent for so long is passed over.
+const ARCHIVE_WAIT_MAX: Duration = Duration::from_secs(30);
 const RANGES_AT_ONCE: usize = 4;
 
 async fn look<T: Send + 'static>(
@@ -54,13 +55,42 @@ pub(super) async fn install_snapshot(observer: &Observer, store: &Store, reader:
     look(store, &observer.genesis, install).await.is_some()
 }
 
+/// Tells the archive's readers of the recovery that has given up this archiver's chain.
+pub(super) async fn note_recoveries(observer: &Observer) {
+    let Some(store) = observer.archive.clone().filter(|_| observer.writes_archive) else { return };
+    let standing = observer.client.epochs();
+    let noted = timeout(ARCHIVE_WAIT_MAX, spawn_blocking(move || store.note_recoveries(&standing))).await;
+    if !matches!(noted, Ok(Ok(Ok(())))) {
+        tracing::error!(
+            ?noted,
+            "the archive shows the undone blocks until an archiver follows the chain that stands"
+        );
+    }
+}
+
+pub(super) struct Ranges {
+    checked: mpsc::Receiver<Result<Vec<SignedCommit>, ArchiveError>>,
+    received: Arc<AtomicU64>,
+}
+
+impl Ranges {
+    /// It waits for as long as bytes arrive.
+    pub async fn next(&mut self) -> Option<Result<Vec<SignedCommit>, ArchiveError>> {
+        loop {
+            self.received.store(0, Ordering::Relaxed);
+            match timeout(ARCHIVE_WAIT_MAX, self.checked.recv()).await {
+                Ok(commits) => return commits,
+                Err(_) if self.received.load(Ordering::Relaxed) > 0 => {}
+                Err(_) => return Some(Err(ArchiveError::Unreachable("it does not answer".into()))),
+            }
+        }
+    }
+}
+
 /// The commits from the block at `height` to the archive's end, with their clients' signatures checked.
-pub(super) fn commits_after(
-    store: Store,
-    genesis: Arc<Genesis>,
-    height: Height,
-) -> mpsc::Receiver<Result<Vec<SignedCommit>, ArchiveError>> {
-    let (sender, ranges) = mpsc::channel(1);
+pub(super) fn commits_after(store: Store, genesis: Arc<Genesis>, height: Height) -> Ranges {
+    let ((sender, checked), received) = (mpsc::channel(1), Arc::<AtomicU64>::default());
+    let store = store.counted_in(received.clone());
     spawn_blocking(move || match Archive::open(&store, &genesis) {
         Ok(None) => {}
         Err(error) => _ = sender.blocking_send(Err(error)),
@@ -76,5 +106,5 @@ pub(super) fn commits_after(
             });
         }
     });
-    ranges
+    Ranges { checked, received }
 }

@@ -19,7 +19,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tonic::Status;
 
-use super::archived::{self, ARCHIVE_WAIT_MAX};
+use super::archived;
 use super::lookout::LOOK_INTERVAL;
 use super::post::REPLY_BYTES_MAX;
 use super::{Observer, Reached};
@@ -190,8 +190,7 @@ impl<'a> Follower<'a> {
         let mut ranges =
             archived::commits_after(store, genesis.clone(), self.reached.borrow().tip.header.height);
         let follow = async {
-            let silent = |_| Stop::Unserved("it does not answer".into());
-            while let Some(commits) = timeout(ARCHIVE_WAIT_MAX, ranges.recv()).await.map_err(silent)? {
+            while let Some(commits) = ranges.next().await {
                 self.known = self.observer.client.epochs();
                 for commit in commits.map_err(|error| Stop::Unserved(error.to_string()))? {
                     self.require_rules()?;

@@ -214,6 +214,9 @@ impl Observer {
         drop(gateway);
         if let Err(NodeError::Halted(halt)) = &ending {
             fork::record(&self.config, halt, &reader);
+            if matches!(halt, Halt::Stranded { .. }) {
+                archived::note_recoveries(self).await;
+            }
         }
         // No write of the old log's may be in flight when the disk is opened again.
         workers.stop(if matches!(ending, Ok(Ending::SnapshotInstalled)) {

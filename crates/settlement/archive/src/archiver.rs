@@ -89,7 +89,9 @@ impl Archiver {
         self.epochs = self.epochs.branch(&handoffs).map_err(|error| ArchiveError::Disk(error.into()))?;
         // That recovery may have given up any of the replica's blocks, which either comes to it or halts.
         if self.epochs.has_missed_a_recovery_of(&standing.known) {
-            return Ok(());
+            let is_news =
+                archive.is_some_and(|archive| archive.epochs.has_missed_a_recovery_of(&standing.known));
+            return if is_news { self.store.note_recoveries(&standing.known) } else { Ok(()) };
         }
         // An archive that exists goes on without a quorum, since it may be about to hold the last copy.
         if archive.is_none() && !standing.is_proved {

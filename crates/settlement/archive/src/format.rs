@@ -1,5 +1,6 @@
 //! The objects' names and bytes.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -23,7 +24,7 @@ pub(crate) const OBJECT_BYTES_AMPLE: usize = 8 << 20;
 const OBJECT_BYTES_MAX: u64 = 512 << 20;
 pub(crate) const NAME_PAGES_PER_OBJECT: u64 = 64;
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Object {
     pub name: String,
     pub bytes: u64,
@@ -189,16 +190,34 @@ pub(crate) fn unseal<T: BorshDeserialize>(name: &str, bytes: &[u8]) -> Result<T,
 }
 
 impl Store {
-    fn require(&self, name: &str) -> Result<Bytes, ArchiveError> {
+    pub(crate) fn require(&self, name: &str) -> Result<Bytes, ArchiveError> {
         self.get(name, OBJECT_BYTES_MAX)?.ok_or_else(|| ArchiveError::object(name, "is missing"))
     }
 
     pub(crate) fn read<T: BorshDeserialize>(&self, object: &Object) -> Result<T, ArchiveError> {
+        unseal(&object.name, &self.read_sealed(object)?)
+    }
+
+    /// Those of the `objects` that are missing or have another length. It only lists their folders.
+    pub(crate) fn lacking<'a>(
+        &self,
+        objects: impl Iterator<Item = &'a Object> + Clone,
+    ) -> Result<Vec<&'a Object>, ArchiveError> {
+        let mut lengths = BTreeMap::new();
+        for folder in
+            BTreeSet::from_iter(objects.clone().filter_map(|its| Some(its.name.rsplit_once('/')?.0)))
+        {
+            lengths.extend(self.lengths_in(folder)?);
+        }
+        Ok(objects.filter(|object| lengths.get(&object.name) != Some(&object.bytes)).collect())
+    }
+
+    pub(crate) fn read_sealed(&self, object: &Object) -> Result<Bytes, ArchiveError> {
         let (Object { name, bytes, hash }, found) = (object, self.require(&object.name)?);
         if (found.len() as u64) < *bytes {
             Err(ArchiveError::object(name, format!("has been cut to {} of its {bytes} bytes", found.len())))
         } else if found.ends_with(&hash.0) {
-            unseal(name, &found)
+            Ok(found)
         } else {
             Err(ArchiveError::object(name, "has been altered"))
         }

@@ -19,7 +19,8 @@ pub struct Archive {
     /// A checkpoint has retired the keys of the epochs before.
     pub(crate) trusted_from: EpochNumber,
     pub(crate) head: IndexEntry,
-    given_up: Vec<GivenUp>,
+    /// On the index's word. A false mark can hide entries, but cannot make a reader believe any.
+    pub(crate) given_up: Vec<GivenUp>,
 }
 
 /// The last entry that falls short of something, and the first that reaches it.
@@ -93,8 +94,17 @@ impl Archive {
         self.epochs.handoffs().generation_in(self.epochs.network(), self.end().epoch)
     }
 
-    pub fn given_up(&self) -> &[GivenUp] {
-        &self.given_up
+    /// Fails if the newest entry hides later blocks of the entry before it. Only an audit reads further back.
+    pub fn require_newest(&self) -> Result<(), ArchiveError> {
+        match self.head.number.checked_sub(1).map(|number| self.entry(number)) {
+            Some(Ok(before))
+                if before.end.place().0 > self.end() && before.end.check(&self.epochs).is_ok() =>
+            {
+                Err(ArchiveError::out_of_order(&entry_name(self.head.number)))
+            }
+            Some(Err(error @ ArchiveError::Unreachable(_))) => Err(error),
+            _ => Ok(()),
+        }
     }
 
     /// The text of the `genesis.json` that lists the accounts. The caller must check it against the network's id.

@@ -4,14 +4,20 @@
 use switchyard_replica::Reader;
 use switchyard_types::*;
 
-use crate::{Archive, ArchiveError, Range, in_order};
+use crate::{Archive, ArchiveError, Range, SnapshotChecker, in_order};
 
 /// One range is fetched while another is checked.
 const AT_ONCE: usize = 2;
 
 impl Archive {
-    /// Fails unless it holds the blocks from the `first` to the one after `own` whole, and `own` is among them.
-    pub fn require_past(&self, first: Height, own: &Header) -> Result<(), ArchiveError> {
+    /// Fails unless it holds the blocks from the `first` to the one after `own` whole, with their snapshots, and `own` is among them.
+    pub fn require_past(
+        &self,
+        first: Height,
+        own: &Header,
+        snapshots: (&SnapshotChecker, &Genesis),
+    ) -> Result<(), ArchiveError> {
+        self.require_snapshots(first, own.height, snapshots)?;
         let read = |range: Result<Range, ArchiveError>| {
             let mut has_own = false;
             range?.prove(|_, block| has_own |= block.header == *own).map(|()| has_own)
@@ -23,14 +29,35 @@ impl Archive {
         has_own.then_some(()).ok_or(ArchiveError::OtherChain(own.height))
     }
 
+    /// Checks the snapshots from which readers would execute the blocks from the `first` to the `last`.
+    fn require_snapshots(
+        &self,
+        first: Height,
+        mut last: Height,
+        (checker, genesis): (&SnapshotChecker, &Genesis),
+    ) -> Result<(), ArchiveError> {
+        while last >= first.max(Height(1))
+            && let [Some(snapshot), _] = self.snapshots_around(last)?
+        {
+            checker.check(self, genesis, &snapshot)?;
+            last = Height(snapshot.height.0.saturating_sub(1));
+        }
+        Ok(())
+    }
+
     /// Lets the replica prune the blocks that its last snapshot has made due, as far as this archive holds them whole.
     /// It begins with the oldest in every round, so no pruning rests on what an earlier round has seen.
-    pub fn read_back(&self, reader: &Reader, goes_on: impl Fn() -> bool) -> Result<(), ArchiveError> {
+    pub fn read_back(
+        &self,
+        reader: &Reader,
+        snapshots: (&SnapshotChecker, &Genesis),
+        goes_on: impl Fn() -> bool,
+    ) -> Result<(), ArchiveError> {
         let due = std::mem::take(&mut reader.custody().lock().due);
         // Proposals without blocks may follow a snapshot's block, so the archive must have the next block too.
         let Some(last) = due.into_iter().rfind(|due| *due < self.tip().height) else { return Ok(()) };
         // Damage is reported in every round until it is mended.
-        self.read_back_past(last, reader, goes_on)
+        self.read_back_past(last, reader, snapshots, goes_on)
             .inspect_err(|_| reader.custody().lock().due.insert(0, last))
     }
 
@@ -38,11 +65,13 @@ impl Archive {
         &self,
         last: Height,
         reader: &Reader,
+        snapshots: (&SnapshotChecker, &Genesis),
         goes_on: impl Fn() -> bool,
     ) -> Result<(), ArchiveError> {
         let (history, custody) = (reader.history(), reader.custody());
         let pruned = history.gaps().into_iter().rfind(|gap| gap.start.height == Height(0));
         let first = pruned.map_or(Height(0), |gap| gap.end.height).next();
+        self.require_snapshots(first, last, snapshots)?;
         let tip = history.tip().height;
         let read = |range: Result<Range, ArchiveError>| {
             let mut newest = None;

@@ -6,7 +6,7 @@ use switchyard_store::StoreError;
 use crate::format::{NAME_PAGES_PER_OBJECT, OBJECT_BYTES_AMPLE, Object, Snapshot, SnapshotRef};
 use crate::{Archive, ArchiveError, Store};
 
-/// Names that the `earlier` snapshot has brought are not written again.
+/// Names that the `earlier` snapshot has brought are not written again, unless the archive has lost them.
 pub(crate) fn write(
     store: &Store,
     reader: &Reader,
@@ -33,10 +33,13 @@ pub(crate) fn write(
     };
     let earlier = earlier.and_then(|earlier| store.read::<Snapshot>(&earlier.object).ok());
     let full = |its: Snapshot| its.names.into_iter().take((its.name_pages / NAME_PAGES_PER_OBJECT) as usize);
-    let mut names = Vec::from_iter(earlier.into_iter().flat_map(full));
-    for first in
-        (names.len() as u64 * NAME_PAGES_PER_OBJECT..name_pages).step_by(NAME_PAGES_PER_OBJECT as usize)
-    {
+    let shared = Vec::from_iter(earlier.into_iter().flat_map(full));
+    let (lost, mut shared, mut names) = (store.lacking(shared.iter())?, shared.iter(), Vec::new());
+    for first in (0..name_pages).step_by(NAME_PAGES_PER_OBJECT as usize) {
+        if let Some(object) = shared.next().filter(|object| !lost.contains(object)) {
+            names.push(object.clone());
+            continue;
+        }
         let numbers = first..name_pages.min(first + NAME_PAGES_PER_OBJECT);
         let pages: Option<Vec<_>> = numbers.map(|number| reader.name_page(number)).collect();
         let pages = pages.ok_or(StoreError::Damaged { file: "names".into(), offset: 0 })?;
@@ -50,7 +53,7 @@ pub(crate) fn write(
 pub struct ArchivedSnapshot {
     store: Store,
     object: Object,
-    snapshot: Snapshot,
+    pub(crate) snapshot: Snapshot,
     pieces: Held<Vec<u8>>,
     pages: Held<NamePage>,
 }

@@ -1,21 +1,28 @@
 //! A folder or an S3 bucket, in which objects can be created, read and listed, but never replaced or removed.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::TryStreamExt;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{Error, ObjectStore, PutMode, RetryConfig};
+use object_store::{ClientConfigKey, Error, GetResult, GetResultPayload, ObjectStore, PutMode, RetryConfig};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::ArchiveError;
 use crate::landmark::Landmark;
+use crate::upload::UPLOADS_AT_ONCE;
 
 const RETRIES_MAX: usize = 4;
 const RETRYING_MAX: Duration = Duration::from_secs(30);
+const SILENCE_MAX: Duration = Duration::from_secs(30);
+/// The slowest line to a bucket that an archiver can use, which is 1 Mbit/s.
+const BYTES_A_SECOND_MIN: usize = 125_000;
 const THREADS: usize = 4;
 
 /// It is apart from any runtime of the caller's, so that a store which hangs holds up nothing else.
@@ -26,6 +33,9 @@ static RUNTIME: LazyLock<std::io::Result<Runtime>> = LazyLock::new(|| {
 #[derive(Clone)]
 pub struct Store {
     objects: Arc<dyn ObjectStore>,
+    /// The same store. The library cannot tell a slow upload from silence, so this one leaves the time limit to the caller.
+    uploads: Arc<dyn ObjectStore>,
+    received: Arc<AtomicU64>,
     prefix: Path,
     folder: Option<PathBuf>,
     pub(crate) landmark: Option<Arc<Landmark>>,
@@ -33,6 +43,10 @@ pub struct Store {
 
 fn unreachable(reason: impl ToString) -> ArchiveError {
     ArchiveError::Unreachable(reason.to_string())
+}
+
+fn name_of(folder: &str, path: &Path) -> String {
+    format!("{folder}/{}", path.filename().unwrap_or_default())
 }
 
 impl Store {
@@ -57,7 +71,14 @@ impl Store {
             }
         }
         let objects = Arc::new(LocalFileSystem::new().with_fsync(true));
-        Ok(Self { objects, prefix: Path::from_absolute_path(&folder)?, folder: Some(folder), landmark: None })
+        Ok(Self {
+            uploads: objects.clone(),
+            received: Arc::default(),
+            objects,
+            prefix: Path::from_absolute_path(&folder)?,
+            folder: Some(folder),
+            landmark: None,
+        })
     }
 
     fn in_bucket((bucket, prefix): (&str, &str)) -> Result<Self, Box<dyn std::error::Error>> {
@@ -75,8 +96,26 @@ impl Store {
         rustls::crypto::ring::default_provider().install_default().ok();
         let retry =
             RetryConfig { max_retries: RETRIES_MAX, retry_timeout: RETRYING_MAX, ..Default::default() };
-        let objects = Arc::new(builder.with_bucket_name(bucket).with_retry(retry).build()?);
-        Ok(Self { objects, prefix: Path::parse(prefix)?, folder: None, landmark: None })
+        let builder = builder
+            .with_bucket_name(bucket)
+            .with_retry(retry)
+            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1day");
+        let silence = format!("{}s", SILENCE_MAX.as_secs());
+        let reads =
+            builder.clone().with_config(AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout), silence);
+        Ok(Self {
+            objects: Arc::new(reads.build()?),
+            uploads: Arc::new(builder.build()?),
+            received: Arc::default(),
+            prefix: Path::parse(prefix)?,
+            folder: None,
+            landmark: None,
+        })
+    }
+
+    /// Adds the bytes of a bucket's objects to `received` as they arrive.
+    pub fn counted_in(self, received: Arc<AtomicU64>) -> Self {
+        Self { received, ..self }
     }
 
     /// Keeps a record of the archive's end in `file`, and refuses an archive that falls short of that record.
@@ -107,21 +146,43 @@ impl Store {
 
     /// None if it is missing. An object of over `bytes_max` comes back empty.
     pub(crate) fn get(&self, name: &str, bytes_max: u64) -> Result<Option<Bytes>, ArchiveError> {
+        let received = self.received.clone();
         self.call(name, async move |objects, path| match objects.get_opts(&path, Default::default()).await {
             Err(Error::NotFound { .. }) => Ok(None),
             Ok(found) if found.meta.size > bytes_max => Ok(Some(Bytes::new())),
+            Ok(GetResult { payload: GetResultPayload::Stream(mut parts), .. }) => {
+                let mut bytes = Vec::new();
+                while let Some(part) = parts.try_next().await? {
+                    received.fetch_add(part.len() as u64, Ordering::Relaxed);
+                    bytes.extend_from_slice(&part);
+                }
+                Ok(Some(bytes.into()))
+            }
             found => found?.bytes().await.map(Some),
         })
     }
 
     /// The object appears whole and durable, or not at all. False if the name is taken.
     pub(crate) fn create(&self, name: &str, bytes: Bytes) -> Result<bool, ArchiveError> {
-        self.call(name, async move |objects, path| {
-            match objects.put_opts(&path, bytes.into(), PutMode::Create.into()).await {
-                Err(Error::AlreadyExists { .. }) => Ok(false),
-                result => result.map(|_| true),
+        let sending = Duration::from_secs((UPLOADS_AT_ONCE * bytes.len() / BYTES_A_SECOND_MIN) as u64);
+        let (uploads, limit) = (self.uploads.clone(), SILENCE_MAX + sending);
+        let is_created = self.call(name, async move |_, path| {
+            match tokio::time::timeout(limit, uploads.put_opts(&path, bytes.into(), PutMode::Create.into()))
+                .await
+            {
+                Err(_) => Ok(None),
+                Ok(Err(Error::AlreadyExists { .. })) => Ok(Some(false)),
+                Ok(result) => result.map(|_| Some(true)),
             }
-        })
+        })?;
+        is_created.ok_or_else(|| unreachable(format!("it has not taken {name} within {} s", limit.as_secs())))
+    }
+
+    /// The names of the objects in `folder` itself, with their lengths.
+    pub(crate) fn lengths_in(&self, folder: &str) -> Result<BTreeMap<String, u64>, ArchiveError> {
+        let listed =
+            self.call(folder, async |objects, path| objects.list_with_delimiter(Some(&path)).await)?;
+        Ok(listed.objects.iter().map(|object| (name_of(folder, &object.location), object.size)).collect())
     }
 
     /// The last name under `folder`, in the order of the alphabet, that `is_wanted`.
@@ -132,7 +193,7 @@ impl Store {
     ) -> Result<Option<String>, ArchiveError> {
         let listed =
             self.call(folder, async |objects, path| objects.list_with_delimiter(Some(&path)).await)?;
-        let name_of = |path: &Path| format!("{folder}/{}", path.filename().unwrap_or_default());
+        let name_of = |path: &Path| name_of(folder, path);
         let mut folders = Vec::from_iter(listed.common_prefixes.iter().map(name_of));
         folders.sort();
         let mut inner = folders.iter().rev().filter_map(|inner| self.last_in(inner, is_wanted).transpose());

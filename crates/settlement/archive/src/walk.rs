@@ -17,6 +17,8 @@ struct Level {
 
 pub(crate) struct Listed {
     pub name: String,
+    /// Where the entry before it ends, not counting any fill between the two.
+    pub start: Start,
     pub entry: IndexEntry,
 }
 
@@ -98,9 +100,9 @@ impl Walk<'_> {
                 }
             };
             let name = name_in(&level.folder, entry.number);
-            level.start = entry.end.start();
+            let start = std::mem::replace(&mut level.start, entry.end.start());
             self.levels.push(level);
-            return Ok(Some(Listed { name, entry }));
+            return Ok(Some(Listed { name, start, entry }));
         }
         Ok(None)
     }

@@ -43,7 +43,7 @@ pub use import::OldNameList;
 pub use memory::Memory;
 pub use names::CertifiedNames;
 pub use open::{Replica, ReplicaError, make_room, make_room_behind_archive, open};
-pub use portable::{Export, NamePage, NameShelf, Offer, SnapshotPart, SnapshotSource};
+pub use portable::{Export, NamePage, NameShelf, Offer, SnapshotPart, SnapshotSource, check_pieces};
 pub use reader::Reader;
 pub use serve::Served;
 pub use settings::Settings;

@@ -114,6 +114,31 @@ fn prove<S: SnapshotSource>(
     prove(source.offer().into()).map_err(|error| source.refusal(SnapshotPart::Offer(error)))
 }
 
+/// Checks a snapshot of the chain with these `epochs` without restoring it. Returns how many pages of names it rests on, and
+/// the digest of the last.
+pub fn check_pieces<S: SnapshotSource>(
+    genesis: &Genesis,
+    epochs: &EpochChain,
+    source: &mut S,
+) -> Result<(u64, Digest), S::Error> {
+    let (_, base) = prove(genesis, epochs, source)?;
+    push_pieces(&mut *AnyLedger::piece_checker(genesis, &base.tip), source)
+}
+
+fn push_pieces<S: SnapshotSource>(
+    restorer: &mut dyn Restore,
+    source: &mut S,
+) -> Result<(u64, Digest), S::Error> {
+    loop {
+        if let Some(book) = restorer.closed_pages() {
+            return Ok(book);
+        }
+        let number = restorer.next_piece();
+        let taken = unpack(&source.piece(number)?).and_then(|piece| restorer.push(&piece).ok());
+        taken.ok_or_else(|| source.refusal(SnapshotPart::Piece(number)))?;
+    }
+}
+
 /// Keeps the names of ledgers that belong to no replica on a disk, so that their memory stays level. Ledgers at different
 /// heights of one chain can share it.
 pub struct NameShelf {
@@ -152,14 +177,7 @@ impl NameShelf {
     ) -> Result<(Base, AnyLedger), S::Error> {
         let (_, base) = prove(genesis, epochs, source)?;
         let ledger = AnyLedger::restore(genesis, &base.tip, protocols, |restorer| {
-            loop {
-                if let Some(book) = restorer.closed_pages() {
-                    return self.fill(book, source);
-                }
-                let number = restorer.next_piece();
-                let taken = unpack(&source.piece(number)?).and_then(|piece| restorer.push(&piece).ok());
-                taken.ok_or_else(|| source.refusal(SnapshotPart::Piece(number)))?;
-            }
+            self.fill(push_pieces(restorer, source)?, source)
         })?;
         Ok((base, self.lend_to(ledger)))
     }

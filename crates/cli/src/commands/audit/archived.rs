@@ -1,8 +1,8 @@
 //! Audits an archive. Its snapshots cut the chain into stretches, which are executed side by side. Each must end in the
-//! block from which the next begins.
+//! block from which the next begins. The index, and whatever else it names, is checked too.
 
 use serde_json::json;
-use switchyard_archive::{ArchiveError, GivenUp, Range, SnapshotRef, in_order};
+use switchyard_archive::{ArchiveError, GivenUp, Range, SnapshotChecker, SnapshotRef, in_order};
 use switchyard_node::commits::SignedCommit;
 use switchyard_types::*;
 
@@ -94,19 +94,34 @@ pub fn run(offline: &Offline, options: &Options) -> Result<Report, Failure> {
         });
         Some((first, stretch))
     });
+    let checker = &SnapshotChecker::default();
     let work = |(first, stretch): (Height, Result<Stretch, ArchiveError>)| match stretch {
-        Ok(stretch) => (first, stretch.last, audit(offline, &stretch)),
+        Ok(stretch) => (first, stretch.last, audit(offline, checker, &stretch)),
         Err(error) => (first, last, Err(error.into())),
     };
     let mut findings = Findings::default();
-    in_order(stretches, stretches_at_once(offline, last, options), work, |(first, end, audited)| {
-        note!("block {end} of {last}");
-        findings.add(format!("blocks {first} to {end}"), audited)
+    let snapshots = std::thread::scope(|scope| {
+        let index = scope.spawn(|| archive.check_index(first..=last));
+        in_order(stretches, stretches_at_once(offline, last, options), work, |(first, end, audited)| {
+            note!("block {end} of {last}");
+            findings.add(format!("blocks {first} to {end}"), audited)
+        })?;
+        findings.note("the index", index.join().expect("it does not panic"))
     })?;
-    if let Some(Err(error)) = findings.end.as_ref().map(|end| archive.require_trusted(end)) {
-        findings.add("the way to the checkpoint".into(), Err(error.into()))?;
+    for snapshot in snapshots {
+        let what = format!("the snapshot at block {}", snapshot.height);
+        findings.note(&what, checker.check(archive, &offline.genesis, &snapshot))?;
     }
-    Ok(findings.report(first, last, archive.given_up()).followed_by(offline.standing()))
+    if first == Height(1) {
+        findings.note(
+            "the genesis",
+            switchyard_node::observer::whole_genesis(archive, &offline.genesis).map(drop),
+        )?;
+    }
+    let given_up = findings.note("what was given up", archive.given_up())?;
+    let way = findings.end.as_ref().map(|end| archive.require_trusted(end)).transpose();
+    findings.note("the way to the checkpoint", way)?;
+    Ok(findings.report(first, last, &given_up).followed_by(offline.standing()))
 }
 
 /// Signatures take more time than execution does, so half as many stretches keep the cores busy.
@@ -119,7 +134,13 @@ fn stretches_at_once(Offline { archive, genesis, .. }: &Offline, last: Height, o
     switchyard_node::cores().div_ceil(2).min(fitting as usize)
 }
 
-fn audit(offline: &Offline, &Stretch { ref snapshot, first, last }: &Stretch) -> Result<Audited, Setback> {
+fn audit(
+    offline: &Offline,
+    checker: &SnapshotChecker,
+    &Stretch { ref snapshot, first, last }: &Stretch,
+) -> Result<Audited, Setback> {
+    // The stretches share their names, so restoring would skip some, and could hand false ones to the others.
+    snapshot.iter().try_for_each(|snapshot| checker.check(&offline.archive, &offline.genesis, snapshot))?;
     let mut auditor = offline.auditor(snapshot.as_ref())?;
     let start = auditor.newest().clone();
     auditor.counted = first..=last;
@@ -171,6 +192,11 @@ fn execute(
 }
 
 impl Findings {
+    /// Notes it if `what` could not be read.
+    fn note<T: Default>(&mut self, what: &str, read: Result<T, ArchiveError>) -> Result<T, Failure> {
+        read.or_else(|error| self.add(what.into(), Err(error.into())).map(|()| T::default()))
+    }
+
     fn add(&mut self, blocks: String, audited: Result<Audited, Setback>) -> Result<(), Failure> {
         match audited {
             Err(Setback::Unread(newer @ ArchiveError::Newer { .. })) => return Err(newer.into()),

@@ -24,6 +24,7 @@ pub fn by_name(
     part: u32,
 ) -> Result<(Receipt, NameFamily), Failure> {
     let (ledger, _) = offline.ledger_at(offline.archive.tip().height)?;
+    offline.archive.require_trusted(ledger.certified())?;
     let state = |label: &str| {
         let wanted = Wanted { job: None, start: 0, submissions_max: part as usize + 1 };
         NameReader { names: ledger.live().ok()?, scope, label }.state(wanted).ok()

@@ -24,20 +24,34 @@ impl Prover<'_> {
     pub async fn renew_file(&self, path: &Path, to: Option<Destination>) -> Result<Report, Failure> {
         Ok(match verify::read(path)? {
             Saved::Whole(old) => {
-                let receipt = self.renew(*old).await?;
+                let receipt = self.renew(*old, Receipt::check_from).await?;
                 Summary::of_receipt(&receipt).saved_as(Some(&receipt), to)
             }
-            Saved::Line(old) => line_receipt::saved(&self.renew(*old).await?, to),
+            Saved::Line(old) => line_receipt::saved(&self.renew(*old, LineReceipt::check_from).await?, to),
         })
     }
 
-    async fn renew<R: AnyReceipt>(&self, old: R) -> Result<R, Failure> {
+    async fn renew<R: AnyReceipt>(
+        &self,
+        old: R,
+        check: fn(&R, EpochChain) -> Result<Provenance, ProofError>,
+    ) -> Result<R, Failure> {
         match self {
             Self::Network(client) => Ok(client.renew(old).await?),
             Self::Archive(offline) => {
                 let (block, finality) = offline.archive.block(old.height())?;
                 let renewed = offline.pedigree(block.header.epoch).renew(old, &finality);
-                renewed.map_err(|_| super::archived::unknown(offline))
+                let renewed = renewed.map_err(|_| super::archived::unknown(offline))?;
+                // The archive proves blocks of versions 1 and 2 by all that follow them, which no receipt can carry.
+                match offline.checkpoint.clone().map(|checkpoint| check(&renewed, checkpoint)) {
+                    Some(Err(error)) => Err(Failure::refused(
+                        "invalid",
+                        format!(
+                            "the receipt is true, but cannot be made to hold under the checkpoint: {error}"
+                        ),
+                    )),
+                    _ => Ok(renewed),
+                }
             }
         }
     }

@@ -289,10 +289,13 @@ fn what_a_recovery_gives_up_is_marked_and_never_overwritten() {
     let paid = doomed.pay_each(3..8);
 
     let undone = "receipt --from 0 --name n500 --archive vault";
+    assert!(folder.run(undone).exit >= 3, "the archiver has noted the recovery");
+    fs::rename(folder.path("vault/recoveries"), folder.path("noted")).unwrap();
     let stale = folder.run(undone).done();
     fs::rename(folder.path("decision.checkpoint.json"), folder.path("checkpoint.json")).unwrap();
     assert!(folder.run(undone).exit >= 3);
     fs::remove_file(folder.path("checkpoint.json")).unwrap();
+    fs::rename(folder.path("noted"), folder.path("vault/recoveries")).unwrap();
 
     let before = Vec::from_iter(
         files_in(&folder.path("vault")).into_iter().map(|file| (fs::read(&file).unwrap(), file)),
@@ -382,6 +385,9 @@ fn it_takes_an_upgraded_chain_whole_or_begins_where_a_pruned_one_does() {
         assert_eq!(folder.run("block 1 --archive vault").exit, 3 * i32::from(is_pruned));
         folder.run("receipt --renew early.json --receipt early.json --archive vault").done();
         folder.run("verify --genesis genesis.json --checkpoint checkpoint.json early.json").done();
+        if !is_pruned {
+            folder.run("receipt --renew receipts/first --archive vault").fails(1, "under the checkpoint");
+        }
     }
 }
 

@@ -73,6 +73,7 @@ fn a_chain_that_was_given_up_begins_no_archive_even_where_no_validator_answers()
     approve(folder, "recover approve decision.json");
     folder.run("recover submit decision.json").done();
     processes.kill_all();
+    fs::remove_file(folder.path("archiver/archive-end")).unwrap();
 
     let mut archiver = Observer::start(folder, "--dir archiver --archive second");
     let index = folder.path("second/index");

@@ -2,6 +2,7 @@
 
 mod archive;
 mod custody;
+mod damage;
 mod fixture;
 mod gaps;
 

@@ -9,6 +9,8 @@ use super::*;
 use crate::Store;
 use crate::format::Lineage;
 
+mod lies;
+
 const TEST: TestNetwork = TestNetwork::new(1, 4, 100);
 
 fn genesis() -> Genesis {
@@ -25,6 +27,11 @@ fn seal(header: &Header, subject: ProposalId) -> Certificate {
 
 /// One commit of one payment for each amount.
 fn chain(amounts: &[u64]) -> Vec<Commit> {
+    timed_chain(amounts, 0)
+}
+
+/// Each block comes so many `micros` after the genesis for each unit of its amount.
+fn timed_chain(amounts: &[u64], micros: u64) -> Vec<Commit> {
     let genesis = genesis();
     let mut ledger = AnyLedger::new(&genesis, (0..).map_while(|id| genesis.account(AccountId(id))), &[]);
     let mut anchor = EpochChain::new(&genesis).current().origin();
@@ -48,7 +55,7 @@ fn chain(amounts: &[u64]) -> Vec<Commit> {
             sequence: anchor.sequence.next(),
             round: Round(0),
             proposer: ValidatorId(0),
-            time: genesis.time,
+            time: Timestamp(genesis.time.0 + micros * amount),
             memo: Vec::new(),
             batches: vec![BatchRef { id: batch.id(), source: ValidatorId(0) }],
         });

@@ -1,0 +1,100 @@
+//! Archives that have lost something other than blocks, or that answer slowly.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::time::Duration;
+
+use serde_json::json;
+use switchyard_types::ValidatorId;
+
+use super::PAY;
+use super::archive::{AUDIT, await_archived, files_in, is_pruned, pay_round, pruning_net};
+use super::fixture::*;
+use crate::fixture::*;
+
+/// Writes the archive `unseen`, with two lists of handoffs and with a snapshot that has names.
+fn write_archive(folder: &Folder) {
+    let mut archiver = Observer::start(folder, "--dir archiver --archive unseen");
+    await_archived(&mut archiver, &folder.run(&format!("{PAY} --name rent")).done());
+    folder.run("switch now --to raft --in-blocks 3").done();
+    let mut round = 0;
+    await_that("it has names", || {
+        round += 1;
+        pay_round(folder, &format!("round-{round}"));
+        await_archived(&mut archiver, &folder.run(PAY).done());
+        folder.path("unseen/names").exists()
+    });
+    await_archived(&mut archiver, &folder.run(PAY).done());
+}
+
+#[test]
+fn an_audit_names_lost_objects_that_it_could_do_without() {
+    let net = &mut pruning_net();
+    write_archive(&net.folder);
+    net.processes.kill_all();
+    let folder = &net.folder;
+    fs::rename(folder.path("unseen"), folder.path("vault")).unwrap();
+    for kind in ["genesis", "handoffs", "snapshots"] {
+        let file = files_in(&folder.path(format!("vault/{kind}"))).remove(0);
+        let height = file.parent().unwrap().file_name().unwrap().to_str().unwrap().parse::<u64>();
+        let audit = height.map_or(AUDIT.into(), |height| format!("{AUDIT} --until-height {height}"));
+        fs::rename(&file, folder.path("aside")).unwrap();
+        let Ran { exit, json } = folder.run(&audit);
+        let name = file.file_name().unwrap().to_str().unwrap();
+        assert!(exit == 3 && json.to_string().contains(name), "{name}: {json}");
+        fs::rename(folder.path("aside"), &file).unwrap();
+        folder.run(&audit).done();
+    }
+}
+
+#[test]
+fn lost_snapshots_stop_pruning_but_no_reader() {
+    let net = &mut pruning_net();
+    let folder = &net.folder;
+    write_archive(folder);
+    let questions = ["statement --account 1 --since 2020-01-01 --until now", "receipt --from 0 --name rent"];
+    let ask = || questions.map(|line| folder.run(&format!("{line} --archive unseen")).done());
+    let (truth, first) = (ask(), files_in(&folder.path("unseen/snapshots")).remove(0));
+    fs::rename(folder.path("unseen/snapshots"), folder.path("aside")).unwrap();
+    assert_eq!(ask(), truth);
+
+    let height: u64 = first.parent().unwrap().file_name().unwrap().to_str().unwrap().parse().unwrap();
+    fs::rename(folder.path("unseen"), folder.path("vault")).unwrap();
+    let _archiver = Observer::start(folder, "--dir archiver --archive vault");
+    let metric = |name| net.metric(ValidatorId(0), name);
+    await_that("it sees the archive", || metric("archive_height") > 0);
+    (0..12).for_each(|round| pay_round(folder, &format!("later-{round}")));
+    assert!(metric("oldest_height") <= height + 1);
+    await_that("it reports the loss", || {
+        !is_pruned(folder, &json!(height + 1)) && metric("archive_failing") == 1
+    });
+    for file in files_in(&folder.path("aside")) {
+        let home = folder.path("vault/snapshots").join(file.strip_prefix(folder.path("aside")).unwrap());
+        fs::create_dir_all(home.parent().unwrap()).and_then(|()| fs::rename(&file, &home)).unwrap();
+    }
+    await_that("the validators prune", || is_pruned(folder, &json!(height + 1)));
+}
+
+#[test]
+fn a_bucket_may_take_over_half_a_minute_for_an_answer_that_keeps_coming() {
+    const LIST: &[u8] = b"<ListBucketResult></ListBucketResult>";
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        let (mut stream, _) = listener.accept()?;
+        BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+        write!(stream, "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n", LIST.len())?;
+        LIST.chunks(1).try_for_each(|byte| {
+            std::thread::sleep(Duration::from_millis(900));
+            stream.write_all(byte)
+        })
+    });
+    let net = Net::unpack("pbft");
+    let mut audit = net.folder.command("audit --archive s3://ledger/chain");
+    audit.envs([("AWS_ACCESS_KEY_ID", "a"), ("AWS_SECRET_ACCESS_KEY", "b"), ("AWS_ALLOW_HTTP", "true")]);
+    audit.env("AWS_ENDPOINT_URL", endpoint).env("NO_PROXY", "127.0.0.1");
+    let output = audit.output().unwrap();
+    let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert!(said.contains("holds no block"), "{said}");
+}

@@ -1,0 +1,32 @@
+//! An archiver whose chain a recovery has given up halts, and cannot list the chain that stands. It leaves the proof of that
+//! recovery beside the index, so that readers stop believing the undone blocks at once.
+
+use switchyard_types::*;
+
+use crate::format::{Lineage, unseal};
+use crate::{Archive, ArchiveError, Store};
+
+const FOLDER: &str = "recoveries";
+
+impl Store {
+    pub fn note_recoveries(&self, standing: &EpochChain) -> Result<(), ArchiveError> {
+        let lineage = Lineage { handoffs: standing.handoffs().clone(), decision: None };
+        self.write(&format!("{FOLDER}/{:010}", lineage.handoffs.epoch().0), &lineage).map(drop)
+    }
+}
+
+impl Archive {
+    /// Less the entries that the noted recoveries have given up. None if that leaves nothing.
+    pub fn after_noted_recoveries(mut self) -> Result<Option<Self>, ArchiveError> {
+        for name in self.store.lengths_in(FOLDER)?.into_keys() {
+            let Lineage { handoffs, decision } = unseal(&name, &self.store.require(&name)?)?;
+            let noted =
+                self.epochs.branch(&handoffs).map_err(|error| ArchiveError::unproved(&name, error))?;
+            if self.epochs.gives_way_to(&noted, decision.as_ref()) {
+                let Some(kept) = self.last_kept_by(&noted)? else { return Ok(None) };
+                self.head = kept;
+            }
+        }
+        Ok(Some(self))
+    }
+}

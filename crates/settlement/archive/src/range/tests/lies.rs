@@ -1,0 +1,136 @@
+//! Somebody without a key removes, cuts, swaps and adds objects.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+use crate::GivenUp;
+use crate::format::{self, INDEX, fill_folder, name_in};
+
+const BLOCKS: u64 = 12;
+
+/// Its gap has a fill that reaches beyond the next entry, and that has a filled gap of its own.
+fn write_whole(store: &Store) -> Vec<(String, IndexEntry)> {
+    let commits = timed_chain(&Vec::from_iter(1..=BLOCKS), 10);
+    let lineage = Lineage { handoffs: Handoffs::default(), decision: None };
+    let (mut folder, mut start, mut all) =
+        (INDEX.to_owned(), Start::of_chain(&genesis().header()), Vec::new());
+    for spans in
+        [&[(1, 1), (2, 2), (8, 8), (9, 10), (11, 11), (12, 12)][..], &[(3, 3), (6, 9)], &[(4, 5), (6, 6)]]
+    {
+        let mut inner = (folder.clone(), start.clone());
+        for (number, &(first, last)) in (0..).zip(spans) {
+            let entry = IndexEntry {
+                network: genesis().id(),
+                handoffs: store.write("handoffs/1", &lineage).unwrap(),
+                commits: store.write("commits/some", &&commits[first - 1..last]).ok(),
+                resumes_at: Some(Height(first as u64)).filter(|first| *first != start.header.height.next()),
+                end: End::after(None, &commits[last - 1]).unwrap(),
+                ..crate::index::tests::entry(number, 0)
+            };
+            assert!(store.append_in(&folder, &entry).unwrap());
+            let before = std::mem::replace(&mut start, entry.end.start());
+            if let Some(resumed) = entry.resumes_at {
+                inner = (fill_folder(&before, resumed, &entry.end), before);
+            }
+            all.push((folder.clone(), entry));
+        }
+        (folder, start) = inner;
+    }
+    all
+}
+
+fn files_in(folder: &Path) -> Vec<PathBuf> {
+    let mut paths = Vec::from_iter(fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()));
+    paths.sort();
+    paths.into_iter().flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
+}
+
+fn falsify(entry: &mut IndexEntry, other: &IndexEntry, random: &mut ChaCha8Rng) {
+    let height = Height(random.random_range(0..BLOCKS + 2));
+    match random.random_range(0..9) {
+        0 => entry.end.header.height = height,
+        1 => entry.end.header.time = other.end.header.time,
+        2 => (entry.end.header.height, entry.end.header.time) = (Height(u64::MAX), Timestamp(0)),
+        3 => entry.resumes_at = entry.resumes_at.xor(Some(height)),
+        4 => entry.commits = other.commits.clone().filter(|_| random.random()),
+        5 => entry.end.certificate = other.end.certificate.clone(),
+        6 => entry.given_up.push(GivenUp { first_entry: other.number, last_entry: height.0 / 2, height }),
+        _ => {}
+    }
+}
+
+/// Fails on a wrong answer. Returns whether it has answered everything up to its tip.
+fn answers_all(archive: &Archive, truth: &[Header]) -> bool {
+    let (tip, mut is_whole) = (archive.tip().height, true);
+    for (nth, header) in truth[..tip.0 as usize].iter().enumerate() {
+        let before =
+            archive.height_before(header.time).map(|before| assert_eq!(before.next(), header.height));
+        let (mut seen, last) = (Vec::new(), tip.min(Height(header.height.0 + 2)));
+        let take = |header| {
+            seen.push(header);
+            Ok::<_, ArchiveError>(())
+        };
+        let scanned = archive.scan(header.height..=last, |_, block| block.header, take);
+        is_whole &= before.and(scanned.map(|()| assert_eq!(seen, truth[nth..last.0 as usize]))).is_ok();
+    }
+    is_whole
+}
+
+#[test]
+fn every_answer_is_true_or_unknown_and_an_archive_that_passes_an_audit_has_them_all() {
+    let (whole, mut random) = (TempDir::new().unwrap(), ChaCha8Rng::seed_from_u64(1));
+    let store_in = |folder: &TempDir| Store::at(folder.path().to_str().unwrap()).unwrap();
+    let entries = write_whole(&store_in(&whole));
+    let truth = Vec::from_iter(
+        timed_chain(&Vec::from_iter(1..=BLOCKS), 10).iter().flat_map(Commit::headers).cloned(),
+    );
+    let passes = |archive: &Archive| {
+        let given_up = archive.given_up().map(|marks| assert_eq!(marks, []));
+        given_up.and(archive.check_index(Height(1)..=archive.tip().height)).and(scan(archive)).is_ok()
+    };
+    let archive = Archive::open(&store_in(&whole), &genesis()).unwrap().unwrap();
+    assert!(answers_all(&archive, &truth) && passes(&archive));
+
+    for case in 0..150 {
+        let copy = TempDir::new().unwrap();
+        let (store, put) = (store_in(&copy), |name: &Path, bytes: &[u8]| {
+            let path = copy.path().join(name);
+            fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, bytes)).unwrap()
+        });
+        for file in files_in(whole.path()) {
+            put(file.strip_prefix(whole.path()).unwrap(), &fs::read(&file).unwrap());
+        }
+        let list = |folder: &str, number: Option<u64>, entry: IndexEntry| {
+            let number = number.unwrap_or_else(|| store.entries_in(folder).unwrap());
+            put(name_in(folder, number).as_ref(), &format::seal(&IndexEntry { number, ..entry }).0);
+        };
+        for _ in 0..random.random_range(1..10) {
+            let files = files_in(copy.path());
+            let [file, other] = [(); 2].map(|()| files.choose(&mut random).unwrap());
+            let [bytes, others] = [file, other].map(|file| fs::read(file).unwrap());
+            match random.random_range(0..16) {
+                0 => fs::remove_file(file).unwrap(),
+                1 => fs::write(file, &bytes[..bytes.len() / 2]).unwrap(),
+                2 => fs::write(file, others).and(fs::write(other, bytes)).unwrap(),
+                harm => {
+                    let [(folder, other), (_, entry)] =
+                        [(); 2].map(|()| entries.choose(&mut random).unwrap());
+                    let mut entry = entry.clone();
+                    falsify(&mut entry, other, &mut random);
+                    list(folder, (harm < 7).then_some(other.number), entry);
+                }
+            }
+        }
+        if random.random_ratio(3, 4) {
+            list(INDEX, None, entries[5].1.clone());
+        }
+        if let Ok(Some(archive)) = Archive::open(&store, &genesis()) {
+            assert!(answers_all(&archive, &truth) >= passes(&archive), "case {case}");
+        }
+    }
+}
