@@ -13,6 +13,7 @@ This is a design, and none of it is built. Version 4 is only for faults that no 
 | [A cancelled deal after a loss](../bugs/a-cancelled-deal-was-joined-after-a-loss.md) | A deal that was opened before an accepted loss takes no further join, and can only be cancelled or expire. Holds stay, since a payee may have delivered against an undone accept. | The height of the last loss |
 | A loss brings back withdrawn certificates and replaced keys | The decision names the digest of the newest certified roster, and the keys and retirements that surviving handoffs prove. The recovery's block restores them. Approvers see both, since a thief may have posted on the lost chain. | None new, but the decision gets a second, optional part |
 | A loss back to before version 3 reuses a member's number, and undoes an activation | The old ledger applies the whole `Loss` if that names version 4 or later, as no stored chain does. An admission may skip numbers. | None new |
+| A new validator key beside a change of members stalls the network | A validator's key is not replaced on its member's word alone while a change of members or a switch out of `raft` waits, nor the reverse. | None new |
 | The first payment after an outage meets holds that are long overdue | A block releases overdue holds before its lines. Releases are stored and listed after all submissions today, so this changes every reader of a step. Take it only if empty blocks prove not to be enough. | None new |
 
 ## The traps

@@ -5,7 +5,7 @@
 use switchyard_types::*;
 
 use crate::witness::{Backing, unproved};
-use crate::{Answered, Client, Error, Job, Keys, Payment, ProvedLine, records};
+use crate::{Answered, Cause, Client, Error, Job, Keys, Payment, ProvedLine, records};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Hold {
@@ -134,7 +134,7 @@ impl Client {
     }
 
     /// Accepts or rejects a hold with its payee's key. Call it again after any error: if the hold has ended in just that
-    /// way, the result is a repeat.
+    /// way, the result is a repeat. Only [`Error::UnknownHold`] is final. The payee's feed then shows how the hold has ended.
     ///
     /// A payee that has the line which `placed` the hold, from its feed or from a receipt, saves two reads by giving it.
     pub async fn answer_hold(
@@ -149,7 +149,7 @@ impl Client {
             None => {
                 let hold @ Hold { payer: from, payee: to, amount, .. } = self.hold(id).await?;
                 if let Some(ended) = self.answered_before(&hold, answer).await {
-                    return Ok(ended);
+                    return self.require_payee(keys, to, &ended).await.map(|()| ended);
                 }
                 // A hold may outlive its block, and only its reference and its identity are lost with that.
                 match self.hasty().hold_placement(&hold).await {
@@ -161,13 +161,32 @@ impl Client {
                 }
             }
         };
+        let Transfer { from, to, amount, .. } = placed.transfer;
         let action = Action::Lines(vec![answer.line(id, placed)]);
         let sent = Answered::by(self.pay_unnamed(keys, self.terms(), &action, &[], |_| Ok(())).await?);
         if sent.outcome.is_success() {
             return Ok(sent);
         }
         // The ledger refuses a late answer as an unknown hold even if the book of names has its end.
-        Ok(self.answered_before(&self.hold(id).await.map_err(records::unread)?, answer).await.unwrap_or(sent))
+        let hold = self.hold(id).await.map_err(records::unread)?;
+        if (hold.payer, hold.payee, hold.amount) != (from, to, amount) {
+            return Ok(sent);
+        }
+        Ok(self.answered_before(&hold, answer).await.unwrap_or(sent))
+    }
+
+    /// Another payee's answer must not pass for a repeat of the caller's own. A key that has been replaced since it gave the
+    /// answer still counts.
+    async fn require_payee(&self, keys: &dyn Keys, payee: AccountId, ended: &Answered) -> Result<(), Error> {
+        let key = keys.key_of(Scope::Account(payee));
+        let has_signed =
+            ended.line.as_ref().is_some_and(|line| Some(line.receipt.entry().submission.key) == key);
+        let is_any = key.is_none() && keys.has_key_of(Scope::Account(payee));
+        if !ended.repeat || has_signed || is_any || Some(self.account(payee, None).await?.1.key) == key {
+            return Ok(());
+        }
+        let detail = format!("the hold was for account {payee}, and this key is not that account's");
+        Err(Error::Refused { cause: Cause::Unauthorised, detail })
     }
 
     /// What `answer` comes to, if the hold has ended.

@@ -152,6 +152,8 @@ impl Client {
             {
                 return Err(expiry);
             }
+            // Once it is stored, a signing holds the payment up until its time has come and gone.
+            Box::pin(self.require_clock_not_fast()).await?;
             let signing = self.sign_with(terms, keys, None, action.clone()).await?;
             keep(&signing)?;
             signings.push(signing);

@@ -11,11 +11,14 @@ use switchyard_types::*;
 use tokio::time::{Instant, sleep};
 
 use crate::link::Link;
+use crate::race::{Kind, Plan, Verdict};
 use crate::setback::Setback;
+use crate::witness::Words;
 use crate::{Client, Error, now};
 
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const CONNECT_WAIT_MAX: Duration = Duration::from_secs(2);
+const CLOCK_ERROR_HARMLESS: Duration = Duration::from_millis(500);
 
 /// The part of a validator's status that a client acts on.
 #[derive(Clone, Debug, Deserialize)]
@@ -145,6 +148,45 @@ impl Client {
     /// submission has left, no validator's word can show that it will not settle; asking first is what
     /// lets a caller report that nothing was sent.
     pub async fn ready(&self, prefer: Option<ValidatorId>) -> Result<ValidatorId, Error> {
+        self.ready_at(prefer).await.map(|(validator, _)| validator)
+    }
+
+    /// The network's time, from which to count a deadline. It fails if this machine's clock is far off.
+    ///
+    /// No single validator may decide a deadline. So if one says that this clock is slow, the network is asked for a block.
+    pub async fn network_time(&self) -> Result<Timestamp, Error> {
+        let ((_, claimed), newest) = (self.ready_at(None).await?, self.latest_header().await?);
+        if claimed - self.id_time() > CLOCK_ERROR_HARMLESS {
+            self.with_timeout(CONNECT_WAIT_MAX).close_period(newest.time.next()).await.ok();
+        }
+        Ok(self.id_time())
+    }
+
+    /// Fails if more validators than can lie say that a new id would be too early. A recent block spares the question.
+    pub(crate) async fn require_clock_not_fast(&self) -> Result<(), Error> {
+        let (chain, network, time) = (&self.shared.chain, *self.network_id(), self.id_time());
+        if chain.header(chain.highest()).is_some_and(|newest| time - newest.time <= ID_EARLY_MAX) {
+            return Ok(());
+        }
+        let mut words = Words::new(self.live_witnesses());
+        let judge = move |its: Overview| match time - its.network_time.max(its.wall_time) > ID_EARLY_MAX {
+            true => words.hear(true),
+            false => Verdict::Done(false),
+        };
+        let (plan, hasty) = (Plan { kind: Kind::Read, prefer: None, width: 1, queues: false }, self.hasty());
+        match hasty
+            .run_race(plan, None, |validator| overview(self.link(validator).clone(), network), judge)
+            .await
+        {
+            Ok(true) => Err(Error::Unavailable {
+                detail: "this machine's clock is ahead of the network's, so nothing was signed".into(),
+            }),
+            _ => Ok(()),
+        }
+    }
+
+    /// Also gives the time that the validator says a block would have now.
+    async fn ready_at(&self, prefer: Option<ValidatorId>) -> Result<(ValidatorId, Timestamp), Error> {
         prefer.map(|validator| self.checked_link(validator)).transpose()?;
         let (deadline, network) = (Instant::now() + self.timeout, *self.network_id());
         let ask = |link: Arc<Link>| async move {
@@ -163,7 +205,7 @@ impl Client {
                         self.latest_header().await?;
                     }
                     self.surveying(validator).with_timeout(CONNECT_WAIT_MAX).learn_generation().await;
-                    return Ok(validator);
+                    return Ok((validator, network_time));
                 }
             }
         }

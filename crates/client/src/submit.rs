@@ -330,7 +330,25 @@ impl Client {
         false
     }
 
+    /// `expired` invites a new signing, so a client that is bound to one validator has the others confirm it.
     async fn confirm(
+        &self,
+        outgoing: &Arc<Outgoing>,
+        plan: Plan,
+        mut send: impl FnMut(ValidatorId) -> Ticket,
+    ) -> Result<Confirmation, Error> {
+        match self.await_receipt(outgoing, plan, &mut send).await {
+            Err(word @ Error::Unknown { last: Some(Expired), .. }) if self.only.is_some() => {
+                match Box::pin(self.unbound().await_receipt(outgoing, plan, send)).await {
+                    Err(error) if !matches!(error, Error::Refused { .. }) => Err(word),
+                    answer => answer,
+                }
+            }
+            answer => answer,
+        }
+    }
+
+    async fn await_receipt(
         &self,
         outgoing: &Arc<Outgoing>,
         plan: Plan,

@@ -110,12 +110,15 @@ async fn make(
         return Err(Failure::file(file, cause));
     }
     let parties = money_file::read(table, &mut NetAmounts::default(), checks)?.records;
-    // Block time may be ahead of this machine's clock.
-    client.latest_header().await?;
-    let deal = client.make_deal(parties, client.id_time() + life).await.map_err(|error| match error {
-        Error::Invalid(_) | Error::Refused { cause: Cause::NotFound, .. } => Failure::file(table, error),
-        error => error.into(),
-    })?;
+    let deal =
+        client.make_deal(parties, client.network_time().await? + life).await.map_err(
+            |error| match error {
+                Error::Invalid(_) | Error::Refused { cause: Cause::NotFound, .. } => {
+                    Failure::file(table, error)
+                }
+                error => error.into(),
+            },
+        )?;
     let report =
         report(client, &deal, &DealStatus { state: DealState::Open, joined: Vec::new(), ended: None })
             .await?;

@@ -115,9 +115,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
 
 async fn place(Place { from: payer, to: payee, expires_in, payment }: Place) -> Result<Report, Failure> {
     let (client, destination) = (payment.signer.net.connect()?, payment.signer.destination()?);
-    // Block time may be ahead of this machine's clock.
-    client.latest_header().await?;
-    let (until, amount) = (client.id_time() + expires_in, payment.amount);
+    let (until, amount) = (client.network_time().await? + expires_in, payment.amount);
     let mut summary = payment.send(&client, Operation::Hold { until }, (payer, payee), None).await?;
     let Some((id, placed)) = summary.hold else { return Ok(summary.saved(&client, destination)) };
     let hold = match summary.json["repeat"] == true {

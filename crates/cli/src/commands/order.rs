@@ -16,6 +16,7 @@ use crate::user::receipts::Summary;
 use crate::user::sending::{earlier_run, send, send_signed};
 use crate::user::signing::{OperatorOptions, live_generation};
 use crate::user::values;
+use crate::user::values::show_time;
 use crate::user::{carried, currencies, opened};
 
 const CROWDED_PAUSE: Duration = Duration::from_millis(500);
@@ -257,11 +258,34 @@ pub async fn run(Args { step: Step::Send { file: path, risks, net } }: Args) -> 
     let (scope, order) = (Scope::Member(file.member), file.order(&path)?);
     let attempt = async || {
         require_current(&client, &file).await?;
-        file.submission_at(client.id_time(), &path)?;
+        let time = client.network_time().await?;
+        if time >= file.until()
+            && let Some(done) = last_result(&client, &file, &order).await?
+        {
+            return Ok(done);
+        }
+        file.require_valid_at(time)?;
         check(&client, file.member, &order, risks).await?;
         send_signed(&client, scope, || file.submission_at(client.id_time(), &path)).await
     };
     carry_out(&client, Some(&file.name), file.member, &order, net.timeout, attempt).await
+}
+
+/// What has become of an order whose hours have passed. It fails until a block shows that no copy can still be included.
+async fn last_result(
+    client: &Client,
+    file: &OrderFile,
+    order: &MemberOrder,
+) -> Result<Option<Summary>, Failure> {
+    client.close_period(file.last_time().next()).await.map_err(|_| {
+        let message = format!(
+            "nothing was sent now, since the order's hours have passed. But a copy that was sent before can take effect \
+             until {}. Run the same command again after that",
+            show_time(file.last_time())
+        );
+        Failure::unknown("unknown", message)
+    })?;
+    earlier_run(client, &file.name, &Action::Member { member: file.member, order: order.clone() }).await
 }
 
 async fn require_current(client: &Client, file: &OrderFile) -> Result<(), Failure> {

@@ -95,7 +95,7 @@ impl OrderFile {
         Content { id, terms: self.generation.map_or(Terms::VERSION_2, Terms::of), name: Some(name), action }
     }
 
-    fn until(&self) -> Timestamp {
+    pub fn until(&self) -> Timestamp {
         self.from + ID_STEP * self.signatures.len() as u32
     }
 
@@ -112,16 +112,27 @@ impl OrderFile {
         order.ok_or_else(|| Failure::file(path, "its order cannot be decoded"))
     }
 
-    /// The copy whose id has at least half of its life ahead.
-    pub fn submission_at(&self, time: Timestamp, path: &Path) -> Result<Submission, Failure> {
-        if !(self.from..self.until()).contains(&time) {
-            let (from, until) = (show_time(self.from), show_time(self.until()));
-            let message = format!(
-                "nothing was sent: the order holds from {from} until {until}. Sign it again, under its name"
-            );
-            return Err(Failure::refused(if time < self.from { "early" } else { "expired" }, message));
+    /// Fails unless the order holds at this `time`. After its hours, that is final only from [`Self::last_time`] on.
+    pub fn require_valid_at(&self, time: Timestamp) -> Result<(), Failure> {
+        if (self.from..self.until()).contains(&time) {
+            return Ok(());
         }
-        self.submission((time - self.from).div_duration_f64(ID_STEP) as u32, path)
+        let (from, until) = (show_time(self.from), show_time(self.until()));
+        let message = format!(
+            "nothing was sent: the order holds from {from} until {until}. Sign it again, under its name"
+        );
+        Err(Failure::refused(if time < self.from { "early" } else { "expired" }, message))
+    }
+
+    /// No later block can include any copy.
+    pub fn last_time(&self) -> Timestamp {
+        self.until() + (ID_LATE_MAX - ID_STEP)
+    }
+
+    /// The copy whose id has at least half of its life ahead, or else the last.
+    pub fn submission_at(&self, time: Timestamp, path: &Path) -> Result<Submission, Failure> {
+        let step = (time - self.from).div_duration_f64(ID_STEP) as usize;
+        self.submission(step.min(self.signatures.len() - 1) as u32, path)
     }
 
     fn submission(&self, step: u32, path: &Path) -> Result<Submission, Failure> {

@@ -29,14 +29,15 @@ pub struct Manner {
 
 impl Manner {
     /// The network's time is known only after some waits, but the deadline has been running since the command `began`.
-    fn not_after(self, client: &Client, began: Instant) -> Option<Timestamp> {
-        let start = Timestamp(client.id_time().0.saturating_sub(began.elapsed().as_micros() as u64));
-        self.expires_in.map(|span| start + span)
+    pub async fn not_after(self, client: &Client, began: Instant) -> Result<Option<Timestamp>, Error> {
+        let Some(span) = self.expires_in else { return Ok(None) };
+        let present = client.network_time().await?;
+        Ok(Some(Timestamp(present.0.saturating_sub(began.elapsed().as_micros() as u64)) + span))
     }
 
-    /// Gives `job` the deadline and the fence.
-    pub fn impose(self, job: Job, client: &Client, began: Instant) -> Job {
-        let job = self.not_after(client, began).into_iter().fold(job, Job::not_after);
+    /// Gives `job` that deadline and the rest.
+    pub fn impose(self, job: Job, not_after: Option<Timestamp>) -> Job {
+        let job = not_after.into_iter().fold(job, Job::not_after);
         self.fence.into_iter().fold(job, Job::fence).checked_unpaid(self.is_checked_unpaid)
     }
 }
@@ -65,8 +66,8 @@ pub async fn send_as(
             label => unless_done(client, label.as_deref(), &action, refusal).await,
         };
     }
+    let not_after = manner.not_after(client, began).await?;
     let Some(label) = label else {
-        let not_after = manner.not_after(client, began);
         let (terms, mut id) = (Terms { not_after, fence: manner.fence, ..client.terms() }, None);
         let note_id = |signing: &Submission| {
             id = Some(signing.content.id);
@@ -77,7 +78,7 @@ pub async fn send_as(
             (paid, _) => Ok(Summary::of(paid?).of_run(Run::First)),
         };
     };
-    let job = manner.impose(Job::of(label, action), client, began);
+    let job = manner.impose(Job::of(label, action), not_after);
     let paid = if manner.is_retry { client.retry(key, &job).await } else { client.pay(key, &job).await };
     let summary = summarise(client, &job, paid).await?;
     Ok(if manner.is_retry { summary } else { of_first_try(client, &job, summary).await })

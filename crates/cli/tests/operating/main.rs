@@ -15,6 +15,7 @@ mod losses;
 mod members;
 mod night;
 mod observers;
+mod old_backups;
 mod old_jobs;
 mod old_machines;
 mod old_settlements;

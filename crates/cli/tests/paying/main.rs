@@ -13,15 +13,19 @@ mod files;
 #[allow(dead_code, reason = "the operators' tests use the rest")]
 #[path = "../operating/fixture.rs"]
 mod fixture;
+mod look_ups;
 mod mixed;
 mod names;
 mod one_name;
 mod output;
+mod repeats;
 mod settling;
+mod slow_signers;
 mod statements;
 mod switching;
 mod transfers;
 mod witnesses;
+mod wrong_clock;
 
 use fixture::{Folder, number};
 

@@ -45,6 +45,11 @@ fn nine_days_later_on_a_network_that_prunes_nothing_pays_twice_and_a_killed_job_
     calendar.run("transfer --from 8 --to 9 --amount 1 --receipt other.json").done();
     calendar.net.folder.write("rent.csv", "from,to,amount,reference\n6,777777,1,0017\n");
     assert_eq!(calendar.run("submit rent.csv --name rent --results refused.csv").exit, 1);
+    let hold =
+        calendar.run("hold place --from 8 --to 9 --amount 1 --expires-in 600 --name goods").done()["hold"]
+            .take();
+    let accept = format!("hold accept {} --receipt accept.json", hold.as_str().unwrap());
+    calendar.run(&accept).done();
     calendar.write_file("wages.csv", wages());
     let mut job = calendar.spawn("submit wages.csv --name wages --results cut.csv");
     while calendar.balance(3) == OPENING {}
@@ -116,10 +121,14 @@ fn nine_days_later_on_a_network_that_prunes_nothing_pays_twice_and_a_killed_job_
     assert!(number(&finished.json["repeats"]) >= paid_before);
 
     let wiped = ValidatorId(3);
+    assert_eq!(calendar.run(&accept).done()["receipt_saved"], true);
     calendar.net.processes.kill(wiped);
     let mended = calendar.net.folder.read("refused.csv").replace(",777777,", ",7,");
     calendar.net.folder.write("refused.csv", &mended);
     calendar.run("submit refused.csv --only-refused --dry-run").done();
+    calendar.net.folder.write("refused.csv", &mended.replacen("0017", "17", 1));
+    calendar.run("submit refused.csv --only-refused").fails(2, "a spreadsheet may have rewritten");
+    calendar.run("submit refused.csv --only-refused --checked-references --dry-run").done();
     calendar.net.processes.kill_all();
     std::fs::remove_dir_all(calendar.net.processes.folder(wiped).join("data")).unwrap();
     calendar.start_all();

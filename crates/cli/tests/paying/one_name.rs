@@ -87,3 +87,16 @@ fn a_retry_may_be_given_its_jobs_name_and_a_receipt_by_name_takes_no_index() {
     assert_eq!(folder.run("submit results.csv --only-refused --name wages").done()["settled"], 1);
     folder.run("receipt --from 1 --name wages --index 0").fails(2, "--index");
 }
+
+#[test]
+fn a_retry_settles_no_part_of_a_linked_group() {
+    let net = Net::start(OPENING);
+    let folder = &net.folder;
+    folder.write("group.csv", "from,to,amount,linked_group\n1,20,5,a\n1,21,5,a\n1,99999,5,a\n");
+    assert_eq!(folder.run("submit group.csv --name group --results results.csv").json["refused"], 3);
+    let results = folder.read("results.csv");
+    folder.write("short.csv", &results.split_inclusive('\n').take(3).collect::<String>());
+    folder.run("submit short.csv --only-refused").fails(2, "only together with other lines");
+    folder.write("mended.csv", &results.replace(",99999,", ",22,"));
+    assert_eq!(folder.run("submit mended.csv --only-refused").done()["settled"], 3);
+}

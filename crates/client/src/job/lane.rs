@@ -12,6 +12,8 @@ use crate::names::history_unknown;
 use crate::{Client, Confirmation, Error, Keys};
 
 const IMPORT_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A slow signer's cuts are sent after this long, so that the first has most of its life ahead.
+const SIGNING_MAX: Duration = Duration::from_secs(limits::ID_LATE_MAX.as_secs() / 12);
 
 /// How far one actor has come.
 #[derive(Clone, Default)]
@@ -165,7 +167,7 @@ impl Lane {
                 return Ok(());
             }
             client.require_generation(generation)?;
-            let mut cuts = Vec::new();
+            let (mut cuts, began) = (Vec::new(), Instant::now());
             for (nth, places) in job.divide(&open)?.into_iter().enumerate() {
                 let (name, action) = job.cut_at(places);
                 let name = old_lines.into_iter().fold(name, name_of_rest);
@@ -173,7 +175,11 @@ impl Lane {
                 let after = job.terms.after.filter(|_| done == old_lines.unwrap_or(0) && nth == 0);
                 let terms = Terms { generation: Some(generation.mark()), after, ..job.terms };
                 cuts.push(client.sign_with(terms, keys, Some(name), action).await?);
+                if began.elapsed() > SIGNING_MAX {
+                    break;
+                }
             }
+            let can_sign_in_time = began.elapsed() < limits::ID_LATE_MAX;
             self.signed.add(cuts.iter().map(|cut| cut.content.id));
             let mut note = |receipt: Confirmation| {
                 self.note(job, &receipt);
@@ -196,7 +202,8 @@ impl Lane {
             self.read_again((client, job, generation), &error).await?;
             self.is_in_doubt = matches!(error, Error::Unknown { .. });
             // The name makes it safe to sign anew on anybody's word. It is of use while the job gets on, or time has passed.
-            let is_stale = cause == Some(Cause::Expired) && client.is_stale(&cuts[0].content);
+            let is_stale =
+                cause == Some(Cause::Expired) && can_sign_in_time && client.is_stale(&cuts[0].content);
             if !(self.done() > done || is_stale && client.has_time(&job.terms) || self.open(job).is_empty()) {
                 return Err(match error {
                     // A conflict invites a new name, and no receipt has borne this one out.

@@ -8,7 +8,7 @@ use switchyard_types::limits::{ID_EARLY_MAX, ID_LATE_MAX};
 use switchyard_types::*;
 
 use crate::cursor::Cursor;
-use crate::format::{KeyRange, Reach, StoredCommit};
+use crate::format::{KeyRange, Reach};
 use crate::{History, ReadError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,8 +26,8 @@ fn fingerprint(scope: Scope, id: SubmissionId, scratch: &mut Vec<u8>) -> u32 {
     crc32fast::hash(scratch)
 }
 
-/// A submission of several lines has this fingerprint too, since it may act for several accounts.
-fn shared_fingerprint(id: SubmissionId) -> u32 {
+/// A submission of several lines has this fingerprint too, by which release 0.7.0 finds its later actors.
+pub(crate) fn shared_fingerprint(id: SubmissionId) -> u32 {
     crc32fast::hash(&id.0)
 }
 
@@ -35,6 +35,24 @@ fn shared_fingerprint(id: SubmissionId) -> u32 {
 fn included(step: &Step) -> impl Iterator<Item = (Glance<'_>, Height)> {
     let heights = |header: &Header| std::iter::repeat_n(header.height, header.entries as usize);
     step.included().zip(step.execution.headers.iter().flat_map(heights))
+}
+
+/// The scope and id of each release, with the height of its block. Releases come after all of a step's submissions.
+pub(crate) fn releases(step: &Step) -> impl Iterator<Item = ((Scope, SubmissionId), Height)> {
+    let Execution { headers, releases, .. } = &*step.execution;
+    let blocks = headers.iter().flat_map(|header| std::iter::repeat_n(header, header.entries as usize));
+    releases.iter().rev().zip(blocks.rev()).filter_map(|(release, header)| {
+        let content = release.submission(header.time, header.generation?).content;
+        Some(((content.scope(), content.id), header.height))
+    })
+}
+
+/// Whether `account` acts in some line of the entry, or pays in one. Anybody can name any payer in a line that is refused.
+fn has_part_in(entry: &Entry, account: Scope) -> bool {
+    entry.submission.content.lines().zip(&entry.outcomes).any(|(line, outcome)| {
+        Scope::Account(line.actor()) == account
+            || outcome.is_success() && Scope::Account(line.transfer.from) == account
+    })
 }
 
 /// What a commit stores of its steps' ids.
@@ -90,44 +108,50 @@ impl History {
 
     pub fn find(&self, scope: Scope, id: SubmissionId) -> Result<Search, ReadError> {
         let wanted = fingerprint(scope, id, &mut Vec::new());
-        self.search(id, |stored| stored.fingerprints.contains(&wanted), |glance| glance.scope == scope)
+        let find =
+            |step: &Step| included(step).find(|(its, _)| (its.scope, its.id) == (scope, id)).map(|its| its.1);
+        self.search(id, Some(wanted), find)
     }
 
-    /// The same for a submission in which `actor` has any of several lines. It also gives that submission's scope.
-    pub fn find_shared(&self, actor: Scope, id: SubmissionId) -> Result<(Search, Scope), ReadError> {
-        // The commits of versions 1 and 2, which name no generation, were stored without shared fingerprints.
-        let may_hold = |stored: &StoredCommit| {
-            stored.tip.header.generation.is_none() || stored.fingerprints.contains(&shared_fingerprint(id))
+    /// The same for an entry that `account` has not signed first: the release of its hold, or a submission in which it has a
+    /// later line or whose accept it pays. It also gives that entry's scope. No fingerprint stands for these.
+    pub fn find_shared(&self, account: Scope, id: SubmissionId) -> Result<(Search, Scope), ReadError> {
+        let mut scope = account;
+        let find = |step: &Step| {
+            if !step.included().any(|glance| glance.id == id) {
+                return releases(step).find(|(its, _)| *its == (account, id)).map(|its| its.1);
+            }
+            step.blocks().into_iter().find_map(|Block { header, entries }| {
+                let found = entries
+                    .iter()
+                    .find(|its| its.submission.content.id == id && has_part_in(its, account))?;
+                scope = found.submission.content.scope();
+                Some(header.height)
+            })
         };
-        let mut scope = actor;
-        let acts_in = |glance: &Glance| {
-            scope = glance.scope;
-            borsh::from_slice::<Submission>(glance.encoding)
-                .is_ok_and(|found| found.content.lines().any(|line| Scope::Account(line.actor()) == actor))
-        };
-        Ok((self.search(id, may_hold, acts_in)?, scope))
+        Ok((self.search(id, None, find)?, scope))
     }
 
     fn search(
         &self,
         id: SubmissionId,
-        may_hold: impl Fn(&StoredCommit) -> bool,
-        mut is_wanted: impl FnMut(&Glance) -> bool,
+        fingerprint: Option<u32>,
+        mut find: impl FnMut(&Step) -> Option<Height>,
     ) -> Result<Search, ReadError> {
         let time = id.time();
         let has_opened = |reach: &Reach| reach.height > Height(0) && reach.time + ID_EARLY_MAX >= time;
-        let (mut cursor, mut incomplete) = (Cursor::seek(self, has_opened)?, false);
+        let (mut cursor, mut incomplete, mut began) = (Cursor::seek(self, has_opened)?, false, Timestamp(0));
         while let Some((entry, skipped)) = cursor.next_held()? {
             incomplete |= skipped;
-            if (entry.keys.earliest..=entry.keys.latest).contains(&time)
+            // The id of a release has the time of its block.
+            let may_release =
+                (std::mem::replace(&mut began, entry.reach.time)..=entry.reach.time).contains(&time);
+            if ((entry.keys.earliest..=entry.keys.latest).contains(&time)
+                || may_release && fingerprint.is_none())
                 && let stored = cursor.stored(entry)?
-                && may_hold(&stored)
+                && fingerprint.is_none_or(|wanted| stored.fingerprints.contains(&wanted))
                 && let commit = cursor.read(|reader| reader.commit(stored))?
-                && let Some((_, height)) = commit
-                    .steps
-                    .iter()
-                    .flat_map(included)
-                    .find(|(glance, _)| glance.id == id && is_wanted(glance))
+                && let Some(height) = commit.steps.iter().find_map(&mut find)
             {
                 return Ok(Search::Found(height));
             }

@@ -48,5 +48,7 @@ pub use reader::Reader;
 pub use serve::Served;
 pub use settings::Settings;
 pub use switchyard_application::{Application, Unreadable};
-pub use switchyard_store::{Base, Disks, History, MemoryDisk, Point, ReadError, Search, StoreError, set_up};
+pub use switchyard_store::{
+    Base, Disks, History, MemoryDisk, Point, ReadError, RecentIds, Search, StoreError, set_up,
+};
 pub use writer::Writer;

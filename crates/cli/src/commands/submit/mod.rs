@@ -53,6 +53,9 @@ pub struct Args {
     /// an earlier release ran the job
     #[arg(long)]
     only_refused: bool,
+    /// With --only-refused, once the job's blocks are pruned: no spreadsheet has rewritten a reference, as from 000123 to 123
+    #[arg(long, requires = "only_refused")]
+    checked_references: bool,
     /// Settle every line or none. The file must fit one submission: up to 2,000 lines, whose payers have one key
     #[arg(long)]
     all_or_nothing: bool,
@@ -107,6 +110,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
                 (records.collect(), &lines),
                 args.name,
                 args.all_or_nothing,
+                args.checked_references,
             )
             .await?
         }
@@ -118,12 +122,8 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         is_retry: false,
         is_checked_unpaid: args.only_refused,
     };
-    if manner.expires_in.is_some() {
-        // Block time may be ahead of this machine's clock.
-        client.latest_header().await?;
-    }
-    let (job, mut run) =
-        without_details::begin(&client, job, |job| manner.impose(job, &client, began)).await?;
+    let not_after = manner.not_after(&client, began).await?;
+    let (job, mut run) = without_details::begin(&client, job, |job| manner.impose(job, not_after)).await?;
     if run.is_new() {
         unless_begun.map_or(Ok(()), Err)?;
         check_new_name(job.label(), args.only_refused)?;
@@ -163,10 +163,12 @@ async fn job_of_refused(
     (records, lines): (Vec<Line>, &[usize]),
     given_name: Option<String>,
     is_one_group: bool,
+    has_checked_references: bool,
 ) -> Result<(Job, Option<Failure>), Failure> {
     // Where the user's word is needed, `again::label` demands it.
     let retry = Job::of_refused(first_job, refusals::listed_in(file).zip(records)).checked_unpaid(true);
-    let rewritten = refusals::check(client, first_job, &retry, lines, is_one_group).await?;
+    let rewritten =
+        refusals::check(client, first_job, &retry, lines, is_one_group, has_checked_references).await?;
     let label = again::label(client, first_job, &retry, given_name).await?;
     if label == retry.label() {
         return Ok((retry, rewritten));

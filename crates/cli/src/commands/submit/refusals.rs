@@ -30,7 +30,7 @@ fn bad_line(line: usize, cause: &str) -> Failure {
     Failure::input("bad_file", format!("line {line}: {cause}. Nothing was sent")).with("line", line)
 }
 
-/// `retry` holds the records of the file, and `lines` says where they stand in it. A rewritten reference is returned apart,
+/// `retry` holds the records of the file, and `lines` says where they stand in it. What only receipts show is returned apart,
 /// since it must not stop a job that has been begun with it.
 pub async fn check(
     client: &Client,
@@ -38,6 +38,7 @@ pub async fn check(
     retry: &Job,
     lines: &[usize],
     is_one_group: bool,
+    has_checked_references: bool,
 ) -> Result<Option<Failure>, Failure> {
     let records: Vec<_> = retry.action().lines().collect();
     let refusals = client.refusals(retry).await.map_err(|error| match error {
@@ -52,23 +53,36 @@ pub async fn check(
     let has_lost_link =
         |record: &usize| refusals[*record].outcome == Outcome::LinkedFailed && is_alone(*record);
     if let Some(record) = (0..refusals.len()).find(has_lost_link).filter(|_| !is_one_group) {
-        let cause = "it was to settle only together with other lines, so keep them in its linked_group, or give \
-                     --all-or-nothing again";
-        return Err(bad_line(lines[record], cause));
+        return Err(bad_line(lines[record], LOST_LINK));
     }
     let mut doubtful = BTreeMap::<_, Vec<_>>::new();
     for (record, &LineResult { scope, id, position, .. }) in refusals.iter().enumerate() {
-        if is_number_or_date(&records[record].transfer.reference) {
+        if is_number_or_date(&records[record].transfer.reference) || !is_alone(record) {
             doubtful.entry((scope, id)).or_default().push((position as usize, record));
         }
     }
+    let ends = records.iter().map(|line| usize::from(!line.detail.linked));
+    let groups = Vec::from_iter(ends.scan(0, |group, ends| Some(std::mem::replace(group, *group + ends))));
     let compare = async |((scope, id), rows): (_, Vec<(usize, usize)>)| {
         let receipt = match client.receipt(scope, &Lookup::Id(id)).await {
-            Err(Error::Pruned { .. } | Error::MaybePruned { .. }) => return Ok(None),
+            Err(Error::Pruned { .. } | Error::MaybePruned { .. }) => {
+                let mut rows = rows.iter().filter(|_| !has_checked_references);
+                let doubtful =
+                    rows.find(|(_, record)| may_be_rewritten(&records[*record].transfer.reference));
+                return Ok(doubtful.map(|(_, record)| bad_line(lines[*record], UNCOMPARED)));
+            }
             receipt => receipt?,
         };
         let sent: Vec<_> = receipt.entry().submission.content.lines().collect();
+        let kept = BTreeMap::from_iter(rows.iter().map(|&(position, record)| (position, groups[record])));
+        let is_cut_after = |position: usize| {
+            sent.get(position).is_some_and(|line| line.detail.linked)
+                && kept.get(&position) != kept.get(&(position + 1))
+        };
         Ok::<_, Failure>(rows.into_iter().find_map(|(position, record)| {
+            if (position.saturating_sub(1)..=position).any(is_cut_after) {
+                return Some(bad_line(lines[record], LOST_LINK));
+            }
             let (before, now) =
                 (&sent.get(position)?.transfer.reference, &records[record].transfer.reference);
             Some(bad_line(lines[record], &check_reference(before, now).err()?))
@@ -77,6 +91,13 @@ pub async fn check(
     let compared = stream::iter(doubtful).map(compare).buffered(RECEIPTS_AT_ONCE);
     compared.try_fold(None, async |first, next| Ok(first.or(next))).await
 }
+
+const LOST_LINK: &str = "it was to settle only together with other lines, so keep them in its linked_group, or give \
+                         --all-or-nothing again";
+
+const UNCOMPARED: &str = "its reference looks like a number or a date, which a spreadsheet may have rewritten, and the block \
+                          that could show it is pruned. Compare the references with your first file, and add \
+                          --checked-references";
 
 const HAS_SETTLED: &str = "the file calls this line refused, but it has settled. If a cell under `status` or `index` has \
                            been changed, put it back";
@@ -96,6 +117,12 @@ fn is_number_or_date(text: &str) -> bool {
             .to_lowercase()
             .split(|c: char| !c.is_alphabetic())
             .all(|word| word.is_empty() || is_known(word))
+}
+
+/// No spreadsheet writes a whole number with a zero in front.
+fn may_be_rewritten(text: &str) -> bool {
+    let is_padded = text.len() > 1 && text.starts_with('0') && text.bytes().all(|byte| byte.is_ascii_digit());
+    is_number_or_date(text) && !is_padded
 }
 
 /// A spreadsheet saves a number or a date in a form of its own, whereas a person who mends one keeps its form.

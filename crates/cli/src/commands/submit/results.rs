@@ -117,6 +117,12 @@ fn trouble(
     if let Some(error) = results.stopped_by.as_ref().filter(|_| unknown + not_sent > 0) {
         let (code, exit) = match error {
             Error::Refused { cause, .. } if unknown == 0 => (refusal_code(*cause), Exit::Refused),
+            Error::Device { may_pass: false, .. } if totals.not_sent.amount == totals.total => {
+                ("device_refused", Exit::Input)
+            }
+            Error::Device { may_pass: true, .. } if totals.not_sent.amount == totals.total => {
+                ("device_unavailable", Exit::NotNow)
+            }
             _ if totals.not_sent.amount == totals.total => ("unavailable", Exit::NotNow),
             _ => ("unknown", Exit::Unknown),
         };

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use switchyard_api::Refusal;
+use switchyard_replica::RecentIds;
 use switchyard_types::*;
 
 use super::quotas::Turn;
@@ -33,6 +34,7 @@ pub struct BlockCache {
     entries: Mutex<Shelf<Entries, CACHED_ENTRIES_BYTES_MAX>>,
     /// Many reads miss a new block at once. Its height picks a lock, so that only one of them loads it.
     loading: [Mutex<()>; LOADING_LOCKS],
+    pub(super) recent_ids: Mutex<RecentIds>,
 }
 
 pub struct CachedBlock {

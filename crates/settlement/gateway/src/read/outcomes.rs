@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use prost::Message;
 use switchyard_api::{Cause, Finding, OutcomesReply, OutcomesRequest, Refusal};
+use switchyard_replica::Search;
 use switchyard_types::limits::ID_LATE_MAX;
 use switchyard_types::*;
 use tokio::time::Instant;
@@ -15,20 +16,24 @@ use crate::context::Context;
 use crate::errands;
 use crate::limits::LAG_WAIT_MAX;
 use crate::room::{CallSort, Caller};
-use crate::stored::{at_odds, behind};
+use crate::stored::{self, at_odds, behind};
 
 /// This many ids count as one read.
 const IDS_PER_TURN: usize = 16;
 /// One submission can have 2,000 lines, so a reply takes no further finding once it has this size.
 const REPLY_BYTES_AMPLE: usize = 1 << 20;
+/// One request has the blocks searched for no more ids than this. Its client asks about the rest one by one.
+const SEARCHES_MAX: usize = 2;
 
-/// What the ledger knows of an id.
+/// What is known of an id.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Trace {
     Included(Height),
+    /// That block holds it with a line of the account that was asked about, but the id belongs to this other one.
+    Shared(Height, AccountId),
     /// No block holds it so far.
     Pending,
-    /// Its window has passed, so the ledger may have forgotten it.
+    /// Only a search can tell, mostly because its window has passed and the ledger may have forgotten it.
     Old,
 }
 
@@ -49,7 +54,7 @@ pub async fn outcomes(
     // Only a fresh state shows that one is pending. In a stall there is none, but the others can still be found.
     let fresh = if traces.contains(&Trace::Pending) { context.fresh_height().await.ok() } else { None };
     match fresh {
-        Some(fresh) => traces = trace(&turn, queries.clone(), fresh).await?,
+        Some(fresh) => traces = trace_fully(&turn, queries.clone(), fresh).await?,
         None => context.require_standing(checker).await?,
     }
     let unfound = |trace: &Trace| Finding {
@@ -115,4 +120,40 @@ pub async fn trace(
         })
     };
     turn.read(Source::Ledger, read).await
+}
+
+/// As [`trace`], but it also looks in the blocks before it calls an id pending, since the ledger knows only first actors.
+pub async fn trace_fully(
+    turn: &Turn<'_>,
+    queries: Arc<[(Scope, SubmissionId)]>,
+    needed: Height,
+) -> Result<Vec<Trace>, Refusal> {
+    let traces = trace(turn, queries.clone(), needed).await?;
+    if !traces.contains(&Trace::Pending) {
+        return Ok(traces);
+    }
+    turn.context.catch_up(needed).await?;
+    let search = move |context: &Context| {
+        let (history, recent) = (context.sources.reader.history(), &context.blocks.recent_ids);
+        recent.lock().update(history).map_err(stored::refusal)?;
+        let (mut traces, mut searches) = (traces.clone(), 0);
+        for (trace, &(scope, id)) in traces.iter_mut().zip(&*queries) {
+            if *trace == Trace::Pending && recent.lock().may_hold(id) {
+                searches += 1;
+                if searches > SEARCHES_MAX {
+                    *trace = Trace::Old;
+                    continue;
+                }
+                *trace = match history.find_shared(scope, id).map_err(stored::refusal)? {
+                    (Search::Found(height), first @ Scope::Account(owner)) if first != scope => {
+                        Trace::Shared(height, owner)
+                    }
+                    (Search::Found(height), _) => Trace::Included(height),
+                    _ => Trace::Pending,
+                };
+            }
+        }
+        Ok(traces)
+    };
+    turn.read(Source::Lookup, search).await
 }

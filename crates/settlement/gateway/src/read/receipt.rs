@@ -10,7 +10,7 @@ use switchyard_types::limits::ID_LATE_MAX;
 use switchyard_types::*;
 
 use super::names::member;
-use super::outcomes::{Trace, trace};
+use super::outcomes::{Trace, trace_fully};
 use super::quotas::{Quota, Turn};
 use super::turns::Source;
 use crate::context::Context;
@@ -61,8 +61,9 @@ async fn locate(
     needed: Height,
 ) -> Result<Option<Height>, Refusal> {
     if let Lookup::Id(id) = lookup {
-        match trace(turn, [(scope, id)].into(), needed).await?[0] {
+        match trace_fully(turn, [(scope, id)].into(), needed).await?[0] {
             Trace::Included(height) => return Ok(Some(height)),
+            Trace::Shared(height, owner) => return Err(ask_by(turn.context, owner, height)),
             Trace::Pending => return Ok(None),
             Trace::Old => {}
         }
@@ -133,12 +134,21 @@ fn search_window(
         search => (search, scope),
     };
     match (search, first) {
-        (Search::Found(height), Scope::Account(account)) if first != scope => Err(context.refusal(
-            Cause::Malformed,
-            format!("it is final in block {height}, and its id belongs to its first line: ask by account {account}"),
-        )),
+        (Search::Found(height), Scope::Account(account)) if first != scope => {
+            Err(ask_by(context, account, height))
+        }
         (Search::Found(height), _) => Ok(Some(height)),
         (Search::Unsure, _) => Err(pruned(history.oldest())),
         (Search::Absent, _) => Ok(None),
     }
+}
+
+/// Another account picks its own ids, and could give an accept the id of its payer's own submission. So that entry must not
+/// pass for the answer.
+fn ask_by(context: &Context, owner: AccountId, height: Height) -> Refusal {
+    let detail = format!(
+        "block {height} holds a line of this account under that id, but the id belongs to whoever has signed the first line: \
+         ask by account {owner}"
+    );
+    context.refusal(Cause::Malformed, detail)
 }

@@ -29,6 +29,9 @@ pub fn check(case: &Case, findings: &mut Findings) {
                 let true_word = match cause.as_str() {
                     _ if had_no_effect(answer) => !settled || may_settle.contains(&key),
                     "outcome_unknown" | "early" | "full" => true,
+                    "out_of_order" => found
+                        .filter(|_| settled)
+                        .is_none_or(|(height, entry)| case.follows_its_predecessor(*height, entry)),
                     "conflict" => !settled && (found.is_some() || case.losses.may_have_undone(*span)),
                     _ => !settled,
                 };
@@ -48,6 +51,33 @@ fn had_no_effect(answer: &Answer) -> bool {
 }
 
 impl Case<'_> {
+    /// Whether the entry had to wait for another, and the chain has that one before it. Only then may it settle after
+    /// `out_of_order`.
+    fn follows_its_predecessor(&self, height: Height, entry: &Entry) -> bool {
+        let content = &entry.submission.content;
+        let is_earlier =
+            |(its_height, its): &(Height, &Entry)| (*its_height, its.index) < (height, entry.index);
+        let after = content.terms.after.map(|After { scope, id }| (scope, Lookup::Id(id)));
+        let mut wanted = Vec::from_iter(after);
+        if let Some(Name { label, cut: Cut::Offsets(offsets), .. }) = &content.name {
+            for ((actor, _), offset) in content.action.actors().into_iter().zip(offsets) {
+                wanted.extend(
+                    offset
+                        .first
+                        .checked_sub(1)
+                        .map(|line| (actor, Lookup::Line { label: label.clone(), line })),
+                );
+            }
+        }
+        let is_held = |(scope, lookup): &(Scope, Lookup)| {
+            self.books
+                .entries
+                .values()
+                .any(|its| is_earlier(its) && its.1.submission.content.is_found_by(*scope, lookup))
+        };
+        !wanted.is_empty() && wanted.iter().all(is_held)
+    }
+
     pub fn is_placed(&self, key: Key, Placement { height, block, index, outcomes }: &Placement) -> bool {
         let same = |(found, entry): &(Height, &Entry)| {
             (found, entry.index, &entry.outcomes) == (height, *index, outcomes)

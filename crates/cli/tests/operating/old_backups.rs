@@ -1,0 +1,71 @@
+//! A loss that goes back to backups from before the upgrade to version 3. The old ledger then makes the recovery's block,
+//! and it applies only a part of the decision. Mending that changes the block, so it takes a new version.
+
+use switchyard_types::*;
+
+use crate::fixture::*;
+use crate::given_up::ALL;
+use crate::members::admit;
+use crate::rolling::{await_ready, start_new};
+
+fn upgraded() -> Net {
+    let mut net = Net::unpack_of("0.6.0", "jobs");
+    net.start_all();
+    net.folder.run("transfer --from 0 --to 1 --amount 1 --name imported").done();
+    net
+}
+
+/// `start` starts one validator, and so many `members` approve.
+fn go_back(net: &mut Net, start: impl Fn(&mut Net, u16), members: u16) {
+    net.processes.kill_all();
+    let backups = Net::unpack_of("0.6.0", "jobs");
+    for validator in ALL {
+        let [data, backup] =
+            [&*net, &backups].map(|net| net.folder.path(format!("validator-{validator}/data")));
+        std::fs::remove_dir_all(&data).and_then(|()| std::fs::rename(backup, data)).unwrap();
+        start(net, validator);
+    }
+    let folder = &net.folder;
+    folder.await_status(|status| {
+        ALL.iter().all(|its| status["validators"][usize::from(*its)]["answered"] == true)
+            && folder.run("recover propose decision.json --accept-loss").exit == 0
+    });
+    for member in 0..members {
+        folder.run(&format!("recover approve decision.json --member {member} --accept-risk")).done();
+    }
+    folder.run("recover submit decision.json").done();
+    folder.run("transfer --from 0 --to 1 --amount 1").done();
+}
+
+#[test]
+#[should_panic(expected = "the undone newcomer's number is free again")]
+fn it_retires_the_number_of_an_undone_newcomer() {
+    let net = &mut upgraded();
+    admit(net, 4);
+    net.folder.await_status(|status| status["voters"] == 5);
+    go_back(net, |net, validator| net.processes.start(ValidatorId(validator)).unwrap(), 5);
+    let network = switchyard_client::Network::load(&net.folder.path("")).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = switchyard_client::Client::new(network, Default::default()).unwrap();
+        client.latest_header().await.unwrap();
+        assert_eq!(
+            client.epochs().current().committee().numbers(),
+            5,
+            "the undone newcomer's number is free again"
+        );
+    });
+}
+
+#[test]
+#[should_panic(expected = "the activation is undone")]
+fn it_stays_in_a_version_that_was_activated() {
+    let (net, start) =
+        (&mut upgraded(), |net: &mut Net, validator| start_new(&mut net.processes, &net.folder, validator));
+    net.processes.kill_all();
+    ALL.into_iter().for_each(|validator| start(net, validator));
+    await_ready(&net.folder, &ALL);
+    net.folder.run(&format!("upgrade now --to {}", FormatVersion::NEWEST.next())).done();
+    go_back(net, start, 4);
+    let paid = net.folder.run("transfer --from 8 --to 9 --amount 1 --reference trial");
+    assert_eq!(paid.json["status"], "frozen", "the activation is undone");
+}
