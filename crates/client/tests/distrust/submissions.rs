@@ -80,9 +80,17 @@ async fn reruns_that_wait_for_silent_witnesses_do_not_each_ask_as_they_give_up()
 
 #[tokio::test]
 async fn one_validator_is_never_believed_on_expiry() {
-    let net = Fakes::start(&[SettlesAndRefuses(Cause::Expired)]);
-    let error = net.client.only(ValidatorId(0)).submit(&net.payment(5, None), None).await.unwrap_err();
+    let mut conducts = [Down; VALIDATORS];
+    conducts[0] = SettlesAndRefuses(Cause::Expired);
+    let net = Fakes::start(&conducts);
+    let payment = net.payment(5, None);
+    let error = net.hasty().only(ValidatorId(0)).submit(&payment, None).await.unwrap_err();
     assert!(matches!(error, Error::Unknown { last: Some(Cause::Expired), .. }), "{error}");
+    (1..VALIDATORS).for_each(|other| net.set(other, Honest));
+    assert_eq!(
+        net.client.only(ValidatorId(0)).submit(&payment, None).await.unwrap().id(),
+        payment.content.id
+    );
 }
 
 #[tokio::test]

@@ -246,6 +246,16 @@ mod tests {
     }
 
     #[test]
+    fn a_device_that_has_refused_every_line_gives_its_own_error() {
+        let line = Transfer { from: AccountId(1), to: AccountId(2), amount: 5, reference: String::new() };
+        let stopped_by = Some(Error::Device { detail: String::new(), may_pass: false });
+        let results = Results { verdicts: vec![Verdict::NotSent], stopped_by, had_lapsed: false };
+        let (code, exit, _) =
+            trouble("wages", &[2], &Totals::of(&[line], &results.verdicts), &results).unwrap();
+        assert_eq!((code, exit), ("device_refused", Exit::Input));
+    }
+
+    #[test]
     fn results_that_validators_have_forgotten_do_not_replace_those_that_were_known() {
         let file = tempfile::NamedTempFile::new().unwrap();
         let (known, forgotten) = ("2,1,2,5,,settled,7,0,x,a\n", "2,1,2,5,,used,,,,a\n");

@@ -1,0 +1,17 @@
+# An accept, a release and a later line were said to be in no block
+
+**Found by** a model that tested release 0.7.0 on real processes.
+
+**How it showed.** `outcome` by the payer called a paid accept `pending` for a minute, and then `expired`. It did the same for the release of an expired hold. A later payer of a settled submission heard `pending` for a minute.
+
+**Cause.** The ledger remembers an id only with its first actor, which for an accept is the payee, and remembers no release. The search of stored blocks matched only actors, and walked only submissions.
+
+**Fix.** That search also matches the payer of a successful line, and releases. A validator makes it within the first minute too, if a list of the last minute's ids says that some entry has this one. A release gets its status and its receipt. The others get an error that names the account to ask by.
+
+**Test.** `an_accept_a_release_and_a_later_line_are_never_called_pending_or_expired`. It was seen to fail with the program of 0.7.0.
+
+**What was rejected.** Answering with the accept itself would be unsafe. A payee picks its own ids, and could give an accept the id of the payer's own unpaid submission.
+
+**Cost.** While clients ask about pending ids, a validator reads each new commit once more, and keeps four bytes for each entry of the last minute. A search for an id that no block holds reads every commit with ids of that time.
+
+**What is left.** A validator whose history has a gap in the last minute still calls such an id pending. An archive answers `unknown` for an accept that is asked for by its payer.
