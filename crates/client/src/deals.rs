@@ -137,10 +137,7 @@ impl Client {
         };
         let line =
             Line::new(operation, Transfer { from: account, to: account, amount, reference: String::new() });
-        // The name only makes the ledger keep the deal's end for good. A refusal uses it up, so each attempt has its own.
-        let label = format!("deal {:.32} {:016x}", deal.id().to_string(), rand::random::<u64>());
-        let payment = match self.pay_in(generation, &Default::default(), keys, &Job::new(label, [line])).await
-        {
+        let sent = match self.send_act(generation, keys, deal, line).await {
             // What was read above may have been undone, and what was sent may have been kept.
             _ if self.generation() != generation => {
                 return match Box::pin(self.act_in(keys, deal, account, aim)).await {
@@ -148,20 +145,34 @@ impl Client {
                     answer => answer,
                 };
             }
-            payment => payment?,
+            sent => sent?,
         };
-        let outcome = payment.outcome();
-        let sent = Answered {
-            outcome,
-            repeat: false,
-            lack: None,
-            line: payment.receipt.map(|receipt| ProvedLine { receipt, position: 0 }),
-        };
-        if outcome.is_success() {
+        if sent.outcome.is_success() {
             return Ok(sent);
         }
         let status = self.deal(deal).await.map_err(records::unread)?;
         Ok(self.acted_before(deal, &status, account, aim).await.unwrap_or(sent))
+    }
+
+    async fn send_act(
+        &self,
+        generation: Generation,
+        keys: &dyn Keys,
+        deal: &Deal,
+        line: Line,
+    ) -> Result<Answered, Error> {
+        // The name only makes the ledger keep the deal's end for good. A refusal uses it up, so each attempt has its own.
+        let job =
+            Job::new(format!("deal {:.32} {:016x}", deal.id().to_string(), rand::random::<u64>()), [line]);
+        let payment = match self.pay_in(generation, &Default::default(), keys, &job).await {
+            Err(error) if error.is_refusal(Cause::OutOfNames) => {
+                let unnamed = self.sign_with(Terms::of(generation), keys, None, job.action().clone()).await?;
+                return self.submit(&unnamed, None).await.map(Answered::by);
+            }
+            payment => payment?,
+        };
+        let outcome = payment.outcome();
+        Ok(payment.receipt.map_or(Answered { outcome, repeat: false, line: None, lack: None }, Answered::by))
     }
 
     /// A loss that keeps a party's join may have undone its cancellation, and the debts may have been settled in another way.

@@ -4,7 +4,7 @@
 //! deal.
 //!
 //! The ledger remembers for good how a deal has ended. One that nobody has joined or cancelled leaves no record, and is
-//! `unknown` from 65 seconds after its deadline.
+//! `unknown` from 65 seconds after its deadline. So is one in which only parties that were out of names have acted.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;

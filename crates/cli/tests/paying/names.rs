@@ -220,6 +220,11 @@ fn an_account_that_is_out_of_names_is_told_so_and_stops_only_the_files_that_it_i
     let errors = [1, 2].map(rival).map(|job| Ran::of(job).json["error"].clone());
     assert_eq!(errors, ["out_of_names"; 2]);
     assert_eq!([6, 7].map(|payee| calendar.balance(payee)), [OPENING; 2]);
+    calendar.net.folder.write("net.csv", "account,net\n4,-10\n8,10\n");
+    calendar.run("deal make deal --from net.csv --expires-in 900").done();
+    calendar.run("deal join deal --account 4").done();
+    calendar.run("deal cancel deal --account 4").done();
+    assert_eq!(calendar.run("deal join deal --account 8").json["state"], "cancelled");
     calendar.run("account freeze 4 --name stop").done();
     calendar.run("account unfreeze 4 --name go-on").done();
 
