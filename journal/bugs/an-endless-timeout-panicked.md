@@ -8,6 +8,6 @@
 
 **Fix.** A client caps its timeout at a hundred years, in the two places that set it.
 
-**Test.** `a_call_may_have_an_endless_timeout`, which was seen to fail without the fix.
+**Test.** `a_call_may_have_an_endless_timeout`. Without the fix it was seen to hang, so it now has a limit of its own.
 
 **Cost.** None.

@@ -24,6 +24,8 @@ async fn a_running_client_does_not_stay_with_a_validator_that_has_missed_a_recov
 #[tokio::test]
 async fn a_call_may_have_an_endless_timeout() {
     let client = three_blocks(&[]).client.with_timeout(Duration::MAX);
-    assert_eq!(client.latest_header().await.unwrap().height, Height(3));
+    // A panic in a shared request leaves its callers waiting.
+    let header = tokio::time::timeout(Duration::from_secs(60), client.latest_header()).await.unwrap();
+    assert_eq!(header.unwrap().height, Height(3));
     client.block(Height(1)).await.unwrap();
 }
