@@ -93,11 +93,9 @@ impl Mention {
         is_kind && identity.is_of(line) && may_be(self.ids.reference(), &transfer.reference)
     }
 
-    /// The amount of a return's original, which is no smaller, will do for the return's own.
     pub fn fits_money(&self, amount: u64, unit: Unit) -> bool {
-        let is_right = |named| named == amount || self.about == About::Return && named > amount;
         self.currency.as_ref().is_none_or(|code| code == unit.code())
-            && self.amount.is_none_or(|named| unit.minor_units(named).is_ok_and(is_right))
+            && self.amount.is_none_or(|named| unit.minor_units(named) == Ok(amount))
     }
 
     /// Whether a line without a UETR has the tag of a bank that is named.

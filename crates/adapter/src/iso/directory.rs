@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::Deserialize;
-use switchyard_client::FileError;
+use switchyard_client::{FileError, now};
 use switchyard_types::{AccountId, Timestamp};
 
 use super::courier::Courier;
@@ -126,10 +126,9 @@ impl Directory {
         self.couriers.keys().copied().collect()
     }
 
-    /// Whether there is a `name`, and its bank has `account`.
+    /// Whether there is a `name`, and its bank has `account` or has had it lately.
     pub fn gives(&self, name: &Option<String>, account: AccountId) -> bool {
-        let bank = name.as_ref().and_then(|name| self.bank(name).ok());
-        bank.is_some_and(|bank| bank.has(account))
+        name.as_ref().is_some_and(|name| self.gave(name, account, now()))
     }
 
     pub fn is_one_bank(&self, first: &str, second: &str) -> bool {

@@ -2,6 +2,8 @@
 
 use std::ops::ControlFlow;
 
+use switchyard_types::Line;
+
 use super::mention::Mention;
 use super::message::Instruction;
 use crate::books::booked::Booked;
@@ -57,6 +59,18 @@ impl Adapter {
         Ok(self.iso.for_callers.instruction(text).await.ok())
     }
 
+    /// An enquiry about a return may name the amount of its original.
+    fn fits_money(&self, mention: &Mention, Line { transfer, detail }: &Line, unit: Unit) -> Result<bool> {
+        let is_original = |Booked { line, .. }: &Booked| {
+            !line.detail.is_return
+                && (line.transfer.from, line.transfer.to) == (transfer.to, transfer.from)
+                && mention.fits_money(line.transfer.amount, unit)
+        };
+        Ok(mention.fits_money(transfer.amount, unit)
+            || detail.is_return
+                && !self.index.candidates(Tag(detail.tag.unwrap_or_default()), is_original)?.is_empty())
+    }
+
     /// The caller's one line among the `candidates` that agrees with all of `mention`. None only if it has no candidate.
     pub(super) async fn choose(
         &self,
@@ -74,7 +88,7 @@ impl Adapter {
                 || !mention.fits_message(directory, line, message.as_ref())
             {
                 objection = Some(another_payment());
-            } else if !mention.fits_money(transfer.amount, unit) {
+            } else if !self.fits_money(mention, line, unit)? {
                 let (amount, code) = (unit.show(transfer.amount), unit.code());
                 let why = format!("the payment is for {amount} {code}, and you name another amount");
                 objection = Some(Kind::Mismatch.because(why));

@@ -195,6 +195,7 @@ fn a_message_comes_after_both_banks_have_got_other_accounts() {
     let [a, b] = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
     await_letter(&b, &mut "0".into(), &uetr(1));
     expect(&send(&a, &pacs_009(A, B, &uetr(1))), "This repeats");
+    expect(&send(&a, &pacs_028(&[&original(&uetr(1)), &agents(A, B)])), PAID);
 }
 
 #[test]
@@ -236,4 +237,33 @@ fn a_message_from_before_all_that_the_adapter_remembers_is_not_paid_again() {
     let a = start(&calendar, "new");
     expect(&send(&a, &old), "PDNG</TxSts><StsRsnInf><Rsn><Cd>NARR</Cd></Rsn><AddtlInf>history_missing");
     deliver(&a, &dated(2, &calendar));
+}
+
+/// A known issue: only the first adapter's copy has the first message's date.
+#[test]
+#[should_panic(expected = "the second day's payment has passed for a repeat")]
+fn a_standby_tells_a_late_payment_from_the_next_days() {
+    let (net, banks) = (start_net(), Banks::new());
+    let dated = |day| {
+        pacs_009(A, A, &element("TxId", "1"))
+            .replace("</GrpHdr>", &(element("IntrBkSttlmDt", day) + "</GrpHdr>"))
+    };
+    deliver(&banks.start(&net.folder, 0, "first"), &dated("2025-01-06"));
+    let reply = send(&banks.start(&net.folder, 0, "standby"), &dated("2025-01-07"));
+    assert!(!reply.contains("This repeats"), "the second day's payment has passed for a repeat");
+}
+
+/// A known issue: nothing tells the standby which BIC went into the first key.
+#[test]
+#[should_panic(expected = "the message has paid twice")]
+fn a_standby_without_the_old_entry_knows_a_clearing_ids_payment() {
+    let (net, mut banks) = (start_net(), Banks::new());
+    banks.directory = banks.directory.replace("'AAAADEFF'", "'AAAADEFF'\nclearing_ids = ['0210']");
+    let message = pacs_009(A, B, &element("TxId", "1"))
+        .replace(&element("BICFI", A), &element("ClrSysMmbId/MmbId", "0210"));
+    let _b = banks.start(&net.folder, 1, "b");
+    deliver(&banks.start(&net.folder, 0, "first"), &message);
+    banks.directory = banks.directory.replace(A, "DDDDDEFF");
+    send(&banks.start(&net.folder, 0, "standby"), &message);
+    assert_eq!(balance(&net.folder, 1), OPENING + 500, "the message has paid twice");
 }

@@ -86,6 +86,10 @@ fn an_enquiry_about_a_return_is_not_one_about_its_original() {
         let named = pacs_004(B, A, &(element("RtrId", "R-2") + &original(&both))).replace(">M<", ">N<");
         expect(&send(b, &named), PAID);
         expect_no_status(&ask("N", &both), "CH21");
+        let ids = about("N", "004") + &original(&(element("TxId", "R-2") + &uetr(1)));
+        for (sum, reply) in [("1.00", PAID), ("5.00", PAID), ("2.00", "<Cd>AM09<")] {
+            expect(&send(b, &pacs_028(&[&ids, &amount("EUR", sum)])), reply);
+        }
     });
 }
 
