@@ -13,8 +13,8 @@ It gets a proof of the newest block after it has read a page, and only then deci
 
 ## The test
 
-`adapter::a_reader_of_the_inbox_can_tell_which_letters_a_loss_has_undone` in the `operating` tests shows it. With the program of 0.7.0 that
-test fails at an earlier check, so this part was not seen to fail by itself.
+`adapter::a_reader_of_the_inbox_can_tell_which_letters_a_loss_has_undone` in the `operating` tests shows it. It was seen to fail with this
+fix taken out.
 
 ## What it costs, and what is left
 

@@ -13,5 +13,5 @@ Any declared encoding but Unicode's is refused, unless the message is all ASCII.
 
 ## The test
 
-`iso::tests::a_faulty_message_gets_its_reason_code` in the adapter's crate shows it. It was written with the fix, and was not run without
-it.
+`iso::tests::a_faulty_message_gets_its_reason_code` in the adapter's crate shows it. It was seen to fail with one of the new rules taken
+out.

@@ -19,7 +19,7 @@ running time. `GET /v1/iso20022/missing` lists what has not come.
 ## The test
 
 `adapter::iso_delivery::a_missing_message_is_listed_and_comes_even_if_its_payer_is_away_for_a_week` in the `paying` tests shows it. It was
-seen to fail with the program of 0.7.0 in the place of the new one.
+seen to fail with a payee that gives up after five days.
 
 ## What it costs, and what is left
 

@@ -24,4 +24,4 @@ the program of 0.7.0 in the place of the new one.
 ## What it costs, and what is left
 
 An adapter that never had the old directory cannot guess the former BIC behind a clearing id. The guide therefore keeps that entry listed
-for five days. An adapter of 0.7.0 still has the bug.
+for five days. An adapter of 0.7.0 still has the bug. An expected failure beside the test shows the case of the standby.

@@ -13,8 +13,8 @@ The adapter did not choose among holds by their payer, their amount or their cur
 
 ## The test
 
-`adapter::iso_mentions::an_answer_ends_only_the_hold_that_it_names` in the `paying` tests shows it. With the program of 0.7.0 that test
-fails at an earlier check, so this part was not seen to fail by itself.
+`adapter::iso_mentions::an_answer_ends_only_the_hold_that_it_names` in the `paying` tests shows it. It was seen to fail with this fix taken
+out.
 
 ## What it costs, and what is left
 

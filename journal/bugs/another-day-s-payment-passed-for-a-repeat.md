@@ -23,4 +23,4 @@ the place of the new one.
 ## What it costs, and what is left
 
 A pacs.008 without a UETR now waits for a sync of the outbox. A standby without the copy still takes the second message for a repeat if the
-first was paid late, on the second one's date.
+first was paid late, on the second one's date. An expected failure beside the test shows the case of the standby.

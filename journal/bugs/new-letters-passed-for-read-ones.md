@@ -14,8 +14,8 @@ letter at any adapter, after any number of losses. An answer like the feed's `gi
 
 ## The test
 
-`adapter::a_reader_of_the_inbox_can_tell_which_letters_a_loss_has_undone` in the `operating` tests shows it. With the program of 0.7.0 that
-test fails at an earlier check, so this part was not seen to fail by itself.
+`adapter::a_reader_of_the_inbox_can_tell_which_letters_a_loss_has_undone` in the `operating` tests shows it. It was seen to fail with this
+fix taken out.
 
 ## What it costs, and what is left
 

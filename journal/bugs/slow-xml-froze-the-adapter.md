@@ -15,8 +15,8 @@ quarter of their own.
 
 ## The test
 
-`iso::tests::a_faulty_message_gets_its_reason_code` in the adapter's crate shows it. It was written with the fix, and was not run without
-it. It covers the two limits. No test times the decoder.
+`iso::tests::a_faulty_message_gets_its_reason_code` in the adapter's crate shows it. It was seen to fail with one of the new rules taken
+out. No test times the decoder.
 
 ## What it costs, and what is left
 

@@ -14,8 +14,8 @@ one key is rejected.
 
 ## The test
 
-`iso::tests::sound_messages_within_the_limits_are_read` in the adapter's crate shows it. It was written with the fix, and was not run
-without it.
+`iso::tests::sound_messages_within_the_limits_are_read` in the adapter's crate shows it. It was seen to fail with one of the new rules taken
+out.
 
 ## What it costs, and what is left
 

@@ -15,8 +15,8 @@ The line is unchanged, since 0.7.0 compares it.
 
 ## The test
 
-`adapter::iso_delivery::the_payee_gets_every_part_of_a_message_and_its_statement_has_the_true_ids` in the `paying` tests shows it. With the
-program of 0.7.0 that test fails at an earlier check, so this part was not seen to fail by itself.
+`adapter::iso_delivery::the_payee_gets_every_part_of_a_message_and_its_statement_has_the_true_ids` in the `paying` tests shows it. It was
+seen to fail with this fix taken out.
 
 ## What it costs, and what is left
 

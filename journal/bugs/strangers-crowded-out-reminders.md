@@ -13,7 +13,7 @@ Addresses take turns, and each may have a key waiting only once. A reminder read
 
 ## The test
 
-The test in `crates/adapter/src/iso/turns.rs` checks the order of service. It was written with the queue, so it was not run without the fix.
+The test in `crates/adapter/src/iso/turns.rs` checks the order of service. It was seen to fail with one queue for all addresses.
 
 ## What it costs, and what is left
 

@@ -12,7 +12,7 @@ A date begins in its own zone. One without a zone has begun once it has in the z
 
 ## The test
 
-`iso::tests::a_date_begins_in_its_own_zone` in the adapter's crate shows it. It was written with the fix, and was not run without it.
+`iso::tests::a_date_begins_in_its_own_zone` in the adapter's crate shows it. It was seen to fail with one of the new rules taken out.
 
 ## What it costs, and what is left
 
