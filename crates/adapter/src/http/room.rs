@@ -6,11 +6,15 @@
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll, Waker};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 const STRANGERS_BYTES_MAX: usize = 256 << 20;
+/// No stranger is read from while the requests of evicted ones still hold more than this.
+const LEAVING_BYTES_MAX: usize = 16 << 20;
 const CALLERS_BYTES_MAX: usize = 1 << 30;
 /// Its buffers and those of TLS. In HTTP/1.1 each payment under way takes a connection, and the callers' room has 20,000.
 const CONNECTION_BYTES: usize = 40 << 10;
@@ -42,6 +46,25 @@ struct Both {
     /// Of each connection that still has a place.
     holders: HashMap<u64, Holder>,
     admitted: u64,
+    leaving: Leaving,
+}
+
+/// An evicted connection's requests end only when their tasks next run, which takes long during a flood.
+#[derive(Default)]
+struct Leaving {
+    bytes: usize,
+    connections: HashMap<u64, usize>,
+    waiting: HashMap<u64, Waker>,
+}
+
+impl Leaving {
+    fn set(&mut self, number: u64, bytes: Option<usize>) {
+        self.bytes = self.bytes + bytes.unwrap_or(0) - self.connections.remove(&number).unwrap_or(0);
+        self.connections.extend(bytes.map(|bytes| (number, bytes)));
+        if self.bytes <= LEAVING_BYTES_MAX && !self.waiting.is_empty() {
+            self.waiting.drain().for_each(|(_, waker)| waker.wake());
+        }
+    }
 }
 
 #[derive(Default)]
@@ -58,7 +81,13 @@ struct Holding {
 
 struct Occupant {
     bytes: usize,
-    eviction: Arc<Notify>,
+    eviction: Arc<Eviction>,
+}
+
+#[derive(Default)]
+struct Eviction {
+    has_come: AtomicBool,
+    notice: Notify,
 }
 
 impl Room {
@@ -121,7 +150,12 @@ impl Both {
     }
 
     fn evict(&mut self, number: u64) {
-        self.leave(number).inspect(|occupant| occupant.eviction.notify_one());
+        let is_strangers = matches!(self.holders.get(&number), Some(Holder::Stranger(_)));
+        if let Some(Occupant { bytes, eviction }) = self.leave(number) {
+            self.leaving.set(number, is_strangers.then_some(bytes));
+            eviction.has_come.store(true, Ordering::Relaxed);
+            eviction.notice.notify_one();
+        }
     }
 
     fn enforce(&mut self, grown: Holder) {
@@ -136,7 +170,7 @@ impl Both {
 
 impl Rooms {
     pub fn admit(&self, holder: Holder) -> Place {
-        let (both, eviction) = (&mut *self.0.lock(), Arc::new(Notify::new()));
+        let (both, eviction) = (&mut *self.0.lock(), Arc::new(Eviction::default()));
         both.admitted += 1;
         both.enter(holder, both.admitted, Occupant { bytes: CONNECTION_BYTES, eviction: eviction.clone() });
         Place { rooms: self.clone(), number: both.admitted, eviction }
@@ -153,7 +187,7 @@ impl Rooms {
 pub struct Place {
     rooms: Rooms,
     number: u64,
-    eviction: Arc<Notify>,
+    eviction: Arc<Eviction>,
 }
 
 impl Place {
@@ -167,7 +201,23 @@ impl Place {
         if let Some(holder) = both.holders.get(&self.number).copied() {
             both.room_of(holder).0.change(holder, self.number, bytes);
             both.enforce(holder);
+        } else if let Some(held) = both.leaving.connections.get(&self.number) {
+            both.leaving.set(self.number, Some(held.saturating_add_signed(bytes)));
         }
+    }
+
+    pub fn is_evicted(&self) -> bool {
+        self.eviction.has_come.load(Ordering::Relaxed)
+    }
+
+    /// It is ready unless evicted strangers still hold much.
+    pub fn poll_cleared(&self, context: &Context) -> Poll<()> {
+        let leaving = &mut self.rooms.0.lock().leaving;
+        if leaving.bytes <= LEAVING_BYTES_MAX {
+            return Poll::Ready(());
+        }
+        leaving.waiting.insert(self.number, context.waker().clone());
+        Poll::Pending
     }
 
     pub fn hand_to(&self, holder: Holder) {
@@ -178,13 +228,16 @@ impl Place {
     }
 
     pub async fn evicted(&self) {
-        self.eviction.notified().await;
+        self.eviction.notice.notified().await;
     }
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
-        self.rooms.0.lock().leave(self.number);
+        let both = &mut *self.rooms.0.lock();
+        both.leave(self.number);
+        both.leaving.waiting.remove(&self.number);
+        both.leaving.set(self.number, None);
     }
 }
 
@@ -212,7 +265,7 @@ mod tests {
             assert_eq!((evicted(&kept), evicted(&many)), (0, 93));
             drop((kept, many));
             let both = rooms.0.lock();
-            assert_eq!((both.strangers.bytes, both.callers.bytes, both.holders.len()), (0, 0, 0));
+            assert_eq!((both.strangers.bytes, both.callers.bytes, both.leaving.bytes), (0, 0, 0));
         }
     }
 }

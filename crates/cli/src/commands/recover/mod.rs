@@ -137,7 +137,7 @@ impl Asking {
 
     async fn findings(&self, client: &Client, lost: &LostChains) -> Result<Findings, Failure> {
         let (genesis, checkpoint) = (&client.network().genesis, client.network().checkpoint.as_ref());
-        let proof_in = |path: &PathBuf| Ok(verify::check_from_genesis(path, genesis, checkpoint)?.finality);
+        let proof_in = |path: &PathBuf| verify::check_from_genesis(path, genesis, checkpoint);
         let proofs = self.receipt.iter().map(proof_in).collect::<Result<_, Failure>>()?;
         let (asker, shown, began) = ((client, self.net.timeout), lost.check(genesis)?, Instant::now());
         loop {
@@ -327,8 +327,10 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             let destination = Destination::reserve_checkpoint(&path)?;
             let findings = submit(&client, &approved, &lost, &asking).await?;
             let recovered = recovered(&approved.motion, findings.epoch());
-            let report =
-                checkpoint::save(findings.epochs.clone(), destination, &path)?.followed_by(recovered);
+            let mut epochs = checkpoint::pinned(&client, findings.epochs.clone());
+            let asker = (&client, asking.net.timeout);
+            chains::pin_sealed(asker, (findings.holder, &mut epochs), approved.motion.base.height).await;
+            let report = checkpoint::save(epochs, destination, &path)?.followed_by(recovered);
             Ok(asking.with_holds(&client, report, &findings, &approved.motion).await)
         }
     }
