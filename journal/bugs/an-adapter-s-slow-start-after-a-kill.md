@@ -20,7 +20,7 @@ This mends only a part. During a checkpoint the main file changes too, and after
 
 ## The test
 
-`a_kill_during_a_commit_costs_no_check_unless_the_log_is_older` in `crates/adapter/src/database/tests.rs`. `a_kill_during_a_checkpoint_costs_no_check` is expected to fail.
+`a_kill_during_a_commit_costs_no_check_unless_the_log_is_older` in `crates/adapter/src/database/tests.rs`. It failed with the fix taken out. `a_kill_during_a_checkpoint_costs_no_check` is expected to fail.
 
 ## What it costs, and what is left
 

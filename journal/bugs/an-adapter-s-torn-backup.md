@@ -17,6 +17,9 @@ A test now takes the first two pages of Tuesday's `index.db`, which name the new
 The seal is the exclusive or of a 64-bit hash of each row. Triggers keep it in the row's own transaction, in all three databases, so no statement can forget it.
 A unit test joins the files of any two of eight moments at every page, with and without a log. Each mixture is refused, or has exactly what one commit left.
 
+The test on processes once failed, since SQLite called its torn file malformed, and the adapter refused it in other words. SQLite says that of a copy that is shorter than its first page claims, as when Tuesday's payment has added a page.
+That file was not kept, but a unit test gives the same error. It now has the same message as any other torn file.
+
 ## What it costs
 
 The check reads the whole database. That was never timed on a large one. So each commit also notes the inode numbers and
