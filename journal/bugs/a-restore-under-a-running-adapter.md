@@ -19,3 +19,6 @@ Opening all readers at the start was rejected, since it misses a copy over the f
 ## What it costs, and what is left
 
 Each query makes two more calls of `stat`. The adapter needs a restart after any outside write, even a checkpoint by `sqlite3`. A copy in place that begins and ends within one of the adapter's own commits is not noticed.
+
+Together with the other changes since 0.7.0, a payment in JSON took 104 to 112 µs of the adapter's processor time, against 62 to 73 µs before. Those were three alternating runs each of 60,000 payments, over 1,000 connections
+of HTTP/1.1 on a crowded machine. The rate was no lower, at 8,800 to 10,700 a second against 7,400 to 8,300. The share of each change was not measured.
