@@ -4,7 +4,7 @@
 //! deal.
 //!
 //! The ledger remembers for good how a deal has ended. One that nobody has joined or cancelled leaves no record, and is
-//! `unknown` from 65 seconds after its deadline.
+//! `unknown` from 65 seconds after its deadline. So is one in which only parties that were out of names have acted.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -110,12 +110,15 @@ async fn make(
         return Err(Failure::file(file, cause));
     }
     let parties = money_file::read(table, &mut NetAmounts::default(), checks)?.records;
-    // Block time may be ahead of this machine's clock.
-    client.latest_header().await?;
-    let deal = client.make_deal(parties, client.id_time() + life).await.map_err(|error| match error {
-        Error::Invalid(_) | Error::Refused { cause: Cause::NotFound, .. } => Failure::file(table, error),
-        error => error.into(),
-    })?;
+    let deal =
+        client.make_deal(parties, client.network_time().await? + life).await.map_err(
+            |error| match error {
+                Error::Invalid(_) | Error::Refused { cause: Cause::NotFound, .. } => {
+                    Failure::file(table, error)
+                }
+                error => error.into(),
+            },
+        )?;
     let report =
         report(client, &deal, &DealStatus { state: DealState::Open, joined: Vec::new(), ended: None })
             .await?;
