@@ -94,8 +94,10 @@ pub struct Auditor {
     has_scratch_failed: bool,
     /// The headers that will be asked for. No other is kept.
     watched: BTreeMap<Height, Option<Header>>,
-    /// The blocks that the totals and the operations cover.
+    /// The blocks that the totals, the operations and the money cover.
     pub counted: RangeInclusive<Height>,
+    /// What the blocks after those have done. The ledger moves by whole commits.
+    beyond: Vec<Posting>,
     pub totals: Totals,
     pub operations: Operations,
     /// The hashes of blocks that are known to stand. A chain that was given up, or that retired keys have made, passes
@@ -132,6 +134,7 @@ impl Auditor {
             has_scratch_failed: false,
             watched: [(base.tip.header.height, Some(base.tip.header))].into(),
             counted: Height(0)..=Height(u64::MAX),
+            beyond: Vec::new(),
             totals: Totals::default(),
             operations: Operations::default(),
             pins: standing.map(|header| (header.height, header.hash())).collect(),
@@ -158,7 +161,7 @@ impl Auditor {
     }
 
     pub fn money(&self) -> Vec<Money> {
-        Money::count(&self.ledger)
+        Money::count(&self.ledger, &self.beyond)
     }
 
     /// After a flaw it goes on from the same place, with another validator's commits. Those may end elsewhere, so the
@@ -223,6 +226,14 @@ impl Auditor {
                 largest_block: header.transfers,
             });
             operations.get(&header.height).into_iter().for_each(|more| self.operations.add(more));
+        }
+        if last > *self.counted.end() {
+            let blocks = commit.steps.iter().filter_map(Step::blocks_if_whole).flatten();
+            let later = blocks.filter(|block| block.header.height > *self.counted.end());
+            for Entry { submission, outcomes, .. } in later.flat_map(|block| block.entries) {
+                let lines = submission.content.lines().zip(outcomes);
+                self.beyond.extend(lines.flat_map(|(line, outcome)| line.postings(outcome)));
+            }
         }
     }
 

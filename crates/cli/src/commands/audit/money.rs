@@ -15,8 +15,8 @@ pub struct Money {
 }
 
 impl Money {
-    /// A chain that has not reached version 3 has no currencies.
-    pub fn count(ledger: &AnyLedger) -> Vec<Self> {
+    /// As it was before the `later` postings. A chain that has not reached version 3 has no currencies.
+    pub fn count(ledger: &AnyLedger, later: &[Posting]) -> Vec<Self> {
         let Ok(ledger) = ledger.live() else { return Vec::new() };
         let proof = ledger.currencies(ledger.certified().height).expect("the certified height is readable");
         let start = |(id, currency)| Self { id: CurrencyId(id), currency, balances: 0, held: 0 };
@@ -25,6 +25,13 @@ impl Money {
             let money = &mut all[usize::from(account.currency.0)];
             money.balances += u128::from(account.balance);
             money.held += u128::from(account.held);
+        }
+        for &Posting { account, balance, held } in later.iter().rev() {
+            let account = ledger.account(account).expect("the ledger has made that posting");
+            let money = &mut all[usize::from(account.currency.0)];
+            money.balances = money.balances.wrapping_sub(balance as u128);
+            money.held = money.held.wrapping_sub(held as u128);
+            money.currency.supply = money.currency.supply.wrapping_sub((balance + held) as u64);
         }
         all
     }

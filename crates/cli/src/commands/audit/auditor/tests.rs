@@ -12,16 +12,16 @@ fn auditor(standing: &[Header]) -> Auditor {
 
 /// A chain with one block for each amount, and none for 0.
 fn steps(amounts: &[u64]) -> Vec<Step> {
+    steps_of(amounts, |transfer| Action::Transfers(vec![transfer]))
+}
+
+fn steps_of(amounts: &[u64], action: fn(Transfer) -> Action) -> Vec<Step> {
     let (Auditor { mut ledger, mut anchor, .. }, genesis) = (auditor(&[]), genesis());
     let step = |&amount: &u64| {
         let transfer = Transfer { from: AccountId(0), to: AccountId(1), amount, reference: String::new() };
         let id = SubmissionId::new(genesis.time, &[amount as u8; 10]);
-        let content = Content {
-            id,
-            terms: Terms::of(Generation(genesis.id())),
-            name: None,
-            action: Action::Transfers(vec![transfer]),
-        };
+        let content =
+            Content { id, terms: Terms::of(Generation(genesis.id())), name: None, action: action(transfer) };
         let payment = Submission::sign(&genesis.id(), &TEST.key(TestKey::Account(AccountId(0))), content);
         let batches = Vec::from_iter((amount > 0).then(|| Batch::of(&[payment]).unwrap()));
         let proposal = Proposal::new(ProposalContent {
@@ -54,6 +54,20 @@ fn sealed(steps: &[Step]) -> Counted {
     let sign = |its| (its, epoch.sign(its, &TEST.key(TestKey::Validator(its)), statement).signature);
     let certificate = Quorum { statement, signatures: epoch.committee().validators().map(sign).collect() };
     SignedCommit(Commit { epoch: EpochNumber(1), steps: steps.to_vec(), certificate }).into()
+}
+
+#[test]
+fn money_is_counted_at_the_last_block_of_the_audit_even_within_a_commit() {
+    let steps = steps_of(&[1, 2], |transfer| {
+        let mut line = Line { transfer, detail: Default::default() };
+        line.detail.operation = Operation::Hold { until: Timestamp(900_000_000) };
+        Action::Lines(vec![line])
+    });
+    let mut auditor = auditor(&[]);
+    auditor.counted = Height(1)..=Height(1);
+    auditor.apply(sealed(&steps)).unwrap();
+    let text = auditor.money()[0].text();
+    assert!(text.ends_with("a supply of 400, with 399 in balances and 1 held"), "{text}");
 }
 
 #[test]
