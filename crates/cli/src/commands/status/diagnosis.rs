@@ -140,6 +140,23 @@ fn cause_of_stall(committee: Committee, view: &EngineStatus) -> String {
 }
 
 #[cfg(test)]
+pub fn sample_peer(number: u16) -> switchyard_engine::PeerStatus {
+    switchyard_engine::PeerStatus {
+        validator: ValidatorId(number),
+        live: true,
+        voting: true,
+        height: Height(9),
+        round_trip_us: None,
+        sync_us: 500,
+        clock_skew_us: 0,
+        version: String::new(),
+        wire_version: None,
+        protocols: Vec::new(),
+        offences: 0,
+    }
+}
+
+#[cfg(test)]
 pub fn sample_status() -> EngineStatus {
     EngineStatus {
         sealed_members: None,
@@ -203,17 +220,8 @@ mod tests {
     #[test]
     fn slow_disks_are_named_once_a_quorum_needs_them() {
         let peer = |slow: u16, number| switchyard_engine::PeerStatus {
-            validator: ValidatorId(number),
-            live: true,
-            voting: true,
-            height: Height(9),
-            round_trip_us: None,
             sync_us: if number < slow { 700_000 } else { 500 },
-            clock_skew_us: 0,
-            version: String::new(),
-            wire_version: None,
-            protocols: Vec::new(),
-            offences: 0,
+            ..sample_peer(number)
         };
         let explain =
             |slow| diagnose(|view| view.peers = (0..26).map(|its| peer(slow, its)).collect()).explanation;

@@ -178,10 +178,16 @@ fn votes(view: &View) -> bool {
     view.engine.phase == Phase::Voting && !view.node.hung
 }
 
-/// A view lags by a moment, so a validator's own word that it does not vote comes first.
+/// A view lags by a moment, so a validator's own word that it does not vote comes first. For one that has not answered,
+/// that of most views does.
 fn corrected(viewer: &View, views: &[&View]) -> View {
     let mut viewer = viewer.clone();
-    let abstains = |id| views.iter().any(|view| view.validator == id && !votes(view));
+    let sees_vote =
+        |view: &View, id| view.engine.peers.iter().any(|its| its.validator == id && its.live && its.voting);
+    let abstains = |id| match views.iter().find(|view| view.validator == id) {
+        Some(own) => !votes(own),
+        None => 2 * views.iter().filter(|view| sees_vote(view, id)).count() < views.len(),
+    };
     for peer in
         viewer.engine.peers.iter_mut().filter(|peer| peer.live && peer.voting && abstains(peer.validator))
     {
@@ -325,5 +331,26 @@ impl Row {
             offences: seen.map_or(0, |peer| peer.offences),
             buffered_bytes: own.map(|own| own.node.buffered_bytes),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use switchyard_engine::EngineStatus;
+
+    use super::*;
+
+    fn view(validator: u16, dead: Option<u16>) -> View {
+        let peer = |number| PeerStatus { live: Some(number) != dead, ..diagnosis::sample_peer(number) };
+        let (peers, voters) = ((0..4).map(peer).collect(), 4 - usize::from(dead.is_some()));
+        let engine = EngineStatus { peers, voters, quorum: 3, ..sample_status() };
+        View { validator: ValidatorId(validator), node: StatusReply::default(), engine }
+    }
+
+    #[test]
+    fn a_validator_that_does_not_answer_votes_only_if_most_views_say_so() {
+        let (thawed, others) = (view(3, None), [view(0, Some(1)), view(2, Some(1))]);
+        assert_eq!(corrected(&thawed, &[&others[0], &others[1], &thawed]).engine.voters, 3);
+        assert_eq!(corrected(&thawed, &[&others[0], &view(2, None), &thawed]).engine.voters, 4);
     }
 }
