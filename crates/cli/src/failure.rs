@@ -95,11 +95,13 @@ pub struct Failure {
     message: String,
     #[serde(flatten)]
     fields: Map<String, Value>,
+    #[serde(skip)]
+    is_logged: bool,
 }
 
 impl Failure {
     pub fn new(exit: Exit, code: &'static str, message: impl Display) -> Self {
-        Self { exit, code, message: message.to_string(), fields: Map::new() }
+        Self { exit, code, message: message.to_string(), fields: Map::new(), is_logged: false }
     }
 
     pub fn refused(code: &'static str, message: impl Display) -> Self {
@@ -153,8 +155,14 @@ impl Failure {
         self
     }
 
+    /// A failure that is the last line of a log is not printed after it again.
+    #[must_use]
+    pub fn logged(self, is_logged: bool) -> Self {
+        Self { is_logged, ..self }
+    }
+
     pub fn print(&self, json: bool) -> ExitCode {
-        if !json || print_line(serde_json::json!(self)).is_err() {
+        if (!json || print_line(serde_json::json!(self)).is_err()) && !self.is_logged {
             note!("error: {}", self.message);
         }
         self.exit.into()

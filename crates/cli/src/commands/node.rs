@@ -34,7 +34,7 @@ pub fn run(args: Args) -> Result<Report, Failure> {
 pub fn serve(run: impl FnOnce() -> Result<(), NodeError>) -> Result<Report, Failure> {
     let mut signals = Signals::new([SIGTERM, SIGINT, SIGQUIT]).map_err(NodeError::from)?;
     spawn(move || signals.forever().next().map(|_| exit_after(STOP_WAIT_MAX, Exit::Done)));
-    let ending = run().map_err(Failure::from);
+    let ending = run().map_err(|error| Failure::from(error).logged(switchyard_node::has_logged_stop()));
     let status = ending.as_ref().map_or_else(Failure::exit, |()| Exit::Done);
     spawn(move || exit_after(LAST_WORDS_WAIT_MAX, status));
     ending?;

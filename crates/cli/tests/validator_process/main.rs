@@ -236,6 +236,8 @@ fn a_failed_write_stops_it_and_says_why() {
     let _transfer = validator.transfer();
     let (code, log) = running.end();
     assert!(code == Some(1) && log.contains("storage failed") && log.contains("File too large"), "{log}");
+    let last: serde_json::Value = serde_json::from_str(log.lines().last().unwrap()).expect(&log);
+    assert!(last["message"] == "stopped" && last["error"].is_string(), "{log}");
 }
 
 #[test]

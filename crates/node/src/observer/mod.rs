@@ -116,7 +116,7 @@ pub fn run(options: &Options) -> Result<(), NodeError> {
         error => error,
     });
     runtime.shutdown_background();
-    result.inspect(|()| tracing::info!("stopped")).inspect_err(|error| tracing::error!(%error, "stopped"))
+    crate::last_words::log_stop(result)
 }
 
 async fn start(options: &Options, mut config: Config, signals: &Signals) -> Result<(), NodeError> {
