@@ -10,4 +10,4 @@
 
 **Test.** `a_bare_quorum_waits_for_its_one_slow_disk` failed without the fix, by needless changes of view. Its first form, with syncs of 1.3 s and no count of those, passed without it.
 
-**What remains.** The allowance still ends at 3 s, so a quorum that needs a slower disk can stall.
+**What remains.** The allowance still ends at 3 s, so a quorum that needs a slower disk can stall. `known_bug_nothing_settles_while_every_sync_takes_five_seconds` shows that.

@@ -44,3 +44,17 @@ fn a_bare_quorum_waits_for_its_one_slow_disk() {
         });
     }
 }
+
+/// A known issue. No wait allows more than 3 s for a sync, so each validator takes its disk for hung.
+#[test]
+#[should_panic(expected = "stalled: expected that 0's payment is committed")]
+fn known_bug_nothing_settles_while_every_sync_takes_five_seconds() {
+    for protocol in switchyard_modules::all() {
+        run(Setup { seed: seed(), ..lean(protocol.name, 4) }, |cluster| {
+            (0..4).for_each(|machine| cluster.machines[machine].sync_time = seconds(5));
+            for _ in 0..3 {
+                cluster.settle(0, &[0, 1], seconds(55));
+            }
+        });
+    }
+}
