@@ -117,6 +117,12 @@ fn trouble(
     if let Some(error) = results.stopped_by.as_ref().filter(|_| unknown + not_sent > 0) {
         let (code, exit) = match error {
             Error::Refused { cause, .. } if unknown == 0 => (refusal_code(*cause), Exit::Refused),
+            Error::Device { may_pass: false, .. } if totals.not_sent.amount == totals.total => {
+                ("device_refused", Exit::Input)
+            }
+            Error::Device { may_pass: true, .. } if totals.not_sent.amount == totals.total => {
+                ("device_unavailable", Exit::NotNow)
+            }
             _ if totals.not_sent.amount == totals.total => ("unavailable", Exit::NotNow),
             _ => ("unknown", Exit::Unknown),
         };
@@ -237,6 +243,16 @@ mod tests {
             |amount| Transfer { from: AccountId(1), to: AccountId(2), amount, reference: String::new() };
         let totals = Totals::of(&[100, 20, 3].map(pay), &[Verdict::Used, Verdict::Unknown, Verdict::NotSent]);
         assert!(totals.describe().contains("between 0 and 120 of 123 is paid"), "{}", totals.describe());
+    }
+
+    #[test]
+    fn a_device_that_has_refused_every_line_gives_its_own_error() {
+        let line = Transfer { from: AccountId(1), to: AccountId(2), amount: 5, reference: String::new() };
+        let stopped_by = Some(Error::Device { detail: String::new(), may_pass: false });
+        let results = Results { verdicts: vec![Verdict::NotSent], stopped_by, had_lapsed: false };
+        let (code, exit, _) =
+            trouble("wages", &[2], &Totals::of(&[line], &results.verdicts), &results).unwrap();
+        assert_eq!((code, exit), ("device_refused", Exit::Input));
     }
 
     #[test]
