@@ -6,14 +6,17 @@
 
 **Cause.** Any one peer's earlier time became the trusted one after 15 s. A median of too few clocks did too, which reading showed. And a block releases overdue holds only after its lines.
 
-**Fix.** A minority's earlier time gets no submission a block or a vote, and lapses after 15 s. A start lasts until a quorum's clocks have been heard, and takes the median again as more are heard. After a pause, leaders propose empty blocks for up to a second while a deadline is overdue.
+**Fix.** A minority's earlier time gets no submission a block or a vote, and lapses once most members' clocks have agreed with the median for 15 s. A start lasts until a quorum's clocks have been heard, and takes the median again as more are heard. After a pause of 30 s, leaders propose empty blocks for up to a second while a deadline is overdue.
 
 One running peer that has seen the others' clocks leap cannot be told from one liar after an outage. It is still believed if no hold or deal is open, and otherwise the majority wins.
 
 **A wrong guess.** At first a validator did not vote before it had heard a quorum's clocks. That needlessly delayed every start, and four simulated scenarios in `ambition.rs` and `late_machines.rs` turned out otherwise.
 
-**Test.** The four tests of outages in `deadlines.rs` of the simulator. All failed without the fix.
+**Two bugs of the first fix**, which a model found on real validators. The dissent lapsed by the median of those heard, so three fast clocks in a first quorum of five of seven expired every hold, and three slow ones still revived one.
+And a pause was any gap of a second, so on slow disks holds that kept falling due emptied every proposal. The tests of these were written with their fixes.
 
-**Cost.** If over two thirds of the validators start together with fast clocks, payments can wait for 15 s, and block time can then leap.
+**Test.** The first four tests of outages in `deadlines.rs` of the simulator. All failed without the fix.
+
+**Cost.** If most validators start together with fast clocks, payments can wait for 15 s, and block time can then leap. While neither time has most members' clocks, no hold expires until a payer sides with the median.
 
 **What remains.** A lying leader can still put a payment before the release of its payer's hold. So can a backlog that takes over a second to release.

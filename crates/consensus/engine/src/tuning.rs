@@ -35,8 +35,9 @@ pub const CLOCK_SLEW_DIVISOR: u32 = 100;
 pub const CLOCK_DISSENT_MIN: Duration = ms(45_000);
 /// For how long a validator that starts listens for a peer that gives an earlier time.
 pub const CLOCK_DISSENT_SPAN: Duration = ms(15_000);
-/// A longer gap between two blocks' times is a pause, in which deadlines may have passed unattended.
-pub const PAUSE_MIN: Duration = ms(1000);
+/// A longer gap between two blocks' times is a pause, in which deadlines may have passed unattended. It is far longer
+/// than a round on the slowest disks, or every block would follow a pause.
+pub const PAUSE_MIN: Duration = ms(30_000);
 /// For so long after a pause, submissions wait for overdue money to be freed.
 pub const RELEASES_FIRST: Duration = ms(1000);
 

@@ -118,12 +118,6 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             .or_default()
             .push(view.validator);
     }
-    for laggard in awaited_by_switch(&client, viewer).iter() {
-        let warning = format!(
-            "the switch waits for validator {laggard}, which is not known to have seen a change of members"
-        );
-        status.warnings.insert(warning, vec![viewer.validator]);
-    }
     let exit = match status.diagnosis.state {
         State::Idle | State::Settling => match confirm::obstacle(&client, viewer, &views).await {
             Some(obstacle) => {
@@ -164,14 +158,6 @@ fn typical<'a>(views: &[&'a View]) -> Option<&'a View> {
     let mut candidates: Vec<_> = views.iter().copied().filter(|view| standing(view) == best).collect();
     candidates.sort_by_key(|view| (view.engine.height, view.engine.waiting_us));
     Some(candidates[candidates.len() / 2])
-}
-
-fn awaited_by_switch(client: &Client, View { engine, .. }: &View) -> ValidatorSet {
-    if engine.pending_switch.as_ref().is_none_or(|switch| switch.model <= engine.model) {
-        return ValidatorSet::default();
-    }
-    let seen = |member| engine.peers.iter().find(|peer| peer.validator == member);
-    client.epochs().laggards_of_pilot(|member| seen(member).map_or(Height(0), |peer| peer.height))
 }
 
 fn votes(view: &View) -> bool {

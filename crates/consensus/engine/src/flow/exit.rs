@@ -5,8 +5,7 @@
 //! certificate when this process started. No earlier process of this validator can then have entered the new epoch.
 //!
 //! That takes a majority, which may be all the voters that there are. So they hold back their seals of the last block
-//! until enough validators vote or have their answers. Safety does not rest on that. It does rest on their also waiting for
-//! the [laggards of the pilot](EpochChain::laggards_of_pilot).
+//! until enough validators vote or have their answers. Safety does not rest on that.
 //!
 //! The answers go with the epoch, whose keys gave them. So a validator says that it has them only once it has caught up with
 //! the voter that asks, and has saved them. After a restart they show only that no process before the one that asked has
@@ -153,6 +152,25 @@ impl Core {
         self.outbox.send_to(from, &Message::Sealed { nonce, height, era: self.chain.position().era });
     }
 
+    /// Whether `batch` orders a switch out of a crash epoch that the [pilot's laggards](EpochChain::laggards_of_pilot) may make
+    /// unsafe. It is judged before it is ordered, since the members cannot change while it is pending, and a chain that
+    /// waited at the switch's height could neither cancel it nor retire anybody.
+    pub(super) fn orders_hasty_exit(&self, batch: &Batch) -> bool {
+        let Chain { epochs, tip, .. } = &self.chain;
+        let reached =
+            |member| if member == self.me() { tip.height } else { self.peers[member].position.height };
+        let is_hasty = |Motion { number, switch, cancel }: &Motion| {
+            let may_pass = !cancel && switch.model == FaultModel::Byzantine && *number >= tip.motions;
+            let may_members_change = *number > tip.motions || tip.epoch_ending;
+            may_pass && (may_members_change || !epochs.laggards_of_pilot(reached).is_empty())
+        };
+        epochs.current().model == FaultModel::Crash
+            && batch.glances().filter(|glance| glance.is_order).any(|order| {
+                matches!(order.decode().content.action,
+                    Action::Member { order: MemberOrder::Switch(approved), .. } if is_hasty(&approved.motion))
+            })
+    }
+
     fn is_ready_for_exit(&self, validator: ValidatorId) -> bool {
         let (peer, offered) = (&self.peers[validator], self.epoch.exit.seconders[validator.index()]);
         // What it said on an earlier link, it may have said with another disk.
@@ -168,16 +186,15 @@ impl Core {
             && !seal.slot.round.is_decided()
             && self.chain.sealed_height() < height
             && !self.epoch.tally.has_votes(seal.slot)
-            && !self.are_ready_for_exit(needs)
-    }
-
-    fn are_ready_for_exit(&self, next: FaultModel) -> bool {
-        let (epochs, epoch) = (&self.chain.epochs, self.chain.epochs.current());
-        let ready = epoch.committee().validators().filter(|its| self.is_ready_for_exit(*its));
-        let reached = |member| {
-            if member == self.me() { self.chain.tip.height } else { self.peers[member].position.height }
-        };
-        ready.count() >= epoch.sealers_needed(next) && epochs.laggards_of_pilot(reached).is_empty()
+            && self
+                .chain
+                .epochs
+                .current()
+                .committee()
+                .validators()
+                .filter(|its| self.is_ready_for_exit(*its))
+                .count()
+                < self.chain.epochs.current().sealers_needed(needs)
     }
 
     pub(super) fn review_held_seals(&mut self) {

@@ -117,7 +117,9 @@ impl OwnBatches {
 
 impl Core {
     pub fn on_submit(&mut self, batch: Verified<Batch>) {
-        match self.may_submit() {
+        let verdict =
+            if self.orders_hasty_exit(&batch) { Err(DropReason::Behind) } else { self.may_submit() };
+        match verdict {
             Err(reason) if !self.own_batches.numbers.contains_key(&batch.id()) => {
                 self.outbox.push(Output::Dropped { batch: batch.id(), reason, sent: false });
             }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::*;
-use crate::tuning::{EMPTY_BLOCK_INTERVAL, PAUSE_MIN};
+use crate::tuning::EMPTY_BLOCK_INTERVAL;
 
 impl Core {
     pub(super) fn select_batches(&self, parent: ProposalId) -> Vec<BatchRef> {
@@ -33,7 +33,7 @@ impl Core {
     /// after a pause they would be refused for want of money that their payers should have back.
     pub(super) fn must_submissions_wait(&self, parent: ProposalId, time: Timestamp) -> bool {
         let (newest, clock) = (self.chain.newest_after(parent).unwrap_or(&self.chain.tip), &self.peers.clock);
-        let is_overdue = newest.due().is_some_and(|due| time - due > PAUSE_MIN);
+        let is_overdue = newest.is_due_at(time);
         clock.doubts(self.now, time) || is_overdue && clock.is_resuming(self.now, time)
     }
 

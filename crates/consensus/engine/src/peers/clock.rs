@@ -256,6 +256,9 @@ impl Clock {
         let vouched = ranked(trusted(), trusted().count().saturating_sub(liars_max));
         let vouched = vouched.map_or(i64::MIN, |vouched| vouched.min(self.median));
 
+        let agrees = |its: &&Reading| its.wall.abs_diff(self.median) <= CLOCK_DISSENT_MIN.as_micros() as u64;
+        let is_decided = readings.iter().filter(agrees).count() >= committee.quorum(FaultModel::Crash);
+
         match &mut self.stage {
             // Among fewer than a quorum, a minority of slow clocks may have set the median, so the start begins again.
             Stage::Alone => self.begin(now, readings.len()),
@@ -265,6 +268,10 @@ impl Clock {
             // A median that moves because more clocks are heard has not leapt.
             Stage::Starting { heard, .. } if *heard < readings.len() && !had_leapt => {
                 (*heard, self.trusted) = (readings.len(), self.median);
+            }
+            // The clocks that have not been heard could still turn the median.
+            Stage::Starting { dissent: None | Some(Dissent::Doubted(_)), end, .. } if !is_decided => {
+                *end = now + CLOCK_DISSENT_SPAN;
             }
             Stage::Starting { dissent, end, .. } if now >= *end => {
                 if let Some(Dissent::Heeded(earlier)) = *dissent {

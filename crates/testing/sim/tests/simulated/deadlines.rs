@@ -76,6 +76,48 @@ fn slow_clocks_that_are_among_the_first_to_start_revive_no_hold() {
     });
 }
 
+/// Three of seven are wrong by so much, and are most of the quorum that starts first.
+fn start_in_two_groups(cluster: &mut Cluster, skew_us: i64) {
+    (0..3).for_each(|machine| cluster.skew_clock(machine, skew_us));
+    restart(cluster, &[0, 1, 2, 3, 4]);
+    cluster.run_for(seconds(20));
+    restart(cluster, &[5, 6]);
+    cluster.run_for(seconds(1));
+}
+
+#[test]
+fn a_slow_minority_that_is_most_of_the_first_quorum_revives_no_hold() {
+    run(Setup::new("panel", 7), |cluster| {
+        let accept = place_hold(cluster, seconds(120));
+        go_down_for_ten_minutes(cluster);
+        start_in_two_groups(cluster, -600_000_000);
+        expect_no_late_accept(cluster, accept);
+    });
+}
+
+#[test]
+fn a_fast_minority_that_is_most_of_the_first_quorum_expires_no_hold() {
+    run(Setup::new("panel", 7), |cluster| {
+        place_hold(cluster, seconds(1800));
+        go_down_for_ten_minutes(cluster);
+        start_in_two_groups(cluster, HOUR_US);
+        all_settle(cluster, &cluster.everyone());
+        assert_eq!(cluster.witness.books.held(), 1);
+    });
+}
+
+#[test]
+fn holds_that_keep_falling_due_on_slow_disks_keep_no_payment_out() {
+    run(lean("hotstuff", 4), |cluster| {
+        let time = cluster.true_wall_clock();
+        (5..90).for_each(|life| drop(send(cluster, time, Operation::Hold { until: time + seconds(life) })));
+        cluster.run_for(seconds(2));
+        ALL.into_iter().for_each(|machine| cluster.machines[machine].sync_time = millis(2200));
+        cluster.run_for(seconds(20));
+        cluster.settle(0, &[0], seconds(30));
+    });
+}
+
 #[test]
 fn a_leader_that_lies_about_the_time_after_an_outage_revives_no_hold() {
     on_byzantine_protocols(4, |cluster| {

@@ -103,9 +103,10 @@ fn a_pilot_does_not_end_while_liars_could_go_on_with_an_earlier_set_of_its_membe
             let order = cluster.switch_order("pbft", 4);
             cluster.submit(0, &order);
             cluster.run_for(SOON);
-            assert!(cluster.is_final(&order));
+            assert!(!cluster.is_final(&order));
             assert_eq!(cluster.epoch().config.protocol, "raft");
             cluster.lift(cut);
+            cluster.insist(&order);
             cluster.expect("the pilot ends", SOON, |cluster| cluster.epoch().config.protocol == "pbft");
             all_settle(cluster, &cluster.members());
         });
@@ -122,6 +123,23 @@ fn a_pilot_ends_without_a_member_that_saw_its_changes_before_it_went_down() {
         let rest = cluster.others(&[4]);
         all_settle(cluster, &rest);
         switch(cluster, "pbft", &rest);
+    });
+}
+
+#[test]
+fn an_ordered_end_of_a_pilot_outlasts_restarts_that_forget_how_far_a_dead_member_had_come() {
+    run(Setup { newcomers: 2, ..Setup::new("raft", 7) }, |cluster| {
+        cluster.kill(4);
+        [Admit(5), Admit(6)].into_iter().for_each(|change| make(cluster, change));
+        cluster.restart(4);
+        cluster.expect_voting(&cluster.members(), SOON);
+        cluster.run_for(seconds(1));
+        let (order, rest) = (cluster.switch_order("pbft", 100), cluster.others(&[4]));
+        cluster.submit(0, &order);
+        cluster.expect("it is ordered", SOON, |cluster| cluster.is_final(&order));
+        cluster.everyone().into_iter().for_each(|machine| cluster.kill(machine));
+        rest.iter().for_each(|&machine| cluster.restart(machine));
+        cluster.expect("the pilot ends", 3 * SOON, |cluster| cluster.epoch().config.protocol == "pbft");
     });
 }
 
