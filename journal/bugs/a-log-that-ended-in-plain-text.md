@@ -8,6 +8,6 @@
 
 **Fix.** It no longer does once the log has said `stopped`. An error before the validator or observer could start is still printed as text.
 
-**Test.** The test of a failed write in `validator_process/main.rs` now reads the last line. It failed without the fix.
+**Test.** The test of a failed write in `validator_process/main.rs` now reads the last line. It failed without the fix. A test in `rolling.rs` had relied on the plain line, and now reads the same words from the JSON.
 
 **Cost.** None is known.

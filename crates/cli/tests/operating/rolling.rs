@@ -52,7 +52,8 @@ pub fn await_ready(folder: &Folder, ready: &[u16]) -> Value {
 fn expect_left_behind(processes: &mut Processes, validator: u16) {
     let exited = await_exit(processes);
     assert_eq!((exited.validator.0, exited.status.code()), (validator, Some(2)), "{exited}");
-    assert!(exited.last_line.ends_with("upgrade this program"), "{exited}");
+    let last: Value = serde_json::from_str(&exited.last_line).expect(&exited.last_line);
+    assert!(last["error"].as_str().is_some_and(|error| error.ends_with("upgrade this program")), "{exited}");
 }
 
 fn try_new_rule(folder: &Folder) -> Value {
