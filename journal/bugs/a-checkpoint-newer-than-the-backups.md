@@ -8,6 +8,6 @@
 
 **Fix.** The drafter asks each validator for its checkpoint, and treats that as a chain which the validator remembers. The approved decision then takes the links back, and nobody has to move the file.
 
-**Test.** `the_validators_checkpoints_tell_the_drafter_what_a_loss_undoes`. It has not been run without the fix.
+**Test.** `the_validators_checkpoints_tell_the_drafter_what_a_loss_undoes`. A run against release 0.7.0 failed.
 
 **Cost.** Each look at a validator takes one more request.

@@ -8,6 +8,6 @@
 
 **Fix.** The command does not count a validator as cut off if a lost chain explains that. An approved loss takes the links of a laggard back to the chain that `submit` has proved to it. Empty disks can now copy a leaver's only backup too.
 
-**Test.** `a_leaver_on_an_empty_disk_helps_to_go_back_into_a_later_epoch_than_the_first` and `empty_disks_copy_a_leavers_only_backup`. It has not been run without the fix.
+**Test.** `a_leaver_on_an_empty_disk_helps_to_go_back_into_a_later_epoch_than_the_first` and `empty_disks_copy_a_leavers_only_backup`. A run against release 0.7.0 failed.
 
 **Cost.** If such a validator's line is really broken, that shows only at `submit`.

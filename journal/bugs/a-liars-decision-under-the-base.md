@@ -8,6 +8,6 @@
 
 **Fix.** A loss under the base is taken only if the approved decision retires, supersedes and activates at least as much. Demanding the earlier decision's own approvals would fail once the disks that held them were lost.
 
-**Test.** `a_loss_under_the_base_of_a_decision_counts_only_as_far_as_that_decision_approves_it`. It has not been run without the fix.
+**Test.** `a_loss_under_the_base_of_a_decision_counts_only_as_far_as_that_decision_approves_it`. A run without the fix failed.
 
 **What is left.** Like any liar that names a block which nobody can fetch, it makes `submit` end in `unknown`, until the members go `--without` it.

@@ -8,6 +8,6 @@
 
 **Fix.** A validator's status lists the headers under its seal. A decision without loss is refused with `higher_seal`, unless those link its base to every lower seal, or more than f validators have sealed that base.
 
-**Test.** `one_validators_higher_seal_is_the_base_only_if_it_proves_that_the_lower_ones_lie_under_it`. It has not been run without the fix.
+**Test.** `one_validators_higher_seal_is_the_base_only_if_it_proves_that_the_lower_ones_lie_under_it`. A run without the fix failed.
 
 **Cost.** A status grows by about 1 kB for each block that is sealed and not yet certified. The seals of validators on release 0.7.0 are judged as before.

@@ -8,6 +8,6 @@
 
 **Fix.** Other members' posted addresses stay in `members.json`, so the founders' first addresses are kept too. `member post` refuses an address that clients cannot use. The ledger's own check is unchanged, since stored blocks may hold such addresses.
 
-**Test.** `an_unusable_address_is_not_posted_and_spoils_no_new_folder`. It has not been run without the fix.
+**Test.** `an_unusable_address_is_not_posted_and_spoils_no_new_folder`. A run against release 0.7.0 failed.
 
 **Cost.** None is known.

@@ -8,6 +8,6 @@
 
 **Fix.** The serial number passes that of the mark too.
 
-**Test.** `a_validator_that_was_readmitted_under_slow_clocks_votes_after_a_restart`. It has not been run without the fix.
+**Test.** `a_validator_that_was_readmitted_under_slow_clocks_votes_after_a_restart`. A run without the fix failed.
 
 **Cost.** None is known.

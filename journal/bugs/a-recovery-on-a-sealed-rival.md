@@ -9,7 +9,7 @@
 **Fix.** A follower goes back to a block that has a certificate of the protocol's, or that it has read itself. If its own recovery was superseded and had another base, it goes back to the last shared recovery.
 Checks of headers and seals refuse a block just below a handoff unless it is that handoff's parent, in Python too. A checkpoint also holds the headers that only a loss has made final, which rules out the rivals of those.
 
-**Test.** `a_follower_goes_back_below_the_sealed_blocks_on_which_a_recovery_builds` and `a_recovery_rules_out_the_certified_rival_of_its_base`. It has not been run without the fix.
+**Test.** `a_follower_goes_back_below_the_sealed_blocks_on_which_a_recovery_builds` and `a_recovery_rules_out_the_certified_rival_of_its_base`. A run without the fix failed. The Python verifier's part has no test of its own.
 
 **Cost.** A follower that confirms a block while a recovery lies ahead of it reads one more header.
 

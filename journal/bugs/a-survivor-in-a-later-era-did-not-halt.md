@@ -8,6 +8,6 @@
 
 **Fix.** It compares its handoffs with those of the standing chain.
 
-**Test.** `one_peers_proof_halts_a_survivor_whose_era_began_beyond_the_epochs_that_stand`. It has not been run without the fix.
+**Test.** `one_peers_proof_halts_a_survivor_whose_era_began_beyond_the_epochs_that_stand`. A run without the fix failed.
 
 **Cost.** None is known.

@@ -8,7 +8,7 @@
 
 **Fix.** The loss is recorded whenever the drafter asks for it.
 
-**Test.** `a_loss_is_recorded_with_its_numbers_even_if_the_answers_rule_one_out`. It has not been run without the fix.
+**Test.** `a_loss_is_recorded_with_its_numbers_even_if_the_answers_rule_one_out`. A run without the fix failed.
 
 **Cost.** A needless `--accept-loss` now retires account numbers and pauses currencies.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It compares the members that have a seat, and their keys, in Python too.
 
-**Test.** `a_loss_that_undoes_an_admission_retires_no_key`. It has not been run without the fix.
+**Test.** `a_loss_that_undoes_an_admission_retires_no_key`. A run without the fix failed. The Python verifier's part has no test of its own.
 
 **Cost.** None is known.

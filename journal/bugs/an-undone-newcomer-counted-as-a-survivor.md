@@ -8,7 +8,7 @@
 
 **Fix.** `EpochChain::has_every_recovery_met` counts in each set of members that the chain has had. The risk of a decision and the doubt about account numbers both use it. Lowering `least_quorum` would have let losses do with fewer sealers.
 
-**Test.** `a_newcomer_cannot_tell_that_the_founders_have_not_recovered`. It has not been run without the fix.
+**Test.** `a_newcomer_cannot_tell_that_the_founders_have_not_recovered`. A run without the fix failed.
 
 **Cost.** A network that has replaced many members needs `--accept-loss` and `--next-account` more often, and always once a quorum of some earlier set has retired.
 

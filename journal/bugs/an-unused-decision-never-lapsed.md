@@ -9,6 +9,6 @@
 **Fix.** A validator heeds only a decision that names its present start. [The argument](../../docs/internals/changes-and-recoveries.md#a-recovery) shows that this is enough, so the proposed objection from the file `epochs` was not built.
 Old decisions that are sent again also no longer displace the stored one that was carried out.
 
-**Test.** `a_decision_that_was_never_needed_undoes_nothing_later`, in the simulator. It has not been run without the fix.
+**Test.** `a_decision_that_was_never_needed_undoes_nothing_later`, in the simulator. A run without the fix failed.
 
 **Cost.** A validator that restarts after the draft no longer adds its seal. The commands already demanded a quorum that had not restarted.

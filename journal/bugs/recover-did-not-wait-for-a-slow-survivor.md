@@ -8,6 +8,6 @@
 
 **Fix.** A validator or an observer that takes the connection has the whole timeout for each answer. One that refuses the connection is still absent at once.
 
-**Test.** `the_drafter_waits_for_a_slow_survivor`. It has not been run without the fix.
+**Test.** `the_drafter_waits_for_a_slow_survivor`. A run against release 0.7.0 failed.
 
 **Cost.** A frozen validator holds up `propose`, `show` and the start of `submit` for up to the timeout, unless it is named in `--without`.

@@ -8,6 +8,6 @@
 
 **Fix.** It compares copies by their handoffs, and reads receipts as `verify` does.
 
-**Test.** `a_shorter_copy_is_lost_if_it_has_a_recovery_that_the_decision_lacks` and `the_receipt_of_one_line_counts_against_a_decision`. It has not been run without the fix.
+**Test.** `a_shorter_copy_is_lost_if_it_has_a_recovery_that_the_decision_lacks` and `the_receipt_of_one_line_counts_against_a_decision`. A run without the fix failed.
 
 **Cost.** None is known.

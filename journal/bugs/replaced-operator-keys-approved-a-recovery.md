@@ -9,6 +9,6 @@
 **Fix.** If the checkpoint or the file `epochs` knows a later era, more than f of its operator keys must approve too. That alone would block a true loss of many new keys for ever, since a decision holds one approval for each member.
 So a member can also approve with its later key, and `RecoverRequest` carries those approvals in a new field.
 
-**Test.** `replaced_operator_keys_approve_a_loss_only_beside_enough_later_ones`. It has not been run without the fix.
+**Test.** `replaced_operator_keys_approve_a_loss_only_beside_enough_later_ones`. A run against release 0.7.0 failed.
 
 **Cost.** Such a loss needs this release's command. A machine with neither file still knows only the founders.

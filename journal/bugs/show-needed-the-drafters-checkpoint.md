@@ -8,6 +8,6 @@
 
 **Fix.** The decision's file carries the handoffs of lost chains that no validator remembers. `show` and `submit` check them from the genesis, and against their own checkpoint.
 
-**Test.** `a_member_without_the_drafters_checkpoint_can_check_the_decision`. It has not been run without the fix.
+**Test.** `a_member_without_the_drafters_checkpoint_can_check_the_decision`. A run against release 0.7.0 failed.
 
 **Cost.** Release 0.7.0 cannot read a file that carries them.

@@ -355,6 +355,8 @@ fn crash_epochs_are_counted_from_the_checkpoint() {
 fn a_pilots_keys_cannot_vouch_for_a_later_submission_in_a_block_of_their_own_time() {
     let mut chain = Certified::new(among_49("raft", FaultModel::Crash));
     let then = chain.pay().finality.headers[0].time;
+    // The handoff names its parent, which would expose a forgery of that block whatever its time.
+    chain.pay();
     chain.switch_to("pbft");
     chain.now = chain.now + Duration::from_secs(10);
     let (receipt, epoch, height) = (chain.pay(), EpochNumber(1), Height(1));
