@@ -7,10 +7,11 @@ use parking_lot::Mutex;
 use switchyard_api::question::Call;
 use switchyard_api::{AccountState, AccountsReply, AccountsRequest, READ_ACCOUNTS_MAX, READ_PROOFS_MAX};
 use switchyard_types::*;
+use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
+use crate::latest::proved_latest;
 use crate::link::Link;
-use crate::members::Witnesses;
 use crate::observers::Route;
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::{Setback, decode};
@@ -32,7 +33,8 @@ pub enum Proofs {
     Checked,
     /// The same answer from more validators than can lie. Cheaper than proofs for many accounts.
     Witnessed,
-    /// One validator's word.
+    /// The word of a listed observer, or of the validator that is chosen or holds the accounts. Any other source must
+    /// give proofs, or have witnesses.
     Skipped,
 }
 
@@ -109,7 +111,7 @@ impl Client {
         });
         let mut all = self.page(pages.next().unwrap_or_default(), height, proofs).await?;
         let (height, turn) = (Some(all.height), &Mutex::new((self.first, Instant::now())));
-        let read = |page| async move { self.in_turn(turn).page(page, height, proofs).await };
+        let read = |page| async move { self.page_from(self.in_turn(turn), page, height, proofs).await };
         let rest: Vec<_> = pages.map(read).collect();
         let mut rest = stream::iter(rest).buffered(REQUESTS_AT_ONCE);
         while let Some(page) = rest.try_next().await? {
@@ -119,15 +121,15 @@ impl Client {
         Ok(all)
     }
 
-    /// A clone for the next page. A liar may send each page as slowly as a request allows, so a source has only a turn,
+    /// The source for the next page. A liar may send each page as slowly as a request allows, so a source has only a turn,
     /// and the next is drawn by chance. `turn` says whose it is, and since when.
-    fn in_turn(&self, turn: &Mutex<(Option<ValidatorId>, Instant)>) -> Self {
+    fn in_turn(&self, turn: &Mutex<(Option<ValidatorId>, Instant)>) -> Option<ValidatorId> {
         let (source, since) = &mut *turn.lock();
         if since.elapsed() > self.timeout / 2 {
             (*source, *since) =
                 (Some(self.draw_validator(&ValidatorSet::from_iter(*source))), Instant::now());
         }
-        Self { first: *source, ..self.clone() }
+        *source
     }
 
     /// Unless proofs are skipped, it needs a height.
@@ -137,15 +139,55 @@ impl Client {
         height: Option<Height>,
         proofs: Proofs,
     ) -> Result<Accounts, Error> {
+        self.page_from(None, accounts, height, proofs).await
+    }
+
+    async fn page_from(
+        &self,
+        source: Option<ValidatorId>,
+        accounts: &[AccountId],
+        height: Option<Height>,
+        proofs: Proofs,
+    ) -> Result<Accounts, Error> {
         let prefer = accounts.first().and_then(|first| self.validator_for(Scope::Account(*first)));
         let (client, ids) = (self.for_accounts(accounts.len()), Arc::<[_]>::from(accounts));
-        let ask =
-            |validator| ask(client.clone(), client.link(validator).clone(), ids.clone(), height, proofs);
-        let mut words =
-            Words::new(if proofs == Proofs::Skipped { Witnesses::ONE } else { self.live_witnesses() });
-        let judge =
-            move |answer: Accounts| if answer.proved { Verdict::Done(answer) } else { words.hear(answer) };
-        client.race(Plan { kind: Kind::Read, prefer, width: 1, queues: false }, ask, judge).await
+        let plan = Plan { kind: Kind::Read, prefer: source.or(prefer), width: 1, queues: false };
+        let is_holder =
+            |source| accounts.iter().all(|id| self.validator_for(Scope::Account(*id)) == Some(source));
+        let holder = prefer.filter(|source| proofs == Proofs::Skipped && is_holder(*source));
+        loop {
+            let (asking, latest) = (self.asking(), Arc::new(OnceCell::new()));
+            let ask = |source| {
+                let proofs = match proofs {
+                    Proofs::Skipped if self.takes_word_of(source, holder) => Proofs::Skipped,
+                    Proofs::Skipped if ids.len() <= READ_PROOFS_MAX => Proofs::Checked,
+                    Proofs::Skipped => Proofs::Witnessed,
+                    wanted => wanted,
+                };
+                let (client, link, ids, latest) =
+                    (client.clone(), client.link(source).clone(), ids.clone(), latest.clone());
+                async move {
+                    let height = match height {
+                        // All that stand in must speak of the same block.
+                        None if proofs != Proofs::Skipped => {
+                            Some(latest.get_or_try_init(|| proved_latest(&client, &link)).await?.height)
+                        }
+                        height => height,
+                    };
+                    Ok((ask(client, link, ids, height, proofs).await?, proofs == Proofs::Skipped))
+                }
+            };
+            let mut words = Words::new(self.live_witnesses());
+            let judge = move |(answer, is_trusted): (Accounts, bool)| match answer.proved || is_trusted {
+                true => Verdict::Done((answer, is_trusted)),
+                false => words.hear((answer, is_trusted)),
+            };
+            let (answer, is_trusted) = client.race(plan, ask, judge).await?;
+            // A caller that wants proofs or witnesses sees to it that they stand.
+            if is_trusted || proofs != Proofs::Skipped || self.stands(asking).await? {
+                return Ok(answer);
+            }
+        }
     }
 }
 
@@ -166,7 +208,11 @@ async fn ask(
     let (call, floor) = (Call::GetAccounts(request.clone()), client.height_seen());
     // Answers that may be counted must be signed.
     let reply: AccountsReply = match proofs {
-        Proofs::Skipped => link.or_signed(link.api.clone().get_accounts(request), call).await?,
+        Proofs::Skipped if !matches!(link.route, Route::Through(_)) => {
+            let reply = link.or_signed(link.api.clone().get_accounts(request), call).await?;
+            link.require_network(client.network_id()).await?;
+            reply
+        }
         Proofs::Checked => {
             link.signed_if_possible(
                 link.api.clone().get_accounts(switchyard_api::checked_by_client(request)),
@@ -174,7 +220,7 @@ async fn ask(
             )
             .await?
         }
-        Proofs::Witnessed => link.witness(call).await?,
+        Proofs::Skipped | Proofs::Witnessed => link.witness(call).await?,
     };
     if reply.accounts.len() != ids.len() || height.is_some_and(|asked| asked.0 != reply.height) {
         return Err(Setback::lie("it answers another question"));

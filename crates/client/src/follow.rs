@@ -196,7 +196,7 @@ impl Follower {
     /// The next block, and all that arrive during the round trip for a proof that they stand. Each comes with the bookmark
     /// from which to resume after it.
     ///
-    /// It waits as long as the network is idle. It fails if the block is pruned, or if no validator has served it for the
+    /// It waits as long as the network is proved idle. It fails if the block is pruned, or if no validator has served it for the
     /// client's timeout; calling again carries on. It also fails if a recovery has given up a block that was read.
     /// Cancelling a call loses nothing, since the follower moves on only once nothing is left to wait for.
     pub async fn next(&mut self) -> Result<Vec<(FinalBlock, Bookmark)>, Error> {
@@ -241,8 +241,7 @@ impl Follower {
             match self.open(must_exist).await {
                 Ok(Some(served)) => return Ok(served),
                 Ok(None) => {
-                    self.trail.check_while_quiet(&self.client, self.next_height).await?;
-                    served_at = Instant::now();
+                    self.trail.check_while_quiet(&self.client, self.next_height, &mut served_at).await?;
                 }
                 Err(error)
                     if matches!(error, Error::Pruned { .. } | Error::NewerFormat { .. })

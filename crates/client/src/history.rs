@@ -113,6 +113,8 @@ impl Client {
             // If this validator fails, another is asked in the next round.
             let request = HeightAtRequest { time_us: ends[0].0, close: true };
             let close = |link: Arc<Link>| async move {
+                // No observer can close a period, whatever it says.
+                link.require_validator()?;
                 Ok(link.api.clone().get_height_at(checked_by_client(request)).await?)
             };
             if !is_reader {

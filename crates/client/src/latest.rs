@@ -16,9 +16,6 @@ use crate::sharing::Sharing;
 use crate::standing::Proved;
 use crate::{Accounts, Client, Error, Proofs};
 
-/// So far behind the newest block that a client has seen, a validator has the state in memory even if it trails a little.
-const RECENT_LAG_BLOCKS: u64 = 32;
-
 #[derive(Default)]
 pub(crate) struct LatestReads {
     proved: Sharing<AccountId, Latest>,
@@ -132,13 +129,14 @@ async fn request_word(client: Client, ids: Vec<AccountId>, may_lag: bool) -> Res
             }
             let request = AccountsRequest {
                 accounts: ids.iter().map(|id| id.0).collect(),
-                height: may_lag.then(|| floor.0.saturating_sub(RECENT_LAG_BLOCKS).max(floor.0.min(1))),
+                height: if may_lag { Some(link.recent_height().await?.0) } else { None },
                 without_proofs: true,
                 with_missing: true,
                 ..AccountsRequest::default()
             };
             let request = if may_lag { checked_by_client(request) } else { tonic::Request::new(request) };
             let reply = link.api.clone().get_accounts(request).await?.into_inner();
+            link.require_network(client.network_id()).await?;
             if !may_lag {
                 require_seen(&link, Height(reply.height), floor).await?;
             }
@@ -161,6 +159,11 @@ async fn request(client: Client, ids: Vec<AccountId>) -> Result<Latest, Error> {
             return latest;
         }
     }
+}
+
+/// The latest header, as the source at `link` proves it.
+pub(crate) async fn proved_latest(client: &Client, link: &Arc<Link>) -> Result<Header, Setback> {
+    Ok(Box::pin(ask(client.clone(), link.clone(), Arc::default(), client.height_seen())).await?.header)
 }
 
 async fn ask(

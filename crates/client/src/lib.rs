@@ -85,6 +85,7 @@ mod tls;
 mod trail;
 mod unsent;
 mod witness;
+mod word;
 
 pub use accounts::{Accounts, Proofs};
 pub use bookmark::Bookmark;

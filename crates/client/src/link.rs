@@ -19,6 +19,7 @@ use crate::line::Line;
 use crate::observers::Route;
 use crate::setback::Setback;
 use crate::silence::Lookout;
+use crate::word::Introduction;
 use crate::{Confirmation, stream};
 
 /// What Protocol Buffers add to a submission, at most.
@@ -46,6 +47,7 @@ pub(crate) struct Link {
     /// Without one, the stream has no pulses.
     pub lookout: Option<Lookout>,
     pub route: Route,
+    pub introduction: Introduction,
     /// For submissions that ask for a signed answer, each in a call of its own.
     pub disputes: Semaphore,
     outbox: Mutex<Outbox>,
@@ -82,6 +84,7 @@ impl Link {
             chain,
             lookout,
             route,
+            introduction: Introduction::default(),
             disputes: Semaphore::new(DISPUTES_MAX),
             outbox: Mutex::default(),
             debt_began: Notify::new(),

@@ -37,8 +37,6 @@ impl From<Committee> for Seats {
 pub(crate) struct Witnesses(Option<Seats>);
 
 impl Witnesses {
-    pub const ONE: Self = Self(None);
-
     pub fn needed(&self) -> usize {
         self.0.as_ref().map_or(1, |seats| witnesses_among(seats.get()))
     }

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use switchyard_api::{Cause, Testimony, WitnessRequest};
 use switchyard_types::{Height, ValidatorId};
 use tonic::Status;
@@ -18,6 +20,8 @@ use crate::{Client, Error};
 
 /// A feed goes on without a proof of the latest height that takes longer.
 const HEIGHT_WAIT_MAX: Duration = Duration::from_secs(2);
+/// A question takes one more way after this long for each that it is on already.
+const WAY_PATIENCE: Duration = Duration::from_millis(500);
 
 /// Who is at the other end of a link, and how its signed word is had.
 pub(crate) enum Route {
@@ -113,16 +117,26 @@ impl Link {
     }
 }
 
-/// Tries each of the `ways` in turn, and says which has brought the answer.
+/// Tries each of the `ways` in turn, and says which has brought the answer. One that is silent is joined by the next.
 pub(crate) async fn put(ways: &[Api], request: WitnessRequest) -> tonic::Result<(Testimony, Api)> {
-    let mut failure = None;
-    for way in ways.iter().cycle().skip(request.validator() as usize % ways.len()).take(ways.len()) {
-        match way.clone().witness(switchyard_api::checked_by_client(request.clone())).await {
-            Ok(testimony) => return Ok((testimony.into_inner(), way.clone())),
-            Err(status) => failure = Some(status),
+    let ask = |mut way: Api| {
+        let request = switchyard_api::checked_by_client(request.clone());
+        async move { way.witness(request).await.map(|testimony| (testimony.into_inner(), way)) }
+    };
+    let (mut running, mut tried) = (FuturesUnordered::new(), 0);
+    loop {
+        if tried < ways.len() {
+            running.push(ask(ways[(request.validator() as usize + tried) % ways.len()].clone()));
+            tried += 1;
+        }
+        let patience = WAY_PATIENCE * running.len() as u32;
+        tokio::select! {
+            Some(answer) = running.next() => if answer.is_ok() || running.is_empty() && tried == ways.len() {
+                return answer;
+            },
+            () = tokio::time::sleep(patience), if tried < ways.len() => {}
         }
     }
-    Err(failure.expect("every route has a way"))
 }
 
 impl Setback {

@@ -173,12 +173,14 @@ async fn request_word(client: Client, queries: Vec<Query>) -> Result<Found, Erro
     let (client, prefer, queries) = prepare(&client, queries);
     let ask = |link: Arc<Link>| {
         let (is_trusted, queries) = (client.takes_word_of(link.validator, prefer), queries.clone());
+        let network = *client.network_id();
         async move {
             if !is_trusted {
                 return Ok((Box::pin(ask_for_proofs(link, queries)).await?, is_trusted));
             }
             let reply =
                 link.api.clone().get_outcomes(request_for(&queries, false, false)).await?.into_inner();
+            link.require_network(&network).await?;
             Ok((findings(&queries, &reply)?.iter().map(claimed).collect::<Result<_, _>>()?, is_trusted))
         }
     };

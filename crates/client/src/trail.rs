@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use switchyard_types::*;
+use tokio::time::Instant;
 
 use crate::bookmark::Landmark;
 use crate::{Bookmark, Client, Error};
@@ -64,28 +65,59 @@ impl Trail {
         Ok(bookmark)
     }
 
-    /// For when block `next` does not come. The chain may have gone back, and be too short to show that in a block.
-    pub async fn check_while_quiet(&mut self, client: &Client, next: Height) -> Result<(), Error> {
+    /// For when block `next` does not come. The chain may have gone back, and be too short to show that in a block. Or the
+    /// source may be cut off, so only a proof of the latest block counts as service, and moves `served_at`.
+    pub async fn check_while_quiet(
+        &mut self,
+        client: &Client,
+        next: Height,
+        served_at: &mut Instant,
+    ) -> Result<(), Error> {
         let hasty = client.with_timeout(QUIET_CHECK_MAX);
         let ask = hasty
             .read(Some(hasty.any_validator()), |link| async move { link.chain.keep_up(&link.api).await });
         ask.await.ok();
         let is_in_doubt =
             self.parting(&client.shared.chain.recoveries()).is_some_and(|height| height <= next);
+        if is_in_doubt || served_at.elapsed() > client.timeout / 4 {
+            match self.require_standing(client, next).await {
+                Ok(()) => *served_at = Instant::now(),
+                Err(error @ Error::GivenUp { .. }) => return Err(error),
+                Err(error) if served_at.elapsed() > client.timeout => return Err(error),
+                Err(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails unless a new proof shows that what was read before block `next` stands. That block need not exist.
+    pub async fn require_standing(&mut self, client: &Client, next: Height) -> Result<(), Error> {
+        let client = &Client { is_bulk: false, ..client.clone() };
+        loop {
+            let (asking, newest) = (client.asking(), client.latest_header().await?);
+            let mut trail = self.clone();
+            let verdict = trail.compare(client, next, newest).await;
+            if !client.has_news(asking) {
+                *self = trail;
+                return verdict;
+            }
+        }
+    }
+
+    async fn compare(&mut self, client: &Client, next: Height, newest: Header) -> Result<(), Error> {
+        if self.parting(&client.shared.chain.recoveries()).is_none() {
+            return Ok(());
+        }
+        if next <= newest.height {
+            let (header, _) = client.header(next).await?;
+            return self.clone().extend(client, &header, header.hash()).await.map(drop);
+        }
         match &mut self.last {
-            Last::Unknown => self.require_kept(client, next).await,
-            Last::Given(last) | Last::Read(last) if is_in_doubt => match hasty.latest_header().await {
-                Ok(newest) if newest.height < next => {
-                    let Ok(tip) = bookmark_of(&hasty, &newest, newest.hash()).await else { return Ok(()) };
-                    if newest.height.next() == next && tip.block == last.block {
-                        *last = tip;
-                        return Ok(());
-                    }
-                    self.require_kept(client, next).await
-                }
-                _ => Ok(()),
-            },
-            _ => Ok(()),
+            Last::Nothing => Ok(()),
+            Last::Given(last) | Last::Read(last) if last.block == newest.hash() => {
+                bookmark_of(client, &newest, last.block).await.map(|tip| *last = tip)
+            }
+            _ => self.require_kept(client, next).await,
         }
     }
 

@@ -80,10 +80,13 @@ impl Entry {
 }
 
 impl OrderNotice {
-    /// Its one effect, on the first of its accounts that is the holder's `own`.
-    pub fn effect(&self, mut is_own: impl FnMut(AccountId) -> bool) -> Option<LineEffect> {
-        let account = (self.transfer.from.0..=self.transfer.to.0).map(AccountId).find(|its| is_own(*its))?;
-        Some(LineEffect {
+    /// One for each of its accounts that is the holder's `own`.
+    pub fn effects<F: FnMut(AccountId) -> bool>(
+        &self,
+        mut is_own: F,
+    ) -> impl Iterator<Item = LineEffect> + use<F> {
+        let accounts = (self.transfer.from.0..=self.transfer.to.0).map(AccountId);
+        accounts.filter(move |its| is_own(*its)).map(|account| LineEffect {
             kind: EffectKind::Notice,
             amount: 0,
             posting: Posting { account, balance: 0, held: 0 },
@@ -92,8 +95,9 @@ impl OrderNotice {
 }
 
 impl LineRef<'_> {
-    /// The effects on the accounts that are the holder's `own`: one for each posting, or else a notice or a refusal if the
-    /// line names such an account. `is_own` is asked only about accounts that existed in the line's block.
+    /// The effects on the accounts that are the holder's `own`: one for each posting, and a notice or a refusal for each
+    /// other account that the line names. So an account has the same effects whoever else is the holder's. `is_own` is asked
+    /// only about accounts that existed in the line's block.
     pub fn effects(self, outcome: Outcome, mut is_own: impl FnMut(AccountId) -> bool) -> Vec<LineEffect> {
         let mut effects: Vec<_> =
             self.postings(outcome).filter(|posting| is_own(posting.account)).map(LineEffect::from).collect();
@@ -103,11 +107,11 @@ impl LineRef<'_> {
             || matches!(self.detail.operation, Operation::Pay | Operation::Hold { .. })
                 && !matches!(outcome, Outcome::UnknownAccount | Outcome::LinkedFailed);
         let named = if both_existed { [from, to] } else { [self.actor(); 2] };
-        if effects.is_empty()
-            && let Some(account) = named.into_iter().find(|account| is_own(*account))
-        {
-            let kind = if outcome.is_success() { EffectKind::Notice } else { EffectKind::Refused };
-            effects.push(LineEffect { kind, amount, posting: Posting { account, balance: 0, held: 0 } });
+        let kind = if outcome.is_success() { EffectKind::Notice } else { EffectKind::Refused };
+        for account in named {
+            if effects.iter().all(|effect| effect.posting.account != account) && is_own(account) {
+                effects.push(LineEffect { kind, amount, posting: Posting { account, balance: 0, held: 0 } });
+            }
         }
         effects
     }

@@ -66,7 +66,19 @@ async fn follow(args: Args, json: bool) -> Result<(), Failure> {
             _ => Failure::from(error).with("next_height", next_height).with("last_block", last_block),
         };
         let Some(FeedBlock { height, bookmark, mut rows }) = run.next() else {
-            let Some(blocks) = feed.next().await.map_err(resumable)? else { break };
+            let blocks = match feed.next().await {
+                // The user goes on after `kept_height`, so that must not lie beyond what was printed.
+                Err(Error::GivenUp { kept_height, is_certain, .. }) if kept_height >= *next_height => {
+                    let kept_height = Height(next_height.0 - 1);
+                    let kept_block = match last_block {
+                        Some(given) => given.clone(),
+                        None => client.bookmark(kept_height).await.map_err(resumable)?,
+                    };
+                    Err(Error::GivenUp { kept_height, kept_block, is_certain })
+                }
+                blocks => blocks,
+            };
+            let Some(blocks) = blocks.map_err(resumable)? else { break };
             (run, proved_at) = (blocks.into_iter(), Stopwatch::start());
             continue;
         };

@@ -71,7 +71,7 @@ impl Doomed {
         amounts.fold(Value::Null, |_, amount| self.pay(amount))
     }
 
-    fn switch_to(&self, protocols: &[&str]) {
+    pub fn switch_to(&self, protocols: &[&str]) {
         protocols.iter().for_each(|to| _ = self.run(&format!("switch now --to {to} --in-blocks 3")).done());
     }
 

@@ -12,6 +12,7 @@ mod fixture;
 mod founding;
 mod given_up;
 mod losses;
+mod lost_credits;
 mod members;
 mod night;
 mod observers;

@@ -52,8 +52,7 @@ impl ByAccount {
                     match Stretch::begin(client, holder, place, awaited, &trail).await {
                         Ok(Some(stretch)) => stretch,
                         Ok(None) => {
-                            trail.check_while_quiet(client, place.next).await?;
-                            served_at = Instant::now();
+                            trail.check_while_quiet(client, place.next, &mut served_at).await?;
                             continue;
                         }
                         Err(Error::Unavailable { .. }) if served_at.elapsed() <= client.timeout => {

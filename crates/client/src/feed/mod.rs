@@ -43,7 +43,7 @@ impl Place {
 
 enum Source {
     Account(Box<ByAccount>),
-    Blocks(Box<ByBlocks>),
+    Blocks { blocks: Box<ByBlocks>, until: Height },
 }
 
 impl Client {
@@ -90,17 +90,32 @@ impl Feed {
     pub async fn next(&mut self) -> Result<Option<Vec<FeedBlock>>, Error> {
         let (client, place) = (&self.client, &self.place);
         if place.next > place.until {
+            if matches!(place.last, Last::Given(_) | Last::Unknown) {
+                // It has read nothing, perhaps because a recovery has made the chain shorter.
+                Trail::new(place.last.clone()).require_standing(client, place.next).await?;
+            }
             return Ok(None);
         }
-        let mut source = self.source.take().unwrap_or_else(|| match self.holder {
+        let by_blocks = || Box::new(ByBlocks::new(client, self.holder, place));
+        let is_of_use =
+            |source: &Source| !matches!(source, Source::Blocks { until, .. } if *until < place.next);
+        let mut source = self.source.take().filter(is_of_use).unwrap_or_else(|| match self.holder {
             Holder::Account(account) if client.only.is_none() => {
                 Source::Account(ByAccount::new(account).into())
             }
-            holder => Source::Blocks(ByBlocks::new(client, holder, place).into()),
+            _ => Source::Blocks { blocks: by_blocks(), until: place.until },
         });
-        let mut blocks = match &mut source {
-            Source::Account(source) => source.next(client, place).await?,
-            Source::Blocks(source) => source.next(client, place).await?,
+        let mut blocks = loop {
+            match &mut source {
+                Source::Blocks { blocks, .. } => break blocks.next(client, place).await?,
+                Source::Account(account) => match account.next(client, place).await {
+                    // Too few witnesses hold these blocks, but a whole block proves itself.
+                    Err(Error::Pruned { .. } | Error::MaybePruned { .. }) => {
+                        source = Source::Blocks { blocks: by_blocks(), until: client.height_seen() };
+                    }
+                    blocks => break blocks?,
+                },
+            }
         };
         let last = blocks.pop().expect("a source gives at least one block");
         (self.place.next, self.place.last) = (last.height.next(), Last::Read(last.bookmark.clone()));

@@ -225,6 +225,8 @@ struct Race<'a, T, A> {
     want: Want,
     /// The validator that would be asked first, for as long as [observers] are asked in its place.
     spared: Option<ValidatorId>,
+    /// The observers that have said `busy` in this round of them.
+    rebuffed: ValidatorSet,
     /// How many more good answers it takes, at least.
     needed: usize,
     /// Attempts that are wanted and have not started.
@@ -267,6 +269,7 @@ where
             preferred: client.only.or(plan.prefer).or(client.first).unwrap_or(client.shared.home),
             want: Want::Speed,
             spared: None,
+            rebuffed: ValidatorSet::default(),
             needed: plan.width,
             owed: 0,
             pauses: 0,
@@ -303,6 +306,7 @@ where
         let may_observe = self.kind == Kind::Read && plan.width == 1 && self.client.only.is_none();
         let observer = self.client.observers_for(preferred).next().filter(|_| may_observe);
         self.spared = observer.map(|_| preferred);
+        self.tally.unheard_observers = self.client.observers().filter(|_| may_observe).collect();
         let preferred = observer.or(self.client.only).unwrap_or_else(|| self.client.seated(preferred));
         let first = if self.health.is_suspected(preferred) { self.pick() } else { None }.unwrap_or(preferred);
         let now = Instant::now();
@@ -371,6 +375,7 @@ where
 
     fn launch(&mut self, validator: ValidatorId, now: Instant) {
         self.asked.insert(validator);
+        self.note_turn(validator);
         self.charge(validator);
         self.health.record_request(validator, now);
         self.owed = self.owed.saturating_sub(1);
@@ -408,6 +413,7 @@ where
     /// Rules 2, 3 and 7.
     fn absorb(&mut self, Attempt { validator, started, .. }: Attempt, setback: Setback) -> Result<(), Error> {
         if self.client.is_observer(validator) && setback.calls_for_validators() {
+            self.tally.unheard_observers.remove(validator);
             self.turn_to_validators();
             return Ok(());
         }
@@ -421,6 +427,9 @@ where
             ) => {
                 if kind == Kind::Read {
                     self.asked.remove(validator);
+                }
+                if self.client.is_observer(validator) {
+                    self.rebuffed.insert(validator);
                 }
                 // The others are this submission's own trouble, for which nothing else should wait.
                 if cause != Some(Cause::Busy) {
@@ -582,6 +591,7 @@ where
         self.tally
             .refusers()
             .chain(self.tally.laggards())
+            .chain(self.tally.busy_observers().filter(|one| *one != winner.validator))
             .for_each(|validator| self.health.suspect(validator));
         self.running.blame_overtaken(winner, self.health);
         result

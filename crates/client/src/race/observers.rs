@@ -2,8 +2,11 @@
 //!
 //! It starts at one, and tries the others if that fails. It turns to the validators once an observer has shown that it takes
 //! their word, or once all observers have failed, unless the client reads only through observers.
+//!
+//! An observer that says `busy` is asked again only after the other observers and one validator have had their turn. Any
+//! observer may hold what the validators have pruned, so all are asked before that verdict.
 
-use switchyard_types::ValidatorId;
+use switchyard_types::{ValidatorId, ValidatorSet};
 use tokio::time::Instant;
 
 use super::Race;
@@ -16,8 +19,27 @@ where
 {
     /// `validator` picks the most promising validator.
     pub(super) fn observer_or(&self, validator: impl FnOnce() -> Option<ValidatorId>) -> Option<ValidatorId> {
-        let Some(spared) = self.spared else { return validator() };
-        let mut unasked = self.client.observers_for(spared).filter(|one| !self.asked.contains(*one));
+        let mut unasked = self.tally.unheard_observers.iter().filter(|one| !self.asked.contains(*one));
+        match self.spared {
+            Some(spared) => self.in_place_of(spared, validator).or_else(|| self.rebuffed.iter().next()),
+            None => validator().or_else(|| unasked.find(|_| self.tally.has_heard_pruned())),
+        }
+    }
+
+    /// Begins another round of the busy observers, if `source` ends this one.
+    pub(super) fn note_turn(&mut self, source: ValidatorId) {
+        if !self.rebuffed.is_empty() && (self.rebuffed.contains(source) || !self.client.is_observer(source)) {
+            self.rebuffed = ValidatorSet::default();
+        }
+    }
+
+    fn in_place_of(
+        &self,
+        spared: ValidatorId,
+        validator: impl FnOnce() -> Option<ValidatorId>,
+    ) -> Option<ValidatorId> {
+        let has_turn = |one: &ValidatorId| !(self.asked.contains(*one) || self.rebuffed.contains(*one));
+        let mut unasked = self.client.observers_for(spared).filter(has_turn);
         let sound = unasked.clone().find(|one| !self.health.is_suspected(*one));
         // A suspect follows the first validator, in case no validator is within reach.
         let is_validators_turn = self.client.network().reads_from_validators

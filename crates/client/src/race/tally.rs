@@ -23,6 +23,8 @@ pub(super) struct Tally {
     pub was_arriving: bool,
     /// Those whose good answers did not settle the matter.
     pub answered: ValidatorSet,
+    /// The observers that could serve this read, and have not said that they cannot.
+    pub unheard_observers: ValidatorSet,
 }
 
 /// Whether every honest validator would give this refusal, and asking again now would not help.
@@ -66,6 +68,7 @@ impl Tally {
             sent: false,
             was_arriving: false,
             answered: ValidatorSet::default(),
+            unheard_observers: ValidatorSet::default(),
         }
     }
 
@@ -132,6 +135,19 @@ impl Tally {
         self.saying(Cause::Behind).map(|(validator, _)| *validator)
     }
 
+    pub fn busy_observers(&self) -> impl Iterator<Item = ValidatorId> {
+        self.saying(Cause::Busy)
+            .map(|(source, _)| *source)
+            .filter(|one| self.unheard_observers.contains(*one))
+    }
+
+    fn name(&self, source: ValidatorId) -> String {
+        match self.first_observer.and_then(|first| source.0.checked_sub(first.0)) {
+            Some(observer) => format!("observer {observer}"),
+            None => format!("validator {source}"),
+        }
+    }
+
     /// Names those that still hold what the others have pruned, though they are too few to be believed.
     fn holders(&self) -> String {
         let Some(first) = self.answered.iter().next() else { return String::new() };
@@ -175,21 +191,18 @@ impl Tally {
     fn pruned(&self, detail: String) -> Error {
         let pruners = self.saying(Cause::Pruned).map(|(validator, _)| *validator);
         let heard: ValidatorSet = pruners.chain(self.answered.iter()).collect();
-        match self.committee.validators().find(|one| !self.sole_source && !heard.contains(*one)) {
+        let mut sources = self.committee.validators().chain(self.unheard_observers.iter());
+        match sources.find(|one| !self.sole_source && !heard.contains(*one)) {
             None => Error::Pruned { detail: detail + &self.holders() },
             Some(other) => Error::MaybePruned {
-                detail: format!("{detail}. Validator {other} may still hold it, and cannot say now"),
+                detail: format!("{detail}. But {} may still hold it, and cannot say now", self.name(other)),
             },
         }
     }
 
     /// `silent` is a validator whose answer is still outstanding.
     pub fn give_up(&self, kind: Kind, silent: Option<ValidatorId>) -> Error {
-        let name =
-            |source: ValidatorId| match self.first_observer.and_then(|first| source.0.checked_sub(first.0)) {
-                Some(observer) => format!("observer {observer}"),
-                None => format!("validator {source}"),
-            };
+        let name = |source| self.name(source);
         let describe = |(source, setback): &(ValidatorId, Setback)| format!("{} {setback}", name(*source));
         let spoken =
             self.setbacks.iter().rfind(|(_, setback)| !matches!(setback, Setback::Unreachable { .. }));

@@ -107,6 +107,7 @@ pub struct Fake {
     distance: Mutex<Option<Duration>>,
     submissions: Mutex<usize>,
     reads: Mutex<usize>,
+    closings: Mutex<usize>,
     always_attests: Mutex<bool>,
     first_nonce: OnceLock<Nonce>,
     all: Arc<OnceLock<Vec<Weak<Fake>>>>,
@@ -125,7 +126,11 @@ impl Fakes {
     }
 
     pub fn on(chain: Chain, conducts: &[Conduct]) -> Self {
-        let chain = Arc::new(Mutex::new(chain));
+        Self::sharing(Arc::new(Mutex::new(chain)), conducts)
+    }
+
+    /// Further servers of the same chain can play observers.
+    pub fn sharing(chain: SharedChain, conducts: &[Conduct]) -> Self {
         let (mut validators, mut addresses) = (Vec::new(), Vec::new());
         let all = Arc::new(OnceLock::new());
         for place in 0..VALIDATORS {
@@ -137,6 +142,7 @@ impl Fakes {
                 distance: Mutex::new(None),
                 submissions: Mutex::new(0),
                 reads: Mutex::new(0),
+                closings: Mutex::new(0),
                 always_attests: Mutex::new(false),
                 first_nonce: OnceLock::new(),
                 all: all.clone(),
@@ -174,6 +180,10 @@ impl Fakes {
 
     pub fn reads_of(&self, validator: usize) -> usize {
         *self.validators[validator].reads.lock()
+    }
+
+    pub fn were_asked_to_close(&self) -> bool {
+        self.validators.iter().any(|fake| *fake.closings.lock() > 0)
     }
 
     /// The most reads that one validator has had.
@@ -531,6 +541,11 @@ impl Validator for Service {
     }
 
     async fn witness(&self, request: Request<WitnessRequest>) -> Reply<Testimony> {
+        if let Some(other) = request.get_ref().validator.filter(|named| *named != u32::from(self.0.id.0)) {
+            self.0.admit_read().await?;
+            let other = self.0.all.get().unwrap()[other as usize].upgrade().unwrap();
+            return Service(other).witness(request).await;
+        }
         let (conduct, network) = (*self.0.conduct.lock(), self.0.chain.lock().genesis.id());
         let key = TEST.key(TestKey::Validator(if conduct == Conduct::Impostor {
             ValidatorId(0)
@@ -632,13 +647,15 @@ impl Validator for Service {
 
     async fn get_height_at(&self, request: Request<HeightAtRequest>) -> Reply<HeightAtReply> {
         self.0.admit_read().await?;
+        *self.0.closings.lock() += usize::from(request.get_ref().close);
         let is_before = |(_, block): &(_, Block)| block.header.time.0 < request.get_ref().time_us;
         let height = self.0.chain.lock().blocks.partition_point(is_before) as u64;
         Ok(Response::new(HeightAtReply { height, closed: true }))
     }
 
     async fn get_status(&self, _: Request<StatusRequest>) -> Reply<StatusReply> {
-        not_served()
+        let network = Bytes::copy_from_slice(&self.0.chain.lock().genesis.id().0);
+        Ok(Response::new(StatusReply { network, ..StatusReply::default() }))
     }
 
     async fn fetch(&self, _: Request<FetchRequest>) -> Reply<FetchReply> {

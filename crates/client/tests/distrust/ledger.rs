@@ -101,6 +101,15 @@ impl Chain {
         self.recovery = Some(Handoff { header, certificate });
     }
 
+    /// The recovery's own block then follows `kept`, and is the newest.
+    pub fn go_back_to(&mut self, kept: Height) {
+        self.give_up_from(kept.next());
+        let Handoff { header, certificate } = self.recovery.clone().unwrap();
+        self.blocks.truncate(kept.0 as usize);
+        self.blocks
+            .push((Finality::new(vec![header.clone()], certificate), Block { header, entries: Vec::new() }));
+    }
+
     /// The recovery builds on a sealed rival of the last block but one, which only its own certificate makes final.
     pub fn recover_from_a_sealed_rival(&mut self) {
         let [.., (_, base), (_, last)] = &mut self.blocks[..] else { panic!("it takes two blocks") };

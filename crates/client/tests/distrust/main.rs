@@ -2,6 +2,7 @@
 
 mod clock;
 mod fake;
+mod feeds;
 mod ledger;
 mod lines;
 mod looks;
@@ -14,3 +15,4 @@ mod standing;
 mod statuses;
 mod submissions;
 mod witnesses;
+mod words;

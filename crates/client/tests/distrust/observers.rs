@@ -1,12 +1,14 @@
-//! Listed observers that keep blocks back.
+//! Listed observers that fail a reader.
 
 use std::time::Duration;
 
-use switchyard_client::{Client, Holder, Network, Options};
+use switchyard_client::{Cause, Client, Error, Holder, Network, Options, Proofs, now};
 use switchyard_types::*;
 
-use crate::fake::Conduct::*;
+use crate::fake::Conduct::{self, *};
 use crate::fake::Fakes;
+use crate::ledger::VALIDATORS;
+use crate::reads::three_blocks;
 
 #[tokio::test]
 async fn observers_that_drip_or_feign_idleness_hold_up_no_feed() {
@@ -40,4 +42,57 @@ async fn observers_that_drip_or_feign_idleness_hold_up_no_feed() {
         async { tokio::join!(follow(listing(0)), follow(listing(1)), feed(listing(0)), feed(listing(1))) };
     // The one that drips would take two minutes.
     tokio::time::timeout(Duration::from_secs(90), Box::pin(all)).await.unwrap();
+}
+
+fn observed(net: &Fakes, conducts: &[Conduct], reads_from_validators: bool) -> Client {
+    let others = Fakes::sharing(net.chain.clone(), conducts);
+    let observers =
+        others.client.network().validators[..conducts.len()].iter().map(|its| its.api.clone()).collect();
+    let network = Network { observers, reads_from_validators, ..net.client.network().clone() };
+    Client::new(network, Options::default()).unwrap().starting_at(ValidatorId(0)).unwrap()
+}
+
+#[tokio::test]
+async fn one_sound_source_is_enough_whatever_an_observer_does() {
+    for conduct in [Refuses(Cause::Busy), Refuses(Cause::Behind), Lacks(2), Frozen, Down, Alters] {
+        let (whole, pruned) = (three_blocks(&[]), three_blocks(&[Lacks(2); VALIDATORS]));
+        for client in [
+            observed(&whole, &[conduct], true),
+            observed(&pruned, &[conduct, Honest], true),
+            observed(&pruned, &[conduct, Honest], false),
+        ] {
+            client.block(Height(2)).await.unwrap_or_else(|error| panic!("{conduct:?}: {error}"));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_block_is_called_pruned_only_once_every_observer_has_said_so() {
+    let net = three_blocks(&[Lacks(2); VALIDATORS]);
+    let read = async |second| observed(&net, &[Lacks(2), second], true).block(Height(2)).await;
+    assert!(matches!(read(Lacks(2)).await, Err(Error::Pruned { .. })));
+    assert!(matches!(read(Down).await, Err(Error::MaybePruned { .. })));
+}
+
+#[tokio::test]
+async fn a_frozen_observer_keeps_no_witness_out_of_reach() {
+    let net = three_blocks(&[]);
+    // Only one validator's questions start at the sound one. A connection to a frozen one would last for ever.
+    let client = observed(&net, &[Frozen, Frozen, Frozen, Honest], false);
+    client.accounts(&[AccountId(0)], Some(Height(2)), Proofs::Witnessed).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_observer_cannot_swallow_the_request_to_close_a_period() {
+    let net = three_blocks(&[]);
+    let client = observed(&net, &[Honest], true);
+    let asked = async {
+        while !net.were_asked_to_close() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        () = asked => {}
+        end = client.close_period(now()) => panic!("no validator was asked: {end:?}"),
+    }
 }

@@ -28,10 +28,11 @@ pub(super) async fn run(
             Precedence::Open => latest.is_ok(),
             Precedence::Own => false,
         };
-        if stands && own.has_parted_from(&known) {
-            return Halt::Stranded { height: own.tip.header.height };
-        }
-        progress.note_latest(latest.map(|header| header.height).map_err(|error| error.to_string()));
+        progress.note_latest(match own.has_parted_from(&known) {
+            true if stands => return Halt::Stranded { height: own.tip.header.height },
+            true => Err("its sources are on another chain".into()),
+            false => latest.map(|header| header.height).map_err(|error| error.to_string()),
+        });
     }
 }
 
@@ -42,6 +43,7 @@ impl Reached {
         let is_passed = |end: &Handoff| {
             end.header.epoch == own.epoch && end.certificate.statement.slot.sequence <= anchor.sequence
         };
-        other.rules_out(own.era(), own.epoch, header.height) || other.handoffs().recoveries().any(is_passed)
+        self.epochs.last_kept_by(other, header.height, Some(header.hash())).is_some()
+            || other.handoffs().recoveries().any(is_passed)
     }
 }

@@ -5,6 +5,7 @@ mod authority;
 mod batches;
 mod certificates;
 mod decoders;
+mod effects;
 mod freshness;
 mod freshness_vectors;
 mod generations;

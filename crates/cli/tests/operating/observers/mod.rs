@@ -355,3 +355,14 @@ fn a_forged_ancestry_proves_no_old_block_and_another_source_is_asked() {
     assert_ne!(folder.run(&format!("{read} --timeout 2")).exit, 0);
     assert_eq!(folder.run(&format!("{read} --observer {}", api_of(folder, 1))).done()["height"], old.0);
 }
+
+#[test]
+fn it_halts_although_its_era_lies_beyond_every_epoch_of_the_recovered_chain() {
+    let mut doomed = Doomed::start();
+    doomed.switch_to(&["pbft", "raft"]);
+    doomed.pay(500);
+    let mut observer = Observer::ready(&doomed.net.folder, "--dir observer");
+    assert_eq!(observer.read(&doomed.net.folder, "balance 1").done()["balance"], 1501);
+    doomed.recover(&ALL);
+    observer.await_exit().fails(2, "a recovery has given up");
+}

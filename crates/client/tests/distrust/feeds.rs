@@ -1,0 +1,58 @@
+//! Feeds that get no block, or get one from too few.
+
+use std::time::Duration;
+
+use switchyard_client::{Error, Holder};
+use switchyard_types::*;
+
+use crate::clock::tick_while_idle;
+use crate::fake::Conduct::*;
+use crate::ledger::VALIDATORS;
+use crate::reads::three_blocks;
+
+const HOLDERS: [Holder; 2] = [Holder::Account(AccountId(1)), Holder::Member(ValidatorId(1))];
+
+#[tokio::test]
+async fn a_feed_with_nothing_to_read_still_says_that_its_last_block_was_given_up() {
+    for holder in HOLDERS {
+        let net = three_blocks(&[]);
+        let (kept, lost) =
+            (net.client.bookmark(Height(1)).await.unwrap(), net.client.bookmark(Height(3)).await.unwrap());
+        let poll = async |from, last| {
+            net.client.feed(holder, Height(from), Some(Height(1)), Some(last)).await?.next().await
+        };
+        assert!(poll(4, lost.clone()).await.unwrap().is_none());
+        net.chain.lock().go_back_to(Height(1));
+        let end = poll(4, lost).await;
+        assert!(
+            matches!(&end, Err(Error::GivenUp { kept_height: Height(1), kept_block, .. }) if *kept_block == kept),
+            "{end:?}"
+        );
+        assert!(poll(2, kept).await.unwrap().is_none());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quiet_feed_waits_only_while_the_network_is_proved_idle() {
+    tick_while_idle();
+    for holder in HOLDERS {
+        let net = three_blocks(&[FeignsIdleness; VALIDATORS]);
+        let client = net.client.with_timeout(Duration::from_secs(3));
+        let mut feed = client.feed(holder, Height(4), None, None).await.unwrap();
+        assert!(tokio::time::timeout(Duration::from_secs(7), feed.next()).await.is_err());
+        (1..VALIDATORS).for_each(|peer| net.set(peer, Down));
+        let end = tokio::time::timeout(Duration::from_secs(20), feed.next()).await;
+        assert!(end.expect("it takes a validator that is cut off for an idle network").is_err());
+    }
+}
+
+#[tokio::test]
+async fn an_accounts_feed_reads_a_block_that_only_one_validator_holds() {
+    let net = three_blocks(&[Lacks(2); VALIDATORS - 1]);
+    let mut feed = net.client.feed(HOLDERS[0], Height(1), Some(Height(3)), None).await.unwrap();
+    let mut heights = Vec::new();
+    while let Some(blocks) = feed.next().await.unwrap() {
+        heights.extend(blocks.iter().flat_map(|block| &block.rows).map(|row| row.height.0));
+    }
+    assert_eq!(heights, [1, 2, 3]);
+}
