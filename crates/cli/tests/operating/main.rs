@@ -16,6 +16,7 @@ mod lost_credits;
 mod members;
 mod night;
 mod observers;
+mod old_backups;
 mod old_jobs;
 mod old_machines;
 mod old_settlements;

@@ -16,3 +16,4 @@ mod network;
 mod partings;
 mod standing;
 mod succession;
+mod thresholds;
