@@ -11,7 +11,7 @@ fn a_run_that_meets_a_loss_before_it_has_printed_sends_the_payee_back_to_its_sta
     let until = number(&doomed.pay(500)["height"]) + 20;
     let credits = format!("credits --account 1 --until-height {until} --timeout 600 --from-height");
     let run = doomed.net.folder.spawn(&format!("{credits} 1"));
-    doomed.pay_each(501..504);
+    doomed.pay_each(2..5);
     // If it has read nothing by then, it meets no loss, and must be right all the same.
     std::thread::sleep(std::time::Duration::from_secs(1));
     doomed.recover(&ALL);

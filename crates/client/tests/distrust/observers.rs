@@ -46,6 +46,7 @@ async fn observers_that_drip_or_feign_idleness_hold_up_no_feed() {
 
 fn observed(net: &Fakes, conducts: &[Conduct], reads_from_validators: bool) -> Client {
     let others = Fakes::sharing(net.chain.clone(), conducts);
+    others.let_all_attest();
     let observers =
         others.client.network().validators[..conducts.len()].iter().map(|its| its.api.clone()).collect();
     let network = Network { observers, reads_from_validators, ..net.client.network().clone() };

@@ -360,7 +360,7 @@ fn a_forged_ancestry_proves_no_old_block_and_another_source_is_asked() {
 #[test]
 fn it_halts_although_its_era_lies_beyond_every_epoch_of_the_recovered_chain() {
     let mut doomed = Doomed::start();
-    doomed.switch_to(&["pbft", "raft"]);
+    doomed.switch_to(&["hotstuff", "raft"]);
     doomed.pay(500);
     let mut observer = Observer::ready(&doomed.net.folder, "--dir observer");
     assert_eq!(observer.read(&doomed.net.folder, "balance 1").done()["balance"], 1501);

@@ -1,0 +1,13 @@
+# A member's feed lacked its accounts' notices
+
+**Found by** a model testing release 0.7.0 on real processes.
+
+**How it showed.** The payee of a hold within one member had a notice in its own feed, and none in the member's. So it was with refusals and with opened accounts.
+
+**Cause.** A notice was added only if the whole holder had no other row, and only for one account.
+
+**Fix.** Effects are computed for each account. The digest of movements covers only the places of submissions, so it is unchanged.
+
+**Test.** `an_account_has_the_same_effects_whoever_else_is_the_holders`. It does not compile without the fix, so it was not seen to fail.
+
+**Cost.** Members' statements of past periods gain rows that move no money, and count a refusal between two of their accounts twice. An order that opens accounts makes a row for each.
