@@ -41,7 +41,6 @@ impl Offline {
         let genesis = genesis.shortened().unwrap_or(genesis);
         crate::protocols::check_genesis(&genesis)?;
         let mut archive = Archive::open(&Store::at(url)?, &genesis)?;
-        archive.iter().try_for_each(Archive::require_newest)?;
         let path = Some(net.join(Network::CHECKPOINT_FILE)).filter(|path| path.exists());
         let checkpoint = path.map(|path| read_checkpoint(&path, &genesis)).transpose()?;
         if let Some(checkpoint) = &checkpoint {

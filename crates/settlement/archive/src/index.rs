@@ -29,10 +29,12 @@ pub(crate) type Boundary = (Option<IndexEntry>, Option<IndexEntry>);
 impl Archive {
     /// Checks the handoffs and the newest certificate. None if the archive is empty.
     pub fn open(store: &Store, genesis: &Genesis) -> Result<Option<Self>, ArchiveError> {
-        Self::reopen(store, genesis, None)
+        let archive = Self::reopen(store, genesis, None)?;
+        archive.iter().try_for_each(Self::require_newest).map(|()| archive)
     }
 
-    /// The same, but it takes the handoffs from an `earlier` look if they have not changed.
+    /// The same, but it takes the handoffs from an `earlier` look if they have not changed. It also accepts an end that has
+    /// gone back, so that an archiver can write the hidden blocks again.
     pub fn reopen(
         store: &Store,
         genesis: &Genesis,
@@ -95,7 +97,7 @@ impl Archive {
     }
 
     /// Fails if the newest entry hides later blocks of the entry before it. Only an audit reads further back.
-    pub fn require_newest(&self) -> Result<(), ArchiveError> {
+    fn require_newest(&self) -> Result<(), ArchiveError> {
         match self.head.number.checked_sub(1).map(|number| self.entry(number)) {
             Some(Ok(before))
                 if before.end.place().0 > self.end() && before.end.check(&self.epochs).is_ok() =>

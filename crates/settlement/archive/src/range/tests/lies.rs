@@ -134,3 +134,12 @@ fn every_answer_is_true_or_unknown_and_an_archive_that_passes_an_audit_has_them_
         }
     }
 }
+
+#[test]
+fn a_copy_of_an_earlier_entry_does_not_pass_for_the_end() {
+    let folder = TempDir::new().unwrap();
+    let store = Store::at(folder.path().to_str().unwrap()).unwrap();
+    let (_, earlier) = write_whole(&store).remove(1);
+    assert!(store.append(&IndexEntry { number: store.entries_in(INDEX).unwrap(), ..earlier }).unwrap());
+    assert!(matches!(Archive::open(&store, &genesis()), Err(ArchiveError::Object { .. })));
+}
