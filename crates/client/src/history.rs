@@ -69,7 +69,7 @@ impl Client {
             let request = AccountsRequest { height: Some(height.0), ..AccountsRequest::default() };
             let mut api = link.api.clone();
             let plain = api.get_accounts(checked_by_client(request.clone()));
-            let reply = link.or_signed(plain, Call::GetAccounts(request)).await?;
+            let reply = link.or_carried(plain, Call::GetAccounts(request)).await?;
             link.chain.prove_at(height, &reply.finality, &link.api).await
         };
         let sealed = self.standing(None, || self.read(None, prove)).await?;
@@ -172,7 +172,7 @@ impl Client {
 pub(crate) async fn block(link: &Link, height: Height) -> Result<FinalBlock, Setback> {
     let request = BlockRequest { height: height.0 };
     let reply = link
-        .or_signed(link.api.clone().get_block(checked_by_client(request)), Call::GetBlock(request))
+        .or_carried(link.api.clone().get_block(checked_by_client(request)), Call::GetBlock(request))
         .await?;
     FinalBlock::check(reply, height, link).await
 }
@@ -182,7 +182,7 @@ async fn first_from(link: Arc<Link>, time: Timestamp) -> Result<Header, Setback>
     let request = HeightAtRequest { time_us: time.0, close: false };
     let mut api = link.api.clone();
     let plain = api.get_height_at(checked_by_client(request));
-    let height = Height(link.or_signed(plain, Call::GetHeightAt(request)).await?.height);
+    let height = Height(link.or_carried(plain, Call::GetHeightAt(request)).await?.height);
     if height == Height(0) || block(&link, height).await?.block.header.time < time {
         let first = block(&link, height.next()).await?.block.header;
         if first.time >= time {

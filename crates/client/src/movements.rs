@@ -64,6 +64,16 @@ impl Pages {
         }
     }
 
+    /// The next block, in place of a page that too few sources hold. None once the span has ended.
+    pub async fn next_whole(&mut self) -> Result<Option<Block>, Error> {
+        if self.next > self.last {
+            return Ok(None);
+        }
+        let block = self.client.block(self.next).await?.block;
+        (self.next, self.unchecked) = (self.next.next(), None);
+        Ok(Some(block))
+    }
+
     /// The last block of the next page, and all the holder's submissions up to it. None once the span has ended.
     pub async fn next(&mut self) -> Result<Option<(Height, Vec<Confirmation>)>, Error> {
         let (client, holder, failed, mut progress_at) =
@@ -108,6 +118,7 @@ impl Pages {
                     self.blocks = failed_blocks / 2;
                 }
                 Err(pruned @ Error::Pruned { .. }) => return Err(pruned),
+                Err(pruned @ Error::MaybePruned { .. }) if !was_checking => return Err(pruned),
                 Err(error) if progress_at.elapsed() >= client.timeout => return Err(error),
                 Err(_) => sleep(REOPEN_PAUSE).await,
             }
@@ -155,12 +166,13 @@ impl Client {
         };
         let (began, mut next, mut entries, mut transfers) = (Instant::now(), first, Vec::new(), 0);
         let (line, last) = (source.link.line.clone(), source.last);
-        let (mut is_sound, mut is_unusable) = (true, false);
+        let (mut is_sound, mut is_unusable, mut is_refused) = (true, false, false);
         while next <= last && transfers < PAGE_TRANSFERS_MAX && began.elapsed() < PAGE_TIME_MAX {
             let received =
                 self.await_on(&line, SILENCE_MAX, TRICKLE_MAX, receive(&mut source, next..=last)).await;
             let Some(Ok((height, proved))) = received else {
                 is_sound = false;
+                is_refused = matches!(received, Some(Err(Setback::Hearsay { .. })));
                 is_unusable = matches!(
                     received,
                     Some(Err(Setback::Refused { cause: Cause::Pruned, .. } | Setback::Newer))
@@ -173,19 +185,28 @@ impl Client {
         }
         let validator = source.link.validator;
         if next == first {
+            let prove = |link| async move {
+                receive(&mut open(link, holder, first, last).await?, first..=last).await
+            };
             if is_unusable {
                 // A liar can show a proof from before the checkpoint, or in a newer format. So that counts only if nobody
                 // has a better one.
-                let prove = |link| async move {
-                    receive(&mut open(link, holder, first, last).await?, first..=last).await
-                };
                 failed.lock().insert(validator);
                 self.for_bulk().read(None, prove).await?;
             }
             // The witnesses tell a pruned block from one validator's failure.
             self.agreed_digest(request(holder, first, first)).await?;
             failed.lock().insert(validator);
-            let detail = format!("validator {validator} does not serve the movements of block {first}");
+            if is_refused && let Err(error) = self.for_bulk().read(None, prove).await {
+                let detail = format!("no source within reach serves the movements of block {first}: {error}");
+                return Err(Error::MaybePruned { detail });
+            }
+            let source = if self.is_observer(validator) {
+                "an observer".into()
+            } else {
+                format!("validator {validator}")
+            };
+            let detail = format!("{source} does not serve the movements of block {first}");
             return Err(Error::Unavailable { detail });
         }
         // An observer that drips would be asked for every page, and a validator only by chance, so that gets one turn.

@@ -10,6 +10,9 @@ use crate::movements::{Pages, recovered};
 use crate::standing::Asking;
 use crate::{Client, Error, Holder, Proofs, Row, now};
 
+/// After a page that too few hold, so many blocks are read whole before a page is tried again.
+const WHOLE_BLOCKS: u32 = 500;
+
 /// Gives its rows a page at a time, so it may be of any length. It is complete only once [`Self::next`] has given None.
 pub struct HolderStatement {
     pub opening: Position,
@@ -18,6 +21,7 @@ pub struct HolderStatement {
     pub turnover: BTreeMap<CurrencyId, Turnover>,
     /// None if the caller enters the rows.
     source: Option<(Client, Asking, Pages)>,
+    whole_blocks_left: u32,
     books: HashMap<AccountId, Book>,
 }
 
@@ -166,7 +170,14 @@ impl HolderStatement {
                 Turnover { code: codes[usize::from(currency.0)].clone(), running, ..Turnover::default() },
             )
         };
-        Self { turnover: opening.balances.iter().map(begin).collect(), opening, closing, source: None, books }
+        Self {
+            turnover: opening.balances.iter().map(begin).collect(),
+            opening,
+            closing,
+            source: None,
+            whole_blocks_left: 0,
+            books,
+        }
     }
 
     /// Fails unless the rows so far have taken every account to its closing balance and held amount.
@@ -185,17 +196,34 @@ impl HolderStatement {
         let Some((client, asking, pages)) = &mut self.source else {
             return self.require_balanced().map(|()| None);
         };
-        let page = pages.next().await?;
+        let is_own = |account| self.books.contains_key(&account);
+        let rows: Option<Vec<_>> = loop {
+            if self.whole_blocks_left > 0 {
+                let block = pages.next_whole().await?;
+                self.whole_blocks_left -= 1;
+                break block.map(|Block { header, entries }| {
+                    entries.iter().flat_map(|entry| Row::all_in(entry, &header, is_own)).collect()
+                });
+            }
+            match pages.next().await {
+                Err(Error::Pruned { .. } | Error::MaybePruned { .. }) => {
+                    self.whole_blocks_left = WHOLE_BLOCKS
+                }
+                page => {
+                    break page?.map(|(_, entries)| {
+                        entries
+                            .iter()
+                            .flat_map(|one| Row::all_in(one.entry(), one.header(), is_own))
+                            .collect()
+                    });
+                }
+            }
+        };
         if client.has_news(*asking) {
             return Err(recovered());
         }
-        let Some((_, entries)) = page else { return self.require_balanced().map(|()| None) };
-        let (mut rows, mut own) = (Vec::new(), Vec::new());
-        for one in &entries {
-            own.extend(Row::all_in(one.entry(), one.header(), |account| self.books.contains_key(&account)));
-            rows.extend(own.drain(..).map(|row| self.enter(row)));
-        }
-        Ok(Some(rows))
+        let Some(rows) = rows else { return self.require_balanced().map(|()| None) };
+        Ok(Some(rows.into_iter().map(|row| self.enter(row)).collect()))
     }
 
     /// Panics unless the row is of one of the holder's accounts.

@@ -156,6 +156,20 @@ impl Link {
         }
     }
 
+    /// As [`Self::or_signed`], for history, which the validators within reach may have pruned. One of them then carries it.
+    pub async fn or_carried<Reply: Message + Default>(
+        &self,
+        plain: impl Future<Output = tonic::Result<tonic::Response<Reply>>>,
+        call: Call,
+    ) -> Result<Reply, Setback> {
+        match (self.or_signed(plain, call.clone()).await, &self.route) {
+            (Err(Setback::Unreachable { .. }), Route::Validator(carriers)) if carriers.are_needed().await => {
+                Box::pin(self.witness(call)).await
+            }
+            (reply, _) => reply,
+        }
+    }
+
     /// A validator's signed reply to `call`, or an observer's `plain` one. Unless the reply proves itself, the caller must
     /// [require a validator](Self::require_validator).
     pub async fn signed_if_possible<Reply: Message + Default>(

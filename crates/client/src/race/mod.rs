@@ -42,7 +42,7 @@ use self::tally::{Tally, rests_on_chain};
 pub(crate) use self::tally::{is_final, is_for_now};
 use crate::backlog::Place;
 use crate::health::{Health, OVERTAKING_MARGIN, Want};
-use crate::line::{Copies, TRICKLE_MAX};
+use crate::line::{Copies, TRANSFER_MAX, TRICKLE_MAX};
 use crate::overtime::{REVIEW_INTERVAL, first_review};
 use crate::pace::{Load, busy};
 use crate::setback::Setback;
@@ -204,8 +204,10 @@ impl Client {
                 break;
             }
         }
+        let now = Instant::now();
         race.tally.was_arriving = race.kind == Kind::Read
-            && self.shared.bulk_links.made().any(|link| link.line.heard_since(race.began).is_some());
+            && !race.running.is_empty()
+            && self.shared.bulk_links.made().any(|link| link.line.excuse(race.began, TRANSFER_MAX) > now);
         Err(race.tally.give_up(race.kind, race.running.validators().next()))
     }
 }

@@ -1,8 +1,8 @@
-//! Feeds that get no block, or get one from too few.
+//! Feeds and reads of history that get no block, or get one from too few.
 
 use std::time::Duration;
 
-use switchyard_client::{Error, Holder};
+use switchyard_client::{Client, Error, Holder, Options};
 use switchyard_types::*;
 
 use crate::clock::tick_while_idle;
@@ -55,4 +55,22 @@ async fn an_accounts_feed_reads_a_block_that_only_one_validator_holds() {
         heights.extend(blocks.iter().flat_map(|block| &block.rows).map(|row| row.height.0));
     }
     assert_eq!(heights, [1, 2, 3]);
+}
+
+#[tokio::test]
+async fn the_one_validator_within_reach_carries_a_block_that_it_has_pruned() {
+    let net = three_blocks(&[Lacks(2)]);
+    // Its port is taken, and refuses connections.
+    let wall = tokio::net::TcpSocket::new_v4().unwrap();
+    wall.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let mut network = net.client.network().clone();
+    network.validators[1..].iter_mut().for_each(|its| its.api = wall.local_addr().unwrap().to_string());
+    Client::new(network, Options::default()).unwrap().block(Height(2)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_read_that_all_turn_away_does_not_blame_the_clients_line() {
+    let net = three_blocks(&[Down; VALIDATORS]);
+    let error = net.client.block(Height(2)).await.unwrap_err().to_string();
+    assert!(!error.contains("Mbit/s"), "{error}");
 }

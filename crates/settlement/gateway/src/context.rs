@@ -7,11 +7,11 @@ use parking_lot::Mutex;
 use switchyard_api::{Cause, Refusal};
 use switchyard_door::Door;
 use switchyard_types::{EpochChain, NetworkId};
-use tokio::sync::Semaphore;
 
 use crate::access::Access;
 use crate::errands::Errands;
 use crate::limits::SUBMIT_STREAMS_MAX;
+use crate::places::Places;
 use crate::read::{BlockCache, Freshness, Turns};
 use crate::room::Room;
 use crate::submit::{Pending, Ticket, Waiting};
@@ -26,7 +26,7 @@ pub struct Context {
     pub view: View,
     pub room: Arc<Room>,
     pub access: Arc<Access>,
-    pub submit_streams: Arc<Semaphore>,
+    pub submit_streams: Places,
     pub door: Door<Ticket>,
     pub batch_interval_us: AtomicU64,
     pub is_slow: AtomicBool,
@@ -51,7 +51,7 @@ impl Context {
             errands: Errands::new(&room, history.handoffs().committee(&sources.genesis)),
             room,
             access: Access::start(sources.figures.clone(), &threads),
-            submit_streams: Arc::new(Semaphore::new(SUBMIT_STREAMS_MAX)),
+            submit_streams: Places::new(SUBMIT_STREAMS_MAX),
             door: Door::default(),
             batch_interval_us: AtomicU64::new(0),
             is_slow: AtomicBool::new(false),

@@ -10,7 +10,6 @@ use switchyard_types::*;
 use crate::context::Context;
 
 pub async fn recover(context: &Arc<Context>, request: RecoverRequest) -> Result<RecoverReply, Refusal> {
-    let _turn = context.turns.decisions.turn(context, 1).await?;
     let malformed = |error: std::io::Error| context.refusal(Cause::Malformed, error.to_string());
     let approved: Approved<Decision> = borsh::from_slice(&request.decision).map_err(malformed)?;
     let (handoffs, Decision { epoch, base, .. }) = (context.view.handoffs(), &approved.motion);

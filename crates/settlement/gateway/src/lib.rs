@@ -22,6 +22,7 @@ mod held;
 mod limits;
 mod meter;
 mod outlet;
+mod places;
 mod read;
 mod room;
 mod server;

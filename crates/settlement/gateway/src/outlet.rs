@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use prost::Message;
 use switchyard_door::Charge;
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::mpsc;
 use tokio_stream::StreamExt;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 use tonic::codegen::BoxStream;
 
 use crate::limits::UNREAD_TIME_MAX;
+use crate::places::{PLACE_TAKEN, Place};
 use crate::room::Caller;
 
 pub type Replies<T> = BoxStream<T>;
@@ -22,26 +23,22 @@ pub struct Outlet<T> {
 }
 
 impl<T: Message + 'static> Outlet<T> {
-    /// Runs `produce` until it ends or the client leaves. Its error ends the stream.
-    pub fn spawn<F>(
-        caller: Arc<Caller>,
-        place: OwnedSemaphorePermit,
-        produce: impl FnOnce(Self) -> F,
-    ) -> Replies<T>
+    /// Runs `produce` until it ends, loses its place, or the client leaves. Its error ends the stream.
+    pub fn spawn<F>(caller: Arc<Caller>, place: Place, produce: impl FnOnce(Self) -> F) -> Replies<T>
     where
         F: Future<Output = Result<(), Status>> + Send + 'static,
     {
         let (sender, receiver) = mpsc::channel(2);
         let last_word = sender.clone().try_reserve_owned().expect("the channel is new");
         let producing = produce(Self { sender: sender.clone(), caller });
+        let ousted = || Err(Status::unavailable(PLACE_TAKEN));
         tokio::spawn(async move {
             tokio::select! {
-                result = producing => if let Err(status) = result {
+                result = place.run(producing) => if let Err(status) = result.unwrap_or_else(ousted) {
                     last_word.send(Err(status));
                 },
                 () = sender.closed() => {}
             }
-            drop(place);
         });
         Box::pin(ReceiverStream::new(receiver).map(|reply| reply.map(|(message, _held)| message)))
     }
@@ -66,22 +63,21 @@ impl<T: Message + 'static> Outlet<T> {
 
 #[cfg(test)]
 mod tests {
-    use tokio::sync::Semaphore;
-
     use super::*;
+    use crate::places::Places;
     use crate::room::{Room, tests::connect};
 
     #[tokio::test(start_paused = true)]
     async fn a_stream_that_is_not_read_holds_one_message_and_is_then_ended() {
-        let (places, caller) =
-            (Arc::new(Semaphore::new(1)), connect(&Room::new(1 << 20, usize::MAX)).unwrap());
-        let mut replies =
-            Outlet::spawn(caller, places.clone().try_acquire_owned().unwrap(), |outlet| async move {
-                loop {
-                    outlet.send(vec![()]).await?;
-                }
-            });
-        let _freed = places.acquire().await.unwrap();
+        let (places, caller) = (Places::new(1), connect(&Room::new(1 << 20, usize::MAX)).unwrap());
+        let mut replies = Outlet::spawn(caller.clone(), places.take(&caller).unwrap(), |outlet| async move {
+            loop {
+                outlet.send(vec![()]).await?;
+            }
+        });
+        while places.take(&caller).is_none() {
+            tokio::time::sleep(UNREAD_TIME_MAX).await;
+        }
         replies.next().await.unwrap().unwrap();
         assert_eq!(replies.next().await.unwrap().unwrap_err().code(), tonic::Code::Aborted);
         assert!(replies.next().await.is_none());

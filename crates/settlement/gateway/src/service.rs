@@ -10,7 +10,7 @@ use tonic::{Request, Response, Status, Streaming};
 use crate::context::Context;
 use crate::framed::Framed;
 use crate::outlet::Replies;
-use crate::read::Checker;
+use crate::read::{Checker, Quota};
 use crate::room::Caller;
 use crate::{Seat, decision, read, submit};
 
@@ -63,24 +63,24 @@ impl Validator for Service {
     }
 
     async fn get_freshness(&self, request: Request<FreshnessRequest>) -> Reply<FreshnessReply> {
-        reply(read::freshness(&self.0, request.into_inner()).await)
+        reply(read::freshness(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn get_accounts(&self, request: Request<AccountsRequest>) -> Reply<AccountsReply> {
         let _held = read::lists::hold(&self.0, &caller(&request), request.get_ref())?;
         if request.get_ref().height.is_some() {
-            self.0.require_standing(Checker::of(&request)).await?;
+            self.0.require_standing(&caller(&request), Checker::of(&request)).await?;
         }
         reply(read::accounts(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn get_block(&self, request: Request<BlockRequest>) -> Reply<BlockReply> {
-        self.0.require_standing(Checker::of(&request)).await?;
+        self.0.require_standing(&caller(&request), Checker::of(&request)).await?;
         reply(read::block(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn get_receipt(&self, request: Request<ReceiptRequest>) -> Reply<ReceiptReply> {
-        self.0.require_standing(Checker::of(&request)).await?;
+        self.0.require_standing(&caller(&request), Checker::of(&request)).await?;
         reply(read::receipt(&self.0, &caller(&request), request.into_inner()).await)
     }
 
@@ -106,7 +106,7 @@ impl Validator for Service {
         &self,
         request: Request<MemberAccountsRequest>,
     ) -> Reply<MemberAccountsReply> {
-        self.0.require_standing(Checker::of(&request)).await?;
+        self.0.require_standing(&caller(&request), Checker::of(&request)).await?;
         reply(read::member_accounts(&self.0, &caller(&request), request.into_inner()).await)
     }
 
@@ -131,16 +131,20 @@ impl Validator for Service {
         if request.get_ref().close {
             self.require_writer(&request)?;
         }
-        self.0.require_standing(Checker::of(&request)).await?;
+        self.0.require_standing(&caller(&request), Checker::of(&request)).await?;
         reply(read::height_at(&self.0, &caller(&request), request.into_inner()).await)
     }
 
-    async fn get_status(&self, _: Request<StatusRequest>) -> Reply<StatusReply> {
+    async fn get_status(&self, request: Request<StatusRequest>) -> Reply<StatusReply> {
+        let caller = caller(&request);
+        let _turn = self.0.turn(&caller, Quota::Status, 1).await?;
         reply(read::status(&self.0).await)
     }
 
     async fn recover(&self, request: Request<RecoverRequest>) -> Reply<RecoverReply> {
         self.require_writer(&request)?;
+        let caller = caller(&request);
+        let _turn = self.0.turn(&caller, Quota::Decisions, 1).await?;
         reply(decision::recover(&self.0, request.into_inner()).await)
     }
 
@@ -149,12 +153,12 @@ impl Validator for Service {
     }
 
     async fn follow_blocks(&self, request: Request<Span>) -> Reply<Replies<BlockReply>> {
-        self.0.require_standing(Checker::of(&request)).await?;
+        self.0.require_standing(&caller(&request), Checker::of(&request)).await?;
         reply(read::follow::blocks(&self.0, caller(&request), Checker::of(&request), request.into_inner()))
     }
 
     async fn follow_commits(&self, request: Request<Span>) -> Reply<Replies<CommitReply>> {
-        self.0.require_standing(Checker::of(&request)).await?;
+        self.0.require_standing(&caller(&request), Checker::of(&request)).await?;
         let (caller, checker, span) = (caller(&request), Checker::of(&request), request.into_inner());
         match span.in_pieces {
             true => reply(read::follow::commits_in_pieces(&self.0, caller, checker, span)),
@@ -163,12 +167,12 @@ impl Validator for Service {
     }
 
     async fn get_movements_digest(&self, request: Request<MovementsRequest>) -> Reply<MovementsDigest> {
-        self.0.require_standing(Checker::of(&request)).await?;
-        reply(read::movements_digest(&self.0, request.into_inner()).await)
+        self.0.require_standing(&caller(&request), Checker::of(&request)).await?;
+        reply(read::movements_digest(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn follow_movements(&self, request: Request<MovementsRequest>) -> Reply<Replies<Movements>> {
-        self.0.require_standing(Checker::of(&request)).await?;
+        self.0.require_standing(&caller(&request), Checker::of(&request)).await?;
         reply(read::movements(&self.0, caller(&request), Checker::of(&request), request.into_inner()))
     }
 }

@@ -77,7 +77,7 @@ pub async fn handoffs(
     caller: &Caller,
     request: HandoffsRequest,
 ) -> Result<HandoffsReply, Refusal> {
-    let _turn = context.turns.handoffs.turn(context, 1).await?;
+    let turn = context.turn(caller, Quota::Handoffs, 1).await?;
     // In this order, the handoffs reach as far as the height.
     let (height, kept) = (context.view.height(), context.view.handoffs());
     let memory = &context.sources.memory;
@@ -86,7 +86,7 @@ pub async fn handoffs(
         memory.checkpoint().filter(|_| request.pinned).map_or(kept, |its| its.handoffs().clone().into());
     let count = |context: &Context| Ok(context.sources.reader.ledger().read().accounts());
     let accounts = match request.remembered {
-        true => context.read(Source::Ledger, count).await?.max(memory.accounts()),
+        true => turn.read(Source::Ledger, count).await?.max(memory.accounts()),
         false => 0,
     };
     let finality = match request.header.map(Height) {
@@ -124,12 +124,12 @@ pub async fn height_at(
     caller: &Caller,
     request: HeightAtRequest,
 ) -> Result<HeightAtReply, Refusal> {
-    let _turn = context.turn(caller, Quota::Blocks, BLOCK_TURNS).await?;
+    let turn = context.turn(caller, Quota::Blocks, BLOCK_TURNS).await?;
     let time = Timestamp(request.time_us);
-    let mut reply = context.read(Source::Disk, move |context| last_before(context, time, Height(0))).await?;
+    let mut reply = turn.read(Source::Disk, move |context| last_before(context, time, Height(0))).await?;
     if !reply.closed {
         let fresh = context.fresh_height().await?;
-        reply = context.read(Source::Disk, move |context| last_before(context, time, fresh)).await?;
+        reply = turn.read(Source::Disk, move |context| last_before(context, time, fresh)).await?;
     }
     if request.close && !reply.closed {
         closing::ask_for_block(context, time);

@@ -15,9 +15,9 @@ pub async fn currencies(
     caller: &Caller,
     request: CurrenciesRequest,
 ) -> Result<CurrenciesReply, Refusal> {
-    let _turn = context.turn(caller, Quota::Other, 1).await?;
+    let turn = &context.turn(caller, Quota::Other, 1).await?;
     let read = |needed| async move {
-        let (height, proof) = context.read(Source::Ledger, move |context| prove(context, needed)).await?;
+        let (height, proof) = turn.read(Source::Ledger, move |context| prove(context, needed)).await?;
         Ok((context.latest_block(height).await?, encode(&proof).into()))
     };
     let ((block, proof), freshness) =

@@ -70,7 +70,8 @@ pub fn follow<T: Message + 'static>(
     if is_observer && next > context.view.height() && !(context.sources.health)().problems.is_empty() {
         return Err(context.refusal(Cause::Behind, "this observer is not up to date"));
     }
-    let (place, context, read) = (context.follower()?, context.clone(), Arc::new(read));
+    let (place, context, read) =
+        (context.place_among(&context.turns.followers, &caller)?, context.clone(), Arc::new(read));
     // The call itself has waited for a proof.
     let mut proved = context.view.height();
     Ok(Outlet::spawn(caller, place, |outlet| async move {
@@ -79,7 +80,7 @@ pub fn follow<T: Message + 'static>(
             context.view.reached(next).await;
             if next > proved {
                 proved = context.view.height();
-                context.require_standing(checker).await?;
+                context.require_standing(&outlet.caller, checker).await?;
             }
             let read = read.clone();
             let (replies, last) =

@@ -12,7 +12,9 @@ use tonic::Request;
 
 use super::accounts::finality;
 use super::questions::Attested;
+use super::quotas::Quota;
 use crate::context::Context;
+use crate::room::Caller;
 
 /// Who sees to it that a read of the past is of a chain that stands.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -28,7 +30,11 @@ impl Checker {
     }
 }
 
-pub async fn freshness(context: &Context, request: FreshnessRequest) -> Result<FreshnessReply, Refusal> {
+pub async fn freshness(
+    context: &Arc<Context>,
+    caller: &Caller,
+    request: FreshnessRequest,
+) -> Result<FreshnessReply, Refusal> {
     let leaf = match &request.root[..] {
         [] => context.nonce(&request.nonce)?.leaf(),
         root => {
@@ -36,10 +42,10 @@ pub async fn freshness(context: &Context, request: FreshnessRequest) -> Result<F
         }
     };
     let attested = if request.latest {
-        let _turn = context.turns.proofs.turn(context, 1).await?;
+        let _turn = context.turn(caller, Quota::Proofs, 1).await?;
         context.prove_latest(Some(leaf)).await?
     } else {
-        context.prove_standing(Some(leaf)).await?
+        context.prove_standing(caller, Some(leaf)).await?
     };
     Ok(FreshnessReply { proof: attested.proof().into(), epoch: attested.epoch.0, height: attested.height.0 })
 }
@@ -83,15 +89,23 @@ impl Context {
     }
 
     /// Refuses a read of the past if a recovery may have given up this validator's chain.
-    pub(crate) async fn require_standing(&self, checker: Checker) -> Result<(), Refusal> {
+    pub(crate) async fn require_standing(
+        self: &Arc<Self>,
+        caller: &Caller,
+        checker: Checker,
+    ) -> Result<(), Refusal> {
         match checker {
-            Checker::Validator => self.prove_standing(None).await.map(drop),
+            Checker::Validator => self.prove_standing(caller, None).await.map(drop),
             Checker::Client => Ok(()),
         }
     }
 
-    async fn prove_standing(&self, leaf: Option<Digest>) -> Result<Attested, Refusal> {
-        let _turn = self.turns.proofs.turn(self, 1).await?;
+    async fn prove_standing(
+        self: &Arc<Self>,
+        caller: &Caller,
+        leaf: Option<Digest>,
+    ) -> Result<Attested, Refusal> {
+        let _turn = self.turn(caller, Quota::Proofs, 1).await?;
         self.freshness.ask(leaf, false).await.ok_or_else(|| {
             self.refusal(Cause::Behind, "this validator hears too few peers to know that its chain stands")
         })

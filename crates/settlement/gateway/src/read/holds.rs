@@ -7,7 +7,7 @@ use switchyard_api::*;
 use switchyard_ledger::Names;
 use switchyard_types::*;
 
-use super::quotas::Quota;
+use super::quotas::{Quota, Turn};
 use super::turns::Source;
 use crate::context::Context;
 use crate::room::Caller;
@@ -29,25 +29,20 @@ pub async fn holds(
             context.refusal(Cause::Malformed, format!("give 1 to {READ_HOLDS_MAX} ids of 32 bytes each"))
         );
     }
-    let _turn = context.turn(caller, Quota::Other, 1 + ids.len() / IDS_PER_TURN).await?;
+    let turn = &context.turn(caller, Quota::Other, 1 + ids.len() / IDS_PER_TURN).await?;
     let ids: Arc<[_]> = ids.iter().copied().map(Digest).collect();
-    let read = |needed| read(context, caller, ids.clone(), needed);
+    let read = |needed| read(turn, ids.clone(), needed);
     let (reply, freshness) = context.read_latest(context.nonce_if_any(&request.nonce)?, read).await?;
     Ok(HoldsReply { block: reply.block.map(|block| LatestBlock { freshness, ..block }), ..reply })
 }
 
-async fn read(
-    context: &Arc<Context>,
-    caller: &Caller,
-    ids: Arc<[Digest]>,
-    needed: Height,
-) -> Result<HoldsReply, Refusal> {
-    let first = ids[0];
-    let (height, proofs) = context.read(Source::Ledger, move |context| prove(context, &ids, needed)).await?;
+async fn read(turn: &Turn<'_>, ids: Arc<[Digest]>, needed: Height) -> Result<HoldsReply, Refusal> {
+    let (Turn { context, caller, .. }, first) = (turn, ids[0]);
+    let (height, proofs) = turn.read(Source::Ledger, move |context| prove(context, &ids, needed)).await?;
     let _read = caller.charge(proofs.iter().map(Bytes::len).sum());
     // An end goes from the ledger into the book, so it cannot slip between two reads in this order.
     let end = match proofs[0].is_empty() {
-        true => context.read(Source::Disk, move |context| recall(context, &first, height)).await?,
+        true => turn.read(Source::Disk, move |context| recall(context, &first, height)).await?,
         false => Bytes::new(),
     };
     Ok(HoldsReply { block: Some(context.latest_block(height).await?), proofs, end })
@@ -73,11 +68,11 @@ pub async fn open_holds(
     caller: &Caller,
     request: OpenHoldsRequest,
 ) -> Result<OpenHoldsReply, Refusal> {
-    let _turn = context.turn(caller, Quota::Other, PAGE_TURNS).await?;
+    let turn = &context.turn(caller, Quota::Other, PAGE_TURNS).await?;
     let (height, start, end) =
         (Height(request.height), request.start, request.start.saturating_add(PAGE_CELLS));
     let list = move |context: &Context| context.with_ledger(|ledger| ledger.open_holds(start..end, height));
-    let page = context.read(Source::Ledger, list).await?;
+    let page = turn.read(Source::Ledger, list).await?;
     let records = page.iter().flatten().map(|record| encode(record).into()).collect();
     Ok(OpenHoldsReply { records, next: page.map(|_| end) })
 }

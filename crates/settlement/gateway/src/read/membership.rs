@@ -25,9 +25,9 @@ pub async fn member_accounts(
     if member as usize >= context.view.handoffs().committee(&context.sources.genesis).numbers() {
         return Err(context.refusal(Cause::NotFound, format!("there is no member {member}")));
     }
-    let _turn = context.turn(caller, Quota::Balances, 1 + (count / ACCOUNTS_PER_TURN) as usize).await?;
+    let turn = &context.turn(caller, Quota::Balances, 1 + (count / ACCOUNTS_PER_TURN) as usize).await?;
     let member = ValidatorId(member as u16);
     let list = move |context: &Context| context.with_ledger(|ledger| ledger.accounts_of(member, first..end));
-    let runs = context.read(Source::Ledger, list).await?;
+    let runs = turn.read(Source::Ledger, list).await?;
     Ok(MemberAccountsReply::new(first, runs))
 }

@@ -40,7 +40,7 @@ pub use movements::{movements, movements_digest};
 pub use names::names;
 pub use outcomes::outcomes;
 pub use questions::{Freshness, Questions, channel as freshness_channel};
-pub use quotas::Lanes;
+pub use quotas::{Lanes, Quota};
 pub use receipt::receipt;
 pub use roster::roster;
 pub use status::status;

@@ -19,6 +19,7 @@ use crate::context::Context;
 use crate::errands::Ration;
 use crate::limits::PROGRESS_INTERVAL;
 use crate::outlet::Replies;
+use crate::places::PLACE_TAKEN;
 use crate::room::Caller;
 use crate::stored::{self, StoredBlock, behind};
 
@@ -49,16 +50,26 @@ pub fn movements(
     })
 }
 
-/// Like a follower it reads one commit at a time. A client's takes a follower's place, and a peer's goes by its ration.
+/// A client's takes a place, and a peer's goes by its ration.
 pub async fn movements_digest(
     context: &Arc<Context>,
+    caller: &Caller,
     request: MovementsRequest,
 ) -> Result<MovementsDigest, Refusal> {
+    let work = digest(context, request);
+    if Ration::current().is_some() {
+        return work.await;
+    }
+    let done = context.place_among(&context.turns.digests, caller)?.run(work).await;
+    done.unwrap_or_else(|| Err(context.refusal(Cause::Busy, PLACE_TAKEN)))
+}
+
+/// Like a follower it reads one commit at a time.
+async fn digest(context: &Arc<Context>, request: MovementsRequest) -> Result<MovementsDigest, Refusal> {
     let (holder, span) = (holder_of(context, &request)?, request.span.unwrap_or_default());
     let (mut next, until) = (Height(span.from_height.max(1)), Height(span.until_height.unwrap_or(u64::MAX)));
     context.require(until)?;
     let (ration, mut digest) = (Ration::current(), MovementsDigest::default());
-    let _place = ration.is_none().then(|| context.follower()).transpose()?;
     // Of each submission that concerns the holder, only the place of its first transfer is filled in.
     let places = |stored: &StoredBlock, held: &HashSet<AccountId>| {
         let entries = stored.block.entries.iter().filter(|entry| concerns(entry, held));

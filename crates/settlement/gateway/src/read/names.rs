@@ -1,7 +1,9 @@
 //! What the chain has made of names, from the ledger's book, which pruning does not touch.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use switchyard_api::*;
 use switchyard_ledger::{NameReader, Names, Wanted};
 use switchyard_types::*;
@@ -15,6 +17,8 @@ use crate::stored::behind;
 
 /// This many names, or results of submissions, count as one read.
 const RECORDS_PER_TURN: usize = 32;
+/// A long read gives up its thread after this time, and queues for it again.
+const SHIFT: Duration = Duration::from_millis(10);
 /// Releases up to 0.6.0 asked in other fields, and must not take an empty reply for unused names.
 const NO_QUERY: &str = "give at least one query. If this program is of release 0.6.0 or earlier, upgrade it";
 
@@ -48,24 +52,32 @@ pub async fn names(
     let queries: Result<Vec<_>, _> = request.queries.into_iter().map(parse).collect();
     let queries = queries.and_then(|queries| if queries.is_empty() { Err(NO_QUERY) } else { Ok(queries) });
     let queries = queries.map_err(|detail| context.refusal(Cause::Malformed, detail))?;
-    let _turn = context.turn(caller, Quota::Other, 1 + queries.len() / RECORDS_PER_TURN).await?;
-    let needed = context.fresh_height().await?;
-    let page_bytes = errands::page_bytes(REPLY_NAMES_BYTES);
-    let (reply, results) =
-        context.read(Source::Disk, move |context| read(context, &queries, needed, page_bytes)).await?;
-    // The work is done, so this only slows the reads that follow.
-    context.turns.quotas[Quota::Other as usize].charge(results / RECORDS_PER_TURN);
-    Ok(reply)
+    let turn = context.turn(caller, Quota::Other, 1 + queries.len() / RECORDS_PER_TURN).await?;
+    let (needed, queries) = (context.fresh_height().await?, Arc::<[_]>::from(queries));
+    let (mut states, mut room, mut long_work) = (Vec::new(), errands::page_bytes(REPLY_NAMES_BYTES), None);
+    let mut held = Vec::new();
+    while states.len() < queries.len() && room > 0 {
+        let (queries, done) = (queries.clone(), states.len());
+        let job = move |context: &Context| read(context, &queries[done..], needed, room);
+        if done > 0 && long_work.is_none() {
+            long_work = Some(turn.begin_long_work().await?);
+        }
+        let more = match long_work {
+            None => turn.read(Source::Disk, job).await?,
+            Some(_) => context.read(Source::Disk, job).await?,
+        };
+        let bytes = more.iter().map(Bytes::len).sum();
+        held.push(caller.charge(bytes));
+        room = room.saturating_sub(bytes);
+        states.extend(more);
+    }
+    Ok(NamesReply { states, oldest_height: context.sources.reader.history().oldest().0 })
 }
 
-/// The reply, and how many submissions' results it holds.
-fn read(
-    context: &Context,
-    queries: &[Query],
-    needed: Height,
-    page_bytes: usize,
-) -> Result<(NamesReply, usize), Refusal> {
+/// The states of the first few `queries`: as many as fill the `room`, or as one shift finds.
+fn read(context: &Context, queries: &[Query], needed: Height, room: usize) -> Result<Vec<Bytes>, Refusal> {
     let (names, mut states, mut bytes, mut results) = (&context.names(needed)?, Vec::new(), 0, 0);
+    let began = Instant::now();
     for Query { scope, label, wanted } in queries {
         let state = context.name_state(NameReader { names, scope: *scope, label }, *wanted)?;
         results += match &state {
@@ -76,12 +88,13 @@ fn read(
         let state = encode(&state);
         bytes += state.len();
         states.push(state.into());
-        if bytes >= page_bytes {
+        if bytes >= room || began.elapsed() >= SHIFT {
             break;
         }
     }
-    let oldest_height = context.sources.reader.history().oldest().0;
-    Ok((NamesReply { states, oldest_height }, results))
+    // The work is done, so this only slows the reads that follow.
+    context.turns.quotas[Quota::Other as usize].charge(results / RECORDS_PER_TURN);
+    Ok(states)
 }
 
 fn parse(NameQuery { scope, name: label, start, job }: NameQuery) -> Result<Query, &'static str> {

@@ -55,7 +55,7 @@ pub async fn outcomes(
     let fresh = if traces.contains(&Trace::Pending) { context.fresh_height().await.ok() } else { None };
     match fresh {
         Some(fresh) => traces = trace_fully(&turn, queries.clone(), fresh).await?,
-        None => context.require_standing(checker).await?,
+        None => context.require_standing(caller, checker).await?,
     }
     let unfound = |trace: &Trace| Finding {
         pending: *trace == Trace::Pending && fresh.is_some(),

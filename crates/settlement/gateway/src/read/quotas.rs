@@ -13,7 +13,7 @@ use tokio::time::timeout;
 
 use super::turns::Source;
 use crate::context::Context;
-use crate::limits::{CONNECTION_JOBS_MAX, READ_WAIT_MAX};
+use crate::limits::*;
 use crate::room::Caller;
 
 #[derive(Clone, Copy)]
@@ -25,11 +25,46 @@ pub enum Quota {
     Blocks,
     /// Observers' downloads.
     Fetches,
+    Status,
+    /// Receipts wait for them after a switch.
+    Handoffs,
+    /// One proof of freshness may be what thousands of a client's calls wait for.
+    Proofs,
+    Decisions,
     /// Names, holds, currencies and signatures, for which payments may be waiting.
     Other,
 }
 
 pub const QUOTAS: usize = Quota::Other as usize + 1;
+
+impl Quota {
+    pub(super) const ALL: [Self; QUOTAS] = {
+        use Quota::*;
+        [
+            Balances,
+            ProvedBalances,
+            Outcomes,
+            Receipts,
+            Blocks,
+            Fetches,
+            Status,
+            Handoffs,
+            Proofs,
+            Decisions,
+            Other,
+        ]
+    };
+
+    pub(super) fn per_second(self) -> u32 {
+        match self {
+            Self::Fetches => FETCHES_PER_SECOND_MAX,
+            Self::Status => STATUS_READS_PER_SECOND_MAX,
+            Self::Handoffs => HANDOFF_READS_PER_SECOND_MAX,
+            Self::Decisions => DECISIONS_PER_SECOND_MAX,
+            _ => READS_PER_SECOND_MAX,
+        }
+    }
+}
 
 /// One connection's queues.
 #[derive(Default)]
@@ -37,6 +72,8 @@ pub struct Lanes([Lane; QUOTAS]);
 
 struct Lane {
     booking: Semaphore,
+    /// For a read that keeps the disk busy for long.
+    long_work: Semaphore,
     /// By source.
     jobs: [Semaphore; Source::COUNT],
 }
@@ -45,6 +82,7 @@ impl Default for Lane {
     fn default() -> Self {
         Self {
             booking: Semaphore::new(1),
+            long_work: Semaphore::new(1),
             jobs: std::array::from_fn(|_| Semaphore::new(CONNECTION_JOBS_MAX)),
         }
     }
@@ -60,7 +98,7 @@ pub struct Turn<'a> {
 
 impl Context {
     /// Waits until `caller` may make a read that counts as `weight` reads.
-    pub(super) async fn turn<'a>(
+    pub(crate) async fn turn<'a>(
         self: &'a Arc<Self>,
         caller: &'a Caller,
         quota: Quota,
@@ -79,6 +117,11 @@ impl Context {
 }
 
 impl Turn<'_> {
+    /// A connection does one long read of each kind at a time, and none that has begun is refused for the sake of the next.
+    pub async fn begin_long_work(&self) -> Result<SemaphorePermit<'_>, Refusal> {
+        self.context.queue_for(&self.lane.long_work).await
+    }
+
     /// As [`Context::read`], under rule 3.
     pub async fn read<T: Send + 'static>(
         &self,

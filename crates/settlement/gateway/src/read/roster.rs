@@ -16,10 +16,9 @@ pub async fn roster(
     caller: &Caller,
     request: RosterRequest,
 ) -> Result<RosterReply, Refusal> {
-    let _turn = context.turn(caller, Quota::Other, 1).await?;
+    let turn = &context.turn(caller, Quota::Other, 1).await?;
     let read = |needed| async move {
-        let (height, roster) =
-            context.read(Source::Ledger, move |context| certified(context, needed)).await?;
+        let (height, roster) = turn.read(Source::Ledger, move |context| certified(context, needed)).await?;
         Ok((context.latest_block(height).await?, encode(&*roster).into()))
     };
     let ((block, roster), freshness) = match context.nonce_if_any(&request.nonce)? {

@@ -9,7 +9,6 @@ use crate::context::Context;
 use crate::{Health, NodeStatus, Seat};
 
 pub async fn status(context: &Context) -> Result<StatusReply, Refusal> {
-    let _turn = context.turns.status.turn(context, 1).await?;
     let starting = || context.refusal(Cause::Behind, "this validator is starting");
     let (engine_json, buffers) = match context.sources.seat {
         Seat::Validator { .. } => {

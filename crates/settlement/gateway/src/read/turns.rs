@@ -8,7 +8,7 @@ use switchyard_api::{Cause, Refusal};
 use switchyard_ledger::{Ledger, ReadError};
 use switchyard_replica::AnyLedger;
 use switchyard_types::Height;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::line::Line;
@@ -16,6 +16,8 @@ use super::quotas::{QUOTAS, Quota};
 use crate::context::Context;
 use crate::errands::Ration;
 use crate::limits::*;
+use crate::places::{Place, Places};
+use crate::room::Caller;
 use crate::stored::behind;
 
 /// Calls may come this much ahead of an even pace without waiting.
@@ -23,16 +25,12 @@ const BURST: Duration = Duration::from_millis(50);
 
 pub struct Turns {
     pub(super) quotas: [Pace; QUOTAS],
-    pub(super) status: Pace,
-    /// Apart from other reads, since receipts wait for them after a switch.
-    pub(super) handoffs: Pace,
-    /// Apart from other reads, since one proof of freshness may be what thousands of a client's calls wait for.
-    pub(super) proofs: Pace,
     /// When a block was last asked for, to close a period.
     pub(super) closed_at: Mutex<Option<Instant>>,
-    pub decisions: Pace,
     pub line: Line,
-    followers: Arc<Semaphore>,
+    pub(super) followers: Places,
+    /// Apart from the streams, since the reader of a stream needs digests to check it.
+    pub(super) digests: Places,
     threads: [Arc<Semaphore>; Source::COUNT],
     old_state: Semaphore,
 }
@@ -54,17 +52,12 @@ impl Source {
 
 impl Turns {
     pub fn new() -> Self {
-        let mut quotas = std::array::from_fn(|_| Pace::new(READS_PER_SECOND_MAX));
-        quotas[Quota::Fetches as usize] = Pace::new(FETCHES_PER_SECOND_MAX);
         Self {
-            quotas,
-            status: Pace::new(STATUS_READS_PER_SECOND_MAX),
-            handoffs: Pace::new(HANDOFF_READS_PER_SECOND_MAX),
-            proofs: Pace::new(READS_PER_SECOND_MAX),
+            quotas: Quota::ALL.map(|quota| Pace::new(quota.per_second())),
             closed_at: Mutex::default(),
-            decisions: Pace::new(DECISIONS_PER_SECOND_MAX),
             line: Line::new(),
-            followers: Arc::new(Semaphore::new(FOLLOWERS_MAX)),
+            followers: Places::new(FOLLOWERS_MAX),
+            digests: Places::new(FOLLOWERS_MAX),
             threads: [LEDGER_READS_MAX, LOOKUP_READS_MAX, FOLLOWER_READS_MAX, DISK_READS_MAX]
                 .map(|count| Arc::new(Semaphore::new(count))),
             old_state: Semaphore::new(DISK_READS_MAX - 1),
@@ -113,9 +106,8 @@ impl Pace {
 }
 
 impl Context {
-    pub(super) fn follower(&self) -> Result<OwnedSemaphorePermit, Refusal> {
-        let place = self.turns.followers.clone().try_acquire_owned();
-        place.map_err(|_| self.refusal(Cause::Busy, "too many clients follow this validator"))
+    pub(super) fn place_among(&self, places: &Places, caller: &Caller) -> Result<Place, Refusal> {
+        places.take(caller).ok_or_else(|| self.refusal(Cause::Busy, "too many clients follow this validator"))
     }
 
     /// A state that the ledger has forgotten is rebuilt from the disk, which takes far longer than other reads.

@@ -40,8 +40,8 @@ pub fn stream(
     caller: Arc<Caller>,
     request: Request<Streaming<Submissions>>,
 ) -> Result<Replies<Answers>, Refusal> {
-    let place = context.submit_streams.clone().try_acquire_owned();
-    let place = place.map_err(|_| context.refusal(Cause::Busy, "too many streams are open"))?;
+    let place = context.submit_streams.take(&caller);
+    let place = place.ok_or_else(|| context.refusal(Cause::Busy, "too many streams are open"))?;
     Ok(Outlet::spawn(caller, place, |outlet| serve(context.clone(), request, outlet)))
 }
 

@@ -12,6 +12,7 @@ mod order;
 mod outcomes;
 mod pruning;
 mod reads;
+mod shares;
 mod submit;
 mod terms;
 mod validator;

@@ -1,0 +1,15 @@
+# One connection took every follower's place
+
+**Found by** a model testing release 0.7.0 on real processes.
+
+**How it showed.** One client's 280 feeds made all other statements, audits and new observers fail with `busy`.
+
+**Cause.** The places were one semaphore, which streams and digests shared.
+
+**Fix.** A full pool takes a place back from the connection that holds the most. Followers, digests and streams of submissions each have such a pool.
+
+**Test.** `a_new_follower_gets_a_place_of_the_connection_that_holds_them_all`. It was seen to fail without the fix.
+
+**Cost.** A connection with more than its share must open an ended stream again, as the libraries do.
+
+**What is left.** Shares go by connection, so a client with 64 connections can still hold every place.
