@@ -153,7 +153,9 @@ impl Client {
     {
         let mut race = Race::new(self, &plan, load, ask);
         let mut deadline = race.began + self.timeout;
-        if race.queues && !race.take_place(deadline).await {
+        // One that is first sent just before its timeout would end as unknown, where it can still end as unsent.
+        let last_start = deadline - (self.timeout / 4).min(2 * QUEUE_MAX);
+        if race.queues && !race.take_place(last_start).await {
             let detail = "busy: this client's older submissions still wait for the network".into();
             return Err(Error::Unavailable { detail });
         }
@@ -597,5 +599,30 @@ where
             .for_each(|validator| self.health.suspect(validator));
         self.running.blame_overtaken(winner, self.health);
         result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use switchyard_types::*;
+
+    use super::*;
+    use crate::{Addresses, Network, Options, now};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_submission_whose_turn_comes_too_late_for_an_answer_is_not_sent() {
+        let genesis =
+            TestNetwork::new(1, 8, 1).genesis(Committee::new(4), "pbft", FaultModel::Byzantine, now());
+        let unused = Addresses { peer: String::new(), api: "127.0.0.1:0".into(), http: String::new() };
+        let client = Client::new(Network::new(genesis, vec![unused; 4]), Options::default()).unwrap();
+        let place = || client.shared.backlog.place(Instant::now(), false).now_or_never();
+        let mut places = Vec::from_iter(std::iter::from_fn(place).take(30_000));
+        places.pop().unwrap().withdraw();
+        let plan = Plan { kind: Kind::Submit, prefer: None, width: 1, queues: true };
+        let ask = |_| tokio::time::sleep(Duration::from_secs(1)).map(Ok);
+        let free = tokio::time::sleep(client.timeout - Duration::from_millis(10)).map(|()| drop(places));
+        let (end, ()) = tokio::join!(client.run_race(plan, None, ask, Verdict::Done), free);
+        assert!(matches!(end, Err(Error::Unavailable { .. })), "{end:?}");
     }
 }

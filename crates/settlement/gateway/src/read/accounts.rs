@@ -66,7 +66,7 @@ async fn read(
         // The latest state has no proofs until the block of the upgrade to version 3 is final.
         None if proofs && is_latest && height > Height(0) => Err(behind(height)),
         None => {
-            let _turns = (turn.begin_long_work().await?, context.turn_for_old_state().await?);
+            let _turns = (turn.begin_long_work("old balances").await?, context.turn_for_old_state().await?);
             let accounts = context.read(Source::Disk, move |context| old(context, &request, height)).await?;
             Ok(AccountsReply { height: height.0, accounts, ..AccountsReply::default() })
         }

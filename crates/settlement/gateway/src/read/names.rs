@@ -60,7 +60,7 @@ pub async fn names(
         let (queries, done) = (queries.clone(), states.len());
         let job = move |context: &Context| read(context, &queries[done..], needed, room);
         if done > 0 && long_work.is_none() {
-            long_work = Some(turn.begin_long_work().await?);
+            long_work = Some(turn.begin_long_work("names").await?);
         }
         let more = match long_work {
             None => turn.read(Source::Disk, job).await?,

@@ -118,8 +118,12 @@ impl Context {
 
 impl Turn<'_> {
     /// A connection does one long read of each kind at a time, and none that has begun is refused for the sake of the next.
-    pub async fn begin_long_work(&self) -> Result<SemaphorePermit<'_>, Refusal> {
-        self.context.queue_for(&self.lane.long_work).await
+    pub async fn begin_long_work(&self, subject: &str) -> Result<SemaphorePermit<'_>, Refusal> {
+        let busy = |_| {
+            self.context
+                .refusal(Cause::Busy, format!("too many reads of {subject} are waiting on this connection"))
+        };
+        self.context.queue_for(&self.lane.long_work).await.map_err(busy)
     }
 
     /// As [`Context::read`], under rule 3.
