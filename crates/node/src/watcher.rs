@@ -18,7 +18,7 @@ use tokio::sync::watch;
 use crate::descriptors::Connections;
 use crate::folder::{FilePair, TlsFiles};
 use crate::monitor::{DiskSpace, Monitor, Surroundings};
-use crate::withdrawals::{Reach, Withdrawals};
+use crate::withdrawals::{Reach, Withdrawals, posts_in};
 use crate::{ApiTls, Config, NodeError};
 
 const INTERVAL: Duration = Duration::from_millis(500);
@@ -94,7 +94,7 @@ impl Live {
         let roster = roster.zip(sources.chain.as_ref()).map(|(roster, (network, history))| {
             let reach =
                 Reach { network: *network, handoffs: history.handoffs(), height: history.tip().height };
-            sources.withdrawals.heed(roster, reach)
+            sources.withdrawals.heed(roster, reach, |blocks| posts_in(history, blocks))
         });
         let Some(roster) = roster.filter(|roster| *roster != sources.roster) else { return };
         tracing::info!(records = roster.contacts.len(), "took the members' records from the chain");

@@ -1,11 +1,13 @@
 //! Keeps clients out whose certificates were withdrawn in blocks that this machine no longer has, as after a restored backup
 //! or an accepted loss. What it remembers only ever refuses, since a thief may have posted on a lost chain.
 
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use switchyard_client::{Placement, write_file};
+use switchyard_replica::History;
 use switchyard_types::*;
 
 /// It lies beside the mark, and so outlasts the data.
@@ -38,6 +40,50 @@ impl Withdrawal {
             GenerationPlace::Unknown => None,
         }
     }
+
+    /// The block of the recovery by which that chain has undone it.
+    fn undone_at(&self, reach: &Reach) -> Option<Height> {
+        if let GenerationPlace::Earlier { last } = reach.handoffs.place_of(&reach.network, self.generation) {
+            return (self.height >= last.height).then_some(last.height);
+        }
+        let supersedes =
+            |its: &&Handoff| its.loss().is_some_and(|loss| loss.supersedes.contains(&self.generation));
+        reach.handoffs.iter().find(supersedes).map(|its| its.header.height)
+    }
+}
+
+/// The block at this height has changed this member's record, by a post that names this client.
+type Post = (Height, ValidatorId, Digest);
+
+/// The posts after the first of these `blocks`. None if the log lacks some, as after a download of a snapshot.
+pub(crate) fn posts_in(history: &History, blocks: RangeInclusive<Height>) -> Option<Vec<Post>> {
+    let (mut posts, mut height, mut roster) = (Vec::new(), *blocks.start(), None);
+    while height <= *blocks.end() {
+        let first = height;
+        for header in history.finality(first).ok()?.headers.iter().filter(|its| its.height >= first) {
+            height = header.height.next();
+            if roster.replace(header.roster()).is_none_or(|before| before == header.roster()) {
+                continue;
+            }
+            let step = history.step(header.height).ok()?.0;
+            let block = step.blocks().into_iter().find(|its| its.header.height == header.height)?;
+            for entry in block.entries.iter().filter(|its| its.outcomes == [Outcome::Settled]) {
+                if let Action::Member { member, order: MemberOrder::PostContact(contact) } =
+                    &entry.submission.content.action
+                {
+                    posts.extend(
+                        contact
+                            .client_certificates
+                            .iter()
+                            .flatten()
+                            .map(|its| (header.height, *member, *its)),
+                    );
+                }
+            }
+        }
+        (height > first).then_some(())?;
+    }
+    Some(posts)
 }
 
 #[derive(Default)]
@@ -64,10 +110,19 @@ impl Withdrawals {
     }
 
     /// Takes the chain's `roster`, and gives it without the certificates that missing blocks have withdrawn.
-    pub fn heed(&mut self, roster: Arc<Roster>, reach: Reach) -> Arc<Roster> {
+    pub fn heed(
+        &mut self,
+        roster: Arc<Roster>,
+        reach: Reach,
+        posts_in: impl FnOnce(RangeInclusive<Height>) -> Option<Vec<Post>>,
+    ) -> Arc<Roster> {
         if let Some((earlier, then)) = self.last_look.take() {
-            let has_posted =
-                |member: &&ValidatorId| clients_of(&earlier, **member) != clients_of(&roster, **member);
+            self.forget_reposted(then.height, &reach, posts_in);
+            // A retirement empties the list too, but withdraws nothing that its undoing should not bring back.
+            let has_posted = |member: &&ValidatorId| {
+                roster.keeper(**member) == Some(**member)
+                    && clients_of(&earlier, **member) != clients_of(&roster, **member)
+            };
             for &member in earlier.contacts.keys().filter(has_posted) {
                 let listed = clients_of(&roster, member);
                 // A list that is posted after a withdrawal is the member's newer word.
@@ -90,6 +145,27 @@ impl Withdrawals {
         }
         self.last_look = Some((roster, reach));
         heeded
+    }
+
+    /// A machine that catches up passes many lists between two looks, so it reads the blocks after the one that it has
+    /// `seen`. Without those blocks it knows no more than a new machine, and goes by the chain.
+    fn forget_reposted(
+        &mut self,
+        seen: Height,
+        reach: &Reach,
+        posts_in: impl FnOnce(RangeInclusive<Height>) -> Option<Vec<Post>>,
+    ) {
+        let first =
+            self.all.iter().filter_map(|its| its.undone_at(reach)).min().map(|undone| undone.max(seen));
+        let Some(first) = first.filter(|first| *first < reach.height) else { return };
+        let posts = posts_in(first..=reach.height);
+        self.all.retain(|its| {
+            let Some(undone) = its.undone_at(reach) else { return true };
+            let names_it = |&(height, member, client): &Post| {
+                height > undone && (member, client) == (its.member, its.certificate)
+            };
+            posts.as_ref().is_some_and(|posts| !posts.iter().any(names_it))
+        });
     }
 
     fn note(&mut self, member: ValidatorId, certificate: Digest, reach: &Reach) {
@@ -122,8 +198,24 @@ mod tests {
         let client_certificates = Some(listed.iter().map(|its| Digest([*its; 32])).collect());
         let contacts = [(ValidatorId(0), Contact { client_certificates, ..Contact::default() })].into();
         let reach = Reach { network: Digest::ZERO, handoffs: Handoffs::default(), height: Height(height) };
-        let heeded = withdrawals.heed(Roster { contacts, ..Roster::default() }.into(), reach);
+        let heeded = withdrawals.heed(Roster { contacts, ..Roster::default() }.into(), reach, |_| None);
         clients_of(&heeded, ValidatorId(0)).iter().map(|its| its.0[0]).collect()
+    }
+
+    #[test]
+    fn a_retirement_withdraws_nothing() {
+        let (folder, member, height) = (tempfile::tempdir().unwrap(), ValidatorId(0), Height(5));
+        let first = &mut Withdrawals::open(folder.path());
+        admitted(first, 1, &[1]);
+        let departures = vec![Departure { height, member, successor: None }];
+        let left =
+            Roster { contacts: [(member, Contact::default())].into(), departures, ..Roster::default() };
+        first.heed(
+            left.into(),
+            Reach { network: Digest::ZERO, handoffs: Handoffs::default(), height },
+            |_| None,
+        );
+        assert_eq!(admitted(&mut Withdrawals::open(folder.path()), 1, &[1]), [1]);
     }
 
     #[test]

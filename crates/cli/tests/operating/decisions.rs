@@ -115,3 +115,41 @@ fn the_receipt_of_one_line_counts_against_a_decision() {
     await_stall_from(&doomed.net.folder, &ALL, &json!(1));
     doomed.run("recover propose decision.json --receipt line.json").fails(3, "your receipt proves block");
 }
+
+#[test]
+fn a_late_validator_remembers_that_its_checkpoint_was_given_up() {
+    let (mut doomed, late) = (Doomed::start(), ValidatorId(3));
+    let await_voters = |doomed: &Doomed| {
+        let votes = |status: &Value, its: usize| status["validators"][its]["state"] == "voting";
+        doomed.net.folder.await_status(|status| (0..4).all(|its| votes(status, its)));
+    };
+    let key_file =
+        |doomed: &Doomed, member| doomed.net.folder.path(format!("validator-{member}/validator.key"));
+    await_voters(&doomed);
+    for member in ALL {
+        doomed.run(&format!("keygen --out {member}.key")).done();
+        doomed
+            .run(&format!("validator rekey --member {member} --new-key {member}.key --accept-stall"))
+            .done();
+        crate::losses::await_noted(&doomed, &[(member + 1) % 4], |handoffs, _| {
+            handoffs.iter().filter(|its| its.begins_era()).count() > member.into()
+        });
+        doomed.net.processes.kill(ValidatorId(member));
+        fs::rename(key_file(&doomed, member), doomed.net.folder.path(format!("{member}.old"))).unwrap();
+        fs::rename(doomed.net.folder.path(format!("{member}.key")), key_file(&doomed, member)).unwrap();
+        doomed.net.processes.start(ValidatorId(member)).unwrap();
+        await_voters(&doomed);
+    }
+    doomed.run("checkpoint --out checkpoint.json").done();
+    doomed.net.processes.kill_all();
+    for member in ALL {
+        fs::rename(doomed.net.folder.path(format!("{member}.old")), key_file(&doomed, member)).unwrap();
+    }
+    doomed.recover(&[0, 1, 2]);
+    doomed.restore(&[late.0]);
+    await_voters(&doomed);
+    doomed.await_height(&doomed.pay(2)["height"]);
+    doomed.net.processes.kill(late);
+    doomed.net.processes.start(late).unwrap();
+    await_voters(&doomed);
+}

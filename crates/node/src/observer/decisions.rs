@@ -26,16 +26,12 @@ pub(super) async fn run(
         let round_of = |recovery: &Handoff| recovery.certificate.statement.slot.round;
         let newest = reached.borrow().epochs.handoffs().recoveries().next_back().cloned();
         if let Some(recovery) = newest.filter(|newest| memory.decision(round_of(newest)).is_none()) {
-            let then = reached.borrow().epochs.before(recovery.header.epoch);
-            let is_its = |approved: &Approved<Decision>| {
-                approved.motion.round() == round_of(&recovery)
-                    && approved.check(Generation::first(then.network()), &then.electorate()).is_ok()
-            };
+            let epochs = reached.borrow().epochs.clone();
             let sources = observer.sources();
             let source = sources[misses % sources.len()];
-            match ask(observer, source, recovery.header.epoch).await.filter(is_its) {
-                Some(approved) => memory.note_decision(approved),
-                None => misses += 1,
+            match ask(observer, source, recovery.header.epoch).await {
+                Some(approved) if memory.note_decision_of(&epochs, &approved) => {}
+                _ => misses += 1,
             }
         } else {
             misses = 0;

@@ -50,6 +50,9 @@ pub async fn recover(context: &Arc<Context>, request: RecoverRequest) -> Result<
     if let Some(&(_, start)) = own {
         let shown =
             shown_before(context, *epoch, &request.handoffs)?.filter(|its| verify(its.handoffs()).is_ok());
+        if shown.is_some() {
+            context.sources.memory.note_decision(approved.clone());
+        }
         let is_approved = taken.is_ok() || shown.is_some();
         let kept = shown.filter(|_| approved.motion.accepts_loss && handoffs.epoch() < *epoch).map(Box::new);
         (context.sources.engine)(Input::Summoned { start, is_approved, kept });

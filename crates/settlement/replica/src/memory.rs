@@ -121,6 +121,19 @@ impl Memory {
         kept.stored.accounts = kept.stored.accounts.max(count);
     }
 
+    /// Keeps a decision that anybody may have sent, if the members approved it for the newest recovery of these `epochs`.
+    pub fn note_decision_of(&self, epochs: &EpochChain, approved: &Approved<Decision>) -> bool {
+        let is_its = epochs.handoffs().recoveries().next_back().is_some_and(|recovery| {
+            let then = epochs.before(recovery.header.epoch);
+            approved.motion.round() == recovery.certificate.statement.slot.round
+                && approved.check(Generation::first(then.network()), &then.electorate()).is_ok()
+        });
+        if is_its {
+            self.note_decision(approved.clone());
+        }
+        is_its
+    }
+
     /// Its approvals must have been checked.
     pub fn note_decision(&self, approved: Approved<Decision>) {
         let Kept { stored: Stored { decisions, handoffs, .. }, is_unsaved, .. } = &mut *self.kept.lock();

@@ -212,6 +212,20 @@ fn a_withdrawn_client_stays_out_after_a_loss() {
     }
     run(&net.folder, 0, "recover submit decision.json").done();
     assert!(!is_admitted(net));
+
+    // Validator 0 keeps its file as it is now, and later catches up past two posts that end in the list of the backups.
+    let file = net.folder.path("validator-0/withdrawn.json");
+    let withdrawn = fs::read(&file).unwrap();
+    await_voters(&net.folder, 0, &[0, 1, 2]);
+    post(net, "");
+    post(net, "guest/client.pem");
+    eventually(|| is_admitted(net));
+    let late = switchyard_types::ValidatorId(0);
+    net.processes.kill(late);
+    fs::write(file, withdrawn).unwrap();
+    fs::remove_dir_all(net.folder.path("validator-0/data")).unwrap();
+    net.processes.start(late).unwrap();
+    eventually(|| is_admitted(net));
 }
 
 #[test]

@@ -30,6 +30,10 @@ pub enum Objection {
     OtherMembers,
     #[error("it would undo the activation of version {version}, which this validator remembers")]
     LowerVersion { version: FormatVersion },
+    #[error(
+        "it builds on an earlier decision which undoes more, so that one's drafter must propose the next"
+    )]
+    GreaterLoss,
 }
 
 impl Chain {
@@ -124,6 +128,16 @@ impl Chain {
             _ if !is_kept => Err(Objection::HigherSeal { height: own.height }),
             _ => Ok((closing, round)),
         })
+    }
+
+    /// Says once why a decision cannot be judged, if it builds on this `smuggled` proposal.
+    pub(super) fn object_to(&mut self, smuggled: &Proposal) {
+        if let Some((closing, _)) = self.decision
+            && self.tree.child_of(smuggled.id()).is_some_and(|child| child.proposal.round.is_decided())
+            && self.objected.replace(closing) != Some(closing)
+        {
+            tracing::warn!(objection = %Objection::GreaterLoss, "refusing the members' decision");
+        }
     }
 
     /// Such a proposal ends the epoch, so no leader may slip one in. Only a decision or a certificate brings it. One liar's

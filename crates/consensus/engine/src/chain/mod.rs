@@ -46,6 +46,8 @@ pub struct Chain {
     has_postponed: bool,
     /// The proposal of a decision that has yet to be judged, and what it builds on.
     decision: Option<(ProposalId, Frontier)>,
+    /// The proposal of the last decision whose base the log has objected to.
+    objected: Option<ProposalId>,
     /// The commit that begins an era, and its ticket, until it is on disk. Members may lie, leave or drop their keys
     /// as soon as anybody acts on it, and its certificate could not be made again without their seals.
     exit: Option<(Arc<Commit>, u64)>,
@@ -68,6 +70,7 @@ impl Chain {
             backlog: 0,
             has_postponed: false,
             decision,
+            objected: None,
             exit,
         }
     }
@@ -91,9 +94,9 @@ impl Chain {
     }
 
     pub fn accept(&mut self, now: Time, proposal: Proposal, pool: &mut Pool) {
-        if proposal.proposer.index() < self.epochs.current().committee().numbers()
-            && !self.is_smuggled(&proposal)
-        {
+        if self.is_smuggled(&proposal) {
+            self.object_to(&proposal);
+        } else if proposal.proposer.index() < self.epochs.current().committee().numbers() {
             self.tree.insert(now, proposal, pool);
             self.stirred = true;
         }

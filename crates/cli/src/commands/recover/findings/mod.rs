@@ -231,6 +231,12 @@ impl Findings {
     }
 }
 
+/// The headers from the validator's highest seal back towards the certified chain, on its own word.
+fn sealed_headers(view: &View) -> impl Iterator<Item = Header> {
+    let shown = view.engine.sealed_headers.iter().flatten();
+    shown.filter_map(|text| borsh::from_slice(&hex::decode(text).ok()?).ok())
+}
+
 /// Whether a laggard's seal lies beyond a certificate that it lacks. One of an earlier round is on a fork that lost.
 fn extends(seal: Frontier, certified: Slot) -> bool {
     seal.round >= certified.round && seal.sequence > certified.sequence

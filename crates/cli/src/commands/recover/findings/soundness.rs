@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use switchyard_node::survey::View;
 use switchyard_types::*;
 
-use super::{Findings, list};
+use super::{Findings, list, sealed_headers};
 use crate::failure::Failure;
 
 impl Findings {
@@ -89,8 +89,7 @@ impl Findings {
         if decision.accepts_loss || is_honest || self.signers.model == FaultModel::Crash {
             return Vec::new();
         }
-        let shown = self.views.iter().flat_map(|view| view.engine.sealed_headers.iter().flatten());
-        let headers = shown.filter_map(|text| borsh::from_slice::<Header>(&hex::decode(text).ok()?).ok());
+        let headers = self.views.iter().flat_map(sealed_headers);
         let parents: HashMap<_, _> = headers.map(|header| (header.hash(), header.parent)).collect();
         let kept =
             Vec::from_iter(std::iter::successors(Some(base.block), |block| parents.get(block).copied()));

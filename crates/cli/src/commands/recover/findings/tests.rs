@@ -262,3 +262,25 @@ fn one_validators_higher_seal_is_the_base_only_if_it_proves_that_the_lower_ones_
     };
     assert_eq!([false, true].map(is_sound), [true, false]);
 }
+
+#[test]
+fn a_draft_covers_a_half_sealed_loss_unless_liars_alone_may_have_sealed_it() {
+    let next_member_with = |sealers| {
+        let mut findings = findings(4, FaultModel::Byzantine, (0..4).map(|its| view(its, 9, 0, 9)).collect());
+        let loss = Loss {
+            decision: Digest::ZERO,
+            next_account: 0,
+            next_member: 5,
+            supersedes: Vec::new(),
+            version: None,
+        };
+        let mut next = findings.epochs.current().config.clone();
+        next.follow_by(&next.clone(), &Digest::ZERO, Some(Recovery { loss: Some(loss) }));
+        let sealed = Header { next_epoch: Some(next.into()), ..findings.certified.clone() };
+        for view in findings.views.iter_mut().take(sealers) {
+            view.engine.sealed_headers = Some(vec![hex::encode(encode(&sealed))]);
+        }
+        findings.draft(true, 0).undone.next_member
+    };
+    assert_eq!([1, 2].map(next_member_with), [4, 5]);
+}

@@ -19,7 +19,7 @@ use std::collections::BTreeSet;
 
 use switchyard_types::*;
 
-use super::Findings;
+use super::{Findings, sealed_headers};
 use crate::failure::Failure;
 
 /// So many account numbers are retired beyond the highest that a validator remembers. A record of an earlier
@@ -34,7 +34,9 @@ impl Findings {
         // Every checkpoint holds these, so a later loss goes past their numbers even if no validator remembers them.
         let handoffs = || self.lost.iter().flat_map(|lost| self.epochs.missed_recoveries(lost));
         let passed = |chain: &EpochChain| chain.handoffs().generations_passed().collect::<BTreeSet<_>>();
-        let known: BTreeSet<_> = self.lost.iter().flat_map(passed).collect();
+        let sealed = self.sealed_losses();
+        let superseded = sealed.iter().flat_map(|loss| loss.supersedes.iter().copied());
+        let known: BTreeSet<_> = self.lost.iter().flat_map(passed).chain(superseded).collect();
         let protocol = (self.certified.next_epoch.as_ref())
             .map_or(self.epochs.protocol_of(&self.certified), |next| &next.protocol);
         let replaced = |keys: fn(&EpochChain) -> &[PublicKey]| {
@@ -55,10 +57,12 @@ impl Findings {
         Undone {
             next_account: handoffs()
                 .map(Handoff::next_account)
+                .chain(sealed.iter().map(|loss| loss.next_account))
                 .fold(self.accounts_believed(), u32::max)
                 .min(ACCOUNTS_MAX),
             next_member: handoffs()
                 .filter_map(Handoff::loss)
+                .chain(sealed.iter().cloned())
                 .map(|loss| loss.next_member)
                 .chain(self.lost.iter().map(|lost| lost.current().committee().numbers() as u16))
                 .fold(committee.numbers() as u16, u16::max),
@@ -70,13 +74,30 @@ impl Findings {
             validator_keys: replaced(|epochs| &epochs.current().keys),
             operator_keys: replaced(EpochChain::operators),
             switch: self.certified.pending_switch.clone(),
-            version: self.lost.iter().filter_map(|lost| lost.version_beyond(&self.epochs, &base)).max(),
+            version: (self.lost.iter().filter_map(|lost| lost.version_beyond(&self.epochs, &base)))
+                .chain(sealed.iter().filter_map(|loss| loss.version))
+                .max(),
             member_sets,
             newcomers: most_keys
                 .and_then(|keys| keys.get(committee.numbers()..))
                 .unwrap_or_default()
                 .to_vec(),
         }
+    }
+
+    /// The half-sealed losses that an honest validator is among the sealers of, so that the members have approved them.
+    /// Validators build on one only for a decision that takes back as much.
+    fn sealed_losses(&self) -> Vec<Loss> {
+        let sealers = self.views.iter().filter(|view| self.frontier_of(view).is_some());
+        let loss_of = |view| sealed_headers(view).next()?.next_epoch?.recovery()?.loss;
+        let losses: Vec<_> = sealers.filter_map(loss_of).collect();
+        let liars =
+            if self.signers.model == FaultModel::Crash { 0 } else { self.signers.committee().liars_max() };
+        losses
+            .iter()
+            .filter(|loss| losses.iter().filter(|its| its == loss).count() > liars)
+            .cloned()
+            .collect()
     }
 
     /// The lost chains that the file of `decision` must carry: those that other members cannot learn from the validators,
