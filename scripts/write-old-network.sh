@@ -7,6 +7,7 @@
 # THEN=BINARY goes on to upgrade that network to a later release.
 # With REUSE=1, for release 0.3.0, two refused payments settle under the same names nine days later.
 # With PROGRAM=1 a program begins two lists with several payers. That needs a PYTHON that has the client of release 0.6.0.
+# With PROGRAM=further, for release 0.4.0, it instead pays a refused name in a later line of another payer's list.
 # With JOBS=1, for release 0.4.0 or later, that program runs, a file is paid and another is cut short. RECOVER=1 then adds a
 # recovery that accepts a loss. PRUNE_UNDER=BINARY instead goes on under that release, until it has pruned all of those blocks.
 # With SETTLING=1, for release 0.7.0 or later, it uses every kind of operation, and a member joins and leaves.
@@ -53,7 +54,7 @@ run_program() {
   key=$("$PYTHON" -c 'from switchyard import SecretKey; print(SecretKey(bytes([7] * 32)).public_key.hex())')
   for payer in 1 3; do "$old" account rekey $payer --public-key "$key" >/dev/null; done
   "$PYTHON" - <<'END'
-import pathlib, tomllib, grpc
+import os, pathlib, tomllib, grpc
 from switchyard import Content, Name, Network, SecretKey, Submission, Transfer, new_id
 from switchyard.v1 import validator_pb2 as api, validator_pb2_grpc as rpc
 
@@ -61,7 +62,10 @@ network, key = Network.load(pathlib.Path()).genesis.network_id, SecretKey(bytes(
 door = rpc.ValidatorStub(grpc.insecure_channel(tomllib.load(open("network.toml", "rb"))["validators"][0]["api"]))
 wages = tuple(Transfer((1, 3)[line % 2], 50, 1) for line in range(4000))
 short = (Transfer(1, 2, 100), Transfer(3, 777777, 700))
-for label, lines in ("wages", wages), ("short", short):
+lists = ("wages", wages), ("short", short)
+if os.environ.get("PROGRAM") == "further":
+    lists = ("invoice", (Transfer(3, 777777, 700),)), ("invoice", (Transfer(1, 2, 100), Transfer(3, 30, 700)))
+for label, lines in lists:
     content = Content(new_id(), Name.of_job(label, lines), lines[:2000])
     door.Submit(api.SubmitRequest(submission=Submission.sign(network, key, content).encode()))
 END

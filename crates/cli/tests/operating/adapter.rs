@@ -248,3 +248,23 @@ fn an_instant_payment_whose_accept_a_loss_has_undone_can_be_sent_again() {
     }
     assert_eq!(doomed.run("balance 2").done()["balance"], 1005);
 }
+
+/// A known issue: after a loss, only the adapter's database has the rejection.
+#[test]
+#[should_panic(expected = "the rejected key has paid")]
+fn a_rejection_stands_if_the_database_is_lost_with_the_blocks() {
+    let mut doomed = Doomed::start();
+    let start = |doomed: &Doomed, dir: &str| {
+        let line = format!("adapter --member 2 --dir {dir} --listen 127.0.0.1:0 --timeout 100");
+        Adapter::start(doomed.net.folder.command(&line))
+    };
+    let order = json!({"from": 2, "to": 9, "amount": "100", "currency": "XXX"});
+    doomed.run("account freeze 9 --member 1").done();
+    start(&doomed, "lost").pay("rejected", &order).json(422);
+
+    doomed.recover(&ALL);
+    let adapter = start(&doomed, "new");
+    adapter.pay("replacement", &order).json(200);
+    adapter.pay("rejected", &order);
+    assert_eq!(doomed.run("balance 9").done()["balance"], 1100, "the rejected key has paid");
+}

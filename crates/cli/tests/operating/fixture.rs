@@ -4,12 +4,12 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
-use switchyard_client::{Client, Network, Options, read_genesis};
+use switchyard_client::{Client, Keys, Network, Options, read_genesis};
 use switchyard_crypto::HashDomain;
 use switchyard_harness::processes::Processes;
 use switchyard_harness::testnet::{Spec, validator_folder};
@@ -95,6 +95,14 @@ impl Folder {
 
     pub fn run(&self, line: &str) -> Ran {
         Ran::of(self.spawn(line))
+    }
+
+    /// Runs `calls` with a client of this folder's test network, and with the keys of all its accounts.
+    pub fn with_client<T>(&self, calls: impl AsyncFnOnce(Client, Arc<dyn Keys>) -> T) -> T {
+        let network = Network::load(&self.path("")).unwrap();
+        let keys = Arc::new(network.genesis.test.unwrap());
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        runtime.block_on(async { calls(Client::new(network, Options::default()).unwrap(), keys).await })
     }
 
     /// Returns the first status that meets `condition`.

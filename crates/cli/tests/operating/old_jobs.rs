@@ -259,3 +259,28 @@ fn a_refused_name_that_settled_once_it_was_free_again_is_not_called_refused() {
     }
     assert_eq!(folder.run("balance 30").done()["balance"], 1_000_000_190);
 }
+
+/// A known issue. Release 0.4.0 refused account 3's payment, and then paid it under the same name, as the second line of
+/// account 1's submission.
+#[test]
+#[should_panic(expected = "the paid name is called refused")]
+fn a_refused_name_that_settled_in_another_payers_submission_is_not_called_refused() {
+    let mut net = unpack("0.4.0", "further");
+    net.start_all();
+    net.folder.run("transfer --from 0 --to 2 --amount 1 --name imported").done();
+    assert_eq!(net.folder.run("balance 30").done()["balance"], 1_000_000_700);
+    let receipt = net.folder.run("receipt --from 3 --name invoice");
+    assert_ne!(receipt.exit, 1, "the paid name is called refused: {receipt:?}");
+    assert_eq!(receipt.done()["status"], "settled");
+}
+
+/// A known issue. A program sent the first half of `wages` under release 0.3.0, as one submission with two payers.
+#[test]
+#[should_panic(expected = "Those lines of the file are 2002-4001")]
+fn a_half_paid_job_whose_submissions_had_several_payers_is_finished_after_the_upgrade() {
+    let mut net = unpack("0.3.0", "program");
+    net.start_all();
+    net.folder.write("wages.csv", &format!("from,to,amount\n{}", "1,50,1\n3,50,1\n".repeat(2_000)));
+    net.folder.run("submit wages.csv --name wages --key firm.key --results results.csv").done();
+    assert_eq!(net.folder.run("balance 50").done()["balance"], 1_000_004_000);
+}

@@ -1,5 +1,7 @@
 //! A loss that undoes what cannot be taken back: an accepted hold, and a redemption for which cash has left.
 
+use switchyard_types::*;
+
 use crate::given_up::{ALL, Doomed};
 
 #[test]
@@ -98,4 +100,53 @@ fn a_deal_whose_cancellation_a_loss_has_undone_takes_no_further_join_if_nothing_
     make(&doomed, "second");
     [6, 7].iter().for_each(|party| _ = doomed.run(&format!("deal join second --account {party}")).done());
     assert_eq!(doomed.run("balance 7").done()["balance"], 1010);
+}
+
+/// Account 6 joins a deal by which it pays 10 to account 7, and cancels it. A loss then undoes the cancellation.
+fn reopened_deal(doomed: &mut Doomed) -> Deal {
+    let parties = [(6, -10), (7, 10)].map(|(account, net)| Party { account: AccountId(account), net });
+    let (deal, joined) = doomed.net.folder.with_client(async |client, keys| {
+        let until = switchyard_client::now() + std::time::Duration::from_secs(900);
+        let deal = client.make_deal(parties.into(), until).await.unwrap();
+        assert_eq!(client.join_deal(&*keys, &deal, AccountId(6)).await.unwrap().outcome, Outcome::Held);
+        let (_, joined) = client.deal(&deal).await.unwrap().joined[0];
+        (deal, joined)
+    });
+    doomed.back_up(&joined.0.into());
+    doomed.net.folder.with_client(async |client, keys| {
+        assert_eq!(client.cancel_deal(&*keys, &deal, AccountId(6)).await.unwrap().outcome, Outcome::Released);
+    });
+    doomed.recover(&ALL);
+    deal
+}
+
+/// A known issue: the ledger needs a new version to refuse this.
+#[test]
+#[should_panic(expected = "the cancelled deal has settled")]
+fn the_ledger_takes_no_join_of_a_deal_whose_cancellation_a_loss_has_undone() {
+    let mut doomed = Doomed::start();
+    let join = Operation::Join(reopened_deal(&mut doomed).into());
+    let nothing = Transfer { from: AccountId(7), to: AccountId(7), amount: 0, reference: String::new() };
+    doomed.net.folder.with_client(async |client, keys| {
+        client.latest_header().await.unwrap();
+        let action = Action::Lines(vec![Line::new(join, nothing)]);
+        let signed = client.sign_with(client.terms(), &*keys, None, action).await.unwrap();
+        client.submit(&signed, None).await.ok();
+    });
+    assert_eq!(doomed.run("balance 7").done()["balance"], 1000, "the cancelled deal has settled");
+}
+
+/// A known issue: in a currency with an issuer, only the pause gives a party time to cancel again.
+#[test]
+#[should_panic(expected = "the cancelled deal has settled")]
+fn a_deal_whose_cancellation_a_loss_has_undone_takes_no_join_once_its_currency_is_resumed() {
+    let mut doomed = Doomed::start();
+    doomed.run("currency now --code EUR --issuer 0 --existing-money").done();
+    let deal = reopened_deal(&mut doomed);
+    doomed.run("currency resume EUR").done();
+    doomed
+        .net
+        .folder
+        .with_client(async |client, keys| client.join_deal(&*keys, &deal, AccountId(7)).await.ok());
+    assert_eq!(doomed.run("balance 7").done()["balance"], 1000, "the cancelled deal has settled");
 }

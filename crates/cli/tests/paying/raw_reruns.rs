@@ -1,8 +1,6 @@
 //! Only the commands and libraries guard against these reruns. The ledger needs a new version to refuse them.
 
-use std::sync::Arc;
-
-use switchyard_client::{Client, Job, Keys, Network, Options};
+use switchyard_client::{Client, Job, Keys};
 use switchyard_types::*;
 
 use crate::fixture::Net;
@@ -15,13 +13,6 @@ fn line(operation: Operation, from: u32) -> Line {
     )
 }
 
-fn with_client(net: &Net, test: impl AsyncFnOnce(Client, Arc<dyn Keys>)) {
-    let network = Network::load(&net.folder.path("")).unwrap();
-    let keys = Arc::new(network.genesis.test.unwrap());
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    runtime.block_on(async { test(Client::new(network, Options::default()).unwrap(), keys).await });
-}
-
 async fn send_raw(client: &Client, keys: &dyn Keys, job: Job) {
     let (name, action) = job.cut(0..1).unwrap();
     let signed = client.sign_with(client.terms(), keys, Some(name), action).await.unwrap();
@@ -32,7 +23,7 @@ async fn send_raw(client: &Client, keys: &dyn Keys, job: Job) {
 #[should_panic(expected = "it has paid under a claimed name")]
 fn the_ledger_heeds_a_lists_claims() {
     let net = Net::start(OPENING);
-    with_client(&net, async |client, keys| {
+    net.folder.with_client(async |client, keys| {
         let list = Job::new("wages", [1, 2].map(|payer| line(Operation::Pay, payer)));
         client.begin(&list).await.unwrap().claim(&keys).await.unwrap();
         send_raw(&client, &*keys, Job::new("wages", [line(Operation::Pay, 2)])).await;
@@ -47,7 +38,7 @@ fn the_ledger_heeds_a_former_issuers_names() {
     net.folder.run("currency now --code EUR --issuer 0 --existing-money").done();
     net.folder.run("issue --to 20 --amount 100 --name funding").done();
     let issuer = net.folder.run("currency now --code EUR --issuer 1").done()["account"].as_u64().unwrap();
-    with_client(&net, async |client, keys| {
+    net.folder.with_client(async |client, keys| {
         send_raw(&client, &*keys, Job::new("funding", [line(Operation::Issue, issuer as u32)])).await;
     });
     assert_eq!(balance(&net.folder, 20), OPENING + 100, "one name has issued twice");

@@ -289,6 +289,16 @@ mod tests {
         }
     }
 
+    /// A known issue. Each job shares one payer with the next, and cannot see that the rival which is ahead of it has lost.
+    #[test]
+    #[should_panic(expected = "all three have lost")]
+    fn one_of_three_rivals_in_a_ring_pays() {
+        let [a, b, c] = [1, 2, 3].map(|job| [job; 8]);
+        let queues = [[a, b], [b, c], [c, a]].map(|queue| queue.map(Some));
+        let finding = |job| standing(job, queues.into_iter().filter(|queue| queue.contains(&Some(job))));
+        assert!([a, b, c].into_iter().any(|job| finding(job) != Standing::Behind), "all three have lost");
+    }
+
     #[test]
     fn a_job_that_has_no_place_at_some_payer_is_not_ahead() {
         let [own, rival] = JOBS.map(Some);

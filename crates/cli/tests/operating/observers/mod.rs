@@ -368,3 +368,13 @@ fn it_halts_although_its_era_lies_beyond_every_epoch_of_the_recovered_chain() {
     doomed.recover(&ALL);
     observer.await_exit().fails(2, "a recovery has given up");
 }
+
+/// A known issue: only a new block ends a period, and no observer can ask for one.
+#[test]
+#[should_panic(expected = "the period has not ended on the chain")]
+fn a_client_that_reaches_only_an_observer_gets_a_statement_on_an_idle_network() {
+    let Net { folder, processes: _running } = &Net::start(1000);
+    folder.run(PAY).done();
+    let observer = Observer::ready(folder, "--dir observer");
+    observer.read(folder, "statement --account 1 --since 2020-01-01 --until now --timeout 10").done();
+}

@@ -1,10 +1,27 @@
 //! An adapter on a network that prunes its history.
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::json::with;
 use super::service::Adapter;
 use crate::calendar::{Calendar, DAY, OPENING};
+
+/// Has the validators prune the block at `height`.
+fn prune(calendar: &mut Calendar, height: &Value) {
+    calendar.write_file("others.csv", (0..260_000).map(|_| (8, 9, 1)));
+    for round in 0.. {
+        let is_pruned = |validator| {
+            calendar.run(&format!("block {height} --validator {validator}")).json["error"] == "pruned"
+        };
+        if (0..4).all(is_pruned) {
+            break;
+        }
+        assert!(round < 10, "the validators do not prune");
+        // They prune after a snapshot, which is due only when both time and payments have passed.
+        calendar.pass(DAY / 4);
+        calendar.run("submit others.csv --results others-results.csv").done();
+    }
+}
 
 #[test]
 fn an_adapter_pays_only_if_it_has_the_last_five_days() {
@@ -22,19 +39,7 @@ fn an_adapter_pays_only_if_it_has_the_last_five_days() {
     let deposit =
         json!({"from": 7, "to": 5, "amount": "10", "currency": "XXX", "hold_seconds": 10 * DAY.as_secs()});
     let hold = start_holder(&calendar, "holder").pay("deposit", &deposit).json(200)["hold"].take();
-    calendar.write_file("others.csv", (0..260_000).map(|_| (8, 9, 1)));
-    for round in 0.. {
-        let is_pruned = |validator| {
-            calendar.run(&format!("block {height} --validator {validator}")).json["error"] == "pruned"
-        };
-        if (0..4).all(is_pruned) {
-            break;
-        }
-        assert!(round < 10, "the validators do not prune");
-        // They prune after a snapshot, which is due only when both time and payments have passed.
-        calendar.pass(DAY / 4);
-        calendar.run("submit others.csv --results others-results.csv").done();
-    }
+    prune(&mut calendar, &height);
 
     for dir in ["lost", "stale"] {
         let blind = start(&calendar, dir);
@@ -76,4 +81,23 @@ fn an_adapter_pays_only_if_it_has_the_last_five_days() {
     calendar.pass(5 * DAY);
     calendar.run("transfer --from 8 --to 9 --amount 1").done();
     assert_eq!(holder.get(&format!("/v1/holds/{hold}")).json(200)["status"], "settled");
+}
+
+/// A known issue: a new index cannot tell a leap of all clocks from a long outage, if the blocks before are pruned.
+#[test]
+#[should_panic(expected = "the key has paid twice")]
+fn a_new_index_under_fast_clocks_pays_no_key_again_whose_block_is_pruned() {
+    let mut calendar = Calendar::start(Some(1));
+    let start = |calendar: &Calendar, dir: &str| {
+        Adapter::start(
+            calendar.command(&format!("adapter --member 2 --dir {dir} --listen 127.0.0.1:0 --timeout 100")),
+        )
+    };
+    let order = json!({"from": 2, "to": 3, "amount": "1", "currency": "XXX"});
+    let height = start(&calendar, "lost").pay("rent", &order).json(200)["height"].take();
+    prune(&mut calendar, &height);
+    calendar.pass(40 * DAY);
+    calendar.run("transfer --from 8 --to 9 --amount 1").done();
+    start(&calendar, "new").pay("rent", &order);
+    assert_eq!(calendar.balance(3), OPENING + 1, "the key has paid twice");
 }

@@ -118,3 +118,24 @@ fn a_key_that_was_signed_under_a_fast_clock_is_paid_once_that_is_right() {
     insist("second");
     assert_eq!(folder.run("balance 1").done()["balance"], crate::OPENING + 2);
 }
+
+/// A known issue: a key has no date, so nothing tells one that is forgotten from a new one.
+#[test]
+#[should_panic(expected = "the key has paid twice")]
+fn a_key_from_before_all_that_the_adapter_remembers_is_not_paid_again() {
+    let mut calendar = Calendar::start(None);
+    let start = |calendar: &Calendar, dir: &str| {
+        Adapter::start(
+            calendar.command(&format!("adapter --member 2 --dir {dir} --listen 127.0.0.1:0 --timeout 100")),
+        )
+    };
+    let order = json!({"from": 2, "to": 3, "amount": "1", "currency": "XXX"});
+    start(&calendar, "lost").pay("rent", &order).json(200);
+    let paid_once = calendar.balance(3);
+    for _ in 0..2 {
+        calendar.pass(40 * DAY);
+        calendar.run("transfer --from 8 --to 9 --amount 1").done();
+    }
+    start(&calendar, "new").pay("rent", &order);
+    assert_eq!(calendar.balance(3), paid_once, "the key has paid twice");
+}

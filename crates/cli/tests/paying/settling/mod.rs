@@ -1,5 +1,6 @@
 //! Holds, deals and currencies, as docs/guides/settling.md describes them.
 
+mod answers;
 mod currencies;
 mod deals;
 mod files;

@@ -265,3 +265,17 @@ fn the_fullest_records_of_many_members_take_several_pieces_of_a_snapshot() {
         chain.ledger.roster()
     );
 }
+
+/// A known issue: neither the newcomer nor the rekeyed validator votes at first, so three of five are left. The ledger needs
+/// a new version to keep the two changes apart.
+#[test]
+#[should_panic(expected = "both changes begin with one epoch")]
+fn a_new_validator_key_waits_for_a_change_of_members() {
+    let mut chain = Chain::new(4);
+    assert_eq!(submit(&mut chain, |chain| admit(chain, 4, "elm")), Settled);
+    let rekey = chain.order(1, rekey_validator(key(9)).twin().unwrap());
+    chain.settle(&[rekey]);
+    let epoch = end_epoch(&mut chain);
+    assert_eq!(members(&epoch), [0, 1, 2, 3, 4]);
+    assert_ne!(epoch.validators[1], key(9), "both changes begin with one epoch");
+}
