@@ -70,6 +70,8 @@ pub struct Client {
     pub(crate) overtime_for_one: Duration,
     /// See [`Self::for_bulk`].
     pub(crate) is_bulk: bool,
+    /// A payment waits for its reads of names, so they go where payments go, and share no request with other reads.
+    pub(crate) is_paying: bool,
 }
 
 pub(crate) struct Shared {
@@ -78,6 +80,8 @@ pub(crate) struct Shared {
     pub chain: Arc<Chain>,
     pub links: Links,
     pub bulk_links: Links,
+    /// For [payments' reads](Client::is_paying), if all others go through observers.
+    pub direct_links: Option<Links>,
     /// Asked first when nothing speaks for another.
     pub home: ValidatorId,
     pub in_flight: Semaphore,
@@ -88,6 +92,7 @@ pub(crate) struct Shared {
     pub latest: LatestReads,
     pub statuses: StatusReads,
     pub names: NameReads,
+    pub names_for_payments: NameReads,
     pub made: tokio::time::Instant,
     pub unsent: Unsent,
     /// A proof is being fetched for [`Client::overtime_until`].
@@ -144,9 +149,11 @@ impl Client {
             };
             Ok::<_, Error>(Links::new(Channels::new(&network, chain.clone())?, &network, Box::new(lookout)))
         };
+        let plain_links = links(options.only.is_none())?;
         let shared = Shared {
             id: network.genesis.id(),
-            links: links(options.only.is_none())?,
+            direct_links: plain_links.past_observers(),
+            links: plain_links,
             // Pulses would pass for a long message that is still arriving.
             bulk_links: links(false)?,
             chain,
@@ -159,6 +166,7 @@ impl Client {
             latest: LatestReads::default(),
             statuses: StatusReads::default(),
             names: NameReads::default(),
+            names_for_payments: NameReads::default(),
             made: tokio::time::Instant::now(),
             unsent: Unsent::default(),
             is_reviewing: AtomicBool::new(false),
@@ -177,6 +185,7 @@ impl Client {
             timeout,
             overtime_for_one: TRANSFER_MAX,
             is_bulk: false,
+            is_paying: false,
         };
         only.map(|validator| client.checked_link(validator)).transpose()?;
         Ok(client)

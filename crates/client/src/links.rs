@@ -36,6 +36,17 @@ impl Links {
         }
     }
 
+    /// Links on the same connections that ask the validators themselves. None if these do.
+    pub fn past_observers(&self) -> Option<Self> {
+        self.through.as_ref().map(|_| Self {
+            channels: self.channels.clone(),
+            carriers: self.carriers.clone(),
+            through: None,
+            lookout: Box::new(|_| None),
+            made: self.made.iter().map(|_| OnceLock::new()).collect(),
+        })
+    }
+
     pub fn get(&self, source: ValidatorId) -> &Arc<Link> {
         self.made[source.index()].get_or_init(|| {
             let route = match &self.through {

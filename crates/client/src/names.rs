@@ -138,8 +138,9 @@ impl Client {
             let states = client.request_states(prefer, queries.clone()).await?;
             Ok(queries.into_iter().zip(states).collect())
         };
+        let reads = if self.is_paying { &self.shared.names_for_payments } else { &self.shared.names };
         loop {
-            let found = self.shared.names.join(self, None, &queries, request).await?;
+            let found = reads.join(self, None, &queries, request).await?;
             let states = Vec::from_iter(queries.iter().map_while(|query| found.get(query).cloned()));
             if !states.is_empty() {
                 return Ok(states);
@@ -163,7 +164,9 @@ impl Client {
             }
         };
         let plan = Plan { kind: Kind::Read, prefer, width: self.witnesses(), queues: false };
-        self.race(plan, |validator| ask(self.link(validator).clone(), request.clone()), judge).await
+        let direct = self.shared.direct_links.as_ref().filter(|_| self.is_paying);
+        let link = |validator| direct.map_or_else(|| self.link(validator), |links| links.get(validator));
+        self.race(plan, |validator| ask(link(validator).clone(), request.clone()), judge).await
     }
 }
 

@@ -29,7 +29,6 @@ const TABLES: &str = "
     CREATE INDEX IF NOT EXISTS by_tag ON lines (tag) WHERE tag IS NOT NULL;
     CREATE INDEX IF NOT EXISTS by_hold ON lines (hold) WHERE hold IS NOT NULL;
     CREATE TABLE IF NOT EXISTS unread (base INTEGER NOT NULL, time INTEGER NOT NULL);
-    CREATE TABLE IF NOT EXISTS undone_accepts (hold BLOB NOT NULL UNIQUE);
     CREATE TABLE IF NOT EXISTS undone_rejections (key INTEGER NOT NULL, tip INTEGER NOT NULL, payment BLOB NOT NULL);
     CREATE INDEX IF NOT EXISTS rejections_by_key ON undone_rejections (key);
     CREATE INDEX IF NOT EXISTS rejections_by_tip ON undone_rejections (tip)";
@@ -131,13 +130,6 @@ impl Index {
         let mut all: Vec<Payment> = self.0.query(sql, [mark(&key.0)], |row| decode(row, 0))?;
         all.retain(|its| Tag::key_of(&its.first.line.detail) == Some(key));
         Ok(all)
-    }
-
-    /// Whether `payment` is a hold that has expired only because a loss has undone its accept. It counts as undone itself.
-    pub fn is_void(&self, payment: &Payment) -> Result<bool> {
-        let sql = "SELECT * FROM undone_accepts WHERE hold = ?";
-        let hold = payment.first.hold.map(|hold| hold.0);
-        Ok(payment.has_expired() && !self.0.query(sql, [hold], |_| Ok(()))?.is_empty())
     }
 
     /// Shows `visit` the lines in the order of the chain, until it has seen enough.

@@ -157,25 +157,10 @@ fn undo(transaction: &Transaction, kept: Height, last: Height) -> rusqlite::Resu
             remember.execute(params![key, encode(&payment)])?;
         }
     }
-    note_undone_accepts(transaction, places)?;
     transaction.execute("DELETE FROM lines WHERE place >= ? AND place < ?", places)?;
     transaction
         .execute("DELETE FROM blocks WHERE height > ? AND height <= ?", [kept.0 as i64, last.0 as i64])
         .map(drop)
-}
-
-/// Notes the holds that were placed before these `places` and accepted within them. Few are open at once, so the notes stay.
-fn note_undone_accepts(transaction: &Transaction, places: [i64; 2]) -> rusqlite::Result<()> {
-    let mut ends = transaction.prepare(
-        "SELECT line FROM lines AS undone NOT INDEXED WHERE place >= ?1 AND place < ?2
-         AND EXISTS (SELECT * FROM lines WHERE hold = undone.hold AND place < ?1)",
-    )?;
-    for end in ends.query_map(places, |row| decode::<Booked>(row, 0))? {
-        if let Operation::Accept { hold, .. } = end?.line.detail.operation {
-            transaction.execute("INSERT INTO undone_accepts VALUES (?) ON CONFLICT DO NOTHING", [hold.0])?;
-        }
-    }
-    Ok(())
 }
 
 pub(super) fn end_of(transaction: &Transaction, hold: HoldId) -> rusqlite::Result<Option<Booked>> {

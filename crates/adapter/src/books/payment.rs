@@ -63,10 +63,6 @@ impl Payment {
         matches!(self.state(), State::Rejected { .. })
     }
 
-    pub fn has_expired(&self) -> bool {
-        self.end.as_ref().and_then(Booked::hold_end) == Some(HoldState::Expired)
-    }
-
     /// The line that has decided the state.
     pub fn last(&self) -> &Booked {
         self.end.as_ref().unwrap_or(&self.first)

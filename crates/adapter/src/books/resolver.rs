@@ -6,6 +6,7 @@ use std::ops::ControlFlow;
 use super::booked::Booked;
 use super::index::{Among, Index};
 use super::payment::Payment;
+use crate::config::HISTORY;
 use crate::problem::{Kind, Result};
 
 #[derive(Debug)]
@@ -35,8 +36,7 @@ impl Found {
 
 impl Index {
     /// The payment whose first line `fits` all that a request names. Its payer's rejected tries give way to it. A line that
-    /// met a paused currency counts for nothing, since it leaves its key free, as it would leave a name. So does a
-    /// [void](Self::is_void) hold.
+    /// met a paused currency counts for nothing, since it leaves its key free, as it would leave a name.
     pub fn resolve(&self, among: Among, fits: impl Fn(&Booked) -> bool) -> Result<Found> {
         let (mut best, mut are_several) = (None::<Payment>, false);
         let mut weigh = |next: Payment| {
@@ -44,6 +44,14 @@ impl Index {
                 best = Some(next);
                 return ControlFlow::Continue(());
             };
+            // The key has been forgotten and used again, so the earlier payment says nothing of this one.
+            if best.first.line.transfer.from == next.first.line.transfer.from
+                && next.is_rejected()
+                && next.first.time > best.last().time + HISTORY
+            {
+                *best = next;
+                return ControlFlow::Continue(());
+            }
             are_several |= best.first.line.transfer.from != next.first.line.transfer.from
                 || !best.is_rejected() && !next.is_rejected();
             if best.is_rejected() && !next.is_rejected() {
@@ -56,10 +64,7 @@ impl Index {
             }
         };
         self.scan(among, |booked| match booked.is_payment() && fits(&booked) {
-            true => match self.complete(booked)? {
-                void if self.is_void(&void)? => Ok(ControlFlow::Continue(())),
-                payment => Ok(weigh(payment)),
-            },
+            true => self.complete(booked).map(&mut weigh),
             false => Ok(ControlFlow::Continue(())),
         })?;
         // A rejection is final, since its caller may have paid under another key.

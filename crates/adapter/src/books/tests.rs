@@ -122,6 +122,17 @@ fn a_loss_undoes_payments_but_no_rejection() {
 }
 
 #[test]
+fn last_months_payment_hides_no_rejection_of_its_key() {
+    for (days_ago, is_rejected) in [(30, true), (4, false)] {
+        let mut books = Books::new();
+        books.add(days_ago, line(KEY, 0, 1), Outcome::Settled);
+        books.add(0, line(KEY, 0, 1), Outcome::Frozen);
+        let found = books.index.resolve(Among::Sent(KEY), |_| true).unwrap();
+        assert_eq!(found.only().unwrap().unwrap().is_rejected(), is_rejected);
+    }
+}
+
+#[test]
 fn a_return_counts_only_against_what_was_paid_before_it() {
     let mut books = Books::new();
     let back = Line { detail: OTHER.stamp(Some(KEY), None, Operation::Pay), ..line(KEY, 1, 0) };

@@ -52,7 +52,12 @@ impl Adapter {
         for identity in identities {
             let fits = |booked: &Booked| {
                 let Transfer { from, to, .. } = booked.line.transfer;
-                is_hold(booked) && mention.fits(&booked.line, identity) && mention.may_go(directory, to, from)
+                // Some banks copy both agents from the payment.
+                let are_copied =
+                    directory.gives(&mention.sender, from) && directory.gives(&mention.receiver, to);
+                is_hold(booked)
+                    && mention.fits(&booked.line, identity)
+                    && (are_copied || mention.may_go(directory, to, from))
             };
             let mut filed = self.iso.inbox.with_tag(identity.key)?;
             filed.retain(|its| is_hold(&its.booked));

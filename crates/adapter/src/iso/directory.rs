@@ -36,6 +36,7 @@ pub struct Bank {
     pub bic: String,
     pub accounts: HashMap<String, AccountId>,
     pub courier: Arc<Courier>,
+    address: String,
 }
 
 pub struct Directory {
@@ -61,8 +62,8 @@ impl Directory {
             let courier = Courier::new(&adapter, certificate.as_ref().map(|file| config.path(file)), log)
                 .map_err(|reason| fault(&reason))?;
             // The banks behind one adapter share a connection.
-            let courier = couriers.entry((adapter, certificate)).or_insert(Arc::new(courier)).clone();
-            let bank = Arc::new(Bank { bic: format!("{bic:X<11}"), accounts, courier });
+            let courier = couriers.entry((adapter.clone(), certificate)).or_insert(Arc::new(courier)).clone();
+            let bank = Arc::new(Bank { bic: format!("{bic:X<11}"), accounts, courier, address: adapter });
             for name in clearing_ids.into_iter().chain([bank.bic.clone()]) {
                 if banks.insert(name, bank.clone()).is_some() {
                     return Err(fault("another bank has its BIC or one of its clearing ids"));
@@ -84,16 +85,21 @@ impl Directory {
                 .filter(|(account, _)| bank.has(*account))
                 .map(|(_, bic)| (id.clone(), bic.clone()))
         }));
+        let addresses = Vec::from_iter(banks.values().map(|bank| [&*bank.bic, &*bank.address]));
         let (former, (bics_by_clearing_id, couriers)) =
-            (Former::update(data, &clearing_ids, &accounts)?, Default::default());
+            (Former::update(data, &clearing_ids, &accounts, &addresses)?, Default::default());
         let mut directory = Self { banks, bics_by_clearing_id, former_accounts: former.accounts, couriers };
         for (id, bic) in former.clearing_ids {
             directory.bics_by_clearing_id.entry(id).or_default().insert(bic);
         }
         let all = directory.former_accounts.iter().map(|its| (its.account, its.bic.clone())).chain(accounts);
-        directory.couriers = all
-            .filter_map(|(account, bic)| Some((account, directory.bank(&bic).ok()?.courier.clone())))
-            .collect();
+        // The messages of a bank that is no longer listed may still lie at a listed adapter.
+        let heir = |bic: &str| {
+            directory.banks.values().find(|bank| former.addresses.get(bic) == Some(&bank.address))
+        };
+        let bank = |bic: &str| directory.bank(bic).ok().or_else(|| heir(bic).map(Arc::as_ref));
+        directory.couriers =
+            all.filter_map(|(account, bic)| Some((account, bank(&bic)?.courier.clone()))).collect();
         Ok(directory)
     }
 
@@ -105,6 +111,16 @@ impl Directory {
                 && self.bics_of(name).contains(&its.bic)
         };
         self.bank(name).is_ok_and(|bank| bank.has(account)) || self.former_accounts.iter().any(fits)
+    }
+
+    /// The accounts that the bank no longer has, apart from those that have long been another bank's.
+    pub fn former_accounts(&self, name: &str) -> impl Iterator<Item = AccountId> {
+        let is_taken = move |account| {
+            let mut owners = self.banks.values().filter(|bank| bank.has(account));
+            owners.any(|bank| self.is_one_bank(name, &bank.bic) || !self.gave(name, account, now()))
+        };
+        let own = self.former_accounts.iter().filter(move |its| self.bics_of(name).contains(&its.bic));
+        own.map(|its| its.account).filter(move |account| !is_taken(*account))
     }
 
     /// The BIC of the entry for `name`, and then all the others that it may have had.

@@ -13,6 +13,7 @@ use crate::books::payment::Payment;
 use crate::caller::Caller;
 use crate::problem::{Kind, Problem, Result, require};
 use crate::service::Adapter;
+use crate::tag::Tag;
 
 impl Adapter {
     pub(super) async fn enquire(&self, caller: &Caller, mention: &Mention) -> Result<Status> {
@@ -67,7 +68,12 @@ impl Adapter {
             mention.fits(line, identity) && mention.is_payees(directory, &line.transfer)
         };
         let lines = self.lines_of(caller, identities, is_sent, has_come).await?.concat();
-        self.choose(caller, mention, lines).await?.map(|(first, _)| self.index.complete(first)).transpose()
+        let Some((first, _)) = self.choose(caller, mention, lines).await? else { return Ok(None) };
+        // The end of a rejected hold that a loss has undone is no longer among the lines.
+        let undone =
+            Tag::key_of(&first.line.detail).map(|key| self.index.undone_rejections(key)).transpose()?;
+        let remembered = undone.into_iter().flatten().find(|its| its.first == first);
+        remembered.map_or_else(|| self.index.complete(first), Ok).map(Some)
     }
 
     /// Why the adapter cannot say that there is no such payment, although it has found none.
@@ -79,11 +85,15 @@ impl Adapter {
         may_be_sent: bool,
     ) -> Result<Option<Problem>> {
         let is_near = |booked: &Booked, _| booked.line.detail.is_return == (mention.about == About::Return);
-        let is_sent = |booked: &Booked, identity| may_be_sent && is_near(booked, identity);
+        // The caller may have passed on a payment of the debtor's agent that it names.
+        let is_sent = |booked: &Booked, identity| {
+            (may_be_sent || mention.sender.is_none()) && is_near(booked, identity)
+        };
         let [sent, came] = self.lines_of(caller, identities, is_sent, is_near).await?;
         let has_key = |booked: &Booked| identities.iter().any(|identity| identity.is_of(&booked.line));
         if sent.iter().any(has_key) {
-            return Ok(Some(another_payment()));
+            let advice = "no such payment has come, but you have sent one. To ask about that, name your bank in InstgAgt";
+            return Ok(Some(if may_be_sent { another_payment() } else { Kind::Incomplete.because(advice) }));
         }
         if came.iter().any(has_key) {
             let advice = "you have sent no such payment, but one has come to you. To ask about that, name its payer in InstgAgt";

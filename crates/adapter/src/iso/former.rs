@@ -1,5 +1,6 @@
 //! What the adapter remembers of its earlier directories, since payments and their messages outlast a directory.
 
+use std::collections::HashMap;
 use std::path::Path;
 
 use rusqlite::{Transaction, params};
@@ -10,12 +11,15 @@ use crate::database;
 
 const TABLES: &str = "
     CREATE TABLE IF NOT EXISTS clearing_ids (id TEXT NOT NULL, bic TEXT NOT NULL, UNIQUE (id, bic));
+    CREATE TABLE IF NOT EXISTS addresses (bic TEXT NOT NULL UNIQUE, address TEXT NOT NULL);
     CREATE TABLE IF NOT EXISTS accounts (bic TEXT NOT NULL, account INTEGER NOT NULL, dropped INTEGER, UNIQUE (bic, account))";
 
 pub struct Former {
     /// Each with a BIC that it has or has had.
     pub clearing_ids: Vec<(String, String)>,
     pub accounts: Vec<FormerAccount>,
+    /// For each BIC, that of its last adapter.
+    pub addresses: HashMap<String, String>,
 }
 
 pub struct FormerAccount {
@@ -31,6 +35,7 @@ impl Former {
         data: &Path,
         clearing_ids: &[(String, String)],
         accounts: &[(AccountId, String)],
+        addresses: &[[&str; 2]],
     ) -> Result<Self, FileError> {
         let path = data.join("directory.db");
         let update = |transaction: &Transaction| {
@@ -43,6 +48,12 @@ impl Former {
                 let list =
                     "INSERT INTO accounts VALUES (?, ?, NULL) ON CONFLICT DO UPDATE SET dropped = NULL";
                 transaction.execute(list, params![bic, account.0])?;
+            }
+            for pair in addresses {
+                transaction.execute(
+                    "INSERT INTO addresses VALUES (?1, ?2) ON CONFLICT DO UPDATE SET address = ?2",
+                    *pair,
+                )?;
             }
             Self::read(transaction)
         };
@@ -59,7 +70,9 @@ impl Former {
             let (bic, account, dropped): (_, _, i64) = row.try_into()?;
             Ok(FormerAccount { bic, account: AccountId(account), dropped: Timestamp(dropped as u64) })
         })?;
+        let mut addresses = transaction.prepare("SELECT bic, address FROM addresses")?;
         Ok(Self {
+            addresses: addresses.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?,
             clearing_ids: ids.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?,
             accounts: accounts.collect::<Result<_, _>>()?,
         })

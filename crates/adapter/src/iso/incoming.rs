@@ -129,12 +129,12 @@ impl Adapter {
             let is_first = |other: &Booked| {
                 filed.contains(other) || (other.height, other.index) < (booked.height, booked.index)
             };
-            let mut is_taken =
-                filed.iter().any(|other| is_rival(other) && !is_same(&other.line, &booked.line));
-            for other in standing.iter().filter(|other| is_first(other)) {
-                is_taken |= !self.index.is_renewed_by(other, booked)?;
-            }
-            require!(!is_taken, Conflict, "another payment has this UETR");
+            let is_changed = filed.iter().any(|other| is_rival(other) && !is_same(&other.line, &booked.line));
+            require!(
+                !is_changed && !standing.iter().any(|other| is_rival(other) && is_first(other)),
+                Conflict,
+                "another payment has this UETR"
+            );
         }
         let (header, ids) = (instruction.frame.application_header.clone(), &instruction.ids);
         let letter = Letter { proved: proved.clone(), message: instruction.alone(), header };

@@ -81,14 +81,14 @@ pub async fn get_inbox(
         )?,
     };
     let letters = loop {
-        let letters;
+        let mut letters;
         (letters, cursor) = inbox.page(&caller, cursor, deadline).await?;
         // Only the network can say that no recovery has undone them.
         adapter.in_time(async { Ok(Box::pin(client.latest_header()).await?) }).await?;
         if letters.is_empty() {
             break adapter.require_not_superseded().map(|()| letters)?;
         }
-        let letters = adapter.standing(letters).await?;
+        letters.retain(|letter| letter.proved.stands(client));
         if !letters.is_empty() {
             break letters;
         }

@@ -23,7 +23,7 @@ const KEEPING: Duration = DAY.saturating_mul(HISTORY_DAYS + 1);
 const PRUNING_LEAD_MESSAGES: usize = 100;
 
 pub struct Sent {
-    /// By the network's clock.
+    /// That of the try by the network's clock, or that of the block once this very copy is known to have paid.
     pub time: Timestamp,
     /// The one in the payment's line.
     pub digest: Digest,
@@ -48,6 +48,12 @@ impl Outbox {
 
     pub async fn add(&self, sent: Sent) -> Result<()> {
         self.writer.write(sent).await
+    }
+
+    /// Whether it has a copy that may be of another try than the one which the block of this `time` has paid.
+    pub fn may_be_stale(&self, digest: Digest, time: Timestamp) -> Result<bool> {
+        let sql = "SELECT 1 FROM sent WHERE digest = ? AND time != ?";
+        Ok(!self.readers.query(sql, params![digest.0, time.0 as i64], |_| Ok(()))?.is_empty())
     }
 
     pub fn message(&self, digest: Digest) -> Result<Option<String>> {

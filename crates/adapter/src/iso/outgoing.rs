@@ -47,11 +47,6 @@ impl Ids {
 }
 
 impl Instruction {
-    /// Whether the payer keeps a copy: the payee may ask for it, or the line may lack a part of its ids.
-    fn is_kept(&self) -> bool {
-        self.form != Form::Instant || self.ids.uetr.is_none() || Ids::may_be_cut(self.ids.reference())
-    }
-
     /// It covers the banks, since they may stand in the header.
     pub fn digest(&self, salt: &[u8; 32]) -> Digest {
         Digest(blake3::keyed_hash(salt, &encode(&(&self.payer, &self.payee, &self.essence))).into())
@@ -86,7 +81,7 @@ impl Adapter {
         caller: &Caller,
         instruction: &Instruction,
     ) -> Result<Status> {
-        match self.carry_out(caller, instruction).await {
+        match self.carry_out(&self.with_former_accounts(caller, instruction), instruction).await {
             Err(problem) if problem.kind.is_refusal() => self.refuse(caller, instruction, problem).await,
             result => result,
         }
@@ -99,6 +94,7 @@ impl Adapter {
         instruction: &Instruction,
         refusal: Problem,
     ) -> Result<Status> {
+        let caller = &self.with_former_accounts(caller, instruction);
         let covered = self.require_days_of(instruction).await;
         let Some((_, payment)) = self.earlier_payment(caller, instruction).await? else {
             return covered.and(Err(refusal));
@@ -128,8 +124,6 @@ impl Adapter {
                     never = deliver().then(|_| pending()) => never,
                 };
                 paid.payment.end = Some(end);
-                let is_void = self.index.is_void(&paid.payment)?;
-                require!(!is_void, Unknown, "a recovery has undone the payment. Send the message again");
             }
             (State::Settled { .. }, None) => {
                 note = self.deliver_settled(instruction, &paid.payment.first, paid.receipt.as_deref()).await;
@@ -167,9 +161,6 @@ impl Adapter {
             self.tenure().await
         };
         let tenure = tenure.await;
-        if !instruction.is_kept() && tenure.is_ok() {
-            return self.pay(caller, &line(identities[0])?, unit).await;
-        }
         let _claim = self.claims.take(Subject::Message(identities[0].key)).await?;
         for identity in &identities {
             drop(self.claims.take(Subject::Key(identity.key)).await?);
@@ -183,19 +174,24 @@ impl Adapter {
             Some((identity, _)) => (None, line(identity)?),
             None => (Some(tenure?), line(self.new_identity(instruction).await?)?),
         };
-        let (time, digest) = (self.client.id_time(), line.detail.digest.expect("a message has one"));
-        self.iso
-            .outbox
-            .add(Sent { time, digest, message: instruction.envelope(), is_new: tenure.is_some() })
-            .await?;
+        let (digest, is_new) = (line.detail.digest.expect("a message has one"), tenure.is_some());
+        let keep = |time| self.iso.outbox.add(Sent { time, digest, message: instruction.envelope(), is_new });
+        keep(self.client.id_time()).await?;
         let paying = self.pay(caller, &line, unit);
-        let Some(tenure) = tenure.filter(|_| identities.len() > 1) else { return paying.await };
-        // Before the next tenure, another adapter may pay under another of the keys.
-        tokio::select! {
-            biased;
-            _ = tenure.ended() => Err(Kind::Unknown.because("the adapter was interrupted. Send the message again")),
-            paid = paying => paid,
+        let paid = match tenure.filter(|_| identities.len() > 1) {
+            None => paying.await,
+            // Before the next tenure, another adapter may pay under another of the keys.
+            Some(tenure) => tokio::select! {
+                biased;
+                _ = tenure.ended() => Err(Kind::Unknown.because("the adapter was interrupted. Send the message again")),
+                paid = paying => paid,
+            },
+        }?;
+        if instruction.ids.uetr.is_none() && !paid.is_repeat {
+            // If this fails, the copy only counts for less.
+            keep(paid.payment.first.time).await.ok();
         }
+        Ok(paid)
     }
 
     /// Gives a note for the payer unless the payee's adapter soon takes the message.

@@ -20,6 +20,19 @@ const ANOTHER_DAYS: &str =
     "a payment with another date or other terms has this TxId, so this one was not made";
 
 impl Adapter {
+    /// A bank's keys still count once it has another account, even if its caller lists only that.
+    pub(super) fn with_former_accounts(
+        &self,
+        caller: &Caller,
+        Instruction { payer, currency, .. }: &Instruction,
+    ) -> Caller {
+        let directory = &self.iso.directory;
+        match directory.bank(payer).and_then(|bank| bank.account(currency)) {
+            Ok(account) if caller.lists(account) => caller.with_accounts(directory.former_accounts(payer)),
+            _ => caller.clone(),
+        }
+    }
+
     /// The caller's payment that has the digest of `instruction`, under any of its keys.
     pub(super) fn paid_for(
         &self,
@@ -52,7 +65,17 @@ impl Adapter {
             return Ok(found);
         };
         if let Some(copy) = self.message_of(first).await? {
-            require!(copy.frame.terms == instruction.frame.terms, Conflict, "{ANOTHER_DAYS}");
+            if copy.frame.terms != instruction.frame.terms {
+                let may_have_paid = instruction.date.is_none_or(|date| date.earliest_start <= first.time)
+                    && self
+                        .iso
+                        .outbox
+                        .may_be_stale(first.line.detail.digest.unwrap_or_default(), first.time)?;
+                require!(may_have_paid, Conflict, "{ANOTHER_DAYS}");
+                return Err(Kind::Unknown.because(
+                    "this transaction has been paid once, but the adapter cannot tell under which of its dates or terms. See your statement",
+                ));
+            }
         } else if let Some(date) = instruction.date {
             require!(date.earliest_start <= first.time, Conflict, "{ANOTHER_DAYS}");
             require!(

@@ -93,9 +93,7 @@ impl Adapter {
                 let why = format!("the payment is for {amount} {code}, and you name another amount");
                 objection = Some(Kind::Mismatch.because(why));
             } else {
-                if let Some((other, _)) = chosen.filter(|(other, _)| *other != booked) {
-                    require!(self.index.is_renewed_by(&other, &booked)?, Conflict, "{SEVERAL}");
-                }
+                require!(chosen.is_none_or(|(other, _)| other == booked), Conflict, "{SEVERAL}");
                 chosen = Some((booked, unit));
             }
         }

@@ -5,12 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_client::Client;
 use switchyard_types::{Generation, GenerationMark, GenerationPlace, Height};
 
-use super::inbox::Letter;
 use crate::books::booked::Booked;
-use crate::books::index::Index;
-use crate::paying::payments::is_same;
-use crate::problem::Result;
-use crate::service::Adapter;
 
 /// A payment's line, as its receipt or the index has shown it.
 #[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -41,35 +36,4 @@ pub fn kept_heights(client: &Client) -> Vec<(GenerationMark, Height)> {
 pub fn generation_at(client: &Client, height: Height) -> GenerationMark {
     let earlier = kept_heights(client).into_iter().find(|(_, kept)| height <= *kept);
     earlier.map_or_else(|| client.generation().mark(), |(generation, _)| generation)
-}
-
-impl Adapter {
-    /// Those of the `letters` whose payments no loss has undone.
-    pub(super) async fn standing(&self, mut letters: Vec<Letter>) -> Result<Vec<Letter>> {
-        let present = self.client.generation().mark();
-        let is_old_hold = |its: &&Proved| its.generation != present && its.booked.placed_hold().is_some();
-        let old_holds = Vec::from_iter(letters.iter().map(|letter| &letter.proved).filter(is_old_hold));
-        let find_void = |index: &Index| {
-            let mut void = Vec::new();
-            for Proved { booked, .. } in &old_holds {
-                void.extend(index.is_void(&index.complete(booked.clone())?)?.then_some(booked.hold));
-            }
-            Ok(void)
-        };
-        let void =
-            if old_holds.is_empty() { Vec::new() } else { self.in_time(self.read_fresh(find_void)).await? };
-        letters.retain(|Letter { proved, .. }| {
-            proved.stands(&self.client) && !void.contains(&proved.booked.hold)
-        });
-        Ok(letters)
-    }
-}
-
-impl Index {
-    /// Whether the `earlier` hold has expired, and the `later` one is the same payment again.
-    pub(super) fn is_renewed_by(&self, earlier: &Booked, later: &Booked) -> Result<bool> {
-        Ok(earlier.height < later.height
-            && is_same(&earlier.line, &later.line)
-            && self.complete(earlier.clone())?.has_expired())
-    }
 }

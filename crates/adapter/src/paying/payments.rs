@@ -179,6 +179,7 @@ impl Adapter {
     async fn pays_alone_from(&self, payers: &[AccountId]) -> Result<Option<Arc<Tenure>>> {
         let tenure = self.tenure().await?;
         for id in payers {
+            tenure.require_a_fence()?;
             let (_, account) = Box::pin(self.client.latest_account(*id, Proofs::Checked)).await?;
             let unlisted =
                 || Kind::WrongKey.because(format!("only an adapter with the key of account {id} can tell"));

@@ -71,12 +71,18 @@ impl Tenure {
             "the adapter has not got the newest block for {} seconds",
             silence.as_secs()
         );
+        self.require_a_fence()?;
+        self.silent_devices.lock().values().next().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Without one, the adapter cannot tell whether it has a successor.
+    pub fn require_a_fence(&self) -> Result<()> {
         require!(
             !self.fences.is_empty(),
             WrongKey,
             "no account that adapter.toml names has its key, so list the present ones there"
         );
-        self.silent_devices.lock().values().next().cloned().map_or(Ok(()), Err)
+        Ok(())
     }
 
     pub fn end(&self, ending: Ending) {
@@ -149,7 +155,7 @@ impl Adapter {
     pub async fn keep_tenure(&self) -> Infallible {
         self.sender.finish_earlier_run().await;
         let (log, mut reported, mut raised) = (self.options.log, None, Fences::default());
-        let mut held = Fences::default();
+        let (mut held, mut has_had_tenure) = (Fences::default(), false);
         loop {
             match self.begin_tenure(&mut held, &mut raised).await {
                 Ok(Some(tenure)) => {
@@ -160,7 +166,7 @@ impl Adapter {
                              Each is taken up once an account that has it pays"
                         )),
                     }
-                    reported = None;
+                    (reported, has_had_tenure) = (None, true);
                     held.extend(&tenure.fences);
                     self.phase.send_replace(Phase::Paying(tenure.clone()));
                     if self.watch(&tenure).await == Ending::Superseded {
@@ -182,6 +188,10 @@ impl Adapter {
                         Phase::Refusing(problem)
                     });
                 }
+            }
+            // Only an adapter that has just been started takes a fence back from one that has overtaken it.
+            if has_had_tenure {
+                held.extend(&raised);
             }
             sleep(RETRY_PAUSE_MAX.mul_f64(rand::random())).await;
         }
@@ -228,7 +238,7 @@ impl Adapter {
     }
 
     /// None if a recovery or another adapter has come in between. `raised` has the fences that earlier tries have raised, and
-    /// that no tenure has used. `held` has those of earlier tenures that this process has not tried to raise since.
+    /// that no tenure has used. `held` has its fences from its first tenure on, unless a raise of unknown outcome has followed.
     async fn begin_tenure(&self, held: &mut Fences, raised: &mut Fences) -> Result<Option<Arc<Tenure>>> {
         // An adapter that is still running goes on paying while this one catches up, and for good if this one cannot.
         self.read_fresh(Index::span).await?;

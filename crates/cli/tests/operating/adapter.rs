@@ -219,34 +219,66 @@ fn a_receipt_from_before_the_upgrade_goes_only_to_a_caller_whom_all_its_lines_co
     assert!((1..alone).map(fetch).any(|reply| reply.status == 403 && reply.body.contains("other lines")));
 }
 
-#[test]
-fn an_instant_payment_whose_accept_a_loss_has_undone_can_be_sent_again() {
+/// Runs `test` with both banks' adapters and the pacs.008, once a loss has undone its accept and its hold has expired.
+fn after_an_undone_accept(test: impl FnOnce(&Doomed, &iso_banks::Banks, [Adapter; 2], &str)) {
     use self::iso_banks::*;
 
     let (mut doomed, mut banks) = (Doomed::start(), Banks::new());
     (banks.directory, banks.instant_seconds) = (banks.directory.replace("EUR", "XXX"), 40);
     let [a, c] = [(0, "a"), (2, "c")].map(|(member, dir)| banks.start(&doomed.net.folder, member, dir));
-    let (message, answer) =
-        (pacs_008(A, C, &uetr(1)).replace("EUR", "XXX"), pacs_002("ACCP", &[&original(&uetr(1))]));
+    let message = pacs_008(A, C, &uetr(1)).replace("EUR", "XXX");
     let paying = hold(&a, &c, message.clone());
     doomed.back_up(&doomed.pay(2)["height"]);
-    expect(&send(&c, &answer), "<TxSts>ACSC<");
+    expect(&send(&c, &pacs_002("ACCP", &[&original(&uetr(1))])), "<TxSts>ACSC<");
     expect(&paying.join().unwrap(), SETTLED);
 
     doomed.recover(&ALL);
-    let has_left = |_| {
-        std::thread::sleep(std::time::Duration::from_millis(500));
-        inbox(&c, "after=0")["letters"] == json!([])
-    };
-    assert!((0..200).any(has_left), "the letter has outlasted its hold");
-    let paying = hold(&a, &c, message.clone());
-    expect(&send(&c, &answer), "<TxSts>ACSC<");
-    expect(&paying.join().unwrap(), SETTLED);
-    expect(&send(&a, &message), REPEATED);
-    for bank in [&a, &c] {
-        expect(&send(bank, &pacs_028(&[&original(&uetr(1)), &agents(A, C)])), SETTLED);
-    }
-    assert_eq!(doomed.run("balance 2").done()["balance"], 1005);
+    doomed.net.folder.await_status(|_| doomed.run("balance 0").done()["held"] == 0);
+    test(&doomed, &banks, [a, c], &message);
+}
+
+/// A known issue: the key cannot be freed, since another adapter may have called the payment rejected.
+#[test]
+#[should_panic(expected = "the letter has outlasted its hold")]
+fn an_instant_payment_whose_accept_a_loss_has_undone_can_be_sent_again() {
+    use self::iso_banks::*;
+
+    after_an_undone_accept(|doomed, _, [a, c], message| {
+        assert_eq!(inbox(&c, "after=0")["letters"], json!([]), "the letter has outlasted its hold");
+        let paying = hold(&a, &c, message.into());
+        expect(&send(&c, &pacs_002("ACCP", &[&original(&uetr(1))])), "<TxSts>ACSC<");
+        expect(&paying.join().unwrap(), SETTLED);
+        expect(&send(&a, message), REPEATED);
+        for bank in [&a, &c] {
+            expect(&send(bank, &pacs_028(&[&original(&uetr(1)), &agents(A, C)])), SETTLED);
+        }
+        assert_eq!(doomed.run("balance 2").done()["balance"], 1005);
+    });
+}
+
+#[test]
+fn an_instant_payment_that_a_standby_has_called_rejected_after_a_loss_stays_so_at_the_first_adapter() {
+    after_an_undone_accept(|doomed, banks, [a, _c], message| {
+        drop(a);
+        for dir in ["standby", "a"] {
+            let reply = send(&banks.start(&doomed.net.folder, 0, dir), message);
+            [&rejected("AB05"), "This repeats"].iter().for_each(|part| expect(&reply, part));
+        }
+    });
+}
+
+#[test]
+fn an_enquiry_gives_a_rejection_that_a_loss_has_undone() {
+    use self::iso_banks::*;
+
+    let (mut doomed, mut banks) = (Doomed::start(), Banks::new());
+    banks.directory = banks.directory.replace("EUR", "XXX");
+    let [a, c] = [(0, "a"), (2, "c")].map(|(member, dir)| banks.start(&doomed.net.folder, member, dir));
+    let paying = hold(&a, &c, pacs_008(A, C, &uetr(1)).replace("EUR", "XXX"));
+    send(&c, &pacs_002("RJCT", &[&original(&uetr(1))]));
+    expect(&paying.join().unwrap(), &rejected("MS03"));
+    doomed.recover(&ALL);
+    expect(&send(&a, &pacs_028(&[&original(&uetr(1)), &agents(A, C)])), &rejected("MS03"));
 }
 
 /// A known issue: after a loss, only the adapter's database has the rejection.

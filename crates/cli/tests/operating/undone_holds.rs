@@ -150,3 +150,15 @@ fn a_deal_whose_cancellation_a_loss_has_undone_takes_no_join_once_its_currency_i
         .with_client(async |client, keys| client.join_deal(&*keys, &deal, AccountId(7)).await.ok());
     assert_eq!(doomed.run("balance 7").done()["balance"], 1000, "the cancelled deal has settled");
 }
+
+#[test]
+fn an_issuer_that_comes_after_the_loss_lets_nobody_join_a_reopened_deal() {
+    let mut doomed = Doomed::start();
+    let deal = reopened_deal(&mut doomed);
+    doomed.run("currency now --code EUR --issuer 0 --existing-money").done();
+    let joined = doomed
+        .net
+        .folder
+        .with_client(async |client, keys| client.join_deal(&*keys, &deal, AccountId(7)).await);
+    assert!(joined.unwrap_err().to_string().contains("may have undone its cancellation"));
+}

@@ -97,6 +97,9 @@ fn a_retry_settles_no_part_of_a_linked_group() {
     let results = folder.read("results.csv");
     folder.write("short.csv", &results.split_inclusive('\n').take(3).collect::<String>());
     folder.run("submit short.csv --only-refused").fails(2, "only together with other lines");
+    let culprit: String = results.split_inclusive('\n').step_by(3).collect();
+    folder.write("culprit.csv", &culprit.replace(",99999,", ",22,"));
+    folder.run("submit culprit.csv --only-refused").fails(2, "only together with other lines");
     folder.write("mended.csv", &results.replace(",99999,", ",22,"));
     assert_eq!(folder.run("submit mended.csv --only-refused").done()["settled"], 3);
 }

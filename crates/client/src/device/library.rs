@@ -27,20 +27,23 @@ pub struct Library {
 
 impl Library {
     pub fn at(path: &Path) -> Result<Arc<Self>, Fault> {
-        let mut libraries = LIBRARIES.lock();
-        if !libraries.contains_key(path) {
+        // The loader itself searches for a bare name.
+        let (file, mut libraries) = (path.canonicalize().unwrap_or(path.into()), LIBRARIES.lock());
+        if !libraries.contains_key(&file) {
             let calls = Pkcs11::new(path)
                 .map_err(|error| Fault::lasting(format!("its library cannot be loaded: {error}")))?;
             let library = Self { is_own: start(&calls)?, calls, restarts: RwLock::default() };
-            libraries.insert(path.into(), library.into());
+            libraries.insert(file.clone(), library.into());
         }
-        Ok(libraries[path].clone())
+        Ok(libraries[&file].clone())
     }
 
-    /// Many libraries look for tokens only when they start.
+    /// Many libraries look for tokens only when they start. None is restarted if any was found started, since that may be
+    /// this one under a name that no symbolic link explains.
     pub fn restart(&self) -> Result<(), Fault> {
         if self.is_own
             && let Some(mut restarts) = self.restarts.try_write_for(RESTART_WAIT_MAX)
+            && LIBRARIES.lock().values().all(|library| library.is_own)
         {
             *restarts += 1;
             // This fails if the last start has.

@@ -47,11 +47,10 @@ impl Job {
                 accounts.into_iter().zip(client.name_states(&self.label, None, &scopes).await?)
             {
                 let NameState::Job(job) = state else { continue };
-                let is_same =
+                let is_likely = Some(former) == founder
                     || [false, true].iter().any(|too| self.mark_under(issuer, former, *too) == job.job);
-                if (Some(former) == founder || is_same())
-                    && usize::from(client.account(former, None).await?.1.currency.0) == number
-                    && let Some(height) = client.supply_change(former, &self.label).await?
+                if usize::from(client.account(former, None).await?.1.currency.0) == number
+                    && let Some(height) = client.supply_change(former, &self.label, is_likely).await?
                 {
                     let detail = format!(
                         "the name {:?} has taken effect in block {height}, when account {former} was the issuer, so nothing was \
@@ -68,8 +67,13 @@ impl Job {
 
 impl Client {
     /// The block in which `account` has issued or redeemed under `label`, in any try. Anybody can give a job any mark, so
-    /// a success counts without its receipt only if that is pruned.
-    async fn supply_change(&self, account: AccountId, label: &str) -> Result<Option<Height>, Error> {
+    /// a success counts without its receipt only if that is pruned, and it `is_likely` to be a former issuer's.
+    async fn supply_change(
+        &self,
+        account: AccountId,
+        label: &str,
+        is_likely: bool,
+    ) -> Result<Option<Height>, Error> {
         let mut label = label.to_owned();
         while let [NameState::Job(job)] =
             &self.name_states(&label, None, &[Scope::Account(account)]).await?[..]
@@ -79,7 +83,10 @@ impl Client {
             successes.dedup_by_key(|line| line.id);
             for LineResult { scope, id, height, .. } in successes {
                 let receipt = match self.recorded_receipt(scope, &Lookup::Id(id)).await {
-                    Err(Error::Pruned { .. } | Error::MaybePruned { .. }) => return Ok(Some(height)),
+                    Err(Error::Pruned { .. } | Error::MaybePruned { .. }) if is_likely => {
+                        return Ok(Some(height));
+                    }
+                    Err(Error::Pruned { .. } | Error::MaybePruned { .. }) => continue,
                     receipt => receipt?,
                 };
                 let mut lines = receipt.entry().submission.content.lines().zip(receipt.outcomes());

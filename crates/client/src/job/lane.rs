@@ -1,7 +1,11 @@
 //! Sees the lines of one actor through, or those of several that share submissions.
 
+use std::sync::Arc;
+
+use futures_util::future::OptionFuture;
 use switchyard_api::Cause;
 use switchyard_types::*;
+use tokio::sync::Semaphore;
 use tokio::time::{Duration, Instant, sleep};
 
 use super::call::Signed;
@@ -41,6 +45,8 @@ pub(super) struct Lane {
     /// By the actors' numbers, in ascending order.
     pub actors: Vec<(usize, Progress)>,
     signed: Signed,
+    /// Lanes that run together sign by turns, since an id would age in a device's queue.
+    pub turns: Option<Arc<Semaphore>>,
     /// Something that it has sent may still be included.
     pub is_in_doubt: bool,
 }
@@ -131,7 +137,7 @@ impl Progress {
 impl Lane {
     pub fn new(mut actors: Vec<(usize, Progress)>, signed: &Signed) -> Self {
         actors.sort_by_key(|(actor, _)| *actor);
-        Self { actors, signed: signed.clone(), is_in_doubt: false }
+        Self { actors, signed: signed.clone(), turns: None, is_in_doubt: false }
     }
 
     /// The lines that it can still send, in the job's order. A bar on one actor stops all, since they may share groups.
@@ -166,6 +172,7 @@ impl Lane {
             if open.is_empty() {
                 return Ok(());
             }
+            let turn = OptionFuture::from(self.turns.as_deref().map(Semaphore::acquire)).await;
             client.require_generation(generation)?;
             let (mut cuts, began) = (Vec::new(), Instant::now());
             for (nth, places) in job.divide(&open)?.into_iter().enumerate() {
@@ -179,6 +186,7 @@ impl Lane {
                     break;
                 }
             }
+            drop(turn);
             let can_sign_in_time = began.elapsed() < limits::ID_LATE_MAX;
             self.signed.add(cuts.iter().map(|cut| cut.content.id));
             let mut note = |receipt: Confirmation| {

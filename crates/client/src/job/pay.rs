@@ -39,8 +39,9 @@ impl Client {
         job: &Job,
     ) -> Result<Payment, Error> {
         self.refusals(job).await?;
+        let paying = Self { is_paying: true, ..self.clone() };
         let (mut run, mut receipt) =
-            (Run { signed: signed.clone(), ..Run::unread(self, job, generation) }, None);
+            (Run { signed: signed.clone(), ..Run::unread(&paying, job, generation) }, None);
         // Most names are new, and the ledger answers a repeat with the first receipt, so most are not read first.
         if job.unless_begun.is_some() {
             Box::pin(run.read()).await?;

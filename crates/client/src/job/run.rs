@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use switchyard_api::Cause;
 use switchyard_types::*;
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use super::call::Signed;
@@ -19,6 +20,8 @@ const SUBMISSION_LINES: usize = 6;
 /// payer that is prompt. With a round trip of 200 ms, the most allows 160,000 payers a second.
 const WINDOW_LINES: RangeInclusive<usize> = 20_000..=230_000;
 const PROMPT: Duration = Duration::from_secs(limits::ID_LATE_MAX.as_secs() / 12);
+/// Few enough for a device that takes ten seconds over each signature.
+const SIGNING_LANES_MAX: usize = 4;
 const NEEDS_NEW_NAME: &str = "A rerun needs the very same contents, and a new payment needs a new name";
 
 /// The steps of [`Client::pay_list`], for a caller that wants to look between them, or to stop at a recovery.
@@ -165,6 +168,7 @@ impl Run {
         let shared = Arc::new((self.client.for_bulk(), self.job.clone(), self.generation, keys.clone()));
         let (mut paying, mut in_flight, mut window) = (JoinSet::new(), 0, *WINDOW_LINES.start());
         let (mut stopped_by, mut is_halted) = (None, false);
+        let turns = Arc::new(Semaphore::new(SIGNING_LANES_MAX));
         loop {
             while in_flight < window
                 && !is_halted
@@ -173,6 +177,7 @@ impl Run {
                 let lines = SUBMISSION_LINES + set.iter().map(|actor| self.left(*actor).len()).sum::<usize>();
                 let take = |actor: usize| (actor, std::mem::take(&mut self.actors[actor]));
                 let mut lane = Lane::new(set.into_iter().map(take).collect(), &self.signed);
+                lane.turns = Some(turns.clone());
                 let (shared, progress, began) = (shared.clone(), progress.clone(), Instant::now());
                 in_flight += lines;
                 paying.spawn(async move {

@@ -55,11 +55,9 @@ pub async fn check(
     if let Some(record) = (0..refusals.len()).find(has_lost_link).filter(|_| !is_one_group) {
         return Err(bad_line(lines[record], LOST_LINK));
     }
-    let mut doubtful = BTreeMap::<_, Vec<_>>::new();
+    let mut by_submission = BTreeMap::<_, Vec<_>>::new();
     for (record, &LineResult { scope, id, position, .. }) in refusals.iter().enumerate() {
-        if is_number_or_date(&records[record].transfer.reference) || !is_alone(record) {
-            doubtful.entry((scope, id)).or_default().push((position as usize, record));
-        }
+        by_submission.entry((scope, id)).or_default().push((position as usize, record));
     }
     let ends = records.iter().map(|line| usize::from(!line.detail.linked));
     let groups = Vec::from_iter(ends.scan(0, |group, ends| Some(std::mem::replace(group, *group + ends))));
@@ -88,7 +86,7 @@ pub async fn check(
             Some(bad_line(lines[record], &check_reference(before, now).err()?))
         }))
     };
-    let compared = stream::iter(doubtful).map(compare).buffered(RECEIPTS_AT_ONCE);
+    let compared = stream::iter(by_submission).map(compare).buffered(RECEIPTS_AT_ONCE);
     compared.try_fold(None, async |first, next| Ok(first.or(next))).await
 }
 

@@ -378,3 +378,21 @@ fn a_client_that_reaches_only_an_observer_gets_a_statement_on_an_idle_network() 
     let observer = Observer::ready(folder, "--dir observer");
     observer.read(folder, "statement --account 1 --since 2020-01-01 --until now --timeout 10").done();
 }
+
+#[test]
+fn a_named_payment_needs_no_observer() {
+    let Net { folder, processes: _running } = &Net::start(1000);
+    let (mut observer, network) =
+        (Observer::ready(folder, "--dir observer"), Network::load(&folder.path("")).unwrap());
+    let (keys, observers) = (network.genesis.test.unwrap(), vec![observer.api.to_string()]);
+    let line = Transfer { from: AccountId(0), to: AccountId(1), amount: 1, reference: String::new() };
+    with_client(Network { observers, reads_from_validators: false, ..network }, async |client| {
+        for name in ["before", "after"] {
+            assert_eq!(
+                client.pay(&keys, &Job::new(name, [line.clone()])).await.unwrap().outcome(),
+                Outcome::Settled
+            );
+            observer.kill();
+        }
+    });
+}

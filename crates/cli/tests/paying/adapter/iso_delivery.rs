@@ -267,3 +267,79 @@ fn a_standby_without_the_old_entry_knows_a_clearing_ids_payment() {
     send(&banks.start(&net.folder, 0, "standby"), &message);
     assert_eq!(balance(&net.folder, 1), OPENING + 500, "the message has paid twice");
 }
+
+#[test]
+fn a_message_pays_once_although_its_caller_lists_only_the_banks_new_account() {
+    let (net, banks) = (start_net(), Banks::new());
+    let (folder, token) = (&net.folder, "a".repeat(32));
+    let _b = banks.start(folder, 1, "b");
+    std::fs::create_dir(folder.path("a")).unwrap();
+    folder.write("a/token", &token);
+    for (account, reply) in [(0, PAID), (8, REPEATED)] {
+        folder.write("a/directory.toml", &banks.directory.replace("EUR = 0", &format!("EUR = {account}")));
+        folder.write(
+            "a/adapter.toml",
+            &format!("callers = [{{ token_file = 'token', accounts = '{account}' }}]"),
+        );
+        let a = super::start_adapter(folder, 0, "a");
+        let caller = a.with("authorization", &format!("Bearer {token}"));
+        await_status(&caller, 200);
+        expect(&send(&caller, &pacs_009(A, B, &uetr(1))), reply);
+    }
+    assert_eq!(balance(folder, 1), OPENING + 500);
+}
+
+#[test]
+fn the_copy_of_a_try_that_has_not_paid_rejects_no_message_that_has() {
+    let (net, banks) = (start_net(), Banks::new());
+    let dated = |day| {
+        pacs_009(A, B, &element("TxId", "1"))
+            .replace("</GrpHdr>", &(element("IntrBkSttlmDt", day) + "</GrpHdr>"))
+    };
+    let [first, _b] = [(0, "first"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+    let lock = rusqlite::Connection::open(net.folder.path("first/data/signed.db")).unwrap();
+    lock.execute_batch("BEGIN IMMEDIATE").unwrap();
+    expect(&send(&first, &dated("2025-01-06")), "<TxSts>PDNG<");
+    drop((first, lock));
+    deliver(&banks.start(&net.folder, 0, "standby"), &dated("2025-01-07"));
+    let reply = send(&banks.start(&net.folder, 0, "first"), &dated("2025-01-07"));
+    ["<TxSts>PDNG<", "has been paid once"].iter().for_each(|part| expect(&reply, part));
+    assert_eq!(balance(&net.folder, 1), OPENING + 500);
+}
+
+#[test]
+fn a_message_comes_after_its_payer_has_got_another_bic_and_another_account() {
+    let (net, mut banks) = (start_net(), Banks::new());
+    expect(&send(&banks.start(&net.folder, 0, "a"), &pacs_009(A, B, &uetr(1))), "undelivered");
+    drop(banks.start(&net.folder, 1, "b"));
+    banks.directory = banks.directory.replace(A, "DDDDDEFF").replace("EUR = 0", "EUR = 8");
+    let [_a, b] = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+    await_letter(&b, &mut "0".into(), &uetr(1));
+}
+
+/// A known issue: the original is looked for only between the banks' present accounts.
+#[test]
+#[should_panic(expected = "a due return is refused")]
+fn a_payment_can_be_returned_after_its_payer_has_got_another_account() {
+    let (net, mut banks) = (start_net(), Banks::new());
+    let [a, b] = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+    deliver(&a, &pacs_009(A, B, &uetr(1)));
+    drop((a, b));
+    banks.directory = banks.directory.replace("EUR = 0", "EUR = 8");
+    let [_a, b] = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+    let reply = send(&b, &pacs_004(B, A, &original(&uetr(1))));
+    assert!(!reply.contains(&rejected("NOOR")), "a due return is refused");
+    expect(&reply, PAID);
+}
+
+/// A known issue: a message is refused for its form before any look-up. Release 0.7.0 ignored the declaration, and paid it.
+#[test]
+#[should_panic(expected = "a paid message is called rejected")]
+fn a_paid_message_in_a_form_that_is_no_longer_taken_is_not_called_rejected() {
+    let (net, banks) = (start_net(), Banks::new());
+    let a = banks.start(&net.folder, 0, "a");
+    let message = pacs_009(A, A, &(element("EndToEndId", "Müller") + &uetr(1)));
+    deliver(&a, &message);
+    let reply = send(&a, &format!("<?xml version='1.0' encoding='ISO-8859-1'?>{message}"));
+    assert!(!reply.contains("RJCT"), "a paid message is called rejected");
+}

@@ -155,3 +155,38 @@ fn a_payee_cannot_relabel_its_payers_debit() {
         assert!(entries.contains("debit") && !entries.contains("ORDER-2"), "{entries}");
     }
 }
+
+#[test]
+fn an_answer_may_copy_the_agents_of_its_payment() {
+    with_banks(|[a, b, _]| {
+        hold(a, b, pacs_008(A, B, &uetr(1)));
+        expect(&send(b, &pacs_002("ACCP", &[&original(&uetr(1)), &agents(A, B)])), PAID);
+    });
+}
+
+/// A pays B by a pacs.008 with the `TxId` T-1, in which C has the `role`.
+fn pay_with_third_bank([a, b, _]: &[Adapter; 3], role: &str) {
+    let message = pacs_008(A, B, &(element("TxId", "T-1") + &uetr(1)));
+    hold(a, b, message.replace("</CdtTrfTxInf>", &(agent(role, C) + "</CdtTrfTxInf>")));
+    expect(&send(b, &pacs_002("ACCP", &[&original(&uetr(1))])), PAID);
+}
+
+#[test]
+fn a_payers_enquiry_is_compared_with_all_of_its_instant_payment() {
+    with_banks(|banks @ [a, ..]| {
+        pay_with_third_bank(banks, "CdtrAgt");
+        let other = original(&(element("TxId", "T-2") + &uetr(1)));
+        expect_no_status(&send(a, &pacs_028(&[&other, &agents(A, B)])), "AM05");
+        let end = element("OrgnlTxRef", &agent("CdtrAgt", C));
+        expect(&send(a, &pacs_028(&[&original(&uetr(1)), &agent("InstgAgt", A), &end])), PAID);
+    });
+}
+
+#[test]
+fn a_bank_is_not_told_that_a_payment_which_it_has_passed_on_is_unknown() {
+    with_banks(|banks @ [a, ..]| {
+        pay_with_third_bank(banks, "DbtrAgt");
+        let start = element("OrgnlTxRef", &agent("DbtrAgt", C));
+        expect_no_status(&send(a, &pacs_028(&[&original(&uetr(1)), &start])), "CH21");
+    });
+}

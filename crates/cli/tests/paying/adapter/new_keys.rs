@@ -3,8 +3,12 @@
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
+use switchyard_types::AccountId;
+
 use super::json::{order, with};
+use super::service::Adapter;
 use super::{eventually, start_adapter, start_net};
+use crate::fixture::Folder;
 use crate::new_key;
 
 #[test]
@@ -61,13 +65,55 @@ fn an_adapter_whose_disk_has_failed_does_not_take_the_keys_back_from_its_standby
     let net = start_net();
     let first = start_adapter(&net.folder, 0, "first");
     first.pay("first", &order(0, 1, "0.01")).json(200);
-    let locks = ["index", "signed"].map(|name| {
-        let lock = rusqlite::Connection::open(net.folder.path(format!("first/data/{name}.db"))).unwrap();
-        lock.execute_batch("BEGIN IMMEDIATE").map(|()| lock).unwrap()
-    });
+    let locks = lock_databases(&net.folder);
     net.folder.run("transfer --from 1 --to 0 --amount 1").done();
     first.pay("second", &order(0, 1, "0.01")).fails(500, "database");
-    let standby = start_adapter(&net.folder, 0, "standby");
+    expect_the_standby_to_stay(&net.folder, &first, locks);
+}
+
+#[test]
+fn an_adapter_that_has_raised_its_fences_on_a_failed_disk_does_not_take_them_back() {
+    let net = start_net();
+    let first = start_adapter(&net.folder, 0, "first");
+    first.pay("first", &order(0, 1, "0.01")).json(200);
+    first.get("/v1/payments/first?from=0").json(200);
+    let fence = || {
+        net.folder.with_client(async |client, _| client.account(AccountId(0), None).await.unwrap().1.fence)
+    };
+    let (before, locks) = (fence(), lock_databases(&net.folder));
+    first.pay("second", &order(0, 1, "0.01")).fails(500, "database");
+    eventually(|| (fence() > before).then_some(()));
+    eventually(|| first.get("/v1/status").body.contains("database").then_some(()));
+    expect_the_standby_to_stay(&net.folder, &first, locks);
+}
+
+#[test]
+fn a_look_up_at_an_adapter_without_a_fence_stops_no_standby() {
+    let net = start_net();
+    let folder = &net.folder;
+    folder.run(&format!("account rekey 8 --member 0 --public-key {}", new_key(folder, "bank.key"))).done();
+    let [first, standby] = [("first", 0), ("standby", 8)].map(|(dir, account)| {
+        std::fs::create_dir(folder.path(dir)).unwrap();
+        folder.write(
+            &format!("{dir}/adapter.toml"),
+            &format!("keys = [{{ file = '../bank.key', account = {account} }}]"),
+        );
+        start_adapter(folder, 0, dir)
+    });
+    standby.pay("first", &order(8, 1, "0.01")).json(200);
+    assert!(first.get("/v1/payments/unused?from=8").body.contains("wrong_key"));
+    standby.pay("second", &order(8, 1, "0.01")).json(200);
+}
+
+fn lock_databases(folder: &Folder) -> [rusqlite::Connection; 2] {
+    ["index", "signed"].map(|name| {
+        let lock = rusqlite::Connection::open(folder.path(format!("first/data/{name}.db"))).unwrap();
+        lock.execute_batch("BEGIN IMMEDIATE").map(|()| lock).unwrap()
+    })
+}
+
+fn expect_the_standby_to_stay(folder: &Folder, first: &Adapter, locks: [rusqlite::Connection; 2]) {
+    let standby = start_adapter(folder, 0, "standby");
     standby.pay("second", &order(0, 1, "0.01")).json(200);
     drop(locks);
     let status = eventually(|| {

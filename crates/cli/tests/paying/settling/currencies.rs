@@ -89,3 +89,15 @@ fn members_add_a_currency_and_open_accounts_in_it() {
     assert_eq!(banks.rows(450), ["notice open_accounts 0"]);
     assert_eq!(fields(&banks.audit()["currencies"][2], "code supply_text"), format!("JPY {most}"));
 }
+
+#[test]
+fn an_issue_that_a_mended_retry_has_settled_is_not_issued_again_by_the_next_issuer() {
+    let banks = Banks::start();
+    banks.run("currency now --code USD --issuer 2").done();
+    let issue = |options| banks.run(&format!("issue --amount 500 --name funding {options}"));
+    assert_eq!(issue("--issuer 200 --to 1").json["status"], "wrong_currency");
+    issue("--issuer 200 --to 5 --retry").done();
+    banks.run("currency now --code USD --issuer 3").done();
+    issue("--issuer 201 --to 5").fails(1, "when account 200 was the issuer");
+    assert_eq!(banks.money(5), (500, 0));
+}
