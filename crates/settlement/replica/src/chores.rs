@@ -53,7 +53,7 @@ impl Chores {
             self.keep_up(now)?;
         }
         self.download.step(now)?;
-        self.repair.step(now, &mut self.download.requests)?;
+        self.repair.step(now, self.history.oldest().0 <= 1, &mut self.download.requests)?;
         self.mender.step(now, &mut self.download.requests)?;
         if self.settings.awaits_archive {
             let complete_since = wanted_since.filter(|_| self.blocks_owed() == 0);

@@ -1,5 +1,5 @@
 //! Reads all pages slowly, and fetches from peers those that any read has found damaged. If the peers lack a page that
-//! execution waits for, a new start makes it again from the log.
+//! execution waits for, a new start makes it again from a whole log.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -79,10 +79,10 @@ impl Repair {
         self.search.asked
     }
 
-    pub fn step(&mut self, now: Time, requests: &mut Requests) -> Result<(), StoreError> {
+    pub fn step(&mut self, now: Time, is_log_whole: bool, requests: &mut Requests) -> Result<(), StoreError> {
         self.scrub(now)?;
         self.ask(now, requests)?;
-        if self.owed.is_none() && self.archive.waits_for_page() && self.is_in_vain(now) {
+        if is_log_whole && self.owed.is_none() && self.archive.waits_for_page() && self.is_in_vain(now) {
             tracing::warn!("no peer has a damaged page of names, so it will be made again from the log");
             self.archive.restart_without_damaged()?;
         }

@@ -235,6 +235,17 @@ fn a_page_that_no_peer_has_either_is_made_again_from_a_whole_log() {
 }
 
 #[test]
+fn a_pruned_log_keeps_its_ledger_while_no_peer_has_the_page() {
+    let (machine, _) = Machine::at_tip(&CHAIN, FORGETTING);
+    let copy = machine.backup();
+    let (mut process, peer) = (machine.start().unwrap(), copy.start().unwrap().replica.reader);
+    [&machine, &copy].iter().for_each(|its| its.spoil("names", PAGE_BYTES + 900));
+    assert!(!executes_old_names(&mut process));
+    process.ask(&[&peer], 60).unwrap();
+    assert!(!process.replica.chores.must_reopen());
+}
+
+#[test]
 fn distant_peers_mend_a_page() {
     for round_trip in [600, 5000].map(Duration::from_millis) {
         let (machine, _) = Machine::at_tip(&CHAIN, FORGETTING);
