@@ -12,4 +12,4 @@
 
 **Cost.** One read of names for each 2,048 of those accounts, which is slow if there are millions. A founding issuer pays nothing.
 
-**What is left.** An issuer that a motion named is recognised only by the same lines, so a rerun with changed lines passes. So do raw submissions and clients of 0.7.0. [Version 4](../decisions/what-version-4-must-change.md) must keep the former issuers.
+**What is left.** Once its receipts are pruned, an issuer that a motion named is recognised only by the same lines, so a rerun with changed lines passes. So do raw submissions and clients of 0.7.0. [Version 4](../decisions/what-version-4-must-change.md) must keep the former issuers.

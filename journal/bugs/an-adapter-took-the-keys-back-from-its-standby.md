@@ -16,4 +16,4 @@ It now compares them with those of its own last tenure, and is superseded if one
 
 ## What it costs, and what is left
 
-An adapter that has begun to raise its fences, or has never paid, still competes with one that starts meanwhile. Either may win, and nothing is paid twice.
+An adapter that is just raising its fences, or has never paid, still competes with one that starts meanwhile. Either may win, and nothing is paid twice.

@@ -7,20 +7,20 @@ The letter stayed, and the unchanged message got `AB05`.
 
 The hold's block stood, and an expired hold uses up its key.
 
-## The fix
+## A fix that was taken out again
 
-As the index goes back, it notes the holds whose accepts it drops. Once such a hold expires, it counts as undone: its letter leaves the
-inbox, and its key may hold again, in JSON too. A payee takes the same payment again after its first hold has expired.
+The index noted the holds whose accepts it dropped, and freed their keys once they had expired. A model that tried this on real processes
+made it pay twice. A standby lacked the note and answered `AB05`, so the bank took a new UETR. The first adapter then paid the rejected
+message too.
 
-A rule without notes could free every hold that was open across a loss. That was not built, since a bank may have heard that hold's
-rejection, and may have replaced it.
+A rule without notes could free every hold that was open across a loss. But a bank may have heard that hold's rejection, and may have
+replaced it. Nothing on the standing chain tells the two cases apart.
 
-## The test
+## The tests
 
-`adapter::an_instant_payment_whose_accept_a_loss_has_undone_can_be_sent_again` in the `operating` tests shows it. It was seen to fail with
-the program of 0.7.0 in the place of the new one.
+`adapter::an_instant_payment_whose_accept_a_loss_has_undone_can_be_sent_again` in the `operating` tests is an expected failure.
+`an_instant_payment_that_a_standby_has_called_rejected_after_a_loss_stays_so_at_the_first_adapter` was seen to fail with the notes.
 
-## What it costs, and what is left
+## What is left
 
-An index that never had the accept still answers `AB05`, which is true, and the payment then takes a new UETR. An adapter of 0.7.0 reports
-the first, expired hold even after the second has settled.
+The bug is open. The answer `AB05` is true, and the payment takes a new UETR.

@@ -1,0 +1,15 @@
+# The copy of an unpaid try had a paid message rejected
+
+**Found by** a model that tried the fixes to release 0.7.0 on real processes.
+
+**How it showed.** A standby paid a message under another date than the first try had. The first adapter answered its repeat with `RJCT`.
+
+**Cause.** Any copy with the payment's digest was taken for the one that had paid.
+
+**Fix.** A copy gets its block's time once it is known to have paid. If another copy differs from a message that may have made the payment, the answer is `PDNG`, and says that the transaction has been paid once.
+
+**Test.** `the_copy_of_a_try_that_has_not_paid_rejects_no_message_that_has`. It was seen to fail with the program from before the fix.
+
+**Cost.** One more synced write for each message without a UETR.
+
+**What is left.** Such a repeat gets no `ACSC` from that adapter. A reminder can deliver the unpaid try's copy.

@@ -1,0 +1,13 @@
+# Last month's payment hid a rejection under the same key
+
+**Found by** a model that tried the fixes to release 0.7.0 on real processes.
+
+**How it showed.** A forgotten key was used again, and was rejected. A new standby called its repeat settled.
+
+**Cause.** A new index reads 36 days back, and preferred any settled payment to a later rejection.
+
+**Fix.** A rejection counts if its payer's earlier payment had been over for five days.
+
+**Test.** `last_months_payment_hides_no_rejection_of_its_key`. It was not run without the fix. The tester's script showed the bug before the fix, and passed after it.
+
+**Cost.** A refused payment that is made by hand under an old payment's tag hides that payment likewise.
