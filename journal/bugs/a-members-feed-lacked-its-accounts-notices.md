@@ -8,6 +8,8 @@
 
 **Fix.** Effects are computed for each account. The digest of movements covers only the places of submissions, so it is unchanged.
 
-**Test.** `an_account_has_the_same_effects_whoever_else_is_the_holders`. It does not compile without the fix, so it was not seen to fail.
+**Test.** `an_account_has_the_same_effects_whoever_else_is_the_holders`. It has not been run without the fix.
 
-**Cost.** Members' statements of past periods gain rows that move no money, and count a refusal between two of their accounts twice. An order that opens accounts makes a row for each.
+**Cost.** Members' statements of past periods gain rows that move no money, and count a refusal between two of their accounts twice.
+
+**What failed.** A row for each opened account took a member's feed from 27 MB to 600 MB, at two million accounts. So such an order still makes one row for a member, which names the first and the last account.

@@ -129,7 +129,7 @@ def test_a_member_opens_rekeys_and_freezes_accounts(network: Network, client: Cl
     assert client.account(100, opened.height).key == old.public_key
     notice = Notice(100, 101, 0, operation="open_accounts")
     assert [(row.account, row.line) for row in client.statement(0, account=101).rows] == [(101, notice)]
-    assert [row.line for row in client.feed(opened.height, opened.height, member=1)] == [notice] * 2
+    assert [row.line for row in client.feed(opened.height, opened.height, member=1)] == [notice]
     assert client.statement(0, member=1).rows[-1].line == notice
     assert notice not in [row.line for row in client.statement(0, member=2).rows]
 

@@ -41,17 +41,15 @@ impl Row {
         header: &'a Header,
         is_own: impl Fn(AccountId) -> bool + Copy,
     ) -> impl Iterator<Item = Self> {
-        let of_order = entry.notice().into_iter().flat_map(move |notice| {
-            let (&Header { height, time, .. }, order) = (header, Some(notice.operation));
+        let of_order = entry.notice().and_then(|notice| {
+            let (&Header { height, time, .. }, effect) = (header, notice.effect(is_own)?);
             let (index, id, outcome) = (entry.index, entry.submission.content.id, entry.outcomes[0]);
-            notice.effects(is_own).map(move |effect| {
-                let line = notice.transfer.clone().into();
-                Self { height, time, index, id, line, outcome, hold: None, effect, order }
-            })
+            let (line, order) = (notice.transfer.into(), Some(notice.operation));
+            Some(Self { height, time, index, id, line, outcome, hold: None, effect, order })
         });
         // Whether a line names an account is far cheaper to tell than its effects.
         let naming = Movement::all_in(entry, header).filter(move |its| its.line.accounts().any(is_own));
-        of_order.chain(naming.flat_map(move |movement| movement.rows(is_own)))
+        of_order.into_iter().chain(naming.flat_map(move |movement| movement.rows(is_own)))
     }
 }
 

@@ -80,13 +80,10 @@ impl Entry {
 }
 
 impl OrderNotice {
-    /// One for each of its accounts that is the holder's `own`.
-    pub fn effects<F: FnMut(AccountId) -> bool>(
-        &self,
-        mut is_own: F,
-    ) -> impl Iterator<Item = LineEffect> + use<F> {
-        let accounts = (self.transfer.from.0..=self.transfer.to.0).map(AccountId);
-        accounts.filter(move |its| is_own(*its)).map(|account| LineEffect {
+    /// Its one effect, on the first of its accounts that is the holder's `own`.
+    pub fn effect(&self, mut is_own: impl FnMut(AccountId) -> bool) -> Option<LineEffect> {
+        let account = (self.transfer.from.0..=self.transfer.to.0).map(AccountId).find(|its| is_own(*its))?;
+        Some(LineEffect {
             kind: EffectKind::Notice,
             amount: 0,
             posting: Posting { account, balance: 0, held: 0 },

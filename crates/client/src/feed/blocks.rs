@@ -38,20 +38,17 @@ impl ByBlocks {
                 self.members
                     .extend(strangers.into_iter().zip(read?.accounts.iter().map(|state| state.member)));
             }
+            let is_own = |account| self.is_own(client, account) == Some(true);
             let of_block = |(FinalBlock { block, .. }, bookmark)| {
-                let rows =
-                    block.entries.iter().flat_map(|entry| self.rows(client, entry, &block.header)).collect();
+                let rows = block
+                    .entries
+                    .iter()
+                    .flat_map(|entry| Row::all_in(entry, &block.header, is_own))
+                    .collect();
                 FeedBlock { height: block.header.height, bookmark, rows }
             };
             return Ok(run.into_iter().map(of_block).collect());
         }
-    }
-
-    fn rows<'a>(&self, client: &Client, entry: &'a Entry, header: &'a Header) -> impl Iterator<Item = Row> {
-        // The accounts of an order are all one member's, so only the first has been looked up.
-        let of_member = entry.notice().filter(|_| matches!(self.holder, Holder::Member(_)));
-        let first = of_member.map(|notice| notice.transfer.from);
-        Row::all_in(entry, header, move |account| self.is_own(client, first.unwrap_or(account)) == Some(true))
     }
 
     /// None if the account's member must be looked up first.

@@ -1,4 +1,4 @@
-//! A member's rows are those of its accounts together.
+//! A member's rows for a line are those of its accounts together.
 
 use switchyard_types::*;
 
@@ -30,7 +30,5 @@ fn an_account_has_the_same_effects_whoever_else_is_the_holders() {
                 assert_sum_of_accounts(|is_own| line.as_ref().effects(outcome, is_own));
             }
         }
-        let notice = OrderNotice { operation: "open_accounts", transfer };
-        assert_sum_of_accounts(|is_own| notice.effects(is_own).collect());
     }
 }

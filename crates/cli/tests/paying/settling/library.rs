@@ -118,13 +118,7 @@ fn a_member_finds_its_accounts_without_reading_those_that_another_has_opened() {
     let statement = banks.statement("--member 2");
     let rows =
         statement["rows"].as_array().unwrap().iter().map(|row| super::fields(row, "operation account"));
-    let expected = [
-        ("open_accounts", 65_736),
-        ("open_accounts", page_end - 1),
-        ("open_accounts", page_end),
-        ("open_accounts", page_end + 1),
-        ("pay", page_end),
-    ];
+    let expected = [("open_accounts", 65_736), ("open_accounts", page_end - 1), ("pay", page_end)];
     assert_eq!(Vec::from_iter(rows), expected.map(|(operation, account)| format!("{operation} {account}")));
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client =

@@ -184,7 +184,7 @@ fn concerns(entry: &Entry, held: &HashSet<AccountId>) -> bool {
 
 fn of_order(entry: &Entry, held: &HashSet<AccountId>) -> Option<Movement> {
     let notice =
-        entry.notice().filter(|notice| notice.effects(|account| held.contains(&account)).next().is_some())?;
+        entry.notice().filter(|notice| notice.effect(|account| held.contains(&account)).is_some())?;
     Some(Movement {
         index: entry.index,
         id: Bytes::copy_from_slice(&entry.submission.content.id.0),
