@@ -153,3 +153,28 @@ fn a_late_validator_remembers_that_its_checkpoint_was_given_up() {
     doomed.net.processes.start(late).unwrap();
     await_voters(&doomed);
 }
+
+#[test]
+fn an_undone_newcomer_approves_a_second_loss() {
+    let mut doomed = Doomed::start();
+    crate::members::admit(&mut doomed.net, 4);
+    crate::losses::await_noted(&doomed, &ALL, |handoffs, _| handoffs.iter().any(|its| its.begins_era()));
+    doomed.recover(&[0, 1, 2]);
+    doomed.pay(2);
+    doomed.net.processes.kill_all();
+    doomed.restore(&ALL);
+    await_stall_from(&doomed.net.folder, &ALL, &json!(1));
+    doomed.run("recover propose second.json --accept-loss --next-account 100").done();
+    doomed.run("recover approve second.json --accept-risk --member 4").done();
+}
+
+/// A known issue. Only the lost blocks held the order.
+#[test]
+#[should_panic(expected = "the frozen account pays")]
+fn known_bug_a_loss_undoes_a_freeze() {
+    let mut doomed = Doomed::start();
+    doomed.await_height(&doomed.run("account freeze 0 --member 0").done()["height"]);
+    doomed.recover(&ALL);
+    let paid = doomed.run("transfer --from 0 --to 1 --amount 1");
+    assert_ne!(paid.json["status"], "settled", "the frozen account pays");
+}

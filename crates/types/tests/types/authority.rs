@@ -111,3 +111,12 @@ fn known_bug_mending_takes_a_rival_two_blocks_below_a_recovery() {
     let checked = epochs.check_commit(EpochNumber(1), rival.tip(), &rival.certificate(Round(0)));
     assert!(checked.is_err(), "the rival passes");
 }
+
+/// A known issue. Without the blocks up to the checkpoint's handoff, such a forgery looks like a newer backup.
+#[test]
+#[should_panic(expected = "the forgery passes")]
+fn known_bug_a_checkpoint_does_not_discredit_a_forgery_that_ends_below_its_handoff() {
+    let checkpoint = founded().paid(1).with_new_keys(0..3).epochs.pinned();
+    let forged = founded().paid(2);
+    assert!(checkpoint.discredits(&forged.epochs, forged.tip().height, None), "the forgery passes");
+}

@@ -163,6 +163,59 @@ fn an_unusable_address_is_not_posted_and_spoils_no_new_folder() {
     folder.run("member list --net new/client").done();
 }
 
+/// A link to nowhere fails one write, as a disk does that fills just then.
+#[test]
+fn founding_steps_that_fail_half_way_can_be_run_again() {
+    let folder = Folder::new();
+    let [first, second] = [0, 1].map(|member| {
+        let [validator, operator] = keygen(&folder, member);
+        let keys = format!("--validator-key {validator} --operator-key {operator}");
+        format!(
+            "genesis add --net draft --network-name n --name m{member} --address {} {keys}",
+            free_address()
+        )
+    });
+    folder.run(&first).done();
+    let genesis = folder.read("draft/genesis.json");
+    folder.run(&second).done();
+    folder.write("draft/genesis.json", &genesis);
+    folder.run(&second).done();
+    for member in [0, 1] {
+        folder
+            .run(&format!("genesis sign --net draft --key validator-{member}/operator.key --no-accounts"))
+            .done();
+    }
+    let init = "init --net draft --dir validator-0 --tls";
+    fs::create_dir(folder.path("validator-0/client")).unwrap();
+    for file in ["client/client.pem", "config.toml"] {
+        let path = folder.path(format!("validator-0/{file}"));
+        std::os::unix::fs::symlink("nowhere/at/all", &path).unwrap();
+        folder.run(init).fails(2, file);
+        fs::remove_file(path).unwrap();
+    }
+    folder.run(init).done();
+}
+
+#[test]
+fn a_newcomer_is_set_up_although_the_network_has_stalled_without_it() {
+    let Net { processes, folder } = &mut found();
+    keygen(folder, 3);
+    let apply = format!("member apply elm.json --name elm --address {} --dir validator-3", free_address());
+    run(folder, 0, &format!("{apply} --key validator-3/operator.key")).done();
+    run(folder, 0, "member propose admit.json --admit elm.json").done();
+    for member in 0..3 {
+        run(folder, member, "member approve admit.json --key HOME/operator.key").done();
+    }
+    run(folder, 0, "member submit admit.json --key HOME/operator.key").done();
+    for validator in [0, 1] {
+        eventually(|| {
+            run(folder, 3, &format!("status --validator {validator}")).json["validators"][3].is_object()
+        });
+    }
+    processes.kill(ValidatorId(2));
+    folder.run("member join --dir validator-3").done();
+}
+
 #[test]
 fn a_withdrawn_client_stays_out_after_a_loss() {
     let net = &mut found();
@@ -220,7 +273,7 @@ fn a_withdrawn_client_stays_out_after_a_loss() {
     post(net, "");
     post(net, "guest/client.pem");
     eventually(|| is_admitted(net));
-    let late = switchyard_types::ValidatorId(0);
+    let late = ValidatorId(0);
     net.processes.kill(late);
     fs::write(file, withdrawn).unwrap();
     fs::remove_dir_all(net.folder.path("validator-0/data")).unwrap();

@@ -143,3 +143,29 @@ fn a_copy_of_an_earlier_entry_does_not_pass_for_the_end() {
     assert!(store.append(&IndexEntry { number: store.entries_in(INDEX).unwrap(), ..earlier }).unwrap());
     assert!(matches!(Archive::open(&store, &genesis()), Err(ArchiveError::Object { .. })));
 }
+
+/// Opens a whole archive to which somebody has added so many copies of an earlier entry.
+fn open_with_copies(copies: usize) -> Result<Height, ArchiveError> {
+    let folder = TempDir::new().unwrap();
+    let store = Store::at(folder.path().to_str().unwrap()).unwrap();
+    let (_, earlier) = write_whole(&store).remove(1);
+    for _ in 0..copies {
+        let number = store.entries_in(INDEX).unwrap();
+        assert!(store.append(&IndexEntry { number, ..earlier.clone() }).unwrap());
+    }
+    Ok(Archive::open(&store, &genesis())?.unwrap().tip().height)
+}
+
+/// A known issue. A reader compares the newest entry only with the one before it.
+#[test]
+#[should_panic(expected = "the archive seems to end earlier")]
+fn known_bug_several_copies_of_an_earlier_entry_pass_for_the_end() {
+    assert!(!open_with_copies(2).is_ok_and(|tip| tip.0 < BLOCKS), "the archive seems to end earlier");
+}
+
+/// A known issue. A reader refuses the false entry, and does not go back to the true end.
+#[test]
+#[should_panic(expected = "the archive is unreadable")]
+fn known_bug_one_added_entry_makes_an_archive_unreadable() {
+    open_with_copies(1).expect("the archive is unreadable");
+}
