@@ -8,6 +8,6 @@
 
 **Fix.** It keeps those too, once their approvals are checked. The runbook also gives validators the new checkpoint.
 
-**Test.** `a_late_validator_remembers_that_its_checkpoint_was_given_up`, for the peer's notice. No test covers the early decision.
+**Test.** `a_late_validator_remembers_that_its_checkpoint_was_given_up`, for the peer's notice. It failed with the fix taken out. No test covers the early decision.
 
 **What is left.** By reading, a loss that also undoes most operator keys still needs the new checkpoint at each validator, since the later keys' approvals are not stored.

@@ -8,7 +8,7 @@
 
 **Fix.** While it remembers an undone withdrawal, it reads each new block that changes a member's record, and heeds the posts in it.
 
-**Test.** The second half of `a_withdrawn_client_stays_out_after_a_loss`.
+**Test.** The second half of `a_withdrawn_client_stays_out_after_a_loss`. It failed with the fix taken out.
 
 **Cost.** Such a validator reads each new header once more. One that skips blocks by a snapshot cannot know the posts, so it goes by the chain, as a new machine does.
 

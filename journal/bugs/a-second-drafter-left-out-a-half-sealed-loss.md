@@ -8,6 +8,6 @@
 
 **Fix.** A draft covers each loss that more validators than can lie have sealed. Taking one sealer's word would bring the liar's decision back. With fewer sealers, validators log their objection, and the first drafter must propose.
 
-**Test.** `a_draft_covers_a_half_sealed_loss_unless_liars_alone_may_have_sealed_it`. No test covers the line in the log.
+**Test.** `a_draft_covers_a_half_sealed_loss_unless_liars_alone_may_have_sealed_it`. It failed with the fix taken out. No test covers the line in the log.
 
 **What is left.** Sealers that run release 0.7.0 do not show their loss, so they do not count.

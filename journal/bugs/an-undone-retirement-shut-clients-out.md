@@ -8,6 +8,6 @@
 
 **Fix.** Only the lists of present members count.
 
-**Test.** `a_retirement_withdraws_nothing`.
+**Test.** `a_retirement_withdraws_nothing`. It failed with the fix taken out.
 
 **Cost.** A restored validator admits a leaver's clients until it has caught up with the retirement, as in release 0.7.0.

@@ -70,7 +70,9 @@ pub fn write_identity(
     let identity =
         Identity::new(subject, hosts, source).map_err(|error| FileError::new(certificate_path, error))?;
     write_file(key_path, identity.key, Placement::Secret)?;
+    // The new key alone would only stand in the way of the next try.
     write_file(certificate_path, identity.certificate, Placement::New)
+        .inspect_err(|_| _ = std::fs::remove_file(key_path))
 }
 
 #[cfg(test)]

@@ -116,35 +116,42 @@ fn the_receipt_of_one_line_counts_against_a_decision() {
     doomed.run("recover propose decision.json --receipt line.json").fails(3, "your receipt proves block");
 }
 
+fn await_voters(doomed: &Doomed) {
+    let votes = |status: &Value, its: usize| status["validators"][its]["state"] == "voting";
+    doomed.net.folder.await_status(|status| (0..4).all(|its| votes(status, its)));
+}
+
+/// Replaces the validator key of `member`, after those of all lower numbers.
+pub fn rekey(doomed: &mut Doomed, member: u16) {
+    await_voters(doomed);
+    doomed.run(&format!("keygen --out {member}.key")).done();
+    doomed.run(&format!("validator rekey --member {member} --new-key {member}.key --accept-stall")).done();
+    crate::losses::await_noted(doomed, &[(member + 1) % 4], |handoffs, _| {
+        handoffs.iter().filter(|its| its.begins_era()).count() > member.into()
+    });
+    doomed.net.processes.kill(ValidatorId(member));
+    swap_keys(doomed, member);
+    doomed.net.processes.start(ValidatorId(member)).unwrap();
+    await_voters(doomed);
+}
+
+/// Puts the member's other validator key in place.
+pub fn swap_keys(doomed: &Doomed, member: u16) {
+    let [used, other, spare] =
+        [format!("validator-{member}/validator.key"), format!("{member}.key"), "spare.key".into()]
+            .map(|name| doomed.net.folder.path(name));
+    [(&used, &spare), (&other, &used), (&spare, &other)]
+        .iter()
+        .for_each(|(from, to)| fs::rename(from, to).unwrap());
+}
+
 #[test]
 fn a_late_validator_remembers_that_its_checkpoint_was_given_up() {
     let (mut doomed, late) = (Doomed::start(), ValidatorId(3));
-    let await_voters = |doomed: &Doomed| {
-        let votes = |status: &Value, its: usize| status["validators"][its]["state"] == "voting";
-        doomed.net.folder.await_status(|status| (0..4).all(|its| votes(status, its)));
-    };
-    let key_file =
-        |doomed: &Doomed, member| doomed.net.folder.path(format!("validator-{member}/validator.key"));
-    await_voters(&doomed);
-    for member in ALL {
-        doomed.run(&format!("keygen --out {member}.key")).done();
-        doomed
-            .run(&format!("validator rekey --member {member} --new-key {member}.key --accept-stall"))
-            .done();
-        crate::losses::await_noted(&doomed, &[(member + 1) % 4], |handoffs, _| {
-            handoffs.iter().filter(|its| its.begins_era()).count() > member.into()
-        });
-        doomed.net.processes.kill(ValidatorId(member));
-        fs::rename(key_file(&doomed, member), doomed.net.folder.path(format!("{member}.old"))).unwrap();
-        fs::rename(doomed.net.folder.path(format!("{member}.key")), key_file(&doomed, member)).unwrap();
-        doomed.net.processes.start(ValidatorId(member)).unwrap();
-        await_voters(&doomed);
-    }
+    ALL.into_iter().for_each(|member| rekey(&mut doomed, member));
     doomed.run("checkpoint --out checkpoint.json").done();
     doomed.net.processes.kill_all();
-    for member in ALL {
-        fs::rename(doomed.net.folder.path(format!("{member}.old")), key_file(&doomed, member)).unwrap();
-    }
+    ALL.into_iter().for_each(|member| swap_keys(&doomed, member));
     doomed.recover(&[0, 1, 2]);
     doomed.restore(&[late.0]);
     await_voters(&doomed);
@@ -159,13 +166,15 @@ fn an_undone_newcomer_approves_a_second_loss() {
     let mut doomed = Doomed::start();
     crate::members::admit(&mut doomed.net, 4);
     crate::losses::await_noted(&doomed, &ALL, |handoffs, _| handoffs.iter().any(|its| its.begins_era()));
-    doomed.recover(&[0, 1, 2]);
-    doomed.pay(2);
-    doomed.net.processes.kill_all();
-    doomed.restore(&ALL);
-    await_stall_from(&doomed.net.folder, &ALL, &json!(1));
-    doomed.run("recover propose second.json --accept-loss --next-account 100").done();
-    doomed.run("recover approve second.json --accept-risk --member 4").done();
+    for (file, restored) in [("first.json", &ALL[..3]), ("second.json", &ALL[..])] {
+        doomed.net.processes.kill_all();
+        doomed.restore(restored);
+        await_stall_from(&doomed.net.folder, restored, &json!(1));
+        doomed.run(&format!("recover propose {file} --accept-loss --next-account 100")).done();
+        approve(&doomed.net.folder, &format!("recover approve {file}"));
+        doomed.run(&format!("recover approve {file} --accept-risk --member 4")).done();
+        doomed.run(&format!("recover submit {file}")).done();
+    }
 }
 
 /// A known issue. Only the lost blocks held the order.

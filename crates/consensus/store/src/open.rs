@@ -30,10 +30,25 @@ pub struct Store {
 
 /// Writes the log's first segment and then the mark, by which a new validator differs from a wiped one.
 pub fn set_up(disks: &Disks, genesis: &Genesis) -> Result<(), StoreError> {
+    set_up_with(disks, genesis, || Ok(()))
+}
+
+/// The same, and then the `rest` of a validator's set-up. A failure takes both files away again, so it can be tried anew.
+pub fn set_up_with<E: From<StoreError>>(
+    disks: &Disks,
+    genesis: &Genesis,
+    rest: impl FnOnce() -> Result<(), E>,
+) -> Result<(), E> {
     let mark = disks.mark.open(MARK_FILE)?.map(|_| MARK_FILE.to_string());
     if let Some(file) = mark.or(list_segments(&*disks.data)?.pop().map(segment_name)) {
-        return Err(StoreError::AlreadySetUp { file });
+        return Err(StoreError::AlreadySetUp { file }.into());
     }
+    write_first_files(disks, genesis).map_err(E::from).and_then(|()| rest()).inspect_err(|_| {
+        _ = disks.mark.remove(MARK_FILE).and_then(|()| disks.data.remove(&segment_name(1)));
+    })
+}
+
+fn write_first_files(disks: &Disks, genesis: &Genesis) -> Result<(), StoreError> {
     let Base { epochs, tip } = Base::genesis(genesis);
     let marked = Marked { lapses: 0, mark: Mark::default(), token: disks.fresh_token };
     let summary = Summary { reach: Reach::of(&tip), needs: 1, ..Summary::default() };

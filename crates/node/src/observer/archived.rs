@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use switchyard_archive::{Archive, ArchiveError, Range, Store, in_order};
-use switchyard_replica::Reader;
+use switchyard_replica::{Memory, Reader};
 use switchyard_types::*;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
@@ -56,10 +56,12 @@ pub(super) async fn install_snapshot(observer: &Observer, store: &Store, reader:
 }
 
 /// Tells the archive's readers of the recovery that has given up this archiver's chain.
-pub(super) async fn note_recoveries(observer: &Observer) {
+pub(super) async fn note_recoveries(observer: &Observer, memory: &Memory) {
     let Some(store) = observer.archive.clone().filter(|_| observer.writes_archive) else { return };
     let standing = observer.client.epochs();
-    let noted = timeout(ARCHIVE_WAIT_MAX, spawn_blocking(move || store.note_recoveries(&standing))).await;
+    let decision = memory.decision_for(standing.handoffs());
+    let noted =
+        timeout(ARCHIVE_WAIT_MAX, spawn_blocking(move || store.note_recoveries(&standing, decision))).await;
     if !matches!(noted, Ok(Ok(Ok(())))) {
         tracing::error!(
             ?noted,

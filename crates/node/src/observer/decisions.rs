@@ -23,10 +23,11 @@ pub(super) async fn run(
 ) -> Infallible {
     let mut misses = 0;
     loop {
-        let round_of = |recovery: &Handoff| recovery.certificate.statement.slot.round;
-        let newest = reached.borrow().epochs.handoffs().recoveries().next_back().cloned();
-        if let Some(recovery) = newest.filter(|newest| memory.decision(round_of(newest)).is_none()) {
-            let epochs = reached.borrow().epochs.clone();
+        // Only its decision may prove that a recovery which this observer lacks has given up its chain.
+        let (own, known) = (reached.borrow().epochs.clone(), observer.client.epochs());
+        let epochs = if own.has_missed_a_recovery_of(&known) { known } else { own };
+        let newest = epochs.handoffs().recoveries().next_back();
+        if let Some(recovery) = newest.filter(|_| memory.decision_for(epochs.handoffs()).is_none()) {
             let sources = observer.sources();
             let source = sources[misses % sources.len()];
             match ask(observer, source, recovery.header.epoch).await {

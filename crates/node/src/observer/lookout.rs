@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use switchyard_engine::Halt;
+use switchyard_replica::Memory;
 use switchyard_types::*;
 use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval};
@@ -16,6 +17,7 @@ pub(super) const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 pub(super) async fn run(
     Observer { client, progress, .. }: &Observer,
     reached: &watch::Sender<Reached>,
+    memory: &Memory,
 ) -> Halt {
     let mut looks = interval(LOOK_INTERVAL);
     looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -23,7 +25,7 @@ pub(super) async fn run(
         looks.tick().await;
         let latest = client.latest_header().await;
         let (own, known) = (reached.borrow(), client.epochs());
-        let stands = match own.epochs.precedence(&known, None) {
+        let stands = match own.epochs.precedence(&known, memory.decision_for(known.handoffs()).as_ref()) {
             Precedence::Theirs => true,
             Precedence::Open => latest.is_ok(),
             Precedence::Own => false,

@@ -207,7 +207,7 @@ impl Observer {
         let ending = tokio::select! {
             ending = post.run(self, &workers, signals.defer()) => ending,
             halt = follower.run(), if standstill.is_none() => Err(halt.into()),
-            halt = lookout::run(self, &reached) => Err(halt.into()),
+            halt = lookout::run(self, &reached, &memory) => Err(halt.into()),
             never = decisions::run(self, &reached, &memory) => match never {},
             never = relay::run(self, &gateway, &reached, questions) => match never {},
         };
@@ -215,7 +215,7 @@ impl Observer {
         if let Err(NodeError::Halted(halt)) = &ending {
             fork::record(&self.config, halt, &reader);
             if matches!(halt, Halt::Stranded { .. }) {
-                archived::note_recoveries(self).await;
+                archived::note_recoveries(self, &memory).await;
             }
         }
         // No write of the old log's may be in flight when the disk is opened again.
@@ -238,10 +238,10 @@ impl Observer {
             Box::new(move |archive, goes_on| {
                 // The first look may show that a recovery has given up this chain.
                 let Some(is_proved) = progress.has_fresh_proof() else { return Ok(()) };
-                let decision_of =
-                    |recovery: &Handoff| memory.decision(recovery.certificate.statement.slot.round);
-                let decision = history.handoffs().recoveries().next_back().and_then(decision_of);
-                archiver.round(archive, Standing { known: client.epochs(), is_proved, decision }, goes_on)
+                let known = client.epochs();
+                let [decision, known_decision] =
+                    [&history.handoffs(), known.handoffs()].map(|its| memory.decision_for(its));
+                archiver.round(archive, Standing { known, known_decision, is_proved, decision }, goes_on)
             })
         });
         Some(Archivist { store, genesis, reader: reader.clone(), monitor, write })

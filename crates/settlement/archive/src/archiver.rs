@@ -37,6 +37,8 @@ pub struct Archiver {
 pub struct Standing {
     /// The chain as its sources have shown it.
     pub known: EpochChain,
+    /// That of the `known` chain's newest recovery.
+    pub known_decision: Option<Approved<Decision>>,
     /// A live quorum has just proved that the `known` chain stands.
     pub is_proved: bool,
     /// That of its newest recovery.
@@ -91,7 +93,11 @@ impl Archiver {
         if self.epochs.has_missed_a_recovery_of(&standing.known) {
             let is_news =
                 archive.is_some_and(|archive| archive.epochs.has_missed_a_recovery_of(&standing.known));
-            return if is_news { self.store.note_recoveries(&standing.known) } else { Ok(()) };
+            return if is_news {
+                self.store.note_recoveries(&standing.known, standing.known_decision)
+            } else {
+                Ok(())
+            };
         }
         // An archive that exists goes on without a quorum, since it may be about to hold the last copy.
         if archive.is_none() && !standing.is_proved {

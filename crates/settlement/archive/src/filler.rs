@@ -58,7 +58,7 @@ impl Filler {
     }
 
     /// Reads the index backwards, as far as the blocks that the replica has not `pruned`.
-    fn survey(&mut self, archive: &Archive, pruned: Height) -> Result<(), ArchiveError> {
+    pub fn survey(&mut self, archive: &Archive, pruned: Height) -> Result<(), ArchiveError> {
         let head = &archive.head;
         if let Some(old) = &self.head
             && (old.number > head.number
@@ -80,8 +80,20 @@ impl Filler {
             };
             let look = archive.entry(number).and_then(|entry| {
                 if entry.resumes_at.is_some() {
-                    let before = archive.last_standing(0..number).map(|before| archive.entry(before));
-                    self.gaps.extend(Gap::between(archive.start_after(before.transpose()?.as_ref()), &entry));
+                    let before = archive.last_standing(0..number);
+                    let start =
+                        archive.start_after(before.map(|its| archive.entry(its)).transpose()?.as_ref());
+                    let mut given_up = archive
+                        .given_up
+                        .iter()
+                        .map(|its| its.first_entry)
+                        .filter(|its| before < Some(*its) && *its < number);
+                    let inherited =
+                        given_up.try_for_each(|old| inherit(archive, &start, &archive.entry(old)?, &entry));
+                    if !matches!(inherited, Err(ArchiveError::Object { .. })) {
+                        inherited?;
+                    }
+                    self.gaps.extend(Gap::between(start, &entry));
                 }
                 Ok(entry.end.header.height)
             });
@@ -95,6 +107,30 @@ impl Filler {
         }
         Ok(())
     }
+}
+
+/// A recovery has given up the `old` entry that left a gap after `start`. This lists what stands of its fill again, for the
+/// `new` entry. The fills within that fill keep their folders.
+fn inherit(archive: &Archive, start: &Start, old: &IndexEntry, new: &IndexEntry) -> Result<(), ArchiveError> {
+    let [Some(old), Some(mut new)] = [old, new].map(|entry| Gap::between(start.clone(), entry)) else {
+        return Ok(());
+    };
+    for number in 0..archive.store.entries_in(&old.folder)? {
+        let entry =
+            IndexEntry { handoffs: archive.head.handoffs.clone(), ..archive.entry_in(&old.folder, number)? };
+        let is_lacking = entry.resumes_at.unwrap_or(new.start.header.height) < new.resumes_at;
+        if !is_lacking || entry.end.place().0 > archive.end() || entry.end.check(&archive.epochs).is_err() {
+            break;
+        }
+        // Another archiver may have filled this place with other objects.
+        if !archive.store.append_in(&new.folder, &entry)?
+            && archive.entry_in(&new.folder, number)?.end.place() != entry.end.place()
+        {
+            break;
+        }
+        new.start = entry.end.start();
+    }
+    Ok(())
 }
 
 impl Gap {

@@ -8,10 +8,20 @@ use crate::{Archive, ArchiveError, Store};
 
 const FOLDER: &str = "recoveries";
 
+/// How the names of the notes begin whose newest recovery this is.
+fn stem_of(recovery: &Handoff) -> String {
+    format!("{FOLDER}/{}", recovery.header.hash())
+}
+
 impl Store {
-    pub fn note_recoveries(&self, standing: &EpochChain) -> Result<(), ArchiveError> {
-        let lineage = Lineage { handoffs: standing.handoffs().clone(), decision: None };
-        self.write(&format!("{FOLDER}/{:010}", lineage.handoffs.epoch().0), &lineage).map(drop)
+    pub fn note_recoveries(
+        &self,
+        standing: &EpochChain,
+        decision: Option<Approved<Decision>>,
+    ) -> Result<(), ArchiveError> {
+        let lineage = Lineage { handoffs: standing.handoffs().clone(), decision };
+        let newest = standing.handoffs().recoveries().next_back();
+        newest.map_or(Ok(()), |recovery| self.write(&stem_of(recovery), &lineage).map(drop))
     }
 }
 
@@ -19,6 +29,10 @@ impl Archive {
     /// Less the entries that the noted recoveries have given up. None if that leaves nothing.
     pub fn after_noted_recoveries(mut self) -> Result<Option<Self>, ArchiveError> {
         for name in self.store.lengths_in(FOLDER)?.into_keys() {
+            // The index has overtaken such a note, so damage to it must stop nobody.
+            if self.epochs.handoffs().recoveries().any(|its| name.starts_with(&stem_of(its))) {
+                continue;
+            }
             let Lineage { handoffs, decision } = unseal(&name, &self.store.require(&name)?)?;
             let noted =
                 self.epochs.branch(&handoffs).map_err(|error| ArchiveError::unproved(&name, error))?;

@@ -203,6 +203,12 @@ impl Archive {
         pins.find(|pin| pin.height >= height && pin.epoch < self.trusted_from)
     }
 
+    /// The newest block that it can tie to the checkpoint.
+    pub fn last_trusted(&self) -> Height {
+        let (tip, pins) = (self.tip().height, self.epochs.handoffs().iter().map(|its| its.header.height));
+        self.pin_after(tip).and(pins.filter(|pin| *pin <= tip).max()).unwrap_or(tip)
+    }
+
     /// What ties `header` to the checkpoint, which is nothing unless its keys are retired. Fails if it is of another chain.
     fn ancestry(&self, header: &Header) -> Result<Vec<Digest>, ArchiveError> {
         let Some(pin) = self.pin_after(header.height).filter(|pin| *pin != header) else {

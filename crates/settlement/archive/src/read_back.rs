@@ -39,7 +39,13 @@ impl Archive {
         while last >= first.max(Height(1))
             && let [Some(snapshot), _] = self.snapshots_around(last)?
         {
-            checker.check(self, genesis, &snapshot)?;
+            match checker.check(self, genesis, &snapshot) {
+                // The replica has pruned past it, so keeping more would never bring it back. Readers start from further back.
+                Err(error @ ArchiveError::Object { .. }) if snapshot.height.next() < first => {
+                    tracing::warn!(%error, "an old snapshot in the archive is damaged");
+                }
+                checked => _ = checked?,
+            }
             last = Height(snapshot.height.0.saturating_sub(1));
         }
         Ok(())

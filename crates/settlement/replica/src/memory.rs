@@ -101,6 +101,11 @@ impl Memory {
         self.kept.lock().stored.decisions.iter().find(|kept| kept.motion.round() == round).cloned()
     }
 
+    /// That of the newest recovery among these `handoffs`.
+    pub fn decision_for(&self, handoffs: &Handoffs) -> Option<Approved<Decision>> {
+        self.decision(handoffs.recoveries().next_back()?.certificate.statement.slot.round)
+    }
+
     /// If `own` and the remembered chain have unrelated recoveries, a live quorum must have chosen `own`.
     pub fn note_epochs(&self, own: EpochChain) {
         let mut kept = self.kept.lock();

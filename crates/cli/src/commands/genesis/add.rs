@@ -107,6 +107,8 @@ fn name_issuer(genesis: &mut Genesis, code: &str, first_account: usize) -> Resul
 fn draft(args: &Args) -> Result<Network, Failure> {
     if args.net.join(Network::GENESIS_FILE).exists() {
         let mut draft = super::load(&args.net)?;
+        // A call that was cut short may have saved an address without its member.
+        draft.validators.truncate(draft.genesis.members.len());
         draft.genesis.name = args.network_name.clone().unwrap_or(draft.genesis.name);
         let drafted =
             draft.genesis.currencies.iter().map(|currency| (currency.code.clone(), currency.exponent));

@@ -125,12 +125,20 @@ pub async fn join(JoinArgs { dir, observer, listen }: JoinArgs) -> Result<Report
     require_no_validator(&dir)?;
     let (key, clients) = (key_file::read(&dir.join(KEY_FILE))?.public_key(), dir.join(CLIENT_FOLDER));
     let client = NetOptions::of_folder(clients.clone()).connect()?;
-    await_epoch_end(&client).await?;
-    client.roster().await?;
+    let latest = async {
+        await_epoch_end(&client).await?;
+        Ok::<_, Failure>(client.roster().await?)
+    };
+    // The network may have no quorum without this newcomer, and a handoff proves its admission all the same.
+    let stall = latest.await.err();
+    if stall.is_some() {
+        client.learn_members().await?;
+    }
     let (epochs, addresses) = (client.epochs(), client.network().newest_addresses());
     let member = client.committee().validators().find(|member| epochs.current().key_of(*member) == Ok(&key));
-    let member =
-        member.ok_or_else(|| Failure::not_now("not_admitted", "no member has this validator key yet"))?;
+    let member = member.ok_or_else(|| {
+        stall.unwrap_or_else(|| Failure::not_now("not_admitted", "no member has this validator key yet"))
+    })?;
     let host = addresses.get(member.index()).and_then(|own| own.peer.parse::<Host>().ok());
     let host = host.ok_or_else(|| {
         Failure::file(&clients.join(Network::ROSTER_FILE), "it lacks this member's address")

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 
 use switchyard_client::{NameFamily, NamePart};
 use switchyard_ledger::{NameReader, Wanted};
+use switchyard_replica::AnyLedger;
 use switchyard_types::limits::{ID_EARLY_MAX, ID_LATE_MAX};
 use switchyard_types::*;
 
@@ -23,21 +24,30 @@ pub fn by_name(
     label: &str,
     part: u32,
 ) -> Result<(Receipt, NameFamily), Failure> {
-    let (ledger, _) = offline.ledger_at(offline.archive.tip().height)?;
+    let (trusted, tip) = (offline.archive.last_trusted(), offline.archive.tip());
+    let (ledger, _) = offline.ledger_at(trusted)?;
     offline.archive.require_trusted(ledger.certified())?;
+    let family = family_in(ledger, scope, label, part).ok_or_else(|| unknown(offline))?;
+    // Only retired keys vouch for the later blocks, so there is no answer if those add to the name.
+    if trusted < tip.height {
+        let later = family_in(offline.ledger_at(tip.height)?.0, scope, label, part);
+        let extent = |family: &NameFamily| (family.parts().len(), family.is_retried());
+        if later.is_none_or(|later| extent(&later) != extent(&family)) {
+            offline.archive.require_trusted(tip)?;
+        }
+    }
+    let NamePart { first, lookup } =
+        family.parts().into_iter().nth(part as usize).ok_or_else(|| unknown(offline))?;
+    Ok((find(offline, first.height..=first.height, scope, &lookup)?, family))
+}
+
+fn family_in(ledger: AnyLedger, scope: Scope, label: &str, part: u32) -> Option<NameFamily> {
     let state = |label: &str| {
         let wanted = Wanted { job: None, start: 0, submissions_max: part as usize + 1 };
         NameReader { names: ledger.live().ok()?, scope, label }.state(wanted).ok()
     };
-    let [Some(own), Some(rest), Some(claim), Some(retry)] =
-        NameFamily::labels(label).map(|label| state(&label))
-    else {
-        return Err(unknown(offline));
-    };
-    let family = NameFamily::new(label, [own, rest, claim, retry]);
-    let NamePart { first, lookup } =
-        family.parts().into_iter().nth(part as usize).ok_or_else(|| unknown(offline))?;
-    Ok((find(offline, first.height..=first.height, scope, &lookup)?, family))
+    let [own, rest, claim, retry] = NameFamily::labels(label).map(|label| state(&label));
+    Some(NameFamily::new(label, [own?, rest?, claim?, retry?]))
 }
 
 fn find(

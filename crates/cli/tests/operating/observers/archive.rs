@@ -311,6 +311,7 @@ fn what_a_recovery_gives_up_is_marked_and_never_overwritten() {
         "{audit}"
     );
     folder.run(undone).fails(4, "does not show it");
+    files_in(&folder.path("vault/recoveries")).iter().for_each(|needless| alter(needless));
     let statement = folder.run("statement --account 1 --since 2020-01-01 --until now --archive vault").done();
     assert_eq!(statement["closing_balance"], 1028);
     with_client(

@@ -5,6 +5,7 @@ mod custody;
 mod damage;
 mod fixture;
 mod gaps;
+mod replaced_keys;
 
 use std::fs;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};

@@ -421,32 +421,6 @@ fn a_loss_under_the_base_of_a_decision_counts_only_as_far_as_that_decision_appro
     });
 }
 
-/// A known issue. A change of leader commits proposals that make no block, and a log cannot take a commit back.
-#[test]
-#[should_panic(expected = "certified a chain without")]
-fn known_bug_a_validator_that_holds_only_kept_blocks_halts_after_a_loss() {
-    let cluster = &mut quiet(Setup::new("raft", 4));
-    let everyone = cluster.everyone();
-    all_settle(cluster, &everyone);
-    cluster.run_for(seconds(2));
-    let (backup, leader, height) = (cluster.back_up(0), cluster.leader().unwrap(), cluster.height(0));
-    cluster.kill(leader);
-    cluster.run_for(seconds(10));
-    cluster.restart(leader);
-    cluster.run_for(seconds(10));
-    assert_eq!(cluster.height(3), height);
-    everyone.iter().for_each(|&machine| cluster.kill(machine));
-    (0..3).for_each(|machine| cluster.restore_data(machine, &backup));
-    (0..3).for_each(|machine| cluster.restart(machine));
-    cluster.run_for(seconds(10));
-    let decision = Decision { accepts_loss: true, ..decide(cluster, &everyone[..3]).into_inner() };
-    deliver(cluster, &approve(cluster, decision), &everyone[..3]);
-    cluster.expect_voting(&everyone[..3], SOON);
-    cluster.restart(3);
-    cluster.run_for(seconds(10));
-    cluster.expect_voting(&everyone, SOON);
-}
-
 #[test]
 fn a_validator_that_was_readmitted_under_slow_clocks_votes_after_a_restart() {
     run(Setup::new("pbft", 4), |cluster| {

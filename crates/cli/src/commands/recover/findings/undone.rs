@@ -53,7 +53,14 @@ impl Findings {
             Vec::from_iter(self.lost.iter().flat_map(|lost| lost.member_sets_beyond(&self.epochs, &base)));
         member_sets.sort_by_cached_key(encode);
         member_sets.dedup();
-        let most_keys = self.lost.iter().map(EpochChain::operators).max_by_key(|keys| keys.len());
+        // A chain that has itself undone an admission has only a placeholder for that member's key.
+        let key_of = |number: usize| {
+            let keys = self
+                .lost
+                .iter()
+                .filter_map(|lost| Some((lost.operators().len(), *lost.operators().get(number)?)));
+            keys.max_by_key(|(members, key)| (*key != Account::RETIRED.key, *members)).map(|(_, key)| key)
+        };
         Undone {
             next_account: handoffs()
                 .map(Handoff::next_account)
@@ -78,10 +85,7 @@ impl Findings {
                 .chain(sealed.iter().filter_map(|loss| loss.version))
                 .max(),
             member_sets,
-            newcomers: most_keys
-                .and_then(|keys| keys.get(committee.numbers()..))
-                .unwrap_or_default()
-                .to_vec(),
+            newcomers: (committee.numbers()..).map_while(key_of).collect(),
         }
     }
 

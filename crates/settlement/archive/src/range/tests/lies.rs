@@ -144,6 +144,35 @@ fn a_copy_of_an_earlier_entry_does_not_pass_for_the_end() {
     assert!(matches!(Archive::open(&store, &genesis()), Err(ArchiveError::Object { .. })));
 }
 
+#[test]
+fn a_fill_outlasts_the_given_up_entry_that_left_its_gap() {
+    let folder = TempDir::new().unwrap();
+    let store = Store::at(folder.path().to_str().unwrap()).unwrap();
+    let (_, later) = write_whole(&store).remove(3);
+    let given_up = vec![GivenUp { first_entry: 2, last_entry: 5, height: Height(BLOCKS) }];
+    assert!(store.append(&IndexEntry { number: 6, resumes_at: Some(Height(9)), given_up, ..later }).unwrap());
+    let archive = Archive::reopen(&store, &genesis(), None).unwrap().unwrap();
+    assert!(scan(&archive).is_err());
+    crate::filler::Filler::default().survey(&archive, Height(0)).unwrap();
+    scan(&archive).unwrap();
+}
+
+#[test]
+fn a_lost_snapshot_stops_only_a_machine_that_has_not_pruned_past_it() {
+    let folder = TempDir::new().unwrap();
+    let store = Store::at(folder.path().to_str().unwrap()).unwrap();
+    let entries = write_whole(&store);
+    let object = format::Object { name: "snapshots/lost".into(), bytes: 1, hash: Digest::ZERO };
+    let snapshot = Some(format::SnapshotRef { height: Height(8), object });
+    assert!(
+        store.append(&IndexEntry { number: 6, commits: None, snapshot, ..entries[5].1.clone() }).unwrap()
+    );
+    let (archive, own) = (Archive::open(&store, &genesis()).unwrap().unwrap(), &entries[4].1.end.header);
+    let may_prune =
+        |first| archive.require_past(Height(first), own, (&Default::default(), &genesis())).is_ok();
+    assert_eq!([9, 10].map(may_prune), [false, true]);
+}
+
 /// Opens a whole archive to which somebody has added so many copies of an earlier entry.
 fn open_with_copies(copies: usize) -> Result<Height, ArchiveError> {
     let folder = TempDir::new().unwrap();

@@ -1,0 +1,13 @@
+# A needless, damaged note shut the whole archive
+
+**Found by** a model that tested [the notes of recoveries](an-archive-showed-undone-payments.md) on real processes. That fix caused it, and no release had it.
+
+**How it showed.** One cut object under `recoveries/` stopped every reader, although the index had long recorded that recovery.
+
+**Cause.** Readers opened every note.
+
+**Fix.** A note is named after its recovery, and readers pass over those that the index holds.
+
+**Test.** `what_a_recovery_gives_up_is_marked_and_never_overwritten` now damages the note. It was not run without the fix, but the finder's script was, and failed.
+
+**What is left.** Any other damaged note still stops readers, who name it, and pruning does not wait for that.

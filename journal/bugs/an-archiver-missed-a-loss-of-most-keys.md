@@ -1,0 +1,13 @@
+# An archiver did not halt after a loss that undid most keys
+
+**Found by** a model that tested the archive on real processes. Release 0.7.0 has it too.
+
+**How it showed.** The archiver ran on and wrote nothing, and readers were told that an undone payment had settled.
+
+**Cause.** Only the members' decision proves such a recovery. An observer fetched decisions only for its own chain, and its note in the archive held none.
+
+**Fix.** It fetches the decision of a recovery that it lacks, judges by that, and puts it into the note.
+
+**Test.** `an_archiver_halts_and_warns_its_readers_after_a_loss_that_undoes_most_keys`. It was not run without the fix, but the finder's script was, and failed.
+
+**What is left.** By reading, the bug stays if the loss undoes most operator keys too, since the later keys' approvals are not stored.
