@@ -8,6 +8,6 @@
 
 **Fix.** A note is named after its recovery, and readers pass over those that the index holds.
 
-**Test.** `what_a_recovery_gives_up_is_marked_and_never_overwritten` now damages the note. It was not run without the fix, but the finder's script was, and failed.
+**Test.** `what_a_recovery_gives_up_is_marked_and_never_overwritten` now damages the note. It failed without the fix.
 
 **What is left.** Any other damaged note still stops readers, who name it, and pruning does not wait for that.

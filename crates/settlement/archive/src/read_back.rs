@@ -44,7 +44,7 @@ impl Archive {
                 Err(error @ ArchiveError::Object { .. }) if snapshot.height.next() < first => {
                     tracing::warn!(%error, "an old snapshot in the archive is damaged");
                 }
-                checked => _ = checked?,
+                checked => checked?,
             }
             last = Height(snapshot.height.0.saturating_sub(1));
         }

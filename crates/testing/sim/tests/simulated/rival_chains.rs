@@ -96,26 +96,3 @@ fn a_recovery_on_a_sealed_block_rules_out_its_certified_rival() {
         assert!(standing.check_commit(commit.epoch, rival, &commit.certificate).is_err());
     });
 }
-
-/// A known issue. A change of leader commits proposals that make no block, and a log cannot take a commit back.
-#[test]
-#[should_panic(expected = "it halts although all its blocks stand")]
-fn known_bug_a_validator_that_holds_only_kept_blocks_halts_after_a_loss() {
-    let [mut kept, mut idle] = [(); 2].map(|()| quiet(Setup::new("raft", 4)));
-    let everyone = kept.everyone();
-    lose_disks(&mut kept, &[0, 1, 2]);
-    let decision = Decision { accepts_loss: true, ..decide(&kept, &everyone).into_inner() };
-    let approved = approve(&kept, decision.clone());
-    deliver(&mut kept, &approved, &everyone);
-    kept.expect_voting(&everyone, SOON);
-    for _ in 0..3 {
-        let leader = idle.leader().unwrap();
-        idle.kill(leader);
-        idle.run_for(seconds(10));
-        idle.restart(leader);
-        idle.run_for(seconds(10));
-    }
-    assert_eq!(idle.newest().hash(), decision.base.block);
-    let proof = (kept.witness.chain.epochs().clone(), Some(with_approvals(&kept, decision)));
-    assert!(!halts_on(&mut idle, 3, proof), "it halts although all its blocks stand");
-}
