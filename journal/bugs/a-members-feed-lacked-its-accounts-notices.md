@@ -10,6 +10,6 @@
 
 **Test.** `an_account_has_the_same_effects_whoever_else_is_the_holders`. It has not been run without the fix.
 
-**Cost.** Members' statements of past periods gain rows that move no money, and count a refusal between two of their accounts twice.
+**Cost.** A member's feed has two rows for a refusal between two of its accounts. Statements [keep their old rows](a-closed-statement-gained-rows.md).
 
 **What failed.** A row for each opened account took a member's feed from 27 MB to 600 MB, at two million accounts. So such an order still makes one row for a member, which names the first and the last account.

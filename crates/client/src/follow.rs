@@ -21,7 +21,7 @@ use tonic::Streaming;
 use crate::line::TRICKLE_MAX;
 use crate::link::Link;
 use crate::setback::Setback;
-use crate::trail::{Last, Trail};
+use crate::trail::{Last, Service, Trail};
 use crate::{Bookmark, Client, Error, FinalBlock, now};
 
 /// A quiet stream may be an idle network, or a validator that is frozen or holds blocks back.
@@ -231,21 +231,22 @@ impl Follower {
     }
 
     async fn fetch(&mut self) -> Result<Served, Error> {
-        let (mut served_at, mut must_exist) = (Instant::now(), self.until.is_some());
+        let (mut service, mut must_exist) = (Service::as_of_now(), self.until.is_some());
         loop {
             if let Some(mut source) = self.source.take()
                 && let Some(Ok(block)) = source.receive(&self.client, self.next_height).await
             {
                 return Ok((Some(source), block));
             }
+            let asked_at = Instant::now();
             match self.open(must_exist).await {
                 Ok(Some(served)) => return Ok(served),
                 Ok(None) => {
-                    self.trail.check_while_quiet(&self.client, self.next_height, &mut served_at).await?;
+                    self.trail.check_while_quiet(&self.client, self.next_height, &mut service).await?;
                 }
                 Err(error)
                     if matches!(error, Error::Pruned { .. } | Error::NewerFormat { .. })
-                        || served_at.elapsed() > self.client.timeout =>
+                        || !service.bears_failure(&self.client, asked_at) =>
                 {
                     return Err(error);
                 }

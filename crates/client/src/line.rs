@@ -33,6 +33,8 @@ const BYTE_TIME: Duration = Duration::from_micros(500);
 pub(crate) struct Line {
     accepted_at: Mutex<Option<Instant>>,
     heard_at: Mutex<Option<Instant>>,
+    /// The last answer of [`Self::awaited_since`].
+    awaited_at: Mutex<Option<Instant>>,
     /// Until when the slowest line would be busy with the bytes so far, in either direction.
     busy_until: Mutex<Option<Instant>>,
     arrived_bytes: AtomicU64,
@@ -72,6 +74,13 @@ impl Line {
     /// When bytes last came, if that was after `since`.
     pub fn heard_since(&self, since: Instant) -> Option<Instant> {
         self.heard_at.lock().filter(|heard_at| *heard_at > since)
+    }
+
+    /// `asked_at`, or that of an earlier call, if not a byte has come since then.
+    pub fn awaited_since(&self, asked_at: Instant) -> Instant {
+        let mut awaited_at = self.awaited_at.lock();
+        awaited_at.take_if(|earlier| self.heard_since(*earlier).is_some());
+        asked_at.min(*awaited_at.get_or_insert(asked_at))
     }
 
     /// Until when the bytes so far show that an answer is on its way, for at most `longest` after it was asked for.

@@ -51,6 +51,21 @@ impl Row {
         let naming = Movement::all_in(entry, header).filter(move |its| its.line.accounts().any(is_own));
         of_order.into_iter().chain(naming.flat_map(move |movement| movement.rows(is_own)))
     }
+
+    /// Those that a statement shows, which has a notice or a refusal only as a line's sole row. A feed also has them for
+    /// the holder's other account in that line, but the statements of past periods must not change.
+    pub fn stated_in<'a>(
+        entry: &'a Entry,
+        header: &'a Header,
+        is_own: impl Fn(AccountId) -> bool + Copy,
+    ) -> impl Iterator<Item = Self> {
+        let mut last_index = None;
+        // A line's postings come first.
+        Self::all_in(entry, header, is_own).filter(move |row| {
+            last_index.replace(row.index) != Some(row.index)
+                || !matches!(row.effect.kind, EffectKind::Notice | EffectKind::Refused)
+        })
+    }
 }
 
 impl<'a> Movement<'a> {

@@ -202,7 +202,7 @@ impl HolderStatement {
                 let block = pages.next_whole().await?;
                 self.whole_blocks_left -= 1;
                 break block.map(|Block { header, entries }| {
-                    entries.iter().flat_map(|entry| Row::all_in(entry, &header, is_own)).collect()
+                    entries.iter().flat_map(|entry| Row::stated_in(entry, &header, is_own)).collect()
                 });
             }
             match pages.next().await {
@@ -213,7 +213,7 @@ impl HolderStatement {
                     break page?.map(|(_, entries)| {
                         entries
                             .iter()
-                            .flat_map(|one| Row::all_in(one.entry(), one.header(), is_own))
+                            .flat_map(|one| Row::stated_in(one.entry(), one.header(), is_own))
                             .collect()
                     });
                 }

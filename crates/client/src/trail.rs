@@ -28,6 +28,24 @@ pub(crate) struct Trail {
     last: Last,
 }
 
+/// How a follower has been served while it waits for one block.
+pub(crate) struct Service {
+    served_at: Instant,
+    /// The timeout counts from here, since the network may have been well for long after `served_at`.
+    failing_since: Option<Instant>,
+}
+
+impl Service {
+    pub fn as_of_now() -> Self {
+        Self { served_at: Instant::now(), failing_since: None }
+    }
+
+    /// Notes the failure of what was asked at `asked_at`, and says whether there is time for another try.
+    pub fn bears_failure(&mut self, client: &Client, asked_at: Instant) -> bool {
+        self.failing_since.get_or_insert(asked_at).elapsed() < client.timeout
+    }
+}
+
 impl Trail {
     pub fn new(last: Last) -> Self {
         Self { last }
@@ -66,12 +84,12 @@ impl Trail {
     }
 
     /// For when block `next` does not come. The chain may have gone back, and be too short to show that in a block. Or the
-    /// source may be cut off, so only a proof of the latest block counts as service, and moves `served_at`.
+    /// source may be cut off, so only a proof of the latest block counts as service.
     pub async fn check_while_quiet(
         &mut self,
         client: &Client,
         next: Height,
-        served_at: &mut Instant,
+        service: &mut Service,
     ) -> Result<(), Error> {
         let hasty = client.with_timeout(QUIET_CHECK_MAX);
         let ask = hasty
@@ -79,11 +97,13 @@ impl Trail {
         ask.await.ok();
         let is_in_doubt =
             self.parting(&client.shared.chain.recoveries()).is_some_and(|height| height <= next);
-        if is_in_doubt || served_at.elapsed() > client.timeout / 4 {
+        if is_in_doubt || service.failing_since.is_some() || service.served_at.elapsed() > client.timeout / 4
+        {
+            let asked_at = Instant::now();
             match self.require_standing(client, next).await {
-                Ok(()) => *served_at = Instant::now(),
+                Ok(()) => *service = Service::as_of_now(),
                 Err(error @ Error::GivenUp { .. }) => return Err(error),
-                Err(error) if served_at.elapsed() > client.timeout => return Err(error),
+                Err(error) if !service.bears_failure(client, asked_at) => return Err(error),
                 Err(_) => {}
             }
         }

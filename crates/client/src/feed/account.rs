@@ -15,7 +15,7 @@ use super::{FeedBlock, Place};
 use crate::link::Link;
 use crate::movements::{Pages, request};
 use crate::standing::Asking;
-use crate::trail::{Trail, bookmark_of};
+use crate::trail::{Service, Trail, bookmark_of};
 use crate::{Client, Error, Holder, Row};
 
 /// So long a validator may keep quiet before another is drawn.
@@ -42,20 +42,23 @@ impl ByAccount {
 
     pub async fn next(&mut self, client: &Client, place: &Place) -> Result<Vec<FeedBlock>, Error> {
         let (holder, mut trail) = (Holder::Account(self.account), Trail::new(place.last.clone()));
-        let mut served_at = Instant::now();
+        let mut service = Service::as_of_now();
         loop {
             let mut stretch = match self.stretch.take() {
                 Some(stretch) if place.next <= stretch.end.height => stretch,
                 ended => {
                     // A feed that has caught up first waits for a row, or it would ask the witnesses about every block.
                     let awaited = if ended.is_some() { place.until } else { place.next };
+                    let asked_at = Instant::now();
                     match Stretch::begin(client, holder, place, awaited, &trail).await {
                         Ok(Some(stretch)) => stretch,
                         Ok(None) => {
-                            trail.check_while_quiet(client, place.next, &mut served_at).await?;
+                            trail.check_while_quiet(client, place.next, &mut service).await?;
                             continue;
                         }
-                        Err(Error::Unavailable { .. }) if served_at.elapsed() <= client.timeout => {
+                        Err(Error::Unavailable { .. } | Error::Behind { .. })
+                            if service.bears_failure(client, asked_at) =>
+                        {
                             sleep(RETRY_PAUSE).await;
                             continue;
                         }

@@ -546,9 +546,11 @@ where
     fn only_the_silent_remain(&self, now: Instant) -> bool {
         self.client.only.is_none()
             && self.tally.has_heard_honest_one()
-            && !self.tally.has_heard_pruned()
+            && match self.tally.has_heard_pruned() {
+                true => self.running.iter().all(|attempt| self.is_at_silent_observer(attempt, now)),
+                false => self.running.len() <= self.client.committee().liars_max(),
+            }
             && self.arriving_until() <= now
-            && self.running.len() <= self.client.committee().liars_max()
     }
 
     /// Rule 3.

@@ -4,13 +4,19 @@
 //! their word, or once all observers have failed, unless the client reads only through observers.
 //!
 //! An observer that says `busy` is asked again only after the other observers and one validator have had their turn. Any
-//! observer may hold what the validators have pruned, so all are asked before that verdict.
+//! observer may hold what the validators have pruned, so all are asked before that verdict. If only silent ones are left,
+//! the read ends without a verdict.
+
+use std::time::Duration;
 
 use switchyard_types::{ValidatorId, ValidatorSet};
 use tokio::time::Instant;
 
-use super::Race;
+use super::{Attempt, Race};
 use crate::setback::Setback;
+
+/// It outlasts an honest observer's longest queue, and a round trip.
+const SILENCE_MAX: Duration = Duration::from_secs(3);
 
 impl<T: Send + 'static, A, F> Race<'_, T, A>
 where
@@ -24,6 +30,12 @@ where
             Some(spared) => self.in_place_of(spared, validator).or_else(|| self.rebuffed.iter().next()),
             None => validator().or_else(|| unasked.find(|_| self.tally.has_heard_pruned())),
         }
+    }
+
+    /// Silence counts across reads, so only the first one waits it out.
+    pub(super) fn is_at_silent_observer(&self, attempt: Attempt, now: Instant) -> bool {
+        self.client.is_observer(attempt.validator)
+            && now >= self.client.link(attempt.validator).line.awaited_since(attempt.started) + SILENCE_MAX
     }
 
     /// Begins another round of the busy observers, if `source` ends this one.

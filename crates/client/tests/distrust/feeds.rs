@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use switchyard_client::{Client, Error, Holder, Options};
+use switchyard_client::{Cause, Client, Error, Holder, Options};
 use switchyard_types::*;
 
 use crate::clock::tick_while_idle;
@@ -44,6 +44,21 @@ async fn a_quiet_feed_waits_only_while_the_network_is_proved_idle() {
         let end = tokio::time::timeout(Duration::from_secs(20), feed.next()).await;
         assert!(end.expect("it takes a validator that is cut off for an idle network").is_err());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quiet_feed_outlasts_a_stall_that_is_shorter_than_its_timeout() {
+    tick_while_idle();
+    let outlasts = async |holder| {
+        let net = three_blocks(&[FeignsIdleness; VALIDATORS]);
+        let client = net.client.with_timeout(Duration::from_secs(20));
+        let mut feed = client.feed(holder, Height(4), None, None).await.unwrap();
+        let mut next = Box::pin(feed.next());
+        assert!(tokio::time::timeout(Duration::from_secs(4), &mut next).await.is_err());
+        (0..VALIDATORS).for_each(|peer| net.set(peer, Refuses(Cause::Behind)));
+        tokio::time::timeout(Duration::from_secs(18), next).await.is_err()
+    };
+    assert_eq!(tokio::join!(outlasts(HOLDERS[0]), outlasts(HOLDERS[1])), (true, true));
 }
 
 #[tokio::test]

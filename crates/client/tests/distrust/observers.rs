@@ -5,6 +5,7 @@ use std::time::Duration;
 use switchyard_client::{Cause, Client, Error, Holder, Network, Options, Proofs, now};
 use switchyard_types::*;
 
+use crate::clock::tick_while_idle;
 use crate::fake::Conduct::{self, *};
 use crate::fake::Fakes;
 use crate::ledger::VALIDATORS;
@@ -95,5 +96,18 @@ async fn an_observer_cannot_swallow_the_request_to_close_a_period() {
     tokio::select! {
         () = asked => {}
         end = client.close_period(now()) => panic!("no validator was asked: {end:?}"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_of_a_pruned_block_waits_for_a_slow_observer_but_not_for_a_silent_one() {
+    tick_while_idle();
+    let net = three_blocks(&[Lacks(2); VALIDATORS]);
+    let [slow, frozen] = [Slow, Frozen]
+        .map(|second| observed(&net, &[Lacks(2), second], true).with_timeout(Duration::from_secs(600)));
+    for _ in 0..5 {
+        slow.block(Height(2)).await.unwrap();
+        let end = tokio::time::timeout(Duration::from_secs(15), frozen.block(Height(2))).await;
+        assert!(matches!(end.expect("it waits for the silent one"), Err(Error::MaybePruned { .. })));
     }
 }

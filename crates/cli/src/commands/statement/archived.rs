@@ -52,7 +52,7 @@ pub fn run(
         let rows = entries
             .iter()
             .filter(|_| header.height <= last)
-            .flat_map(|entry| Row::all_in(entry, &header, |account| own.contains(&account)));
+            .flat_map(|entry| Row::stated_in(entry, &header, |account| own.contains(&account)));
         Ok(Vec::from_iter(rows))
     };
     if first < anchor.height {

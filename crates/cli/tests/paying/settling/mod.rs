@@ -5,6 +5,7 @@ mod deals;
 mod files;
 mod holds;
 mod library;
+mod within_a_member;
 
 use std::time::{Duration, Instant};
 

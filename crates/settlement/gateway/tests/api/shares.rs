@@ -80,3 +80,14 @@ async fn a_read_of_a_block_does_not_wait_out_another_connections_reads_of_names(
     };
     assert!(validator.run(overtaken).await < CALLS / 2);
 }
+
+#[tokio::test]
+#[should_panic(expected = "one client holds every place")]
+async fn a_client_with_many_connections_leaves_a_new_follower_a_place() {
+    let (validator, mut streams) = (Validator::new(), Vec::new());
+    let span = || checked_by_client(Span { from_height: 1, ..Span::default() });
+    for _ in 0..64 {
+        streams.push(validator.api().follow_blocks(span()).await.unwrap());
+    }
+    validator.api().follow_blocks(span()).await.expect("one client holds every place");
+}

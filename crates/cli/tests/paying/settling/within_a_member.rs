@@ -1,0 +1,52 @@
+//! A member's rows for lines and orders that name several of its accounts.
+
+use serde_json::Value;
+
+use super::{Banks, fields};
+
+/// The kinds and accounts of the rows in member 1's statement, and in its feed.
+fn rows(banks: &Banks) -> [Vec<String>; 2] {
+    let statement = banks.statement("--member 1");
+    let until = &statement["closing_height"];
+    let feed = banks.run(&format!("credits --all --member 1 --from-height 1 --until-height {until}")).done();
+    let brief =
+        |rows: &Value| rows.as_array().unwrap().iter().map(|row| fields(row, "kind account")).collect();
+    [&statement["rows"], &feed["credits"]].map(brief)
+}
+
+fn after_a_hold() -> Banks {
+    let banks = Banks::start();
+    banks.run("hold place --from 1 --to 9 --amount 100 --name a --expires-in 200").done();
+    banks
+}
+
+#[test]
+fn a_feed_has_rows_for_both_accounts_and_a_statement_stays_as_in_0_7_0() {
+    let banks = after_a_hold();
+    assert_eq!(
+        banks.run("transfer --from 1 --to 9 --amount 1000000000").json["status"],
+        "insufficient_funds"
+    );
+    let [statement, feed] = rows(&banks);
+    assert_eq!(feed, ["held 1", "notice 9", "refused 1", "refused 9"]);
+    assert_eq!(statement, ["held 1", "refused 1"]);
+}
+
+#[test]
+#[should_panic(expected = "the statement lacks the payee's notice")]
+fn a_members_statement_has_the_notice_of_a_hold_between_its_accounts() {
+    let [statement, _] = rows(&after_a_hold());
+    assert!(statement.contains(&"notice 9".into()), "the statement lacks the payee's notice");
+}
+
+#[test]
+#[should_panic(expected = "an opened account has no notice")]
+fn a_members_feed_has_a_notice_for_each_opened_account() {
+    let (banks, key) = (Banks::start(), switchyard_types::SecretKey::from_seed(&[7; 32]).public_key());
+    banks
+        .run(&format!("account open --member 1 --count 2 --currency USD --name a --public-key {key}"))
+        .done();
+    let [_, feed] = rows(&banks);
+    assert_eq!(feed[0], "notice 200");
+    assert_eq!(feed[1..], ["notice 201"], "an opened account has no notice");
+}

@@ -1,0 +1,15 @@
+# A closed statement gained rows
+
+**Found by** a model testing an unreleased fix on real processes.
+
+**How it showed.** A refusal within one member was one row in the statement that 0.7.0 gave, and two rows in the new program's statement of the same period.
+
+**Cause.** [The fix for members' feeds](a-members-feed-lacked-its-accounts-notices.md) changed the rows of old blocks, and statements shared those rows.
+
+**Fix.** A statement has a notice or a refusal only as a line's sole row, as in 0.7.0. Feeds keep the added rows, since a payee answers holds from its feed.
+
+**Test.** `a_feed_has_rows_for_both_accounts_and_a_statement_stays_as_in_0_7_0`. It has not been run without the fix.
+
+**Cost.** A member's feed can have rows that its statement lacks. None of them moves money.
+
+**What is left.** A member's statement lacks the payee's notice of a hold within that member. Only the blocks of a new ledger version may gain it. `a_members_statement_has_the_notice_of_a_hold_between_its_accounts` is expected to fail.
