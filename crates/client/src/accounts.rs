@@ -100,7 +100,10 @@ impl Client {
     ) -> Result<Accounts, Error> {
         let mut pages = accounts.chunks(match (proofs, &self.link(ValidatorId(0)).route) {
             (Proofs::Checked, _) => READ_PROOFS_MAX,
-            (Proofs::Witnessed, Route::Validator(carriers))
+            (Proofs::Skipped, _) if self.takes_any_word || !self.network().reads_from_validators => {
+                READ_ACCOUNTS_MAX
+            }
+            (_, Route::Validator(carriers))
                 if accounts.len() > CARRIED_ACCOUNTS_MAX
                     && self.only.is_none()
                     && carriers.are_needed().await =>

@@ -70,6 +70,8 @@ pub struct Client {
     pub(crate) overtime_for_one: Duration,
     /// See [`Self::for_bulk`].
     pub(crate) is_bulk: bool,
+    /// The caller has its own check of what it reads without proofs, so any one source will do.
+    pub(crate) takes_any_word: bool,
 }
 
 pub(crate) struct Shared {
@@ -177,6 +179,7 @@ impl Client {
             timeout,
             overtime_for_one: TRANSFER_MAX,
             is_bulk: false,
+            takes_any_word: false,
         };
         only.map(|validator| client.checked_link(validator)).transpose()?;
         Ok(client)

@@ -10,8 +10,9 @@ impl Client {
         let mut genesis = self.network().genesis.clone();
         let Some(omitted) = genesis.omitted.take() else { return Ok(genesis) };
         let ids: Vec<_> = (0..omitted.accounts).map(AccountId).collect();
+        let client = Self { takes_any_word: true, ..self.clone() };
         for proofs in [Proofs::Skipped, Proofs::Witnessed] {
-            genesis.accounts = self.accounts(&ids, Some(Height(0)), proofs).await?.accounts;
+            genesis.accounts = client.accounts(&ids, Some(Height(0)), proofs).await?.accounts;
             if genesis.is_covered_by_id() && genesis.id() == *self.network_id() {
                 return Ok(genesis);
             }

@@ -82,7 +82,7 @@ impl Client {
 
     /// A caller that skips proofs trusts the validator that it has chosen or that holds the account, and its own observers.
     pub(crate) fn takes_word_of(&self, source: ValidatorId, prefer: Option<ValidatorId>) -> bool {
-        self.only.or(prefer) == Some(source) || self.is_observer(source)
+        self.takes_any_word || self.only.or(prefer) == Some(source) || self.is_observer(source)
     }
 
     fn preferred_for(&self, ids: &[AccountId]) -> Option<ValidatorId> {

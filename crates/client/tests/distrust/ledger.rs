@@ -30,8 +30,11 @@ impl Chain {
 
     pub fn under(version: FormatVersion, protocol: &'static str, model: FaultModel) -> Self {
         let genesis = TEST.genesis(Committee::new(VALIDATORS), protocol, model, now());
-        let genesis = Genesis { version: version.0.into(), ..genesis };
-        let accounts = (0..TEST.accounts).map(|id| genesis.account(AccountId(id)).unwrap());
+        Self::from_genesis(Genesis { version: version.0.into(), ..genesis })
+    }
+
+    pub fn from_genesis(genesis: Genesis) -> Self {
+        let accounts = (0..).map_while(|id| genesis.account(AccountId(id)));
         let ledger = Ledger::new(&genesis, accounts);
         let epoch = EpochChain::new(&genesis).current().clone();
         Self { anchor: epoch.origin(), epoch, ledger, blocks: Vec::new(), genesis, recovery: None }

@@ -45,3 +45,17 @@ async fn a_recent_state_is_recent_to_a_new_client_too() {
     let (height, account) = three_blocks(&[]).client.recent_account(PAYER).await.unwrap();
     assert_eq!((height, account.balance), (Height(3), BALANCE));
 }
+
+#[tokio::test]
+async fn founding_accounts_that_fit_the_networks_id_need_no_witnesses() {
+    let test = Chain::in_version(FormatVersion::V3).genesis;
+    let accounts = (0..2000).filter_map(|id| test.account(AccountId(id % TEST.accounts))).collect();
+    let whole = Genesis { test: None, accounts, ..test };
+    for conducts in [&[Down, Down, Down, Down, Down, Down][..], &[Alters, Alters]] {
+        let net = Fakes::on(Chain::from_genesis(whole.clone()), conducts);
+        let network = Network { genesis: whole.shortened().unwrap(), ..net.client.network().clone() };
+        assert!(network.genesis.accounts.is_empty());
+        let client = Client::new(network, Options::default()).unwrap().starting_at(ValidatorId(0)).unwrap();
+        assert_eq!(client.whole_genesis().await.unwrap().accounts, whole.accounts);
+    }
+}
