@@ -17,3 +17,4 @@
 **Cost.** The switch may wait for a member that has been down since a change, until it returns or is retired. Validators forget a dead peer's height when they restart, so after a general restart they may wait for one that had seen the change.
 
 **What remains.** A validator of release 0.7.0 still takes such an order. Nobody can tell a stopped leaver from one that is cut off, so several cut-off leavers and the liars can still go on among themselves. A new disk that has no checkpoint and hears only them believes them.
+`known_bug_cut_off_leavers_of_a_pilot_continue_its_chain_with_a_later_liar` shows the fork in the simulator, with two leavers and one liar. With the leavers stopped, it found none.

@@ -11,3 +11,4 @@
 **Test.** `liars_that_drip_in_turn_earn_no_more_time_but_a_slow_line_does` tests the new rule alone, so it could not be run without the fix.
 
 **Cost.** A slow line may take more attempts to earn its time. Each liar can still hold a download of the largest size for 200 s.
+`known_bug_a_dripping_liar_holds_a_download_that_an_honest_peer_would_serve_at_once` shows a small case, which takes 23 s where the honest peer alone needs under 5.

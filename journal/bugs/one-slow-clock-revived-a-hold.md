@@ -20,3 +20,4 @@ And a pause was any gap of a second, so on slow disks holds that kept falling du
 **Cost.** If most validators start together with fast clocks, payments can wait for 15 s, and block time can then leap. While neither time has most members' clocks, no hold expires until a payer sides with the median.
 
 **What remains.** A lying leader can still put a payment before the release of its payer's hold. So can a backlog that takes over a second to release.
+`known_bug_a_lying_leader_puts_a_payment_before_the_release_of_its_payers_overdue_hold` shows the first. No test shows the second.

@@ -195,6 +195,18 @@ fn one_honest_source_is_enough_among_any_liars() {
     }
 }
 
+/// The limit is the one that all the other liars are held to. A larger snapshot gives this liar more time still.
+#[test]
+#[should_panic(expected = "the dripping liar has held the download")]
+fn known_bug_a_dripping_liar_holds_a_download_that_an_honest_peer_would_serve_at_once() {
+    assert!(Peers::new(&[], &[Manner::Honest]).serve(&mut laggard().1, 5).unwrap());
+    let (_machine, mut process) = laggard();
+    let began = process.now;
+    assert!(Peers::new(&[Manner::Dripping(0)], &[Manner::Honest]).serve(&mut process, 60).unwrap());
+    let taken = process.now - began;
+    assert!(taken <= Duration::from_secs(15), "the dripping liar has held the download for {taken:?}");
+}
+
 #[test]
 fn a_liar_that_drips_the_newest_snapshot_is_left_within_a_minute_however_well_it_begins() {
     let chain = Chain::with_accounts(5, 30, 1_100_000);

@@ -153,6 +153,52 @@ fn money_whose_deadline_passed_in_an_outage_is_freed_before_the_first_payment() 
     });
 }
 
+/// The payer has enough only once its hold is released. A lying leader names the payment in its first proposal.
+fn spend_what_an_overdue_hold_reserved(does_leader_lie: bool) {
+    run(Setup::new("pbft", 4), |cluster| {
+        let sign = |cluster: &mut Cluster, operation| {
+            let transfer = Transfer { from: PAYER, to: PAYEE, amount: 600, reference: String::new() };
+            let key = cluster.account_key(PAYER).clone();
+            cluster.sign(&key, Action::Lines(vec![Line::new(operation, transfer)]))
+        };
+        let hold = sign(cluster, Operation::Hold { until: cluster.true_wall_clock() + seconds(120) });
+        cluster.submit(2, &hold);
+        cluster.run_for(seconds(1));
+        assert_eq!(cluster.witness.books.held(), 600);
+        let (leader, last) = (cluster.leader().unwrap(), last_seal(cluster).subject);
+        go_down_for_ten_minutes(cluster);
+
+        let payment = sign(cluster, Operation::Pay);
+        if does_leader_lie {
+            let batch = BatchRef { id: batch_of(&payment).id(), source: id(2) };
+            let hurry = move |rival: &mut ProposalContent| {
+                if rival.parent == last {
+                    rival.batches = vec![batch];
+                }
+            };
+            cluster.corrupt(leader, liars::equivocator(ALL.map(id).into_iter().collect(), hurry));
+        }
+        restart(cluster, &ALL);
+        cluster.submit(2, &payment);
+        cluster.expect("the payment is in a block, and the hold has ended", SOON * 2, |cluster| {
+            cluster.is_final(&payment) && cluster.witness.books.held() == 0
+        });
+        let is_refused = cluster.witness.books.has_seen(Outcome::InsufficientFunds);
+        assert!(!is_refused, "the payment was refused before the release");
+    });
+}
+
+#[test]
+fn a_payer_can_spend_what_an_overdue_hold_reserved() {
+    spend_what_an_overdue_hold_reserved(false);
+}
+
+#[test]
+#[should_panic(expected = "the payment was refused before the release")]
+fn known_bug_a_lying_leader_puts_a_payment_before_the_release_of_its_payers_overdue_hold() {
+    spend_what_an_overdue_hold_reserved(true);
+}
+
 fn expect_time_to_hold_through_a_spell(cluster: &mut Cluster, skew_us: i64, restarted: &[MachineId]) {
     skew_all(cluster, skew_us);
     for &machine in restarted {

@@ -113,6 +113,36 @@ fn a_pilot_does_not_end_while_liars_could_go_on_with_an_earlier_set_of_its_membe
     }
 }
 
+/// The two leavers have heard of no change. With one liar's old disk they are a majority of the five founders.
+#[test]
+#[should_panic(expected = "two blocks are final at height")]
+fn known_bug_cut_off_leavers_of_a_pilot_continue_its_chain_with_a_later_liar() {
+    run(Setup { newcomers: 1, ..Setup::new("raft", 6) }, |cluster| {
+        // Only a certificate that is really made counts as a fork.
+        cluster.witness.presumes_liars = false;
+        let cut = cluster.impose(Rule::between(&[3, 4], &[0, 1, 2, 5], Effect::Disconnect));
+        let (old_disk, payment) = (cluster.back_up(0), cluster.payment(1));
+        for change in [Retire(4), Retire(3), Admit(5)] {
+            make(cluster, change);
+            cluster.expect_voting(&[0, 1, 2], SOON);
+        }
+        let members = cluster.members();
+        cluster.expect_voting(&members, SOON);
+        switch(cluster, "pbft", &members);
+
+        cluster.corrupt(0, liars::truthful());
+        cluster.restore_all(0, &old_disk);
+        cluster.impose(Rule::between(&[0, 3, 4], &[1, 2, 5], Effect::Disconnect));
+        cluster.lift(cut);
+        cluster.machines[0].vouched = true;
+        cluster.restart(0);
+        cluster.run_for(SOON);
+        cluster.submit(3, &payment);
+        cluster.run_for(SOON);
+        all_settle(cluster, &[1, 2, 5]);
+    });
+}
+
 #[test]
 fn a_pilot_ends_without_a_member_that_saw_its_changes_before_it_went_down() {
     run(Setup { newcomers: 2, ..Setup::new("raft", 7) }, |cluster| {

@@ -93,6 +93,26 @@ fn a_validator_that_has_announced_and_then_stopped_does_not_count_towards_an_act
     });
 }
 
+/// Machines 0, 1 and 2 are a quorum, until the activation stops machine 0.
+#[test]
+#[should_panic(expected = "an early activation has stalled the chain")]
+fn known_bug_a_validator_that_stops_just_after_its_announcement_counts_towards_an_activation() {
+    run(Setup::new("pbft", 4), |cluster| {
+        upgrade(cluster, &[2, 3]);
+        expect_ready(cluster, &[2, 3]);
+        carry(cluster, Threshold::Quorum);
+        cluster.kill(3);
+        replace(cluster, 1, NEW);
+        cluster.run_for(SOON);
+        let payment = cluster.payment(1);
+        cluster.insist(&payment);
+        if !cluster.run_until(SOON * 4, |cluster| cluster.is_final(&payment)) {
+            expect_left_behind(cluster, 0);
+            panic!("an early activation has stalled the chain\n{cluster}");
+        }
+    });
+}
+
 #[test]
 fn an_old_release_stops_whether_it_catches_up_by_blocks_or_by_a_snapshot_or_finds_newer_data() {
     for protocol in switchyard_modules::all() {
