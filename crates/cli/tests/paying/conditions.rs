@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use switchyard_client::{Cause, Error, Job};
+use switchyard_client::{Cause, Error, Job, Keys, Signing};
 use switchyard_types::*;
+use tokio::sync::Barrier;
 
 use crate::OPENING;
 use crate::cuts::Firm;
@@ -64,6 +65,53 @@ fn a_deadline_that_passes_in_a_stall_leaves_the_outcome_unknown_until_the_chain_
         tokio::time::sleep(3 * wait).await;
         stalling.iter().for_each(|validator| net.processes.resume(*validator));
         crate::fixture::Ran::of(waiting).fails(1, "expired");
+    });
+}
+
+/// It signs only once the test has met it twice.
+struct Gated<'a>(&'a SecretKey, Barrier);
+
+impl Keys for Gated<'_> {
+    fn key_of(&self, actor: Scope) -> Option<PublicKey> {
+        self.0.key_of(actor)
+    }
+
+    fn sign_content(&self, network: &NetworkId, content: Content) -> Result<Submission, Error> {
+        self.0.sign_content(network, content)
+    }
+
+    fn sign_content_async<'a>(&'a self, network: &'a NetworkId, content: Content) -> Signing<'a> {
+        Box::pin(async move {
+            self.1.wait().await;
+            self.1.wait().await;
+            self.sign_content(network, content)
+        })
+    }
+}
+
+#[test]
+fn a_named_payment_that_is_sent_into_a_stall_is_unknown_past_its_deadline() {
+    Firm::run(async |firm @ Firm { client, key, net }| {
+        client.connect().await;
+        let (stalling, wait, gated) =
+            ([2, 3].map(ValidatorId), Duration::from_secs(1), Gated(key, Barrier::new(2)));
+        let deadline = client.id_time() + wait;
+        let job = Job::of("rent", action_of([(1, 20, 5)])).not_after(deadline);
+        // The stall begins between the read of claims and the signature.
+        let stall = async {
+            gated.1.wait().await;
+            stalling.iter().for_each(|validator| net.processes.pause(*validator));
+            gated.1.wait().await;
+            std::future::pending().await
+        };
+        let hasty = client.with_timeout(5 * wait);
+        let stalled = tokio::select! { paid = hasty.pay(&gated, &job) => paid, never = stall => never };
+        assert!(matches!(stalled, Err(Error::Unknown { .. })), "{stalled:?}");
+        stalling.iter().for_each(|validator| net.processes.resume(*validator));
+        match client.pay(key, &job).await {
+            Ok(paid) => assert!(paid.results[0].time <= deadline && firm.gained(20) == 5),
+            Err(error) => assert!(error.is_refusal(Cause::Expired) && firm.gained(20) == 0, "{error}"),
+        }
     });
 }
 

@@ -39,3 +39,17 @@ fn an_accept_a_release_and_a_later_line_are_never_called_pending_or_expired() {
         }
     }
 }
+
+/// A known issue: anybody can name any payer in a refused line, so such a line is found only by its signer.
+#[test]
+#[should_panic(expected = "a block holds it")]
+fn a_refused_accept_is_not_called_pending_to_its_payer() {
+    let net = crate::fixture::Net::start(crate::OPENING);
+    let run = |line: &str| net.folder.run(line);
+    let hold =
+        run("hold place --from 1 --to 2 --amount 5 --name goods --expires-in 600").done()["hold"].take();
+    run("account freeze 2 --member 2").done();
+    let id = run(&format!("hold accept {}", hold.as_str().unwrap())).json["id"].take();
+    let status = run(&format!("outcome --from 1 --id {}", id.as_str().unwrap())).json["status"].take();
+    assert!(status != "pending" && status != "expired", "a block holds it");
+}

@@ -343,3 +343,15 @@ fn a_paid_message_in_a_form_that_is_no_longer_taken_is_not_called_rejected() {
     let reply = send(&a, &format!("<?xml version='1.0' encoding='ISO-8859-1'?>{message}"));
     assert!(!reply.contains("RJCT"), "a paid message is called rejected");
 }
+
+#[test]
+fn a_new_message_that_has_one_uetr_three_times_pays_once() {
+    let (net, banks) = (start_net(), Banks::new());
+    let [a, _b] = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+    let single = pacs_009(A, B, &uetr(1));
+    let one = &single[single.find("<CdtTrfTxInf>").unwrap()..single.find("</FICdtTrf>").unwrap()];
+    let three = single.replace(one, &(one.repeat(2) + &one.replace("5.00", "7.00")));
+    let reply = send(&a, &three.replace("<NbOfTxs>1<", "<NbOfTxs>3<"));
+    assert_eq!([PAID, &rejected("AM05")].map(|part| reply.matches(part).count()), [1, 2], "{reply}");
+    assert_eq!(balance(&net.folder, 1), OPENING + 500);
+}

@@ -190,3 +190,18 @@ fn a_bank_is_not_told_that_a_payment_which_it_has_passed_on_is_unknown() {
         expect_no_status(&send(a, &pacs_028(&[&original(&uetr(1)), &start])), "CH21");
     });
 }
+
+/// A known issue: only the first adapter's copy has the payment's `TxId`.
+#[test]
+#[should_panic(expected = "it confirms another payment")]
+fn a_standby_confirms_no_enquiry_with_another_transaction_id() {
+    let (net, banks) = (start_net(), Banks::new());
+    let ids = |id| element("TxId", id) + &uetr(1);
+    let _b = banks.start(&net.folder, 1, "b");
+    expect(&send(&banks.start(&net.folder, 0, "first"), &pacs_009(A, B, &ids("T-1"))), PAID);
+    let enquiry = pacs_028(&[&original(&ids("T-2")), &agents(A, B)]);
+    assert!(
+        !send(&banks.start(&net.folder, 0, "standby"), &enquiry).contains(PAID),
+        "it confirms another payment"
+    );
+}
