@@ -72,6 +72,8 @@ pub struct Client {
     pub(crate) is_bulk: bool,
     /// The caller has its own check of what it reads without proofs, so any one source will do.
     pub(crate) takes_any_word: bool,
+    /// A payment waits for its reads of names, so they go where payments go, and share no request with other reads.
+    pub(crate) is_paying: bool,
 }
 
 pub(crate) struct Shared {
@@ -80,6 +82,8 @@ pub(crate) struct Shared {
     pub chain: Arc<Chain>,
     pub links: Links,
     pub bulk_links: Links,
+    /// For [payments' reads](Client::is_paying), if all others go through observers.
+    pub direct_links: Option<Links>,
     /// Asked first when nothing speaks for another.
     pub home: ValidatorId,
     pub in_flight: Semaphore,
@@ -90,6 +94,7 @@ pub(crate) struct Shared {
     pub latest: LatestReads,
     pub statuses: StatusReads,
     pub names: NameReads,
+    pub names_for_payments: NameReads,
     pub made: tokio::time::Instant,
     pub unsent: Unsent,
     /// A proof is being fetched for [`Client::overtime_until`].
@@ -146,9 +151,11 @@ impl Client {
             };
             Ok::<_, Error>(Links::new(Channels::new(&network, chain.clone())?, &network, Box::new(lookout)))
         };
+        let plain_links = links(options.only.is_none())?;
         let shared = Shared {
             id: network.genesis.id(),
-            links: links(options.only.is_none())?,
+            direct_links: plain_links.past_observers(),
+            links: plain_links,
             // Pulses would pass for a long message that is still arriving.
             bulk_links: links(false)?,
             chain,
@@ -161,6 +168,7 @@ impl Client {
             latest: LatestReads::default(),
             statuses: StatusReads::default(),
             names: NameReads::default(),
+            names_for_payments: NameReads::default(),
             made: tokio::time::Instant::now(),
             unsent: Unsent::default(),
             is_reviewing: AtomicBool::new(false),
@@ -180,6 +188,7 @@ impl Client {
             overtime_for_one: TRANSFER_MAX,
             is_bulk: false,
             takes_any_word: false,
+            is_paying: false,
         };
         only.map(|validator| client.checked_link(validator)).transpose()?;
         Ok(client)
