@@ -8,3 +8,5 @@
 
 **What was done.** The message now names those proposals too. The operator moves `data/` away, as for any validator that has missed a loss, and nothing is lost by that.
 Rewinding the log was not attempted, since [an earlier automatic deletion](a-copy-of-a-given-up-chain.md) lost the last copy of a block.
+
+**Test.** `known_bug_a_validator_that_holds_only_kept_blocks_halts_after_a_loss` is expected to fail.

@@ -1,5 +1,6 @@
 //! Two runs from one genesis stand for the two sides of a recovery, since one run's witness allows only one chain.
 
+use switchyard_engine::wire::Message;
 use switchyard_engine::{Halt, Input, Output};
 
 use crate::decisions::{approve, decide, deliver, lose_disks, with_approvals};
@@ -95,4 +96,33 @@ fn a_recovery_on_a_sealed_block_rules_out_its_certified_rival() {
         assert!(cluster.witness.chain.epochs().check_header(rival, &commit.certificate).is_ok());
         assert!(standing.check_commit(commit.epoch, rival, &commit.certificate).is_err());
     });
+}
+
+/// A known issue. A change of leader commits proposals that make no block, and a log cannot take a commit back.
+#[test]
+#[should_panic(expected = "certified a chain without")]
+fn known_bug_a_validator_that_holds_only_kept_blocks_halts_after_a_loss() {
+    let [mut kept, mut idle] = [(); 2].map(|()| quiet(Setup::new("raft", 4)));
+    let everyone = kept.everyone();
+    lose_disks(&mut kept, &[0, 1, 2]);
+    let decision = Decision { accepts_loss: true, ..decide(&kept, &everyone).into_inner() };
+    let approved = approve(&kept, decision.clone());
+    deliver(&mut kept, &approved, &everyone);
+    kept.expect_voting(&everyone, SOON);
+    for _ in 0..3 {
+        let leader = idle.leader().unwrap();
+        idle.kill(leader);
+        idle.run_for(seconds(10));
+        idle.restart(leader);
+        idle.run_for(seconds(10));
+    }
+    assert_eq!(idle.newest().hash(), decision.base.block);
+    let certificate =
+        kept.witness.chain.epochs().handoffs().recoveries().next().map(|its| its.certificate.clone());
+    let frame =
+        Message::Proposals { epoch: decision.epoch, proposals: vec![decision.proposal()], certificate }
+            .encode();
+    idle.give(3, Input::Frame { from: id(0), frame });
+    idle.run_for(seconds(1));
+    idle.expect_voting(&everyone, SOON);
 }
