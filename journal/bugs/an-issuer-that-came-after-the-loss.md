@@ -8,6 +8,6 @@
 
 **Fix.** Only a founding issuer counts, or one whose account is from before the loss.
 
-**Test.** `an_issuer_that_comes_after_the_loss_lets_nobody_join_a_reopened_deal`. It was not run without the fix. The tester's script showed the bug before the fix, and passed after it.
+**Test.** `an_issuer_that_comes_after_the_loss_lets_nobody_join_a_reopened_deal`. It was seen to fail with the fix taken out.
 
 **Cost.** If an issuer that a motion has named is replaced after a loss, such deals must be made anew.

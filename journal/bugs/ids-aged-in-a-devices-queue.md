@@ -8,6 +8,6 @@
 
 **Fix.** Only four payers of a list sign at a time, and each gets its ids when its turn comes.
 
-**Test.** `the_payers_of_a_list_get_their_ids_only_when_the_signer_is_nearly_free`. It was not run without the fix. The tester's script showed the bug before the fix, and passed after it.
+**Test.** `the_payers_of_a_list_get_their_ids_only_when_the_signer_is_nearly_free`. It was seen to fail with the fix taken out.
 
 **Cost.** Keys in memory sign a list on four cores at most. That was not timed.

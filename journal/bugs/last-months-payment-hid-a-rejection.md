@@ -8,6 +8,6 @@
 
 **Fix.** A rejection counts if its payer's earlier payment had been over for five days.
 
-**Test.** `last_months_payment_hides_no_rejection_of_its_key`. It was not run without the fix. The tester's script showed the bug before the fix, and passed after it.
+**Test.** `last_months_payment_hides_no_rejection_of_its_key`. It was seen to fail with the fix taken out.
 
 **Cost.** A refused payment that is made by hand under an old payment's tag hides that payment likewise.
