@@ -12,4 +12,4 @@
 
 **Cost.** Such a statement or feed fetches one block at a time.
 
-**What is left.** A block's ancestry is not carried, so a block from before the client's checkpoint still needs a source within reach that holds it.
+**What is left.** A block's ancestry is not carried, so a block from before the client's checkpoint still needs a source within reach that holds it. `a_block_from_before_the_checkpoint_is_carried` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** A member's feed has two rows for a refusal between two of its accounts. Statements [keep their old rows](a-closed-statement-gained-rows.md).
 
-**What failed.** A row for each opened account took a member's feed from 27 MB to 600 MB, at two million accounts. So such an order still makes one row for a member, which names the first and the last account.
+**What failed.** A row for each opened account took a member's feed from 27 MB to 600 MB, at two million accounts. So such an order still makes one row for a member, which names the first and the last account. `a_members_feed_has_a_notice_for_each_opened_account` is expected to fail.

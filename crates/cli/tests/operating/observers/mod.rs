@@ -1,6 +1,7 @@
 //! Observers, and the clients that read from them.
 
 mod archive;
+mod carried;
 mod custody;
 mod damage;
 mod fixture;
