@@ -8,6 +8,6 @@
 
 **Fix.** Damage to a snapshot that the machine has pruned past is only logged. Readers start from further back.
 
-**Test.** `a_lost_snapshot_stops_only_a_machine_that_has_not_pruned_past_it`. It was not run without the fix, but the finder's script was, and failed.
+**Test.** `a_lost_snapshot_stops_only_a_machine_that_has_not_pruned_past_it`. It failed with the fix taken out.
 
 **Cost.** If that snapshot is the first after a gap, the archive gives no balances or names until the next one, and pruning does not wait for that.

@@ -11,3 +11,5 @@
 **Test.** `an_archive_gives_the_named_receipts_that_it_can_tie_to_a_newer_checkpoint`. It was not run without the fix, but the finder's script was, and failed.
 
 **Cost.** In that case it restores two ledgers.
+
+**What went wrong.** The first fix also went back to that handoff where the checkpoint did tie the archive's end. The first test had just that case, and wrongly expected a refusal.

@@ -8,4 +8,4 @@
 
 **Fix.** It takes each key from a lost chain that has the real one.
 
-**Test.** `an_undone_newcomer_approves_a_second_loss`. It was not run without the fix, but the finder's script was, and failed.
+**Test.** `an_undone_newcomer_approves_a_second_loss`. It failed with the fix taken out.

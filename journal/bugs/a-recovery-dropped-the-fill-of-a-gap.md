@@ -8,6 +8,6 @@
 
 **Fix.** An archiver that finds a gap beside given-up entries lists their fill again, as far as it stands. Naming a fill by its start alone was rejected, since a loss can undo a part of the fill too.
 
-**Test.** `a_fill_outlasts_the_given_up_entry_that_left_its_gap`. It was not run without the fix, but the finder's script was, and failed.
+**Test.** `a_fill_outlasts_the_given_up_entry_that_left_its_gap`. It failed with the fix taken out.
 
 **What is left.** By reading, standing blocks in the same object as an undone one are listed again only by an archiver that holds them.

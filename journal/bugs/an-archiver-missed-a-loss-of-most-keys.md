@@ -8,6 +8,6 @@
 
 **Fix.** It fetches the decision of a recovery that it lacks, judges by that, and puts it into the note.
 
-**Test.** `an_archiver_halts_and_warns_its_readers_after_a_loss_that_undoes_most_keys`. It was not run without the fix, but the finder's script was, and failed.
+**Test.** `an_archiver_halts_and_warns_its_readers_after_a_loss_that_undoes_most_keys`. It failed with the fix taken out.
 
 **What is left.** By reading, the bug stays if the loss undoes most operator keys too, since the later keys' approvals are not stored.

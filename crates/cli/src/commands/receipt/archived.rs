@@ -24,7 +24,9 @@ pub fn by_name(
     label: &str,
     part: u32,
 ) -> Result<(Receipt, NameFamily), Failure> {
-    let (trusted, tip) = (offline.archive.last_trusted(), offline.archive.tip());
+    let tip = offline.archive.tip();
+    let is_tied = offline.archive.require_trusted(tip).is_ok();
+    let trusted = if is_tied { tip.height } else { offline.archive.last_trusted() };
     let (ledger, _) = offline.ledger_at(trusted)?;
     offline.archive.require_trusted(ledger.certified())?;
     let family = family_in(ledger, scope, label, part).ok_or_else(|| unknown(offline))?;

@@ -30,6 +30,7 @@ fn an_archive_gives_the_named_receipts_that_it_can_tie_to_a_newer_checkpoint() {
         &mut Observer::ready(&doomed.net.folder, "--dir archiver --archive vault"),
         &doomed.pay(3),
     );
+    doomed.pay_each(4..10);
     rekey(&mut doomed, 1);
     doomed.run("checkpoint --out checkpoint.json").done();
     doomed.run(&format!("{RECEIPT} n2")).done();
