@@ -195,8 +195,8 @@ fn a_new_machine_with_a_checkpoint_refuses_founding_keys_that_have_been_replaced
         thieves.folder.read("validator-3/log").contains(&format!("validator {thief} shows is not its key"))
     };
     // The thieves dial again many times in this span.
-    let (began, watched, mut refused_all) = (Instant::now(), Duration::from_secs(10), None::<Instant>);
-    while refused_all.is_none_or(|since| since.elapsed() < watched) {
+    let (began, mut refused_all) = (Instant::now(), None::<Instant>);
+    while refused_all.is_none_or(|since| since.elapsed() < PATIENCE) {
         let height = thieves.folder.run("status").json["validators"][3]["height"].as_u64();
         assert!(height < Some(forged), "it has copied the thieves' chain");
         refused_all = refused_all.or_else(|| (0..3).all(refuses).then(Instant::now));
