@@ -1,10 +1,12 @@
 //! Observers, and the clients that read from them.
 
 mod archive;
+mod carried;
 mod custody;
 mod damage;
 mod fixture;
 mod gaps;
+mod replaced_keys;
 
 use std::fs;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
