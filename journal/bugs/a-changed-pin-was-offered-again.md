@@ -8,6 +8,6 @@
 
 **Fix.** `CKR_GENERAL_ERROR` and `CKR_FUNCTION_FAILED` at a login now bar such a PIN too.
 
-**Test.** None in the repository. The tester's script passed after the fix.
+**Test.** `scripts/known-issues/mended/changed_pin_is_offered_twice_for_every_payment.py`, which failed before the fix.
 
 **Cost.** A passing fault that gives one of those codes at a login takes a restart of the program.

@@ -8,7 +8,7 @@
 
 **Fix.** Symbolic links are resolved. No library is restarted once any has been found started, since it may be the same one under a further name.
 
-**Test.** None in the repository. The tester's script passed after the fix.
+**Test.** `scripts/known-issues/mended/absent_token_crashes_a_program_with_two_keys.py`, which failed before the fix.
 
 **Cost.** Such a program must be restarted once its token is back.
 
