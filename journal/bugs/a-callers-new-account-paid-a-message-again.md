@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **What is left.** An adapter that never had the old directory does not know the former account. A pacs.028 still sees only the listed accounts.
+
+**A second try.** Only lines with the message's own digest count in a former account, since its next owner's UETRs gave `AM05`. A further tester found this, and no test in the repository shows it.

@@ -6,8 +6,6 @@
 
 **Cause.** A PIN that had once worked was never blamed for such an error.
 
-**Fix.** `CKR_GENERAL_ERROR` and `CKR_FUNCTION_FAILED` at a login now bar such a PIN too.
+**It is open.** Barring such a PIN too was tried and taken out again, since one passing fault at a login then stopped a program for good. The last try before a lock is still never used.
 
-**Test.** None in the repository. The tester's script passed after the fix.
-
-**Cost.** A passing fault that gives one of those codes at a login takes a restart of the program.
+**Test.** None.

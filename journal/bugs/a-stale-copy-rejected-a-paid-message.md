@@ -13,3 +13,5 @@
 **Cost.** One more synced write for each message without a UETR.
 
 **What is left.** Such a repeat gets no `ACSC` from that adapter. A reminder can deliver the unpaid try's copy.
+
+**A second try.** A rejected payment was said to have been paid once, and gets `RJCT` again. A further tester found this, and no test in the repository shows it.

@@ -11,3 +11,5 @@
 **Test.** `an_answer_may_copy_the_agents_of_its_payment`. It was seen to fail with the program from before the fix.
 
 **Cost.** None.
+
+**A second try.** The proper order wins, since an answer also fitted an opposite payment with the same `TxId`. A further tester found this, and no test in the repository shows it.

@@ -11,3 +11,5 @@
 **Test.** `last_months_payment_hides_no_rejection_of_its_key`. It was seen to fail with the fix taken out.
 
 **Cost.** A refused payment that is made by hand under an old payment's tag hides that payment likewise.
+
+**A second try.** Any later payment counts, since a held one was still called settled. A further tester found this, and no test in the repository shows it.

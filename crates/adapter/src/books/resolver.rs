@@ -46,7 +46,6 @@ impl Index {
             };
             // The key has been forgotten and used again, so the earlier payment says nothing of this one.
             if best.first.line.transfer.from == next.first.line.transfer.from
-                && next.is_rejected()
                 && next.first.time > best.last().time + HISTORY
             {
                 *best = next;

@@ -81,6 +81,11 @@ impl Adapter {
                 }
             }
         }
+        let is_in_order =
+            |Booked { line, .. }: &Booked| mention.may_go(directory, line.transfer.to, line.transfer.from);
+        if candidates.iter().any(is_in_order) {
+            candidates.retain(is_in_order);
+        }
         self.choose(caller, mention, candidates).await?.ok_or_else(|| match is_used {
             true => another_payment(),
             false => mention.unknown(Kind::NotFound.because("no hold in your favour has this UETR")),

@@ -81,7 +81,7 @@ impl Adapter {
         caller: &Caller,
         instruction: &Instruction,
     ) -> Result<Status> {
-        match self.carry_out(&self.with_former_accounts(caller, instruction), instruction).await {
+        match self.carry_out(caller, instruction).await {
             Err(problem) if problem.kind.is_refusal() => self.refuse(caller, instruction, problem).await,
             result => result,
         }
@@ -165,11 +165,14 @@ impl Adapter {
         for identity in &identities {
             drop(self.claims.take(Subject::Key(identity.key)).await?);
         }
+        let bank = &self.with_former_accounts(caller, instruction);
         // During a tenure, the index lacks no payment whose key is unclaimed.
-        let earlier = match tenure.is_ok() && self.paid_for(&self.index, caller, instruction)?.is_none() {
+        let earlier = match tenure.is_ok() && self.paid_for(&self.index, bank, instruction)?.is_none() {
             true => None,
-            false => self.earlier_payment(caller, instruction).await?,
+            false => self.earlier_payment(bank, instruction).await?,
         };
+        let is_listed = earlier.as_ref().is_none_or(|(_, paid)| caller.lists(paid.first.line.transfer.from));
+        require!(is_listed, Conflict, "the message was sent from a former account");
         let (tenure, line) = match earlier {
             Some((identity, _)) => (None, line(identity)?),
             None => (Some(tenure?), line(self.new_identity(instruction).await?)?),

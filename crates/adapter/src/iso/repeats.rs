@@ -60,13 +60,15 @@ impl Adapter {
         instruction: &Instruction,
     ) -> Result<Option<(Identity, Payment)>> {
         let found = self.read_fresh(|index| self.paid_for(index, caller, instruction)).await?;
-        let Some((_, Payment { first, .. })) = found.as_ref().filter(|_| instruction.ids.uetr.is_none())
+        let Some((_, payment @ Payment { first, .. })) =
+            found.as_ref().filter(|_| instruction.ids.uetr.is_none())
         else {
             return Ok(found);
         };
         if let Some(copy) = self.message_of(first).await? {
             if copy.frame.terms != instruction.frame.terms {
-                let may_have_paid = instruction.date.is_none_or(|date| date.earliest_start <= first.time)
+                let may_have_paid = !payment.is_rejected()
+                    && instruction.date.is_none_or(|date| date.earliest_start <= first.time)
                     && self
                         .iso
                         .outbox

@@ -193,7 +193,7 @@ fn log_in(session: &Session, token: &TokenInfo, pin: Option<&Pin>) -> Result<(),
         Err(LibraryError::Pkcs11(RvError::PinIncorrect | RvError::PinInvalid | RvError::PinLenRange, _)) => {
             Err("the PIN is wrong".into())
         }
-        Err(LibraryError::Pkcs11(code, _)) if pin.is_some() && may_blame_pin(code, has_worked) => {
+        Err(LibraryError::Pkcs11(code, _)) if pin.is_some() && !has_worked && may_blame_pin(code) => {
             Err(format!("the login has failed with {code:?}, so the PIN may be wrong"))
         }
         Err(error) => return Err(error.into()),
@@ -202,13 +202,9 @@ fn log_in(session: &Session, token: &TokenInfo, pin: Option<&Pin>) -> Result<(),
     verdict.map_err(|why| barred(&why))
 }
 
-/// Some devices give a general error for a wrong PIN. A PIN that `has_worked` may have been changed, but is not blamed for an
-/// error that names the device.
-fn may_blame_pin(code: RvError, has_worked: bool) -> bool {
+/// Some devices give a general error for a wrong PIN.
+fn may_blame_pin(code: RvError) -> bool {
     use RvError::*;
-    if has_worked {
-        return matches!(code, GeneralError | FunctionFailed);
-    }
     !matches!(
         code,
         DeviceRemoved
