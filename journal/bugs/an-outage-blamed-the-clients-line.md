@@ -6,7 +6,9 @@
 
 **Cause.** Any arrival since the read began counted, even a refusal or the end of a connection.
 
-**Fix.** The hint is given only if the read still waited, and bytes were still coming.
+**Fix.** The hint is given only if some attempt has waited for a second.
+
+**What failed.** The first version also demanded that bytes were still coming. A line of 24 kbit/s then got no hint, and both scripts for receipts on slow lines failed.
 
 **Test.** `a_read_that_all_turn_away_does_not_blame_the_clients_line`. It was seen to fail without the fix.
 

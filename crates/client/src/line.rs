@@ -18,7 +18,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout_at};
 
 /// On a full line, TCP takes nearly this long to mend a lost packet.
-const PAUSE_MIN: Duration = Duration::from_secs(1);
+pub(crate) const PAUSE_MIN: Duration = Duration::from_secs(1);
 /// Shorter than the time between pings, whose answers would otherwise pass for a transfer.
 const PAUSE_MAX: Duration = Duration::from_secs(5);
 /// A liar can trickle bytes for ever. After this long, bytes no longer keep a request from other validators.

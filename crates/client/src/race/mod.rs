@@ -42,7 +42,7 @@ use self::tally::{Tally, rests_on_chain};
 pub(crate) use self::tally::{is_final, is_for_now};
 use crate::backlog::Place;
 use crate::health::{Health, OVERTAKING_MARGIN, Want};
-use crate::line::{Copies, TRANSFER_MAX, TRICKLE_MAX};
+use crate::line::{self, Copies, TRICKLE_MAX};
 use crate::overtime::{REVIEW_INTERVAL, first_review};
 use crate::pace::{Load, busy};
 use crate::setback::Setback;
@@ -206,10 +206,10 @@ impl Client {
                 break;
             }
         }
-        let now = Instant::now();
+        let waits = race.running.iter().map(|attempt| attempt.started.elapsed());
         race.tally.was_arriving = race.kind == Kind::Read
-            && !race.running.is_empty()
-            && self.shared.bulk_links.made().any(|link| link.line.excuse(race.began, TRANSFER_MAX) > now);
+            && waits.chain([race.longest_attempt]).any(|wait| wait >= line::PAUSE_MIN)
+            && self.shared.bulk_links.made().any(|link| link.line.heard_since(race.began).is_some());
         Err(race.tally.give_up(race.kind, race.running.validators().next()))
     }
 }
@@ -231,6 +231,8 @@ struct Race<'a, T, A> {
     spared: Option<ValidatorId>,
     /// The observers that have said `busy` in this round of them.
     rebuffed: ValidatorSet,
+    /// Among those that have failed. If all fail at once, the line is not to blame.
+    longest_attempt: Duration,
     /// How many more good answers it takes, at least.
     needed: usize,
     /// Attempts that are wanted and have not started.
@@ -274,6 +276,7 @@ where
             want: Want::Speed,
             spared: None,
             rebuffed: ValidatorSet::default(),
+            longest_attempt: Duration::ZERO,
             needed: plan.width,
             owed: 0,
             pauses: 0,
@@ -416,6 +419,7 @@ where
 
     /// Rules 2, 3 and 7.
     fn absorb(&mut self, Attempt { validator, started, .. }: Attempt, setback: Setback) -> Result<(), Error> {
+        self.longest_attempt = self.longest_attempt.max(started.elapsed());
         if self.client.is_observer(validator) && setback.calls_for_validators() {
             self.tally.unheard_observers.remove(validator);
             self.turn_to_validators();

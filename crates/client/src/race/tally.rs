@@ -19,7 +19,7 @@ pub(super) struct Tally {
     setbacks: Vec<(ValidatorId, Setback)>,
     /// A copy may have left this process.
     pub sent: bool,
-    /// Its time ran out while bytes were coming on a connection for long answers.
+    /// An attempt has waited in vain although bytes had come on a connection for long answers.
     pub was_arriving: bool,
     /// Those whose good answers did not settle the matter.
     pub answered: ValidatorSet,
