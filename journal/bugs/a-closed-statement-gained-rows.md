@@ -8,7 +8,7 @@
 
 **Fix.** A statement has a notice or a refusal only as a line's sole row, as in 0.7.0. Feeds keep the added rows, since a payee answers holds from its feed.
 
-**Test.** `a_feed_has_rows_for_both_accounts_and_a_statement_stays_as_in_0_7_0`. It has not been run without the fix.
+**Test.** `a_feed_has_rows_for_both_accounts_and_a_statement_stays_as_in_0_7_0`. It was seen to fail without the fix.
 
 **Cost.** A member's feed can have rows that its statement lacks. None of them moves money.
 
