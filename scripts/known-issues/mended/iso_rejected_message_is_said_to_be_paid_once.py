@@ -21,7 +21,7 @@ STANDBY = os.environ.get("STANDBY")
 with Net(4, *FLAGS, port=7400) as net:
     directory = listing(A, 8080, EUR=8) + listing(B, 8081, EUR=9)
     if not (CONTROL or STANDBY):
-        net.binary = os.environ.get("BIN070", "/work/kit/bin070") + "/switchyard"
+        net.binary = os.path.join(os.environ["OLD"], "switchyard-070")
     a, net.binary = IsoBank(net, 0, 8080, directory).start(), BINARY
     days = (time.strftime("%Y-%m-%d", time.gmtime(time.time() - ago)) for ago in (86400, 0))
     yesterdays, todays = (pacs009(A, B, "500.00", tx="T-1", date=day) for day in days)

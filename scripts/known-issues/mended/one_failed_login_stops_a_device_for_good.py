@@ -1,7 +1,7 @@
 """One passing CKR_GENERAL_ERROR at a login stops a running program from signing for good, although its PIN
 is right.
 
-Promise X10; the device module: "A program logs in again by itself if the device has ended its session, or
+Promise in the device module: "A program logs in again by itself if the device has ended its session, or
 has been away."
 
 Steps: a Python program pays. For one payment the device fails every signature and answers every login with

@@ -18,7 +18,7 @@ from net import BINARY, CONTROL, Net, expect, need
 
 calendar = Calendar()
 with Net(4, *FLAGS, port=7400) as net:
-    net.binary = os.environ.get("BIN070", "/work/kit/bin070") + "/switchyard"
+    net.binary = os.path.join(os.environ["OLD"], "switchyard-070")
     bank, net.binary = Bank(net, 0, 8080, settings="keep_days = 7").start(), BINARY
 
     def hold(key):
