@@ -48,6 +48,8 @@ impl Adapter {
                 && !booked.line.detail.is_return
                 && caller.lists(booked.line.transfer.to)
         };
+        let is_in_order =
+            |Booked { line, .. }: &Booked| mention.may_go(directory, line.transfer.to, line.transfer.from);
         let (mut candidates, mut is_used) = (Vec::new(), false);
         for identity in identities {
             let fits = |booked: &Booked| {
@@ -77,12 +79,15 @@ impl Adapter {
             for booked in holds {
                 if self.find_own(caller, booked.line.transfer.to).await?.is_some() {
                     is_used = true;
-                    candidates.extend(Some(booked).filter(fits));
+                    // A caller that serves both banks may be answering for the payer, about another payment.
+                    if is_in_order(&booked)
+                        || self.find_own(caller, booked.line.transfer.from).await?.is_none()
+                    {
+                        candidates.extend(Some(booked).filter(fits));
+                    }
                 }
             }
         }
-        let is_in_order =
-            |Booked { line, .. }: &Booked| mention.may_go(directory, line.transfer.to, line.transfer.from);
         if candidates.iter().any(is_in_order) {
             candidates.retain(is_in_order);
         }
