@@ -1,7 +1,7 @@
 """One UETR pays twice once its bank has got another account, if the message differs in any detail when it
 is sent again.
 
-Promises A1 (for five days a key pays once) and A17 (a reused key gives AM05).
+Promise: for five days a key pays once, and a reused key gives AM05.
 
 Steps: bank A, a caller with account 8, sends a pacs.009. The operator moves A to account 12, in the
 directory and among the callers. A sends the transaction again under the same UETR, with another remittance
