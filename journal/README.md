@@ -64,6 +64,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Leaders that look healthy until their turn](decisions/leaders-that-turn.md)
 - [Leasing room](decisions/leasing-room.md)
 - [Liars that cost one timeout each](decisions/doubting-leaders.md)
+- [Limits of recovery that were weighed again](decisions/limits-of-recovery.md)
 - [Lines and processors for the simulator](decisions/simulated-hardware.md)
 - [Making a sync cheap with 49 validators on one disk](decisions/syncing-the-log.md)
 - [Making one validator use its cores](decisions/using-the-cores.md)
@@ -129,11 +130,13 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The panel](decisions/the-panel.md)
 - [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md)
 - [Thirty-one mechanisms](decisions/thirty-one-mechanisms.md)
+- [Three limits that no rule removes](decisions/three-limits-that-no-rule-removes.md)
 - [Two kinds of payment file that were guessed at](decisions/ambiguous-payment-files.md)
 - [Votes share packets when no quorum waits for them](decisions/sharing-packets.md)
 - [What a client can make a validator hold or do](decisions/answering-clients.md)
 - [What a few late machines cost everybody](decisions/a-few-late-machines.md)
 - [What a proposal costs in the log](decisions/bytes-for-each-proposal.md)
+- [What version 4 must change](decisions/what-version-4-must-change.md)
 - [When to take snapshots, and how to fetch one](decisions/snapshots.md)
 - [Who is a witness](decisions/who-is-a-witness.md)
 - [Whom the client API trusts](decisions/whom-the-api-trusts.md)
@@ -141,88 +144,177 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 
 ## Bugs
 
+- [`--only-refused` paid the line that had made its group fail, alone](bugs/a-retry-paid-a-groups-culprit-alone.md)
+- [`--only-refused` settled a part of a linked group](bugs/a-retry-settled-part-of-a-group.md)
+- [`--only-refused` with the job's own name retried nothing](bugs/only-refused-under-the-jobs-own-name.md)
 - [`account open` gave a second account to a key of release 0.3.0](bugs/a-second-account-after-the-upgrade.md)
 - [`bench` called its retries unsent](bugs/bench-called-its-retries-unsent.md)
+- [`given_up` skipped credits that were never printed](bugs/given-up-skipped-unprinted-credits.md)
+- [`init` and `genesis add` could not be run again after a full disk](bugs/founding-steps-after-a-full-disk.md)
 - [`not_found` named a height whose block held the payment](bugs/not-found-at-a-height-that-held-it.md)
+- [`order send` said `expired`, and the order then took effect](bugs/an-expired-order-took-effect.md)
+- [`receipt --name --index` saved every line of the submission](bugs/a-receipt-by-name-ignored-its-index.md)
+- [`recover propose` dropped `--accept-loss`](bugs/accept-loss-was-dropped.md)
 - [`recover propose` told members to keep the keys that stopped the copy](bugs/propose-told-members-to-keep-the-wrong-keys.md)
+- [`recover show` refused a sound decision without the drafter's checkpoint](bugs/show-needed-the-drafters-checkpoint.md)
+- [`recover` gave a slow survivor two seconds](bugs/recover-did-not-wait-for-a-slow-survivor.md)
+- [`recover` overlooked two kinds of outside evidence](bugs/recover-overlooked-outside-evidence.md)
+- [`recover` took a chain of replaced keys for the true one](bugs/recover-believed-a-chain-of-replaced-keys.md)
 - [`rent` and `rent ` both paid](bugs/a-name-with-a-space-at-its-end.md)
 - [`status` hid that a validator's rejoins had run out](bugs/status-hid-that-rejoins-had-run-out.md)
+- [`status` said that a transfer could settle when none could](bugs/status-that-was-green-too-soon.md)
+- [`submit` reported a device's lasting refusal as passing](bugs/a-files-device-error-said-try-again.md)
 - [A `conflict` that came too soon](bugs/a-conflict-that-came-too-soon.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [A `conflict` that was not final](bugs/a-conflict-that-was-not-final.md)
 - [A backup that passed for a current disk](bugs/a-backup-that-passed-for-a-current-disk.md)
+- [A bank in the middle heard of the other leg](bugs/a-middle-bank-heard-of-the-other-leg.md)
+- [A bank was told `NOOR` of a payment that it had passed on](bugs/a-forwarding-bank-was-told-noor.md)
 - [A block skipped on a liar's word](bugs/a-block-skipped-on-a-liars-word.md)
 - [A busy processor is no queue](bugs/a-busy-processor-is-no-queue.md)
+- [A cancelled deal settled once its money had got an issuer](bugs/an-issuer-that-came-after-the-loss.md)
 - [A carried motion was `lapsed` to a member who submitted it too](bugs/a-carried-motion-called-lapsed.md)
 - [A catch-up skipped the further payers](bugs/a-catch-up-skipped-the-further-payers.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [A checkpoint hid a carried motion](bugs/a-checkpoint-hid-a-carried-motion.md)
 - [A checkpoint retired every block of version 1](bugs/a-checkpoint-retired-version-1.md)
+- [A checkpoint that was newer than the backups stalled a recovery](bugs/a-checkpoint-newer-than-the-backups.md)
+- [A client paid on a given-up chain if the new machines paused for two seconds](bugs/slow-new-machines-lost-to-old-ones.md)
+- [A client that was bound to one validator never finished an unnamed payment](bugs/a-bound-client-never-signed-anew.md)
 - [A client's own parts outlived a loss](bugs/own-parts-outlived-a-loss.md). *Superseded by [Names that count lines](decisions/names-that-count-lines.md).*
+- [A closed statement gained rows](bugs/a-closed-statement-gained-rows.md)
 - [A commit that no laggard could fetch](bugs/a-commit-longer-than-a-link.md)
 - [A credit waited through a recovery](bugs/a-credit-that-waited-through-a-recovery.md). *Superseded by [A feed needs no lease](decisions/a-feed-needs-no-lease.md).*
+- [A cut-off inbox handed out undone letters](bugs/a-cut-off-inbox-handed-out-undone-letters.md)
+- [A cut-off validator passed for an idle network](bugs/a-cut-off-validator-passed-for-idle.md)
+- [A damaged oldest snapshot was never fetched again](bugs/a-damaged-oldest-snapshot.md)
 - [A decision that came a moment late](bugs/a-decision-that-came-a-moment-late.md)
+- [A decision that was never needed stayed valid for ever](bugs/an-unused-decision-never-lapsed.md)
+- [A declared encoding was ignored](bugs/a-declared-encoding-was-ignored.md)
+- [A device that had been away was never used again](bugs/a-device-that-returned-was-not-used.md)
 - [A drafter could edit a decision's rank](bugs/a-drafter-could-edit-the-rank.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
+- [A due return is refused once the payer has another account](bugs/a-return-after-a-new-account.md)
 - [A failed write removed the file `epochs`](bugs/a-failed-write-removed-the-file-epochs.md)
 - [A false `by_member` hid an account from its member's statement](bugs/a-false-by-member.md)
 - [A far holder cost the leader its place](bugs/a-far-holder-cost-the-leader-its-place.md)
 - [A far witness was never heard](bugs/a-far-witness-was-never-heard.md)
+- [A fast minority and one fast payer expire holds early](bugs/a-fast-minority-and-one-fast-payer.md)
+- [A feed gave up before its timeout](bugs/a-feed-gave-up-before-its-timeout.md)
+- [A feed with nothing to read hid a loss](bugs/an-empty-feed-hid-a-loss.md)
+- [A fence could be given out again after a loss](bugs/a-fence-came-back-after-a-loss.md)
 - [A file of results was taken at its word](bugs/results-were-taken-at-their-word.md)
 - [A file that was cut in its last number paid another amount, or another account](bugs/a-file-cut-in-its-last-number.md)
 - [A firewall forgot its connections](bugs/a-firewall-forgot-its-connections.md)
 - [A flood had its connection's other calls refused](bugs/a-flood-refused-its-connections-other-calls.md)
+- [A flood of statuses got other connections refused](bugs/floods-of-statuses-refused-everybody.md)
 - [A follower handed out a block that had just been undone](bugs/a-follower-just-after-a-recovery.md). *Superseded by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
 - [A forgotten name paid again through a liar](bugs/a-forgotten-name-through-a-liar.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [A fork was taken for a missed recovery](bugs/a-fork-taken-for-a-recovery.md)
 - [A further client was sent to loopback for its own member's validator](bugs/a-further-client-sent-to-loopback.md)
 - [A further payer's refused line could not be sent again](bugs/a-further-payers-refused-line.md)
+- [A gap in the archive stayed although an archiver held its blocks](bugs/a-gap-in-the-archive-was-for-good.md)
 - [A generous `--next-account` used up the ledger](bugs/a-generous-next-account-used-up-the-ledger.md)
 - [A genesis that was drafted on a fast clock made every payment expire](bugs/a-genesis-from-a-fast-clock.md)
+- [A given-up checkpoint came back at a restart](bugs/a-given-up-checkpoint-came-back-at-a-restart.md)
 - [A given-up disk and an empty one bore each other out](bugs/a-given-up-disk-and-an-empty-one-agreed.md)
 - [A job that took over a minute to send through one validator never ended](bugs/a-long-job-never-ended.md). *Superseded in part by [Paying exactly once, in one place](decisions/paying-exactly-once-in-one-place.md).*
 - [A job was told `conflict` after a recovery that had undone nothing](bugs/a-false-conflict-after-a-recovery.md). *Superseded by [Paying exactly once, in one place](decisions/paying-exactly-once-in-one-place.md).*
 - [A job's name had a tab](bugs/a-name-with-a-tab.md)
 - [A kept copy of further payers](bugs/a-kept-copy-of-further-payers.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
+- [A key that can never sign was called unavailable](bugs/a-key-that-never-signs-was-called-unavailable.md)
 - [A laggard never asked for further payers](bugs/a-laggard-never-asked-for-further-payers.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
+- [A late validator refused a client that had been posted again](bugs/a-late-validator-missed-a-new-post.md)
+- [A leaver on an empty disk could not help a recovery](bugs/a-leavers-empty-disk-had-no-link.md)
 - [A liar and a cut-off validator were enough witnesses](bugs/a-liar-and-a-cut-off-validator-as-witnesses.md). *Superseded by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
 - [A liar could claim endless strain for the network](bugs/a-liar-claimed-endless-strain.md)
 - [A liar had one useless snapshot after another stored](bugs/a-liar-filled-the-disk-with-old-snapshots.md)
 - [A liar left out certificates, and thousands of blocks were stored as one commit](bugs/a-liar-left-out-certificates.md)
+- [A liar slipped its own decision under the members'](bugs/a-liars-decision-under-the-base.md)
 - [A liar still had thousands of blocks stored as one commit](bugs/a-long-commit-from-a-place-too-old.md)
 - [A liar that hides its seal in a recovery](bugs/a-hidden-seal-in-a-recovery.md)
 - [A liar that trickled or flooded held a client](bugs/a-liar-that-trickled-or-flooded.md)
+- [A liar's rival displaced a block that honest validators had sealed](bugs/a-liars-rival-displaced-a-sealed-block.md)
+- [A list of accounts without proofs believed anybody](bugs/a-list-of-accounts-believed-anybody.md)
 - [A list that 0.3.0 began in other parts](bugs/a-list-that-0-3-began-in-other-parts.md). *Superseded in part by [Names that count lines](decisions/names-that-count-lines.md).*
 - [A list that 0.3.0 paid payer by payer](bugs/a-list-that-0-3-paid-payer-by-payer.md). *Superseded in part by [Names that count lines](decisions/names-that-count-lines.md).*
 - [A list that had been paid was called a conflict](bugs/a-paid-list-called-a-conflict.md). *Superseded by [Names that count lines](decisions/names-that-count-lines.md).*
+- [A listed certificate was distrusted in silence](bugs/a-listed-certificate-was-distrusted.md)
+- [A lone source did not carry the blocks that it had pruned](bugs/a-lone-source-did-not-carry-old-blocks.md)
 - [A lone survivor after a pilot](bugs/a-lone-survivor-after-a-pilot.md)
 - [A longer retention lost the snapshot that history rested on](bugs/a-longer-retention-lost-its-snapshot.md)
+- [A loss let withdrawn clients back in](bugs/a-loss-let-withdrawn-clients-back-in.md)
 - [A loss that went back to version 1 outdated no id](bugs/a-loss-back-to-version-1.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
 - [A loss while block time is ahead](bugs/a-loss-while-block-time-is-ahead.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
+- [A lost old snapshot stopped pruning for good](bugs/a-lost-old-snapshot-stopped-pruning.md)
 - [A lying leader held block time back](bugs/a-leader-that-held-time-back.md)
+- [A lying leader kept one validator's clients out](bugs/a-leader-that-outran-a-voter.md)
 - [A machine put back from an image undid a receipt](bugs/a-machine-put-back-from-an-image.md)
 - [A majority recovered, and the rest never knew](bugs/a-majority-recovered-unseen.md)
+- [A member's feed lacked its accounts' notices](bugs/a-members-feed-lacked-its-accounts-notices.md)
 - [A member's named orders had no daily limit](bugs/named-orders-without-a-limit.md)
 - [A member's new keys used up honest validators' rations](bugs/new-keys-used-up-the-ration.md)
+- [A message needed its pruned block](bugs/a-message-needed-its-pruned-block.md)
+- [A message never came once its payer had a new BIC and a new account](bugs/a-new-bic-stranded-a-message.md)
+- [A message that release 0.7.0 has paid can get `RJCT` after the upgrade](bugs/a-paid-message-in-a-refused-form.md)
+- [A message was paid again once its caller listed another account](bugs/a-callers-new-account-paid-a-message-again.md)
+- [A message was paid that no payee could read](bugs/a-message-was-paid-that-no-payee-could-read.md)
+- [A message whose copies are both gone](bugs/a-message-whose-copies-are-gone.md)
+- [A minority of slow clocks stopped `raft`](bugs/few-slow-clocks-stopped-raft.md)
+- [A needless, damaged note shut the whole archive](bugs/a-damaged-note-shut-the-archive.md)
+- [A new account stranded a bank's messages](bugs/a-new-account-stranded-a-bank-s-messages.md)
+- [A new bank's messages were never asked for](bugs/a-new-bank-s-messages-were-never-asked-for.md)
+- [A new directory paid a message again](bugs/a-new-directory-paid-a-message-again.md)
 - [A new disk had old blocks and no old state](bugs/no-state-before-a-new-disks-blocks.md)
 - [A new disk that had copied a given-up chain needed its operator](bugs/a-copy-of-a-given-up-chain.md)
+- [A new key for an account stalled its payments for a minute](bugs/a-new-account-key-stalled-an-adapter.md)
+- [A new key for the account in adapter.toml stopped all payments](bugs/a-new-key-for-the-named-account-stopped-an-adapter.md)
+- [A new validator key, and links that knew more than the engine](bugs/links-that-knew-more-than-the-engine.md)
+- [A newcomer could not be set up in a stall](bugs/a-newcomer-could-not-join-in-a-stall.md)
+- [A newer checkpoint hid a named receipt in an archive](bugs/a-newer-checkpoint-hid-a-named-receipt.md)
+- [A pacs.002 that copied its payment's agents was refused](bugs/an-answer-with-copied-agents.md)
+- [A page of names that every validator had lost](bugs/a-page-of-names-that-all-had-lost.md)
 - [A paid job was called `unauthorised`](bugs/a-paid-job-called-unauthorised.md)
 - [A panel of strangers](bugs/a-panel-of-strangers.md)
 - [A parcel of crumbs](bugs/a-parcel-of-crumbs.md)
+- [A party that was out of names could neither join nor cancel a deal](bugs/a-party-out-of-names-could-not-cancel.md)
 - [A paused survivor vouched for its chain](bugs/a-paused-survivor-vouched-for-its-chain.md). *Superseded by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
+- [A payee relabelled its payer's debit](bugs/a-payee-relabelled-its-payer-s-debit.md)
+- [A payer forged a letter's currency](bugs/a-payer-forged-a-letter-s-currency.md)
+- [A payer's enquiry about a pacs.008 was compared with too little](bugs/no-copy-of-an-instant-payment.md)
+- [A payment that settled under 0.3.0 was called refused, and was paid again](bugs/a-name-that-0-3-paid-a-week-later.md)
 - [A peer removed the barrier against earlier releases](bugs/a-peer-removed-the-barrier.md)
 - [A peer with an empty copy was dropped](bugs/a-peer-with-an-empty-copy-was-dropped.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [A pilot's last certificate was not synced](bugs/a-pilots-last-certificate-was-not-synced.md)
+- [A PIN that had been changed was offered again and again](bugs/a-changed-pin-was-offered-again.md)
 - [A plot that honest validators escaped](bugs/a-plot-that-honest-validators-escaped.md)
+- [A prepared proposal from the future stalled the chain](bugs/a-prepared-proposal-from-the-future.md)
+- [A pruned validator threw its ledger away for a page of names](bugs/a-pruned-log-threw-its-ledger-away.md)
+- [A read took another network's word](bugs/the-word-of-another-network.md)
+- [A readmission under wrong clocks stalled the next restart](bugs/a-readmission-under-slow-clocks.md)
 - [A receipt that was out of reach was called pruned](bugs/a-receipt-out-of-reach-was-called-pruned.md)
+- [A recent account could be of any age](bugs/a-recent-account-from-the-genesis.md)
 - [A recovery across a switch to `raft`](bugs/a-recovery-across-a-switch-to-raft.md)
+- [A recovery dropped the fill of a gap](bugs/a-recovery-dropped-the-fill-of-a-gap.md)
 - [A recovery passed over a survivor that heard no peer](bugs/a-recovery-passed-over-a-cut-off-survivor.md)
+- [A refused accept is called pending to the hold's payer](bugs/a-refused-accept-is-called-pending.md)
 - [A refused payment settled](bugs/a-refused-payment-that-settled.md)
+- [A refused return aborted an adapter](bugs/a-refused-return-aborted-an-adapter.md)
+- [A rejected key paid after a loss](bugs/a-rejected-key-paid-after-a-loss.md)
 - [A replayed certificate halted a newcomer](bugs/a-replayed-certificate-halted-a-newcomer.md)
 - [A resend between busy processors](bugs/a-resend-between-busy-processors.md)
+- [A restart in one spell of fast clocks let the next move block time](bugs/a-second-spell-of-fast-clocks.md)
+- [A restore under a running adapter paid its keys again](bugs/a-restore-under-a-running-adapter.md)
+- [A retry paid lines that release 0.4.0 had retried under another name](bugs/old-refusals-were-retried-unchecked.md)
 - [A reused name stopped the inquiry](bugs/a-reused-name-stopped-the-inquiry.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
+- [A revocation list was ignored for the encoding of a name](bugs/revocation-lists-with-another-spelling.md)
+- [A revoked authority kept its posted and listed clients](bugs/revoked-authorities-kept-their-listed-clients.md)
 - [A right key was called `unauthorised`](bugs/refused-by-a-proposed-key.md)
 - [A router's queue hid the backlog](bugs/a-queue-in-the-router.md)
 - [A running client after a recovery that undid keys](bugs/a-running-client-after-undone-keys.md)
 - [A scrub that started over](bugs/a-scrub-that-started-over.md)
+- [A second drafter could not build on a half-sealed loss](bugs/a-second-drafter-left-out-a-half-sealed-loss.md)
+- [A second loss listed a placeholder as an undone newcomer's key](bugs/a-placeholder-for-an-undone-newcomers-key.md)
 - [A second recovery took the chain that the first gave up](bugs/a-second-recovery-took-the-given-up-chain.md). *Superseded in part by [Recoveries without dates](decisions/recoveries-without-dates.md).*
+- [A silent observer held up every read of a pruned block](bugs/a-silent-observer-held-up-reads-of-pruned-blocks.md)
+- [A single payment ignored a list's claims](bugs/single-payments-ignored-claims.md)
 - [A snapshot that balances were read from was removed](bugs/a-needed-snapshot-was-removed.md)
 - [A snapshot with an unsealed handoff](bugs/a-snapshot-with-an-unsealed-handoff.md)
 - [A sole sender was held](bugs/a-sole-sender-was-held.md). *Superseded by [Names that count lines](decisions/names-that-count-lines.md).*
@@ -235,33 +327,106 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A statement under a checkpoint blamed validators](bugs/a-statement-under-a-checkpoint-blamed-validators.md)
 - [A statement until now missed payments](bugs/a-statement-until-now-that-missed-payments.md)
 - [A statement until now never closed on a fast clock](bugs/a-statement-until-now-on-a-fast-clock.md)
+- [A stranger could exhaust an adapter's memory](bugs/a-stranger-exhausted-an-adapter-s-memory.md)
+- [A stranger's half-sent bodies blocked an adapter's deliveries](bugs/a-stranger-blocked-an-adapter-s-deliveries.md)
 - [A stream out of order](bugs/a-stream-out-of-order.md). *Superseded by [Order as a signed dependency](decisions/order-as-a-signed-dependency.md).*
 - [A stream overtaken behind a slow holder](bugs/a-stream-overtaken-behind-a-slow-holder.md). *Superseded by [Order as a signed dependency](decisions/order-as-a-signed-dependency.md).*
 - [A stream overtaken on a narrow line](bugs/a-stream-overtaken-on-a-narrow-line.md). *Superseded by [Order as a signed dependency](decisions/order-as-a-signed-dependency.md).*
+- [A superseded adapter swallowed messages](bugs/a-superseded-adapter-swallowed-messages.md)
+- [A survivor with given-up blocks did not halt after a second recovery](bugs/a-survivor-in-a-later-era-did-not-halt.md)
 - [A suspended survivor calls an undone payment settled](bugs/a-suspended-survivor.md). *Superseded by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
 - [A switch expires the payments of a client with a slow clock](bugs/a-slow-payer-at-a-switch.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
+- [A third bank made instant payments expire](bugs/a-third-bank-made-instant-payments-expire.md)
+- [A timeout of `Duration::MAX` panicked the caller](bugs/an-endless-timeout-panicked.md)
 - [A validator rejoined although the decision named it](bugs/a-rejoin-beside-a-late-decision.md)
+- [A validator that held only kept blocks halted after a loss](bugs/a-halt-over-empty-proposals.md)
 - [A validator that moved to another port stayed without UDP](bugs/a-new-port-kept-udp-off.md)
 - [A withdrawal reordered a stream](bugs/a-withdrawal-reordered-a-stream.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
+- [A wrong PIN was offered again and again](bugs/a-wrong-pin-was-offered-again.md)
+- [Accepting somebody else's accepted hold was reported as settled](bugs/another-payees-accept-passed-for-a-repeat.md)
 - [Account numbers were given out twice](bugs/account-numbers-given-out-twice.md). *Superseded in part by [Recoveries without dates](decisions/recoveries-without-dates.md).*
+- [After a failure, the log ended in plain text](bugs/a-log-that-ended-in-plain-text.md)
+- [After a loss, a cancelled deal settled beside the one that replaced it](bugs/a-cancelled-deal-was-joined-after-a-loss.md)
+- [After an admission, one liar had a running client pay twice](bugs/a-hidden-admission-made-one-witness-enough.md)
+- [After an undone admission, kept receipts were invalid](bugs/an-undone-admission-retired-every-key.md)
+- [After pruning, `--only-refused` paid a reference that a spreadsheet had rewritten](bugs/a-rewritten-reference-after-pruning.md)
+- [After pruning, a repeated `hold accept --receipt` exited with 4 for good](bugs/a-pruned-accept-exited-as-unknown.md)
+- [An absent token crashed a program that used another](bugs/one-library-under-two-paths.md)
+- [An accept, a release and a later line were said to be in no block](bugs/ids-that-the-payer-had-not-signed.md)
 - [An accepted loss brought leaked keys back, unsaid](bugs/an-accepted-loss-revived-keys.md)
+- [An account's feed called a held block pruned](bugs/an-accounts-feed-needed-many-holders.md)
+- [An acknowledgement accepted the opposite payment](bugs/an-acknowledgement-accepted-the-opposite-payment.md)
+- [An adapter bundled more than its device could sign](bugs/an-adapter-bundled-more-than-its-device-signs.md)
+- [An adapter called a first request a repeat](bugs/a-first-request-was-called-a-repeat.md)
+- [An adapter called a payment rejected that had been made by hand](bugs/an-adapter-called-a-retried-payment-rejected.md)
+- [An adapter called the payment of an undone rival block settled](bugs/an-adapter-kept-an-undone-rival.md)
+- [An adapter could not tell how a long hold had ended](bugs/an-adapter-could-not-tell-how-a-long-hold-ended.md)
 - [An adapter denied what it could not know](bugs/an-adapter-s-false-no.md)
+- [An adapter forgot the keys of long holds](bugs/an-adapter-forgot-the-keys-of-long-holds.md)
+- [An adapter paid after it had answered 404](bugs/an-adapter-paid-after-its-404.md)
+- [An adapter refused a due return after pruning](bugs/a-due-return-was-refused-after-pruning.md)
+- [An adapter refused a repeat once the money had a name](bugs/a-repeat-was-refused-once-money-had-a-name.md)
+- [An adapter that could not pay said that it was ready](bugs/a-cut-off-adapter-said-that-it-was-ready.md)
+- [An adapter took the keys back from its standby](bugs/an-adapter-took-the-keys-back-from-its-standby.md)
+- [An adapter's key could hang for good](bugs/an-adapter-s-key-hung-for-good.md)
+- [An adapter's look-up gave another account's payment](bugs/a-look-up-gave-another-account-s-payment.md)
 - [An adapter's lost messages](bugs/an-adapter-s-lost-messages.md)
+- [An adapter's receipt from before the upgrade showed other callers' lines](bugs/an-old-receipt-showed-other-callers-lines.md)
+- [An adapter's slow start after a kill](bugs/an-adapter-s-slow-start-after-a-kill.md)
 - [An adapter's torn backup paid twice](bugs/an-adapter-s-torn-backup.md)
+- [An amended message pays again from a new account](bugs/an-amended-message-pays-again.md)
+- [An answer by TxId confirmed an earlier payment](bugs/an-answer-by-txid-confirmed-an-earlier-payment.md)
+- [An answer to another message accepted a hold](bugs/an-answer-to-another-message-accepted-a-hold.md)
+- [An archive renewed a receipt that then did not hold](bugs/an-archive-renewed-a-receipt-in-vain.md)
+- [An archive showed undone payments until its archiver was set up again](bugs/an-archive-showed-undone-payments.md)
+- [An archiver did not halt after a loss that undid most keys](bugs/an-archiver-missed-a-loss-of-most-keys.md)
+- [An archiver that prunes left out blocks that validators held](bugs/a-pruning-archiver-left-a-gap.md)
+- [An archiver took three sources of four for all](bugs/an-archiver-did-not-wait-for-the-last-source.md)
 - [An audit called a sound chain not valid, beside a stale validator](bugs/an-audit-beside-a-stale-validator.md)
+- [An audit called an archive valid that had lost objects](bugs/an-audit-passed-over-lost-objects.md)
+- [An audit counted the money after its last block](bugs/an-audit-counted-money-too-late.md)
+- [An enquiry called a rejected payment pending after a loss](bugs/an-enquiry-called-an-undone-rejection-pending.md)
+- [An enquiry confirmed another payment](bugs/an-enquiry-confirmed-another-payment.md)
+- [An expired spare certificate made a validator unready](bugs/a-spare-certificate-made-a-validator-unready.md)
 - [An honest draft after a start within the process](bugs/an-honest-draft-after-a-start-within-the-process.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
 - [An interrupted `testnet` left a folder that it could not use](bugs/an-interrupted-testnet.md)
+- [An invoice that a retry had paid was reported as unpaid](bugs/answers-that-left-out-a-retry.md)
+- [An issue that a mended retry had settled was issued again](bugs/a-mended-issue-was-issued-again.md)
+- [An issue that was run again under a new issuer issued twice](bugs/a-new-issuer-issued-again.md)
+- [An observer began an archive with a chain that had been given up](bugs/a-new-archive-of-a-given-up-chain.md)
+- [An observer stayed ready on a given-up chain](bugs/an-observer-in-a-later-era-did-not-halt.md)
 - [An offline order was called expired after a loss](bugs/an-offline-order-after-a-loss.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
 - [An old balance from a chain that was given up](bugs/an-old-balance-from-a-given-up-chain.md). *Superseded in part by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
+- [An old message was paid again](bugs/an-old-message-was-paid-again.md)
+- [An older adapter still stopped its standby](bugs/older-adapters-still-stopped-their-standbys.md)
+- [An outage blamed the client's line](bugs/an-outage-blamed-the-clients-line.md)
 - [An outage lengthened the locked chain](bugs/an-outage-lengthened-the-locked-chain.md)
 - [An output file lost its group, or replaced the checkpoint](bugs/outputs-replaced-too-much.md)
+- [An output file replaced a device's key file](bugs/an-output-replaced-a-device-s-key-file.md)
+- [An overload sent submissions too late for an answer](bugs/submissions-sent-too-late-for-an-answer.md)
+- [An undone accept used up its key](bugs/an-undone-accept-used-up-its-key.md)
+- [An undone newcomer counted as a surviving disk](bugs/an-undone-newcomer-counted-as-a-survivor.md)
 - [An undone payment was called settled on a stream](bugs/an-undone-payment-called-settled-on-a-stream.md)
+- [An undone retirement shut the member's clients out](bugs/an-undone-retirement-shut-clients-out.md)
+- [An unnamed payment that was first tried under a fast clock hung for as long](bugs/a-signing-from-a-fast-clock-was-stored.md)
+- [An unused decision vouched for keys that were replaced later](bugs/a-decision-vouched-for-replaced-keys.md)
+- [Another day's payment passed for a repeat](bugs/another-day-s-payment-passed-for-a-repeat.md)
 - [Approvers did not see the `numbers` line](bugs/approvers-did-not-see-the-numbers-line.md)
 - [Audits judged wrongly](bugs/audits-that-judged-wrongly.md)
 - [Backups that are older than the keys](bugs/backups-older-than-the-keys.md)
+- [Behind a slow line, nothing was archived or read](bugs/a-slow-line-to-the-bucket.md)
+- [Block time stood still while it was ahead](bugs/block-time-stood-while-ahead.md)
+- [Blocks below a recovery were taken to be kept](bugs/a-recovery-on-a-sealed-rival.md)
 - [Clocks vouched for undone payments](bugs/clocks-vouched-for-undone-payments.md). *Superseded in part by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
+- [Commands counted deadlines from the caller's wrong clock](bugs/deadlines-by-the-callers-clock.md)
 - [Commits were too large to serve](bugs/commits-too-large-to-serve.md)
 - [Downloads that never ended](bugs/downloads-that-never-ended.md)
+- [Each dripping liar got twice the time of the last](bugs/liars-that-dripped-in-turn.md)
+- [Enquiries about returns were answered wrongly](bugs/enquiries-about-returns-were-answered-wrongly.md)
+- [False entries in the archive's index changed answers](bugs/a-false-index-changed-answers.md)
+- [Fast clocks deleted unread letters](bugs/fast-clocks-deleted-unread-letters.md)
+- [Fast clocks made an adapter forget its keys](bugs/fast-clocks-made-an-adapter-forget-its-keys.md)
+- [Five bugs of the engine that were weighed and left](bugs/what-is-left-in-the-engine.md)
 - [Followers stayed with a liar](bugs/followers-that-stayed-with-a-liar.md)
 - [Forks kept a laggard in the raft epoch](bugs/forks-filled-a-raft-laggard.md)
 - [Four bugs of long service](bugs/four-bugs-of-long-service.md)
@@ -274,53 +439,86 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Laggards that called themselves ready](bugs/laggards-that-called-themselves-ready.md)
 - [Laggards waited for the busiest validators](bugs/laggards-waited-for-the-busiest.md)
 - [Large steps were never mended](bugs/large-steps-were-never-mended.md)
+- [Last month's payment hid a rejection under the same key](bugs/last-months-payment-hid-a-rejection.md)
 - [Liars that chose the leader](bugs/liars-that-chose-the-leader.md)
 - [Liars that hold turn after turn (not mended)](bugs/liars-that-hold-turn-after-turn.md)
 - [Links kept the keys of a chain that was given up](bugs/links-kept-the-keys-of-a-given-up-chain.md)
+- [Listing the first reader shut out unrelated payers](bugs/the-first-reader-shut-out-payers.md)
 - [Losing a quarter of the datagrams stopped the chain](bugs/a-quarter-of-datagrams-lost.md)
+- [Machines pruned on the strength of an old read-back](bugs/pruning-on-an-old-read-back.md)
+- [Many lines with one tag hung an adapter](bugs/many-lines-with-one-tag-hung-an-adapter.md)
 - [Mending from a given-up chain](bugs/mending-from-a-given-up-chain.md)
+- [Mending gave distant peers too little time](bugs/mending-from-distant-peers.md)
+- [Messages that were read long ago are listed as missing](bugs/read-messages-are-listed-as-missing.md)
+- [Named payments depended on observers and on other look-ups](bugs/a-payments-read-went-with-other-reads.md)
 - [Names that outlived their chain](bugs/names-that-outlived-their-chain.md)
 - [Narrow lines stopped all commits](bugs/narrow-lines.md)
 - [New disks at a switch out of raft](bugs/new-disks-at-a-switch-out-of-raft.md)
 - [New disks never fetched the history after a damaged segment of its only holder](bugs/new-disks-stopped-at-a-survivors-hole.md)
+- [New letters passed for read ones after a loss](bugs/new-letters-passed-for-read-ones.md)
 - [No alert for a switch without a spare voter](bugs/no-alert-for-a-switch-without-a-spare-voter.md)
+- [Notices of expiry hid a failed revocation](bugs/notices-of-expiry-hid-a-failed-revocation.md)
 - [Offers outside the cap](bugs/offers-outside-the-cap.md)
+- [One bad setting stopped every change to the TLS files](bugs/one-bad-setting-stopped-revocations.md)
 - [One client's calls held gigabytes that the cap did not count](bugs/calls-that-were-not-counted.md)
+- [One connection took every follower's place](bugs/one-connection-took-every-followers-place.md)
 - [One cut link](bugs/one-cut-link.md)
 - [One key could take all its member's room for holds](bugs/one-key-took-its-members-holds.md)
 - [One liar counted twice](bugs/one-liar-counted-twice.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
+- [One liar forked a pilot that had changed its members](bugs/a-pilot-that-changed-its-members.md)
 - [One liar held the mender until the honest peers had pruned the blocks](bugs/a-liar-held-the-mender.md)
 - [One liar used up the whole timeout](bugs/one-liar-used-up-the-timeout.md)
 - [One liar's requests filled every honest line](bugs/answers-filled-the-line.md)
 - [One list was cut in two ways](bugs/one-list-cut-in-two-ways.md). *Superseded by [Names that count lines](decisions/names-that-count-lines.md).*
 - [One list was paid by a program, and again as a file](bugs/one-list-by-a-program-and-as-a-file.md). *Superseded by [Names that count lines](decisions/names-that-count-lines.md).*
 - [One lone seal kept an idle network from answering reads](bugs/a-lone-seal-held-up-reads.md)
+- [One lost object of names spoiled all later snapshots](bugs/one-lost-object-of-names.md)
+- [One member's mistyped address spoiled other members' new folders](bugs/a-posted-typo-spoiled-new-folders.md)
+- [One observer kept reads from the other sources](bugs/one-observer-kept-reads-from-the-others.md)
+- [One slow clock and one dead validator keep overdue holds open](bugs/one-slow-clock-and-one-dead-validator.md)
 - [One slow clock dated a decision](bugs/one-slow-clock-dates-a-decision.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
+- [One slow clock revived a hold after an outage](bugs/one-slow-clock-revived-a-hold.md)
+- [One slow disk stalled a bare quorum](bugs/one-slow-disk-in-a-bare-quorum.md)
 - [Orders that were signed offline at one moment shared their ids](bugs/offline-orders-shared-an-id.md)
 - [Outages and other senders' queues passed for a narrow line](bugs/a-queue-that-was-not-ours.md)
+- [Parts of a message were dropped](bugs/parts-of-a-message-were-dropped.md)
 - [Pauses that were taken for something else](bugs/pauses-taken-for-something-else.md)
 - [Python and another cut of an old list](bugs/python-and-another-cut-of-an-old-list.md). *Superseded by [Python as a binding of the Rust client](decisions/python-as-a-binding.md).*
 - [Python's client could not connect after the main thread had returned](bugs/python-after-the-main-thread.md). *Superseded by [Python as a binding of the Rust client](decisions/python-as-a-binding.md).*
 - [Python's client hung in a second event loop](bugs/python-in-a-second-event-loop.md). *Superseded by [Python as a binding of the Rust client](decisions/python-as-a-binding.md).*
+- [Reads of names held the disk threads for minutes](bugs/reads-of-names-held-the-disk-threads.md)
 - [Reads of old balances hung every other read](bugs/old-reads-hung-the-others.md)
 - [Refused lines were paid by the commands of two releases](bugs/refused-lines-and-an-old-command.md)
 - [Refused lines were paid twice when a recovery undid their job](bugs/refused-lines-that-outlived-their-job.md). *Superseded by [Paying exactly once, in one place](decisions/paying-exactly-once-in-one-place.md).*
 - [Removing the only client left it admitted](bugs/the-last-client-stayed-admitted.md)
+- [Replaced operator keys approved a recovery](bugs/replaced-operator-keys-approved-a-recovery.md)
 - [Silent connections kept links down after an outage](bugs/a-crowd-at-the-peer-port.md)
 - [Silent connections stopped a validator with few descriptors](bugs/connections-took-every-descriptor.md)
+- [Slow XML froze the adapter](bugs/slow-xml-froze-the-adapter.md)
 - [Snapshots that were always cut short](bugs/snapshots-that-were-always-cut-short.md)
+- [Sound messages within the limits were refused](bugs/sound-messages-were-refused.md)
 - [Starts on full, failing and foreign disks](bugs/starts-on-full-and-foreign-disks.md)
+- [Statements altered a payment's ids](bugs/statements-altered-a-payment-s-ids.md)
 - [Stored bytes never expired on a network that prunes](bugs/stored-bytes-that-never-expired.md)
+- [Strangers crowded out reminders](bugs/strangers-crowded-out-reminders.md)
 - [Test processes chose the same ports](bugs/tests-that-chose-the-same-ports.md)
+- [The access log missed the payments of a client that left](bugs/the-access-log-missed-abandoned-payments.md)
 - [The advice for withheld lines named one payer of several](bugs/advice-for-one-payer-of-several.md)
+- [The copy of an unpaid try had a paid message rejected](bugs/a-stale-copy-rejected-a-paid-message.md)
 - [The drafter of a genesis could put its own key on another member's accounts](bugs/the-drafter-could-swap-keys.md)
 - [The drafter's clock ranked recoveries](bugs/a-clock-ranked-recoveries.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
 - [The drill excused transfers that never got a receipt](bugs/a-drill-that-excused-too-much.md)
+- [The drill forbade a submission to settle after `out_of_order`](bugs/the-drill-forbade-settling-after-out-of-order.md)
 - [The file `epochs` lagged behind votes](bugs/the-file-epochs-lagged-behind-votes.md)
 - [The first start misses further payers](bugs/the-first-start-misses-further-payers.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
+- [The first undone block's letters stayed](bugs/the-first-undone-block-s-letters-stayed.md)
+- [The founding accounts needed witnesses](bugs/founding-accounts-needed-witnesses.md)
 - [The founding accounts were fetched for each feed](bugs/founding-accounts-fetched-for-each-feed.md)
+- [The guide's payee stopped for good at one old hold](bugs/the-guides-payee-stopped-at-an-old-hold.md)
 - [The highest account was given out again](bugs/the-highest-account-was-given-out-again.md)
+- [The inbox's cursor skipped letters](bugs/the-inbox-s-cursor-skipped-letters.md)
 - [The last earlier blocks waited for a payment](bugs/the-last-earlier-blocks-waited-for-a-payment.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
+- [The later parts and lines of an old job had no receipts by name](bugs/the-later-parts-of-an-old-job.md)
 - [The old binary erased new blocks](bugs/the-old-binary-erased-new-blocks.md)
 - [The roll call waited behind the receipt](bugs/the-roll-call-behind-the-receipt.md)
 - [The sample services paid joined files twice](bugs/the-samples-paid-joined-files-twice.md). *Superseded by [Paying exactly once, in one place](decisions/paying-exactly-once-in-one-place.md).*
@@ -330,6 +528,8 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [The window on a full line shrank for good](bugs/a-window-that-shrank-for-good.md)
 - [Three faults of a standstill](bugs/three-faults-of-a-standstill.md)
 - [Three tests that failed now and then](bugs/three-tests-that-failed-now-and-then.md)
+- [Tomorrow's payment was paid today](bugs/tomorrow-s-payment-was-paid-today.md)
+- [Two files under one name both paid if they started half a minute apart](bugs/a-payer-out-of-names-was-passed-over.md)
 - [Two forks were executed by turns](bugs/two-forks-executed-by-turns.md)
 - [Two new keys at once](bugs/two-new-keys-at-once.md)
 - [Two payments in a row had the same time](bugs/two-blocks-at-one-time.md)
@@ -339,9 +539,13 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Under `raft`, the witnesses could all have missed a recovery](bugs/too-few-witnesses-under-raft.md). *Superseded by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
 - [Under a checkpoint from a given-up chain, payments got no receipts](bugs/a-checkpoint-from-a-given-up-chain.md)
 - [Undone blocks were shown on one liar's word](bugs/undone-blocks-shown-by-one-liar.md). *Superseded by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
+- [Undone newcomers never halted](bugs/undone-newcomers-never-halted.md)
+- [Unread answers to retries took gigabytes](bugs/unread-retries-took-gigabytes.md)
 - [Waits outlast an outage](bugs/waits-outlast-an-outage.md)
 - [What the withheld votes left](bugs/what-the-withheld-votes-left.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [Whole copies at a restart](bugs/whole-copies-at-a-restart.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
+- [With a device, a file of many payers was never paid](bugs/ids-aged-in-a-devices-queue.md)
+- [With a slow device, `submit` signed a long file again and again](bugs/a-slow-device-signed-a-file-for-ever.md)
 - [Withdrawals deposed honest leaders](bugs/withdrawals-deposed-honest-leaders.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [Without UDP, 1% loss let a quarter of the load through](bugs/tcp-on-a-lossy-line.md)
 - [Wrong clocks stopped payments after they were right again](bugs/clocks-that-stopped-payments.md)
@@ -367,6 +571,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Version 0.7 beside 0.6.0 on one machine](measurements/version-0-7-beside-0-6.md)
 - [What a return costs](measurements/what-a-return-costs.md)
 - [What an accept costs](measurements/what-an-accept-costs.md)
+- [What the first fixes after 0.7.0 cost a transfer](measurements/the-cost-of-the-first-fixes.md)
 - [What the fixes of 0.6.0 cost](measurements/what-the-fixes-cost.md)
 - [What version 3 costs a plain transfer](measurements/what-version-3-costs-a-plain-transfer.md)
 - [Where an instant payment waits in the adapter](measurements/where-an-instant-payment-waits.md)
@@ -381,6 +586,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A second reading of the trail, bare claims and the majority's summons](checks/reading-the-majoritys-summons.md)
 - [A second reading of version 3](checks/a-second-reading-of-version-3.md)
 - [A third reading, and the main job on a founded network](checks/a-third-reading.md)
+- [Checking the first fixes after 0.7.0](checks/the-first-fixes-after-0-7.md)
 - [Checking the mends of version 3](checks/checking-the-mends-of-version-3.md)
 - [Checking the promises from outside](checks/checking-the-promises.md)
 - [Drilling version 3](checks/drilling-version-3.md)
