@@ -313,6 +313,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A second drafter could not build on a half-sealed loss](bugs/a-second-drafter-left-out-a-half-sealed-loss.md)
 - [A second loss listed a placeholder as an undone newcomer's key](bugs/a-placeholder-for-an-undone-newcomers-key.md)
 - [A second recovery took the chain that the first gave up](bugs/a-second-recovery-took-the-given-up-chain.md). *Superseded in part by [Recoveries without dates](decisions/recoveries-without-dates.md).*
+- [A short pause of the only holder fails a read](bugs/a-short-pause-of-the-only-holder.md)
 - [A silent observer held up every read of a pruned block](bugs/a-silent-observer-held-up-reads-of-pruned-blocks.md)
 - [A single payment ignored a list's claims](bugs/single-payments-ignored-claims.md)
 - [A snapshot that balances were read from was removed](bugs/a-needed-snapshot-was-removed.md)
@@ -529,6 +530,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Three faults of a standstill](bugs/three-faults-of-a-standstill.md)
 - [Three tests that failed now and then](bugs/three-tests-that-failed-now-and-then.md)
 - [Tomorrow's payment was paid today](bugs/tomorrow-s-payment-was-paid-today.md)
+- [Two adapters supersede each other after a loss](bugs/two-adapters-superseded-each-other.md)
 - [Two files under one name both paid if they started half a minute apart](bugs/a-payer-out-of-names-was-passed-over.md)
 - [Two forks were executed by turns](bugs/two-forks-executed-by-turns.md)
 - [Two new keys at once](bugs/two-new-keys-at-once.md)

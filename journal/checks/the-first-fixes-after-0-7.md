@@ -21,6 +21,7 @@ Every tester was a model that had written none of the code, and used release bui
 | Reads | 6 | 5 |
 | The archive | 5 | 4 |
 | The mends of the adapter's and payers' finds | 7 | 6 |
+| The last mends of the adapter, the archive and reads | 3 | 2 |
 
 Every group of fixes brought new bugs, and the adapter's ISO 20022 rules did so in each round. Two fixes were undone for that reason:
 [sending an undone instant payment again](../bugs/an-undone-accept-used-up-its-key.md), and [barring a changed PIN](../bugs/a-changed-pin-was-offered-again.md).
