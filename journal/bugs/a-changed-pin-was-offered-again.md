@@ -6,6 +6,12 @@
 
 **Cause.** A PIN that had once worked was never blamed for such an error.
 
-**It is open.** Barring such a PIN too was tried and taken out again, since one passing fault at a login then stopped a program for good. The last try before a lock is still never used.
+**What failed.** Barring such a PIN too was tried and taken out again, since one passing fault at a login then stopped a program for good.
 
-**Test.** None.
+**Fix.** After such a login, the process asks the token for its flags. `CKF_USER_PIN_COUNT_LOW` means that a wrong PIN has been tried since the last good login, and then the PIN is barred.
+
+**Cost.** A program must be restarted if a passing fault hits its login just after somebody else has tried a wrong PIN.
+
+**What is left.** The standard lets a device leave that flag unset. A changed PIN and a passing fault then look the same in every call, so one of the two must be handled wrongly.
+
+**Test.** `scripts/known-issues/mended/changed_pin_is_offered_twice_for_every_payment.py` failed before the fix. `open/changed_pin_at_a_device_that_counts_nothing.py` shows the rest.

@@ -10,11 +10,12 @@ SOURCE = r"""
 #include <stdio.h>
 #include <string.h>
 #include <unistd.h>
+#define HIDDEN_FLAGS 0ul
 typedef unsigned long U;
 typedef U (*F)();
 /* The standard's table of version 2.40, and the places in it. */
 static struct { unsigned char version[2]; F call[68]; } mine, *real;
-enum { INITIALIZE = 0, FINALIZE = 1, LOGIN = 18, SIGN = 43 };
+enum { INITIALIZE = 0, FINALIZE = 1, TOKEN_INFO = 6, LOGIN = 18, SIGN = 43 };
 static U signatures;
 static U knob(const char *name) {
     char path[999]; U value = 0;
@@ -32,6 +33,11 @@ static U login(U session, U user, char *pin, U length) {
     U result = real->call[LOGIN](session, user, pin, length);
     return note("login", 0, result == 0xa0 && knob("wrong_pin_code") ? knob("wrong_pin_code") : result);
 }
+static U token_info(U slot, char *info) {
+    U result = real->call[TOKEN_INFO](slot, info);
+    *(U *)(info + 96) &= ~HIDDEN_FLAGS;
+    return result;
+}
 static U sign(U session, char *data, U length, char *out, U *out_length) {
     U result = real->call[SIGN](session, data, length, out, out_length);
     if (!out) return result;
@@ -44,7 +50,7 @@ static U sign(U session, char *data, U length, char *out, U *out_length) {
 U C_GetFunctionList(void **list) {
     ((F)dlsym(dlopen(SOFTHSM, RTLD_NOW), "C_GetFunctionList"))(&real);
     memcpy(&mine, real, sizeof mine);
-    mine.call[LOGIN] = (F)login; mine.call[SIGN] = (F)sign;
+    mine.call[LOGIN] = (F)login; mine.call[SIGN] = (F)sign; mine.call[TOKEN_INFO] = (F)token_info;
     *list = &mine;
     return 0;
 }

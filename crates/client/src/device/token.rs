@@ -104,7 +104,7 @@ impl Token {
         self.login = None;
         let slot = find_slot(calls, &self.name)?;
         let session = calls.open_ro_session(slot)?;
-        log_in(&session, &calls.get_token_info(slot)?, self.pin.as_ref())?;
+        log_in(&session, || calls.get_token_info(slot), self.pin.as_ref())?;
         work(self.login.insert(Login { restarts: *restarts, session, private_keys: BTreeMap::new() }))
     }
 }
@@ -170,7 +170,12 @@ fn description(library: &Pkcs11, slot: Slot) -> Result<[String; TOKEN_ATTRIBUTES
 
 /// A device locks itself after a few wrong PINs. So a process offers a wrong one only once, and a service that is restarted
 /// again and again never uses up the last try.
-fn log_in(session: &Session, token: &TokenInfo, pin: Option<&Pin>) -> Result<(), Fault> {
+fn log_in(
+    session: &Session,
+    ask: impl Fn() -> Result<TokenInfo, LibraryError>,
+    pin: Option<&Pin>,
+) -> Result<(), Fault> {
+    let token = ask()?;
     if token.user_pin_locked() {
         return Err(Fault::lasting(LOCKED));
     }
@@ -187,13 +192,15 @@ fn log_in(session: &Session, token: &TokenInfo, pin: Option<&Pin>) -> Result<(),
     let (mut pins, attempt) = (PINS.lock(), pin.map(|pin| (token.serial_number().into(), pin.digest)));
     let earlier = attempt.as_ref().and_then(|attempt| pins.get(attempt)).cloned();
     let has_worked = earlier.transpose().map_err(|why| barred(&why))?.is_some();
+    // Only the device's count of wrong PINs tells one that has been changed from a passing fault.
+    let is_suspect = || !has_worked || ask().is_ok_and(|token| token.user_pin_count_low());
     let verdict = match session.login(UserType::User, pin.map(|pin| &pin.secret)) {
         Ok(()) => Ok(()),
         Err(LibraryError::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => return Ok(()),
         Err(LibraryError::Pkcs11(RvError::PinIncorrect | RvError::PinInvalid | RvError::PinLenRange, _)) => {
             Err("the PIN is wrong".into())
         }
-        Err(LibraryError::Pkcs11(code, _)) if pin.is_some() && !has_worked && may_blame_pin(code) => {
+        Err(LibraryError::Pkcs11(code, _)) if pin.is_some() && may_blame_pin(code) && is_suspect() => {
             Err(format!("the login has failed with {code:?}, so the PIN may be wrong"))
         }
         Err(error) => return Err(error.into()),
