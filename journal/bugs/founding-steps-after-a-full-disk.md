@@ -10,4 +10,4 @@
 
 **Test.** `founding_steps_that_fail_half_way_can_be_run_again` failed before the fix.
 
-**What is left.** An `init` that is killed between those writes still leaves files that must be removed by hand.
+**A kill.** Cleaning up after a failure did nothing for an `init` that was killed, so the store's clean-up is gone again. A set-up can now be repeated until the validator's first start, which begins a second segment and writes its number into the mark. Either sign refuses it. A lone client key gets its certificate, and is never deleted. The same test failed for the leftovers of a kill, and `a_set_up_is_repeated_only_before_the_first_start` checks the refusals.

@@ -18,11 +18,10 @@ pub fn set_up(folder: &Path, config: &Config, genesis: &Genesis) -> Result<(), N
     switchyard_client::create_folder(folder)?;
     let Config { data, mark_folder, genesis: genesis_file, .. } = config.clone().within(folder);
     let disks = open_disks(&data, &mark_folder)?;
-    switchyard_replica::set_up_with(&disks, genesis, || {
-        founding::keep(&genesis_file, genesis, &disks)?;
-        // The configuration comes last, so a folder that has one is whole.
-        config.create(&folder.join(CONFIG_FILE))
-    })
+    switchyard_replica::set_up(&disks, genesis)?;
+    founding::keep(&genesis_file, genesis, &disks)?;
+    // The configuration comes last, so a folder that has one is whole.
+    config.create(&folder.join(CONFIG_FILE))
 }
 
 /// The data shows every payment and balance, so only its owner can enter a new data folder.

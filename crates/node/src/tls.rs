@@ -13,6 +13,8 @@ pub enum KeySource {
     Random,
     /// Certificates made from one seed and subject on different machines are the same.
     Seed([u8; 32]),
+    /// A key that was made here earlier, in PEM.
+    Existing(String),
 }
 
 /// Signs by RFC 6979, since some clients trust a self-signed certificate only if they hold the very same bytes.
@@ -47,6 +49,7 @@ impl Identity {
     pub fn new(subject: &str, hosts: &[&str], source: KeySource) -> Result<Self, Box<dyn std::error::Error>> {
         let key = match source {
             KeySource::Random => KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?,
+            KeySource::Existing(key) => KeyPair::from_pem(&key)?,
             KeySource::Seed(seed) => {
                 KeyPair::try_from(SigningKey::from_slice(&seed)?.to_pkcs8_der()?.as_bytes())?
             }

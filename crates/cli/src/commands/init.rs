@@ -7,11 +7,12 @@ use switchyard_client::{
     Credentials, Network, Placement, checkpoint_text, create_folder, key_file, write_file, write_genesis,
 };
 use switchyard_node::ports::Host;
+use switchyard_node::tls::{Identity, KeySource};
 use switchyard_node::{ApiTls, CONFIG_FILE, Config, Listen};
 use switchyard_types::*;
 
 use super::genesis::Draft;
-use super::keygen::{write_api_identity, write_client_identity};
+use super::keygen::{CLIENT_SUBJECT, write_api_identity, write_client_identity};
 use crate::failure::Failure;
 use crate::report::Report;
 
@@ -184,11 +185,7 @@ pub fn write_credentials(home: &Path, owner: &str, host: &Host) -> Result<ApiTls
     let tls = own_tls_files();
     let files = ApiTls { certificate: home.join(&tls.certificate), key: home.join(&tls.key), ..tls.clone() };
     write_api_identity(home, &files, owner, &[host.bare_name()])?;
-    // A set-up that was cut short may have made the client's identity already.
-    let Credentials { certificate, key, .. } = Credentials::in_folder(&home.join(CLIENT_FOLDER));
-    if !(certificate.exists() && key.exists()) {
-        write_client_identity(&home.join(CLIENT_FOLDER))?;
-    }
+    let certificate = finish_client_identity(&home.join(CLIENT_FOLDER))?;
     copy(&certificate, &home.join(&tls.client_authority))?;
     write_file(
         &home.join(READERS_FILE),
@@ -196,6 +193,22 @@ pub fn write_credentials(home: &Path, owner: &str, host: &Host) -> Result<ApiTls
         Placement::Replace,
     )?;
     Ok(tls)
+}
+
+/// A set-up that was cut short may have made the key already, or the certificate too. Returns the certificate's path.
+fn finish_client_identity(net: &Path) -> Result<PathBuf, Failure> {
+    let Credentials { certificate, key, .. } = Credentials::in_folder(net);
+    if !key.exists() {
+        return write_client_identity(net);
+    }
+    if !certificate.exists() {
+        let source =
+            KeySource::Existing(fs::read_to_string(&key).map_err(|error| Failure::file(&key, error))?);
+        let identity =
+            Identity::new(CLIENT_SUBJECT, &[], source).map_err(|error| Failure::file(&key, error))?;
+        write_file(&certificate, identity.certificate, Placement::New)?;
+    }
+    Ok(certificate)
 }
 
 pub fn copy(from: &Path, to: &Path) -> Result<(), Failure> {

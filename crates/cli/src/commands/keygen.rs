@@ -11,6 +11,8 @@ use super::init::{CLIENT_FOLDER, READERS_FILE};
 use crate::failure::Failure;
 use crate::report::Report;
 
+pub const CLIENT_SUBJECT: &str = "switchyard client";
+
 /// Make a private key that only its owner can read, and print the public key
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("kind").required(true)))]
@@ -98,7 +100,7 @@ fn write_observer_identity(home: &Path, hosts: &[String]) -> Result<Report, Fail
 /// Returns the certificate's path.
 pub fn write_client_identity(net: &Path) -> Result<PathBuf, Failure> {
     let Credentials { certificate, key, .. } = Credentials::in_folder(net);
-    write_identity(&certificate, &key, "switchyard client", &[], KeySource::Random)?;
+    write_identity(&certificate, &key, CLIENT_SUBJECT, &[], KeySource::Random)?;
     Ok(certificate)
 }
 

@@ -37,7 +37,7 @@ pub use format::{Point, Reach};
 pub use frame::{FORMAT_VERSION, Preamble};
 pub use history::{History, Passage};
 pub use log::{Log, SEGMENT_BYTES_DEFAULT, follows, tip_after};
-pub use open::{BARRIER_FILE, Store, set_up, set_up_with};
+pub use open::{BARRIER_FILE, Store, set_up};
 pub use patch::Patch;
 pub use recent_ids::RecentIds;
 pub use scan::{Base, Scan};

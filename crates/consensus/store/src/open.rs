@@ -9,7 +9,7 @@ use switchyard_types::*;
 use crate::format::*;
 use crate::frame::{Place, Span, Witness};
 use crate::log::Tail;
-use crate::mark::{MARK_FILE, MarkFile, Marked};
+use crate::mark::{self, MARK_FILE, MarkFile, Marked};
 use crate::reader::Reader;
 use crate::segments::*;
 use crate::state::State;
@@ -28,28 +28,22 @@ pub struct Store {
     pub upkeep: Upkeep,
 }
 
-/// Writes the log's first segment and then the mark, by which a new validator differs from a wiped one.
+/// Writes the log's first segment and then the mark, by which a new validator differs from a wiped one. It can be repeated
+/// until the first start, which begins a second segment and claims the mark. After that the validator may have voted.
 pub fn set_up(disks: &Disks, genesis: &Genesis) -> Result<(), StoreError> {
-    set_up_with(disks, genesis, || Ok(()))
-}
-
-/// The same, and then the `rest` of a validator's set-up. A failure takes both files away again, so it can be tried anew.
-pub fn set_up_with<E: From<StoreError>>(
-    disks: &Disks,
-    genesis: &Genesis,
-    rest: impl FnOnce() -> Result<(), E>,
-) -> Result<(), E> {
-    let mark = disks.mark.open(MARK_FILE)?.map(|_| MARK_FILE.to_string());
-    if let Some(file) = mark.or(list_segments(&*disks.data)?.pop().map(segment_name)) {
-        return Err(StoreError::AlreadySetUp { file }.into());
-    }
-    write_first_files(disks, genesis).map_err(E::from).and_then(|()| rest()).inspect_err(|_| {
-        _ = disks.mark.remove(MARK_FILE).and_then(|()| disks.data.remove(&segment_name(1)));
-    })
-}
-
-fn write_first_files(disks: &Disks, genesis: &Genesis) -> Result<(), StoreError> {
     let Base { epochs, tip } = Base::genesis(genesis);
+    let is_claimed = |found: mark::Found| found.owner.is_some() || found.marked.mark > Mark::default();
+    let is_mark_used = match list_segments(&*disks.data)?.pop() {
+        None => disks.mark.open(MARK_FILE)?.is_some(),
+        Some(1) => mark::read(&*disks.mark, epochs.network())?.is_some_and(is_claimed),
+        Some(last) => return Err(StoreError::AlreadySetUp { file: segment_name(last) }),
+    };
+    if is_mark_used {
+        return Err(StoreError::AlreadySetUp { file: MARK_FILE.into() });
+    }
+    disks.mark.remove(MARK_FILE)?;
+    disks.data.remove(&segment_name(1))?;
+
     let marked = Marked { lapses: 0, mark: Mark::default(), token: disks.fresh_token };
     let summary = Summary { reach: Reach::of(&tip), needs: 1, ..Summary::default() };
     let witness = Witness { token: marked.token, synced: Place::default() };

@@ -49,6 +49,6 @@ pub use serve::Served;
 pub use settings::Settings;
 pub use switchyard_application::{Application, Unreadable};
 pub use switchyard_store::{
-    Base, Disks, History, MemoryDisk, Point, ReadError, RecentIds, Search, StoreError, set_up, set_up_with,
+    Base, Disks, History, MemoryDisk, Point, ReadError, RecentIds, Search, StoreError, set_up,
 };
 pub use writer::Writer;

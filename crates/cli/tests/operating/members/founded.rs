@@ -194,6 +194,17 @@ fn founding_steps_that_fail_half_way_can_be_run_again() {
         fs::remove_file(path).unwrap();
     }
     folder.run(init).done();
+
+    // A kill leaves the files that were written before it.
+    let (key, last_first) =
+        (folder.read("validator-0/client/client.key"), ["config.toml", "mark", "client/client.pem"]);
+    for unwritten in 1..=last_first.len() {
+        for file in &last_first[..unwritten] {
+            fs::remove_file(folder.path(format!("validator-0/{file}"))).unwrap();
+        }
+        folder.run(init).done();
+    }
+    assert_eq!(folder.read("validator-0/client/client.key"), key);
 }
 
 #[test]

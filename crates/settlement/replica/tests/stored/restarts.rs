@@ -24,6 +24,21 @@ fn a_new_disk_is_intact_and_is_set_up_only_once() {
 }
 
 #[test]
+fn a_set_up_is_repeated_only_before_the_first_start() {
+    let chain = Chain::new(1, 0);
+    let machine = Machine::new(&chain, SETTINGS);
+    let is_refused = |machine: &Machine| {
+        matches!(set_up(&machine.disks(), &chain.genesis), Err(StoreError::AlreadySetUp { .. }))
+    };
+    set_up(&machine.disks(), &chain.genesis).unwrap();
+    let unused = machine.backup();
+    assert_eq!(machine.recover().amnesia, None);
+    assert!(is_refused(&machine));
+    assert!(is_refused(&Machine { data: unused.data.clone(), ..machine.backup() }));
+    assert!(is_refused(&Machine { data: machine.data.clone(), ..unused }));
+}
+
+#[test]
 fn a_long_replay_computes_only_the_last_state_roots_and_every_height_reads_as_it_was() {
     let chain = Chain::new(1, 200);
     let (machine, _) = Machine::at_tip(&chain, NO_SNAPSHOTS);
