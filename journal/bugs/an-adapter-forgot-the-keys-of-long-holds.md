@@ -19,4 +19,4 @@ That affects only a 404, and a hold that could be a repeat by its length, amount
 
 ## What it costs, and what is left
 
-One long hold keeps up to 36 days of lines, whatever `keep_days` is. A new index reads seven times as much of the chain. While older blocks are missing, the first 404 after a start waits for one pass over the index. None of that was timed on a large chain. A plain payment's key is still forgotten after five days if the index is lost, since no bounded store can keep keys for ever.
+One long hold keeps up to 36 days of lines, whatever `keep_days` is. A new index reads seven times as much of the chain. While older blocks are missing, the first 404 after a start waits for one pass over the index. None of that was timed on a large chain. [A later change](an-adapter-paid-a-forgotten-key-again.md) keeps all keys for good.

@@ -1,7 +1,8 @@
 //! Whether the index reaches back far enough to show that a key is unused.
 //!
-//! A key counts until five days after its payment has ended. The index lacks the blocks up to some time, apart from those
-//! that it has [pruned](super::pruner). A hold from such a block may have lasted into the five days. Then it shows as held
+//! It must have the keys of all blocks that the network can give. However much has been pruned, it must also have each
+//! payment until five days after its end. The index lacks the lines up to some time, apart from those
+//! that it has [retired](super::pruner). A hold from such a block may have lasted into the five days. Then it shows as held
 //! money or as an end for which the index has no placing line.
 
 use std::time::Duration;
@@ -30,10 +31,13 @@ pub struct Coverage {
     pub block_time: Timestamp,
     /// The network gives no earlier blocks.
     pub is_stuck: bool,
+    /// The index has the keys of every block, other than those that the network had pruned when it was asked.
+    pub has_keys: bool,
 }
 
 impl Coverage {
-    pub const NONE: Self = Self { unread: Timestamp(u64::MAX), block_time: Timestamp(0), is_stuck: false };
+    pub const NONE: Self =
+        Self { unread: Timestamp(u64::MAX), block_time: Timestamp(0), is_stuck: false, has_keys: false };
 
     /// Whether the index has every payment that lasts for `life` at most, and has not been over for five days.
     pub fn has_all(&self, life: Duration) -> bool {
@@ -117,16 +121,18 @@ impl Adapter {
             None => HOLD_LIFE_MAX,
         };
         let known = *self.coverage.borrow();
-        if known.has_all(life) {
+        if known.has_all(life) && known.has_keys {
             return Ok(known.unread);
         }
         Box::pin(self.await_history(payers, line.map(|line| &line.transfer), life)).await
     }
 
     pub fn still_reaches(&self, unread: Timestamp) -> bool {
-        self.coverage.borrow().unread <= unread
+        let known = self.coverage.borrow();
+        known.unread <= unread && known.has_keys
     }
 
+    /// It also waits for all older keys that can be had.
     pub async fn require_five_days(&self) -> Result<Coverage> {
         let known = self.reach_back_for(Duration::ZERO).await;
         require!(
@@ -137,11 +143,14 @@ impl Adapter {
         Ok(known)
     }
 
-    /// Waits until the index has all payments of this `life`, or all that it can get.
+    /// Waits until the index has all keys and all payments of this `life`, or all that it can get.
     pub async fn reach_back_for(&self, life: Duration) -> Coverage {
         let mut coverage = self.coverage.subscribe();
         *coverage
-            .wait_for(|known| known.has_all(life) || known.is_stuck)
+            .wait_for(|known| match known.has_all(Duration::ZERO) {
+                true => known.has_keys && (known.has_all(life) || known.is_stuck),
+                false => known.is_stuck,
+            })
             .await
             .expect("the adapter holds the sender")
     }

@@ -102,6 +102,7 @@ impl Adapter {
         tokio::select! {
             stop = self.keep_extending(writer, feed, generation) => stop,
             never = self.keep_reaching_back(writer) => match never {},
+            never = self.keep_reading_keys(writer) => match never {},
         }
     }
 

@@ -13,6 +13,8 @@ use tokio::task::block_in_place;
 use super::booked::Booked;
 use super::index_writer::IndexWriter;
 use super::payment::Payment;
+use super::recall::KeyLife;
+use super::retired;
 use crate::database::{self, Readers, decode};
 use crate::problem::Result;
 use crate::tag::Tag;
@@ -43,6 +45,10 @@ pub(super) fn place(height: Height, index: u32) -> i64 {
     (height.0 << INDEX_BITS | u64::from(index)) as i64
 }
 
+pub(super) fn split(place: i64) -> (Height, u32) {
+    (Height(place as u64 >> INDEX_BITS), place as u32 % (1 << INDEX_BITS))
+}
+
 pub(super) fn mark(bytes: &[u8]) -> i64 {
     i64::from_le_bytes(*blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
@@ -68,7 +74,7 @@ pub enum Among {
     Tagged(Tag),
 }
 
-pub struct Index(Readers);
+pub struct Index(pub(super) Readers);
 
 impl Index {
     pub fn open(
@@ -78,7 +84,7 @@ impl Index {
         keeping: Duration,
     ) -> Result<(Self, IndexWriter), FileError> {
         let (path, owner) = (data.join("index.db"), format!("member {member} of network {network}"));
-        let mut database = database::open(&path, SETTINGS, TABLES)?;
+        let mut database = database::open(&path, SETTINGS, &[TABLES, retired::TABLES].join(";"))?;
         let found: String = database
             .write(|transaction| {
                 let begin = "INSERT INTO span SELECT ?, 0, 0, NULL WHERE NOT EXISTS (SELECT * FROM span)";
@@ -125,9 +131,11 @@ impl Index {
     }
 
     /// The payments under `key` that had been rejected when a recovery undid them.
-    pub fn undone_rejections(&self, key: Tag) -> Result<Vec<Payment>> {
-        let sql = "SELECT payment FROM undone_rejections WHERE key = ?";
-        let mut all: Vec<Payment> = self.0.query(sql, [mark(&key.0)], |row| decode(row, 0))?;
+    pub fn undone_rejections(&self, key: Tag, life: KeyLife) -> Result<Vec<Payment>> {
+        let sql =
+            "SELECT payment FROM undone_rejections WHERE key = ? AND (? OR tip >= (SELECT base FROM span))";
+        let mut all: Vec<Payment> =
+            self.0.query(sql, params![mark(&key.0), life == KeyLife::ForGood], |row| decode(row, 0))?;
         all.retain(|its| Tag::key_of(&its.first.line.detail) == Some(key));
         Ok(all)
     }

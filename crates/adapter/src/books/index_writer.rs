@@ -10,6 +10,7 @@ use super::booked::Booked;
 use super::index::{OF_HOLD, mark, place};
 use super::payment::Payment;
 use super::pruner::Pruner;
+use super::retired;
 use crate::database::{Ages, Database, decode};
 use crate::problem::Result;
 use crate::tag::Tag;
@@ -44,6 +45,7 @@ impl IndexWriter {
     pub fn go_back(&mut self, kept: Height, bookmark: &Bookmark) -> Result<()> {
         Ok(self.database.write(|transaction| {
             undo(transaction, kept, Height(span(transaction)?.1 as u64))?;
+            retired::go_back(transaction, kept)?;
             Ages::go_back(transaction, kept.0 as i64)?;
             set_tip(transaction, kept, bookmark)
         })?)
@@ -72,15 +74,30 @@ impl IndexWriter {
         })?)
     }
 
+    /// Adds the keys of the `blocks`, which are all that have any `after` one block and up to the `last`.
+    pub fn add_keys(&mut self, after: Height, last: Height, blocks: &[FeedBlock]) -> Result<()> {
+        Ok(self.database.write(|transaction| {
+            for (booked, [key, ..]) in lines(blocks) {
+                retired::retire(transaction, &booked, key)?;
+            }
+            retired::cover(transaction, after, last)
+        })?)
+    }
+
+    /// Notes that the network has pruned the blocks up to the `last`.
+    pub fn give_up(&mut self, last: Height) -> Result<()> {
+        let sql = "INSERT OR IGNORE INTO given_up VALUES (?)";
+        Ok(self.database.write(|transaction| transaction.execute(sql, [last.0 as i64]).map(drop))?)
+    }
+
     pub fn note_unread(&mut self, unread: Timestamp) -> Result<()> {
         Ok(self.database.write(|transaction| set_unread(transaction, unread))?)
     }
 
-    /// Drops all blocks, to go on after `base`.
+    /// Retires all blocks, to go on after `base`.
     pub fn begin_after(&mut self, base: &Header, bookmark: &Bookmark) -> Result<()> {
         Ok(self.database.write(|transaction| {
-            transaction.execute_batch("DELETE FROM lines; DELETE FROM blocks")?;
-            transaction.execute("UPDATE span SET base = ?", [base.height.0 as i64])?;
+            retired::move_base(transaction, base.height)?;
             set_unread(transaction, base.time)?;
             set_tip(transaction, base.height, bookmark)
         })?)
@@ -91,17 +108,9 @@ impl IndexWriter {
 fn insert(transaction: &Transaction, blocks: &[FeedBlock]) -> rusqlite::Result<usize> {
     let (mut insert, mut added) =
         (transaction.prepare_cached("INSERT INTO lines VALUES (?, ?, ?, ?, ?)")?, 0);
-    for rows in blocks.iter().flat_map(|block| block.rows.chunk_by(|a, b| a.index == b.index)) {
-        if let Some([key, tag, hold]) = marks(rows).filter(|_| rows[0].order.is_none()) {
-            let booked = Booked::from(rows[0].clone());
-            added += insert.execute(params![
-                place(booked.height, booked.index),
-                key,
-                tag,
-                hold,
-                encode(&booked)
-            ])?;
-        }
+    for (booked, [key, tag, hold]) in lines(blocks) {
+        added +=
+            insert.execute(params![place(booked.height, booked.index), key, tag, hold, encode(&booked)])?;
     }
     for FeedBlock { height, bookmark, .. } in blocks.iter().filter(|block| !block.rows.is_empty()) {
         transaction
@@ -109,6 +118,12 @@ fn insert(transaction: &Transaction, blocks: &[FeedBlock]) -> rusqlite::Result<u
             .execute(params![height.0 as i64, bookmark.to_string()])?;
     }
     Ok(added)
+}
+
+fn lines(blocks: &[FeedBlock]) -> impl Iterator<Item = (Booked, [Option<i64>; 3])> {
+    let all = blocks.iter().flat_map(|block| block.rows.chunk_by(|a, b| a.index == b.index));
+    all.filter(|rows| rows[0].order.is_none())
+        .filter_map(|rows| marks(rows).map(|marks| (rows[0].clone().into(), marks)))
 }
 
 /// What a line is found by, given its `rows`. None for another member's refused line, which concerns nobody here.

@@ -12,7 +12,9 @@ mod past;
 pub mod payment;
 pub mod proof;
 mod pruner;
+pub mod recall;
 pub mod resolver;
+mod retired;
 pub mod statement;
 #[cfg(test)]
 mod tests;

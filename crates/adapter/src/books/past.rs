@@ -8,11 +8,12 @@ use switchyard_client::{Bookmark, Error, FeedBlock, Holder, now};
 use switchyard_types::limits::HOLD_LIFE_MAX;
 use switchyard_types::{Header, Height, Timestamp};
 use tokio::task::block_in_place;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::coverage::Coverage;
 use super::index::Span;
 use super::index_writer::IndexWriter;
+use super::retired::Gap;
 use crate::config::HISTORY;
 use crate::problem::Result;
 use crate::service::Adapter;
@@ -22,9 +23,10 @@ use crate::time;
 const STRETCH_ROWS_AMPLE: usize = 2_000;
 const STRETCH_BLOCKS_MAX: u64 = 1_024;
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+const REPORT_INTERVAL: Duration = Duration::from_secs(30);
 const PRUNED_PAUSE: Duration = Duration::from_secs(60);
 
-fn unless_pruned<T>(read: Result<T, Error>) -> Result<Option<T>> {
+pub(super) fn unless_pruned<T>(read: Result<T, Error>) -> Result<Option<T>> {
     match read {
         Err(Error::Pruned { .. } | Error::MaybePruned { .. }) => Ok(None),
         read => Ok(Some(read?)),
@@ -81,7 +83,12 @@ impl Adapter {
                 block_in_place(|| writer.lock().note_unread(unread)).map(|()| unread)?
             }
         };
-        self.coverage.send_replace(Coverage { unread, block_time, is_stuck: false });
+        self.coverage.send_replace(Coverage {
+            unread,
+            block_time,
+            is_stuck: false,
+            has_keys: self.index.has_keys()?,
+        });
         Ok(())
     }
 
@@ -136,6 +143,51 @@ impl Adapter {
             block_in_place(|| writer.lock().prepend(&before, base, &blocks))?;
         }
         self.index.unread()
+    }
+
+    /// Reads the keys of all blocks that are too old for their lines to be kept.
+    pub(super) async fn keep_reading_keys(&self, writer: &Mutex<IndexWriter>) -> Infallible {
+        let (mut blocks, mut coverage, mut reported) = (1, self.coverage.subscribe(), Instant::now());
+        loop {
+            coverage
+                .wait_for(|known| known.has_all(if known.is_stuck { Duration::ZERO } else { HOLD_LIFE_MAX }))
+                .await
+                .ok();
+            let read = self.read_keys(writer, &mut blocks).await;
+            if let Ok(has_keys) = self.index.has_keys() {
+                self.coverage
+                    .send_if_modified(|it| std::mem::replace(&mut it.has_keys, has_keys) != has_keys);
+            }
+            if reported.elapsed() >= REPORT_INTERVAL
+                && let Ok(Some(Gap { after, last, is_given_up: false })) = self.index.gap()
+            {
+                let failure = read.as_ref().err().map(|problem| format!(": {problem}")).unwrap_or_default();
+                (self.options.log)(&format!(
+                    "still to read the keys of blocks {} to {last}{failure}",
+                    after.next()
+                ));
+                reported = Instant::now();
+            }
+            sleep(read.unwrap_or(LOOK_INTERVAL)).await;
+        }
+    }
+
+    /// Narrows the index's gap by one stretch, and gives the pause before the next.
+    async fn read_keys(&self, writer: &Mutex<IndexWriter>, blocks: &mut u64) -> Result<Duration> {
+        let generation = self.client.generation();
+        let Some(Gap { after, last, .. }) = self.index.gap()? else { return Ok(PRUNED_PAUSE) };
+        let stretch = self.stretch_up_to(last, after, blocks).await?;
+        if self.client.generation() != generation || !self.progress.borrow().has(generation, last) {
+            return Ok(LOOK_INTERVAL);
+        }
+        block_in_place(|| match stretch {
+            None => writer.lock().give_up(last).map(|()| PRUNED_PAUSE),
+            Some(Stretch { before, blocks, .. }) => {
+                // Generations and tags have both come with version 3.
+                let after = before.generation.map_or(Height(0), |_| before.height);
+                writer.lock().add_keys(after, last, &blocks).map(|()| Duration::ZERO)
+            }
+        })
     }
 
     /// The blocks up to `last` and after `floor`, of which it tries so many. None if even the last one has been pruned.

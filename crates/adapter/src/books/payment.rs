@@ -7,7 +7,7 @@ use switchyard_types::*;
 
 use super::booked::Booked;
 use super::index::{Among, Index};
-use crate::caller::Caller;
+use crate::config::HISTORY;
 use crate::problem::Result;
 use crate::tag::Tag;
 
@@ -63,6 +63,15 @@ impl Payment {
         matches!(self.state(), State::Rejected { .. })
     }
 
+    pub fn payer(&self) -> AccountId {
+        self.first.line.transfer.from
+    }
+
+    /// Whether an adapter may have forgotten its payer's `earlier` payment by the time of this one.
+    pub fn is_long_after(&self, earlier: &Self) -> bool {
+        self.payer() == earlier.payer() && self.first.time > earlier.last().time + HISTORY
+    }
+
     /// The line that has decided the state.
     pub fn last(&self) -> &Booked {
         self.end.as_ref().unwrap_or(&self.first)
@@ -70,11 +79,6 @@ impl Payment {
 }
 
 impl Index {
-    /// The caller's payment under `key`.
-    pub fn payment(&self, caller: &Caller, key: Tag) -> Result<Option<Payment>> {
-        Ok(self.resolve(Among::Sent(key), |booked| caller.lists(booked.line.transfer.from))?.any())
-    }
-
     pub fn complete(&self, first: Booked) -> Result<Payment> {
         let end = first.placed_hold().map(|(hold, _)| self.end_of(hold)).transpose()?.flatten();
         Ok(Payment { first, end })

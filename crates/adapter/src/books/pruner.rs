@@ -1,4 +1,4 @@
-//! Drops the index's oldest blocks. A block goes only once it is old by the clock, by block time and by the adapter's running
+//! Retires the index's oldest blocks. A block goes only once it is old by the clock, by block time and by the adapter's running
 //! time, and every hold that it has placed has been over for five days by all three.
 
 use std::time::Duration;
@@ -9,6 +9,7 @@ use switchyard_types::Timestamp;
 use super::booked::Booked;
 use super::index::place;
 use super::index_writer::end_of;
+use super::retired;
 use crate::config::HISTORY;
 use crate::database::{Ages, decode};
 use crate::time;
@@ -36,15 +37,7 @@ impl Pruner {
             && is_old(&oldest)
             && have_holds_ended(transaction, &oldest, is_forgotten)?
         {
-            let height = oldest.height;
-            dropped += transaction
-                .prepare_cached("DELETE FROM lines WHERE place < ?")?
-                .execute([place(height.next(), 0)])?;
-            transaction.prepare_cached("DELETE FROM blocks WHERE height <= ?")?.execute([height.0 as i64])?;
-            transaction
-                .prepare_cached("DELETE FROM undone_rejections WHERE tip < ?")?
-                .execute([height.0 as i64])?;
-            transaction.prepare_cached("UPDATE span SET base = ?")?.execute([height.0 as i64])?;
+            dropped += retired::move_base(transaction, oldest.height)?;
         }
         Ok(())
     }

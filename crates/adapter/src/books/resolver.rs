@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use super::booked::Booked;
 use super::index::{Among, Index};
 use super::payment::Payment;
-use crate::config::HISTORY;
+use super::recall::KeyLife;
 use crate::problem::{Kind, Result};
 
 #[derive(Debug)]
@@ -17,7 +17,38 @@ pub enum Found {
     Several(Payment),
 }
 
+impl FromIterator<Payment> for Found {
+    fn from_iter<T: IntoIterator<Item = Payment>>(payments: T) -> Self {
+        let mut found = Self::None;
+        payments.into_iter().for_each(|next| _ = found.weigh(next));
+        found
+    }
+}
+
 impl Found {
+    /// Takes in the `next` payment in the order of the chain. It breaks once no further one can matter.
+    fn weigh(&mut self, next: Payment) -> ControlFlow<()> {
+        let mut are_several = matches!(self, Self::Several(_));
+        let best = match std::mem::replace(self, Self::None).any() {
+            // Otherwise the key has been forgotten and used again, so the earlier payment says nothing of this one.
+            Some(best) if !next.is_long_after(&best) => {
+                are_several |= best.payer() != next.payer() || !best.is_rejected() && !next.is_rejected();
+                if best.is_rejected() && !next.is_rejected() { next } else { best }
+            }
+            _ => next,
+        };
+        let is_final = are_several && !best.is_rejected();
+        *self = if are_several { Self::Several(best) } else { Self::One(best) };
+        if is_final { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+
+    pub fn best(&self) -> Option<&Payment> {
+        match self {
+            Self::None => None,
+            Self::One(payment) | Self::Several(payment) => Some(payment),
+        }
+    }
+
     pub fn any(self) -> Option<Payment> {
         match self {
             Self::None => None,
@@ -38,41 +69,19 @@ impl Index {
     /// The payment whose first line `fits` all that a request names. Its payer's rejected tries give way to it. A line that
     /// met a paused currency counts for nothing, since it leaves its key free, as it would leave a name.
     pub fn resolve(&self, among: Among, fits: impl Fn(&Booked) -> bool) -> Result<Found> {
-        let (mut best, mut are_several) = (None::<Payment>, false);
-        let mut weigh = |next: Payment| {
-            let Some(best) = &mut best else {
-                best = Some(next);
-                return ControlFlow::Continue(());
-            };
-            // The key has been forgotten and used again, so the earlier payment says nothing of this one.
-            if best.first.line.transfer.from == next.first.line.transfer.from
-                && next.first.time > best.last().time + HISTORY
-            {
-                *best = next;
-                return ControlFlow::Continue(());
-            }
-            are_several |= best.first.line.transfer.from != next.first.line.transfer.from
-                || !best.is_rejected() && !next.is_rejected();
-            if best.is_rejected() && !next.is_rejected() {
-                *best = next;
-            }
-            if are_several && !best.is_rejected() {
-                ControlFlow::Break(())
-            } else {
-                ControlFlow::Continue(())
-            }
-        };
+        let mut found = Found::None;
+        let mut weigh = |next| found.weigh(next);
         self.scan(among, |booked| match booked.is_payment() && fits(&booked) {
             true => self.complete(booked).map(&mut weigh),
             false => Ok(ControlFlow::Continue(())),
         })?;
         // A rejection is final, since its caller may have paid under another key.
         if let Among::Sent(key) = among {
-            self.undone_rejections(key)?
+            self.undone_rejections(key, KeyLife::WhileIndexed)?
                 .into_iter()
                 .filter(|its| fits(&its.first))
                 .for_each(|its| _ = weigh(its));
         }
-        Ok(best.map_or(Found::None, if are_several { Found::Several } else { Found::One }))
+        Ok(found)
     }
 }

@@ -9,7 +9,9 @@ use tempfile::TempDir;
 use super::booked::Booked;
 use super::index::{Among, Index};
 use super::index_writer::IndexWriter;
+use super::recall::{KeyLife, Traces};
 use super::resolver::Found;
+use super::retired::Gap;
 use crate::config::{DAY, HISTORY};
 use crate::tag::Tag;
 use crate::time;
@@ -185,4 +187,36 @@ fn the_resolver_reads_on_to_its_answer_and_no_further() {
     assert!(matches!(last, Ok(Found::One(_))));
     let any = books.index.resolve(Among::Tagged(KEY), |_| seen.replace(seen.get() + 1) >= 0);
     assert!(matches!((any, seen.get()), (Ok(Found::Several(_)), 2)));
+}
+
+#[test]
+fn blocks_that_release_0_7_0_has_dropped_leave_a_gap_among_the_keys() {
+    let mut books = Books::new();
+    books.add(40, line(KEY, 0, 1), Outcome::Settled);
+    books.run_for(HISTORY);
+    assert_eq!(books.index.retired(&KEY.0).unwrap(), [((Height(1), 0), AccountId(0))]);
+    assert_eq!(books.index.gap().unwrap(), None);
+
+    (0..2).for_each(|_| drop(books.add(0, line(OTHER, 0, 1), Outcome::Settled)));
+    let prune = "DELETE FROM lines; DELETE FROM blocks; UPDATE span SET base = tip";
+    books.writer.database.write(|transaction| transaction.execute_batch(prune)).unwrap();
+    let gap = |last, is_given_up| Some(Gap { after: Height(1), last: Height(last), is_given_up });
+    assert_eq!(books.index.gap().unwrap(), gap(4, false));
+    books.writer.give_up(Height(4)).unwrap();
+    books.writer.add_keys(Height(3), Height(4), &[]).unwrap();
+    assert_eq!(books.index.gap().unwrap(), gap(3, true));
+    books.writer.add_keys(Height(1), Height(3), &[]).unwrap();
+    assert_eq!(books.index.gap().unwrap(), None);
+}
+
+#[test]
+fn a_rejection_that_a_loss_has_undone_lasts_as_long_as_its_key() {
+    let mut books = Books::new();
+    books.add(0, line(KEY, 0, 1), Outcome::Frozen);
+    books.writer.go_back(Height(0), &Digest::ZERO.into()).unwrap();
+    (0..2).for_each(|_| drop(books.add(40, line(OTHER, 0, 1), Outcome::Settled)));
+    books.run_for(HISTORY);
+    let traces = [KeyLife::ForGood, KeyLife::WhileIndexed]
+        .map(|life| books.index.traces(KEY, life, |_| true, |_| true).unwrap());
+    assert!(matches!(traces, [Traces::Plain(Found::One(_)), Traces::Plain(Found::None)]));
 }

@@ -10,6 +10,7 @@ use super::status::Status;
 use crate::books::booked::Booked;
 use crate::books::index::{Among, Index};
 use crate::books::payment::Payment;
+use crate::books::recall::KeyLife;
 use crate::caller::Caller;
 use crate::problem::{Kind, Problem, Result, require};
 use crate::service::Adapter;
@@ -34,7 +35,7 @@ impl Adapter {
         if let Some(payers) = &payers {
             // It waits for a payment that is under way, and proves that no other adapter has one.
             for identity in &identities {
-                match self.payment(caller, identity.key, payers).await {
+                match self.payment(caller, identity.key, payers, KeyLife::WhileIndexed).await {
                     Err(problem) if problem.kind == Kind::NotFound => missing = problem,
                     sent => drop(sent?),
                 }
@@ -70,8 +71,9 @@ impl Adapter {
         let lines = self.lines_of(caller, identities, is_sent, has_come).await?.concat();
         let Some((first, _)) = self.choose(caller, mention, lines).await? else { return Ok(None) };
         // The end of a rejected hold that a loss has undone is no longer among the lines.
-        let undone =
-            Tag::key_of(&first.line.detail).map(|key| self.index.undone_rejections(key)).transpose()?;
+        let undone = Tag::key_of(&first.line.detail)
+            .map(|key| self.index.undone_rejections(key, KeyLife::WhileIndexed))
+            .transpose()?;
         let remembered = undone.into_iter().flatten().find(|its| its.first == first);
         remembered.map_or_else(|| self.index.complete(first), Ok).map(Some)
     }

@@ -20,6 +20,7 @@ use super::status::Status;
 use crate::books::booked::Booked;
 use crate::books::payment::State;
 use crate::books::proof::Proof;
+use crate::books::recall::KeyLife;
 use crate::caller::Caller;
 use crate::money::Unit;
 use crate::paying::claims::Subject;
@@ -180,7 +181,8 @@ impl Adapter {
         let (digest, is_new) = (line.detail.digest.expect("a message has one"), tenure.is_some());
         let keep = |time| self.iso.outbox.add(Sent { time, digest, message: instruction.envelope(), is_new });
         keep(self.client.id_time()).await?;
-        let paying = self.pay(caller, &line, unit);
+        let life = instruction.ids.uetr.map_or(KeyLife::WhileIndexed, |_| KeyLife::ForGood);
+        let paying = self.pay(caller, &line, unit, life);
         let paid = match tenure.filter(|_| identities.len() > 1) {
             None => paying.await,
             // Before the next tenure, another adapter may pay under another of the keys.
@@ -204,6 +206,10 @@ impl Adapter {
         first: &Booked,
         receipt: Option<&Confirmation>,
     ) -> Option<String> {
+        // The payee's inbox may have dropped so old a letter, and would take it for a new one.
+        if self.index.span().is_ok_and(|span| first.height <= span.base) {
+            return None;
+        }
         let deliver = async {
             let courier = &self.iso.directory.bank(&instruction.payee)?.courier;
             self.deliver(courier, first, receipt, instruction.envelope()).await

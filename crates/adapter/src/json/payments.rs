@@ -7,9 +7,8 @@ use switchyard_types::limits::HOLD_LIFE_MAX;
 use switchyard_types::{AccountId, CurrencyId, Line, Operation, Transfer};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::books::booked::Booked;
-use crate::books::index::Among;
 use crate::books::payment as books;
+use crate::books::recall::KeyLife;
 use crate::caller::Caller;
 use crate::http::{Error, Json, Path, Query, Shared};
 use crate::money::Unit;
@@ -129,7 +128,7 @@ impl Payment {
 
 /// Pay, hold or return an amount, exactly once.
 ///
-/// After any error or a lost answer, send the same request again. A key is remembered for at least five days.
+/// After any error or a lost answer, send the same request again. A key is used only once, so give each payment its own.
 #[utoipa::path(put, path = "/v1/payments/{key}", tag = "payments", request_body = PaymentOrder,
     params(("key" = String, Path, description = "Your own name for the payment, of up to 200 bytes. A UUID is also its tag")),
     responses(
@@ -175,7 +174,7 @@ pub async fn pay(
         };
         let line =
             Line { transfer: Transfer { from, to, amount: unit.parse(&order.amount)?, reference }, detail };
-        let paid = adapter.pay(&caller, &line, unit).await?;
+        let paid = adapter.pay(&caller, &line, unit, KeyLife::ForGood).await?;
         Ok(Payment::of(paid.payment, unit, paid.is_repeat))
     };
     let payment = adapter.in_time(pay).await?;
@@ -196,7 +195,7 @@ pub struct Payer {
     params(("key" = String, Path, description = "The key under which you paid"), Payer),
     responses(
         (status = 200, description = "The payment, whatever its status is", body = Payment),
-        (status = 404, description = "There is none in the last five days, and none is on its way from that account", body = Error),
+        (status = 404, description = "There is none, and none is on its way from that account", body = Error),
         (status = "default", description = "No result", body = Error),
     ),
 )]
@@ -210,12 +209,12 @@ pub async fn get_payment(
     let find = async {
         let Some(from) = from.map(AccountId) else {
             let advice = "no payment has this key yet. To learn whether one is on its way, add ?from=ACCOUNT";
-            let is_own = |booked: &Booked| caller.lists(booked.line.transfer.from);
-            let found = adapter.read_fresh(|index| index.resolve(Among::Sent(key), is_own)).await?;
+            let found =
+                adapter.find_sent(key, KeyLife::ForGood, |payer| caller.lists(payer), |_| true).await?;
             return found.only()?.ok_or_else(|| Kind::Incomplete.because(advice));
         };
         adapter.own(&caller, from).await?;
-        adapter.payment(&caller, key, &[from]).await
+        adapter.payment(&caller, key, &[from], KeyLife::ForGood).await
     };
     let payment = adapter.in_time(find).await?;
     let unit = adapter.unit(adapter.own(&caller, payment.first.line.transfer.from).await?.currency).await?;

@@ -11,8 +11,9 @@ use super::keys::KeyNumber;
 use super::sender::Included;
 use super::tenure::Tenure;
 use crate::books::booked::Booked;
-use crate::books::index::{Among, Index};
+use crate::books::index::Index;
 use crate::books::payment::Payment;
+use crate::books::recall::KeyLife;
 use crate::books::resolver::Found;
 use crate::caller::Caller;
 use crate::config::HISTORY_DAYS;
@@ -32,7 +33,13 @@ pub struct Paid {
 impl Adapter {
     /// Has `line` included, unless the caller has used its key before. The line has been [stamped](Tag::stamp), and `unit` is
     /// that of its payer.
-    pub async fn pay(self: &Arc<Self>, caller: &Caller, line: &Line, unit: Unit) -> Result<Paid> {
+    pub async fn pay(
+        self: &Arc<Self>,
+        caller: &Caller,
+        line: &Line,
+        unit: Unit,
+        life: KeyLife,
+    ) -> Result<Paid> {
         let is_short = line.transfer.reference.len() <= REFERENCE_BYTES_MAX;
         require!(is_short, Malformed, "a reference has at most {REFERENCE_BYTES_MAX} bytes");
         let key = Tag::key_of(&line.detail).expect("the line has been stamped");
@@ -49,9 +56,9 @@ impl Adapter {
                 ))
             };
             let licence = licence.await;
-            if licence.is_err() || self.index.payment(caller, key)?.is_some() {
+            if licence.is_err() || self.is_used(key, life, |payer| caller.lists(payer)).await? {
                 drop(claims);
-                if let Some(payment) = self.read_fresh(|index| index.earlier(caller, key, line)).await? {
+                if let Some(payment) = Box::pin(self.earlier(caller, key, life, line)).await? {
                     let is_repeat = !signings.contains(&payment.first.id);
                     return Ok(Paid { payment, is_repeat, receipt: None });
                 }
@@ -133,8 +140,14 @@ impl Adapter {
     }
 
     /// The caller's payment under `key`. It is not found only if no adapter has one under way from any of `payers`.
-    pub async fn payment(&self, caller: &Caller, key: Tag, payers: &[AccountId]) -> Result<Payment> {
-        let found = self.sent_payment(key, payers, |booked| caller.lists(booked.line.transfer.from)).await?;
+    pub async fn payment(
+        &self,
+        caller: &Caller,
+        key: Tag,
+        payers: &[AccountId],
+        life: KeyLife,
+    ) -> Result<Payment> {
+        let found = self.sent_payment(caller, key, payers, life).await?;
         found.only()?.ok_or_else(|| {
             Kind::NotFound.because(format!(
                 "no payment of the last {HISTORY_DAYS} days has this key or UETR, and none is on its way"
@@ -142,32 +155,33 @@ impl Adapter {
         })
     }
 
-    /// What `payers` have paid under `key`, among the lines that `fit`. It finds none only if no adapter has one under way.
-    pub async fn sent_payment(
+    /// What the caller has paid from `payers` under `key`. It finds none only if no adapter has one under way.
+    async fn sent_payment(
         &self,
+        caller: &Caller,
         key: Tag,
         payers: &[AccountId],
-        fits: impl Fn(&Booked) -> bool,
+        life: KeyLife,
     ) -> Result<Found> {
-        let find = |index: &Index| {
-            index.resolve(Among::Sent(key), |booked| {
-                payers.contains(&booked.line.transfer.from) && fits(booked)
-            })
-        };
+        let is_asked = |payer| payers.contains(&payer) && caller.lists(payer);
         loop {
             drop(self.claims.take(Subject::Key(key)).await?);
             let alone = async {
-                let Found::None = find(&self.index)? else { return Result::<_>::Ok(None) };
+                if self.is_used(key, life, is_asked).await? {
+                    return Result::<_>::Ok(None);
+                }
                 let Some(tenure) = self.pays_alone_from(payers).await? else { return Ok(None) };
                 Ok(Some((tenure, self.require_history(payers, None).await?)))
             };
             let alone = alone.await;
-            if let found @ (Found::One(_) | Found::Several(_)) = self.read_fresh(find).await? {
+            if let found @ (Found::One(_) | Found::Several(_)) =
+                self.find_sent(key, life, is_asked, |_| true).await?
+            {
                 return Ok(found);
             }
             // A request may have come during those reads.
             let _claim = self.claims.take(Subject::Key(key)).await?;
-            if matches!(find(&self.index)?, Found::None)
+            if !self.is_used(key, life, is_asked).await?
                 && alone?.is_some_and(|(tenure, unread)| !tenure.has_ended() && self.still_reaches(unread))
             {
                 return Ok(Found::None);
@@ -190,20 +204,53 @@ impl Adapter {
         }
         Ok(Some(tenure))
     }
-}
 
-impl Index {
+    /// By the index as it is, which may lack the newest blocks.
+    async fn is_used(&self, key: Tag, life: KeyLife, payers: impl Fn(AccountId) -> bool) -> Result<bool> {
+        let traces = self.index.traces(key, life, payers, |_| true)?;
+        Ok(self.follow_traces(traces, |_| true).await?.best().is_some())
+    }
+
+    /// The final payment of `payers` under `key` whose first line `fits`.
+    pub async fn find_sent(
+        &self,
+        key: Tag,
+        life: KeyLife,
+        payers: impl Fn(AccountId) -> bool,
+        fits: impl Fn(&Booked) -> bool,
+    ) -> Result<Found> {
+        let traces = self.read_fresh(|index| index.traces(key, life, &payers, &fits)).await?;
+        self.follow_traces(traces, fits).await
+    }
+
     /// The payment that `line` repeats. It fails if the caller has used `key` for another.
-    fn earlier(&self, caller: &Caller, key: Tag, line: &Line) -> Result<Option<Payment>> {
-        let sent = Among::Sent(key);
-        let same = self.resolve(sent, |booked| is_same(&booked.line, line))?.any();
+    async fn earlier(
+        &self,
+        caller: &Caller,
+        key: Tag,
+        life: KeyLife,
+        line: &Line,
+    ) -> Result<Option<Payment>> {
+        let is_its_payer = |payer| payer == line.transfer.from;
+        let is_its_line = |booked: &Booked| is_same(&booked.line, line);
+        // The same line is looked for last, so that it does not pass for another if it comes between the reads.
+        let read = |index: &Index| {
+            Ok([
+                index.traces(key, life, |payer| caller.lists(payer), |_| true)?,
+                index.traces(key, life, is_its_payer, |_| true)?,
+                index.traces(key, life, is_its_payer, is_its_line)?,
+            ])
+        };
+        let [callers, payers, same] = self.read_fresh(read).await?;
+        let same = self.follow_traces(same, is_its_line).await?.any();
         let is_taken = match &same {
-            None => self.payment(caller, key)?.is_some(),
+            None => self.follow_traces(callers, |_| true).await?.best().is_some(),
             // A rejection says that nothing was paid, and somebody may have paid by hand since, with other details.
-            Some(same) if same.is_rejected() => {
-                let payers = self.resolve(sent, |booked| booked.line.transfer.from == line.transfer.from)?;
-                payers.any().is_some_and(|payment| !payment.is_rejected())
-            }
+            Some(same) if same.is_rejected() => self
+                .follow_traces(payers, |_| true)
+                .await?
+                .any()
+                .is_some_and(|payment| !payment.is_rejected()),
             Some(_) => false,
         };
         require!(!is_taken, Conflict, "another payment has this key or UETR, so this one was not made");

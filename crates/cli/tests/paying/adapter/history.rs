@@ -23,6 +23,15 @@ fn prune(calendar: &mut Calendar, height: &Value) {
     }
 }
 
+/// Has so many `days` count as running time too, without which an adapter drops nothing.
+pub fn hurry(calendar: &Calendar, dir: &str, days: u32) {
+    let hurry = format!(
+        "CREATE TRIGGER hurry AFTER INSERT ON ages BEGIN INSERT INTO ages VALUES (NEW.running + {days} * 86400, NEW.mark); END"
+    );
+    let index = calendar.net.folder.path(format!("{dir}/data/index.db"));
+    rusqlite::Connection::open(index).unwrap().execute_batch(&hurry).unwrap();
+}
+
 #[test]
 fn an_adapter_pays_only_if_it_has_the_last_five_days() {
     let mut calendar = Calendar::start(Some(1));
@@ -30,7 +39,11 @@ fn an_adapter_pays_only_if_it_has_the_last_five_days() {
         Adapter::start(calendar.command(&format!("adapter --member 2 --dir {dir} --listen 127.0.0.1:0")))
     };
     let order = json!({"from": 2, "to": 3, "amount": "1", "currency": "XXX"});
-    start(&calendar, "stale").pay("old", &order).json(200);
+    let stale = start(&calendar, "stale");
+    stale.pay("old", &order).json(200);
+    // A payment is answered before the index has it, but a look-up is not.
+    stale.get("/v1/payments/old").json(200);
+    drop(stale);
     let kept = start(&calendar, "kept");
     let height = kept.pay("new", &order).json(200)["height"].take();
     let start_holder = |calendar: &Calendar, dir: &str| {
@@ -53,16 +66,16 @@ fn an_adapter_pays_only_if_it_has_the_last_five_days() {
 
     calendar.pass(5 * DAY + DAY / 24);
     calendar.net.folder.write("kept/adapter.toml", "keep_days = 5");
-    // Those days count as running time too, without which an adapter drops nothing.
-    let hurry = "CREATE TRIGGER hurry AFTER INSERT ON ages
-        BEGIN INSERT INTO ages VALUES (NEW.running + 5 * 86400, NEW.mark); END";
-    let index = calendar.net.folder.path("kept/data/index.db");
-    rusqlite::Connection::open(index).unwrap().execute_batch(hurry).unwrap();
+    hurry(&calendar, "kept", 5);
     for dir in ["lost", "stale", "kept"] {
         let adapter = start(&calendar, dir);
         assert_eq!(adapter.pay("newest", &order).json(200)["repeat"], dir != "lost");
         adapter.get("/v1/feed?after=0").fails(410, "too_old");
         assert_eq!(adapter.get("/v1/feed").json(200)["entries"].as_array().unwrap().len(), 1);
+        // Only the key's place is left, here and at the validators.
+        if dir != "lost" {
+            adapter.pay("old", &order).fails(503, "history_missing");
+        }
     }
     assert_eq!(calendar.balance(3), OPENING + 3);
 

@@ -6,10 +6,11 @@ use std::net::TcpStream;
 use rustix::process::Signal;
 use serde_json::json;
 
+use super::history::hurry;
 use super::json::order;
 use super::service::Adapter;
 use super::{eventually, start_adapter, start_net};
-use crate::calendar::{Calendar, DAY};
+use crate::calendar::{Calendar, DAY, OPENING};
 use crate::fixture::{Net, signal};
 
 const UETR: &str = "8a562c67-ca16-48ba-b074-65581be6f011";
@@ -119,9 +120,7 @@ fn a_key_that_was_signed_under_a_fast_clock_is_paid_once_that_is_right() {
     assert_eq!(folder.run("balance 1").done()["balance"], crate::OPENING + 2);
 }
 
-/// A known issue: a key has no date, so nothing tells one that is forgotten from a new one.
 #[test]
-#[should_panic(expected = "the key has paid twice")]
 fn a_key_from_before_all_that_the_adapter_remembers_is_not_paid_again() {
     let mut calendar = Calendar::start(None);
     let start = |calendar: &Calendar, dir: &str| {
@@ -138,4 +137,52 @@ fn a_key_from_before_all_that_the_adapter_remembers_is_not_paid_again() {
     }
     start(&calendar, "new").pay("rent", &order);
     assert_eq!(calendar.balance(3), paid_once, "the key has paid twice");
+}
+
+#[test]
+fn old_keys_get_their_results_whether_the_index_has_dropped_their_lines_or_never_had_them() {
+    let mut calendar = Calendar::start(None);
+    let start = |calendar: &Calendar, dir: &str| {
+        Adapter::start(
+            calendar.command(&format!("adapter --member 2 --dir {dir} --listen 127.0.0.1:0 --timeout 100")),
+        )
+    };
+    let order = |amount: &str| json!({"from": 2, "to": 3, "amount": amount, "currency": "XXX"});
+    let deposit = json!({"from": 2, "to": 3, "amount": "1", "currency": "XXX", "hold_seconds": 3600});
+    let requests = [
+        (UETR, order("1"), "settled"),
+        ("deposit", deposit, "settled"),
+        ("dear", order("99000000"), "rejected"),
+    ];
+    let first = start(&calendar, "kept");
+    let answers = requests.each_ref().map(|(key, order, _)| first.pay(key, order));
+    calendar.run(&format!("hold accept {}", answers[1].json(200)["hold"].as_str().unwrap())).done();
+    first.get("/v1/payments/deposit").json(200);
+    drop(first);
+    for _ in 0..2 {
+        calendar.pass(40 * DAY);
+        calendar.run("transfer --from 6 --to 9 --amount 1").done();
+    }
+    // This refusal must not hide the payment whose tag it has.
+    calendar.run("account freeze 3 --member 3").done();
+    assert_eq!(
+        calendar.run(&format!("transfer --from 2 --to 3 --amount 1 --tag {UETR}")).json["lines"][0]["outcome"],
+        "frozen"
+    );
+    calendar.run("account unfreeze 3 --member 3").done();
+    hurry(&calendar, "kept", 35);
+
+    for dir in ["kept", "new"] {
+        let adapter = start(&calendar, dir);
+        adapter.pay(dir, &order("100")).json(200);
+        adapter.get("/v1/feed?after=0").fails(410, "too_old");
+        for (key, request, status) in &requests {
+            let found = adapter.get(&format!("/v1/payments/{key}?from=2")).json(200);
+            assert_eq!(found["status"], *status, "{key} at {dir}");
+            assert_eq!(adapter.pay(key, request).json(if *status == "settled" { 200 } else { 422 }), found);
+            adapter.pay(key, &order("7")).fails(409, "conflict");
+            adapter.get(&format!("/v1/payments/{key}?from=6")).fails(404, "not_found");
+        }
+    }
+    assert_eq!(calendar.balance(3), OPENING + 202);
 }
