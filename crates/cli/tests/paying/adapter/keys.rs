@@ -166,7 +166,7 @@ fn old_keys_get_their_results_whether_the_index_has_dropped_their_lines_or_never
     // This refusal must not hide the payment whose tag it has.
     calendar.run("account freeze 3 --member 3").done();
     assert_eq!(
-        calendar.run(&format!("transfer --from 2 --to 3 --amount 1 --tag {UETR}")).json["lines"][0]["outcome"],
+        calendar.run(&format!("transfer --from 2 --to 3 --amount 1 --tag {UETR}")).json["status"],
         "frozen"
     );
     calendar.run("account unfreeze 3 --member 3").done();
