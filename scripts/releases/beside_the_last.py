@@ -1,9 +1,9 @@
 """This build and the real program of the last release run one network together, while both pay.
 
 The last release founds a network with an archiver and two banks' adapters. Each process is then upgraded in
-turn, and a validator, the archiver and an adapter each take a step back. Both releases' commands and the
-banks pay all the while. No payment may fail, be lost or be made twice, and every ISO 20022 message must
-reach its payee.
+turn, and a validator, the archiver and an adapter each take a step back. Then the new version is activated.
+Both releases' commands and the banks pay all the while. No payment may fail, be lost or be made twice, and
+every ISO 20022 message must reach its payee.
 """
 
 import copy
@@ -133,6 +133,11 @@ def main(founded):
             bank.net = net
             bank.start()
             go_on(payers, f"the adapter of member {bank.member} runs {net.binary}")
+        for audit in last.ask("audit"), last.ask("audit", "--archive", vault):
+            need(audit["exit"] == 0, audit)
+        activated = this.ask("upgrade", "now", "--to", 4, "--timeout", PATIENCE)
+        need(activated["exit"] == 0, activated)
+        go_on(payers, "version 4 is active")
     finally:
         for payer in payers:
             payer.ended.set()
@@ -153,9 +158,9 @@ def main(founded):
 
         persist(missing, lambda tags: not tags)
     await_archived(archiver, this.settle()["height"], PATIENCE)
+    for audit in this.ask("audit"), this.ask("audit", "--archive", vault):
+        need(audit["exit"] == 0, audit)
     for net in last, this:
-        for audit in net.ask("audit"), net.ask("audit", "--archive", vault):
-            need(audit["exit"] == 0, audit)
         verdict = net.offline("verify", "--genesis", founded.dir / "genesis.json", receipt)
         need(verdict["exit"] == 0, verdict)
     print(f"{sum(payer.count for payer in payers)} payments were each made once")

@@ -205,7 +205,7 @@ mod tests {
     #[test]
     fn a_later_version_is_refused_by_its_number() {
         let (folder, _) = saved();
-        std::fs::write(folder.path().join(Network::GENESIS_FILE), r#"{"version": 4, "new": 1}"#).unwrap();
-        assert!(Network::load(folder.path()).unwrap_err().reason.contains("version is 4"));
+        std::fs::write(folder.path().join(Network::GENESIS_FILE), r#"{"version": 99, "new": 1}"#).unwrap();
+        assert!(Network::load(folder.path()).unwrap_err().reason.contains("version is 99"));
     }
 }

@@ -94,9 +94,11 @@ impl FormatVersion {
     pub const V1: Self = Self(1);
     /// Releases 0.4 to 0.6.
     pub const V2: Self = Self(2);
+    /// Release 0.7.
     pub const V3: Self = Self(3);
+    pub const V4: Self = Self(4);
     /// A new network starts in it.
-    pub const NEWEST: Self = Self::V3;
+    pub const NEWEST: Self = Self::V4;
 
     /// None unless this release knows it.
     pub fn of(number: u32) -> Option<Self> {

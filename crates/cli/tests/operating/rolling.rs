@@ -99,6 +99,8 @@ fn roll(processes: &mut Processes, folder: &Folder) {
         await_ready(folder, &Vec::from_iter(1..=validator));
     }
     assert_eq!(try_new_rule(folder), "settled");
+    let status = String::from_utf8(folder.command("status --validator 1").output().unwrap().stdout).unwrap();
+    assert!(status.contains(&format!("the activation of version {NEXT} is due")), "{status}");
     assert_eq!(folder.run(&format!("upgrade now --to {NEXT} --quorum")).done()["version"], NEXT.0);
     assert_eq!(try_new_rule(folder), "frozen");
 

@@ -36,7 +36,7 @@ fn case(about: &str, (epochs, header): (&EpochChain, &Header), proof: FreshnessP
 
 fn byzantine() -> Value {
     use Shows::*;
-    let network = Network::new(VALIDATORS, Byzantine);
+    let network = Network::in_version(FormatVersion::V3, VALIDATORS, Byzantine);
     let (first, header) = (network.epochs(), block(&network, 7));
     let recovered = first.branch(&[recovery(&network, &decision(&network, 1, &[]), 5)]).unwrap();
     let (seventh, after_recovery) = ((&first, &header), (&recovered, &recovered.handoffs()[0].header));
@@ -92,7 +92,7 @@ fn byzantine() -> Value {
 
 fn crash() -> Value {
     use Shows::*;
-    let network = Network::new(VALIDATORS, Crash);
+    let network = Network::in_version(FormatVersion::V3, VALIDATORS, Crash);
     let (pilot, last) = (network.epochs(), network.first_header(Some(Byzantine)));
     let handoff = Handoff { certificate: seal(&network.epoch, &last, VALIDATORS), header: last.clone() };
     let later = pilot.branch(&[handoff]).unwrap();

@@ -38,8 +38,9 @@ pub fn render(status: &Status) -> String {
     let list = |validators: &[ValidatorId]| {
         validators.iter().map(ValidatorId::to_string).collect::<Vec<_>>().join(", ")
     };
-    if let Some(Versions { active, ready, needed, .. }) = &status.versions {
-        lines.push(format!("version   {active}"));
+    if let Some(Versions { active, runs, ready, needed }) = &status.versions {
+        let due = (runs > active).then(|| format!("; the activation of version {} is due", active.next()));
+        lines.push(format!("version   {active}{}", due.unwrap_or_default()));
         if needed.is_some() || !ready.is_empty() {
             let takes =
                 needed.map_or("a motion to activate it".into(), |needed| format!("{needed} to activate it"));

@@ -16,7 +16,7 @@ struct Cases {
 }
 
 fn after(changes: u8) -> Cases {
-    let mut chain = Certified::new(among_49("pbft", FaultModel::Byzantine));
+    let mut chain = Certified::new(Genesis { version: 3, ..among_49("pbft", FaultModel::Byzantine) });
     let mut era = |change: u8| {
         let paid = [(); 10].map(|()| chain.pay())[4].clone();
         chain.change_an_operator_key(SecretKey::from_seed(&[change; 32]).public_key());

@@ -9,7 +9,7 @@ use crate::chain::*;
 
 /// Two pages of balances, a hold, a fence, two segments of ids, the first with a block for each, and several pages of names.
 fn busy_chain() -> (Chain, Vec<Vec<u8>>) {
-    let mut chain = Chain::of(genesis_with_currencies(9_000));
+    let mut chain = Chain::of(Genesis { version: 3, ..genesis_with_currencies(9_000) });
     assert_eq!(chain.run(hold(1_024, 1, 7, chain.in_seconds(10))), Outcome::Held);
     assert_eq!(chain.account_order(0, AccountOrder::RaiseFence { number: 3 }), Outcome::Settled);
     for payer in 0..2_100 {

@@ -63,6 +63,11 @@ impl Chain {
         Self::in_version(FormatVersion::NEWEST, seed, commits, count)
     }
 
+    /// As release 0.7.0 made it.
+    pub fn of_version_3(seed: u64, commits: usize) -> Self {
+        Self::in_version(FormatVersion::V3, seed, commits, PAYERS)
+    }
+
     /// As an earlier release made it. This release makes whatever follows.
     pub fn of_earlier_release(version: FormatVersion, seed: u64, commits: usize) -> Self {
         Self::of_release(Rules::Original, version, seed, commits)

@@ -48,7 +48,7 @@ fn bars_earlier_releases(bytes: &[u8]) -> bool {
 #[test]
 #[ignore = "run once for each new format version"]
 fn write_the_sample() {
-    let chain = Chain::new(6, 24);
+    let chain = Chain::of_version_3(6, 24);
     let mut machine = Machine::new(&chain, SETTINGS);
     let mut process = machine.run_to(chain.turns.len() - 1);
     process.replica.writer.append(&[Record::Evidence(chain.evidence(3, 0).into())], Some(0)).unwrap();
@@ -76,7 +76,7 @@ fn the_sample_of_version_3_opens_from_its_snapshot_and_from_its_genesis() {
 /// The sample must be of this release's making, or a change of what it stores could pass under the old version.
 #[test]
 fn the_newest_sample_holds_the_chain_that_this_release_makes() {
-    let (chain, (data, mark)) = (Chain::new(6, 24), disks_of_sample(FORMAT_VERSION));
+    let (chain, (data, mark)) = (Chain::of_version_3(6, 24), disks_of_sample(FORMAT_VERSION));
     let process = Machine { data, mark, ..Machine::new(&chain, SETTINGS) }.start().unwrap();
     let mut machine = Machine::new(&chain, SETTINGS);
     drop(machine.run_to(chain.turns.len() - 1));
@@ -153,7 +153,7 @@ fn open_the_sample(version: u32, rules: FormatVersion, tip_hash: &str) {
 
 #[test]
 fn a_file_of_an_unknown_version_is_refused() {
-    let chain = Chain::new(6, 24);
+    let chain = Chain::of_version_3(6, 24);
     let (original, _) = Machine::at_tip(&chain, SETTINGS);
     for name in
         [original.files(".log").pop().unwrap(), original.files(".snapshot").pop().unwrap(), "mark".into()]
@@ -171,7 +171,7 @@ fn a_file_of_an_unknown_version_is_refused() {
 
 #[test]
 fn any_file_may_be_cut_short_or_overwritten_with_garbage() {
-    let (chain, mut random) = (Chain::new(6, 24), ChaCha8Rng::seed_from_u64(0));
+    let (chain, mut random) = (Chain::of_version_3(6, 24), ChaCha8Rng::seed_from_u64(0));
     let (original, _) = Machine::at_tip(&chain, SETTINGS);
     for _ in 0..1500 {
         let machine = original.backup();
@@ -188,7 +188,7 @@ fn any_file_may_be_cut_short_or_overwritten_with_garbage() {
 
 #[test]
 fn garbage_from_a_peer_gets_at_most_one_bounded_reply() {
-    let (chain, mut random) = (Chain::new(6, 24), ChaCha8Rng::seed_from_u64(0));
+    let (chain, mut random) = (Chain::of_version_3(6, 24), ChaCha8Rng::seed_from_u64(0));
     let (machine, process) = Machine::at_tip(&chain, SETTINGS);
     let held: u64 = machine.files(".snapshot")[0].trim_end_matches(".snapshot").parse().unwrap();
     for _ in 0..20_000 {

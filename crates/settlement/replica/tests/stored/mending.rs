@@ -190,6 +190,9 @@ fn a_patch_is_written_as_it_always_was() {
     static V2: LazyLock<Chain> = LazyLock::new(|| Chain::of_earlier_release(FormatVersion::V2, 7, 120));
     static V2_PLAIN: Peer = LazyLock::new(|| Machine::at_tip(&V2, SETTINGS).1.replica.reader);
     static V2_COARSE: Peer = LazyLock::new(|| coarse(&V2));
+    static V3: LazyLock<Chain> = LazyLock::new(|| Chain::of_version_3(7, 120));
+    static V3_PLAIN: Peer = LazyLock::new(|| Machine::at_tip(&V3, SETTINGS).1.replica.reader);
+    static V3_COARSE: Peer = LazyLock::new(|| coarse(&V3));
     let patch = |chain, peers| {
         let machine = jump(Machine::new(chain, SETTINGS), 0, peers);
         run(&mut machine.start().unwrap(), peers, 10).unwrap();
@@ -200,7 +203,7 @@ fn a_patch_is_written_as_it_always_was() {
     let patches = [
         patch(&V1, peers(&V1_COARSE, &V1_PLAIN)),
         patch(&V2, peers(&V2_COARSE, &V2_PLAIN)),
-        patch(&CHAIN, honest()),
+        patch(&V3, peers(&V3_COARSE, &V3_PLAIN)),
     ];
     assert_eq!(patches, [(18_454, 1_615_924_236), (18_606, 2_359_844_009), (8_459, 2_410_675_411)]);
 }

@@ -46,11 +46,10 @@ pub fn run(plan: &Plan, trace: Option<Trace>) -> Cluster {
     cluster.set_load(None);
     stand_still(&mut cluster, plan);
 
-    if cluster.epoch().version < FormatVersion::NEWEST {
+    if cluster.epoch().version < FormatVersion::V3 {
         heal_quorum(&mut cluster, plan);
-        cluster.expect("the chain upgrades", PATIENCE, |cluster| {
-            cluster.epoch().version == FormatVersion::NEWEST
-        });
+        cluster
+            .expect("the chain upgrades", PATIENCE, |cluster| cluster.epoch().version == FormatVersion::V3);
     }
     let sealers = cluster.epoch().sealers_needed(plan.model());
     if sealers > plan.quorum() && !operators.are_done(&cluster) {

@@ -56,8 +56,8 @@ impl Operators {
     /// Submits to `machine`, or with none, to any. A protocol follows itself by way of a rejoin, since the
     /// ledger refuses a switch to the one that runs.
     pub fn act(&mut self, cluster: &mut Cluster, machine: Option<MachineId>) {
-        // Only the newest format has the larger quorum for leaving a crash epoch.
-        let is_old = cluster.epoch().version < FormatVersion::NEWEST;
+        // Earlier versions may lack the larger quorum for leaving a crash epoch.
+        let is_old = cluster.epoch().version < FormatVersion::V3;
         let waiting = cluster.now() < self.next_request || cluster.newest().wants_successor() || is_old;
         let Some(second) = self.second.filter(|_| !waiting && !self.are_done(cluster)) else { return };
         self.next_request = cluster.now() + ASK_AGAIN_AFTER;
