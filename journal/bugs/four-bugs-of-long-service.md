@@ -18,7 +18,7 @@ The first plan used the checkpoint only for an empty disk. That left two holes. 
 one lying member could have let the thieves in. One rule now covers both: a chain displaces the checkpoint only if it has the checkpoint's era, or a recovery that present keys vouch for.
 
 The price is that members who go back to a backup from before the checkpoint must move that file aside. A lying member can still have the machine copy false blocks of an old epoch. To prevent that, it would have
-to take only snapshots from after the checkpoint, and its peers need not have one.
+to take only snapshots from after the checkpoint, and its peers need not have one. That was [fixed later](replaced-keys-forged-blocks-for-a-new-machine.md) in another way.
 
 The engine also learns the checkpoint's recoveries. That is the fact which [earlier attempts](a-copy-of-a-given-up-chain.md) lacked, so no liar leads such a machine onto a chain that those gave up. Without the checkpoint, that known issue stays.
 

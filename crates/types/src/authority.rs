@@ -77,6 +77,21 @@ impl EpochChain {
         theirs.last_kept_by(before_recovery.as_ref().unwrap_or(self), height, None).is_some()
     }
 
+    /// Whether a certificate of these `signers` proves nothing by itself any more: the keys that this chain has retired
+    /// make a quorum with those of the members who can lie, or its checkpoint has stopped believing them.
+    pub fn has_outlived(&self, signers: &Signers) -> bool {
+        let present = self.current();
+        let is_retired = |signer: &ValidatorId| present.key_of(*signer) != signers.key_of(*signer);
+        let retired = || signers.committee().validators().filter(is_retired).count();
+        signers.epoch < present.epoch
+            && (signers.epoch < self.trusted_from() || retired() + self.liars_max() >= signers.quorum())
+    }
+
+    /// How many of the present members can lie.
+    pub fn liars_max(&self) -> usize {
+        if self.current().model == FaultModel::Crash { 0 } else { self.current().committee().liars_max() }
+    }
+
     /// Whether every recovery that can have given up blocks of this chain has a sealer among `these`, and an honest one if
     /// the `model` has liars. A recovery is sealed by the members of the epoch that it goes back into, so each set of
     /// members that the chain has had counts by itself.

@@ -9,7 +9,7 @@ use crate::limits::{BATCH_BYTES_MAX, VALIDATORS_PER_GROUP};
 use crate::{Committee, ValidatorId};
 
 /// The newest that this release speaks.
-pub const WIRE_VERSION: u16 = 7;
+pub const WIRE_VERSION: u16 = 8;
 
 /// The wire versions that one end of a link speaks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -227,6 +227,8 @@ pub const CATCH_UP_STUCK: Duration = ms(1000);
 
 /// How long a commit that is longer than an honest stretch waits for peers to show a certificate within it.
 pub const NEARER_CERTIFICATE_WAIT: Duration = ms(1000);
+/// By so long after a start, every running validator that can reach this one has dialled it and shown its chain.
+pub const HEARING: Duration = ms(3000);
 /// How often a laggard says that it wants a snapshot, since the last download may have failed.
 pub const SNAPSHOT_REMINDER: Duration = ms(2000);
 /// A replay's requests would crowd out a download's in the peers' queues, so it waits this long after each piece.

@@ -14,7 +14,7 @@ pub use abridging::{Abridger, ToldKeys};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 pub use check::Unsound;
-pub use offer::Offer;
+pub use offer::{Offer, handoffs_in};
 pub use parcel::*;
 pub use plan::*;
 use switchyard_types::limits::BATCH_BYTES_MAX;
@@ -31,6 +31,13 @@ pub const STRETCH_BATCH_BYTES: usize = 4 << 20;
 pub const STRETCH_PROPOSAL_BYTES: usize = 64 << 10;
 /// The proposals that fit one frame beside a certificate.
 const FRAME_PROPOSAL_BYTES_MAX: usize = BATCH_BYTES_MAX - (8 << 10);
+/// A receipt holds every header from its block to the next certificate, so a laggard keeps one for so many proposals.
+pub const WAYPOINT_SPACING: u64 = 4;
+
+/// The most certificates in one [`Message::Waypoints`]. They fit a frame, and take some tens of milliseconds to check.
+pub fn waypoints_max(signers: usize) -> usize {
+    (FRAME_PROPOSAL_BYTES_MAX / (128 + signers * size_of::<(ValidatorId, Signature)>())).clamp(1, 64)
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -123,6 +130,25 @@ pub enum Message {
     Shown(Vec<(BatchId, BatchNumber)>),
     /// The sender's own batch, which the receiver should pass on to the leader.
     Entrusted(Batch, BatchNumber),
+    /// Answers [`Request::Waypoints`], oldest first.
+    Waypoints {
+        epoch: EpochNumber,
+        certificates: Vec<Certificate>,
+    },
+    /// Answers [`Request::Landmark`]. It has none if the epoch ended sooner on the sender's chain.
+    Landmark {
+        epoch: EpochNumber,
+        sequence: Sequence,
+        landmark: Option<Landmark>,
+    },
+}
+
+/// A committed proposal, and the newest block after it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Landmark {
+    pub proposal: ProposalId,
+    pub height: Height,
+    pub block: Digest,
 }
 
 /// Counts an origin's batches from 1, in each of its processes. The default is none. A leader sorts by it, so that few
@@ -193,6 +219,17 @@ pub enum Request {
     /// Batches of the receiver's own, of which it has shown the ids. Each is answered with a [`Message::Batch`].
     Shown {
         batches: Vec<BatchId>,
+    },
+    /// Certificates of the proposals between these two, about [`WAYPOINT_SPACING`] apart. Since wire version 8.
+    Waypoints {
+        epoch: EpochNumber,
+        after: Sequence,
+        before: Sequence,
+    },
+    /// What the receiver has committed at this place. Since wire version 8.
+    Landmark {
+        epoch: EpochNumber,
+        sequence: Sequence,
     },
 }
 
@@ -353,7 +390,7 @@ impl Message {
             Self::Batch(..) | Self::Entrusted(..) => Lane::Batches,
             Self::Fetched(..) | Self::Proposals { .. } | Self::Pruned | Self::Stored(_) => Lane::Bulk,
             Self::Manifest(_) | Self::FetchedManifest { .. } | Self::Recovery(_) => Lane::Bulk,
-            Self::Errand(_) => Lane::Bulk,
+            Self::Errand(_) | Self::Waypoints { .. } => Lane::Bulk,
             _ => Lane::Votes,
         }
     }

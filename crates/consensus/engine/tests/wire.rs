@@ -5,6 +5,8 @@ use switchyard_types::*;
 
 /// A change to a line is a new [`WIRE_VERSION`].
 const VERSION_7: &str = include_str!("wire-7.hex");
+/// What version 8 has added.
+const VERSION_8: &str = include_str!("wire-8.hex");
 
 fn samples() -> Vec<Message> {
     let (epoch, sequence, round, height, nonce) = (EpochNumber(1), Sequence(2), Round(3), Height(4), 5);
@@ -65,7 +67,7 @@ fn samples() -> Vec<Message> {
             first: vote,
             second: Vote { statement: sealed, ..vote },
         })),
-        Message::Quorum { epoch, quorum },
+        Message::Quorum { epoch, quorum: quorum.clone() },
         Message::Piece(Box::new(Piece { label, parcel_bytes: 32, signature, index: 33, path, data })),
         Message::Lacking { label, held: vec![true, false] },
         Message::Plan(Box::new(Plan {
@@ -86,6 +88,14 @@ fn samples() -> Vec<Message> {
         Message::Request(Request::Anchor { since: Timestamp(15) }),
         Message::Shown(vec![(batch.id(), BatchNumber(38))]),
         Message::Request(Request::Shown { batches: vec![batch.id()] }),
+        Message::Request(Request::Waypoints { epoch, after: sequence, before: Sequence(15) }),
+        Message::Waypoints { epoch, certificates: vec![quorum] },
+        Message::Request(Request::Landmark { epoch, sequence }),
+        Message::Landmark {
+            epoch,
+            sequence,
+            landmark: Some(Landmark { proposal: subject, height, block: era.id }),
+        },
     ]
 }
 
@@ -124,9 +134,12 @@ fn heartbeat(position: Position, mark: SignedMark, overdue: BatchId) -> Message 
 }
 
 #[test]
-fn version_5_keeps_its_layout() {
+fn every_version_keeps_its_layout() {
     let frames: String = samples().iter().map(|message| hex::encode(message.encode()) + "\n").collect();
-    assert!((WIRE_VERSION, &frames[..]) == (7, VERSION_7), "the frames are now:\n{frames}");
+    assert!(
+        (WIRE_VERSION, &frames) == (8, &[VERSION_7, VERSION_8].concat()),
+        "the frames are now:\n{frames}"
+    );
 }
 
 #[test]

@@ -203,6 +203,28 @@ impl History {
         Ok(certificate.map(|certificate| Stretch { proposals, certificate }))
     }
 
+    /// The certificates of `after`'s epoch that follow it, as far as they can be read.
+    pub fn certificates_after(&self, after: Point) -> impl Iterator<Item = Certificate> + use<> {
+        let mut cursor = Cursor::after(self, after).ok();
+        let commits = std::iter::from_fn(move || cursor.as_mut()?.next_stored().ok()?);
+        commits.map_while(move |commit| (commit.epoch == after.epoch).then_some(commit.certificate))
+    }
+
+    /// The certified proposal at `point`, with the height and the hash of the newest block after it. None if the epoch ended sooner.
+    pub fn landmark(&self, point: Point) -> Result<Option<(ProposalId, Height, Digest)>, ReadError> {
+        let mut cursor = Cursor::seek(self, |reach| reach.point >= point)?;
+        let commit = cursor.next_stored()?.ok_or_else(|| self.behind())?;
+        let place = commit.steps.iter().position(|step| step.sequence == point.sequence);
+        let Some(place) = place.filter(|_| commit.epoch == point.epoch) else { return Ok(None) };
+        let proposal = cursor.read(|reader| reader.execution(commit.steps[place].execution))?.proposal;
+        for later in &commit.steps[place + 1..] {
+            if let Some(next) = cursor.read(|reader| reader.execution(later.execution))?.headers.first() {
+                return Ok(Some((proposal, Height(next.height.0 - 1), next.parent)));
+            }
+        }
+        Ok(Some((proposal, commit.tip.header.height, commit.tip.header.hash())))
+    }
+
     /// The end of a commit past `after` that is held, with the header that its certificate seals. It is the last
     /// before `since` if that is held, and otherwise the first that is.
     pub fn resumption(

@@ -36,6 +36,17 @@ impl Reader {
             Request::Batches { epoch, sequence, ref batches } => {
                 self.batches(Point { epoch, sequence }, batches)
             }
+            Request::Waypoints { epoch, after, before } => {
+                let certificates = self.waypoints(Point { epoch, sequence: after }, before);
+                Ok(vec![Message::Waypoints { epoch, certificates }])
+            }
+            Request::Landmark { epoch, sequence } => {
+                self.history.landmark(Point { epoch, sequence }).map(|found| {
+                    let landmark =
+                        found.map(|(proposal, height, block)| Landmark { proposal, height, block });
+                    vec![Message::Landmark { epoch, sequence, landmark }]
+                })
+            }
             // These are answered from memory, or not at all.
             Request::Proposal { .. }
             | Request::Manifest { .. }
@@ -85,6 +96,22 @@ impl Reader {
                 || own_bytes > STRETCH_PROPOSAL_BYTES
         })?;
         Ok(stretch.map(|stretch| Message::of_stretch(after.epoch, stretch, gap)).unwrap_or_default())
+    }
+
+    fn waypoints(&self, after: Point, before: Sequence) -> Vec<Certificate> {
+        let (mut chosen, mut last, mut signers) = (Vec::new(), after.sequence, 0);
+        for certificate in self.history.certificates_after(after) {
+            let sequence = certificate.statement.slot.sequence;
+            signers = signers.max(certificate.signatures.len());
+            if sequence >= before || chosen.len() >= waypoints_max(signers) {
+                break;
+            }
+            if sequence.0.saturating_sub(last.0) >= WAYPOINT_SPACING {
+                last = sequence;
+                chosen.push(certificate);
+            }
+        }
+        chosen
     }
 
     fn batches(&self, point: Point, asked: &[BatchId]) -> Result<Vec<Message>, ReadError> {

@@ -10,6 +10,9 @@ use crate::budget::{RECENT_CERTIFICATES_MAX, WAITING_CERTIFICATES_MAX};
 pub struct Certificates {
     /// Beyond the anchor.
     ahead: BTreeMap<Sequence, Certificate>,
+    /// Those of proposals that `ahead` has made final already. They only make commits shorter, so they take the room that
+    /// is left, and nothing is concluded from them.
+    waypoints: BTreeMap<Sequence, Certificate>,
     /// The newest that have been committed, oldest first.
     recent: VecDeque<Certificate>,
 }
@@ -39,6 +42,7 @@ impl Certificates {
     }
 
     pub fn take_waiting(&mut self) -> impl Iterator<Item = Certificate> + use<> {
+        self.waypoints.clear();
         std::mem::take(&mut self.ahead).into_values()
     }
 
@@ -51,17 +55,55 @@ impl Certificates {
     pub fn add(&mut self, certificate: &Certificate) -> bool {
         let sequence = certificate.statement.slot.sequence;
         self.ahead.entry(sequence).or_insert_with(|| certificate.clone());
+        self.waypoints.remove(&sequence);
+        self.shed_waypoint();
         self.ahead.len() <= WAITING_CERTIFICATES_MAX
             || self.ahead.pop_last().is_some_and(|(dropped, _)| dropped != sequence)
     }
 
+    pub fn room(&self) -> usize {
+        WAITING_CERTIFICATES_MAX.saturating_sub(self.ahead.len() + self.waypoints.len())
+    }
+
+    pub fn add_waypoint(&mut self, certificate: Certificate) {
+        let sequence = certificate.statement.slot.sequence;
+        if !self.ahead.contains_key(&sequence) {
+            self.waypoints.insert(sequence, certificate);
+            self.shed_waypoint();
+        }
+    }
+
+    fn shed_waypoint(&mut self) {
+        if self.ahead.len() + self.waypoints.len() > WAITING_CERTIFICATES_MAX {
+            self.waypoints.pop_last();
+        }
+    }
+
+    /// The first sequence after this one that has a certificate.
+    pub fn next_after(&self, sequence: Sequence) -> Option<Sequence> {
+        let next = |held: &BTreeMap<_, _>| held.range(sequence.next()..).next().map(|(its, _)| *its);
+        [&self.ahead, &self.waypoints].into_iter().filter_map(next).min()
+    }
+
+    fn is_waypoint_next(&self) -> bool {
+        self.waypoints.keys().next().zip(self.ahead.keys().next()).is_some_and(|(its, other)| its < other)
+    }
+
+    /// Takes the lowest out, if that is a waypoint.
+    pub fn take_next_waypoint(&mut self) -> Option<Certificate> {
+        self.is_waypoint_next().then(|| self.waypoints.pop_first()).flatten().map(|(_, lowest)| lowest)
+    }
+
     pub fn lowest(&self) -> Option<Statement> {
-        self.ahead.values().next().map(|lowest| lowest.statement)
+        let held = if self.is_waypoint_next() { &self.waypoints } else { &self.ahead };
+        held.values().next().map(|lowest| lowest.statement)
     }
 
     /// Panics if there is none.
     pub fn commit_lowest(&mut self) -> Certificate {
-        let (_, lowest) = self.ahead.pop_first().expect("a commit has a certificate");
+        let waypoint = self.take_next_waypoint();
+        let lowest =
+            waypoint.unwrap_or_else(|| self.ahead.pop_first().expect("a commit has a certificate").1);
         if self.recent.len() == RECENT_CERTIFICATES_MAX {
             self.recent.pop_front();
         }

@@ -36,6 +36,8 @@ pub struct Chain {
     /// Since when the next commit has been ready, if it is overlong. A liar can withhold all certificates but a far
     /// one, and every later read of a block pays for its whole commit. So the peers are asked for a nearer one first.
     pub overlong_since: Option<Time>,
+    /// Commits beyond this wait, since a peer is being asked for certificates that would make them shorter.
+    pub awaits_waypoints_after: Option<Sequence>,
     certificates: Certificates,
     seals: Seals,
     /// What the ledger has executed beyond the anchor, or will have once its jobs are done.
@@ -64,6 +66,7 @@ impl Chain {
             last_commit: now,
             stirred: false,
             overlong_since: None,
+            awaits_waypoints_after: None,
             certificates,
             seals,
             executing,
@@ -148,6 +151,26 @@ impl Chain {
             self.tree.want(now, subject, slot.sequence, Backing::Certificate, signers);
             self.stirred = true;
         }
+    }
+
+    /// Whether this is the seal of a proposal that is final already, and so could end a commit sooner.
+    pub fn is_waypoint(&self, seal: &Statement) -> bool {
+        let is_its = |node: &Node| node.is_final() && node.proposal.sequence == seal.slot.sequence;
+        seal.slot.kind == SEAL
+            && !seal.slot.round.is_decided()
+            && self.tree.get(seal.subject).is_some_and(is_its)
+    }
+
+    pub fn take_waypoint(&mut self, certificate: Verified<Certificate>) {
+        self.certificates.add_waypoint(certificate.into_inner());
+    }
+
+    pub fn room_for_waypoints(&self) -> usize {
+        self.certificates.room()
+    }
+
+    pub fn next_certified_after(&self, sequence: Sequence) -> Option<Sequence> {
+        self.certificates.next_after(sequence)
     }
 
     /// Why to stop, now that `rival` certifies a chain without the anchor. Only a decision may do that.
@@ -293,7 +316,10 @@ impl Chain {
                 certificate.map_or(Halt::Stranded { height: self.tip.height }, |its| self.halt_for(its))
             );
         }
-        let Some(Statement { subject, claim, .. }) = self.certificates.lowest() else { return Ok(None) };
+        let Some(Statement { slot, subject, claim }) = self.certificates.lowest() else { return Ok(None) };
+        if self.awaits_waypoints_after.is_some_and(|after| slot.sequence > after) {
+            return Ok(None);
+        }
         let Some(newest) = self.newest_after(subject).cloned() else {
             // It may have been postponed before it was final.
             if self.has_postponed && self.tree.is_ready(subject) {
@@ -301,7 +327,12 @@ impl Chain {
             }
             return Ok(None);
         };
-        if claim != self.epochs.current().claim_of(&newest) {
+        let has_diverged = claim != self.epochs.current().claim_of(&newest);
+        // Retired keys may have made a waypoint, and an epoch must end by the certificate that was followed there.
+        if (has_diverged || self.ends_epoch(&newest)) && self.certificates.take_next_waypoint().is_some() {
+            return self.commit_next(now, pool, outbox);
+        }
+        if has_diverged {
             let certified = if let Claim::Block { hash, .. } = claim { hash } else { Digest::ZERO };
             let first = self.tip.height.next().min(newest.height);
             return Err(Halt::Diverged { first, height: newest.height, computed: newest.hash(), certified });

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use super::*;
 use crate::chain::tree::Backing;
+use crate::sync::corroboration::Shown;
 use crate::tuning::{FETCH_POLL, FETCH_POLL_HURRIED};
+use crate::wire::waypoints_max;
 
 const HURRIED_PROPOSALS_MAX: u64 = 32;
 
@@ -38,7 +40,7 @@ impl Core {
                         self.chain.stirred = true;
                         return self.fetcher.wake(self.now, ms(0));
                     }
-                    self.on_certificate(certificate);
+                    self.on_shown_certificate(from, certificate, !proposals.is_empty());
                 }
                 Err(error) => return self.peers.convict(self.now, from, &error),
             }
@@ -47,6 +49,44 @@ impl Core {
             if self.chain.tree.wants.contains_key(&proposal.id()) {
                 self.accept_proposal(proposal);
             }
+        }
+    }
+
+    fn on_shown_certificate(&mut self, from: ValidatorId, certificate: Verified<Quorum>, ends_stretch: bool) {
+        let (seal, epoch) = (certificate.statement, self.epoch_number());
+        let is_ahead = self.chain.tree.is_ahead_in_window(seal.slot.sequence);
+        if !self.have_keys_lapsed() || is_ahead && self.corroborate((from, Shown::Stretch), epoch, &seal) {
+            self.on_certificate(certificate);
+            if ends_stretch && is_ahead {
+                self.fetcher.waypoints.note_stretch(from, seal.slot.sequence);
+                self.await_waypoints();
+            }
+        }
+    }
+
+    pub(super) fn on_waypoints(&mut self, from: ValidatorId, certificates: Vec<Certificate>) {
+        if !self.fetcher.waypoints.take_answer(from) {
+            return;
+        }
+        for certificate in certificates.into_iter().take(waypoints_max(self.chain.epochs.current().quorum()))
+        {
+            if self.chain.is_waypoint(&certificate.statement) {
+                match self.chain.epochs.current().check_quorum(certificate) {
+                    Ok(certificate) => self.chain.take_waypoint(certificate),
+                    Err(error) => return self.peers.convict(self.now, from, &error),
+                }
+            }
+        }
+        self.fetcher.wake(self.now, ms(0));
+        self.await_waypoints();
+    }
+
+    /// Holds back the commits that further certificates may shorten, and lets the others go.
+    pub(super) fn await_waypoints(&mut self) {
+        let unsettled = self.fetcher.waypoints.unsettled(&self.chain);
+        if std::mem::replace(&mut self.chain.awaits_waypoints_after, unsettled) != unsettled {
+            self.chain.stirred = true;
+            self.fetcher.wake(self.now, ms(0));
         }
     }
 
@@ -173,6 +213,7 @@ impl Core {
         self.guard.start_epoch();
         self.outbox.start_epoch();
         self.fetcher.committed(self.now, true);
+        self.corroboration.questions.clear();
         self.leader = None;
         self.timers.heartbeat = self.now;
         self.see_off_leaver(last);

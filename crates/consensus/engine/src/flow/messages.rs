@@ -88,6 +88,7 @@ impl Core {
             Message::Vote { epoch, .. }
             | Message::Note { epoch, .. }
             | Message::Proposals { epoch, .. }
+            | Message::Waypoints { epoch, .. }
             | Message::Quorum { epoch, .. }
                 if epoch != self.epoch_number() =>
             {
@@ -102,6 +103,11 @@ impl Core {
             Message::Note { note, .. } => self.on_note(from, note),
             Message::Proposals { proposals, certificate, .. } => {
                 self.on_proposals(from, proposals, certificate)
+            }
+            Message::Waypoints { certificates, .. } => self.on_waypoints(from, certificates),
+            Message::Landmark { epoch, sequence, landmark } => {
+                self.corroboration.take_word(from, (epoch, sequence), landmark);
+                self.settle_questions();
             }
             Message::Batch(batch, number) => self.on_origins_batch(from, batch, number),
             Message::Entrusted(batch, number) => self.on_entrusted(from, batch, number),

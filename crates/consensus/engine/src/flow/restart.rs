@@ -81,6 +81,7 @@ impl Core {
                 config.vouched,
             ),
             lineages: Lineages::default(),
+            corroboration: Corroboration::default(),
             proved: None,
             own_batches: Default::default(),
             gathering: Default::default(),

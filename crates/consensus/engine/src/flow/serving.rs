@@ -36,6 +36,7 @@ impl Core {
             has_just_started,
             guides,
         });
+        self.await_waypoints();
     }
 
     pub fn on_downloading(&mut self) {
@@ -50,6 +51,7 @@ impl Core {
                 self.on_proposals(from, Vec::new(), Some(offer.certificate))
             }
             Some(offer) if !self.fetcher.may_skip_to(&offer, &self.peers) || self.is_given_up(&offer) => {}
+            offer if !self.may_download_by(from, offer.as_ref(), &bytes) => {}
             _ => self.outbox.push(Output::Stored { peer: from, bytes }),
         }
     }

@@ -279,10 +279,9 @@ fn no_attestation_has_a_new_machine_copy_what_its_checkpoint_gives_up() {
     }
 }
 
-/// A known issue. The checkpoint ends a crash epoch at block 2, and the certificate alone does not tie block 1 to it.
+/// The checkpoint ends a crash epoch at block 2, and the certificate alone does not tie block 1 to it.
 #[test]
-#[should_panic(expected = "retired keys made it copy")]
-fn known_bug_a_linked_liar_has_a_new_machine_copy_a_block_that_only_retired_keys_prove() {
+fn no_linked_liar_has_a_new_machine_copy_a_block_that_only_retired_keys_prove() {
     let mut core = laggard(Height(1));
     core.now = LATER;
     core.follow("its disk is empty".into());

@@ -113,7 +113,8 @@ impl Core {
         if !self.is_tallied(&quorum.statement) {
             return self.peers.convict(self.now, from, &"it relayed a quorum of a kind that is not tallied");
         }
-        let is_heard = !self.peers.is_convicted(self.now, from) && self.is_guided_by(from);
+        let is_heard =
+            !self.peers.is_convicted(self.now, from) && self.is_guided_by(from) && !self.have_keys_lapsed();
         if !is_heard || !self.is_open(slot) || self.epoch.tally.is_decided(slot) {
             return;
         }

@@ -7,6 +7,7 @@ use switchyard_types::*;
 use super::catch_up::CatchUp;
 use super::requester::{Item, Requester, Sources};
 use super::skipping::Skipping;
+use super::waypoints::Waypoints;
 use crate::chain::Chain;
 use crate::chain::tree::{Node, Want};
 use crate::mempool::pool::Pool;
@@ -24,6 +25,7 @@ pub struct Fetcher {
     requester: Requester,
     catch_up: CatchUp,
     skipping: Skipping,
+    pub waypoints: Waypoints,
     /// When to look again, if anything is missing.
     pub due: Option<Time>,
     /// It does not go through the batches before this.
@@ -88,6 +90,7 @@ impl Fetcher {
         self.skipping.committed();
         if ends_epoch {
             self.requester.start_epoch();
+            self.waypoints.start_epoch();
             (self.due, self.rested) = (Some(now), now);
         }
     }
@@ -113,6 +116,7 @@ impl Fetcher {
             return;
         }
         self.skipping.consider(context);
+        self.waypoints.run(context);
         self.catch_up.ask_for_nearer_certificate(context);
         if self.catch_up.yields_to_download(context) {
             return;

@@ -107,6 +107,11 @@ impl Recovery {
         now - self.started < FULL_QUORUM_WAIT
     }
 
+    /// Whether some validator that is running may not have been heard yet.
+    pub fn is_hearing(&self, now: Time) -> bool {
+        now - self.started < crate::tuning::HEARING
+    }
+
     pub fn voting_since(&self) -> Option<Time> {
         match self.state {
             State::Voting { since } => Some(since),

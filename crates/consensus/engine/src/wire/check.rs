@@ -31,6 +31,7 @@ impl Message {
             Self::Vote { epoch, .. }
             | Self::Note { epoch, .. }
             | Self::Quorum { epoch, .. }
+            | Self::Waypoints { epoch, .. }
             | Self::Proposals { epoch, .. } => Some(*epoch),
             Self::Heartbeat(heartbeat) => Some(heartbeat.position.epoch),
             Self::Evidence(evidence) => Some(evidence.epoch),
@@ -55,6 +56,9 @@ impl Message {
             Self::Proposals { certificate, .. } => {
                 members(committee, certificate.iter().flat_map(signers_of))
             }
+            Self::Waypoints { certificates, .. } => {
+                members(committee, certificates.iter().flat_map(signers_of))
+            }
             Self::Evidence(evidence) => members(committee, [evidence.first.signer, evidence.second.signer]),
             Self::Piece(piece) => members(committee, [piece.label.author]),
             Self::Lacking { label, .. } => members(committee, [label.author]),
@@ -74,6 +78,7 @@ impl Message {
             | Self::Fetched(..)
             | Self::Manifest(_)
             | Self::Pruned
+            | Self::Landmark { .. }
             | Self::Shown(_)
             | Self::Entrusted(..)
             | Self::Hello { .. }

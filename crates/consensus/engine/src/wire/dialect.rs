@@ -1,7 +1,7 @@
-//! All that differs between the wire versions of one release. This release speaks one, so only the
-//! [trial release](Build::TRIAL) has anything here: its heartbeats have another kind, and a further field.
+//! All that differs between the wire versions of one release. Version 8 adds two requests and their answers, which a
+//! link of version 7 drops. In the [trial release](Build::TRIAL), heartbeats have another kind and a further field.
 //!
-//! The engine makes each frame in the oldest version. It is translated as it leaves the engine, since the peer may have
+//! The engine makes each frame in the oldest version that has it. It is translated as it leaves the engine, since the peer may have
 //! come back as another release while the frame was waiting. A message that changes gets a new kind, so a frame can be read
 //! without knowing its link.
 
@@ -15,6 +15,14 @@ use crate::peers::Peers;
 
 const HEARTBEAT: &[u8] = &[3];
 const TRIAL_HEARTBEAT: &[u8] = b"\xf0trial";
+/// The version that brought waypoints and landmarks, and how their requests and answers begin. None is broadcast.
+const LANDMARKS_SINCE: u16 = 8;
+const LANDMARK_KINDS: [&[u8]; 4] = [&[4, 12], &[4, 13], &[27], &[28]];
+
+/// Whether a peer on such a link answers requests for waypoints and landmarks.
+pub fn has_landmarks(wire: Option<u16>) -> bool {
+    wire >= Some(LANDMARKS_SINCE)
+}
 
 fn is_trial(wire: u16) -> bool {
     Build::TRIAL.is_some_and(|trial| wire >= trial.wire.newest)
@@ -22,6 +30,12 @@ fn is_trial(wire: u16) -> bool {
 
 /// Appends `output`, with any frame in the version of the link that it takes.
 pub fn translate(mut output: Output, peers: &Peers, outputs: &mut Vec<Output>) {
+    if let Output::Send { to: Recipient::One(peer), frame, .. } = &output
+        && !has_landmarks(peers[*peer].wire)
+        && LANDMARK_KINDS.iter().any(|kind| frame.starts_with(kind))
+    {
+        return;
+    }
     if let Output::Send { to: Recipient::One(peer), frame, .. } = &mut output
         && peers[*peer].wire.is_some_and(is_trial)
         && let Some(fields) = frame.strip_prefix(HEARTBEAT)
@@ -36,5 +50,23 @@ pub fn understand(frame: &[u8], newest: u16) -> Cow<'_, [u8]> {
     match is_trial(newest).then(|| frame.strip_prefix(TRIAL_HEARTBEAT)).flatten() {
         Some(fields) => [HEARTBEAT, fields].concat().into(),
         None => frame.into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::{Message, Request};
+
+    #[test]
+    fn the_kinds_that_version_7_lacks_are_listed() {
+        let (epoch, sequence) = Default::default();
+        let added = [
+            Message::Request(Request::Waypoints { epoch, after: sequence, before: sequence }),
+            Message::Request(Request::Landmark { epoch, sequence }),
+            Message::Waypoints { epoch, certificates: Vec::new() },
+            Message::Landmark { epoch, sequence, landmark: None },
+        ];
+        assert!(added.iter().zip(LANDMARK_KINDS).all(|(message, kind)| message.encode().starts_with(kind)));
     }
 }

@@ -1,4 +1,4 @@
-//! The one kind of [`super::Message::Stored`] that the engine reads too.
+//! The kinds of [`super::Message::Stored`] that the engine reads too.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_types::*;
@@ -20,4 +20,9 @@ impl Offer {
     pub fn read(stored: &[u8]) -> Option<Self> {
         borsh::from_slice(stored.strip_prefix(&[Self::KIND])?).ok()
     }
+}
+
+/// The handoffs that a peer sends in place of an offer, if it is in a later era.
+pub fn handoffs_in(stored: &[u8]) -> Vec<Handoff> {
+    stored.strip_prefix(&[0]).and_then(|rest| borsh::from_slice(rest).ok()).unwrap_or_default()
 }

@@ -74,8 +74,10 @@ fn offer_one_long_commit(blocks: u64) -> Cluster {
         commits.iter().flat_map(|commit| &commit.steps).map(|step| step.proposal.clone()).collect();
     let Commit { epoch, certificate, .. } = commits.last().unwrap().clone();
     let stretch = Message::of_stretch(epoch, Stretch { proposals, certificate }, None);
-    lie_with(&mut cluster, 0, move |_, message| {
-        matches!(message, Message::Proposals { .. }).then(|| stretch.clone())
+    lie_with(&mut cluster, 0, move |_, message| match message {
+        Message::Proposals { .. } => Some(stretch.clone()),
+        Message::Waypoints { .. } => Some(Vec::new()),
+        _ => None,
     });
     cluster
 }
@@ -91,6 +93,49 @@ fn a_laggard_stores_no_overlong_commit_from_a_liar_that_leaves_out_certificates(
     let lengths = cluster.history(3).commits_from(Height(1)).map(|commit| commit.unwrap().steps.len());
     let longest = lengths.max().unwrap();
     assert!(longest < 800, "one commit has {longest} steps");
+}
+
+#[test]
+fn a_laggard_keeps_a_certificate_for_every_few_blocks_whatever_its_near_peer_sends() {
+    let lies: [fn(&mut Vec<Certificate>); 4] = [
+        |_| (),
+        Vec::clear,
+        |certificates| certificates.truncate(1),
+        |certificates| certificates.iter_mut().for_each(|its| its.signatures.truncate(2)),
+    ];
+    for lie in lies {
+        let mut cluster = quiet(lean("pbft", 4));
+        cluster.kill(3);
+        cluster.set_load(Some(millis(5)));
+        cluster.expect("it is far behind", seconds(60), |cluster| cluster.newest().height > Height(700));
+        lie_with(&mut cluster, 0, move |_, mut message| {
+            let Message::Waypoints { certificates, .. } = &mut message else { return None };
+            lie(certificates);
+            Some(vec![message])
+        });
+        cluster.impose(Rule::between(&[3], &[1, 2], Effect::Delay(millis(30))));
+        cluster.restart(3);
+        cluster.expect("it catches up", SOON, |cluster| cluster.height(3) > Some(Height(700)));
+        let lengths = cluster.history(3).commits_from(Height(1)).map(|commit| commit.unwrap().steps.len());
+        let longest = lengths.max().unwrap();
+        assert!(longest <= 12, "one commit has {longest} steps");
+    }
+}
+
+#[test]
+fn a_peer_of_wire_version_7_is_asked_for_nothing_newer() {
+    let mut cluster = quiet(lean("pbft", 4));
+    cluster.kill(3);
+    cluster.serve(&[0, 1, 2], seconds(2), SOON);
+    cluster.machines[3].release.wire.newest = 7;
+    let asked = lie_with(&mut cluster, 3, |_, message| {
+        matches!(message, Message::Request(switchyard_engine::wire::Request::Waypoints { .. })).then(Vec::new)
+    });
+    cluster.set_load(Some(millis(5)));
+    cluster.expect("it is behind", seconds(60), |cluster| cluster.newest().height > Height(50));
+    cluster.restart(3);
+    cluster.expect("it catches up", SOON, |cluster| cluster.height(3) > Some(Height(50)));
+    assert_eq!(asked.get(), 0);
 }
 
 /// The commit's holder has room on its link for one frame of an answer, and so loses the rest, as the transport would.

@@ -37,6 +37,7 @@ mod lone_signers;
 mod manifests;
 mod members;
 mod memory;
+mod old_keys;
 mod order;
 mod outrunning;
 mod overload;

@@ -6,6 +6,7 @@ use switchyard_engine::{Halt, Input, Output};
 use crate::decisions::{approve, decide, deliver, lose_disks, with_approvals};
 use crate::fixture::*;
 use crate::members::make;
+use crate::old_keys::replace_key;
 
 fn setup() -> Setup {
     Setup { newcomers: 1, ..Setup::new("pbft", 5) }
@@ -44,19 +45,7 @@ fn halts_on(
 fn replaced_keys_that_carry_out_an_unused_decision_halt_nobody() {
     let by_thieves = recovered(false, |_| ());
     run(setup(), |cluster| {
-        for machine in 0..3 {
-            let key = SecretKey::from_seed(&[machine as u8; 32]);
-            let order = cluster
-                .order(machine, MemberOrder::rekey_validator(&cluster.genesis.id(), id(machine), &key));
-            cluster.submit(3, &order);
-            cluster.expect("the key is listed", SOON, |cluster| {
-                cluster.epoch().keys[machine] == key.public_key()
-            });
-            cluster.kill(machine);
-            cluster.machines[machine].key = key;
-            cluster.restart(machine);
-            cluster.expect_voting(&[machine], SOON);
-        }
+        (0..3).for_each(|machine| replace_key(cluster, machine));
         assert!(!halts_on(cluster, 3, by_thieves));
     });
 }

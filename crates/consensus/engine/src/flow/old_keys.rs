@@ -1,0 +1,142 @@
+//! Keeps a laggard from copying what retired keys have certified since, by [asking the present members](crate::sync::corroboration).
+
+use super::*;
+use crate::sync::corroboration::{Question, Shown};
+use crate::sync::requester::patience;
+use crate::wire::dialect::has_landmarks;
+use crate::wire::{Landmark, Offer, Request, handoffs_in};
+
+impl Core {
+    /// The furthest that this validator knows the chain that stands.
+    pub(super) fn furthest_epochs(&self) -> &EpochChain {
+        let (proved, recovered) =
+            (self.proved_epochs(), self.lineages.ahead(&self.chain.epochs, self.chain.position()));
+        recovered.filter(|its| proved.has_missed_a_recovery_of(its)).unwrap_or(proved)
+    }
+
+    /// Whether a certificate of this validator's epoch needs the word of present members.
+    pub(super) fn have_keys_lapsed(&self) -> bool {
+        self.furthest_epochs().has_outlived(self.chain.epochs.current())
+    }
+
+    /// Whether the present members have borne out this `seal` of `epoch`. If not, they are asked.
+    pub(super) fn corroborate(
+        &mut self,
+        source: (ValidatorId, Shown),
+        epoch: EpochNumber,
+        seal: &Statement,
+    ) -> bool {
+        let Claim::Block { height, hash: block, .. } = seal.claim else { return false };
+        let (place, landmark) =
+            ((epoch, seal.slot.sequence), Landmark { proposal: seal.subject, height, block });
+        if !self.has_true_form(epoch, seal) {
+            return false;
+        }
+        self.corroboration.take_word(source.0, place, Some(landmark));
+        let questions = &self.corroboration.questions;
+        let is_same = |its: &Question| (its.place, its.landmark) == (place, landmark);
+        if questions.values().any(|its| is_same(its) && self.is_borne_out(its)) {
+            return true;
+        }
+        if questions.get(&source).is_none_or(|last| last.verdict.is_some()) {
+            let others = questions.values().filter(|its| is_same(its)).flat_map(|its| its.confirmed.iter());
+            let confirmed: ValidatorSet = others.chain([source.0]).collect();
+            let request = Message::Request(Request::Landmark { epoch, sequence: seal.slot.sequence });
+            for peer in self.peers.linked().iter().filter(|peer| !confirmed.contains(*peer)) {
+                self.outbox.send_to(peer, &request);
+            }
+            let (until, denied) = (self.now + patience(&self.peers) * 4, ValidatorSet::default());
+            let question = Question { place, landmark, until, confirmed, denied, verdict: None };
+            if self.is_borne_out(&question) {
+                return true;
+            }
+            self.corroboration.questions.insert(source, question);
+        }
+        false
+    }
+
+    /// A landmark does not say whether a seal is a decision's, or leaves a crash epoch. Only a known handoff's may.
+    fn has_true_form(&self, epoch: EpochNumber, seal: &Statement) -> bool {
+        let epochs = self.furthest_epochs();
+        let end = epochs.handoffs().after(epoch).first().map(|end| end.certificate.statement);
+        let is_plain = |its: Signers| matches!(seal.claim, Claim::Block { needs, .. } if needs == its.model);
+        match end.filter(|end| end.claim == seal.claim) {
+            Some(end) => end.slot.round.is_decided() == seal.slot.round.is_decided(),
+            None => !seal.slot.round.is_decided() && epochs.signers(epoch).is_ok_and(is_plain),
+        }
+    }
+
+    fn is_borne_out(&self, question: &Question) -> bool {
+        let has_passed = |peer: &ValidatorId| {
+            let position = self.peers[*peer].position;
+            (position.epoch, position.sequence) >= question.place && self.peers.is_live(self.now, *peer)
+        };
+        // A peer of release 0.7.0 cannot be asked, and a laggard must still catch up beside it.
+        let agrees =
+            |peer: &ValidatorId| question.confirmed.contains(*peer) || !has_landmarks(self.peers[*peer].wire);
+        let witnesses = || self.peers.others().filter(has_passed);
+        let (agreeing, liars_max) = (witnesses().filter(agrees).count(), self.furthest_epochs().liars_max());
+        // A liar must not keep the last copy from a recovery. Its decision names the base, so no false copy seals it.
+        let is_last_copy =
+            self.recovery.is_summoned && self.now >= question.until && question.denied.len() <= liars_max;
+        agreeing > liars_max
+            || agreeing > 0 && agreeing == witnesses().count() && !self.recovery.is_hearing(self.now)
+            || is_last_copy
+    }
+
+    /// Asks again for each stretch that has been borne out. One that has not is as good as pruned, so if too few hold that
+    /// part of the chain, this validator takes a snapshot.
+    pub(super) fn settle_questions(&mut self) {
+        let open = self.corroboration.questions.iter().filter(|(_, its)| its.verdict.is_none());
+        let judged = open.map(|(source, its)| (*source, self.is_borne_out(its), self.now >= its.until));
+        for ((peer, shown), is_true, _) in
+            Vec::from_iter(judged.filter(|(_, is_true, is_over)| *is_true || *is_over))
+        {
+            self.corroboration.questions.entry((peer, shown)).and_modify(|its| its.verdict = Some(is_true));
+            match shown {
+                Shown::Stretch if is_true => {
+                    let (epoch, after) = (self.epoch_number(), self.chain.tree.final_reach());
+                    self.outbox
+                        .send_to(peer, &Message::Request(Request::Stretch { epoch, after, gap: None }));
+                }
+                Shown::Stretch => self.fetcher.take_pruned(peer, &self.chain),
+                Shown::Snapshot => {}
+            }
+        }
+    }
+
+    /// The download knows only the epochs of this validator's disk. So it is shown no handoff and no `offer` that the later
+    /// ones rule out.
+    pub(super) fn may_download_by(
+        &mut self,
+        from: ValidatorId,
+        offer: Option<&Offer>,
+        stored: &[u8],
+    ) -> bool {
+        if !self.have_keys_lapsed() {
+            return true;
+        }
+        let mut handoffs =
+            offer.map_or_else(|| handoffs_in(stored), |its| Vec::from_iter(its.opening.clone()));
+        handoffs.retain(|handoff| !self.furthest_epochs().holds(handoff));
+        // Once the download has taken one that the present keys have sealed, it knows enough to check the rest.
+        let present = self.furthest_epochs().current().epoch;
+        handoffs.truncate(handoffs.iter().take_while(|its| its.header.epoch < present).count() + 1);
+        if handoffs.is_empty() && offer.is_none() {
+            return true;
+        }
+        let certificates =
+            handoffs.iter().map(|its| &its.certificate).chain(offer.map(|its| &its.certificate));
+        if !self.peers.afford_checks(self.now, from, certificates.map(|its| its.signatures.len()).sum()) {
+            return false;
+        }
+        let mut epochs = self.furthest_epochs().clone().unpinned();
+        handoffs.iter().all(|handoff| epochs.extend(handoff).is_ok())
+            && offer.is_none_or(|Offer { header, certificate, .. }| {
+                let is_in_force = |signers: Signers| !self.furthest_epochs().has_outlived(&signers);
+                epochs.check_commit(header.epoch, header, certificate).is_ok()
+                    && (epochs.signers(header.epoch).is_ok_and(is_in_force)
+                        || self.corroborate((from, Shown::Snapshot), header.epoch, &certificate.statement))
+            })
+    }
+}
