@@ -17,3 +17,6 @@ The index now [keeps or fetches the placing line](an-adapter-forgot-the-keys-of-
 ## What it costs, and what is left
 
 A hold that is known only by its end has no `expires_at`, and `/v1/tags` does not list that end, since only the placing line says truly what the tag was.
+
+No adapter can mend that. An expiry's line and the ledger's record have no tag, and a payee can write any tag into its answer. Refusing every look-up by tag while such an end exists would deny five days of sound answers.
+`a_tag_has_the_end_of_a_hold_whose_first_block_is_pruned` is expected to fail.

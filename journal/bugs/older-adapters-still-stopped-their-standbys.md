@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**What is left.** A payment at an adapter without a fence still takes the key from its standby.
+**A second fix.** A payment at an adapter without a fence still took the key from its standby, since it had no number of its own to compare. A fence's number cannot say when it was raised, since it may lie ahead of the clock.
+So the adapter notes the raises in its member's feed, and gives way if a key's fence has come since its own first tenure. `a_payment_at_an_adapter_without_a_fence_stops_no_standby` fails without that.

@@ -4,10 +4,10 @@
 
 **How it showed.** Two adapters with 1,000 keys raised their fences at the same moment after a loss. Both ended as `superseded`, so neither paid. Release 0.7.0 did not do this.
 
-**Cause.** By reading, an adapter now counts the fences of an unfinished raise as held, so each takes the other's raise for a successor's.
+**Cause.** An adapter counted the fences of an unfinished raise as held, so each took the other's raise for a successor's.
 
-**Fix.** None has been tried.
+**Fix.** Fences count as held only once they have all stood together. Until then, an adapter gives way only if none of its own stands. One that gives way raises no more, so the other has a fence that stands, and goes on.
 
-**Test.** None. The finder had to line the two processes up with signals.
+**Test.** `of_two_adapters_that_raise_their_fences_together_exactly_one_goes_on` runs these rules in 1,000 seeded orders. It fails with the earlier rule. The race was not repeated on real processes.
 
-**Cost.** None.
+**Cost.** An adapter whose raise was cut short competes with a newcomer that has only some of its keys.

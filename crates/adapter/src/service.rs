@@ -24,6 +24,7 @@ use crate::http::Server;
 use crate::iso::Iso;
 use crate::paying::answers::Answers;
 use crate::paying::claims::Claims;
+use crate::paying::contest::Raises;
 use crate::paying::keys::KeySet;
 use crate::paying::sender::Sender;
 use crate::paying::tenure::Phase;
@@ -62,6 +63,7 @@ pub(crate) struct Adapter {
     pub coverage: watch::Sender<Coverage>,
     pub loose_ends: tokio::sync::Mutex<LooseEnds>,
     pub phase: watch::Sender<Phase>,
+    pub raises: Raises,
     pub claims: Claims,
     pub sender: Sender,
     pub answers: Answers,
@@ -95,6 +97,7 @@ impl Service {
             coverage: watch::Sender::new(Coverage::NONE),
             loose_ends: Default::default(),
             phase: watch::Sender::new(Phase::Starting),
+            raises: Raises::default(),
             claims: Claims::default(),
             sender: Sender::open(&data, client.clone())?,
             answers: Answers::default(),

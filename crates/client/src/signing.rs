@@ -13,15 +13,17 @@ use crate::{Client, Confirmation, Error, Keys, Options, now};
 /// The longest that the first [`Client::sign`] waits for a network that does not answer.
 const LEARNING_WAIT_MAX: Duration = Duration::from_secs(2);
 const LEARNING_PAUSE: Duration = Duration::from_millis(50);
-/// In microseconds, and so far less than a recovery takes.
-const FENCE_STEP_MAX: u64 = 1 << 20;
-/// A prime, so that the ranks of recoveries, which rise in even steps, leave different remainders.
-const FENCE_RANKS: u64 = 4_093;
+/// A raise draws one of so many numbers.
+const FENCE_CHOICES: u64 = 1 << 16;
+/// The ranks of the first twelve recoveries leave different remainders by it, and none leaves 0. It is small, so that a raise
+/// gets little more than a second ahead of the time in microseconds, which is far less than a recovery takes.
+const FENCE_RANKS: u64 = 19;
 
-/// A number above `floor` that no other `rank` gives.
-fn fence_after(floor: u64, rank: u64) -> u64 {
-    let above = floor.saturating_add(rand::random_range(FENCE_RANKS..=FENCE_STEP_MAX));
-    (above - above % FENCE_RANKS).saturating_add(rank % FENCE_RANKS)
+/// The number above `floor` for this `choice`, with the remainder of `rank`.
+fn fence_after(floor: u64, rank: u64, choice: u64) -> u64 {
+    (floor / FENCE_RANKS + 1 + choice % FENCE_CHOICES)
+        .saturating_mul(FENCE_RANKS)
+        .saturating_add(rank % FENCE_RANKS)
 }
 
 impl Client {
@@ -174,7 +176,7 @@ impl Client {
     /// includes a submission of that key which has signed another number. Two callers never get the same one.
     ///
     /// A loss can undo a raise, so counting would give its number out again. Each recovery therefore has numbers of its own.
-    /// They also follow the time, in case two recoveries know nothing of each other.
+    /// They also follow the time and are random, in case two recoveries know nothing of each other.
     pub async fn raise_fence(
         &self,
         keys: &dyn Keys,
@@ -183,7 +185,7 @@ impl Client {
         let mut fence = self.account(account, None).await?.1.fence;
         loop {
             let rank = self.recovery_rank();
-            let number = fence_after(fence.max(self.id_time().0), rank);
+            let number = fence_after(fence.max(self.id_time().0), rank, rand::random());
             let order = Action::Account { account, order: AccountOrder::RaiseFence { number } };
             // The order signs the old number, so it is itself fenced off if another caller is first.
             let terms = Terms { fence: Some(fence), ..self.terms() };
@@ -277,8 +279,23 @@ mod tests {
 
     #[test]
     fn no_fence_comes_back_after_a_recovery_even_if_the_time_stands_still() {
-        let numbers = |rank| HashSet::<u64>::from_iter((0..2_000).map(|_| fence_after(1 << 50, rank)));
-        assert!(numbers(0).is_disjoint(&numbers(1)));
+        assert!((0..12).all(|earlier| numbers(0).is_disjoint(&numbers(1 + (earlier << 12)))));
         assert!(numbers(0).iter().all(|number| *number > 1 << 50));
+    }
+
+    #[test]
+    fn two_recoveries_of_one_rank_give_the_same_fence_once_in_65536_times() {
+        assert_eq!(numbers(1).len(), 65_536);
+    }
+
+    /// A known issue: two recoveries that know nothing of each other can have the same rank.
+    #[test]
+    #[should_panic = "a number can come back"]
+    fn unrelated_recoveries_share_no_fence() {
+        assert!(numbers(1).is_disjoint(&numbers(1)), "a number can come back");
+    }
+
+    fn numbers(rank: u64) -> HashSet<u64> {
+        (0..FENCE_CHOICES).map(|choice| fence_after(1 << 50, rank, choice)).collect()
     }
 }

@@ -129,23 +129,7 @@ impl Adapter {
 
     /// The caller's entries with `tag`: those of the payment, of the end of its hold, and of its returns.
     pub async fn tagged(&self, caller: &Caller, tag: Tag) -> Result<Vec<Entry>> {
-        let read = |index: &Index| {
-            let mut lines = Vec::new();
-            index.scan(Among::Tagged(tag), |first| {
-                if first.line.as_ref().accounts().any(|account| caller.lists(account)) {
-                    let payment = index.complete(first)?;
-                    lines.extend([payment.first].into_iter().chain(payment.end));
-                }
-                require!(
-                    lines.len() <= TAGGED_LINES_MAX,
-                    TooLarge,
-                    "over {TAGGED_LINES_MAX} lines have this tag. The feed has them all"
-                );
-                Ok(ControlFlow::Continue(()))
-            })?;
-            lines.sort_by_key(|booked| (booked.height, booked.index));
-            Ok(lines)
-        };
+        let read = |index: &Index| index.tagged(caller, tag);
         self.entries(caller, &self.in_time(self.read_fresh(read)).await?).await
     }
 
@@ -169,5 +153,25 @@ impl Adapter {
         let placings = Placings::of(entries.iter().map(|entry| &entry.row), &self.index)?;
         entries.iter_mut().for_each(|entry| placings.label(&mut entry.row));
         Ok(entries)
+    }
+}
+
+impl Index {
+    pub(super) fn tagged(&self, caller: &Caller, tag: Tag) -> Result<Vec<Booked>> {
+        let mut lines = Vec::new();
+        self.scan(Among::Tagged(tag), |first| {
+            if first.line.as_ref().accounts().any(|account| caller.lists(account)) {
+                let payment = self.complete(first)?;
+                lines.extend([payment.first].into_iter().chain(payment.end));
+            }
+            require!(
+                lines.len() <= TAGGED_LINES_MAX,
+                TooLarge,
+                "over {TAGGED_LINES_MAX} lines have this tag. The feed has them all"
+            );
+            Ok(ControlFlow::Continue(()))
+        })?;
+        lines.sort_by_key(|booked| (booked.height, booked.index));
+        Ok(lines)
     }
 }

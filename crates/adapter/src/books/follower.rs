@@ -119,6 +119,7 @@ impl Adapter {
             due = Instant::now() + RUN_INTERVAL_MIN;
             let blocks = self.next_blocks(&mut feed, generation).await?;
             self.awaited.announce(&blocks);
+            self.raises.note(&blocks);
             block_in_place(|| writer.lock().extend(&blocks)).map_err(Stop::Own)?;
             self.awaited.announce(&blocks);
             if let Some(newest) = blocks.iter().rev().find_map(|block| block.rows.first()) {

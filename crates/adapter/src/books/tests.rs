@@ -12,6 +12,7 @@ use super::index_writer::IndexWriter;
 use super::recall::{KeyLife, Traces};
 use super::resolver::Found;
 use super::retired::Gap;
+use crate::caller::Caller;
 use crate::config::{DAY, HISTORY};
 use crate::tag::Tag;
 use crate::time;
@@ -219,4 +220,17 @@ fn a_rejection_that_a_loss_has_undone_lasts_as_long_as_its_key() {
     let traces = [KeyLife::ForGood, KeyLife::WhileIndexed]
         .map(|life| books.index.traces(KEY, life, |_| true, |_| true).unwrap());
     assert!(matches!(traces, [Traces::Plain(Found::One(_)), Traces::Plain(Found::None)]));
+}
+
+/// A known issue: only the line that has placed a hold says truly what its tag is.
+#[test]
+#[should_panic = "the hold's end is missing"]
+fn a_tag_has_the_end_of_a_hold_whose_first_block_is_pruned() {
+    let (placed, mut books) = (Books::new().hold(10, KEY), Books::new());
+    books.release(0, placed);
+    assert_eq!(
+        books.index.tagged(&Caller::of_all_accounts(), KEY).unwrap().len(),
+        1,
+        "the hold's end is missing"
+    );
 }

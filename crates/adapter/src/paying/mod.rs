@@ -2,6 +2,7 @@
 
 pub mod answers;
 pub mod claims;
+pub mod contest;
 pub mod holds;
 pub mod keys;
 pub mod payments;

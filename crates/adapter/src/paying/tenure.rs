@@ -16,6 +16,7 @@ use switchyard_types::{AccountId, AccountOrder, Action, CurrencyId, Generation, 
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+use super::contest::{Contest, Fences};
 use super::keys::KeyNumber;
 use crate::books::index::Index;
 use crate::problem::{Kind, Problem, Result, require};
@@ -46,8 +47,6 @@ pub struct Tenure {
     /// The keys whose devices have failed to sign, until they do again.
     pub silent_devices: Mutex<HashMap<KeyNumber, Problem>>,
 }
-
-type Fences = HashMap<KeyNumber, u64>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Ending {
@@ -154,10 +153,9 @@ impl Adapter {
 
     pub async fn keep_tenure(&self) -> Infallible {
         self.sender.finish_earlier_run().await;
-        let (log, mut reported, mut raised) = (self.options.log, None, Fences::default());
-        let (mut held, mut has_had_tenure) = (Fences::default(), false);
+        let (log, mut reported, mut contest) = (self.options.log, None, Contest::default());
         loop {
-            match self.begin_tenure(&mut held, &mut raised).await {
+            match self.begin_tenure(&mut contest).await {
                 Ok(Some(tenure)) => {
                     match self.keys.all.len() - tenure.fences.len() {
                         0 => log("ready to pay"),
@@ -166,8 +164,7 @@ impl Adapter {
                              Each is taken up once an account that has it pays"
                         )),
                     }
-                    (reported, has_had_tenure) = (None, true);
-                    held.extend(&tenure.fences);
+                    reported = None;
                     self.phase.send_replace(Phase::Paying(tenure.clone()));
                     if self.watch(&tenure).await == Ending::Superseded {
                         break;
@@ -188,10 +185,6 @@ impl Adapter {
                         Phase::Refusing(problem)
                     });
                 }
-            }
-            // Only an adapter that has just been started takes a fence back from one that has overtaken it.
-            if has_had_tenure {
-                held.extend(&raised);
             }
             sleep(RETRY_PAUSE_MAX.mul_f64(rand::random())).await;
         }
@@ -237,9 +230,8 @@ impl Adapter {
         }
     }
 
-    /// None if a recovery or another adapter has come in between. `raised` has the fences that earlier tries have raised, and
-    /// that no tenure has used. `held` has its fences from its first tenure on, unless a raise of unknown outcome has followed.
-    async fn begin_tenure(&self, held: &mut Fences, raised: &mut Fences) -> Result<Option<Arc<Tenure>>> {
+    /// None if a recovery or another adapter has come in between.
+    async fn begin_tenure(&self, contest: &mut Contest) -> Result<Option<Arc<Tenure>>> {
         // An adapter that is still running goes on paying while this one catches up, and for good if this one cannot.
         self.read_fresh(Index::span).await?;
         self.require_five_days().await?;
@@ -250,20 +242,24 @@ impl Adapter {
             let account = *key.account.lock();
             self.client.raise_fence(&*key.signer, account).await.map(|(fence, _)| fence)
         };
-        let (_, standing) = self.read_fences().await?;
-        let is_overtaken = standing.iter().any(|(key, fence)| held.get(key).is_some_and(|own| fence > own));
-        require!(!is_overtaken, Superseded, "{SUPERSEDED}");
-        held.retain(|key, _| !standing.contains_key(key));
-        raise_the_rest(raised, standing, raise).await?;
+        let (height, standing) = self.read_fences().await?;
+        if contest.has_had_tenure && !self.reach(generation, height).await? {
+            return Ok(None);
+        }
+        require!(contest.enter(&standing, |fence| self.raises.has(fence)), Superseded, "{SUPERSEDED}");
+        raise_the_rest(&mut contest.raised, standing, raise).await?;
         let (height, fences) = self.read_fences().await?;
-        let has_begun = fences == *raised
+        let has_begun = contest.wins(&fences)
             && self.reach(generation, height).await?
             && self.client.generation() == generation;
+        if has_begun && !std::mem::replace(&mut contest.has_had_tenure, true) {
+            self.raises.forget_up_to(height);
+        }
         let (ending, checked) = (watch::Sender::new(None), Mutex::new(Ok(Instant::now())));
         Ok(has_begun.then(|| {
             Arc::new(Tenure {
                 generation,
-                fences: std::mem::take(raised),
+                fences: std::mem::take(&mut contest.raised),
                 ending,
                 checked,
                 silent_devices: Mutex::default(),

@@ -606,8 +606,11 @@ impl Validator for Service {
         Ok(Response::new(CurrenciesReply { block: Some(LatestBlock { height, finality, freshness }), proof }))
     }
 
-    /// Every name is one of account 0.
+    /// Every name is one of account 0. A request that has the name `endless` gets no answer.
     async fn get_names(&self, request: Request<NamesRequest>) -> Reply<NamesReply> {
+        if request.get_ref().queries.iter().any(|query| query.name == "endless") {
+            return std::future::pending().await;
+        }
         let (conduct, chain) = (self.0.admit_read().await?, self.0.chain.lock());
         let state = |query: &NameQuery| {
             let label = match conduct {

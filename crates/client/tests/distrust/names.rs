@@ -1,3 +1,4 @@
+use futures_util::FutureExt;
 use switchyard_client::{Cause, Error, Job};
 use switchyard_types::*;
 
@@ -81,4 +82,18 @@ async fn witnesses_that_differ_because_a_deal_ended_between_their_answers_are_as
     (0..2).for_each(|liar| net.set(liar, RecallsEnd(end(DealState::Cancelled))));
     let disputed = net.client.deal(&deal).await;
     assert!(matches!(disputed, Err(Error::Unavailable { .. })), "{disputed:?}");
+}
+
+#[tokio::test]
+async fn a_named_payment_waits_for_none_of_its_clients_look_ups() {
+    let (net, job) = (Fakes::start(&[]), invoice("rent"));
+    let (mut payment, mut look_ups) = (Box::pin(net.client.pay(&TEST, &job)), Vec::new());
+    // Whenever the payment goes on, a request for a look-up is about to leave.
+    let flooded = std::future::poll_fn(|context| {
+        let mut look_up = Box::pin(net.client.name_states("endless", None, &[Scope::Account(AccountId(0))]));
+        assert!(look_up.as_mut().now_or_never().is_none());
+        look_ups.push(look_up);
+        payment.as_mut().poll(context)
+    });
+    assert_eq!(flooded.await.unwrap().outcome(), Outcome::Settled);
 }

@@ -105,6 +105,26 @@ fn a_look_up_at_an_adapter_without_a_fence_stops_no_standby() {
     standby.pay("second", &order(8, 1, "0.01")).json(200);
 }
 
+#[test]
+fn a_payment_at_an_adapter_without_a_fence_stops_no_standby() {
+    let net = start_net();
+    let folder = &net.folder;
+    folder.run(&format!("account rekey 8 --member 0 --public-key {}", new_key(folder, "bank.key"))).done();
+    let start = |dir: &str, account: u32| {
+        std::fs::create_dir(folder.path(dir)).unwrap();
+        let keys = format!("keys = [{{ file = '../bank.key', account = {account} }}]");
+        folder.write(&format!("{dir}/adapter.toml"), &keys);
+        start_adapter(folder, 0, dir)
+    };
+    let first = start("first", 0);
+    eventually(|| first.get("/v1/status").body.contains("wrong_key").then_some(()));
+    let standby = start("standby", 8);
+    standby.pay("first", &order(8, 1, "0.01")).json(200);
+    first.pay("second", &order(8, 1, "0.01")).fails(503, "superseded");
+    standby.pay("second", &order(8, 1, "0.01")).json(200);
+    start("newest", 0).pay("third", &order(8, 1, "0.01")).json(200);
+}
+
 fn lock_databases(folder: &Folder) -> [rusqlite::Connection; 2] {
     ["index", "signed"].map(|name| {
         let lock = rusqlite::Connection::open(folder.path(format!("first/data/{name}.db"))).unwrap();
