@@ -63,8 +63,10 @@ fn it_stays_in_a_version_that_was_activated() {
         (&mut upgraded(), |net: &mut Net, validator| start_new(&mut net.processes, &net.folder, validator));
     net.processes.kill_all();
     ALL.into_iter().for_each(|validator| start(net, validator));
-    await_ready(&net.folder, &ALL);
-    net.folder.run(&format!("upgrade now --to {}", FormatVersion::NEWEST.next())).done();
+    for version in [FormatVersion::NEWEST, FormatVersion::NEWEST.next()] {
+        await_ready(&net.folder, &ALL);
+        net.folder.run(&format!("upgrade now --to {version}")).done();
+    }
     go_back(net, start, 4);
     let paid = net.folder.run("transfer --from 8 --to 9 --amount 1 --reference trial");
     assert_eq!(paid.json["status"], "frozen", "the activation is undone");

@@ -76,6 +76,8 @@ fn a_job_that_was_unfinished_at_the_upgrade_is_paid_once_although_a_loss_undoes_
     net.start_all();
     // A new name waits for the import, so no step of that takes effect after the kept payment.
     net.folder.run("transfer --from 0 --to 1 --amount 1 --name imported").done();
+    // Nor does an announcement of the next version.
+    crate::rolling::await_ready(&net.folder, &ALL);
     let mut doomed = Doomed::of(net);
     let before = finish_the_cut_file(&doomed.net.folder, &format!("from,to,amount,tag\n8,9,1,{TAG}\n"));
     doomed.recover(&ALL);
