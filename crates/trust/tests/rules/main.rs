@@ -1,5 +1,7 @@
 //! Whom a list admits, and which files are refused.
 
+mod beside_openssl;
+
 use rcgen::*;
 use rustls::CertificateError::{self, *};
 use rustls::client::danger::ServerCertVerifier;
