@@ -12,4 +12,5 @@
 
 **Cost.** Such a statement or feed fetches one block at a time.
 
-**What is left.** A block's ancestry is not carried, so a block from before the client's checkpoint still needs a source within reach that holds it. `a_block_from_before_the_checkpoint_is_carried` is expected to fail.
+**A later fix.** A block from before the client's checkpoint still failed, since its ancestry was no question that could be carried. Now it is one. If the source has pruned the headers, the client has it ask four validators at a time,
+until one answer leads to the checkpoint. Both the carrier and the holder need this release. `a_block_from_before_the_checkpoint_is_carried` was an expected failure until then.

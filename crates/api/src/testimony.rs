@@ -42,6 +42,7 @@ impl Witness<'_> {
             Call::GetHolds(call) => encoded(service.get_holds(outer.map(|()| call)).await),
             Call::GetMemberAccounts(call) => encoded(service.get_member_accounts(outer.map(|()| call)).await),
             Call::GetCurrencies(call) => encoded(service.get_currencies(outer.map(|()| call)).await),
+            Call::GetAncestry(call) => encoded(service.get_ancestry(outer.map(|()| call)).await),
             Call::GetRoster(call) => encoded(service.get_roster(outer.map(|()| call)).await),
             Call::GetHandoffs(call) => encoded(service.get_handoffs(outer.map(|()| call)).await),
             Call::GetHeightAt(call) => encoded(service.get_height_at(outer.map(|()| call)).await),

@@ -9,10 +9,11 @@ use std::time::Duration;
 use foldhash::HashMap;
 use futures_util::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
-use switchyard_api::{AncestryRequest, Cause, HandoffsReply, HandoffsRequest, RosterRequest};
+use switchyard_api::{Cause, HandoffsReply, HandoffsRequest, RosterRequest};
 use switchyard_types::*;
 
 use crate::Network;
+use crate::ancestry::fetch_ancestry;
 use crate::channel::Api;
 use crate::directory::Directory;
 use crate::members::Seats;
@@ -205,7 +206,10 @@ impl Chain {
         let is_of_use = |pin: &&Header| pin.height > last.height && pin.commits_to_ancestors();
         let pin = self.epochs.read().pin_for(last.epoch).filter(is_of_use).cloned();
         let ancestry = match pin {
-            Some(pin) => Box::pin(fetch_ancestry(last, &pin, source)).await,
+            Some(pin) => {
+                let members = self.epochs.read().current().committee();
+                Box::pin(fetch_ancestry(last, &pin, source, members)).await
+            }
             None => Ok(Vec::new()),
         };
         let tie = CheckpointTie { starts_in: None, ancestry: ancestry.clone().unwrap_or_default() };
@@ -437,16 +441,6 @@ impl Chain {
             by_height.remove(&height);
         }
         Ok(proved)
-    }
-}
-
-async fn fetch_ancestry(header: &Header, pin: &Header, source: &Api) -> Result<Vec<Digest>, Setback> {
-    let (height, anchor_hash) = (header.height.0, pin.hash().0.to_vec().into());
-    let request = AncestryRequest { height, anchor_height: pin.height.0, anchor_hash };
-    let ancestry: Vec<_> = decode(&source.clone().get_ancestry(request).await?.into_inner().ancestry)?;
-    match pin.descends_from(header, &ancestry) {
-        true => Ok(ancestry),
-        false => Err(Setback::lie(format!("the checkpoint does not descend from its block {height}"))),
     }
 }
 

@@ -25,6 +25,7 @@
 //! `hold_placed_by`.
 
 mod accounts;
+mod ancestry;
 mod backlog;
 mod bookmark;
 mod carriers;

@@ -5,8 +5,8 @@
 //! Nor must one liar be able to keep a change of members from it.
 //!
 //! 1. No answer is given without a look that has ended in the last few seconds. A busy client looks again in the background.
-//! 2. A look ends once so many have replied that one of them would have sealed any recovery.
-//! 3. A client must work though it can reach only one validator, so a look also ends once the rest are out of reach.
+//! 2. A look waits for every address, since any quorum of replies may be from old machines.
+//! 3. A client must work though it can reach only one validator, so it waits only a second, and once for each silent address.
 //! 4. An address that has just accepted a connection may be a paused validator. The look waits much longer while more of those
 //!    are silent than can be faulty. It does not wait for ever, since a proxy may accept what it never passes on.
 
@@ -121,7 +121,7 @@ impl Client {
 struct Survey {
     looks: Arc<Looks>,
     waiting: Vec<Arc<Link>>,
-    /// How many more validators must reply for rule 2.
+    /// How many more validators must reply to show that this client is not cut off.
     needed: usize,
     faulty_max: usize,
     patient_until: Instant,
@@ -141,16 +141,14 @@ impl Survey {
         };
         let mut replies: FuturesUnordered<_> = self.waiting.iter().map(|link| hear(link.clone())).collect();
         let listen = async move {
-            while let Some(until) =
-                self.wait_until(last).filter(|until| self.needed > 0 && Instant::now() < *until)
-            {
+            while let Some(until) = self.wait_until(last).filter(|until| Instant::now() < *until) {
                 if let Ok(Some((source, counts))) = timeout_at(until, replies.next()).await {
                     self.waiting.retain(|link| link.validator != source);
-                    self.needed -= usize::from(counts);
+                    self.needed = self.needed.saturating_sub(counts.into());
                 }
             }
             let (is_whole, has_waited_long) = (self.needed == 0, Instant::now() >= self.ends_at);
-            for link in self.waiting.iter().filter(|_| !is_whole) {
+            for link in &self.waiting {
                 self.looks.silent.lock().insert(link.validator);
                 if has_waited_long {
                     self.looks.mute.lock().insert(link.validator);
@@ -174,7 +172,7 @@ impl Survey {
                 && link.line.accepted_at() > last
                 && !mute.contains(link.validator)
         };
-        if self.waiting.iter().filter(may_be_paused).count() > self.faulty_max {
+        if self.needed > 0 && self.waiting.iter().filter(may_be_paused).count() > self.faulty_max {
             return Some(self.ends_at);
         }
         self.waiting.iter().any(|link| !silent.contains(link.validator)).then_some(self.patient_until)

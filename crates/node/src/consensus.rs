@@ -168,6 +168,7 @@ impl<R: Interposer> Consensus<'_, R> {
             Output::Behind => self.workers.note_behind(),
             Output::Stored { peer, bytes } => self.workers.take_snapshot_reply(peer, bytes),
             Output::Errand { peer, bytes } => self.gateway.take_errand(peer, &bytes),
+            Output::Proved(epochs) => self.transport.learn(&epochs),
             Output::Reseated(seating) => {
                 let (company, budget) = *seating;
                 self.transport.set_outbound_bytes_per_peer(budget.outbound_bytes_per_peer);

@@ -6,6 +6,7 @@ use switchyard_types::*;
 
 use crate::clock::tick_while_idle;
 use crate::fake::Conduct::*;
+use crate::fake::Fakes;
 use crate::reads::three_blocks;
 
 #[tokio::test(start_paused = true)]
@@ -28,4 +29,42 @@ async fn a_call_may_have_an_endless_timeout() {
     let header = tokio::time::timeout(Duration::from_secs(60), client.latest_header()).await.unwrap();
     assert_eq!(header.unwrap().height, Height(3));
     client.block(Height(1)).await.unwrap();
+}
+
+/// Whether a read is answered from the chain that was given up.
+async fn is_misled(net: &Fakes) -> bool {
+    let read = net.client.latest_account(AccountId(0), switchyard_client::Proofs::Skipped).await;
+    read.is_ok() && net.client.epochs().newest_recovery().is_none()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_near_quorum_of_old_machines_does_not_hide_a_distant_new_one() {
+    tick_while_idle();
+    let net = three_blocks(&[MissedRecovery; 6]);
+    net.move_away(6, Duration::from_millis(500));
+    net.chain.lock().give_up_all();
+    assert!(!is_misled(&net).await);
+}
+
+/// A known issue. Otherwise every answer would have to wait for the most distant validator.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the last look still covers the answer")]
+async fn known_bug_a_running_client_believes_old_machines_until_its_next_look() {
+    tick_while_idle();
+    let net = three_blocks(&[MissedRecovery; 6]);
+    net.move_away(6, Duration::from_millis(500));
+    net.client.latest_header().await.unwrap();
+    net.chain.lock().give_up_all();
+    assert!(!is_misled(&net).await, "the last look still covers the answer");
+}
+
+/// A known issue. The client hears just what it would if one validator were down, and nobody had recovered.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the old machines are believed")]
+async fn known_bug_a_client_that_hears_only_old_machines_believes_them() {
+    tick_while_idle();
+    let net = three_blocks(&[&[MissedRecovery; 6][..], &[Distant]].concat());
+    net.move_away(6, Duration::from_secs(3600));
+    net.chain.lock().give_up_all();
+    assert!(!is_misled(&net).await, "the old machines are believed");
 }

@@ -89,6 +89,8 @@ pub enum Input {
 
 #[derive(Debug)]
 pub enum Output {
+    /// A peer has proved these epochs. The links should go by them, if they lead on from their own.
+    Proved(Box<EpochChain>),
     /// May be dropped if the link is down or its queue is full.
     Send {
         to: Recipient,

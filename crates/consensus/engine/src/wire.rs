@@ -141,6 +141,8 @@ pub enum Message {
         sequence: Sequence,
         landmark: Option<Landmark>,
     },
+    /// Answers [`Request::Eras`].
+    Eras(Vec<Handoff>),
 }
 
 /// A committed proposal, and the newest block after it.
@@ -230,6 +232,10 @@ pub enum Request {
     Landmark {
         epoch: EpochNumber,
         sequence: Sequence,
+    },
+    /// The next few handoffs that begin eras, for an asker that knows the epochs up to `known`. Since wire version 8.
+    Eras {
+        known: EpochNumber,
     },
 }
 
@@ -390,7 +396,7 @@ impl Message {
             Self::Batch(..) | Self::Entrusted(..) => Lane::Batches,
             Self::Fetched(..) | Self::Proposals { .. } | Self::Pruned | Self::Stored(_) => Lane::Bulk,
             Self::Manifest(_) | Self::FetchedManifest { .. } | Self::Recovery(_) => Lane::Bulk,
-            Self::Errand(_) | Self::Waypoints { .. } => Lane::Bulk,
+            Self::Errand(_) | Self::Waypoints { .. } | Self::Eras(_) => Lane::Bulk,
             _ => Lane::Votes,
         }
     }

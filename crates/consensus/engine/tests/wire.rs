@@ -96,6 +96,8 @@ fn samples() -> Vec<Message> {
             sequence,
             landmark: Some(Landmark { proposal: subject, height, block: era.id }),
         },
+        Message::Request(Request::Eras { known: epoch }),
+        Message::Eras(Vec::new()),
     ]
 }
 

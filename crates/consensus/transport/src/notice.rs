@@ -4,6 +4,7 @@
 //! The dialler proves its chain from the genesis, and that chain must list the key that it has shown. If a recovery has undone
 //! one of its eras, the answerer then proves its own. So handoffs go to no stranger, and still reach an undone newcomer, whom nobody dials.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -30,6 +31,8 @@ pub struct Noticer {
 
 pub(crate) struct Notices {
     noticer: Noticer,
+    /// Takes the chains that hold no recovery.
+    pub take_unrecovered: OnceLock<Box<dyn Fn(Notice) + Send + Sync>>,
     /// Those of the chain that the engine holds. The links may know more, but knowing of a recovery must halt nobody.
     pub held: Mutex<Handoffs>,
     /// One notice is checked at a time, so strangers cannot have many chains built.
@@ -38,7 +41,7 @@ pub(crate) struct Notices {
 
 impl Notices {
     pub fn new(held: Handoffs, noticer: Noticer) -> Self {
-        Self { noticer, held: Mutex::new(held), turn: Default::default() }
+        Self { noticer, take_unrecovered: OnceLock::new(), held: Mutex::new(held), turn: Default::default() }
     }
 
     pub fn newest_recovery(&self) -> Option<RecoveryId> {
@@ -51,14 +54,11 @@ impl Notices {
         newest.map(|epoch| epoch.committee().retired()).unwrap_or_default()
     }
 
-    /// The dialler's part. Nothing more is said between two validators with the same newest recovery.
+    /// The dialler's part. It proves its chain whatever recovery the peer names, since thieves may have misled a new machine.
     pub async fn open(&self, greeting: &mut Greeting<'_>, peer: ValidatorId) -> Result<(), LinkError> {
-        let theirs: Option<RecoveryId> = greeting.read(size_of::<Option<RecoveryId>>()).await?;
-        if theirs != self.newest_recovery() {
-            self.give(greeting).await?;
-            self.take(greeting, peer).await?;
-        }
-        Ok(())
+        greeting.read::<Option<RecoveryId>>(size_of::<Option<RecoveryId>>()).await?;
+        self.give(greeting).await?;
+        self.take(greeting, peer).await.map(drop)
     }
 
     pub async fn answer(&self, greeting: &mut Greeting<'_>, peer: ValidatorId) -> Result<(), LinkError> {
@@ -121,6 +121,8 @@ impl Notices {
         if greeting.may_learn && epochs.newest_recovery().is_some() {
             leave_given_up_keys(&mut greeting.epochs.lock(), &epochs, Option::as_ref(&decision));
             (self.noticer.take)(Notice { from, epochs, decision });
+        } else if let Some(take) = self.take_unrecovered.get().filter(|_| greeting.may_learn) {
+            take(Notice { from, epochs, decision: None });
         }
         tokio::time::sleep(NOTICE_INTERVAL_MIN).await;
         Ok(Some(handoffs))

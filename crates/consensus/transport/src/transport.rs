@@ -221,6 +221,16 @@ impl Transport {
     /// Judges peers by the keys of the newest epoch, and closes the links of those that were replaced.
     pub fn pin(&mut self, epochs: &EpochChain) {
         self.connector.pin(epochs);
+        self.heed_keys();
+    }
+
+    /// The same for epochs that a peer has proved, and which this validator does not hold yet.
+    pub fn learn(&mut self, epochs: &EpochChain) {
+        self.connector.learn(epochs);
+        self.heed_keys();
+    }
+
+    fn heed_keys(&mut self) {
         self.reseat();
         let now = Instant::now();
         self.links.committee.validators().for_each(|peer| self.inspect(now, peer));

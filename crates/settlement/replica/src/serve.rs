@@ -51,6 +51,7 @@ impl Reader {
             Request::Proposal { .. }
             | Request::Manifest { .. }
             | Request::Recovery { .. }
+            | Request::Eras { .. }
             | Request::Shown { .. } => Ok(Vec::new()),
             Request::NewestSnapshot { epoch } => {
                 stored(newest_snapshot(&self.catalog, &self.history.handoffs(), epoch))

@@ -120,3 +120,26 @@ fn known_bug_a_checkpoint_does_not_discredit_a_forgery_that_ends_below_its_hando
     let forged = founded().paid(2);
     assert!(checkpoint.discredits(&forged.epochs, forged.tip().height, None), "the forgery passes");
 }
+
+/// A known issue. Founders 0 to 2 have gone back to before the admission, and 2 lies. Founder 3 was away, and newcomer 4 runs on.
+#[test]
+#[should_panic(expected = "the given-up chain passes for fresh")]
+fn known_bug_an_undone_newcomer_and_an_absent_founder_attest_a_given_up_chain_with_one_liar() {
+    let (undone, nonce) = (founded().with_newcomer().epochs, Nonce([1; 16]));
+    let (root, generation) = (nonce.leaf(), Generation::first(undone.network()));
+    let attest = |member| {
+        (
+            member,
+            Attestation::sign(
+                undone.network(),
+                &KEYS.key(TestKey::Validator(member)),
+                root,
+                generation,
+                None,
+            ),
+        )
+    };
+    let signed = members(2..5).into_iter().map(attest).collect();
+    let proof = FreshnessProof { path: Vec::new(), attestations: Attestations { root, generation, signed } };
+    assert!(proof.check_standing(&nonce, &undone).is_err(), "the given-up chain passes for fresh");
+}

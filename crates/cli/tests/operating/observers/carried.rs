@@ -10,7 +10,6 @@ use super::fixture::*;
 use crate::fixture::*;
 
 #[test]
-#[should_panic(expected = "its ancestry is not carried")]
 fn a_block_from_before_the_checkpoint_is_carried() {
     let net = &mut pruning_net();
     restart_with(net, 0, "prune_after_seconds = 1");

@@ -129,6 +129,7 @@ impl Core {
             Message::Pruned => self.fetcher.take_pruned(from, &self.chain),
             Message::Hello { nonce } => self.on_hello(from, nonce),
             Message::Recovery(handoffs) => self.on_recovery(from, &handoffs),
+            Message::Eras(handoffs) => self.on_eras(from, &handoffs),
             Message::Report(report) => self.on_report(from, *report),
             Message::AskSealed { nonce } => self.on_ask_sealed(from, nonce),
             Message::Sealed { nonce, height, era } if nonce == self.config.nonce => {

@@ -3,7 +3,7 @@
 use super::*;
 use crate::sync::corroboration::{Question, Shown};
 use crate::sync::requester::patience;
-use crate::wire::dialect::has_landmarks;
+use crate::wire::dialect::speaks_8;
 use crate::wire::{Landmark, Offer, Request, handoffs_in};
 
 impl Core {
@@ -73,7 +73,7 @@ impl Core {
         };
         // A peer of release 0.7.0 cannot be asked, and a laggard must still catch up beside it.
         let agrees =
-            |peer: &ValidatorId| question.confirmed.contains(*peer) || !has_landmarks(self.peers[*peer].wire);
+            |peer: &ValidatorId| question.confirmed.contains(*peer) || !speaks_8(self.peers[*peer].wire);
         let witnesses = || self.peers.others().filter(has_passed);
         let (agreeing, liars_max) = (witnesses().filter(agrees).count(), self.furthest_epochs().liars_max());
         // A liar must not keep the last copy from a recovery. Its decision names the base, so no false copy seals it.

@@ -82,6 +82,7 @@ impl Core {
             ),
             lineages: Lineages::default(),
             corroboration: Corroboration::default(),
+            newcomer: Default::default(),
             proved: None,
             own_batches: Default::default(),
             gathering: Default::default(),

@@ -35,6 +35,7 @@ impl Core {
         from: ValidatorId,
         (theirs, decision): (EpochChain, Option<Approved<Decision>>),
     ) {
+        self.weigh_chain(&theirs, decision.as_ref());
         let own = &self.chain.epochs;
         if has_parted((own, self.chain.position()), &theirs)
             && own.precedence(&theirs, decision.as_ref()) != Precedence::Own
@@ -45,7 +46,14 @@ impl Core {
     }
 
     pub fn learn_chain(&mut self, theirs: EpochChain, decision: Option<&Approved<Decision>>) {
-        self.lineages.learn(&self.chain.epochs, theirs, decision);
+        // A laggard's own keys vouch for any recovery that their thieves make up.
+        let proved = self.proved_epochs();
+        let is_forged = proved.has_outlived(self.chain.epochs.current())
+            && proved.has_missed_a_recovery_of(&theirs)
+            && proved.precedence(&theirs, decision) == Precedence::Own;
+        if !is_forged {
+            self.lineages.learn(&self.chain.epochs, theirs, decision);
+        }
         self.heed_lineages();
     }
 
@@ -66,6 +74,7 @@ impl Core {
 
     /// Halts if a recovery has given up this chain. A peer on another chain is neither a voter nor ahead.
     pub(super) fn compare_chains(&mut self, from: ValidatorId, heartbeat: &mut Heartbeat) {
+        self.inquire_into(from, heartbeat.position.era);
         let (epochs, own) = (&self.chain.epochs, self.chain.position());
         let is_on_this_chain =
             self.lineages.take(from, (heartbeat.position, heartbeat.lineage), (epochs, own));
@@ -87,6 +96,8 @@ impl Core {
         let (epoch, wary) = (self.proved_epochs().current(), self.recovery.is_young(self.now));
         let has_heard_enough = || self.heard().count() > epoch.committee().size() - epoch.quorum();
         if self.is_lost() && !self.recovery.is_drafted
+            || self.is_hearing_peers()
+            || self.is_between_chains()
             || wary && (!has_heard_enough() || self.lineages.lacks_any_proof(&self.chain.epochs))
         {
             return Some(ValidatorSet::default());

@@ -346,3 +346,119 @@ fn no_offer_that_a_known_recovery_gave_up_reaches_the_download() {
     };
     assert_eq!([None, Some(rival), Some(standing)].map(passes), [false, false, true]);
 }
+
+/// One peer has missed the recovery, and stands still. Another lies, and a client sends a draft. The honest one dials last.
+#[test]
+fn a_new_machine_hears_the_one_honest_peer_before_it_copies_a_given_up_chain() {
+    let mut core = laggard(Height(1));
+    core.follow("its disk is empty".into());
+    core.on_summons(core.recovery.id, false);
+    let (given_up, standing, position) = (block(&core, 1, 1), recovery(&core, 9), core.chain.position());
+    for now in [Time(0), Time(2_000_000), LATER] {
+        core.now = now;
+        hear_attestation(&mut core, PEERS[0], true);
+        hear(
+            &mut core,
+            PEERS[1],
+            position,
+            Lineage { attests: true, stands_still: true, ..Lineage::default() },
+        );
+        push(&mut core, Vec::new(), given_up.clone());
+        assert_eq!(wanted(&core), []);
+        if now > Time(0) {
+            hear_of(&mut core, PEERS[2], &standing);
+            core.on_recovery(PEERS[2], std::slice::from_ref(&standing));
+        }
+    }
+    push(&mut core, Vec::new(), standing.certificate.clone());
+    assert_eq!(wanted(&core), [standing.certificate.statement.subject]);
+}
+
+/// It ends the first epoch with block 1, and gives all three peers the keys that `mark` stands for.
+fn new_keys(core: &Core, mark: u8) -> Handoff {
+    let ended = &core.chain.epochs.current().config;
+    let mut next = EpochConfig { number: ended.number.next(), ..ended.clone() };
+    for peer in PEERS {
+        next.validators[peer.index()] = SecretKey::from_seed(&[mark * 4 + peer.0 as u8; 32]).public_key();
+    }
+    next.follow_by(ended, &core.chain.tip.parent, None);
+    certify_with(core, (Round(0), 1), Digest([mark; 32]), mark, Some(next))
+}
+
+fn chain_of(core: &Core, handoff: Handoff) -> EpochChain {
+    core.chain.epochs.branch(&[handoff]).unwrap()
+}
+
+/// All its peers have attested the first epoch.
+fn new_machine() -> Core {
+    let mut core = laggard(Height(1));
+    core.now = LATER;
+    core.follow("its disk is empty".into());
+    PEERS.into_iter().for_each(|peer| hear_attestation(&mut core, peer, true));
+    core
+}
+
+fn show(core: &mut Core, handoff: &Handoff) {
+    hear_of(core, PEERS[2], handoff);
+    core.on_frame(PEERS[2], &Message::Eras(vec![handoff.clone()]).encode());
+}
+
+#[test]
+fn one_peer_takes_a_new_machines_links_to_the_later_keys() {
+    let (mut core, mut outputs) = (new_machine(), Vec::new());
+    let handoff = new_keys(&core, 1);
+    show(&mut core, &handoff);
+    core.stagger.pass(core.now, false, &mut core.outbox, &mut outputs);
+    assert!(outputs.iter().any(|output| matches!(output, Output::Proved(epochs) if epochs.holds(&handoff))));
+}
+
+#[test]
+fn a_new_machine_copies_neither_of_two_chains_that_old_keys_have_parted_unless_its_checkpoint_chooses() {
+    for (is_linked, has_checkpoint) in [(true, false), (false, false), (true, true), (false, true)] {
+        let mut core = new_machine();
+        let (first, second) = (chain_of(&core, new_keys(&core, 1)), new_keys(&core, 2));
+        if has_checkpoint {
+            core.on_checkpoint(first.clone().pinned());
+        }
+        core.on_proved(first);
+        match is_linked {
+            true => show(&mut core, &second),
+            false => core.on_notice(PEERS[2], (chain_of(&core, second), None)),
+        }
+        assert_eq!(core.is_guided_by(PEERS[0]), has_checkpoint);
+        core.now = LATER + ms(10_000);
+        assert!(core.is_guided_by(PEERS[0]));
+    }
+}
+
+#[test]
+fn a_laggard_that_knows_later_keys_believes_no_recovery_by_the_replaced_ones() {
+    let mut core = new_machine();
+    core.on_proved(chain_of(&core, new_keys(&core, 1)));
+    let forged = recovery(&core, 9);
+    hear_of(&mut core, PEERS[0], &forged);
+    core.on_recovery(PEERS[0], &[forged]);
+    assert!(!core.lineages.lacks_recovery());
+}
+
+/// A known issue. The peers are thieves of the founding keys, and no honest validator is within reach.
+#[test]
+#[should_panic(expected = "the founding keys made it copy")]
+fn known_bug_a_new_machine_that_hears_only_thieves_copies_their_chain() {
+    let mut core = new_machine();
+    let forged = block(&core, 1, 7);
+    push(&mut core, Vec::new(), forged);
+    assert_eq!(wanted(&core), [], "the founding keys made it copy");
+}
+
+/// A known issue. The third peer votes on the other chain too, but does not say so.
+#[test]
+#[should_panic(expected = "the survivor stays stalled")]
+fn known_bug_a_silent_liar_keeps_the_survivor_of_an_unrelated_recovery_from_halting() {
+    let core = survivor();
+    assert_eq!(
+        peers_that_halt(&recovery(&core, 7), &recovery(&core, 8)),
+        Some(2),
+        "the survivor stays stalled"
+    );
+}

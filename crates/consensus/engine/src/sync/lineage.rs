@@ -163,6 +163,10 @@ impl Lineages {
         self.later.is_some() || attesters > size - own.least_quorum() || self.words.len() + 1 == size
     }
 
+    pub fn has_heard(&self, peer: ValidatorId) -> bool {
+        self.words.contains_key(&peer)
+    }
+
     pub fn standstills(&self) -> impl Iterator<Item = ValidatorId> {
         self.words.iter().filter(|(_, word)| word.stands_still).map(|(peer, _)| *peer)
     }

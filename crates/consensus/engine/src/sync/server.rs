@@ -24,6 +24,11 @@ fn bytes_of(request: &Request) -> usize {
     size_of::<Request>() + listed
 }
 
+/// So many handoffs fit a frame, and the asker's allowance for signature checks.
+fn eras_max(committee: Committee) -> usize {
+    (12 / committee.groups()).max(1)
+}
+
 /// The answer to a request, or none if it takes the disk.
 pub fn answer_from_memory(request: &Request, chain: &Chain, mempool: &Mempool) -> Option<Vec<Message>> {
     let Position { epoch: own_epoch, sequence: certified, .. } = chain.position();
@@ -54,6 +59,12 @@ pub fn answer_from_memory(request: &Request, chain: &Chain, mempool: &Mempool) -
             Some(held.map(|batches| Message::FetchedManifest { origin, batches }).into_iter().collect())
         }
         Request::Recovery { era } => Some(vec![Message::Recovery(proof_of_recovery(&chain.epochs, era))]),
+        Request::Eras { known } => {
+            let eras = chain.epochs.handoffs().between(known, own_epoch);
+            Some(vec![Message::Eras(
+                eras.iter().take(eras_max(chain.epochs.current().committee())).cloned().collect(),
+            )])
+        }
         Request::Stretch { epoch, after, .. } if (epoch, after) >= (own_epoch, certified) => Some(Vec::new()),
         // A decision has ended the epoch short of where the asker is, which the certificate shows it.
         Request::Stretch { epoch, after, .. } => {

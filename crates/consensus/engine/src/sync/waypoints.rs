@@ -8,7 +8,7 @@ use switchyard_types::*;
 use super::fetcher::Fetching;
 use super::requester::patience;
 use crate::chain::Chain;
-use crate::wire::dialect::has_landmarks;
+use crate::wire::dialect::speaks_8;
 use crate::wire::{Message, Request, WAYPOINT_SPACING, waypoints_max};
 
 /// A commit of so many proposals is not worth a request.
@@ -83,7 +83,7 @@ impl Waypoints {
                 return;
             }
             let may_help =
-                |peer: &ValidatorId| has_landmarks(context.peers[*peer].wire) && !self.tried.contains(*peer);
+                |peer: &ValidatorId| speaks_8(context.peers[*peer].wire) && !self.tried.contains(*peer);
             let holders = context.reached(after.next()).filter(may_help);
             match holders.min_by_key(|&peer| (self.poor.contains(peer), peer < sender, peer)) {
                 Some(peer) if self.tried.len() < TRIES_MAX => {

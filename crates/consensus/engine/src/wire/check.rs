@@ -74,6 +74,7 @@ impl Message {
             }
             Self::Request(_)
             | Self::Recovery(_)
+            | Self::Eras(_)
             | Self::Batch(..)
             | Self::Fetched(..)
             | Self::Manifest(_)

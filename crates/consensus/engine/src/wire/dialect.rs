@@ -1,4 +1,4 @@
-//! All that differs between the wire versions of one release. Version 8 adds two requests and their answers, which a
+//! All that differs between the wire versions of one release. Version 8 adds three requests and their answers, which a
 //! link of version 7 drops. In the [trial release](Build::TRIAL), heartbeats have another kind and a further field.
 //!
 //! The engine makes each frame in the oldest version that has it. It is translated as it leaves the engine, since the peer may have
@@ -15,13 +15,12 @@ use crate::peers::Peers;
 
 const HEARTBEAT: &[u8] = &[3];
 const TRIAL_HEARTBEAT: &[u8] = b"\xf0trial";
-/// The version that brought waypoints and landmarks, and how their requests and answers begin. None is broadcast.
-const LANDMARKS_SINCE: u16 = 8;
-const LANDMARK_KINDS: [&[u8]; 4] = [&[4, 12], &[4, 13], &[27], &[28]];
+/// How those requests and answers begin. None is broadcast.
+const KINDS_OF_8: [&[u8]; 6] = [&[4, 12], &[4, 13], &[4, 14], &[27], &[28], &[29]];
 
-/// Whether a peer on such a link answers requests for waypoints and landmarks.
-pub fn has_landmarks(wire: Option<u16>) -> bool {
-    wire >= Some(LANDMARKS_SINCE)
+/// Whether a peer on such a link answers those requests.
+pub fn speaks_8(wire: Option<u16>) -> bool {
+    wire >= Some(8)
 }
 
 fn is_trial(wire: u16) -> bool {
@@ -31,8 +30,8 @@ fn is_trial(wire: u16) -> bool {
 /// Appends `output`, with any frame in the version of the link that it takes.
 pub fn translate(mut output: Output, peers: &Peers, outputs: &mut Vec<Output>) {
     if let Output::Send { to: Recipient::One(peer), frame, .. } = &output
-        && !has_landmarks(peers[*peer].wire)
-        && LANDMARK_KINDS.iter().any(|kind| frame.starts_with(kind))
+        && !speaks_8(peers[*peer].wire)
+        && KINDS_OF_8.iter().any(|kind| frame.starts_with(kind))
     {
         return;
     }
@@ -64,9 +63,11 @@ mod tests {
         let added = [
             Message::Request(Request::Waypoints { epoch, after: sequence, before: sequence }),
             Message::Request(Request::Landmark { epoch, sequence }),
+            Message::Request(Request::Eras { known: epoch }),
             Message::Waypoints { epoch, certificates: Vec::new() },
             Message::Landmark { epoch, sequence, landmark: None },
+            Message::Eras(Vec::new()),
         ];
-        assert!(added.iter().zip(LANDMARK_KINDS).all(|(message, kind)| message.encode().starts_with(kind)));
+        assert!(added.iter().zip(KINDS_OF_8).all(|(message, kind)| message.encode().starts_with(kind)));
     }
 }

@@ -1,6 +1,9 @@
 //! Links across changes of members.
 
-use switchyard_transport::{Noticer, Options};
+use std::sync::mpsc;
+use std::time::Duration;
+
+use switchyard_transport::{Notice, Noticer, Options};
 use switchyard_types::*;
 
 use crate::fixture::*;
@@ -70,4 +73,40 @@ fn new_keys_that_a_handshake_proves_are_reported() {
     let mut nodes =
         [network.start(0), Node::start(Options { epochs, key_seed: key_seed(1, 2), ..network.options(1) })];
     run_until(&mut nodes, |[laggard, _]| laggard.proved.is_some());
+}
+
+/// It reports every notice to `arrive`.
+fn start_noticing(options: Options, arrive: &mpsc::Sender<Notice>) -> Node {
+    let (epochs, node) = (options.epochs.clone(), Node::start(options));
+    let [take, others] =
+        [arrive.clone(), arrive.clone()].map(|arrive| Box::new(move |its| drop(arrive.send(its))));
+    node.transport.connector().exchange_notices(&epochs, Noticer { decision: Box::new(|_| None), take });
+    node.transport.connector().report_other_chains(others);
+    node
+}
+
+#[test]
+fn a_machine_that_goes_by_forged_keys_is_shown_the_true_chain_without_a_link() {
+    let (network, (arrive, notices)) = (Network::new(2), mpsc::channel());
+    let _nodes = [(0, 5), (1, 2)].map(|(me, its)| {
+        let (mut epochs, key) = (network.epochs(1), SecretKey::from_seed(&key_seed(1, its)).public_key());
+        network.end_epoch(&mut epochs, Round(0), 1, |next| next.validators[1] = key);
+        let key_seed = key_seed(me, if me == 0 { 1 } else { its });
+        start_noticing(Options { epochs, key_seed, ..network.options(me) }, &arrive)
+    });
+    let mut senders = std::iter::from_fn(|| notices.recv_timeout(PATIENCE).ok()).take(10);
+    assert!(senders.any(|notice| notice.from == ValidatorId(1)));
+}
+
+/// A known issue. Neither dials the other, since each has retired the other's number.
+#[test]
+#[should_panic(expected = "it never hears of the recovery")]
+fn known_bug_a_validator_whose_chain_has_retired_every_standing_member_hears_of_no_recovery() {
+    let (network, (arrive, notices)) = (Network::new(2), mpsc::channel());
+    let _nodes = [(0, Round(1 << 63)), (1, Round(0))].map(|(me, round)| {
+        let mut epochs = network.epochs(1);
+        network.end_epoch(&mut epochs, round, 1, retire(1 - me));
+        start_noticing(Options { epochs, ..network.options(me) }, &arrive)
+    });
+    notices.recv_timeout(Duration::from_secs(3)).expect("it never hears of the recovery");
 }

@@ -173,6 +173,7 @@ impl Cluster {
             Output::Reseated(seating) => {
                 self.run_download(machine, DownloadInput::Reseated(seating.0.into()))
             }
+            Output::Proved(epochs) => self.learn(machine, &epochs),
             Output::Errand { .. } => {}
             Output::Halt(halt) => {
                 if self.is_honest(machine) && !self.is_left_behind(machine, &halt.to_string()) {
@@ -273,6 +274,7 @@ impl Cluster {
             self.machines[machine].downloads += 1;
             // The node starts a new engine within the same process, so it knows that the disk is current.
             self.machines[machine].vouched = self.process(machine).vouched || self.is_voting(machine);
+            self.machines[machine].earlier_start = self.process(machine).engine.unused_start();
             self.machines[machine].process = None;
             self.restart(machine);
         }

@@ -45,6 +45,8 @@ pub struct Machine {
     pub failure: Option<String>,
     /// How many snapshots it has taken from its peers.
     pub downloads: u64,
+    /// What a node hands on to the engine that it starts after a download.
+    pub(crate) earlier_start: Option<StartId>,
     /// How many batches have had their signatures checked.
     pub batches_checked: usize,
     /// The most jobs that have waited for its ledger at once.
@@ -166,6 +168,7 @@ impl Machine {
             is_ambitious: false,
             failure: None,
             downloads: 0,
+            earlier_start: None,
             batches_checked: 0,
             ledger_backlog_max: 0,
             hardware: None,

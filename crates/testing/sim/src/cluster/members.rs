@@ -97,6 +97,17 @@ impl Cluster {
         }
     }
 
+    pub(super) fn learn(&mut self, machine: MachineId, proved: &EpochChain) {
+        let mut learnt = self.process(machine).pinned.clone();
+        proved
+            .handoffs()
+            .after(learnt.current().epoch)
+            .iter()
+            .try_for_each(|handoff| learnt.extend(handoff))
+            .ok();
+        self.pin(machine, learnt);
+    }
+
     fn pin(&mut self, machine: MachineId, epochs: EpochChain) {
         let before = std::mem::replace(&mut self.process(machine).pinned, epochs.clone());
         if before.current().era() != epochs.current().era() {
@@ -121,15 +132,7 @@ impl Cluster {
             && me.index() < proved.committee().numbers()
             && !known.committee().retired().contains(them)
         {
-            let mut learnt = ours.pinned.clone();
-            theirs
-                .pinned
-                .handoffs()
-                .after(known.epoch)
-                .iter()
-                .try_for_each(|handoff| learnt.extend(handoff))
-                .ok();
-            self.pin(machine, learnt);
+            self.learn(machine, &theirs.pinned.clone());
         }
         let accepts = |end, other: ValidatorId| {
             pinned(self, end).is_none_or(|members| {

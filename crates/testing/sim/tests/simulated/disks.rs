@@ -318,6 +318,18 @@ fn a_laggard_that_restarts_while_the_spare_disks_are_wiped_asks_for_its_operator
     }
 }
 
+/// A known issue. The restarted disk may be an image, and the wiped one the only witness of its later vote.
+#[test]
+#[should_panic(expected = "it waits for its operator")]
+fn known_bug_one_wiped_disk_and_one_restart_stop_three_under_raft() {
+    let mut cluster = quiet(Setup::new("raft", 3));
+    cluster.settle(0, &cluster.everyone(), SOON);
+    cluster.wipe_data(1);
+    cluster.kill(2);
+    [1, 2].into_iter().for_each(|machine| cluster.restart(machine));
+    assert!(cluster.run_until(seconds(30), |cluster| cluster.is_voting(2)), "it waits for its operator");
+}
+
 #[test]
 fn an_operators_word_outlasts_the_start_from_a_downloaded_snapshot() {
     let setup = Setup { retain: Some(seconds(1)), segment_bytes: 4 << 10, ..Setup::new("raft", 3) };
