@@ -37,11 +37,6 @@ impl Caller {
         Self { accounts: self.accounts.clone(), visit: Some(visit) }
     }
 
-    pub fn with_accounts(&self, more: impl Iterator<Item = AccountId>) -> Self {
-        let accounts = self.accounts.iter().cloned().chain(more.map(|account| account.0..=account.0));
-        Self { accounts: accounts.collect(), visit: self.visit.clone() }
-    }
-
     /// False once it has hung up or has cancelled the request.
     pub fn is_waiting(&self) -> bool {
         self.visit.as_ref().is_none_or(|visit| visit.is_awaited())

@@ -84,7 +84,7 @@ impl Service {
         let client = client.starting_at(options.member).map_err(|error| config.error(error))?;
         let (data, lock) = database::lock_folder(&options.folder)?;
         let server = Server::bind(options.listen, &config).await?;
-        let (index, writer) = Index::open(&data, client.network_id(), options.member, config.keeping())?;
+        let (index, mut writer) = Index::open(&data, client.network_id(), options.member, config.keeping())?;
         let adapter = Adapter {
             callers: Callers::load(&config)?,
             keys: KeySet::load(&config, &client.network().genesis, options.member)
@@ -105,6 +105,9 @@ impl Service {
             config,
             client,
         };
+        if adapter.iso.needs_likenesses() {
+            writer.keep_likenesses().map_err(database::damaged(&data.join("index.db")))?;
+        }
         Ok(Self { adapter: Arc::new(adapter), server, writer, _lock: lock })
     }
 

@@ -4,6 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_client::{Movement, Row};
 use switchyard_types::*;
 
+use crate::tag::Tag;
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Booked {
     pub height: Height,
@@ -38,6 +40,14 @@ impl Booked {
     pub fn is_payment(&self) -> bool {
         matches!(self.line.detail.operation, Operation::Pay | Operation::Hold { .. })
             && self.outcome != Outcome::Paused
+    }
+
+    /// Whether it has the digest of a message. That of a return by the JSON route holds only its key.
+    pub fn has_message(&self) -> bool {
+        let detail = &self.line.detail;
+        detail.digest.is_some()
+            && !Tag::has_digest(detail, Digest::default())
+            && Tag::key_of(detail).is_some()
     }
 
     /// The hold that it has placed, with its deadline.

@@ -68,7 +68,7 @@ pub enum Among {
     Tagged(Tag),
 }
 
-pub struct Index(Readers);
+pub struct Index(pub(super) Readers);
 
 impl Index {
     pub fn open(

@@ -8,6 +8,7 @@ pub mod follower;
 pub mod index;
 pub mod index_writer;
 mod labels;
+mod likeness;
 mod past;
 pub mod payment;
 pub mod proof;

@@ -1,5 +1,6 @@
 //! What has become of a payment or a hold.
 
+use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -82,13 +83,24 @@ impl Index {
 
     /// How much of what `payer` has paid to `payee` under `tag` has not been returned. None if it has paid nothing.
     /// A return counts only against what was paid before it, since its own original may be older than the index.
+    ///
+    /// A pacs.004 goes between the banks' present accounts. So one that the member has sent, and that has no original between
+    /// its own two accounts, counts against any.
     pub fn returnable(&self, tag: Tag, payer: AccountId, payee: AccountId) -> Result<Option<u64>> {
-        let mut left: Option<u64> = None;
+        let (mut left, mut paid) = (None::<u64>, HashSet::new());
         self.scan(Among::Tagged(tag), |booked| {
             let (&Transfer { from, to, amount, .. }, is_return) =
                 (&booked.line.transfer, booked.line.detail.is_return);
-            let is_payment = matches!(booked.line.detail.operation, Operation::Pay | Operation::Hold { .. });
-            if is_payment && (from, to) == if is_return { (payee, payer) } else { (payer, payee) } {
+            let Some(key) = Tag::key_of(&booked.line.detail).or(Some(tag)).filter(|_| booked.is_payment())
+            else {
+                return Ok(ControlFlow::Continue(()));
+            };
+            let accounts = if is_return { (to, from) } else { (from, to) };
+            if !is_return && !paid.contains(&accounts) && !self.complete(booked.clone())?.is_rejected() {
+                paid.insert(accounts);
+            }
+            let is_stray = is_return && booked.has_message() && !paid.contains(&accounts);
+            if accounts == (payer, payee) || is_stray && self.with_key(key)?.contains(&booked) {
                 left = match (self.complete(booked)?.state(), is_return) {
                     (State::Settled { amount }, false) => Some(left.unwrap_or(0).saturating_add(amount)),
                     (State::Settled { amount }, true) => left.map(|left| left.saturating_sub(amount)),

@@ -1,9 +1,10 @@
 //! Whether a line is the payment that a message mentions. A key alone does not show that: a UETR stays the same along a chain
 //! of banks and in a cover payment, a bank may use a `TxId` again, and anybody can pay under any tag.
 
-use switchyard_types::{AccountId, Line, Operation, Transfer};
+use switchyard_types::{Line, Operation};
 
 use super::directory::Directory;
+use super::evidence::{Evidence, Party};
 use super::keys::{Identity, return_key};
 use super::mention::{About, Mention, NOT_PROVIDED};
 use super::message::{Ids, Instruction};
@@ -59,26 +60,26 @@ impl Mention {
         all
     }
 
-    /// Whether its agents may be the `first` account's bank, writing to the `second` one's.
-    pub fn may_go(&self, directory: &Directory, first: AccountId, second: AccountId) -> bool {
-        let allows = |bank: &Option<String>, account| bank.is_none() || directory.gives(bank, account);
+    /// Whether its agents may be the `first` party, writing to the `second`.
+    pub fn may_go(&self, directory: &Directory, first: Party, second: Party) -> bool {
+        let allows = |bank: &Option<String>, party: Party| bank.is_none() || party.is_named(directory, bank);
         allows(&self.sender, first) && allows(&self.receiver, second)
     }
 
-    /// Whether an enquiry may be that of the payer of `transfer`. One about a return may name the banks of its original.
-    pub fn may_be_payers(&self, directory: &Directory, &Transfer { from, to, .. }: &Transfer) -> bool {
+    /// Whether an enquiry may be the payer's. One about a return may name the banks of its original.
+    pub fn may_be_payers(&self, directory: &Directory, [from, to]: [Party; 2]) -> bool {
         self.may_go(directory, from, to) || self.about == About::Return && self.may_go(directory, to, from)
     }
 
     /// Whether an enquiry says that it is the payee's. One that merely goes to the payer looks like one about a payment to it.
-    pub fn is_payees(&self, directory: &Directory, &Transfer { from, to, .. }: &Transfer) -> bool {
+    pub fn is_payees(&self, directory: &Directory, [from, to]: [Party; 2]) -> bool {
         let Self { sender, receiver, debtor_agent, creditor_agent, .. } = self;
         let roles = match self.about {
             About::Return if sender.is_some() => &[(sender, from)][..],
             About::Return => &[(debtor_agent, from)],
             _ => &[(sender, from), (receiver, to), (debtor_agent, from), (creditor_agent, to)],
         };
-        roles.iter().any(|(bank, account)| directory.gives(bank, *account))
+        roles.iter().any(|(bank, party)| party.is_named(directory, bank))
             && (self.may_go(directory, from, to) || self.may_go(directory, to, from))
     }
 
@@ -103,8 +104,17 @@ impl Mention {
         self.ids.uetr.is_some() || self.banks().any(|bank| self.ids.fit(directory, bank, line, message))
     }
 
-    /// Compares the rest, as far as the adapter has the line's `message`.
-    pub fn fits_message(&self, directory: &Directory, line: &Line, message: Option<&Instruction>) -> bool {
+    /// Whether it gives an id that only a payment's message has, and not its line.
+    pub fn needs_message(&self) -> bool {
+        let is_given = |id: &str| !["", NOT_PROVIDED].contains(&id);
+        self.about != About::Return
+            && (is_given(&self.ids.instruction) || self.ids.uetr.is_some() && is_given(&self.ids.transaction))
+    }
+
+    /// Compares the rest, as far as the adapter has the line's message.
+    pub fn fits_message(&self, directory: &Directory, evidence: &Evidence) -> bool {
+        let (line, message, parties) =
+            (&evidence.booked.line, evidence.message.as_ref(), evidence.parties(directory));
         let Self { ids, origin, sender, receiver, .. } = self;
         if self.about == About::Return {
             // A return that has been found by its `MsgId` is not the one whose `RtrId` is given.
@@ -113,13 +123,15 @@ impl Mention {
                 || [&origin.id, ""].contains(&&*ids.transaction)
                 || message.is_some_and(|message| message.ids.transaction == ids.transaction);
         }
-        let may_end_at = |named: &Option<String>, account, end: usize| {
-            let Some(name) = named.as_ref().filter(|_| !directory.gives(named, account)) else { return true };
+        let may_end_at = |named: &Option<String>, end: usize| {
+            let Some(name) = named.as_ref().filter(|_| !parties[end].is_named(directory, named)) else {
+                return true;
+            };
             match message.and_then(|message| message.end_agents[end].as_ref()) {
                 Some(actual) => directory.is_one_bank(name, actual),
                 None => {
                     directory.bank(name).is_err()
-                        || [sender, receiver].iter().any(|agent| directory.gives(agent, account))
+                        || [sender, receiver].iter().any(|agent| parties[end].is_named(directory, agent))
                 }
             }
         };
@@ -129,8 +141,8 @@ impl Mention {
                 && may_be(&ids.instruction, &message.ids.instruction)
                 && (ids.uetr.is_some() || may_be(&origin.id, &message.message_id))
         };
-        may_end_at(&self.debtor_agent, line.transfer.from, 0)
-            && may_end_at(&self.creditor_agent, line.transfer.to, 1)
+        may_end_at(&self.debtor_agent, 0)
+            && may_end_at(&self.creditor_agent, 1)
             && message.is_none_or(has_ids)
     }
 }

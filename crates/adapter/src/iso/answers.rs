@@ -1,8 +1,8 @@
 //! The payee's pacs.002.
 
 use switchyard_client::HoldAnswer;
-use switchyard_types::Transfer;
 
+use super::evidence::Party;
 use super::mention::{About, Mention};
 use super::search::another_payment;
 use super::status::Status;
@@ -48,15 +48,17 @@ impl Adapter {
                 && !booked.line.detail.is_return
                 && caller.lists(booked.line.transfer.to)
         };
-        let is_in_order =
-            |Booked { line, .. }: &Booked| mention.may_go(directory, line.transfer.to, line.transfer.from);
+        let is_in_order = |booked: &Booked| {
+            let [from, to] = Party::of(&booked.line.transfer);
+            mention.may_go(directory, to, from)
+        };
         let (mut candidates, mut is_used) = (Vec::new(), false);
         for identity in identities {
             let fits = |booked: &Booked| {
-                let Transfer { from, to, .. } = booked.line.transfer;
+                let [from, to] = Party::of(&booked.line.transfer);
                 // Some banks copy both agents from the payment.
                 let are_copied =
-                    directory.gives(&mention.sender, from) && directory.gives(&mention.receiver, to);
+                    from.is_named(directory, &mention.sender) && to.is_named(directory, &mention.receiver);
                 is_hold(booked)
                     && mention.fits(&booked.line, identity)
                     && (are_copied || mention.may_go(directory, to, from))
@@ -91,7 +93,12 @@ impl Adapter {
         if candidates.iter().any(is_in_order) {
             candidates.retain(is_in_order);
         }
-        self.choose(caller, mention, candidates).await?.ok_or_else(|| match is_used {
+        let mut evidence = Vec::new();
+        for booked in candidates {
+            evidence.push(self.evidence(booked).await?);
+        }
+        let chosen = self.choose(mention, evidence).await?.map(|(evidence, unit)| (evidence.booked, unit));
+        chosen.ok_or_else(|| match is_used {
             true => another_payment(),
             false => mention.unknown(Kind::NotFound.because("no hold in your favour has this UETR")),
         })
@@ -100,11 +107,12 @@ impl Adapter {
     /// An answer by `TxId` may mean a payment that has a UETR too, and that therefore has another tag.
     async fn require_no_namesake(&self, mention: &Mention, booked: &Booked, unit: Unit) -> Result<()> {
         for other in self.iso.inbox.holds_with(booked.line.transfer.from, &mention.ids.transaction)? {
-            let (line, message) = (&other.booked.line, self.message_of(&other.booked).await?);
+            let evidence = self.evidence(other.booked).await?;
+            let line = &evidence.booked.line;
             let fits = super::agreement::may_be(mention.ids.reference(), &line.transfer.reference)
                 && line.transfer.to == booked.line.transfer.to
                 && mention.fits_money(line.transfer.amount, unit)
-                && mention.fits_message(&self.iso.directory, line, message.as_ref());
+                && mention.fits_message(&self.iso.directory, &evidence);
             require!(
                 !fits,
                 Incomplete,

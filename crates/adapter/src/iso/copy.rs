@@ -14,8 +14,8 @@ pub const ESCAPE_BYTES_MAX: usize = 6;
 const SCHEMA_INSTANCE: &str = "http://www.w3.org/2001/XMLSchema-instance";
 
 /// What the digest of a transaction covers. Every release computes it alike, so that each recognises the others' payments.
-pub fn essence(node: Node) -> String {
-    fn write(node: Node, out: &mut Writer) {
+pub fn essence(node: Node) -> Result<String> {
+    fn write(node: Node, out: &mut Writer) -> Result<()> {
         let (name, namespace) = (node.tag_name().name(), namespace_of(node));
         let changed =
             node.parent().filter(|parent| namespace_of(*parent) != namespace).map(|_| ("xmlns", namespace));
@@ -23,14 +23,16 @@ pub fn essence(node: Node) -> String {
             node.attributes().filter(|its| its.namespace().is_none()).map(|its| (its.name(), its.value()));
         out.open(name, changed.into_iter().chain(plain));
         match node.first_element_child() {
-            Some(_) => node.children().filter(Node::is_element).for_each(|child| write(child, out)),
+            Some(_) => node.children().filter(Node::is_element).try_for_each(|child| write(child, out))?,
             None => out.text(&text_of(node)),
         }
         out.close(name);
+        let fits = out.0.len() <= ESCAPE_BYTES_MAX * PART_BYTES_MAX;
+        require!(fits, TooLarge, "a header or a payment has at most {PART_BYTES_MAX} bytes");
+        Ok(())
     }
     let mut out = Writer::default();
-    write(node, &mut out);
-    out.0
+    write(node, &mut out).map(|()| out.0)
 }
 
 /// Elements as the payee's bank gets them. They lack only their prefixes, comments, processing instructions and indentation.

@@ -23,6 +23,8 @@ use crate::tag::Tag;
 pub const DELIVERY_PATH: &str = "/v1/peer/deliveries";
 pub const REDELIVERY_PATH: &str = "/v1/peer/redeliveries";
 pub const REMINDER_PATH: &str = "/v1/peer/reminders";
+pub const RECALL_PATH: &str = "/v1/peer/recalls";
+pub const RECALLED_PATH: &str = "/v1/peer/recalled";
 pub const DELIVERY_TYPE: &str = "application/octet-stream";
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// A connection that is silent for this long is given up, which leaves time for another within an instant payment.
@@ -33,8 +35,8 @@ type Dialled = Result<Link, Box<dyn Error + Send + Sync>>;
 
 pub struct Courier {
     uri: Uri,
-    redelivery_uri: Uri,
-    reminder_uri: Uri,
+    /// What comes before each path.
+    base: String,
     tls: Option<TlsConnector>,
     log: fn(&str),
     /// Why the last try to dial has failed. The log gets each new reason.
@@ -46,8 +48,8 @@ pub struct Courier {
 impl Courier {
     /// The adapter's certificate must be in the file `trusted`, or be signed by one that is.
     pub fn new(url: &str, trusted: Option<PathBuf>, log: fn(&str)) -> Result<Self, String> {
-        let [uri, redelivery_uri, reminder_uri]: [Uri; 3] = [DELIVERY_PATH, REDELIVERY_PATH, REMINDER_PATH]
-            .map(|path| format!("{}{path}", url.trim_end_matches('/')).parse().unwrap_or_default());
+        let base = url.trim_end_matches('/').to_string();
+        let uri: Uri = format!("{base}{DELIVERY_PATH}").parse().unwrap_or_default();
         let tls = match (uri.scheme_str(), trusted) {
             (Some("http"), None) if uri.host().is_some_and(is_loopback) => None,
             (Some("https"), Some(trusted)) => Some(connector(trusted).map_err(|error| error.to_string())?),
@@ -56,37 +58,39 @@ impl Courier {
                     .into(),
             ),
         };
-        Ok(Self {
-            uri,
-            redelivery_uri,
-            reminder_uri,
-            tls,
-            log,
-            failure: Default::default(),
-            link: Mutex::default(),
-        })
+        Ok(Self { uri, base, tls, log, failure: Default::default(), link: Mutex::default() })
     }
 
     /// Tries until the other adapter has stored the delivery or has refused it, and says which.
     pub async fn deliver(&self, delivery: Bytes) -> bool {
-        self.post(&self.uri, delivery).await
+        self.post(DELIVERY_PATH, delivery).await
     }
 
     /// As [`Self::deliver`]. The first delivery may have gone to an adapter that is no longer behind the address.
     pub async fn redeliver(&self, redelivery: Bytes) -> bool {
         self.hang_up(SILENCE_MAX).await;
-        self.post(&self.redelivery_uri, redelivery).await
+        self.post(REDELIVERY_PATH, redelivery).await
     }
 
     /// Tries until the other adapter has delivered its message under `key` again or has refused to.
     pub async fn remind(&self, key: Tag) {
-        self.post(&self.reminder_uri, key.0.to_vec().into()).await;
+        self.post(REMINDER_PATH, key.0.to_vec().into()).await;
     }
 
-    async fn post(&self, uri: &Uri, body: Bytes) -> bool {
+    /// Tries until the other adapter has answered a [recall](super::recall).
+    pub async fn recall(&self, recall: Bytes) {
+        self.post(RECALL_PATH, recall).await;
+    }
+
+    pub async fn hand_back(&self, recalled: Bytes) {
+        self.post(RECALLED_PATH, recalled).await;
+    }
+
+    async fn post(&self, path: &str, body: Bytes) -> bool {
         loop {
-            let request =
-                Request::post(uri).header("content-type", DELIVERY_TYPE).body(Full::new(body.clone()));
+            let request = Request::post([&self.base, path].concat())
+                .header("content-type", DELIVERY_TYPE)
+                .body(Full::new(body.clone()));
             match self.link().await.send_request(request.expect("its parts are valid")).await {
                 Ok(response) if !response.status().is_server_error() => {
                     return response.status().is_success();

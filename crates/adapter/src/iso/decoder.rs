@@ -6,6 +6,7 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
 use super::message::{self, Instruction, Message, Origin};
+use super::xml::Rules;
 use crate::problem::{Kind, Result};
 
 /// A message of up to this length takes less time than its payment, so it is decoded at once.
@@ -18,17 +19,25 @@ pub struct Decoder {
 impl Default for Decoder {
     fn default() -> Self {
         let processors = std::thread::available_parallelism().map_or(1, usize::from);
-        Self { threads: Semaphore::new(processors.div_ceil(4)).into() }
+        Self::with_threads(processors.div_ceil(4))
     }
 }
 
 impl Decoder {
+    pub fn with_threads(count: usize) -> Self {
+        Self { threads: Semaphore::new(count).into() }
+    }
+
     /// The origin is filled in as far as the decoder has come.
-    pub async fn decode(&self, bytes: impl AsRef<[u8]> + Send + 'static) -> (Origin, Result<Message>) {
+    pub async fn decode(
+        &self,
+        bytes: impl AsRef<[u8]> + Send + 'static,
+        rules: Rules,
+    ) -> (Origin, Result<Message>) {
         let is_short = bytes.as_ref().len() <= SHORT_BYTES_MAX;
         let decode = move || {
             let mut origin = Origin::default();
-            let message = message::decode(bytes.as_ref(), &mut origin);
+            let message = message::decode(bytes.as_ref(), rules, &mut origin);
             (origin, message)
         };
         if is_short {
@@ -40,7 +49,7 @@ impl Decoder {
 
     /// Decodes a message that one adapter has written for another.
     pub async fn instruction(&self, text: String) -> Result<Instruction> {
-        match self.decode(text).await.1? {
+        match self.decode(text, Rules::Present).await.1? {
             Message::Payments(mut all) if all.len() == 1 => Ok(all.remove(0)),
             _ => Err(Kind::Malformed.because("a delivery has one payment")),
         }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::Deserialize;
-use switchyard_client::{FileError, now};
+use switchyard_client::FileError;
 use switchyard_types::{AccountId, Timestamp};
 
 use super::courier::Courier;
@@ -113,16 +113,6 @@ impl Directory {
         self.bank(name).is_ok_and(|bank| bank.has(account)) || self.former_accounts.iter().any(fits)
     }
 
-    /// The accounts that the bank no longer has, apart from those that have long been another bank's.
-    pub fn former_accounts(&self, name: &str) -> impl Iterator<Item = AccountId> {
-        let is_taken = move |account| {
-            let mut owners = self.banks.values().filter(|bank| bank.has(account));
-            owners.any(|bank| self.is_one_bank(name, &bank.bic) || !self.gave(name, account, now()))
-        };
-        let own = self.former_accounts.iter().filter(move |its| self.bics_of(name).contains(&its.bic));
-        own.map(|its| its.account).filter(move |account| !is_taken(*account))
-    }
-
     /// The BIC of the entry for `name`, and then all the others that it may have had.
     pub fn bics_of(&self, name: &str) -> Vec<String> {
         let mut others = self.bics_by_clearing_id.get(name).cloned().unwrap_or_default();
@@ -142,9 +132,28 @@ impl Directory {
         self.couriers.keys().copied().collect()
     }
 
-    /// Whether there is a `name`, and its bank has `account` or has had it lately.
-    pub fn gives(&self, name: &Option<String>, account: AccountId) -> bool {
-        name.as_ref().is_some_and(|name| self.gave(name, account, now()))
+    /// Whether a bank has the account today.
+    pub fn lists(&self, account: AccountId) -> bool {
+        self.banks.values().any(|bank| bank.has(account))
+    }
+
+    pub fn is_clearing_id(&self, name: &str) -> bool {
+        self.bics_by_clearing_id.contains_key(name)
+    }
+
+    pub fn has_clearing_ids(&self) -> bool {
+        !self.bics_by_clearing_id.is_empty()
+    }
+
+    pub fn account(&self, name: &str, currency: &str) -> Result<AccountId> {
+        self.bank(name)?.account(currency)
+    }
+
+    /// The way to a bank that a paid message names. If it is no longer listed, the line's `account` may show one.
+    pub fn courier(&self, name: &str, account: AccountId) -> Result<&Arc<Courier>> {
+        self.bank(name)
+            .map(|bank| &bank.courier)
+            .or_else(|unknown| self.couriers.get(&account).ok_or(unknown))
     }
 
     pub fn is_one_bank(&self, first: &str, second: &str) -> bool {
@@ -162,7 +171,7 @@ impl Directory {
 }
 
 impl Bank {
-    fn has(&self, account: AccountId) -> bool {
+    pub fn has(&self, account: AccountId) -> bool {
         self.accounts.values().any(|its| *its == account)
     }
 

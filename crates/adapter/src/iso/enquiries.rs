@@ -3,17 +3,30 @@
 use futures_util::future::try_join_all;
 use switchyard_types::AccountId;
 
+use super::evidence::{Evidence, Party};
 use super::keys::Identity;
 use super::mention::{About, Mention};
 use super::search::{CANDIDATES_MAX, another_payment};
 use super::status::Status;
 use crate::books::booked::Booked;
-use crate::books::index::{Among, Index};
-use crate::books::payment::Payment;
+use crate::books::index::Index;
+use crate::books::payment::{Payment, State};
 use crate::caller::Caller;
 use crate::problem::{Kind, Problem, Result, require};
 use crate::service::Adapter;
 use crate::tag::Tag;
+
+const UNCOMPARED: &str = "a payment has this key, but its message is not at hand to compare the rest. Give no other id and \
+    only the two banks that settle, or send the payment's own message again";
+
+/// The caller's lines under some tags.
+#[derive(Default)]
+struct Lines {
+    sent: Vec<Evidence>,
+    came: Vec<Evidence>,
+    /// The member has a further one, and nothing shows which bank's that is.
+    has_unclaimed: bool,
+}
 
 impl Adapter {
     pub(super) async fn enquire(&self, caller: &Caller, mention: &Mention) -> Result<Status> {
@@ -25,32 +38,31 @@ impl Adapter {
         );
         let identities = mention.identities(&self.iso.directory);
         require!(!identities.is_empty(), Incomplete, "without OrgnlUETR, give OrgnlTxRef/DbtrAgt");
-        let payers = self.possible_payers(caller, mention).await?;
-        let find = || self.mentioned_payment(caller, mention, &identities, payers.is_some());
+        let (payers, may_be_sent) = self.possible_payers(caller, mention).await?;
+        let find = || self.mentioned_payment(caller, mention, &identities, may_be_sent);
         if let Some(payment) = find().await? {
-            return self.status_of(caller, &payment).await;
+            return self.status_of(&payment).await;
         }
         let mut missing = Kind::NotFound.because("no payment with this UETR has come");
-        if let Some(payers) = &payers {
+        // Without `InstgAgt`, the caller may be passing on a payment of the debtor's agent that it names.
+        if may_be_sent || mention.sender.is_none() {
             // It waits for a payment that is under way, and proves that no other adapter has one.
             for identity in &identities {
-                match self.payment(caller, identity.key, payers).await {
+                match self.payment(caller, identity.key, &payers).await {
                     Err(problem) if problem.kind == Kind::NotFound => missing = problem,
                     sent => drop(sent?),
                 }
             }
         }
-        let doubt = self.doubt(caller, mention, &identities, payers.is_some()).await?;
+        let doubt = self.doubt(caller, mention, &identities, may_be_sent).await?;
         let payment = find().await?.ok_or_else(|| doubt.unwrap_or(mention.unknown(missing)))?;
-        self.status_of(caller, &payment).await
+        self.status_of(&payment).await
     }
 
-    pub(super) async fn status_of(&self, caller: &Caller, payment: &Payment) -> Result<Status> {
+    pub(super) async fn status_of(&self, payment: &Payment) -> Result<Status> {
         let transfer = &payment.first.line.transfer;
-        let own = self.any_own(caller, &[transfer.from, transfer.to]).await?;
-        let unit =
-            self.unit(own.ok_or_else(|| Kind::Unavailable.because("its account is gone"))?.currency).await?;
-        Ok(Status::of(payment.state(), transfer.amount, unit).decided_by(payment.last()))
+        Ok(Status::of(payment.state(), transfer.amount, self.unit_of(transfer).await?)
+            .decided_by(payment.last()))
     }
 
     async fn mentioned_payment(
@@ -61,19 +73,39 @@ impl Adapter {
         may_be_sent: bool,
     ) -> Result<Option<Payment>> {
         let directory = &self.iso.directory;
-        let is_sent = |Booked { line, .. }: &Booked, identity| {
-            may_be_sent && mention.fits(line, identity) && mention.may_be_payers(directory, &line.transfer)
+        let is_sent = |booked: &Booked, identity| may_be_sent && mention.fits(&booked.line, identity);
+        // Other banks' lines must not crowd out the one that is meant.
+        let may_have_come = |booked: &Booked, identity| {
+            let parties = Party::of(&booked.line.transfer);
+            mention.fits(&booked.line, identity)
+                && (mention.is_payees(directory, parties)
+                    || self.has_letter(booked) && !parties.iter().all(|party| directory.lists(party.account)))
         };
-        let has_come = |Booked { line, .. }: &Booked, identity| {
-            mention.fits(line, identity) && mention.is_payees(directory, &line.transfer)
+        let Lines { mut sent, came, .. } =
+            self.lines_of(caller, mention, identities, is_sent, may_have_come).await?;
+        sent.retain(|its| mention.may_be_payers(directory, its.parties(directory)));
+        let lacks_message = sent.iter().any(|its| its.booked.has_message() && its.message.is_none());
+        sent.extend(came.into_iter().filter(|its| mention.is_payees(directory, its.parties(directory))));
+        let first = match self.choose(mention, sent).await {
+            Err(problem) if problem.kind == Kind::Conflict && lacks_message => {
+                return Err(Kind::Unknown.because(UNCOMPARED));
+            }
+            chosen => chosen?.map(|(evidence, _)| evidence.booked),
         };
-        let lines = self.lines_of(caller, identities, is_sent, has_come).await?.concat();
-        let Some((first, _)) = self.choose(caller, mention, lines).await? else { return Ok(None) };
+        let Some(first) = first else { return Ok(None) };
         // The end of a rejected hold that a loss has undone is no longer among the lines.
         let undone =
             Tag::key_of(&first.line.detail).map(|key| self.index.undone_rejections(key)).transpose()?;
         let remembered = undone.into_iter().flatten().find(|its| its.first == first);
-        remembered.map_or_else(|| self.index.complete(first), Ok).map(Some)
+        let payment = remembered.map_or_else(|| self.index.complete(first), Ok)?;
+        let is_settled = matches!(payment.state(), State::Settled { .. });
+        require!(!(is_settled && lacks_message && mention.needs_message()), Unknown, "{UNCOMPARED}");
+        Ok(Some(payment))
+    }
+
+    /// It only narrows a search, so a failure counts as a letter, and shows when that is read.
+    fn has_letter(&self, booked: &Booked) -> bool {
+        booked.has_message() && self.iso.inbox.has(booked) != Ok(false)
     }
 
     /// Why the adapter cannot say that there is no such payment, although it has found none.
@@ -85,12 +117,12 @@ impl Adapter {
         may_be_sent: bool,
     ) -> Result<Option<Problem>> {
         let is_near = |booked: &Booked, _| booked.line.detail.is_return == (mention.about == About::Return);
-        // The caller may have passed on a payment of the debtor's agent that it names.
         let is_sent = |booked: &Booked, identity| {
             (may_be_sent || mention.sender.is_none()) && is_near(booked, identity)
         };
-        let [sent, came] = self.lines_of(caller, identities, is_sent, is_near).await?;
-        let has_key = |booked: &Booked| identities.iter().any(|identity| identity.is_of(&booked.line));
+        let Lines { sent, came, has_unclaimed } =
+            self.lines_of(caller, mention, identities, is_sent, is_near).await?;
+        let has_key = |its: &Evidence| identities.iter().any(|identity| identity.is_of(&its.booked.line));
         if sent.iter().any(has_key) {
             let advice = "no such payment has come, but you have sent one. To ask about that, name your bank in InstgAgt";
             return Ok(Some(if may_be_sent { another_payment() } else { Kind::Incomplete.because(advice) }));
@@ -100,9 +132,10 @@ impl Adapter {
             return Ok(Some(if may_be_sent { Kind::Incomplete.because(advice) } else { another_payment() }));
         }
         // A return has its `RtrId` in its key, and an enquiry may give only the return's other ids.
-        let (Mention { ids, origin, .. }, others) = (mention, [sent, came].concat());
-        for (number, other) in others.iter().enumerate().filter(|_| mention.about == About::Return) {
-            let may_be_meant = self.message_of(other).await?.is_none_or(|message| {
+        let Mention { ids, origin, .. } = mention;
+        for (number, other) in sent.iter().chain(&came).enumerate().filter(|_| mention.about == About::Return)
+        {
+            let may_be_meant = other.message.as_ref().is_none_or(|message| {
                 message.message_id == origin.id || ["", &message.ids.transaction].contains(&&*ids.transaction)
             });
             if may_be_meant || number == CANDIDATES_MAX {
@@ -111,56 +144,79 @@ impl Adapter {
                 return Ok(Some(Kind::Incomplete.because(advice)));
             }
         }
-        Ok(None)
+        let advice = "a payment has this UETR or TxId, and the adapter cannot tell whether it is your bank's. See your statements";
+        Ok(has_unclaimed.then(|| Kind::Unknown.because(advice)))
     }
 
-    /// The caller's lines under the tags of these `identities`: those that it has sent, and those that have come to it.
+    /// The lines under the tags of these `identities` for whose payer or payee the caller acts.
     async fn lines_of(
         &self,
         caller: &Caller,
+        mention: &Mention,
         identities: &[Identity],
         is_sent: impl Fn(&Booked, Identity) -> bool,
         has_come: impl Fn(&Booked, Identity) -> bool,
-    ) -> Result<[Vec<Booked>; 2]> {
+    ) -> Result<Lines> {
         let read = |index: &Index| {
-            let mut lines = [Vec::new(), Vec::new()];
+            let (mut sent, mut came) = (Vec::new(), Vec::new());
             for &identity in identities {
                 let tag = identity.original.unwrap_or(identity.key);
-                let is_own = |it: &Booked| {
-                    caller.lists(it.line.transfer.from) && it.is_payment() && is_sent(it, identity)
+                let may_be_own = |it: &Booked| {
+                    (caller.lists(it.line.transfer.from) || it.has_message())
+                        && it.is_payment()
+                        && is_sent(it, identity)
                 };
-                lines[0].extend(index.resolve(Among::Sent(identity.key), is_own)?.only()?.map(|it| it.first));
+                sent.extend(index.sent_by_each(identity.key, may_be_own)?.into_iter().map(|it| it.first));
                 if identity.original.is_some() {
-                    lines[0].extend(index.candidates(tag, |it| is_own(it) && !identity.is_of(&it.line))?);
+                    sent.extend(index.candidates(tag, |it| may_be_own(it) && !identity.is_of(&it.line))?);
                 }
-                lines[1].extend(index.candidates(tag, |it| {
-                    caller.lists(it.line.transfer.to) && it.outcome.is_success() && has_come(it, identity)
-                })?);
+                for is_listed in [true, false] {
+                    came.extend(index.candidates(tag, |it| {
+                        caller.lists(it.line.transfer.to) == is_listed
+                            && (is_listed || it.has_message())
+                            && it.outcome.is_success()
+                            && has_come(it, identity)
+                    })?);
+                }
             }
-            Ok(lines)
+            Ok([sent, came])
         };
-        let mut own = [Vec::new(), Vec::new()];
-        for (side, lines) in self.read_fresh(read).await?.into_iter().enumerate() {
-            for booked in lines {
-                let account = [booked.line.transfer.from, booked.line.transfer.to][side];
-                own[side].extend(self.find_own(caller, account).await?.map(|_| booked));
+        let (mut lines, payee) =
+            (Lines::default(), mention.receiver.as_deref().or(mention.creditor_agent.as_deref()));
+        for (side, found) in self.read_fresh(read).await?.into_iter().enumerate() {
+            for booked in found {
+                if !self.is_members(Party::of(&booked.line.transfer)[side].account).await? {
+                    continue;
+                }
+                let counts = booked.outcome.is_success() && self.is_recent(&booked);
+                let (evidence, own) = match side {
+                    0 => (self.evidence_of_sent(booked, payee).await?, &mut lines.sent),
+                    _ => (self.evidence(booked).await?, &mut lines.came),
+                };
+                let party = evidence.parties(&self.iso.directory)[side];
+                if self.acts_for(caller, party).await? {
+                    own.push(evidence);
+                } else {
+                    lines.has_unclaimed |= counts && party.present.is_none();
+                }
             }
         }
-        Ok(own)
+        Ok(lines)
     }
 
-    /// The caller's listed accounts from which a message may have paid. None if the enquiry names another bank as the payer:
-    /// a bank in the middle of a chain gets and sends the same UETR, and must not take the one for the other.
-    async fn possible_payers(&self, caller: &Caller, mention: &Mention) -> Result<Option<Vec<AccountId>>> {
+    /// The caller's listed accounts from which a message may have paid, and false if the enquiry names another bank as the
+    /// payer: a bank in the middle of a chain gets and sends the same UETR, and must not take the one for the other.
+    async fn possible_payers(&self, caller: &Caller, mention: &Mention) -> Result<(Vec<AccountId>, bool)> {
         let (directory, name) =
             (&self.iso.directory, mention.sender.as_ref().or(mention.debtor_agent.as_ref()));
         let named =
             name.filter(|_| mention.about != About::Return).and_then(|name| directory.bank(name).ok());
-        let listed =
-            named.map_or_else(|| directory.accounts(), |bank| bank.accounts.values().copied().collect());
+        let listed = directory.accounts();
         let found = try_join_all(listed.iter().map(|account| self.find_own(caller, *account))).await?;
-        let own =
+        let mut own =
             Vec::from_iter(listed.into_iter().zip(found).filter_map(|(account, own)| own.map(|_| account)));
-        Ok(Some(own).filter(|own| named.is_none() || !own.is_empty()))
+        let own_bank = named.filter(|bank| own.iter().any(|account| bank.has(*account)));
+        own.retain(|account| own_bank.is_none_or(|bank| bank.has(*account)));
+        Ok((own, named.is_none() || own_bank.is_some()))
     }
 }

@@ -3,7 +3,7 @@
 use roxmltree::Node;
 
 use super::copy::{PART_BYTES_MAX, Part, essence};
-use super::xml::{DECLARATION, namespace_of};
+use super::xml::{DECLARATION, Rules, namespace_of};
 use crate::problem::{Result, require};
 
 pub const FRAME_BYTES_MAX: usize = 2 * PART_BYTES_MAX;
@@ -24,7 +24,7 @@ pub struct Frame {
 
 impl Frame {
     /// Of the message whose transactions are the children of `root` with the name `transaction`.
-    pub fn of(root: Node, transaction: &str) -> Result<Self> {
+    pub fn of(root: Node, transaction: &str, rules: Rules) -> Result<Self> {
         let (name, namespace) = (root.tag_name().name(), namespace_of(root));
         let (mut start, mut end, mut terms) = (Part::default(), Part::default(), String::new());
         start.out.open("Document", [("xmlns", namespace)]);
@@ -34,12 +34,15 @@ impl Frame {
             match child.tag_name().name() {
                 name if name == transaction => part = &mut end,
                 "GrpHdr" => terms = add_group_header(child, namespace, part)?,
+                _ if rules == Rules::Earlier => {}
                 _ => part.add(child, namespace)?,
             }
         }
         [name, "Document"].iter().for_each(|name| end.out.close(name));
         let is_header = |node: &Node| {
-            node.tag_name().name() == "AppHdr" && !node.ancestors().any(|ancestor| ancestor == root)
+            rules == Rules::Present
+                && node.tag_name().name() == "AppHdr"
+                && !node.ancestors().any(|ancestor| ancestor == root)
         };
         let mut headers = root.document().descendants().filter(is_header);
         let application_header = headers.next().map(|header| Part::of(header, "")).transpose()?;
@@ -74,7 +77,7 @@ fn add_group_header(header: Node, namespace: &str, part: &mut Part) -> Result<St
             name if TOTALS.contains(&name) => {}
             name => {
                 part.add(field, namespace)?;
-                terms.extend(TERMS.contains(&name).then(|| essence(field)));
+                terms.extend(TERMS.contains(&name).then(|| essence(field)).transpose()?);
             }
         }
     }

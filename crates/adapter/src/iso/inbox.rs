@@ -57,11 +57,28 @@ pub struct Compared {
     pub height: Height,
 }
 
+/// The missing lines for which the adapter of one account is asked.
+#[derive(Clone, Copy)]
+pub enum Queue {
+    From(AccountId),
+    /// From unknown accounts at the same member. Most never had a message, so they must not hold up the bank's own.
+    Beside(AccountId),
+}
+
+impl Queue {
+    fn number(self) -> i64 {
+        match self {
+            Self::From(account) => account.0.into(),
+            Self::Beside(account) => !i64::from(account.0),
+        }
+    }
+}
+
 pub enum Change {
     /// With the `TxId` of a hold that also has a UETR.
     Add(Box<Letter>, Option<String>),
     /// The comparison has come this far, and has found these further lines without letters.
-    Compared(Compared, Vec<Proved>),
+    Compared(Compared, Vec<(Queue, Proved)>),
     NoLongerMissing(i64),
     /// The index begins after this block.
     ForgetMissing(Height),
@@ -113,13 +130,13 @@ impl Inbox {
         })
     }
 
-    /// The newest of the lines from `payer` that are listed as missing under a number `below` that one, with their numbers.
-    pub fn missing(&self, payer: AccountId, below: i64, most: u32) -> Result<Vec<(i64, Proved)>> {
+    /// The newest of the lines that `queue` lists as missing under a number `below` that one, with their numbers.
+    pub fn missing(&self, queue: Queue, below: i64, most: u32) -> Result<Vec<(i64, Proved)>> {
         let sql =
             "SELECT number, line FROM missing WHERE payer = ? AND number < ? ORDER BY number DESC LIMIT ?";
         Ok(self
             .readers
-            .query(sql, params![payer.0, below, most], |row| Ok((row.get(0)?, decode(row, 1)?)))?)
+            .query(sql, params![queue.number(), below, most], |row| Ok((row.get(0)?, decode(row, 1)?)))?)
     }
 
     /// The next lines from any payer that are listed as missing, with their numbers.
@@ -220,12 +237,11 @@ impl Store {
                 Change::Compared(compared, missing) => {
                     run(transaction, "DELETE FROM compared", &[])?;
                     run(transaction, "INSERT INTO compared VALUES (?)", params![encode(compared)])?;
-                    for proved in missing {
-                        let payer = proved.booked.line.transfer.from.0;
+                    for (queue, proved) in missing {
                         run(
                             transaction,
                             "INSERT INTO missing VALUES (NULL, ?, ?)",
-                            params![payer, encode(proved)],
+                            params![queue.number(), encode(proved)],
                         )?;
                     }
                 }

@@ -110,8 +110,11 @@ impl Adapter {
         let (_, until) = booked.placed_hold().unwrap_or_default();
         let (directory, identities) = (&self.iso.directory, instruction.identities(&self.iso.directory));
         let Transfer { from, to, .. } = booked.line.transfer;
-        let were_theirs = directory.gave(&instruction.payer, from, booked.time)
-            && directory.gave(&instruction.payee, to, booked.time);
+        let were_theirs = directory.gave(&instruction.payee, to, booked.time)
+            && (directory.gave(&instruction.payer, from, booked.time)
+                // The bank's own adapter may vouch for an account that this one has never had in its directory.
+                || booked.outcome == Outcome::Settled
+                    && self.recall(&directory.bank(&instruction.payer)?.courier, booked, salt).await.is_some());
         let accounts = if were_theirs { [from, to] } else { instruction.accounts(directory)? };
         let identity =
             *identities.iter().find(|identity| identity.is_of(&booked.line)).unwrap_or(&identities[0]);

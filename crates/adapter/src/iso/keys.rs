@@ -43,11 +43,14 @@ pub fn return_key(original: Tag, id: &str) -> Tag {
 impl Instruction {
     /// In the order of [`Ids::tags`].
     pub fn identities(&self, directory: &Directory) -> Vec<Identity> {
-        let identity = |tag| match &self.form {
+        self.ids.tags(directory, self.first_payer()).into_iter().map(|tag| self.identity(tag)).collect()
+    }
+
+    pub fn identity(&self, tag: Tag) -> Identity {
+        match &self.form {
             Form::Return(id) => Identity { key: return_key(tag, id), original: Some(tag) },
             _ => Identity { key: tag, original: None },
-        };
-        self.ids.tags(directory, self.first_payer()).into_iter().map(identity).collect()
+        }
     }
 
     /// The bank that has chosen its ids.

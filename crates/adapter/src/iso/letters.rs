@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
+use switchyard_types::Timestamp;
 use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
 
@@ -143,10 +144,17 @@ pub async fn get_missing(
     let (inbox, mut page) = (&adapter.iso.inbox, MissingPage { payments: Vec::new(), next: None });
     // Only the adapter that pays compares its inbox with the chain.
     adapter.in_time(adapter.tenure()).await?;
+    // Each new letter drops those that are `keep_days` older, so an earlier line's letter may have come and gone.
+    let kept_from = time::ago(adapter.config.keeping(), Timestamp(inbox.end()? as u64));
     for (number, proved) in inbox.missing_after(query.after.unwrap_or(0))? {
         let Booked { height, index, time, line, .. } = &proved.booked;
         page.next = Some(number);
-        if caller.lists(line.transfer.to) && proved.stands(&adapter.client) && !inbox.has(&proved.booked)? {
+        let is_due = *time >= kept_from && adapter.iso.directory.couriers.contains_key(&line.transfer.from);
+        if is_due
+            && caller.lists(line.transfer.to)
+            && proved.stands(&adapter.client)
+            && !inbox.has(&proved.booked)?
+        {
             page.payments.push(Missing {
                 tag: Tag(line.detail.tag.unwrap_or_default()).to_string(),
                 from: line.transfer.from.0,

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use super::message::{Ids, Origin, Role, agent, currency, id, ids, transactions};
-use super::xml::Element;
+use super::xml::{Element, Rules};
 use crate::money::Decimal;
 use crate::problem::Result;
 
@@ -113,7 +113,7 @@ pub fn mentions<'a>(root: Element<'a>, are_answers: bool) -> Result<Vec<Mention>
             debtor_agent: agent(one, "OrgnlTxRef/DbtrAgt")?.filter(|name| !name.is_empty()),
             creditor_agent: agent(one, "OrgnlTxRef/CdtrAgt")?.filter(|name| !name.is_empty()),
             amount: one.text("OrgnlTxRef/IntrBkSttlmAmt")?.as_deref().map(Decimal::parse).transpose()?,
-            currency: currency(one.at("OrgnlTxRef/IntrBkSttlmAmt")?)?.map(String::from),
+            currency: currency(one.at("OrgnlTxRef/IntrBkSttlmAmt")?, Rules::Present)?.map(String::from),
             status: one.text("TxSts")?.unwrap_or(group.status.clone()),
             reason: reason_in(one)?.or(group.reason.clone()).unwrap_or_default(),
         })

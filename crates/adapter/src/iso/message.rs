@@ -9,7 +9,7 @@ use super::copy::{ESCAPE_BYTES_MAX, Part, essence};
 use super::date::{SettlementDate, zone_of};
 use super::frame::{Frame, TOTALS};
 use super::mention::{Mention, mentions};
-use super::xml::{self, Element};
+use super::xml::{self, Element, Rules};
 use crate::money::Decimal;
 use crate::problem::{Kind, Result, require};
 use crate::tag::Tag;
@@ -93,9 +93,9 @@ impl Instruction {
 }
 
 /// It fills `origin` in as far as it gets, so that a refusal can name the message.
-pub fn decode(bytes: &[u8], origin: &mut Origin) -> Result<Message> {
+pub fn decode(bytes: &[u8], rules: Rules, origin: &mut Origin) -> Result<Message> {
     let text = xml::to_text(bytes)?;
-    let document = xml::parse(&text)?;
+    let document = xml::parse(&text, rules)?;
     let mut roots = document.descendants().filter_map(|node| Some((node, family_of(node)?)));
     let unknown = || {
         Kind::Malformed.because("the message is none of pacs.008, pacs.009, pacs.004, pacs.028 and pacs.002")
@@ -112,7 +112,7 @@ pub fn decode(bytes: &[u8], origin: &mut Origin) -> Result<Message> {
     match family {
         "pacs.028" => mentions(root, false).map(Message::Enquiries),
         "pacs.002" => mentions(root, true).map(Message::Answers),
-        _ => payments(node, family, &origin.id).map(Message::Payments),
+        _ => payments(node, family, &origin.id, rules).map(Message::Payments),
     }
 }
 
@@ -138,7 +138,12 @@ pub fn transactions<'a>(root: Element<'a>, name: &str) -> Result<Vec<Element<'a>
     Ok(all)
 }
 
-fn payments<'a>(node: Node<'a, 'a>, family: &str, message_id: &str) -> Result<Vec<Instruction>> {
+fn payments<'a>(
+    node: Node<'a, 'a>,
+    family: &str,
+    message_id: &str,
+    rules: Rules,
+) -> Result<Vec<Instruction>> {
     let (root, is_return) = (Element(Some(node)), family == "pacs.004");
     let header = root.at("GrpHdr")?;
     // The banks that instruct and are instructed settle. Where a message leaves them out, they are the nearest in its chain.
@@ -151,7 +156,7 @@ fn payments<'a>(node: Node<'a, 'a>, family: &str, message_id: &str) -> Result<Ve
         ),
         false => ("CdtTrfTxInf", "IntrBkSttlmAmt", &["DbtrAgt", "Dbtr"], &["IntrmyAgt1", "CdtrAgt", "Cdtr"]),
     };
-    let (frame, shared_date) = (Arc::new(Frame::of(node, element)?), header.text("IntrBkSttlmDt")?);
+    let (frame, shared_date) = (Arc::new(Frame::of(node, element, rules)?), header.text("IntrBkSttlmDt")?);
     let (instructing, instructed) = (Role::of(header, "InstgAgt"), Role::of(header, "InstdAgt"));
     let creation = header.text("CreDtTm").ok().flatten().unwrap_or_default();
     let zone = zone_of(&creation);
@@ -163,7 +168,10 @@ fn payments<'a>(node: Node<'a, 'a>, family: &str, message_id: &str) -> Result<Ve
                 .ok_or_else(|| Kind::Incomplete.because(format!("{} is missing", role.name)))
         };
         let whole = one.0.expect("it has been found");
-        let contents = Part::of(whole, xml::namespace_of(node))?;
+        let contents = match rules {
+            Rules::Present => Part::of(whole, xml::namespace_of(node))?,
+            Rules::Earlier => essence(whole)?,
+        };
         // A copy spells a namespace out wherever the message has only its prefix.
         copied += contents.len();
         require!(copied <= ESCAPE_BYTES_MAX * MESSAGE_BYTES_MAX, TooLarge, "the namespaces are too long");
@@ -182,22 +190,22 @@ fn payments<'a>(node: Node<'a, 'a>, family: &str, message_id: &str) -> Result<Ve
             payer: party(&instructing, payers)?,
             payee: party(&instructed, payees)?,
             amount: Decimal::parse(&one.required(amount)?)?,
-            currency: currency(one.at(amount)?)?.unwrap_or_default().into(),
+            currency: currency(one.at(amount)?, rules)?.unwrap_or_default().into(),
             date: date?,
             created,
             end_agents: ["DbtrAgt", "CdtrAgt"]
                 .map(|path| agent(one, path).ok()?.filter(|name| !name.is_empty())),
             message_id: message_id.into(),
-            essence: essence(whole),
+            essence: essence(whole)?,
             contents,
             frame: frame.clone(),
         })
     };
     let all = transactions(root, element)?.into_iter().map(read).collect::<Result<Vec<_>>>()?;
-    check_totals(header, &all).map(|()| all)
+    check_totals(header, &all, rules).map(|()| all)
 }
 
-fn check_totals(header: Element, all: &[Instruction]) -> Result<()> {
+fn check_totals(header: Element, all: &[Instruction], rules: Rules) -> Result<()> {
     require!(
         header.required("NbOfTxs")?.parse() == Ok(all.len()),
         WrongCount,
@@ -210,7 +218,7 @@ fn check_totals(header: Element, all: &[Instruction]) -> Result<()> {
         require!(Some(Decimal::parse(&total)?) == sum, WrongSum, "{name} is not the sum of the amounts");
         let is_shared = |code| all.iter().all(|one| one.currency == code);
         require!(
-            currency(header.at(name)?)?.is_none_or(is_shared),
+            currency(header.at(name)?, rules)?.is_none_or(is_shared),
             WrongCurrency,
             "{name} has another currency"
         );
@@ -265,17 +273,26 @@ impl Role {
 /// The BIC or the clearing id of the bank at `path`. It is empty if the message names that bank in some other way.
 pub fn agent(parent: Element, path: &str) -> Result<Option<String>> {
     let bank = parent.at(path)?.at("FinInstnId")?;
-    let (bics, member) = ([id(bank, "BICFI")?, id(bank, "BIC")?], bank.at("ClrSysMmbId")?);
+    for name in ["BICFI", "BIC"] {
+        if let Some(bic) = Some(id(bank, name)?).filter(|bic| !bic.is_empty()) {
+            return Ok(Some(bic));
+        }
+    }
+    let member = bank.at("ClrSysMmbId")?;
     let name = match (id(member, "ClrSysId/Cd")?, id(member, "MmbId")?) {
         (system, id) if system.is_empty() || id.is_empty() => id,
         (system, id) => format!("{system}:{id}"),
     };
-    Ok(bank.0.map(|_| bics.into_iter().find(|bic| !bic.is_empty()).unwrap_or(name)))
+    Ok(bank.0.map(|_| name))
 }
 
 /// It refuses a `Ccy` with a prefix, since readers differ in whether that is the currency.
-pub fn currency(amount: Element<'_>) -> Result<Option<&str>> {
+pub fn currency(amount: Element<'_>, rules: Rules) -> Result<Option<&str>> {
     let all = || amount.0.into_iter().flat_map(|node| node.attributes()).filter(|its| its.name() == "Ccy");
-    require!(all().all(|its| its.namespace().is_none()), Malformed, "Ccy must have no prefix");
+    require!(
+        rules == Rules::Earlier || all().all(|its| its.namespace().is_none()),
+        Malformed,
+        "Ccy must have no prefix"
+    );
     Ok(all().next().map(|its| its.value()))
 }

@@ -10,6 +10,7 @@ mod date;
 mod decoder;
 mod directory;
 mod enquiries;
+mod evidence;
 mod former;
 mod frame;
 mod inbox;
@@ -21,8 +22,10 @@ mod message;
 mod outbox;
 mod outgoing;
 mod peer_trust;
+mod recall;
 mod reminders;
 mod repeats;
+mod returns;
 mod routes;
 mod search;
 mod standing;
@@ -47,6 +50,9 @@ pub struct Iso {
     for_callers: decoder::Decoder,
     /// Anybody may bring a delivery, so those have threads of their own.
     for_peers: decoder::Decoder,
+    /// A refused message is read again without the limits that keep that quick.
+    for_refused: decoder::Decoder,
+    recalls: recall::Recalls,
     turns: turns::Turns,
     certified: incoming::Certified,
     /// Each payment's salt follows from it, so a repeat has the same digest even if the database has been lost.
@@ -76,10 +82,17 @@ impl Iso {
             directory,
             for_callers: Default::default(),
             for_peers: Default::default(),
+            for_refused: decoder::Decoder::with_threads(1),
+            recalls: Default::default(),
             turns: Default::default(),
             certified: Default::default(),
             secret,
         })
+    }
+
+    /// Whether it looks for payments by their amounts and references.
+    pub fn needs_likenesses(&self) -> bool {
+        self.directory.has_clearing_ids()
     }
 
     fn salt(&self, key: Tag) -> [u8; 32] {

@@ -16,6 +16,7 @@ use super::incoming::{Delivery, Redelivery};
 use super::keys::Identity;
 use super::message::{Form, Ids, Instruction};
 use super::outbox::Sent;
+use super::repeats::Precedents;
 use super::status::Status;
 use crate::books::booked::Booked;
 use crate::books::payment::State;
@@ -23,7 +24,7 @@ use crate::books::proof::Proof;
 use crate::caller::Caller;
 use crate::money::Unit;
 use crate::paying::claims::Subject;
-use crate::paying::payments::Paid;
+use crate::paying::payments::{Conditions, Paid};
 use crate::problem::{Kind, Problem, Result, require};
 use crate::service::Adapter;
 use crate::tag::Tag;
@@ -54,7 +55,7 @@ impl Instruction {
 
     /// Those of its payer and of its payee.
     pub fn accounts(&self, directory: &Directory) -> Result<[AccountId; 2]> {
-        let account = |bank| directory.bank(bank)?.account(&self.currency);
+        let account = |bank| directory.account(bank, &self.currency);
         Ok([account(&self.payer)?, account(&self.payee)?])
     }
 
@@ -81,134 +82,141 @@ impl Adapter {
         caller: &Caller,
         instruction: &Instruction,
     ) -> Result<Status> {
-        match self.carry_out(caller, instruction).await {
+        match self.pay_for(caller, instruction).await {
             Err(problem) if problem.kind.is_refusal() => self.refuse(caller, instruction, problem).await,
-            result => result,
+            paid => self.see_through(instruction, paid?).await,
         }
     }
 
-    /// Gives the `refusal`, unless this very message has been paid, as it may have been under an earlier directory.
+    /// Gives the `refusal`, unless this very message has been paid, as it may have been under an earlier directory or release.
     pub(super) async fn refuse(
         &self,
         caller: &Caller,
         instruction: &Instruction,
         refusal: Problem,
     ) -> Result<Status> {
-        let caller = &self.with_former_accounts(caller, instruction);
-        let covered = self.require_days_of(instruction).await;
-        let Some((_, payment)) = self.earlier_payment(caller, instruction).await? else {
-            return covered.and(Err(refusal));
-        };
-        let mut status = self.status_of(caller, &payment).await?;
-        if payment.first.outcome == Outcome::Settled {
-            status.notes.extend(self.deliver_settled(instruction, &payment.first, None).await);
+        let is_known = self.await_precedents(instruction).await;
+        let precedents = self.read_fresh(|index| self.precedents(index, instruction, None)).await?;
+        match self.earlier_payment(caller, instruction, &precedents).await? {
+            Some(payment) => {
+                self.see_through(instruction, Paid { payment, is_repeat: true, receipt: None }).await
+            }
+            None => is_known.and(Err(refusal)),
         }
-        Ok(status.repeated(true))
     }
 
-    async fn carry_out(self: &Arc<Self>, caller: &Caller, instruction: &Instruction) -> Result<Status> {
+    /// Waits until the index has every payment that the message can have made, at this adapter or any other.
+    async fn await_precedents(&self, instruction: &Instruction) -> Result<()> {
+        self.tenure().await?;
+        self.require_days_of(instruction).await?;
+        for identity in instruction.identities(&self.iso.directory) {
+            drop(self.claims.take(Subject::Key(identity.key)).await?);
+        }
+        self.tenure().await.map(drop)
+    }
+
+    /// Pays unless the message has been paid.
+    async fn pay_for(self: &Arc<Self>, caller: &Caller, instruction: &Instruction) -> Result<Paid> {
         let (directory, Instruction { payer, currency, date, .. }) = (&self.iso.directory, instruction);
         let is_due = date.is_none_or(|date| date.start <= now());
         require!(is_due, BadDate, "IntrBkSttlmDt is still to come, and the adapter pays at once");
-        let unit = self.unit_named(caller, directory.bank(payer)?.account(currency)?, currency).await?;
-        let courier = &directory.bank(&instruction.payee)?.courier;
+        let unit = self.unit_named(caller, directory.account(payer, currency)?, currency).await?;
+        directory.bank(&instruction.payee)?;
         self.iso.for_callers.require_faithful(instruction).await?;
-        let mut paid = self.pay_for(caller, instruction, unit).await?;
-        let deliver =
-            || self.deliver(courier, &paid.payment.first, paid.receipt.as_deref(), instruction.envelope());
-        let mut note = None;
-        match (paid.payment.state(), paid.payment.first.placed_hold()) {
-            (State::Held, Some((hold, _))) => {
-                let end = tokio::select! {
-                    end = self.await_end(hold) => end?,
-                    never = deliver().then(|_| pending()) => never,
-                };
-                paid.payment.end = Some(end);
+        let amount = unit.minor_units(instruction.amount)?;
+        let look = |index: &_| self.precedents(index, instruction, Some(amount));
+        let _claim = self.claims.take(Subject::Message(instruction.identities(directory)[0].key)).await?;
+        loop {
+            let (is_known, mut precedents) =
+                (self.await_precedents(instruction).await, Precedents::default());
+            if is_known.is_err() || !precedents.include(&look(&self.index)?) {
+                precedents = self.read_fresh(look).await?;
             }
-            (State::Settled { .. }, None) => {
-                note = self.deliver_settled(instruction, &paid.payment.first, paid.receipt.as_deref()).await;
+            if let Some(payment) = self.earlier_payment(caller, instruction, &precedents).await? {
+                return Ok(Paid { payment, is_repeat: true, receipt: None });
             }
-            _ => {}
+            is_known?;
+            self.require_unused(caller, instruction, &precedents).await?;
+            let is_judged = || Ok(precedents.include(&look(&self.index)?));
+            let paid = self.pay_new(caller, instruction, unit, &is_judged).await;
+            if paid.as_ref().is_ok_and(|paid| !paid.is_repeat) || is_judged()? {
+                return paid;
+            }
         }
-        let mut status = Status::of(paid.payment.state(), paid.payment.first.line.transfer.amount, unit)
-            .decided_by(paid.payment.last());
-        status.notes.extend(note);
-        Ok(status.repeated(paid.is_repeat))
     }
 
-    /// Pays unless the message has been paid under any of its keys. The outbox has its copy first.
-    async fn pay_for(
+    /// The outbox has its copy first. Nothing is signed unless each of its precedents `is_judged`.
+    async fn pay_new(
         self: &Arc<Self>,
         caller: &Caller,
         instruction: &Instruction,
         unit: Unit,
+        is_judged: &(dyn Fn() -> Result<bool> + Sync),
     ) -> Result<Paid> {
-        let (directory, identities) = (&self.iso.directory, instruction.identities(&self.iso.directory));
-        let line = |identity: Identity| {
-            let until = self.client.id_time() + self.config.instant_life();
-            instruction.line(
-                instruction.accounts(directory)?,
-                identity,
-                unit,
-                &self.iso.salt(identity.key),
-                until,
-            )
+        let directory = &self.iso.directory;
+        let accounts = instruction.accounts(directory)?;
+        let (identity, original) = match instruction.form {
+            Form::Return(_) => {
+                self.original_of(instruction).await.map(|(identity, its)| (identity, Some(its)))?
+            }
+            _ => (instruction.identities(directory)[0], None),
         };
-        // The hold's few seconds must not pass while the adapter is starting.
-        let tenure = async {
-            self.tenure().await?;
-            self.require_days_of(instruction).await?;
-            self.tenure().await
-        };
-        let tenure = tenure.await;
-        let _claim = self.claims.take(Subject::Message(identities[0].key)).await?;
-        for identity in &identities {
-            drop(self.claims.take(Subject::Key(identity.key)).await?);
-        }
-        let bank = &self.with_former_accounts(caller, instruction);
-        // During a tenure, the index lacks no payment whose key is unclaimed.
-        let earlier = match tenure.is_ok() && self.paid_for(&self.index, bank, instruction)?.is_none() {
-            true => None,
-            false => self.earlier_payment(bank, instruction).await?,
-        };
-        let is_listed = earlier.as_ref().is_none_or(|(_, paid)| caller.lists(paid.first.line.transfer.from));
-        require!(is_listed, Conflict, "the message was sent from a former account");
-        let (tenure, line) = match earlier {
-            Some((identity, _)) => (None, line(identity)?),
-            None => (Some(tenure?), line(self.new_identity(instruction).await?)?),
-        };
-        let (digest, is_new) = (line.detail.digest.expect("a message has one"), tenure.is_some());
-        let keep = |time| self.iso.outbox.add(Sent { time, digest, message: instruction.envelope(), is_new });
-        keep(self.client.id_time()).await?;
-        let paying = self.pay(caller, &line, unit);
-        let paid = match tenure.filter(|_| identities.len() > 1) {
-            None => paying.await,
-            // Before the next tenure, another adapter may pay under another of the keys.
-            Some(tenure) => tokio::select! {
-                biased;
-                _ = tenure.ended() => Err(Kind::Unknown.because("the adapter was interrupted. Send the message again")),
-                paid = paying => paid,
-            },
-        }?;
+        let until = self.client.id_time() + self.config.instant_life();
+        let line = instruction.line(accounts, identity, unit, &self.iso.salt(identity.key), until)?;
+        self.keep_copy(instruction, &line, self.client.id_time(), true).await?;
+        let paid = self.pay_if(caller, &line, unit, Conditions { original, is_unused: is_judged }).await?;
         if instruction.ids.uetr.is_none() && !paid.is_repeat {
             // If this fails, the copy only counts for less.
-            keep(paid.payment.first.time).await.ok();
+            self.keep_copy(instruction, &line, paid.payment.first.time, true).await.ok();
         }
         Ok(paid)
     }
 
-    /// Gives a note for the payer unless the payee's adapter soon takes the message.
-    async fn deliver_settled(
+    async fn keep_copy(
         &self,
         instruction: &Instruction,
-        first: &Booked,
-        receipt: Option<&Confirmation>,
-    ) -> Option<String> {
+        line: &Line,
+        time: Timestamp,
+        is_new: bool,
+    ) -> Result<()> {
+        let digest = line.detail.digest.expect("a message has one");
+        self.iso.outbox.add(Sent { time, digest, message: instruction.envelope(), is_new }).await
+    }
+
+    /// Has the message of a payment delivered, and waits for any hold to end.
+    async fn see_through(&self, instruction: &Instruction, paid: Paid) -> Result<Status> {
+        // Whatever fails from here on, it must not read as a rejection.
+        self.finish(instruction, paid).await.map_err(|problem| match problem.kind.is_refusal() {
+            true => Kind::Unknown.because(problem),
+            false => problem,
+        })
+    }
+
+    async fn finish(&self, instruction: &Instruction, paid: Paid) -> Result<Status> {
+        let Paid { mut payment, is_repeat, receipt } = paid;
+        let (first, mut is_undelivered) = (&payment.first, false);
+        if is_repeat {
+            self.keep_copy(instruction, &first.line, self.client.id_time(), false).await?;
+        }
         let deliver = async {
-            let courier = &self.iso.directory.bank(&instruction.payee)?.courier;
-            self.deliver(courier, first, receipt, instruction.envelope()).await
+            let courier = self.iso.directory.courier(&instruction.payee, first.line.transfer.to)?;
+            self.deliver(courier, first, receipt.as_deref(), instruction.envelope()).await
         };
-        (timeout(DELIVERY_WAIT, deliver).await != Ok(Ok(true))).then(|| UNDELIVERED.into())
+        match (payment.state(), first.placed_hold()) {
+            (State::Held, Some((hold, _))) => {
+                payment.end = Some(tokio::select! {
+                    end = self.await_end(hold) => end?,
+                    never = deliver.then(|_| pending()) => never,
+                });
+            }
+            (State::Settled { .. }, None) => {
+                is_undelivered = timeout(DELIVERY_WAIT, deliver).await != Ok(Ok(true))
+            }
+            _ => {}
+        }
+        let mut status = self.status_of(&payment).await?;
+        status.notes.extend(is_undelivered.then(|| UNDELIVERED.into()));
+        Ok(status.repeated(is_repeat))
     }
 
     /// False if the payee's adapter refuses the message.

@@ -4,21 +4,22 @@
 //! that has come, so the note is lost or restored together with the letters. For each missing one, the payee sends its key
 //! to the payer. A reminder needs no credential, since the payer delivers only to the address in its directory.
 
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use switchyard_types::{AccountId, Digest, Outcome, Timestamp};
+use switchyard_client::Cause;
+use switchyard_types::{AccountId, Outcome, Timestamp, ValidatorId};
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::courier::Courier;
-use super::inbox::{Change, Compared};
+use super::inbox::{Change, Compared, Queue};
 use super::outgoing::DELIVERY_WAIT;
 use super::standing::Proved;
 use crate::books::booked::Booked;
-use crate::caller::Caller;
 use crate::config::{DAY, HISTORY_DAYS};
 use crate::http::Holder;
 use crate::paying::claims::Subject;
@@ -39,7 +40,9 @@ impl Adapter {
     pub async fn keep_inbox_whole(self: Arc<Self>) -> Infallible {
         let mut tasks = JoinSet::new();
         for (payer, courier) in &self.iso.directory.couriers {
-            tasks.spawn(self.clone().keep_reminding(*payer, courier.clone()));
+            for queue in [Queue::From(*payer), Queue::Beside(*payer)] {
+                tasks.spawn(self.clone().keep_reminding(queue, courier.clone()));
+            }
         }
         if tasks.is_empty() {
             return std::future::pending().await;
@@ -57,6 +60,7 @@ impl Adapter {
         let (tenure, banks) = (self.tenure().await?, &self.iso.directory.couriers);
         let (generation, inbox) = (tenure.generation.mark(), &self.iso.inbox);
         let (mut height, mut noted) = (inbox.compared(&self.client)?, Instant::now());
+        let mut members = HashMap::new();
         while !tenure.has_ended() {
             let (base, tip) = self.index.span().map(|span| (span.base, span.tip.height))?;
             sleep(PAUSE).await;
@@ -65,13 +69,15 @@ impl Adapter {
                 (lines, height) = block_in_place(|| self.index.page(height, tip, PAGE_LINES_AMPLE))?;
                 let mut missing = Vec::new();
                 for booked in lines {
-                    let parties = [booked.line.transfer.from, booked.line.transfer.to];
-                    if has_message(&booked)
-                        && parties.iter().all(|account| banks.contains_key(account))
-                        && self.find_own(&Caller::of_all_accounts(), parties[1]).await?.is_some()
+                    let (from, to) = (booked.line.transfer.from, booked.line.transfer.to);
+                    if needs_letter(&booked)
+                        && banks.contains_key(&to)
+                        && self.is_members(to).await?
                         && !inbox.has(&booked)?
                     {
-                        missing.push(Proved { generation, booked });
+                        let (queues, proved) =
+                            (self.queues_for(from, &mut members).await?, Proved { generation, booked });
+                        missing.extend(queues.into_iter().map(|queue| (queue, proved.clone())));
                     }
                 }
                 // The index goes back only after the client has left the generation.
@@ -88,6 +94,31 @@ impl Adapter {
         Ok(())
     }
 
+    /// An account that no directory here has had may have been that of any bank at its member. `members` saves reads.
+    async fn queues_for(
+        &self,
+        from: AccountId,
+        members: &mut HashMap<AccountId, Option<ValidatorId>>,
+    ) -> Result<Vec<Queue>> {
+        let couriers = &self.iso.directory.couriers;
+        if couriers.contains_key(&from) {
+            return Ok(vec![Queue::From(from)]);
+        }
+        for account in
+            Vec::from_iter(couriers.keys().copied().chain([from]).filter(|it| !members.contains_key(it)))
+        {
+            let member = match Box::pin(self.client.recent_account(account)).await {
+                Err(error) if error.is_refusal(Cause::NotFound) && account != from => None,
+                read => Some(read?.1.member),
+            };
+            members.insert(account, member);
+        }
+        let beside = couriers.iter().filter(|(account, _)| members[account] == members[&from]);
+        let one_for_each: HashMap<_, _> =
+            beside.map(|(account, courier)| (Arc::as_ptr(courier), *account)).collect();
+        Ok(one_for_each.into_values().map(Queue::Beside).collect())
+    }
+
     /// A payer has usually dropped its copies of earlier messages. Wrong clocks only change how often they are asked for.
     fn oldest_due(&self) -> Timestamp {
         time::ago(DAY * HISTORY_DAYS, self.client.id_time())
@@ -95,8 +126,8 @@ impl Adapter {
 
     /// Each round takes the newest, and goes on through the older ones. So those that are not to be had hold up no other.
     /// It takes only one at a time of those that are no longer [due](Self::oldest_due).
-    async fn keep_reminding(self: Arc<Self>, payer: AccountId, courier: Arc<Courier>) -> Infallible {
-        let page = |below, most| self.iso.inbox.missing(payer, below, most).unwrap_or_default();
+    async fn keep_reminding(self: Arc<Self>, queue: Queue, courier: Arc<Courier>) -> Infallible {
+        let page = |below, most| self.iso.inbox.missing(queue, below, most).unwrap_or_default();
         let (mut reached, mut slowly_reached) = (i64::MAX, i64::MAX);
         loop {
             let mut missing = page(i64::MAX, REMINDERS_AT_ONCE / 2);
@@ -136,13 +167,17 @@ impl Adapter {
         self.tenure().await?;
         drop(self.claims.take(Subject::Key(key)).await?);
         let mut is_delivered = false;
-        for booked in self.index.with_key(key)?.into_iter().filter(has_message) {
+        for booked in self.index.with_key(key)?.into_iter().filter(needs_letter) {
             if let Some(digest) = booked.line.detail.digest
-                && let Some(courier) = self.iso.directory.couriers.get(&booked.line.transfer.to)
                 && self.iso.outbox.message(digest)?.is_some()
             {
                 self.iso.turns.wait(sender, key).await?;
-                let Some(message) = self.iso.outbox.message(digest)? else { continue };
+                let is_true = self.sends_messages(booked.line.transfer.from).await?;
+                let Some(message) = self.iso.outbox.message(digest)?.filter(|_| is_true) else { continue };
+                let Ok(named) = self.iso.for_peers.instruction(message.clone()).await else { continue };
+                let Ok(courier) = self.iso.directory.courier(&named.payee, booked.line.transfer.to) else {
+                    continue;
+                };
                 is_delivered |= self.deliver(courier, &booked, None, message).await?;
             }
         }
@@ -151,11 +186,7 @@ impl Adapter {
     }
 }
 
-/// A hold is left out, since its money goes back unless the payee has read its message and has accepted it. So is a
-/// return by the JSON route, whose digest holds only its key.
-fn has_message(Booked { line, outcome, .. }: &Booked) -> bool {
-    *outcome == Outcome::Settled
-        && line.detail.digest.is_some()
-        && !Tag::has_digest(&line.detail, Digest::default())
-        && Tag::key_of(&line.detail).is_some()
+/// A hold is left out, since its money goes back unless the payee has read its message and has accepted it.
+fn needs_letter(booked: &Booked) -> bool {
+    booked.outcome == Outcome::Settled && booked.has_message()
 }

@@ -1,92 +1,171 @@
-//! Tells a message that has been paid from a new one, and gives each its key.
+//! Tells a message that has been paid from a new one.
+//!
+//! All of the member's lines under the message's keys count, from whatever account. One with the message's digest is its
+//! payment. Any other that has moved money uses up the key, unless [evidence](super::evidence) shows that another bank sent it.
 
 use std::time::Duration;
 
-use switchyard_types::Height;
 use switchyard_types::limits::HOLD_LIFE_MAX;
+use switchyard_types::{Height, Operation};
 
-use super::keys::Identity;
-use super::message::Instruction;
+use super::message::{Form, Instruction};
 use crate::books::booked::Booked;
-use crate::books::index::{Among, Index};
+use crate::books::index::Index;
 use crate::books::payment::Payment;
 use crate::caller::Caller;
 use crate::config::HISTORY;
-use crate::problem::{Kind, Result, require};
+use crate::problem::{Result, require};
 use crate::service::Adapter;
 use crate::tag::Tag;
+use crate::time;
 
 const ANOTHER_DAYS: &str =
     "a payment with another date or other terms has this TxId, so this one was not made";
 
-impl Adapter {
-    /// A bank's keys still count once it has another account, even if its caller lists only that.
-    pub(super) fn with_former_accounts(
-        &self,
-        caller: &Caller,
-        Instruction { payer, currency, .. }: &Instruction,
-    ) -> Caller {
-        let directory = &self.iso.directory;
-        match directory.bank(payer).and_then(|bank| bank.account(currency)) {
-            Ok(account) if caller.lists(account) => caller.with_accounts(directory.former_accounts(payer)),
-            _ => caller.clone(),
-        }
+/// The member's payments under the keys of a message, one for each paying account.
+#[derive(Default)]
+pub struct Precedents {
+    /// Those with the message's digest and form.
+    same: Vec<Payment>,
+    /// Those of other messages.
+    others: Vec<Payment>,
+}
+
+impl Precedents {
+    fn lines(&self) -> impl Iterator<Item = &Booked> {
+        self.same.iter().chain(&self.others).map(|payment| &payment.first)
     }
 
-    /// The caller's payment that has the digest of `instruction`, under any of its keys.
-    pub(super) fn paid_for(
+    pub fn include(&self, other: &Self) -> bool {
+        other.lines().all(|line| self.lines().any(|known| known == line))
+    }
+}
+
+impl Adapter {
+    /// With the message's `amount`, it also finds a clearing id's payment under a BIC that the adapter has never heard of.
+    pub(super) fn precedents(
         &self,
         index: &Index,
-        caller: &Caller,
         instruction: &Instruction,
-    ) -> Result<Option<(Identity, Payment)>> {
-        for identity in instruction.identities(&self.iso.directory) {
-            let is_its_own = |booked: &Booked| {
-                caller.lists(booked.line.transfer.from)
-                    && Tag::has_digest(&booked.line.detail, instruction.digest(&self.iso.salt(identity.key)))
-            };
-            if let Some(payment) = index.resolve(Among::Sent(identity.key), is_its_own)?.any() {
-                return Ok(Some((identity, payment)));
+        amount: Option<u64>,
+    ) -> Result<Precedents> {
+        let (directory, ids) = (&self.iso.directory, &instruction.ids);
+        let is_same = |Booked { line, .. }: &Booked| {
+            (line.detail.operation == Operation::Pay) != (instruction.form == Form::Instant)
+                && Tag::key_of(&line.detail)
+                    .is_some_and(|key| Tag::has_digest(&line.detail, instruction.digest(&self.iso.salt(key))))
+        };
+        let mut identities = instruction.identities(directory);
+        if let Some(amount) = amount
+            && ids.uetr.is_none()
+            && directory.is_clearing_id(instruction.first_payer())
+        {
+            for Booked { line, .. } in index.sent_like(amount, ids.reference(), is_same)? {
+                let identity = instruction.identity(Tag(line.detail.tag.unwrap_or_default()));
+                if identity.is_of(&line) && !identities.contains(&identity) {
+                    identities.push(identity);
+                }
             }
         }
-        Ok(None)
+        let mut all = Precedents::default();
+        for identity in identities {
+            all.same.extend(index.sent_by_each(identity.key, is_same)?);
+            all.others.extend(index.sent_by_each(identity.key, |it| it.has_message() && !is_same(it))?);
+        }
+        Ok(all)
     }
 
-    /// The payment that this very message has made. The digest leaves the group header out, and a bank that numbers each
-    /// day's transactions from 1 may have the date only there. So a message without a UETR is compared with the copy too.
+    /// The payment that this very message has made, unless the caller has nothing to do with its bank.
     pub(super) async fn earlier_payment(
         &self,
         caller: &Caller,
         instruction: &Instruction,
-    ) -> Result<Option<(Identity, Payment)>> {
-        let found = self.read_fresh(|index| self.paid_for(index, caller, instruction)).await?;
-        let Some((_, payment @ Payment { first, .. })) =
-            found.as_ref().filter(|_| instruction.ids.uetr.is_none())
-        else {
-            return Ok(found);
-        };
-        if let Some(copy) = self.message_of(first).await? {
-            if copy.frame.terms != instruction.frame.terms {
-                let may_have_paid = !payment.is_rejected()
-                    && instruction.date.is_none_or(|date| date.earliest_start <= first.time)
-                    && self
-                        .iso
-                        .outbox
-                        .may_be_stale(first.line.detail.digest.unwrap_or_default(), first.time)?;
-                require!(may_have_paid, Conflict, "{ANOTHER_DAYS}");
-                return Err(Kind::Unknown.because(
-                    "this transaction has been paid once, but the adapter cannot tell under which of its dates or terms. See your statement",
-                ));
+        Precedents { same, .. }: &Precedents,
+    ) -> Result<Option<Payment>> {
+        let present = self.iso.directory.account(&instruction.payer, &instruction.currency).ok();
+        let (is_banks, mut own) = (self.any_own(caller, present.as_slice()).await?.is_some(), Vec::new());
+        for payment in same {
+            let from = payment.first.line.transfer.from;
+            let is_listed = caller.lists(from);
+            if is_listed && present.is_none() || (is_listed || is_banks) && self.sends_messages(from).await? {
+                own.push(payment);
             }
-        } else if let Some(date) = instruction.date {
-            require!(date.earliest_start <= first.time, Conflict, "{ANOTHER_DAYS}");
+        }
+        let Some(payment) = own.into_iter().min_by_key(|payment| payment.is_rejected()) else {
             require!(
-                date.start <= first.time,
+                same.iter().all(Payment::is_rejected) || present.is_some() && !is_banks,
                 Unknown,
-                "the same transaction was paid on the day before, and the adapter lacks its message. See your statement"
+                "the message may have been paid from an account that the adapter does not know as yours. See your statements"
+            );
+            return Ok(None);
+        };
+        if instruction.ids.uetr.is_none() {
+            self.require_same_terms(instruction, payment).await?;
+        }
+        Ok(Some(payment.clone()))
+    }
+
+    /// The digest leaves the group header out, and a bank that numbers each day's transactions from 1 may have the date only
+    /// there. Only a copy that is known to have paid shows that a message has not, since a payee would gain by a false one.
+    async fn require_same_terms(&self, instruction: &Instruction, payment: &Payment) -> Result<()> {
+        let (first, date) = (&payment.first, instruction.date);
+        let mut copy = self.evidence(first.clone()).await?.message;
+        let is_sure = copy.is_some()
+            && !self.iso.outbox.may_be_stale(first.line.detail.digest.unwrap_or_default(), first.time)?;
+        if !is_sure {
+            copy = self.payees_copy(first, Some(&instruction.payee)).await.or(copy);
+        }
+        if copy.as_ref().is_some_and(|copy| copy.frame.terms == instruction.frame.terms) {
+            return Ok(());
+        }
+        let is_unpaid = copy.is_some() && (is_sure || payment.is_rejected())
+            || date.is_some_and(|date| first.time < date.earliest_start);
+        require!(!is_unpaid, Conflict, "{ANOTHER_DAYS}");
+        require!(
+            payment.is_rejected() || copy.is_none() && date.is_none_or(|date| date.start <= first.time),
+            Unknown,
+            "this transaction has been paid once, but the adapter cannot tell under which of its dates or terms. See your statement"
+        );
+        Ok(())
+    }
+
+    /// Makes sure that the bank has paid no other message under the ids of this one.
+    pub(super) async fn require_unused(
+        &self,
+        caller: &Caller,
+        instruction: &Instruction,
+        Precedents { others, .. }: &Precedents,
+    ) -> Result<()> {
+        const TAKEN: &str = "another payment has this key or UETR, so this one was not made";
+        let (directory, bank) = (&self.iso.directory, &instruction.payer);
+        let todays = instruction.identities(directory)[0];
+        let is_callers = |Payment { first, .. }: &Payment| {
+            todays.is_of(&first.line) && caller.lists(first.line.transfer.from)
+        };
+        require!(!others.iter().any(is_callers), Conflict, "{TAKEN}");
+        for other in others {
+            if other.is_rejected() {
+                continue;
+            }
+            let evidence = self.evidence_of_sent(other.first.clone(), Some(&instruction.payee)).await?;
+            let [payer, payee] = evidence.parties(directory);
+            let is_own = evidence.message.as_ref().is_some_and(|its| directory.is_one_bank(bank, &its.payer));
+            require!(!is_own, Conflict, "{TAKEN}");
+            let has_come =
+                payee.is(directory, bank) && !payer.is(directory, bank) && directory.lists(payer.account);
+            require!(
+                payer.present.is_some() || has_come || !self.is_recent(other.last()),
+                Unknown,
+                "another message has been paid under this UETR or TxId, and the adapter cannot tell whether it was your bank's. \
+                 If your statements lack it, take another id"
             );
         }
-        Ok(found)
+        Ok(())
+    }
+
+    /// Whether a key that this line has used still counts.
+    pub(super) fn is_recent(&self, booked: &Booked) -> bool {
+        booked.time >= time::ago(HISTORY, self.client.id_time())
     }
 
     /// Makes sure that the index has any payment that a message with this date can have made. It is not paid otherwise, since
@@ -108,30 +187,5 @@ impl Adapter {
              lack it, send it with today's date"
         );
         Ok(())
-    }
-
-    /// That of a message which has not been paid. A return takes the tag under which its original has come.
-    pub(super) async fn new_identity(&self, instruction: &Instruction) -> Result<Identity> {
-        let (directory, Instruction { ids, payee, .. }) = (&self.iso.directory, instruction);
-        let [from, to] = instruction.accounts(directory)?;
-        let identities = instruction.identities(directory);
-        if ids.uetr.is_some() || identities[0].original.is_none() {
-            return Ok(identities[0]);
-        }
-        let is_original = |Booked { line, outcome, .. }: &Booked| {
-            outcome.is_success()
-                && !line.detail.is_return
-                && (line.transfer.from, line.transfer.to) == (to, from)
-        };
-        for identity in identities {
-            let tag = identity.original.expect("it is a return");
-            for original in self.read_fresh(|index| index.candidates(tag, is_original)).await? {
-                if ids.fit(directory, payee, &original.line, self.message_of(&original).await?.as_ref()) {
-                    return Ok(identity);
-                }
-            }
-        }
-        Err(Kind::NotFound
-            .because("no payment without a UETR has come with these ids. If it has one, give OrgnlUETR"))
     }
 }

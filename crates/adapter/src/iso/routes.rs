@@ -7,23 +7,28 @@ use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
+use borsh::BorshDeserialize;
+use bytes::Bytes;
 use futures_util::future::join_all;
 use switchyard_types::AccountId;
 use tokio::spawn;
 use utoipa_axum::routes;
 
 use super::copy::{ESCAPE_BYTES_MAX, PART_BYTES_MAX};
-use super::courier::{DELIVERY_PATH, DELIVERY_TYPE, REDELIVERY_PATH, REMINDER_PATH};
+use super::courier::{
+    DELIVERY_PATH, DELIVERY_TYPE, RECALL_PATH, RECALLED_PATH, REDELIVERY_PATH, REMINDER_PATH,
+};
 use super::frame::FRAME_BYTES_MAX;
 use super::keys::{Twin, twins};
 use super::mention::Mention;
 use super::message::{Form, Instruction, MESSAGE_BYTES_MAX, Message, Origin};
 use super::status::{self, Status, Transaction};
+use super::xml::Rules;
 use super::{camt, letters};
 use crate::caller::Caller;
-use crate::http::{BodyRule, Error, Farewell, Path, Query, Routes, Shared, Visit};
+use crate::http::{BodyRule, Error, Farewell, Holder, Path, Query, Routes, Shared, Visit};
 use crate::json::{Following, Period};
-use crate::problem::{Kind, Result};
+use crate::problem::{Kind, Problem, Result};
 use crate::service::Adapter;
 use crate::tag::Tag;
 
@@ -33,6 +38,7 @@ static MESSAGE: BodyRule = BodyRule::new(&["application/xml", "text/xml"], MESSA
 static DELIVERY: BodyRule =
     BodyRule::new(&[DELIVERY_TYPE], FRAME_BYTES_MAX + ESCAPE_BYTES_MAX * PART_BYTES_MAX + (256 << 10));
 static REMINDER: BodyRule = BodyRule::new(&[DELIVERY_TYPE], size_of::<Tag>());
+static RECALL: BodyRule = BodyRule::new(&[DELIVERY_TYPE], 1 << 10);
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -44,6 +50,8 @@ pub fn routes() -> Routes {
         .route(DELIVERY_PATH, post(take_delivery))
         .route(REDELIVERY_PATH, post(take_redelivery))
         .route(REMINDER_PATH, post(take_reminder))
+        .route(RECALL_PATH, post(take_recall))
+        .route(RECALLED_PATH, post(take_recalled))
 }
 
 /// Send a pacs.008, a pacs.009, a pacs.004, a pacs.028, or your pacs.002 as a payee.
@@ -58,21 +66,15 @@ pub fn routes() -> Routes {
     ),
 )]
 async fn send_message(State(adapter): Shared, caller: Caller, request: Request) -> Response {
-    let (origin, message) = match MESSAGE.read(request).await {
-        Ok(body) => adapter.iso.for_callers.decode(body).await,
-        Err(problem) => (Origin::default(), Err(problem)),
+    let body = match MESSAGE.read(request).await {
+        Ok(body) => Bytes::from_owner(body),
+        Err(problem) => return reject_whole(&Origin::default(), problem),
     };
-    let message = match message {
-        Ok(message) => message,
-        Err(problem) => {
-            return (
-                problem.kind.status_code(),
-                XML,
-                status::report(&origin, &Status::of_unpaid(problem), &[]),
-            )
-                .into_response();
-        }
+    let (origin, message) = match adapter.iso.for_callers.decode(body.clone(), Rules::Present).await {
+        (origin, Ok(message)) => (origin, message),
+        (origin, Err(problem)) => return refuse_message(&adapter, &caller, body, origin, problem).await,
     };
+    drop(body);
     // Each has a task of its own, so that its message is delivered even if the caller hangs up.
     let (is_payment, are_answers) =
         (matches!(message, Message::Payments(_)), matches!(message, Message::Answers(_)));
@@ -97,6 +99,34 @@ async fn send_message(State(adapter): Shared, caller: Caller, request: Request) 
     (XML, farewell, status::report(&origin, &group, &transactions)).into_response()
 }
 
+fn reject_whole(origin: &Origin, problem: Problem) -> Response {
+    (problem.kind.status_code(), XML, status::report(origin, &Status::of_unpaid(problem), &[]))
+        .into_response()
+}
+
+/// Rejects a message for its form, apart from any transactions that have been paid.
+async fn refuse_message(
+    adapter: &Adapter,
+    caller: &Caller,
+    body: Bytes,
+    origin: Origin,
+    fault: Problem,
+) -> Response {
+    let (origin, all) = match adapter.iso.for_refused.decode(body, Rules::Earlier).await {
+        (origin, Ok(Message::Payments(all))) => (origin, all),
+        _ => return reject_whole(&origin, fault),
+    };
+    caller.charge(all.iter().map(Instruction::own_bytes).sum());
+    let statuses =
+        join_all(all.iter().map(|one| adapter.in_time(adapter.refuse(caller, one, fault.clone())))).await;
+    if statuses.iter().all(|status| status.as_ref().is_err_and(|problem| problem.kind.is_refusal())) {
+        return reject_whole(&origin, fault);
+    }
+    let transactions =
+        Vec::from_iter(all.into_iter().zip(statuses).map(|(one, status)| reported(one, status)));
+    (XML, status::report(&origin, &Status::of_group(&transactions), &transactions)).into_response()
+}
+
 async fn pay(
     adapter: Arc<Adapter>,
     caller: Caller,
@@ -109,6 +139,10 @@ async fn pay(
         Some(Twin::Different) => adapter.in_time(adapter.refuse(&caller, &instruction, taken())).await,
         Some(Twin::Identical) => Err(taken()),
     };
+    reported(instruction, status)
+}
+
+fn reported(instruction: Instruction, status: Result<Status>) -> Transaction {
     let status = status.unwrap_or_else(Status::of_unpaid);
     let mut ids = instruction.ids;
     if let Form::Return(id) = instruction.form {
@@ -129,27 +163,41 @@ async fn follow_up(adapter: Arc<Adapter>, caller: Caller, mention: Mention, is_a
     }
 }
 
+async fn from_peer<T: BorshDeserialize>(rule: &'static BodyRule, request: Request) -> Result<T> {
+    borsh::from_slice(&rule.read(request).await?).map_err(|error| Kind::Malformed.because(error))
+}
+
+fn sender_of(request: &Request) -> Result<Holder> {
+    let sender = request.extensions().get::<Arc<Visit>>().and_then(|visit| visit.holder());
+    sender.ok_or_else(|| Kind::Unavailable.because("the adapter is busy"))
+}
+
 async fn take_delivery(State(adapter): Shared, request: Request) -> Result<StatusCode> {
-    let delivery =
-        borsh::from_slice(&DELIVERY.read(request).await?).map_err(|error| Kind::Malformed.because(error))?;
+    let delivery = from_peer(&DELIVERY, request).await?;
     // The task keeps its claim until the letter is stored, even if the sender hangs up.
     let received = spawn(async move { adapter.receive(delivery).await });
     received.await.expect("a task has panicked").map(|()| StatusCode::NO_CONTENT)
 }
 
 async fn take_redelivery(State(adapter): Shared, request: Request) -> Result<StatusCode> {
-    let redelivery =
-        borsh::from_slice(&DELIVERY.read(request).await?).map_err(|error| Kind::Malformed.because(error))?;
+    let redelivery = from_peer(&DELIVERY, request).await?;
     let received = spawn(async move { adapter.receive_again(redelivery).await });
     received.await.expect("a task has panicked").map(|()| StatusCode::NO_CONTENT)
 }
 
 async fn take_reminder(State(adapter): Shared, request: Request) -> Result<StatusCode> {
-    let sender = request.extensions().get::<Arc<Visit>>().and_then(|visit| visit.holder());
-    let sender = sender.ok_or_else(|| Kind::Unavailable.because("the adapter is busy"))?;
-    let key =
-        borsh::from_slice(&REMINDER.read(request).await?).map_err(|error| Kind::Malformed.because(error))?;
+    let sender = sender_of(&request)?;
+    let key = from_peer(&REMINDER, request).await?;
     adapter.in_time(adapter.deliver_again(sender, Tag(key))).await.map(|()| StatusCode::NO_CONTENT)
+}
+
+async fn take_recall(State(adapter): Shared, request: Request) -> Result<StatusCode> {
+    let (sender, recall) = (sender_of(&request)?, from_peer(&RECALL, request).await?);
+    adapter.in_time(adapter.answer_recall(sender, recall)).await.map(|()| StatusCode::NO_CONTENT)
+}
+
+async fn take_recalled(State(adapter): Shared, request: Request) -> Result<StatusCode> {
+    adapter.iso.recalls.take(from_peer(&DELIVERY, request).await?).map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Read an account's statement as a camt.053.

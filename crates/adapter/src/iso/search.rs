@@ -1,13 +1,15 @@
-//! Finds the lines that a message may be about, and the messages of lines.
+//! Finds the lines that a message may be about.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use switchyard_types::Line;
+use switchyard_types::{Line, Transfer};
 
+use super::evidence::Evidence;
 use super::mention::Mention;
-use super::message::Instruction;
 use crate::books::booked::Booked;
 use crate::books::index::{Among, Index};
+use crate::books::payment::Payment;
 use crate::caller::Caller;
 use crate::money::Unit;
 use crate::problem::{Kind, Problem, Result, require};
@@ -28,6 +30,20 @@ impl Index {
         })?;
         Ok(found)
     }
+
+    /// What each of the member's accounts has paid under `key`, among the lines that `fit`.
+    pub(super) fn sent_by_each(&self, key: Tag, fits: impl Fn(&Booked) -> bool) -> Result<Vec<Payment>> {
+        let undone = self.undone_rejections(key)?.into_iter().map(|payment| payment.first);
+        let lines = self.with_key(key)?.into_iter().chain(undone).filter(&fits);
+        let payers = BTreeSet::from_iter(lines.map(|booked| booked.line.transfer.from));
+        require!(
+            payers.len() <= CANDIDATES_MAX,
+            Unknown,
+            "too many accounts have paid under this UETR or TxId"
+        );
+        let of = |payer| self.resolve(Among::Sent(key), |it| it.line.transfer.from == payer && fits(it));
+        payers.into_iter().filter_map(|payer| of(payer).map(|found| found.any()).transpose()).collect()
+    }
 }
 
 impl Mention {
@@ -47,16 +63,10 @@ pub fn another_payment() -> Problem {
 }
 
 impl Adapter {
-    /// The text of a line's message, if this adapter has received it or has kept its copy.
-    pub(super) fn text_of(&self, booked: &Booked) -> Result<Option<String>> {
-        let Some(digest) = booked.line.detail.digest else { return Ok(None) };
-        self.iso.inbox.message(booked)?.map_or_else(|| self.iso.outbox.message(digest), |text| Ok(Some(text)))
-    }
-
-    /// An earlier release may have kept a text that no adapter can read, which counts as none.
-    pub(super) async fn message_of(&self, booked: &Booked) -> Result<Option<Instruction>> {
-        let Some(text) = self.text_of(booked)? else { return Ok(None) };
-        Ok(self.iso.for_callers.instruction(text).await.ok())
+    /// That of a transfer from or to the member.
+    pub(super) async fn unit_of(&self, transfer: &Transfer) -> Result<Unit> {
+        let own = self.any_own(&Caller::of_all_accounts(), &[transfer.from, transfer.to]).await?;
+        self.unit(own.ok_or_else(|| Kind::Unavailable.because("its account is gone"))?.currency).await
     }
 
     /// An enquiry about a return may name the amount of its original.
@@ -71,21 +81,19 @@ impl Adapter {
                 && !self.index.candidates(Tag(detail.tag.unwrap_or_default()), is_original)?.is_empty())
     }
 
-    /// The caller's one line among the `candidates` that agrees with all of `mention`. None only if it has no candidate.
+    /// The one line among the caller's `candidates` that agrees with all of `mention`. None only if there is no candidate.
     pub(super) async fn choose(
         &self,
-        caller: &Caller,
         mention: &Mention,
-        candidates: Vec<Booked>,
-    ) -> Result<Option<(Booked, Unit)>> {
+        candidates: Vec<Evidence>,
+    ) -> Result<Option<(Evidence, Unit)>> {
         require!(candidates.len() <= CANDIDATES_MAX, Conflict, "{SEVERAL}");
-        let (directory, mut chosen, mut objection) = (&self.iso.directory, None::<(Booked, Unit)>, None);
-        for booked in candidates {
-            let (line, transfer) = (&booked.line, &booked.line.transfer);
-            let Some(own) = self.any_own(caller, &[transfer.from, transfer.to]).await? else { continue };
-            let (unit, message) = (self.unit(own.currency).await?, self.message_of(&booked).await?);
-            if !mention.fits_tag(directory, line, message.as_ref())
-                || !mention.fits_message(directory, line, message.as_ref())
+        let (directory, mut chosen, mut objection) = (&self.iso.directory, None::<(Evidence, Unit)>, None);
+        for evidence in candidates {
+            let (line, transfer) = (&evidence.booked.line, &evidence.booked.line.transfer);
+            let unit = self.unit_of(transfer).await?;
+            if !mention.fits_tag(directory, line, evidence.message.as_ref())
+                || !mention.fits_message(directory, &evidence)
             {
                 objection = Some(another_payment());
             } else if !self.fits_money(mention, line, unit)? {
@@ -93,8 +101,12 @@ impl Adapter {
                 let why = format!("the payment is for {amount} {code}, and you name another amount");
                 objection = Some(Kind::Mismatch.because(why));
             } else {
-                require!(chosen.is_none_or(|(other, _)| other == booked), Conflict, "{SEVERAL}");
-                chosen = Some((booked, unit));
+                require!(
+                    chosen.is_none_or(|(other, _)| other.booked == evidence.booked),
+                    Conflict,
+                    "{SEVERAL}"
+                );
+                chosen = Some((evidence, unit));
             }
         }
         objection.filter(|_| chosen.is_none()).map_or(Ok(chosen), Err)

@@ -4,7 +4,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::message::{Instruction, Message, Origin, decode};
 use super::status::{Status, Transaction, report};
-use super::xml::{self, Writer};
+use super::xml::{self, Rules, Writer};
 use crate::problem::Result;
 
 const PAYMENT: &str = include_str!("../../samples/pacs.008.xml");
@@ -17,7 +17,7 @@ const SAMPLES: [&str; 5] = [
 ];
 
 fn payments(message: impl AsRef<[u8]>) -> Result<Vec<Instruction>> {
-    let Message::Payments(all) = decode(message.as_ref(), &mut Origin::default())? else {
+    let Message::Payments(all) = decode(message.as_ref(), Rules::Present, &mut Origin::default())? else {
         panic!("no payment")
     };
     Ok(all)
@@ -88,7 +88,9 @@ fn a_faulty_message_gets_its_reason_code() {
 fn any_text_stays_text() {
     let read_back = |text: &str| {
         let written = Writer::document("test", "Nm", |out| out.text(text));
-        xml::Element(Some(xml::parse(&written).unwrap().root_element())).required("Nm").unwrap()
+        xml::Element(Some(xml::parse(&written, Rules::Present).unwrap().root_element()))
+            .required("Nm")
+            .unwrap()
     };
     let markup = "</Nm><TxSts>ACSC</TxSts> ]]> &amp; <!-- \"é\" \r\n\t.";
     assert_eq!(read_back(markup), markup);
@@ -125,7 +127,7 @@ fn a_damaged_message_is_refused_in_good_xml_or_reaches_the_payee_unchanged() {
             bytes.splice(at..bytes.len().min(at + [0, 0, 1, 9].choose(random).unwrap()), scrap);
         }
         let mut origin = Origin::default();
-        let reply = match decode(&bytes, &mut origin) {
+        let reply = match decode(&bytes, Rules::Present, &mut origin) {
             Ok(Message::Payments(all)) => {
                 assert_eq!(payments(all[0].alone()).unwrap(), all);
                 accepted += 1;
@@ -139,7 +141,7 @@ fn a_damaged_message_is_refused_in_good_xml_or_reaches_the_payee_unchanged() {
             Ok(_) => continue,
             Err(problem) => report(&origin, &Status::of_unpaid(problem), &[]),
         };
-        xml::parse(&reply).unwrap();
+        xml::parse(&reply, Rules::Present).unwrap();
     }
     assert!(accepted > 500, "only {accepted} damaged payments were whole enough to test");
 }

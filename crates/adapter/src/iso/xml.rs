@@ -17,6 +17,16 @@ const PREFIXES_MAX: usize = 128;
 const NAMESPACES_MAX: u32 = 4_000_000;
 pub const DECLARATION: &str = r#"<?xml version="1.0" encoding="UTF-8"?>"#;
 
+/// Without the survey, only this bounds the parser's time.
+const EARLIER_NAMESPACES_MAX: u32 = 8_192;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Rules {
+    Present,
+    /// Those of release 0.7.0, which has paid some forms that are now refused. They serve only to recognise its payments.
+    Earlier,
+}
+
 /// Takes UTF-8, or UTF-16 after a byte-order mark.
 pub fn to_text(bytes: &[u8]) -> Result<Cow<'_, str>> {
     let utf_16 = |rest: &[u8], unit: fn([u8; 2]) -> u16| match rest.as_chunks() {
@@ -34,17 +44,27 @@ pub fn to_text(bytes: &[u8]) -> Result<Cow<'_, str>> {
 }
 
 /// It refuses a document type declaration, and so all entities but XML's own five.
-pub fn parse(text: &str) -> Result<Document<'_>> {
+pub fn parse(text: &str, rules: Rules) -> Result<Document<'_>> {
     let limits = ParsingOptions {
         allow_dtd: false,
         nodes_limit: NODES_MAX,
         attributes_limit: ATTRIBUTES_MAX,
-        namespaces_limit: NAMESPACES_MAX,
+        namespaces_limit: if rules == Rules::Present { NAMESPACES_MAX } else { EARLIER_NAMESPACES_MAX },
         entity_resolver: None,
     };
     let text = text.trim_start();
-    survey(text)?;
-    Document::parse_with_options(text, limits).map_err(|error| Kind::Malformed.because(error))
+    if rules == Rules::Present {
+        survey(text)?;
+    }
+    let document =
+        Document::parse_with_options(text, limits).map_err(|error| Kind::Malformed.because(error))?;
+    let is_deep = |node: Node| node.is_element() && node.ancestors().nth(DEPTH_MAX + 1).is_some();
+    require!(
+        rules == Rules::Present || !document.descendants().any(is_deep),
+        TooLarge,
+        "elements are nested at most {DEPTH_MAX} deep"
+    );
+    Ok(document)
 }
 
 /// Checks what the parser of the tree does not: the declared encoding, and the two limits that keep its time linear.

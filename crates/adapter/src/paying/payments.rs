@@ -29,10 +29,29 @@ pub struct Paid {
     pub receipt: Option<Arc<Confirmation>>,
 }
 
+/// What the sender of a payment knows beyond its line.
+#[derive(Clone, Copy)]
+pub struct Conditions<'a> {
+    /// The payer and the payee of the payment that it returns, which may be former accounts of the same banks.
+    pub original: Option<[AccountId; 2]>,
+    /// It is asked during the tenure that signs the line, when the index has all that other adapters have paid.
+    pub is_unused: &'a (dyn Fn() -> Result<bool> + Sync),
+}
+
 impl Adapter {
     /// Has `line` included, unless the caller has used its key before. The line has been [stamped](Tag::stamp), and `unit` is
     /// that of its payer.
     pub async fn pay(self: &Arc<Self>, caller: &Caller, line: &Line, unit: Unit) -> Result<Paid> {
+        self.pay_if(caller, line, unit, Conditions { original: None, is_unused: &|| Ok(true) }).await
+    }
+
+    pub async fn pay_if(
+        self: &Arc<Self>,
+        caller: &Caller,
+        line: &Line,
+        unit: Unit,
+        conditions: Conditions<'_>,
+    ) -> Result<Paid> {
         let is_short = line.transfer.reference.len() <= REFERENCE_BYTES_MAX;
         require!(is_short, Malformed, "a reference has at most {REFERENCE_BYTES_MAX} bytes");
         let key = Tag::key_of(&line.detail).expect("the line has been stamped");
@@ -62,9 +81,14 @@ impl Adapter {
             if !self.still_reaches(unread) {
                 continue;
             }
+            require!(
+                (conditions.is_unused)()?,
+                Unknown,
+                "another payment has come in between. Send the request again"
+            );
             if let Some(original) = line.detail.tag.filter(|_| line.detail.is_return).map(Tag) {
                 claims.push(self.claims.take(Subject::ReturnsOf(original)).await?);
-                match self.require_returnable(original, &line.transfer, unit).await {
+                match self.require_returnable(original, conditions.original, &line.transfer, unit).await {
                     // A successor may have made this very return.
                     Err(_) if !self.lasts(&tenure, Some(signing_key)).await? => continue,
                     verdict => verdict?,
@@ -116,9 +140,22 @@ impl Adapter {
         }
     }
 
-    async fn require_returnable(&self, original: Tag, transfer: &Transfer, unit: Unit) -> Result<()> {
+    async fn require_returnable(
+        &self,
+        original: Tag,
+        between: Option<[AccountId; 2]>,
+        transfer: &Transfer,
+        unit: Unit,
+    ) -> Result<()> {
         let &Transfer { from, to, amount, .. } = transfer;
-        let left = self.read_fresh(|index| index.returnable(original, to, from)).await?.ok_or_else(|| {
+        // If the return's own two accounts have a payment with this tag, the return counts against that.
+        let least = |index: &Index| {
+            let former = between
+                .filter(|its| *its != [to, from])
+                .map(|[payer, payee]| index.returnable(original, payer, payee));
+            Ok(index.returnable(original, to, from)?.into_iter().chain(former.transpose()?.flatten()).min())
+        };
+        let left = self.read_fresh(least).await?.ok_or_else(|| {
             Kind::NotFound
                 .because(format!("the adapter knows no settled payment {original} from {to} to {from}"))
         })?;

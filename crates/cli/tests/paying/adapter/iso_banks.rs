@@ -63,11 +63,30 @@ impl Banks {
         )
     }
 
+    /// That of a bank which has only this `account` in euros.
+    pub fn entry_with(&self, bic: &str, account: u32) -> String {
+        let address = &self.balancers[account as usize % 4].address;
+        format!("[[banks]]\nbic = '{bic}'\naccounts.EUR = {account}\nadapter = 'http://{address}'\n")
+    }
+
     pub fn start(&self, folder: &Folder, member: usize, dir: &str) -> Adapter {
         self.start_by(|line| folder.command(line), folder, member, dir)
     }
 
     pub fn start_by(
+        &self,
+        command: impl Fn(&str) -> Command,
+        folder: &Folder,
+        member: usize,
+        dir: &str,
+    ) -> Adapter {
+        let adapter = self.launch(command, folder, member, dir);
+        await_status(&adapter, 200);
+        adapter
+    }
+
+    /// It does not wait until the adapter is ready.
+    pub fn launch(
         &self,
         command: impl Fn(&str) -> Command,
         folder: &Folder,
@@ -80,7 +99,6 @@ impl Banks {
         let line = format!("adapter --member {member} --dir {dir} --listen 127.0.0.1:0 --timeout 100");
         let adapter = Adapter::start(command(&line));
         adapter.address.clone_into(&mut self.balancers[member].target.lock().unwrap());
-        await_status(&adapter, 200);
         adapter
     }
 }
@@ -103,6 +121,11 @@ pub fn agent(role: &str, bic: &str) -> String {
 
 pub fn agents(sender: &str, receiver: &str) -> String {
     agent("InstgAgt", sender) + &agent("InstdAgt", receiver)
+}
+
+/// Names a bank by its clearing `id`, which `message` has in the place of a BIC.
+pub fn by_clearing_id(message: &str, id: &str) -> String {
+    message.replace(&element("BICFI", id), &element("ClrSysMmbId/MmbId", id))
 }
 
 pub fn uetr(number: u32) -> String {

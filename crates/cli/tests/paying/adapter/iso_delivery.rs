@@ -239,7 +239,7 @@ fn a_message_from_before_all_that_the_adapter_remembers_is_not_paid_again() {
     deliver(&a, &dated(2, &calendar));
 }
 
-/// A known issue: only the first adapter's copy has the first message's date.
+/// A known issue: only the copies have the first message's date, and here both are lost.
 #[test]
 #[should_panic(expected = "the second day's payment has passed for a repeat")]
 fn a_standby_tells_a_late_payment_from_the_next_days() {
@@ -253,9 +253,7 @@ fn a_standby_tells_a_late_payment_from_the_next_days() {
     assert!(!reply.contains("This repeats"), "the second day's payment has passed for a repeat");
 }
 
-/// A known issue: nothing tells the standby which BIC went into the first key.
 #[test]
-#[should_panic(expected = "the message has paid twice")]
 fn a_standby_without_the_old_entry_knows_a_clearing_ids_payment() {
     let (net, mut banks) = (start_net(), Banks::new());
     banks.directory = banks.directory.replace("'AAAADEFF'", "'AAAADEFF'\nclearing_ids = ['0210']");
@@ -302,7 +300,11 @@ fn the_copy_of_a_try_that_has_not_paid_rejects_no_message_that_has() {
     expect(&send(&first, &dated("2025-01-06")), "<TxSts>PDNG<");
     drop((first, lock));
     deliver(&banks.start(&net.folder, 0, "standby"), &dated("2025-01-07"));
-    let reply = send(&banks.start(&net.folder, 0, "first"), &dated("2025-01-07"));
+    let first = banks.start(&net.folder, 0, "first");
+    let reply =
+        super::eventually(|| Some(send(&first, &dated("2025-01-07"))).filter(|it| !it.contains("PDNG")));
+    expect(&reply, REPEATED);
+    let reply = send(&first, &dated("2025-01-06"));
     ["<TxSts>PDNG<", "has been paid once"].iter().for_each(|part| expect(&reply, part));
     assert_eq!(balance(&net.folder, 1), OPENING + 500);
 }
@@ -317,9 +319,7 @@ fn a_message_comes_after_its_payer_has_got_another_bic_and_another_account() {
     await_letter(&b, &mut "0".into(), &uetr(1));
 }
 
-/// A known issue: the original is looked for only between the banks' present accounts.
 #[test]
-#[should_panic(expected = "a due return is refused")]
 fn a_payment_can_be_returned_after_its_payer_has_got_another_account() {
     let (net, mut banks) = (start_net(), Banks::new());
     let [a, b] = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
@@ -332,9 +332,8 @@ fn a_payment_can_be_returned_after_its_payer_has_got_another_account() {
     expect(&reply, PAID);
 }
 
-/// A known issue: a message is refused for its form before any look-up. Release 0.7.0 ignored the declaration, and paid it.
+/// Release 0.7.0 ignored the declaration, and paid such a message.
 #[test]
-#[should_panic(expected = "a paid message is called rejected")]
 fn a_paid_message_in_a_form_that_is_no_longer_taken_is_not_called_rejected() {
     let (net, banks) = (start_net(), Banks::new());
     let a = banks.start(&net.folder, 0, "a");
@@ -342,6 +341,19 @@ fn a_paid_message_in_a_form_that_is_no_longer_taken_is_not_called_rejected() {
     deliver(&a, &message);
     let reply = send(&a, &format!("<?xml version='1.0' encoding='ISO-8859-1'?>{message}"));
     assert!(!reply.contains("RJCT"), "a paid message is called rejected");
+    expect(&reply, PAID);
+    let unpaid =
+        format!("<?xml version='1.0' encoding='ISO-8859-1'?>{}", message.replace(&uetr(1), &uetr(2)));
+    expect(&send(&a, &unpaid), "<GrpSts>RJCT</GrpSts><StsRsnInf><Rsn><Cd>FF01<");
+    let prefixes = String::from_iter((0..200).map(|number| format!(" xmlns:p{number}='u'")));
+    for refused in [
+        message.replace("<Document", &format!("<Document{prefixes}")),
+        message.replace("'EUR'", "'EUR' xml:Ccy='EUR'"),
+        message.replace("</FICdtTrf>", &(element("SplmtryData", &"x".repeat(70_000)) + "</FICdtTrf>")),
+        element("Envelope", &(element("AppHdr", "").repeat(2) + &message)),
+    ] {
+        expect(&send(&a, &refused), "This repeats");
+    }
 }
 
 #[test]

@@ -191,9 +191,7 @@ fn a_bank_is_not_told_that_a_payment_which_it_has_passed_on_is_unknown() {
     });
 }
 
-/// A known issue: only the first adapter's copy has the payment's `TxId`.
 #[test]
-#[should_panic(expected = "it confirms another payment")]
 fn a_standby_confirms_no_enquiry_with_another_transaction_id() {
     let (net, banks) = (start_net(), Banks::new());
     let ids = |id| element("TxId", id) + &uetr(1);

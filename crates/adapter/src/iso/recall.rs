@@ -1,0 +1,117 @@
+//! Asks the adapter at the other end of a line for its copy of the message.
+//!
+//! The request needs no credential, since the copy goes only to the address that the directory gives for the other bank. The
+//! asker knows the copy by a random ticket, and checks it against the line's digest. That does not cover the group header.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use switchyard_types::encode;
+use tokio::time::timeout;
+
+use super::courier::Courier;
+use super::message::Instruction;
+use super::outgoing::DELIVERY_WAIT;
+use crate::books::booked::Booked;
+use crate::http::Holder;
+use crate::problem::{Kind, Result};
+use crate::service::Adapter;
+use crate::tag::Tag;
+
+type Ticket = [u8; 16];
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Recall {
+    ticket: Ticket,
+    booked: Booked,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Recalled {
+    ticket: Ticket,
+    message: String,
+}
+
+/// The open requests, each with its copy once that has come.
+#[derive(Default)]
+pub struct Recalls(Mutex<HashMap<Ticket, Option<String>>>);
+
+struct Open<'a>(&'a Recalls, Ticket);
+
+impl Drop for Open<'_> {
+    fn drop(&mut self) {
+        self.0.0.lock().remove(&self.1);
+    }
+}
+
+impl Recalls {
+    /// Its error has the sender dial again, since the address may lead to a standby by now.
+    pub fn take(&self, Recalled { ticket, message }: Recalled) -> Result<()> {
+        let unasked = || Kind::Unavailable.because("this adapter has not asked for the copy");
+        *self.0.lock().get_mut(&ticket).ok_or_else(unasked)? = Some(message);
+        Ok(())
+    }
+}
+
+impl Adapter {
+    /// None unless the adapter behind `courier` soon sends the line's message.
+    pub(super) async fn recall(
+        &self,
+        courier: &Courier,
+        booked: &Booked,
+        salt: &[u8; 32],
+    ) -> Option<Instruction> {
+        let (recalls, ticket) = (&self.iso.recalls, rand::random());
+        recalls.0.lock().insert(ticket, None);
+        let _open = Open(recalls, ticket);
+        let request = encode(&Recall { ticket, booked: booked.clone() });
+        timeout(DELIVERY_WAIT, courier.recall(request.into())).await.ok();
+        let text = recalls.0.lock().remove(&ticket)??;
+        let message = self.iso.for_peers.instruction(text).await.ok()?;
+        Tag::has_digest(&booked.line.detail, message.digest(salt)).then_some(message)
+    }
+
+    /// Of a line that the member has sent. It asks the bank `payee` too, since the line's account may no longer be that bank's.
+    pub(super) async fn payees_copy(&self, booked: &Booked, payee: Option<&str>) -> Option<Instruction> {
+        let key =
+            Tag::key_of(&booked.line.detail).filter(|_| booked.has_message() && booked.outcome.is_success());
+        let (directory, salt) = (&self.iso.directory, self.iso.salt(key?));
+        let named = payee.and_then(|name| directory.bank(name).ok()).map(|bank| &bank.courier);
+        let mut couriers =
+            Vec::from_iter(directory.couriers.get(&booked.line.transfer.to).into_iter().chain(named));
+        couriers.dedup_by(|first, second| Arc::ptr_eq(first, second));
+        for courier in couriers {
+            if let Some(message) = self.recall(courier, booked, &salt).await {
+                return Some(message);
+            }
+        }
+        None
+    }
+
+    async fn has_sent(&self, booked: &Booked) -> Result<bool> {
+        let Some(key) = Tag::key_of(&booked.line.detail) else { return Ok(false) };
+        Ok(self.index.with_key(key)?.contains(booked)
+            && self.sends_messages(booked.line.transfer.from).await?)
+    }
+
+    /// A letter goes back to its payer, and the copy of a sent message goes to its payee.
+    pub(super) async fn answer_recall(
+        &self,
+        sender: Holder,
+        Recall { ticket, booked }: Recall,
+    ) -> Result<()> {
+        self.iso.turns.wait(sender, Tag(ticket)).await?;
+        let (directory, has_come) = (&self.iso.directory, self.iso.inbox.has(&booked)?);
+        let Some(message) = self.text_of(&booked)? else { return Ok(()) };
+        let Instruction { payer, payee, .. } = self.iso.for_peers.instruction(message.clone()).await?;
+        let courier = match has_come {
+            true => directory.courier(&payer, booked.line.transfer.from)?,
+            false if self.has_sent(&booked).await? => directory.courier(&payee, booked.line.transfer.to)?,
+            false => return Ok(()),
+        };
+        timeout(DELIVERY_WAIT, courier.hand_back(encode(&Recalled { ticket, message }).into())).await.ok();
+        Ok(())
+    }
+}

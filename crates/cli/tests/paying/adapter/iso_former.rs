@@ -1,0 +1,126 @@
+//! Payments from before a change of the directory, at adapters that have never had the old one.
+
+use super::iso_banks::*;
+use super::messages::{expect, rejected, send};
+use super::{eventually, start_net};
+use crate::{OPENING, balance};
+
+const PAID: &str = "<TxSts>ACSC<";
+
+#[test]
+fn a_message_comes_from_an_account_that_its_payee_has_never_listed() {
+    let (net, mut banks) = (start_net(), Banks::new());
+    expect(&send(&banks.start(&net.folder, 0, "a"), &pacs_009(A, B, &uetr(1))), "undelivered");
+    banks.directory = banks.directory.replace("EUR = 0", "EUR = 8");
+    let [_a, b] = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+    await_letter(&b, &mut "0".into(), &uetr(1));
+    expect(&send(&b, &pacs_028(&[&original(&uetr(1)), &agents(A, B)])), PAID);
+}
+
+#[test]
+fn the_returns_between_all_accounts_of_two_banks_stay_within_the_original() {
+    let (net, mut banks) = (start_net(), Banks::new());
+    let back = |id| pacs_004(B, A, &(element("RtrId", id) + &original(&uetr(1)))).replace("1.00", "2.00");
+    for (payer, payee, id, reply) in
+        [(0, 1, "", ""), (8, 1, "R-1", PAID), (16, 9, "R-2", PAID), (0, 1, "R-3", &rejected("AM09"))]
+    {
+        banks.directory = banks.entry_with(A, payer) + &banks.entry_with(B, payee);
+        let [a, b] = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+        eventually(|| {
+            Some(send(&a, &pacs_009(A, B, &uetr(1))))
+                .filter(|it| it.contains(PAID) && !it.contains("undelivered"))
+        });
+        if !id.is_empty() {
+            expect(&send(&b, &back(id)), reply);
+        }
+    }
+    assert_eq!(
+        [0, 8, 16].map(|account| balance(&net.folder, account)),
+        [OPENING - 500, OPENING + 200, OPENING + 200]
+    );
+}
+
+#[test]
+fn a_standby_compares_with_the_payees_copy() {
+    let (net, banks) = (start_net(), Banks::new());
+    let [first, b] = [(0, "first"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+    let (ids, end) = (element("TxId", "T-1") + &uetr(1), agent("CdtrAgt", C));
+    let paying =
+        hold(&first, &b, pacs_008(A, B, &ids).replace("</CdtTrfTxInf>", &format!("{end}</CdtTrfTxInf>")));
+    expect(&send(&b, &pacs_002("ACCP", &[&original(&ids)])), PAID);
+    expect(&paying.join().unwrap(), PAID);
+    let standby = banks.start(&net.folder, 0, "standby");
+    let enquiry = pacs_028(&[&original(&ids), &agent("InstgAgt", A), &element("OrgnlTxRef", &end)]);
+    expect(&eventually(|| Some(send(&standby, &enquiry)).filter(|it| !it.contains("unknown:"))), PAID);
+    drop(b);
+    expect(&send(&standby, &enquiry), "</OrgnlUETR><StsRsnInf><Rsn><Cd>NARR<");
+}
+
+#[test]
+fn a_superseded_adapter_tells_no_forwarding_bank_that_nothing_is_on_its_way() {
+    let (net, banks) = (start_net(), Banks::new());
+    let [first, standby] = ["first", "standby"].map(|dir| banks.start(&net.folder, 0, dir));
+    await_status(&first, 503);
+    let enquiry = pacs_028(&[&original(&uetr(1)), &element("OrgnlTxRef", &agent("DbtrAgt", C))]);
+    expect(&send(&first, &enquiry), "superseded");
+    expect(&send(&standby, &enquiry), "NOOR");
+}
+
+/// A known issue: the key has the old BIC and the digest has the old text, so nothing ties the message to its line.
+#[test]
+#[should_panic(expected = "the amended message has paid again")]
+fn a_standby_without_the_old_entry_knows_a_clearing_ids_amended_message() {
+    let (net, mut banks) = (start_net(), Banks::new());
+    let message = by_clearing_id(&pacs_009("0210", B, &element("TxId", "1")), "0210");
+    for (bic, amount) in [(A, "5.00"), ("DDDDDEFF", "6.00")] {
+        banks.directory = banks.entry(B, 1) + &banks.entry(bic, 0) + "clearing_ids = ['0210']";
+        let [a, _b] = [(0, bic), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+        send(&a, &message.replace("5.00", amount));
+    }
+    assert!(balance(&net.folder, 1) <= OPENING + 500, "the amended message has paid again");
+}
+
+/// A known issue: a payer must not be believed when it says that an unknown account was the payee's.
+#[test]
+#[should_panic(expected = "the payee refuses the message")]
+fn a_message_comes_to_an_account_that_its_payee_has_never_listed() {
+    let (net, mut banks) = (start_net(), Banks::new());
+    let a = banks.start(&net.folder, 0, "a");
+    banks.directory = banks.directory.replace("EUR = 1", "EUR = 9");
+    let _b = banks.start(&net.folder, 1, "b");
+    let reply = send(&a, &pacs_009(A, B, &uetr(1)));
+    expect(&reply, PAID);
+    assert!(!reply.contains("undelivered"), "the payee refuses the message");
+}
+
+/// Runs `test` with a standby that lists a payment from A to A as missing. Only the first adapter had its message.
+fn without_any_copy(test: impl FnOnce(&super::service::Http)) {
+    let (net, banks) = (start_net(), Banks::new());
+    expect(&send(&banks.start(&net.folder, 0, "first"), &pacs_009(A, A, &element("TxId", "1"))), PAID);
+    let standby = banks.start(&net.folder, 0, "standby");
+    eventually(|| standby.get("/v1/iso20022/missing").json(200)["payments"].get(0).cloned());
+    test(&standby);
+}
+
+/// A known issue: the chain has only the message's digest.
+#[test]
+#[should_panic(expected = "the message cannot be had")]
+fn a_message_that_both_adapters_have_lost_comes() {
+    without_any_copy(|standby| {
+        let tag = standby.get("/v1/iso20022/missing").json(200)["payments"][0]["tag"].take();
+        let key = hex::decode(tag.as_str().unwrap().replace('-', "")).unwrap();
+        let peer = standby.with("content-type", "application/octet-stream");
+        let reply = peer.call("POST", "/v1/peer/reminders", &key).unwrap();
+        assert_ne!(reply.status, 404, "the message cannot be had");
+    });
+}
+
+/// A known issue: the tag of a `TxId` has the form of a UETR.
+#[test]
+#[should_panic(expected = "the statement invents a UETR")]
+fn a_statement_without_the_message_gives_no_uetr_that_the_payment_never_had() {
+    without_any_copy(|standby| {
+        let statement = standby.get("/v1/iso20022/accounts/0/statement?since=2020-01-01").body;
+        assert!(!statement.contains("<UETR>"), "the statement invents a UETR");
+    });
+}
