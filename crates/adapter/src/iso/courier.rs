@@ -5,11 +5,13 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http_body_util::Full;
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::body::Incoming;
 use hyper::client::conn::http2::{Builder, SendRequest};
-use hyper::{Request, Uri};
+use hyper::{Request, Response, Uri};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use rustls::pki_types::ServerName;
+use switchyard_types::encode;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::Mutex;
@@ -25,7 +27,9 @@ pub const REDELIVERY_PATH: &str = "/v1/peer/redeliveries";
 pub const REMINDER_PATH: &str = "/v1/peer/reminders";
 pub const RECALL_PATH: &str = "/v1/peer/recalls";
 pub const RECALLED_PATH: &str = "/v1/peer/recalled";
+pub const BICS_PATH: &str = "/v1/peer/bics";
 pub const DELIVERY_TYPE: &str = "application/octet-stream";
+const BICS_BYTES_MAX: usize = 4 << 10;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// A connection that is silent for this long is given up, which leaves time for another within an instant payment.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
@@ -86,15 +90,24 @@ impl Courier {
         self.post(RECALLED_PATH, recalled).await;
     }
 
+    /// Those that the other adapter knows. One of release 0.7.0 gives none.
+    pub async fn bics_of(&self, clearing_id: &str) -> Vec<String> {
+        let response = self.exchange(BICS_PATH, encode(&clearing_id).into()).await;
+        let body = Limited::new(response.into_body(), BICS_BYTES_MAX).collect().await;
+        body.ok().and_then(|body| borsh::from_slice(&body.to_bytes()).ok()).unwrap_or_default()
+    }
+
     async fn post(&self, path: &str, body: Bytes) -> bool {
+        self.exchange(path, body).await.status().is_success()
+    }
+
+    async fn exchange(&self, path: &str, body: Bytes) -> Response<Incoming> {
         loop {
             let request = Request::post([&self.base, path].concat())
                 .header("content-type", DELIVERY_TYPE)
                 .body(Full::new(body.clone()));
             match self.link().await.send_request(request.expect("its parts are valid")).await {
-                Ok(response) if !response.status().is_server_error() => {
-                    return response.status().is_success();
-                }
+                Ok(response) if !response.status().is_server_error() => return response,
                 _ => sleep(RETRY_PAUSE).await,
             }
             self.hang_up(RETRY_PAUSE).await;

@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use serde::Deserialize;
 use switchyard_client::FileError;
 use switchyard_types::{AccountId, Timestamp};
@@ -43,6 +44,8 @@ pub struct Directory {
     banks: HashMap<String, Arc<Bank>>,
     /// For each clearing id, the BICs whose entries have had it or may have.
     bics_by_clearing_id: HashMap<String, BTreeSet<String>>,
+    /// The same, as each other bank's adapter has told it.
+    hearsay: Mutex<HashMap<String, HashMap<String, Vec<String>>>>,
     former_accounts: Vec<FormerAccount>,
     /// The way to the adapter of each account that a listed bank has or has had.
     pub couriers: HashMap<AccountId, Arc<Courier>>,
@@ -86,9 +89,10 @@ impl Directory {
                 .map(|(_, bic)| (id.clone(), bic.clone()))
         }));
         let addresses = Vec::from_iter(banks.values().map(|bank| [&*bank.bic, &*bank.address]));
-        let (former, (bics_by_clearing_id, couriers)) =
+        let (former, (bics_by_clearing_id, hearsay, couriers)) =
             (Former::update(data, &clearing_ids, &accounts, &addresses)?, Default::default());
-        let mut directory = Self { banks, bics_by_clearing_id, former_accounts: former.accounts, couriers };
+        let mut directory =
+            Self { banks, bics_by_clearing_id, hearsay, former_accounts: former.accounts, couriers };
         for (id, bic) in former.clearing_ids {
             directory.bics_by_clearing_id.entry(id).or_default().insert(bic);
         }
@@ -116,12 +120,21 @@ impl Directory {
     /// The BIC of the entry for `name`, and then all the others that it may have had.
     pub fn bics_of(&self, name: &str) -> Vec<String> {
         let mut others = self.bics_by_clearing_id.get(name).cloned().unwrap_or_default();
+        others.extend(self.hearsay.lock().get(name).into_iter().flat_map(HashMap::values).flatten().cloned());
         if [8, 11].contains(&name.len()) {
             others.extend([format!("{name:X<11}"), format!("{name:.8}XXX")]);
         }
         let present = self.bank(name).ok().map(|bank| bank.bic.clone());
         others.retain(|other| Some(other) != present.as_ref());
         present.into_iter().chain(others).collect()
+    }
+
+    pub fn has_heard(&self, clearing_id: &str, from: &Bank) -> bool {
+        self.hearsay.lock().get(clearing_id).is_some_and(|all| all.contains_key(&from.bic))
+    }
+
+    pub fn hear(&self, clearing_id: &str, from: &Bank, bics: Vec<String>) {
+        self.hearsay.lock().entry(clearing_id.into()).or_default().insert(from.bic.clone(), bics);
     }
 
     pub fn is_empty(&self) -> bool {

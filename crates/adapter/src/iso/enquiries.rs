@@ -11,6 +11,7 @@ use super::status::Status;
 use crate::books::booked::Booked;
 use crate::books::index::Index;
 use crate::books::payment::{Payment, State};
+use crate::books::recall::KeyLife;
 use crate::caller::Caller;
 use crate::problem::{Kind, Problem, Result, require};
 use crate::service::Adapter;
@@ -36,6 +37,11 @@ impl Adapter {
             Incomplete,
             "name a pacs.008, a pacs.009 or a pacs.004 in the transaction's OrgnlMsgNmId"
         );
+        if let Some(payer) = mention.sender.as_ref().or(mention.debtor_agent.as_ref())
+            && let Some(payee) = mention.receiver.as_ref().or(mention.creditor_agent.as_ref())
+        {
+            self.learn_bics(&mention.ids, payer, payee).await;
+        }
         let identities = mention.identities(&self.iso.directory);
         require!(!identities.is_empty(), Incomplete, "without OrgnlUETR, give OrgnlTxRef/DbtrAgt");
         let (payers, may_be_sent) = self.possible_payers(caller, mention).await?;
@@ -48,7 +54,7 @@ impl Adapter {
         if may_be_sent || mention.sender.is_none() {
             // It waits for a payment that is under way, and proves that no other adapter has one.
             for identity in &identities {
-                match self.payment(caller, identity.key, &payers).await {
+                match self.payment(caller, identity.key, &payers, KeyLife::WhileIndexed).await {
                     Err(problem) if problem.kind == Kind::NotFound => missing = problem,
                     sent => drop(sent?),
                 }
@@ -94,8 +100,9 @@ impl Adapter {
         };
         let Some(first) = first else { return Ok(None) };
         // The end of a rejected hold that a loss has undone is no longer among the lines.
-        let undone =
-            Tag::key_of(&first.line.detail).map(|key| self.index.undone_rejections(key)).transpose()?;
+        let undone = Tag::key_of(&first.line.detail)
+            .map(|key| self.index.undone_rejections(key, KeyLife::WhileIndexed))
+            .transpose()?;
         let remembered = undone.into_iter().flatten().find(|its| its.first == first);
         let payment = remembered.map_or_else(|| self.index.complete(first), Ok)?;
         let is_settled = matches!(payment.state(), State::Settled { .. });

@@ -21,6 +21,7 @@ use super::status::Status;
 use crate::books::booked::Booked;
 use crate::books::payment::State;
 use crate::books::proof::Proof;
+use crate::books::recall::KeyLife;
 use crate::caller::Caller;
 use crate::money::Unit;
 use crate::paying::claims::Subject;
@@ -107,6 +108,7 @@ impl Adapter {
 
     /// Waits until the index has every payment that the message can have made, at this adapter or any other.
     async fn await_precedents(&self, instruction: &Instruction) -> Result<()> {
+        self.learn_bics(&instruction.ids, instruction.first_payer(), &instruction.payee).await;
         self.tenure().await?;
         self.require_days_of(instruction).await?;
         for identity in instruction.identities(&self.iso.directory) {
@@ -164,7 +166,9 @@ impl Adapter {
         let until = self.client.id_time() + self.config.instant_life();
         let line = instruction.line(accounts, identity, unit, &self.iso.salt(identity.key), until)?;
         self.keep_copy(instruction, &line, self.client.id_time(), true).await?;
-        let paid = self.pay_if(caller, &line, unit, Conditions { original, is_unused: is_judged }).await?;
+        let life = instruction.ids.uetr.map_or(KeyLife::WhileIndexed, |_| KeyLife::ForGood);
+        let paid =
+            self.pay_if(caller, &line, unit, life, Conditions { original, is_unused: is_judged }).await?;
         if instruction.ids.uetr.is_none() && !paid.is_repeat {
             // If this fails, the copy only counts for less.
             self.keep_copy(instruction, &line, paid.payment.first.time, true).await.ok();
@@ -209,7 +213,8 @@ impl Adapter {
                     never = deliver.then(|_| pending()) => never,
                 });
             }
-            (State::Settled { .. }, None) => {
+            // The payee's inbox may have dropped an older letter, and would take it for a new one.
+            (State::Settled { .. }, None) if first.height > self.index.span()?.base => {
                 is_undelivered = timeout(DELIVERY_WAIT, deliver).await != Ok(Ok(true))
             }
             _ => {}

@@ -1,6 +1,6 @@
-//! Asks the adapter at the other end of a line for its copy of the message.
+//! Asks the adapter at the other end of a line for what this one has never had: the line's message, or the BIC in its key.
 //!
-//! The request needs no credential, since the copy goes only to the address that the directory gives for the other bank. The
+//! A request for a copy needs no credential, since the copy goes only to the address that the directory gives for the other bank. The
 //! asker knows the copy by a random ticket, and checks it against the line's digest. That does not cover the group header.
 
 use std::collections::HashMap;
@@ -12,7 +12,7 @@ use switchyard_types::encode;
 use tokio::time::timeout;
 
 use super::courier::Courier;
-use super::message::Instruction;
+use super::message::{Ids, Instruction};
 use super::outgoing::DELIVERY_WAIT;
 use crate::books::booked::Booked;
 use crate::http::Holder;
@@ -57,7 +57,7 @@ impl Recalls {
 
 impl Adapter {
     /// None unless the adapter behind `courier` soon sends the line's message.
-    pub(super) async fn recall(
+    pub(super) async fn copy_from(
         &self,
         courier: &Courier,
         booked: &Booked,
@@ -83,11 +83,25 @@ impl Adapter {
             Vec::from_iter(directory.couriers.get(&booked.line.transfer.to).into_iter().chain(named));
         couriers.dedup_by(|first, second| Arc::ptr_eq(first, second));
         for courier in couriers {
-            if let Some(message) = self.recall(courier, booked, &salt).await {
+            if let Some(message) = self.copy_from(courier, booked, &salt).await {
                 return Some(message);
             }
         }
         None
+    }
+
+    /// Asks the adapter of the bank `peer` which BICs a `payer` with a clearing id has had, until it has once answered. They
+    /// only say where to look, so they need no proof.
+    pub(super) async fn learn_bics(&self, ids: &Ids, payer: &str, peer: &str) {
+        let directory = &self.iso.directory;
+        if ids.uetr.is_none()
+            && directory.is_clearing_id(payer)
+            && let Ok(peer) = directory.bank(peer)
+            && !directory.has_heard(payer, peer)
+            && let Ok(bics) = timeout(DELIVERY_WAIT, peer.courier.bics_of(payer)).await
+        {
+            directory.hear(payer, peer, bics);
+        }
     }
 
     async fn has_sent(&self, booked: &Booked) -> Result<bool> {

@@ -12,6 +12,8 @@ use super::message::{Form, Instruction};
 use crate::books::booked::Booked;
 use crate::books::index::Index;
 use crate::books::payment::Payment;
+use crate::books::recall::{KeyLife, Traces};
+use crate::books::resolver::Found;
 use crate::caller::Caller;
 use crate::config::HISTORY;
 use crate::problem::{Result, require};
@@ -42,6 +44,23 @@ impl Precedents {
 }
 
 impl Adapter {
+    fn is_line_of(&self, instruction: &Instruction, Booked { line, .. }: &Booked) -> bool {
+        (line.detail.operation == Operation::Pay) != (instruction.form == Form::Instant)
+            && Tag::key_of(&line.detail)
+                .is_some_and(|key| Tag::has_digest(&line.detail, instruction.digest(&self.iso.salt(key))))
+    }
+
+    /// The payment of a message with a UETR, however long ago that was.
+    async fn old_payment(&self, instruction: &Instruction) -> Result<Option<Payment>> {
+        let Some(uetr) = instruction.ids.uetr else { return Ok(None) };
+        let (key, is_same) =
+            (instruction.identity(uetr).key, |booked: &Booked| self.is_line_of(instruction, booked));
+        match self.index.traces(key, KeyLife::ForGood, |_| true, is_same)? {
+            Traces::Plain(Found::None) => Ok(None),
+            _ => Ok(Box::pin(self.find_sent(key, KeyLife::ForGood, |_| true, is_same)).await?.any()),
+        }
+    }
+
     /// With the message's `amount`, it also finds a clearing id's payment under a BIC that the adapter has never heard of.
     pub(super) fn precedents(
         &self,
@@ -50,11 +69,7 @@ impl Adapter {
         amount: Option<u64>,
     ) -> Result<Precedents> {
         let (directory, ids) = (&self.iso.directory, &instruction.ids);
-        let is_same = |Booked { line, .. }: &Booked| {
-            (line.detail.operation == Operation::Pay) != (instruction.form == Form::Instant)
-                && Tag::key_of(&line.detail)
-                    .is_some_and(|key| Tag::has_digest(&line.detail, instruction.digest(&self.iso.salt(key))))
-        };
+        let is_same = |booked: &Booked| self.is_line_of(instruction, booked);
         let mut identities = instruction.identities(directory);
         if let Some(amount) = amount
             && ids.uetr.is_none()
@@ -82,6 +97,8 @@ impl Adapter {
         instruction: &Instruction,
         Precedents { same, .. }: &Precedents,
     ) -> Result<Option<Payment>> {
+        let old = if same.is_empty() { self.old_payment(instruction).await? } else { None };
+        let same = if old.is_some() { old.as_slice() } else { same };
         let present = self.iso.directory.account(&instruction.payer, &instruction.currency).ok();
         let (is_banks, mut own) = (self.any_own(caller, present.as_slice()).await?.is_some(), Vec::new());
         for payment in same {

@@ -10,13 +10,13 @@ use axum::routing::post;
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use futures_util::future::join_all;
-use switchyard_types::AccountId;
+use switchyard_types::{AccountId, encode};
 use tokio::spawn;
 use utoipa_axum::routes;
 
 use super::copy::{ESCAPE_BYTES_MAX, PART_BYTES_MAX};
 use super::courier::{
-    DELIVERY_PATH, DELIVERY_TYPE, RECALL_PATH, RECALLED_PATH, REDELIVERY_PATH, REMINDER_PATH,
+    BICS_PATH, DELIVERY_PATH, DELIVERY_TYPE, RECALL_PATH, RECALLED_PATH, REDELIVERY_PATH, REMINDER_PATH,
 };
 use super::frame::FRAME_BYTES_MAX;
 use super::keys::{Twin, twins};
@@ -52,6 +52,7 @@ pub fn routes() -> Routes {
         .route(REMINDER_PATH, post(take_reminder))
         .route(RECALL_PATH, post(take_recall))
         .route(RECALLED_PATH, post(take_recalled))
+        .route(BICS_PATH, post(tell_bics))
 }
 
 /// Send a pacs.008, a pacs.009, a pacs.004, a pacs.028, or your pacs.002 as a payee.
@@ -198,6 +199,11 @@ async fn take_recall(State(adapter): Shared, request: Request) -> Result<StatusC
 
 async fn take_recalled(State(adapter): Shared, request: Request) -> Result<StatusCode> {
     adapter.iso.recalls.take(from_peer(&DELIVERY, request).await?).map(|()| StatusCode::NO_CONTENT)
+}
+
+async fn tell_bics(State(adapter): Shared, request: Request) -> Result<Vec<u8>> {
+    let clearing_id: String = from_peer(&RECALL, request).await?;
+    Ok(encode(&adapter.iso.directory.bics_of(&clearing_id)))
 }
 
 /// Read an account's statement as a camt.053.

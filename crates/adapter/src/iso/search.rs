@@ -10,6 +10,7 @@ use super::mention::Mention;
 use crate::books::booked::Booked;
 use crate::books::index::{Among, Index};
 use crate::books::payment::Payment;
+use crate::books::recall::KeyLife;
 use crate::caller::Caller;
 use crate::money::Unit;
 use crate::problem::{Kind, Problem, Result, require};
@@ -33,7 +34,8 @@ impl Index {
 
     /// What each of the member's accounts has paid under `key`, among the lines that `fit`.
     pub(super) fn sent_by_each(&self, key: Tag, fits: impl Fn(&Booked) -> bool) -> Result<Vec<Payment>> {
-        let undone = self.undone_rejections(key)?.into_iter().map(|payment| payment.first);
+        let undone =
+            self.undone_rejections(key, KeyLife::WhileIndexed)?.into_iter().map(|payment| payment.first);
         let lines = self.with_key(key)?.into_iter().chain(undone).filter(&fits);
         let payers = BTreeSet::from_iter(lines.map(|booked| booked.line.transfer.from));
         require!(

@@ -66,18 +66,33 @@ fn a_superseded_adapter_tells_no_forwarding_bank_that_nothing_is_on_its_way() {
     expect(&send(&standby, &enquiry), "NOOR");
 }
 
+/// What B gains if a clearing id pays 5.00, gets a new BIC and a new adapter, and sends the `amount` under the same `TxId`.
+fn gain_after_a_new_bic(amount: &str, payees_dir: &str) -> u64 {
+    let (net, mut banks) = (start_net(), Banks::new());
+    let message = by_clearing_id(&pacs_009("0210", B, &element("TxId", "1")), "0210");
+    for (bic, amount, payees_dir) in [(A, "5.00", "b"), ("DDDDDEFF", amount, payees_dir)] {
+        banks.directory = banks.entry(B, 1) + &banks.entry(bic, 0) + "clearing_ids = ['0210']";
+        let [a, _b] = [(0, bic), (1, payees_dir)].map(|(member, dir)| banks.start(&net.folder, member, dir));
+        send(&a, &message.replace("5.00", amount));
+    }
+    balance(&net.folder, 1) - OPENING
+}
+
+#[test]
+fn the_payee_tells_a_standby_of_a_clearing_ids_former_bic() {
+    assert_eq!(gain_after_a_new_bic("6.00", "b"), 500);
+}
+
+#[test]
+fn a_repeat_pays_nothing_although_no_adapter_knows_the_former_bic() {
+    assert_eq!(gain_after_a_new_bic("5.00", "new"), 500);
+}
+
 /// A known issue: the key has the old BIC and the digest has the old text, so nothing ties the message to its line.
 #[test]
 #[should_panic(expected = "the amended message has paid again")]
-fn a_standby_without_the_old_entry_knows_a_clearing_ids_amended_message() {
-    let (net, mut banks) = (start_net(), Banks::new());
-    let message = by_clearing_id(&pacs_009("0210", B, &element("TxId", "1")), "0210");
-    for (bic, amount) in [(A, "5.00"), ("DDDDDEFF", "6.00")] {
-        banks.directory = banks.entry(B, 1) + &banks.entry(bic, 0) + "clearing_ids = ['0210']";
-        let [a, _b] = [(0, bic), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
-        send(&a, &message.replace("5.00", amount));
-    }
-    assert!(balance(&net.folder, 1) <= OPENING + 500, "the amended message has paid again");
+fn an_amended_message_pays_nothing_although_no_adapter_knows_the_former_bic() {
+    assert!(gain_after_a_new_bic("6.00", "new") <= 500, "the amended message has paid again");
 }
 
 /// A known issue: a payer must not be believed when it says that an unknown account was the payee's.

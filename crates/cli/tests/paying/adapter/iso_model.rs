@@ -35,11 +35,9 @@ impl Transfer {
         let (sender, id) = (random.random_range(0..3), (round + random.random_range(0..3)) / 2);
         let mut either = || random.random_range(1..3);
         let (has_uetr, euros) = (either() == 1, u64::from(either()));
-        match (has_uetr, SENDERS[sender]) {
-            (true, _) => Self { sender, uetr: Some(id), transaction: either(), euros, day: 1 },
-            // An expected failure in `iso_former` has the amended message of a clearing id.
-            (false, CLEARING_ID) => Self { sender, uetr: None, transaction: id, euros: 1, day: either() },
-            (false, _) => Self { sender, uetr: None, transaction: id, euros, day: either() },
+        match has_uetr {
+            true => Self { sender, uetr: Some(id), transaction: either(), euros, day: 1 },
+            false => Self { sender, uetr: None, transaction: id, euros, day: either() },
         }
     }
 
