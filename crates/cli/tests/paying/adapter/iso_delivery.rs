@@ -227,8 +227,10 @@ fn a_message_from_before_all_that_the_adapter_remembers_is_not_paid_again() {
         let message = pacs_009(A, A, &uetr(number)).replace("EUR", "XXX");
         message.replace("</GrpHdr>", &(element("IntrBkSttlmDt", &day) + "</GrpHdr>"))
     };
-    let old = dated(1, &calendar);
-    deliver(&start(&calendar, "lost"), &old);
+    let with_uetr = dated(1, &calendar);
+    let (old, lost) = (with_uetr.replace(&uetr(1), &element("TxId", "1")), start(&calendar, "lost"));
+    [&old, &with_uetr].iter().for_each(|message| deliver(&lost, message));
+    drop(lost);
     // A new index reads back beyond one gap between blocks, which may be a leap of the clocks.
     for _ in 0..2 {
         calendar.pass(40 * DAY);
@@ -236,6 +238,7 @@ fn a_message_from_before_all_that_the_adapter_remembers_is_not_paid_again() {
     }
     let a = start(&calendar, "new");
     expect(&send(&a, &old), "PDNG</TxSts><StsRsnInf><Rsn><Cd>NARR</Cd></Rsn><AddtlInf>history_missing");
+    expect(&send(&a, &with_uetr), REPEATED);
     deliver(&a, &dated(2, &calendar));
 }
 
