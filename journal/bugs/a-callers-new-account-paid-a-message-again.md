@@ -6,12 +6,8 @@
 
 **Cause.** Earlier payments were looked for only in the accounts that the caller lists.
 
-**Fix.** A caller that lists a bank's present account has its messages compared with that bank's former accounts too.
+**Fix.** At first, a bank's messages were compared with its former accounts too. That failed at an adapter without the old directory, and [one rule](../decisions/what-identifies-an-iso-payment.md) has replaced it.
 
 **Test.** `a_message_pays_once_although_its_caller_lists_only_the_banks_new_account`. It was seen to fail with the program from before the fix.
 
 **Cost.** None.
-
-**What is left.** An adapter that never had the old directory does not know the former account. A pacs.028 still sees only the listed accounts.
-
-**A second try.** Only lines with the message's own digest count in a former account, since its next owner's UETRs gave `AM05`. A further tester found this, and no test in the repository shows it.

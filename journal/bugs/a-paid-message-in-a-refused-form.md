@@ -6,6 +6,8 @@
 
 **Cause.** A message is refused for its form before any look-up.
 
-**It is open.** Taking such forms again would bring back garbled texts and forged currencies.
+**Fix.** A refused message is read again by the rules of 0.7.0, only to look its transactions up. Those that have been paid get their status, and the others the refusal. Paying such forms again would bring back garbled texts and forged currencies.
 
-**Test.** The expected failure `a_paid_message_in_a_form_that_is_no_longer_taken_is_not_called_rejected`. It pays without the declaration, in place of running 0.7.0.
+**Test.** `a_paid_message_in_a_form_that_is_no_longer_taken_is_not_called_rejected` was an expected failure, and now has five forms. It pays a plain form first, in place of running 0.7.0.
+
+**Cost.** Such a refusal now needs the network. Long refused messages share one thread, since the old rules do not keep reading quick.

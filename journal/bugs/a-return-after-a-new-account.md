@@ -6,6 +6,8 @@
 
 **Cause.** The original is looked for only between the banks' present accounts.
 
-**It is open.** No fix has been tried. One must count the returns to all of the accounts together.
+**Fix.** The original is found by the banks in its message, as [one rule](../decisions/what-identifies-an-iso-payment.md) has it, and the return goes between their present accounts. A pacs.004 that has no original between its own two accounts counts against every payment with its tag.
 
-**Test.** The expected failure `a_payment_can_be_returned_after_its_payer_has_got_another_account`.
+**Test.** `a_payment_can_be_returned_after_its_payer_has_got_another_account` was an expected failure. `the_returns_between_all_accounts_of_two_banks_stay_within_the_original` checks the sum.
+
+**Cost.** If a member has got two payments under one UETR, such a return lessens what can be returned of both.

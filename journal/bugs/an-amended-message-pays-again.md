@@ -6,8 +6,8 @@
 
 **Cause.** The adapter looks among a bank's former accounts only for a payment with the same contents.
 
-**Fix.** None yet. One version let every payment of a former account conflict, and so refused the messages of a bank whose old account had gone to another. The rule should be that they conflict unless the directory now gives that account to another bank.
+**Fix.** By [one rule](../decisions/what-identifies-an-iso-payment.md), every line of the member under the key counts, and its message says whose it is. That also mends a branch that gets an account of its own. An earlier version let every payment of a former account conflict, and so refused the messages of a bank whose old account had gone to another.
 
-**Test.** `scripts/known-issues/open/iso_amended_message_pays_again_from_a_new_account.py` shows it.
+**Test.** `iso_amended_message_pays_again_from_a_new_account.py` and `iso_pays_twice_once_a_branch_gets_its_own_account.py` in `scripts/known-issues/mended` were expected failures. `adapter::iso_model` in the `paying` tests covers both.
 
-**Cost.** None.
+**Cost.** If two banks at one adapter use the same id, and neither end can supply the first one's message, the second gets `PDNG` for up to five days.
