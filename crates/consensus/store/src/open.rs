@@ -13,7 +13,7 @@ use crate::mark::{self, MARK_FILE, MarkFile, Marked};
 use crate::reader::Reader;
 use crate::segments::*;
 use crate::state::State;
-use crate::{Base, Disks, History, Log, Scan, StoreError, Upkeep};
+use crate::{Base, Disk, Disks, History, Log, Scan, StoreError, Upkeep};
 
 /// A bare preamble that shuts earlier releases out of a folder that was theirs. They open every snapshot before they
 /// change anything, but may prune before they read the mark, and cut the log at old damage before they meet a new segment.
@@ -80,6 +80,7 @@ impl Scan {
 
         // On a full disk, this makes room for the few writes of a start.
         disk.remove(SPARE_FILE)?;
+        sync_files(&*disk)?;
         if self.is_inherited {
             disk.publish(&*disk.draft(BARRIER_DRAFT, &network)?, BARRIER_DRAFT, BARRIER_FILE)?;
         }
@@ -181,6 +182,17 @@ impl Scan {
         let index = if self.has_skipped { &salvage()? } else { &self.state.index };
         Tail::new(file, end, witness).close(index).map(|(span, next)| (Some(span), next))
     }
+}
+
+/// An operator may have just copied them into place, and the validator is about to vouch for them.
+fn sync_files(disk: &dyn Disk) -> Result<(), StoreError> {
+    for name in disk.list()? {
+        // What cannot be opened is no file of the store's, or is damage that its reader will meet.
+        if let Ok(Some(file)) = disk.open(&name) {
+            file.sync()?;
+        }
+    }
+    disk.sync()
 }
 
 /// The oldest segment that refers to none that has been pruned. A later one that is missing is damage.

@@ -239,3 +239,20 @@ fn the_unchanged_end_of_a_checkpoint_is_written_once_and_read_back_whole() {
         assert_eq!(machine.recover().checkpoint, Some(checkpoint(*serials.end())));
     }
 }
+
+#[test]
+fn files_that_were_copied_into_place_outlast_a_power_cut_after_the_start() {
+    let chain = Chain::new(1, 60);
+    let backup = Machine::at_tip(&chain, SETTINGS).0.backup();
+    let machine = backup.backup();
+    machine.data.wipe();
+    for name in backup.files("") {
+        let file = backup.data.open(&name).unwrap().unwrap();
+        let bytes = file.read(0, file.size().unwrap() as usize).unwrap();
+        machine.data.create(&name).unwrap().write(0, &bytes).unwrap();
+    }
+    assert_eq!(machine.recover().tip, chain.tip);
+    machine.crash(None);
+    let recovered = machine.recover();
+    assert_eq!((recovered.amnesia, recovered.tip), (None, chain.tip.clone()));
+}
