@@ -23,4 +23,5 @@ seen to fail with a payee that gives up after five days.
 
 ## What it costs, and what is left
 
-With both copies gone, only the paying bank can help. After the loss of an inbox, the list also has older messages that the bank has read.
+With both copies gone, only the paying bank can help. The expected failure `a_message_that_both_adapters_have_lost_comes` shows that.
+After the loss of an inbox, the list also has older messages that the bank has read.

@@ -23,5 +23,9 @@ the program of 0.7.0 in the place of the new one.
 
 ## What it costs, and what is left
 
-An adapter that never had the old directory cannot guess the former BIC behind a clearing id. The guide therefore keeps that entry listed
-for five days. An adapter of 0.7.0 still has the bug. An expected failure beside the test shows the case of the standby.
+An adapter that never had the old directory asks the payee's for the former BICs of a clearing id, and waits up to five seconds until that
+has once answered. It also tries the message's digest on the member's lines with the same amount and reference. That takes one more index,
+and time for each such line. Neither was timed.
+
+If no adapter knows the BIC and the message is amended, then both the key and the digest differ, and nothing ties it to its line. The
+expected failure `an_amended_message_pays_nothing_although_no_adapter_knows_the_former_bic` shows that. An adapter of 0.7.0 still has the bug.

@@ -39,7 +39,7 @@ A message that neither today's rules nor those of release 0.7.0 can read has nev
 ## What was not built
 
 - **A key or a salt that covers more,** such as the date. An adapter of 0.7.0 would pay such a message again, or reject its repeat, after a
-  step back. Ledger version 4 does not end that, since older clients go on working. So every line has the same bytes as under 0.7.0.
+  step back. Ledger version 4 does not end that, since they go on working on a network that was founded before it. So every line has the same bytes as under 0.7.0.
 - **`AM05` on the payee's word.** The digest does not cover the group header. A payee that altered the date in its copy would have a paid
   message rejected, and be paid again under a new id. So its word gives only `PDNG`.
 - **A copy in the reply to whoever shows the salt.** Two banks at one adapter share the salt of a UETR. Copies go only to the directory's address.

@@ -99,9 +99,14 @@ fn an_amended_message_pays_nothing_although_no_adapter_knows_the_former_bic() {
 #[test]
 #[should_panic(expected = "the payee refuses the message")]
 fn a_message_comes_to_an_account_that_its_payee_has_never_listed() {
+    deliver_to_a_payee_that_lists("EUR = 1", "EUR = 9");
+}
+
+/// The payee's only directory has `new` in the place of `old`.
+fn deliver_to_a_payee_that_lists(old: &str, new: &str) {
     let (net, mut banks) = (start_net(), Banks::new());
     let a = banks.start(&net.folder, 0, "a");
-    banks.directory = banks.directory.replace("EUR = 1", "EUR = 9");
+    banks.directory = banks.directory.replace(old, new);
     let _b = banks.start(&net.folder, 1, "b");
     let reply = send(&a, &pacs_009(A, B, &uetr(1)));
     expect(&reply, PAID);
@@ -172,4 +177,11 @@ fn a_standby_rejects_the_next_days_equal_transfer() {
     });
     assert!(!reply.contains(PAID), "it has passed for a repeat");
     assert!(reply.contains(&rejected("AM05")), "it gets no final answer");
+}
+
+/// A known issue: no adapter in the payee's directory speaks for that name.
+#[test]
+#[should_panic(expected = "the payee refuses the message")]
+fn a_message_comes_from_a_bic_that_its_payee_has_never_listed() {
+    deliver_to_a_payee_that_lists(A, "DDDDDEFF");
 }
