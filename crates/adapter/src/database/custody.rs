@@ -6,20 +6,36 @@
 //!
 //! A kill during a commit leaves that note out of date. So another is taken before the commit, of the main file and of the
 //! seals before and after. If the main file is unchanged, the log's own checksums and either seal vouch for the rest.
+//!
+//! A commit's checkpoint changes the main file too. But each commit puts a random stamp into the file's header, which the checkpoint
+//! writes first. A copy with that stamp cannot have begun before the checkpoint, so the log has every page that it may lack.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
 use rusqlite::ffi;
 
 const NOTE: &str = "db-custody";
 const INTENT: &str = "db-intent";
+/// Where SQLite's header has the `application_id`.
+const STAMP_OFFSET: u64 = 68;
+const NOTING_SECONDS_MAX: u64 = 3;
 
 /// A file's device, inode, length and time of change.
 type Identity = (u64, u64, u64, i64, i64);
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Intent {
+    files: [Identity; 2],
+    seals: [i64; 2],
+    stamp: i32,
+    /// In seconds. A note that has been restored has a later time of change.
+    taken: i64,
+}
 
 /// The files as the writer has left them.
 pub struct Custody {
@@ -93,8 +109,9 @@ fn note(path: &Path) -> io::Result<()> {
     overwrite(&path.with_extension(NOTE), &identities(path)?)
 }
 
-pub fn note_intent(path: &Path, seals: [i64; 2]) -> io::Result<()> {
-    overwrite(&path.with_extension(INTENT), &(identities(path)?, seals))
+pub fn note_intent(path: &Path, seals: [i64; 2], stamp: i32) -> io::Result<()> {
+    let taken = jiff::Timestamp::now().as_second();
+    overwrite(&path.with_extension(INTENT), &Intent { files: identities(path)?, seals, stamp, taken })
 }
 
 fn overwrite(path: &Path, value: &impl borsh::BorshSerialize) -> io::Result<()> {
@@ -109,11 +126,24 @@ pub fn is_unbroken(path: &Path) -> bool {
     identities(path).is_ok_and(|found| read(&path.with_extension(NOTE)) == Some(found))
 }
 
-/// The seals of which the database must have one, if only its log has been written since its last commit began.
+/// The seals of which the database must have one, if only its last commit has written it since that began.
 pub fn intended_seals(path: &Path) -> Option<[i64; 2]> {
-    let ([main, log], seals): ([Identity; 2], _) = read(&path.with_extension(INTENT))?;
+    let Intent { files: [main, log], seals, stamp, taken } = read(&path.with_extension(INTENT))?;
     let [main_now, log_now] = identities(path).ok()?;
-    (main == main_now && (log.0, log.1) == (log_now.0, log_now.1) && log.2 <= log_now.2).then_some(seals)
+    let is_same_file = |old: Identity, new: Identity| (old.0, old.1) == (new.0, new.1) && old.2 <= new.2;
+    if main == main_now {
+        return is_same_file(log, log_now).then_some(seals);
+    }
+    let mut found = [0; 4];
+    File::open(path).and_then(|file| file.read_exact_at(&mut found, STAMP_OFFSET)).ok()?;
+    let was_cut_short =
+        read::<[Identity; 2]>(&path.with_extension(NOTE)).is_none_or(|[noted, _]| noted == main);
+    let is_own_checkpoint = was_cut_short
+        && i32::from_be_bytes(found) == stamp
+        && fs::metadata(path.with_extension(INTENT)).ok()?.ctime().abs_diff(taken) <= NOTING_SECONDS_MAX
+        && is_same_file(main, main_now)
+        && is_same_file(log, log_now);
+    is_own_checkpoint.then_some([seals[1]; 2])
 }
 
 fn identities(path: &Path) -> io::Result<[Identity; 2]> {

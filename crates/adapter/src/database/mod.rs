@@ -86,7 +86,11 @@ impl Database {
         self.custody.change(|| {
             let transaction = self.connection.transaction()?;
             let (before, result) = (seal::value(&transaction)?, change(&transaction)?);
-            custody::note_intent(&self.custody.path, [before, seal::value(&transaction)?]).ok();
+            let (after, stamp) = (seal::value(&transaction)?, rand::random());
+            if after != before {
+                transaction.pragma_update(None, "application_id", stamp)?;
+            }
+            custody::note_intent(&self.custody.path, [before, after], stamp).ok();
             transaction.commit().map(|()| result)
         })
     }

@@ -129,7 +129,37 @@ fn a_kill_during_a_commit_costs_no_check_unless_the_log_is_older() {
 }
 
 #[test]
-#[should_panic = "it has read everything"]
 fn a_kill_during_a_checkpoint_costs_no_check() {
     assert!(!reads_everything_after_a_kill("PRAGMA wal_autocheckpoint = 1", false), "it has read everything");
+}
+
+/// Whether a start reads all rows if the files that have these `endings` are from before the last commit and its checkpoint.
+fn reads_everything_with_older(endings: &[&str]) -> bool {
+    let (folder, settings) = (tempfile::tempdir().unwrap(), "PRAGMA wal_autocheckpoint = 1");
+    let path = folder.path().join("own.db");
+    let mut database = open(&path, settings, TABLES).unwrap();
+    let mut commit =
+        |statements| database.write(|transaction| transaction.execute_batch(statements)).unwrap();
+    commit("UPDATE seal SET value = 1");
+    let older = Vec::from_iter(
+        endings.iter().map(|end| path.with_extension(end)).map(|file| (fs::read(&file).unwrap(), file)),
+    );
+    commit("INSERT INTO a VALUES (zeroblob(100000))");
+    drop(database);
+    // A file's time of change moves only with the system's ticks.
+    std::thread::sleep(std::time::Duration::from_millis(20));
+    older.into_iter().for_each(|(bytes, file)| fs::write(file, bytes).unwrap());
+    open(&path, settings, TABLES).is_err()
+}
+
+#[test]
+fn a_file_that_is_restored_after_a_kill_during_a_checkpoint_is_checked() {
+    assert!(reads_everything_with_older(&["db-custody", "db"]));
+}
+
+/// A known issue: the notes are not synced, and stale ones look like those of a restored copy.
+#[test]
+#[should_panic = "it has read everything"]
+fn a_loss_of_power_costs_no_check() {
+    assert!(!reads_everything_with_older(&["db-custody", "db-intent"]), "it has read everything");
 }

@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use switchyard_types::AccountId;
+use switchyard_types::{AccountId, Height};
 
 use super::json::{order, with};
 use super::service::Adapter;
@@ -141,4 +141,17 @@ fn expect_the_standby_to_stay(folder: &Folder, first: &Adapter, locks: [rusqlite
     });
     status.fails(503, "superseded");
     standby.pay("third", &order(0, 1, "0.01")).json(200);
+}
+
+/// A known issue: another adapter could pay the same idempotency key under any key whose fence has not been raised.
+#[test]
+#[should_panic(expected = "the payment has waited for every fence")]
+fn a_first_payment_waits_only_for_the_fence_of_its_own_key() {
+    let net = start_net();
+    let height = start_adapter(&net.folder, 0, "a").pay("first", &order(0, 1, "0.01")).json(200)["height"]
+        .as_u64()
+        .map(Height);
+    let others =
+        net.folder.with_client(async |client, _| client.account(AccountId(4), height).await.unwrap().1.fence);
+    assert_eq!(others, 0, "the payment has waited for every fence");
 }
