@@ -186,3 +186,32 @@ fn old_keys_get_their_results_whether_the_index_has_dropped_their_lines_or_never
     }
     assert_eq!(calendar.balance(3), OPENING + 202);
 }
+
+#[test]
+fn an_old_uetr_pays_nothing_more_but_an_old_transaction_id_can_be_used_again() {
+    use super::iso_banks::*;
+    use super::messages::{expect, send};
+
+    let (mut calendar, mut banks) = (Calendar::start(None), Banks::new());
+    banks.directory = banks.directory.replace("EUR", "XXX");
+    for (dir, letters) in [("lost", 2), ("new", 1)] {
+        for _ in 0..2 {
+            calendar.pass(40 * DAY);
+            calendar.run("transfer --from 8 --to 9 --amount 1").done();
+        }
+        let [a, b] = [0, 1].map(|member| {
+            banks.start_by(
+                |line| calendar.command(line),
+                &calendar.net.folder,
+                member,
+                &format!("{dir}-{member}"),
+            )
+        });
+        for ids in [uetr(1), element("TxId", "1")] {
+            expect(&send(&a, &pacs_009(A, B, &ids).replace("EUR", "XXX")), "<TxSts>ACSC<");
+        }
+        eventually(|| (inbox(&b, "after=0")["letters"].as_array().unwrap().len() >= letters).then_some(()));
+        assert_eq!(inbox(&b, "after=0")["letters"].as_array().unwrap().len(), letters);
+    }
+    assert_eq!(calendar.balance(1), OPENING + 3 * 5);
+}
