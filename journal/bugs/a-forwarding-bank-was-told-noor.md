@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**What is left.** By the code, such an enquiry still gets `NOOR` while the payment is on its way to a block.
+**A second fix.** Such an enquiry still got `NOOR` while the payment could be on its way. It now waits for that, as a payer's does. `a_superseded_adapter_tells_no_forwarding_bank_that_nothing_is_on_its_way` shows it.

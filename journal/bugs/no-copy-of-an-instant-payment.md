@@ -12,4 +12,4 @@
 
 **Cost.** Each pacs.008 waits for a synced write, and its text stays on the payer's disk for six days. That was not timed.
 
-**What is left.** A standby lacks the copies, and answers as before.
+**A second fix.** A standby lacked the copies. It now asks the payee's adapter for one, and gives no status if it cannot compare an id. `a_standby_confirms_no_enquiry_with_another_transaction_id` and `a_standby_compares_with_the_payees_copy` show it. While the payee is down, that enquiry waits five seconds.

@@ -6,6 +6,8 @@
 
 **Cause.** The index reaches 36 days back, and is compared with an inbox of seven.
 
-**It is open.** No fix has been tried. Leaving out lines by their age would lose messages under fast clocks, so the inbox must note what it has pruned.
+**Fix.** The list leaves out a line that is more than `keep_days` older than the newest letter, since its own letter may have been dropped.
 
-**Test.** None.
+**Test.** `scripts/known-issues/mended/iso_missing_lists_messages_that_were_read_long_ago.py` was an expected failure.
+
+**Cost.** So old a message is not listed even if it has never come. The adapter still asks for it, so fast clocks lose none.

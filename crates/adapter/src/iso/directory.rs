@@ -4,8 +4,9 @@ use std::collections::{BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use serde::Deserialize;
-use switchyard_client::{FileError, now};
+use switchyard_client::FileError;
 use switchyard_types::{AccountId, Timestamp};
 
 use super::courier::Courier;
@@ -43,6 +44,8 @@ pub struct Directory {
     banks: HashMap<String, Arc<Bank>>,
     /// For each clearing id, the BICs whose entries have had it or may have.
     bics_by_clearing_id: HashMap<String, BTreeSet<String>>,
+    /// The same, as each other bank's adapter has told it.
+    hearsay: Mutex<HashMap<String, HashMap<String, Vec<String>>>>,
     former_accounts: Vec<FormerAccount>,
     /// The way to the adapter of each account that a listed bank has or has had.
     pub couriers: HashMap<AccountId, Arc<Courier>>,
@@ -86,9 +89,10 @@ impl Directory {
                 .map(|(_, bic)| (id.clone(), bic.clone()))
         }));
         let addresses = Vec::from_iter(banks.values().map(|bank| [&*bank.bic, &*bank.address]));
-        let (former, (bics_by_clearing_id, couriers)) =
+        let (former, (bics_by_clearing_id, hearsay, couriers)) =
             (Former::update(data, &clearing_ids, &accounts, &addresses)?, Default::default());
-        let mut directory = Self { banks, bics_by_clearing_id, former_accounts: former.accounts, couriers };
+        let mut directory =
+            Self { banks, bics_by_clearing_id, hearsay, former_accounts: former.accounts, couriers };
         for (id, bic) in former.clearing_ids {
             directory.bics_by_clearing_id.entry(id).or_default().insert(bic);
         }
@@ -113,25 +117,24 @@ impl Directory {
         self.bank(name).is_ok_and(|bank| bank.has(account)) || self.former_accounts.iter().any(fits)
     }
 
-    /// The accounts that the bank no longer has, apart from those that have long been another bank's.
-    pub fn former_accounts(&self, name: &str) -> impl Iterator<Item = AccountId> {
-        let is_taken = move |account| {
-            let mut owners = self.banks.values().filter(|bank| bank.has(account));
-            owners.any(|bank| self.is_one_bank(name, &bank.bic) || !self.gave(name, account, now()))
-        };
-        let own = self.former_accounts.iter().filter(move |its| self.bics_of(name).contains(&its.bic));
-        own.map(|its| its.account).filter(move |account| !is_taken(*account))
-    }
-
     /// The BIC of the entry for `name`, and then all the others that it may have had.
     pub fn bics_of(&self, name: &str) -> Vec<String> {
         let mut others = self.bics_by_clearing_id.get(name).cloned().unwrap_or_default();
+        others.extend(self.hearsay.lock().get(name).into_iter().flat_map(HashMap::values).flatten().cloned());
         if [8, 11].contains(&name.len()) {
             others.extend([format!("{name:X<11}"), format!("{name:.8}XXX")]);
         }
         let present = self.bank(name).ok().map(|bank| bank.bic.clone());
         others.retain(|other| Some(other) != present.as_ref());
         present.into_iter().chain(others).collect()
+    }
+
+    pub fn has_heard(&self, clearing_id: &str, from: &Bank) -> bool {
+        self.hearsay.lock().get(clearing_id).is_some_and(|all| all.contains_key(&from.bic))
+    }
+
+    pub fn hear(&self, clearing_id: &str, from: &Bank, bics: Vec<String>) {
+        self.hearsay.lock().entry(clearing_id.into()).or_default().insert(from.bic.clone(), bics);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -142,9 +145,28 @@ impl Directory {
         self.couriers.keys().copied().collect()
     }
 
-    /// Whether there is a `name`, and its bank has `account` or has had it lately.
-    pub fn gives(&self, name: &Option<String>, account: AccountId) -> bool {
-        name.as_ref().is_some_and(|name| self.gave(name, account, now()))
+    /// Whether a bank has the account today.
+    pub fn lists(&self, account: AccountId) -> bool {
+        self.banks.values().any(|bank| bank.has(account))
+    }
+
+    pub fn is_clearing_id(&self, name: &str) -> bool {
+        self.bics_by_clearing_id.contains_key(name)
+    }
+
+    pub fn has_clearing_ids(&self) -> bool {
+        !self.bics_by_clearing_id.is_empty()
+    }
+
+    pub fn account(&self, name: &str, currency: &str) -> Result<AccountId> {
+        self.bank(name)?.account(currency)
+    }
+
+    /// The way to a bank that a paid message names. If it is no longer listed, the line's `account` may show one.
+    pub fn courier(&self, name: &str, account: AccountId) -> Result<&Arc<Courier>> {
+        self.bank(name)
+            .map(|bank| &bank.courier)
+            .or_else(|unknown| self.couriers.get(&account).ok_or(unknown))
     }
 
     pub fn is_one_bank(&self, first: &str, second: &str) -> bool {
@@ -162,7 +184,7 @@ impl Directory {
 }
 
 impl Bank {
-    fn has(&self, account: AccountId) -> bool {
+    pub fn has(&self, account: AccountId) -> bool {
         self.accounts.values().any(|its| *its == account)
     }
 

@@ -1,0 +1,187 @@
+//! Payments from before a change of the directory, at adapters that have never had the old one.
+
+use super::iso_banks::*;
+use super::messages::{expect, rejected, send};
+use super::{eventually, start_net};
+use crate::{OPENING, balance};
+
+const PAID: &str = "<TxSts>ACSC<";
+
+#[test]
+fn a_message_comes_from_an_account_that_its_payee_has_never_listed() {
+    let (net, mut banks) = (start_net(), Banks::new());
+    expect(&send(&banks.start(&net.folder, 0, "a"), &pacs_009(A, B, &uetr(1))), "undelivered");
+    banks.directory = banks.directory.replace("EUR = 0", "EUR = 8");
+    let [_a, b] = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+    await_letter(&b, &mut "0".into(), &uetr(1));
+    expect(&send(&b, &pacs_028(&[&original(&uetr(1)), &agents(A, B)])), PAID);
+}
+
+#[test]
+fn the_returns_between_all_accounts_of_two_banks_stay_within_the_original() {
+    let (net, mut banks) = (start_net(), Banks::new());
+    let back = |id| pacs_004(B, A, &(element("RtrId", id) + &original(&uetr(1)))).replace("1.00", "2.00");
+    for (payer, payee, id, reply) in
+        [(0, 1, "", ""), (8, 1, "R-1", PAID), (16, 9, "R-2", PAID), (0, 1, "R-3", &rejected("AM09"))]
+    {
+        banks.directory = banks.entry_with(A, payer) + &banks.entry_with(B, payee);
+        let [a, b] = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+        eventually(|| {
+            Some(send(&a, &pacs_009(A, B, &uetr(1))))
+                .filter(|it| it.contains(PAID) && !it.contains("undelivered"))
+        });
+        if !id.is_empty() {
+            expect(&send(&b, &back(id)), reply);
+        }
+    }
+    assert_eq!(
+        [0, 8, 16].map(|account| balance(&net.folder, account)),
+        [OPENING - 500, OPENING + 200, OPENING + 200]
+    );
+}
+
+#[test]
+fn a_standby_compares_with_the_payees_copy() {
+    let (net, banks) = (start_net(), Banks::new());
+    let [first, b] = [(0, "first"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+    let (ids, end) = (element("TxId", "T-1") + &uetr(1), agent("CdtrAgt", C));
+    let paying =
+        hold(&first, &b, pacs_008(A, B, &ids).replace("</CdtTrfTxInf>", &format!("{end}</CdtTrfTxInf>")));
+    expect(&send(&b, &pacs_002("ACCP", &[&original(&ids)])), PAID);
+    expect(&paying.join().unwrap(), PAID);
+    let standby = banks.start(&net.folder, 0, "standby");
+    let enquiry = pacs_028(&[&original(&ids), &agent("InstgAgt", A), &element("OrgnlTxRef", &end)]);
+    expect(&eventually(|| Some(send(&standby, &enquiry)).filter(|it| !it.contains("unknown:"))), PAID);
+    drop(b);
+    expect(&send(&standby, &enquiry), "</OrgnlUETR><StsRsnInf><Rsn><Cd>NARR<");
+}
+
+#[test]
+fn a_superseded_adapter_tells_no_forwarding_bank_that_nothing_is_on_its_way() {
+    let (net, banks) = (start_net(), Banks::new());
+    let [first, standby] = ["first", "standby"].map(|dir| banks.start(&net.folder, 0, dir));
+    await_status(&first, 503);
+    let enquiry = pacs_028(&[&original(&uetr(1)), &element("OrgnlTxRef", &agent("DbtrAgt", C))]);
+    expect(&send(&first, &enquiry), "superseded");
+    expect(&send(&standby, &enquiry), "NOOR");
+}
+
+/// What B gains if a clearing id pays 5.00, gets a new BIC and a new adapter, and sends the `amount` under the same `TxId`.
+fn gain_after_a_new_bic(amount: &str, payees_dir: &str) -> u64 {
+    let (net, mut banks) = (start_net(), Banks::new());
+    let message = by_clearing_id(&pacs_009("0210", B, &element("TxId", "1")), "0210");
+    for (bic, amount, payees_dir) in [(A, "5.00", "b"), ("DDDDDEFF", amount, payees_dir)] {
+        banks.directory = banks.entry(B, 1) + &banks.entry(bic, 0) + "clearing_ids = ['0210']";
+        let [a, _b] = [(0, bic), (1, payees_dir)].map(|(member, dir)| banks.start(&net.folder, member, dir));
+        send(&a, &message.replace("5.00", amount));
+    }
+    balance(&net.folder, 1) - OPENING
+}
+
+#[test]
+fn the_payee_tells_a_standby_of_a_clearing_ids_former_bic() {
+    assert_eq!(gain_after_a_new_bic("6.00", "b"), 500);
+}
+
+#[test]
+fn a_repeat_pays_nothing_although_no_adapter_knows_the_former_bic() {
+    assert_eq!(gain_after_a_new_bic("5.00", "new"), 500);
+}
+
+/// A known issue: the key has the old BIC and the digest has the old text, so nothing ties the message to its line.
+#[test]
+#[should_panic(expected = "the amended message has paid again")]
+fn an_amended_message_pays_nothing_although_no_adapter_knows_the_former_bic() {
+    assert!(gain_after_a_new_bic("6.00", "new") <= 500, "the amended message has paid again");
+}
+
+/// A known issue: a payer must not be believed when it says that an unknown account was the payee's.
+#[test]
+#[should_panic(expected = "the payee refuses the message")]
+fn a_message_comes_to_an_account_that_its_payee_has_never_listed() {
+    deliver_to_a_payee_that_lists("EUR = 1", "EUR = 9");
+}
+
+/// The payee's only directory has `new` in the place of `old`.
+fn deliver_to_a_payee_that_lists(old: &str, new: &str) {
+    let (net, mut banks) = (start_net(), Banks::new());
+    let a = banks.start(&net.folder, 0, "a");
+    banks.directory = banks.directory.replace(old, new);
+    let _b = banks.start(&net.folder, 1, "b");
+    let reply = send(&a, &pacs_009(A, B, &uetr(1)));
+    expect(&reply, PAID);
+    assert!(!reply.contains("undelivered"), "the payee refuses the message");
+}
+
+/// Runs `test` with a standby that lists a payment from A to A as missing. Only the first adapter had its message.
+fn without_any_copy(test: impl FnOnce(&super::service::Http)) {
+    let (net, banks) = (start_net(), Banks::new());
+    expect(&send(&banks.start(&net.folder, 0, "first"), &pacs_009(A, A, &element("TxId", "1"))), PAID);
+    let standby = banks.start(&net.folder, 0, "standby");
+    eventually(|| standby.get("/v1/iso20022/missing").json(200)["payments"].get(0).cloned());
+    test(&standby);
+}
+
+/// A known issue: the chain has only the message's digest.
+#[test]
+#[should_panic(expected = "the message cannot be had")]
+fn a_message_that_both_adapters_have_lost_comes() {
+    without_any_copy(|standby| {
+        let tag = standby.get("/v1/iso20022/missing").json(200)["payments"][0]["tag"].take();
+        let key = hex::decode(tag.as_str().unwrap().replace('-', "")).unwrap();
+        let peer = standby.with("content-type", "application/octet-stream");
+        let reply = peer.call("POST", "/v1/peer/reminders", &key).unwrap();
+        assert_ne!(reply.status, 404, "the message cannot be had");
+    });
+}
+
+/// A known issue: the tag of a `TxId` has the form of a UETR.
+#[test]
+#[should_panic(expected = "the statement invents a UETR")]
+fn a_statement_without_the_message_gives_no_uetr_that_the_payment_never_had() {
+    without_any_copy(|standby| {
+        let statement = standby.get("/v1/iso20022/accounts/0/statement?since=2020-01-01").body;
+        assert!(!statement.contains("<UETR>"), "the statement invents a UETR");
+    });
+}
+
+/// A known issue: the first adapter cannot tell its copy from one whose payment it has signed just before it stopped.
+#[test]
+#[should_panic(expected = "the letter has the unpaid try's date")]
+fn a_reminder_brings_the_try_that_has_paid() {
+    let (net, banks) = (start_net(), Banks::new());
+    let dated = |day| {
+        pacs_009(A, A, &element("TxId", "1"))
+            .replace("</GrpHdr>", &(element("IntrBkSttlmDt", day) + "</GrpHdr>"))
+    };
+    let first = banks.start(&net.folder, 0, "first");
+    let lock = rusqlite::Connection::open(net.folder.path("first/data/signed.db")).unwrap();
+    lock.execute_batch("BEGIN IMMEDIATE").unwrap();
+    expect(&send(&first, &dated("2025-01-06")), "<TxSts>PDNG<");
+    drop((first, lock));
+    expect(&send(&banks.start(&net.folder, 0, "standby"), &dated("2025-01-07")), PAID);
+    let letter = await_letter(&banks.start(&net.folder, 0, "first"), &mut "0".into(), "IntrBkSttlmDt");
+    assert!(letter.to_string().contains("2025-01-07"), "the letter has the unpaid try's date");
+}
+
+/// A known issue: the payee's word for the first date is not enough for a rejection.
+#[test]
+#[should_panic(expected = "it gets no final answer")]
+fn a_standby_rejects_the_next_days_equal_transfer() {
+    let (net, banks) = (start_net(), Banks::new());
+    let _b = banks.start(&net.folder, 1, "b");
+    let [_, reply] = [("first", "2025-01-06"), ("standby", "2025-01-07")].map(|(dir, day)| {
+        let (a, date) = (banks.start(&net.folder, 0, dir), element("IntrBkSttlmDt", day) + "</GrpHdr>");
+        let message = pacs_009(A, B, &element("TxId", "1")).replace("</GrpHdr>", &date);
+        eventually(|| Some(send(&a, &message)).filter(|reply| !reply.contains("undelivered")))
+    });
+    assert!(!reply.contains(PAID), "it has passed for a repeat");
+    assert!(reply.contains(&rejected("AM05")), "it gets no final answer");
+}
+
+/// A known issue: no adapter in the payee's directory speaks for that name.
+#[test]
+#[should_panic(expected = "the payee refuses the message")]
+fn a_message_comes_from_a_bic_that_its_payee_has_never_listed() {
+    deliver_to_a_payee_that_lists(A, "DDDDDEFF");
+}
