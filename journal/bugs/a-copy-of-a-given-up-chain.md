@@ -54,3 +54,5 @@ machine catches up at `submit`.
 
 **What is left.** A draft still works if the holder of the given-up chain stands still, or lies that it does. The liar that attests is not mended either. Among four, its test gives the
 engine the same two attestations as `a_validator_that_remembers_nothing_bears_out_no_chain_and_follows_no_lone_peer`, which demands the opposite. No rule can pass both.
+
+Neither works any more [if an honest validator is within reach](a-new-machine-believed-its-first-peers.md).

@@ -66,6 +66,14 @@ impl Carriers {
         self.are_too_few(&self.reached().await)
     }
 
+    /// A connection within reach, if the last survey has shown that `validator` needs a carrier.
+    pub fn carrier_for(&self, validator: ValidatorId) -> Option<Api> {
+        let (reached, _) = self
+            .last_survey()
+            .filter(|(reached, at)| at.elapsed() < SURVEY_LIFE && self.needs_carrier(validator, reached))?;
+        reached.iter().nth(validator.index() % reached.len()).map(|carrier| self.channels.api(carrier))
+    }
+
     async fn carry(&self, validator: ValidatorId, request: WitnessRequest) -> Option<(Testimony, Api)> {
         let reached = Some(self.reached().await).filter(|reached| self.needs_carrier(validator, reached))?;
         put(&Vec::from_iter(reached.iter().map(|carrier| self.channels.api(carrier))), request).await.ok()

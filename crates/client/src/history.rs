@@ -33,7 +33,7 @@ pub struct FinalBlock {
 impl FinalBlock {
     pub(crate) async fn check(reply: BlockReply, height: Height, link: &Link) -> Result<Self, Setback> {
         let block: Block = decode(&reply.block)?;
-        let sealed = link.chain.prove_at(height, &reply.finality, &link.api).await?;
+        let sealed = link.chain.prove_at(height, &reply.finality, &link.source_of_proofs()).await?;
         let header = sealed.header();
         let whole =
             block.entries.len() == header.entries as usize && block.tree().root() == header.entries_root;

@@ -115,6 +115,16 @@ impl Link {
             _ => put(std::slice::from_ref(&self.api), WitnessRequest { validator: None, ..request }).await,
         }
     }
+
+    /// Where to ask for what proves one of this validator's blocks.
+    pub fn source_of_proofs(&self) -> Api {
+        let carrier = if let Route::Validator(carriers) = &self.route {
+            carriers.carrier_for(self.validator)
+        } else {
+            None
+        };
+        carrier.unwrap_or_else(|| self.api.clone())
+    }
 }
 
 /// Tries each of the `ways` in turn, and says which has brought the answer. One that is silent is joined by the next.

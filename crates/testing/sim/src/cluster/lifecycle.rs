@@ -194,7 +194,10 @@ impl Cluster {
             verifiers: (1 + self.dice.below(3))
                 .max(self.setup.hardware.map_or(0, |its| its.cores as usize / 2)),
             nonce: u128::from_le_bytes(self.dice.bytes()),
-            earlier_start: self.machines[machine].earlier_start.take(),
+            earlier_start: self.machines[machine]
+                .earlier_start
+                .take()
+                .map(|id| (id, std::time::Duration::ZERO)),
             secret: machine as u128,
             vouched: std::mem::take(&mut self.machines[machine].vouched),
             wall_clock: self.wall_clock(machine),
