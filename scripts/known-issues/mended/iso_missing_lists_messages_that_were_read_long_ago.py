@@ -18,9 +18,8 @@ from json_bank import DAY, Calendar
 from net import BINARY, CONTROL, Net, expect, need
 
 calendar = Calendar()
-with Net(4, *FLAGS, port=7400) as net:
+with Net(4, *FLAGS, port=7400, binary=os.path.join(os.environ["OLD"], "switchyard-070")) as net:
     directory = listing(A, 8080, EUR=8) + listing(B, 8081, EUR=9)
-    net.binary = os.path.join(os.environ["OLD"], "switchyard-070")
     a, b = (
         IsoBank(net, member, 8080 + member, directory, settings="keep_days = 7").start() for member in (0, 1)
     )

@@ -18,10 +18,10 @@ from iso_bank import FLAGS, A, B, IsoBank, listing, pacs009, said
 from net import BINARY, CONTROL, Net, expect, need
 
 STANDBY = os.environ.get("STANDBY")
-with Net(4, *FLAGS, port=7400) as net:
+with Net(4, *FLAGS, port=7400, binary=os.path.join(os.environ["OLD"], "switchyard-070")) as net:
     directory = listing(A, 8080, EUR=8) + listing(B, 8081, EUR=9)
-    if not (CONTROL or STANDBY):
-        net.binary = os.path.join(os.environ["OLD"], "switchyard-070")
+    if CONTROL or STANDBY:
+        net.binary = BINARY
     a, net.binary = IsoBank(net, 0, 8080, directory).start(), BINARY
     days = (time.strftime("%Y-%m-%d", time.gmtime(time.time() - ago)) for ago in (86400, 0))
     yesterdays, todays = (pacs009(A, B, "500.00", tx="T-1", date=day) for day in days)

@@ -17,8 +17,7 @@ from json_bank import DAY, FLAGS, Bank, Calendar, short
 from net import BINARY, CONTROL, Net, expect, need
 
 calendar = Calendar()
-with Net(4, *FLAGS, port=7400) as net:
-    net.binary = os.path.join(os.environ["OLD"], "switchyard-070")
+with Net(4, *FLAGS, port=7400, binary=os.path.join(os.environ["OLD"], "switchyard-070")) as net:
     bank, net.binary = Bank(net, 0, 8080, settings="keep_days = 7").start(), BINARY
 
     def hold(key):

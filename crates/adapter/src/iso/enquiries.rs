@@ -56,6 +56,8 @@ impl Adapter {
             for identity in &identities {
                 match self.payment(caller, identity.key, &payers, KeyLife::WhileIndexed).await {
                     Err(problem) if problem.kind == Kind::NotFound => missing = problem,
+                    // A payee needs no key to hear that nothing has come.
+                    Err(problem) if problem.kind == Kind::WrongKey && !may_be_sent => {}
                     sent => drop(sent?),
                 }
             }
