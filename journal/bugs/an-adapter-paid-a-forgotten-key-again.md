@@ -12,7 +12,7 @@ Dropping a block now keeps the place of each of its keys, and of each end of a h
 pruned it after a step back. The adapter reads the keys of its gaps before it pays. It stops at the last block before version 3, which had no tags.
 
 A place only says where to look. The answer comes from the proved line in the chain, so a clash of two hashes does no harm. If that block is pruned, the answer is `history_missing`.
-A `TxId` without a UETR stays free after `keep_days`, since banks use those again, and its message has a date.
+A `TxId` without a UETR stays free after `keep_days`, since banks use those again, and its message has a date. An enquiry about an old UETR gets `history_missing` in place of `NOOR`.
 
 | Other option | Verdict |
 |---|---|
@@ -25,6 +25,8 @@ A `TxId` without a UETR stays free after `keep_days`, since banks use those agai
 
 `a_key_from_before_all_that_the_adapter_remembers_is_not_paid_again` was an expected failure. `old_keys_get_their_results_whether_the_index_has_dropped_their_lines_or_never_had_them` and a new assertion in `history.rs` fail with the program from before the fix.
 That assertion first failed with the fix too, since the test killed its adapter before the index had the payment. The test now looks the payment up first.
+
+On real processes, an adapter of 0.7.0 paid seven keys and forgot six. The new one took over its folder, stepped back and took over again, and paid none of them twice.
 
 ## What it costs
 

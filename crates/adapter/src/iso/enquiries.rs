@@ -53,10 +53,18 @@ impl Adapter {
         // Without `InstgAgt`, the caller may be passing on a payment of the debtor's agent that it names.
         if may_be_sent || mention.sender.is_none() {
             // It waits for a payment that is under way, and proves that no other adapter has one.
+            let life = mention.ids.uetr.map_or(KeyLife::WhileIndexed, |_| KeyLife::ForGood);
             for identity in &identities {
-                match self.payment(caller, identity.key, &payers, KeyLife::WhileIndexed).await {
+                match self.payment(caller, identity.key, &payers, life).await {
                     Err(problem) if problem.kind == Kind::NotFound => missing = problem,
-                    sent => drop(sent?),
+                    sent => {
+                        let height = sent?.first.height;
+                        require!(
+                            height > self.index.span()?.base,
+                            HistoryMissing,
+                            "a payment in block {height} has this UETR, but is too old to be compared. See your statement"
+                        );
+                    }
                 }
             }
         }

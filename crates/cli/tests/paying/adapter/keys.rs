@@ -210,6 +210,8 @@ fn an_old_uetr_pays_nothing_more_but_an_old_transaction_id_can_be_used_again() {
         for ids in [uetr(1), element("TxId", "1")] {
             expect(&send(&a, &pacs_009(A, B, &ids).replace("EUR", "XXX")), "<TxSts>ACSC<");
         }
+        let enquired = send(&a, &pacs_028(&[&original(&uetr(1)), &agents(A, B)]));
+        assert!(!enquired.contains("NOOR"), "{enquired}");
         eventually(|| (inbox(&b, "after=0")["letters"].as_array().unwrap().len() >= letters).then_some(()));
         assert_eq!(inbox(&b, "after=0")["letters"].as_array().unwrap().len(), letters);
     }
