@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use prost::Message;
 use switchyard_api::question::Call;
-use switchyard_api::{AncestryReply, AncestryRequest, Cause, Question, WitnessRequest};
+use switchyard_api::{AncestryReply, AncestryRequest, Cause, Question, Refusal, WitnessRequest};
 use switchyard_types::*;
 use tokio::time::timeout;
 
@@ -32,8 +32,10 @@ pub(crate) async fn fetch_ancestry(
             false => Err(Setback::lie(format!("the checkpoint does not descend from its block {height}"))),
         }
     };
-    let pruned = match source.clone().get_ancestry(request.clone()).await.map_err(Setback::from) {
-        Err(setback) if setback.cause() == Some(Cause::Pruned) => setback,
+    let pruned = match source.clone().get_ancestry(request.clone()).await {
+        Err(status) if Refusal::from_status(&status).is_some_and(|its| its.cause() == Cause::Pruned) => {
+            status
+        }
         reply => return check(reply?.into_inner()),
     };
     let question = Question { challenge: vec![0; 16].into(), call: Some(Call::GetAncestry(request)) };
@@ -44,7 +46,7 @@ pub(crate) async fn fetch_ancestry(
             return Ok(ancestry);
         }
     }
-    Err(pruned)
+    Err(pruned.into())
 }
 
 /// An ancestry proves itself, so it does not matter who has signed the answer.
