@@ -156,8 +156,7 @@ impl Dialler {
         dialler.set_nodelay(true);
         // It shares this time among a name's addresses.
         dialler.set_connect_timeout(Some(CONNECT_WAIT_MAX));
-        let socket = Watched { socket: dialler.oneshot(uri).await?.into_inner(), line: self.line.clone() };
-        self.line.note_acceptance();
+        let socket = Watched::new(dialler.oneshot(uri).await?.into_inner(), self.line.clone());
         let Some(tls) = &self.tls else { return Ok(Box::new(socket)) };
         let posted = self.chain.directory.contact(self.source).api_certificates.unwrap_or_default();
         Ok(Box::new(tls.connector(&posted)?.connect(name, socket).await?))

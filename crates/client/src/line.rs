@@ -38,6 +38,7 @@ pub(crate) struct Line {
     /// Until when the slowest line would be busy with the bytes so far, in either direction.
     busy_until: Mutex<Option<Instant>>,
     arrived_bytes: AtomicU64,
+    sockets: AtomicU64,
 }
 
 /// The connections on which one call has asked for a long answer, each with the bytes that had arrived by then. Its copies
@@ -67,8 +68,8 @@ impl Line {
         *self.accepted_at.lock()
     }
 
-    pub fn note_acceptance(&self) {
-        *self.accepted_at.lock() = Some(Instant::now());
+    pub fn is_open(&self) -> bool {
+        self.sockets.load(Relaxed) > 0
     }
 
     /// When bytes last came, if that was after `since`.
@@ -124,8 +125,23 @@ impl Line {
 
 /// A socket that tells its line of every arrival.
 pub(crate) struct Watched {
-    pub socket: TcpStream,
-    pub line: Arc<Line>,
+    socket: TcpStream,
+    line: Arc<Line>,
+}
+
+impl Watched {
+    /// The other end has just accepted `socket`.
+    pub fn new(socket: TcpStream, line: Arc<Line>) -> Self {
+        *line.accepted_at.lock() = Some(Instant::now());
+        line.sockets.fetch_add(1, Relaxed);
+        Self { socket, line }
+    }
+}
+
+impl Drop for Watched {
+    fn drop(&mut self) {
+        self.line.sockets.fetch_sub(1, Relaxed);
+    }
 }
 
 impl AsyncRead for Watched {

@@ -6,14 +6,16 @@
 //!
 //! 1. No answer is given without a look that has ended in the last few seconds. A busy client looks again in the background.
 //! 2. A look waits for every address, since any quorum of replies may be from old machines.
-//! 3. A client must work though it can reach only one validator, so it waits only a second, and once for each silent address.
-//! 4. An address that has just accepted a connection may be a paused validator. The look waits much longer while more of those
-//!    are silent than can be faulty. It does not wait for ever, since a proxy may accept what it never passes on.
+//! 3. A client must work though it can reach only one validator, so it waits only a second.
+//! 4. An address that has just accepted a connection may be a paused validator. So may one that is still connected when a
+//!    client has been idle. The look waits much longer while more of those are silent than can be faulty. It does not wait for
+//!    ever, since a proxy may accept what it never passes on.
+//! 5. No look waits again for an address whose silence goes on. The client keeps a question open there, to notice its end.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::Shared;
+use futures_util::future::{Shared, join};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use parking_lot::{Mutex, RwLock};
@@ -23,7 +25,7 @@ use switchyard_api::{HandoffsRequest, Question, WitnessRequest};
 use switchyard_types::ValidatorSet;
 use tokio::sync::oneshot;
 use tokio::task::unconstrained;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::link::Link;
 use crate::observers::put;
@@ -36,7 +38,7 @@ const SILENCE_MAX: Duration = Duration::from_secs(1);
 const PAUSE_MAX: Duration = Duration::from_secs(15);
 /// How long after its end a look covers answers. The next begins when half of this has passed.
 const COVER: Duration = Duration::from_secs(5);
-/// Late replies are heard for this long.
+/// Late replies are heard for this long, and then until the next look has begun.
 const LISTENING_MAX: Duration = Duration::from_secs(30);
 
 type Look = Shared<oneshot::Receiver<()>>;
@@ -45,10 +47,17 @@ type Look = Shared<oneshot::Receiver<()>>;
 pub(crate) struct Looks {
     covered_since: RwLock<Option<Instant>>,
     newest: Mutex<Option<Look>>,
+    /// The newest look listens until this is dropped.
+    listening: Mutex<Option<oneshot::Sender<()>>>,
+    unheard: Arc<Mutex<Unheard>>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Unheard {
     /// Those that a look has waited for in vain. Only rule 4 has the next wait for them.
-    silent: Mutex<ValidatorSet>,
+    silent: ValidatorSet,
     /// Those for which even rule 4 has waited in vain.
-    mute: Mutex<ValidatorSet>,
+    mute: ValidatorSet,
 }
 
 impl Looks {
@@ -103,12 +112,15 @@ impl Client {
             let survey = Survey {
                 looks: self.shared.looks.clone(),
                 waiting: links.collect(),
+                was_idle: !self.shared.looks.is_younger_than(COVER),
                 needed: epoch.current().attesters_needed(),
                 faulty_max: epoch.current().committee().size() - epoch.current().quorum(),
                 patient_until: Instant::now() + SILENCE_MAX.min(self.timeout / 4),
                 ends_at: Instant::now() + PAUSE_MAX,
             };
-            tokio::spawn(survey.run(ended));
+            let (listening, relieved) = oneshot::channel();
+            *self.shared.looks.listening.lock() = Some(listening);
+            tokio::spawn(survey.run(ended, relieved));
             end.shared()
         };
         let mut newest = self.shared.looks.newest.lock();
@@ -121,6 +133,7 @@ impl Client {
 struct Survey {
     looks: Arc<Looks>,
     waiting: Vec<Arc<Link>>,
+    was_idle: bool,
     /// How many more validators must reply to show that this client is not cut off.
     needed: usize,
     faulty_max: usize,
@@ -129,47 +142,49 @@ struct Survey {
 }
 
 impl Survey {
-    async fn run(mut self, ended: oneshot::Sender<()>) {
-        let (looks, last) = (self.looks.clone(), *self.looks.covered_since.read());
+    async fn run(mut self, ended: oneshot::Sender<()>, relieved: oneshot::Receiver<()>) {
+        let (unheard, last) = (self.looks.unheard.clone(), *self.looks.covered_since.read());
+        let listened_enough = join(sleep(LISTENING_MAX), relieved);
         let hear = async |link: Arc<Link>| {
-            let has_replied = ask_while_in_reach(&link, last.is_none()).await;
-            if has_replied {
-                [&looks.silent, &looks.mute].iter().for_each(|set| set.lock().remove(link.validator));
-            }
+            let has_replied = ask_while_silent(&link, last.is_none()).await;
+            let Unheard { silent, mute } = &mut *unheard.lock();
+            [silent, mute].into_iter().for_each(|set| set.remove(link.validator));
             // An observer can show a recovery, but it seals none, so its lack of one counts for nothing.
             (link.validator, has_replied && link.require_validator().is_ok())
         };
         let mut replies: FuturesUnordered<_> = self.waiting.iter().map(|link| hear(link.clone())).collect();
-        let listen = async move {
-            while let Some(until) = self.wait_until(last).filter(|until| Instant::now() < *until) {
-                if let Ok(Some((source, counts))) = timeout_at(until, replies.next()).await {
-                    self.waiting.retain(|link| link.validator != source);
-                    self.needed = self.needed.saturating_sub(counts.into());
-                }
+        while let Some(until) = self.wait_until(last).filter(|until| Instant::now() < *until) {
+            if let Ok(Some((source, counts))) = timeout_at(until, replies.next()).await {
+                self.waiting.retain(|link| link.validator != source);
+                self.needed = self.needed.saturating_sub(counts.into());
             }
-            let (is_whole, has_waited_long) = (self.needed == 0, Instant::now() >= self.ends_at);
-            for link in &self.waiting {
-                self.looks.silent.lock().insert(link.validator);
-                if has_waited_long {
-                    self.looks.mute.lock().insert(link.validator);
-                }
-            }
-            // A look that has found too few may have met an outage, which the answer has outlasted. So it only prolongs a cover.
-            if is_whole || has_waited_long || self.looks.is_younger_than(COVER) {
-                self.looks.cover();
-            }
-            ended.send(()).ok();
-            replies.count().await
-        };
-        timeout(LISTENING_MAX, listen).await.ok();
+        }
+        self.end();
+        ended.send(()).ok();
+        replies.take_until(listened_enough).count().await;
     }
 
-    /// Rules 3 and 4. The `last` look ended then.
+    fn end(self) {
+        let (is_whole, has_waited_long) = (self.needed == 0, Instant::now() >= self.ends_at);
+        for link in &self.waiting {
+            let mut unheard = self.looks.unheard.lock();
+            unheard.silent.insert(link.validator);
+            if has_waited_long {
+                unheard.mute.insert(link.validator);
+            }
+        }
+        // A look that has found too few may have met an outage, which the answer has outlasted. So it only prolongs a cover.
+        if is_whole || has_waited_long || self.looks.is_younger_than(COVER) {
+            self.looks.cover();
+        }
+    }
+
+    /// Rules 3 to 5. The `last` look ended then.
     fn wait_until(&self, last: Option<Instant>) -> Option<Instant> {
-        let (silent, mute) = (*self.looks.silent.lock(), *self.looks.mute.lock());
+        let Unheard { silent, mute } = *self.looks.unheard.lock();
         let may_be_paused = |link: &&Arc<Link>| {
             link.require_validator().is_ok()
-                && link.line.accepted_at() > last
+                && (link.line.accepted_at() > last || self.was_idle && link.line.is_open())
                 && !mute.contains(link.validator)
         };
         if self.needed > 0 && self.waiting.iter().filter(may_be_paused).count() > self.faulty_max {
@@ -179,13 +194,12 @@ impl Survey {
     }
 }
 
-/// Whether it has replied. A connection to a paused process times out, and is then accepted again.
-async fn ask_while_in_reach(link: &Link, is_first: bool) -> bool {
+/// Whether it has replied. A connection that times out is tried again.
+async fn ask_while_silent(link: &Link, is_first: bool) -> bool {
     loop {
         let began = Instant::now();
         match ask(link, is_first).await {
-            Err(Setback::Unreachable { .. })
-                if link.line.accepted_at() >= Some(began) && began.elapsed() > SILENCE_MAX => {}
+            Err(Setback::Unreachable { .. }) if began.elapsed() > SILENCE_MAX => {}
             reply => return reply.is_ok(),
         }
     }

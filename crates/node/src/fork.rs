@@ -8,6 +8,7 @@ use std::path::Path;
 
 use switchyard_engine::Halt;
 use switchyard_replica::Reader;
+use switchyard_store::{Disks, rewind_to_block};
 use switchyard_types::*;
 
 use crate::{Config, NodeError};
@@ -15,6 +16,8 @@ use crate::{Config, NodeError};
 const PREFIX: &str = "fork-in-epoch-";
 /// It lies in the data folder alone, so it goes with the chain that it condemns.
 const GIVEN_UP: &str = "given-up";
+/// In one process. A patch could bring the same proposals back at every start.
+const REWINDS_MAX: u32 = 3;
 
 /// The record is kept twice, so that it outlasts one disk that is full or lost.
 fn folders(config: &Config) -> [&Path; 2] {
@@ -33,9 +36,30 @@ pub(crate) fn record(config: &Config, halt: &Halt, reader: &Reader) {
                 }
             }
         }
-        Halt::Stranded { .. } => _ = keep(&config.data, GIVEN_UP, format!("{halt}\n").as_bytes()),
+        Halt::Stranded { .. } => record_given_up(config, halt),
         _ => {}
     }
+}
+
+fn record_given_up(config: &Config, halt: &Halt) {
+    keep(&config.data, GIVEN_UP, format!("{halt}\n").as_bytes());
+}
+
+/// Takes back the empty proposals after block `height`, which a recovery has given up. If it cannot, the validator halts.
+pub(crate) fn rewind(
+    config: &Config,
+    disks: &Disks,
+    height: Height,
+    rewinds: &mut u32,
+) -> Result<(), NodeError> {
+    *rewinds += 1;
+    if *rewinds <= REWINDS_MAX && rewind_to_block(disks, height)? {
+        tracing::warn!(%height, "a recovery has given up the empty proposals after its newest block, so it takes them back");
+        return Ok(());
+    }
+    let halt = Halt::Stranded { height };
+    record_given_up(config, &halt);
+    Err(halt.into())
 }
 
 fn newest_certificate(reader: &Reader) -> Option<Certificate> {

@@ -87,6 +87,19 @@ impl EpochChain {
             && (signers.epoch < self.trusted_from() || retired() + self.liars_max() >= signers.quorum())
     }
 
+    /// Whether a recovery could go back to where `leaver` had a seat, and need no present member besides `me`.
+    pub fn can_leavers_recover(&self, leaver: ValidatorId, me: ValidatorId) -> bool {
+        let is_apart = |member: &ValidatorId| *member == me || !self.current().committee().has(*member);
+        let mut seated =
+            self.known_epochs().iter().map(|epoch| epoch.committee()).filter(|its| its.has(leaver));
+        seated.any(|its| its.validators().filter(is_apart).count() >= its.quorum(FaultModel::Crash))
+    }
+
+    /// Whether this has ever been `member`'s validator key.
+    pub fn has_listed(&self, member: ValidatorId, key: &PublicKey) -> bool {
+        self.known_epochs().iter().any(|epoch| epoch.key_of(member) == Ok(key))
+    }
+
     /// How many of the present members can lie.
     pub fn liars_max(&self) -> usize {
         if self.current().model == FaultModel::Crash { 0 } else { self.current().committee().liars_max() }

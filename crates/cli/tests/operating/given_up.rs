@@ -166,6 +166,28 @@ fn a_survivor_halts_however_the_epochs_of_the_two_chains_compare() {
     }
 }
 
+/// Each new leader commits a proposal that makes no block.
+#[test]
+fn a_validator_whose_blocks_all_stand_goes_on_after_a_loss_that_it_missed() {
+    let mut doomed = Doomed::start();
+    doomed.switch_to(&["raft"]);
+    doomed.back_up(&doomed.pay(2)["height"]);
+    for _ in 0..2 {
+        doomed.net.folder.await_status(|status| status["leader"].is_number());
+        doomed.await_height(&doomed.backed_up.0);
+        doomed.net.processes.kill_all();
+        doomed.net.start_all();
+    }
+    doomed.await_height(&doomed.backed_up.0);
+    doomed.recover(&[1, 2, 3]);
+    doomed.pay(4);
+    doomed.net.processes.start(ValidatorId(0)).unwrap();
+    doomed.net.folder.await_status(|status| status["voters"] == 4);
+    assert!(doomed.net.folder.read("validator-0/log").contains("takes them back"));
+    assert_eq!(doomed.run("balance 1 --validator 0").done()["balance"], 1007);
+    doomed.run("audit").done();
+}
+
 #[test]
 fn a_survivor_that_hears_no_peer_calls_nothing_settled() {
     let mut doomed = Doomed::start();

@@ -46,6 +46,44 @@ async fn a_near_quorum_of_old_machines_does_not_hide_a_distant_new_one() {
     assert!(!is_misled(&net).await);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_client_that_was_idle_waits_for_paused_machines_to_which_it_is_still_connected() {
+    tick_while_idle();
+    let net = three_blocks(&[MissedRecovery]);
+    net.client.latest_header().await.unwrap();
+    net.chain.lock().give_up_all();
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    (1..7).for_each(|new| net.move_away(new, Duration::from_secs(2)));
+    assert!(!is_misled(&net).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_address_is_waited_for_again_once_its_silence_has_ended() {
+    tick_while_idle();
+    let net = three_blocks(&[&[MissedRecovery; 6][..], &[Distant]].concat());
+    net.move_away(6, Duration::from_secs(2));
+    net.client.latest_header().await.unwrap();
+    net.move_away(6, Duration::from_millis(200));
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    net.set(6, Honest);
+    net.chain.lock().give_up_all();
+    assert!(!is_misled(&net).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_client_goes_on_listening_to_a_silent_address() {
+    tick_while_idle();
+    let net = three_blocks(&[MissedRecovery; 6]);
+    net.move_away(6, Duration::from_secs(40));
+    net.client.latest_header().await.unwrap();
+    net.chain.lock().give_up_all();
+    for _ in 0..40 {
+        tokio::time::advance(Duration::from_secs(1)).await;
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    assert!(!is_misled(&net).await);
+}
+
 /// A known issue. Otherwise every answer would have to wait for the most distant validator.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the last look still covers the answer")]

@@ -251,6 +251,11 @@ pub enum Halt {
          it, as after a recovery that it missed: keep a copy of its data, and see \"A fork\" in docs/operations/runbooks.md"
     )]
     Stranded { height: Height },
+    /// It can go on once its log has been cut back to that block.
+    #[error(
+        "the network has certified a chain without the empty proposals after this validator's block {height}"
+    )]
+    Overshot { height: Height },
     #[error("epoch {epoch} runs the protocol {protocol:?}, which this version lacks: upgrade it")]
     UnknownProtocol { epoch: EpochNumber, protocol: String },
     #[error(transparent)]

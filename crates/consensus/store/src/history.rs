@@ -239,6 +239,13 @@ impl History {
         Ok(next_end(&mut cursor)?.or(Some(first)))
     }
 
+    /// Where the first commit that is held past `after` begins, and the height there, if a hole comes before it.
+    pub fn end_of_hole(&self, after: Point) -> Result<Option<(Point, Height)>, ReadError> {
+        let mut cursor = Cursor::after(self, after)?;
+        let start = next_end(&mut cursor)?.map(|_| cursor.start());
+        Ok(start.filter(|start| start.point > after).map(|start| (start.point, start.height)))
+    }
+
     /// Those of `wanted` that the certified proposal at `point` names, in the order asked.
     pub fn batches(&self, point: Point, wanted: &[BatchId]) -> Result<Vec<Batch>, ReadError> {
         let mut cursor = Cursor::seek(self, |reach| reach.point >= point)?;

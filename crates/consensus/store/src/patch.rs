@@ -30,6 +30,8 @@ pub struct Patch {
 }
 
 impl Patch {
+    /// The time of `from` may be too late, if it is not known. It then becomes that of the first block, so a search by time
+    /// never passes over the hole before it.
     pub fn begin(history: &History, network: &NetworkId, from: Reach) -> Result<Self, StoreError> {
         let (disk, number) = (&history.0.disk, history.0.patches.lock().next_number());
         let file = disk.draft(DRAFT, network)?;
@@ -60,6 +62,8 @@ impl Patch {
             execution: self.tail.put(&Item::Execution(Arc::clone(execution))),
         });
         self.keys.add(step);
+        self.extent.from.time =
+            execution.headers.iter().map(|its| its.time).fold(self.extent.from.time, Ord::min);
         self.anchor = Some(proposal.anchor());
         if self.tail.unsynced_bytes() >= UNSYNCED_BYTES_MAX { self.tail.sync() } else { Ok(()) }
     }
@@ -74,6 +78,7 @@ impl Patch {
         let commit = StoredCommit { epoch, steps, certificate, tip, keys, fingerprints };
         let span = self.tail.put(&Item::Commit(Box::new(commit)));
         self.index.push(IndexEntry { reach, keys, span });
+        self.extent.from.time = self.extent.from.time.min(reach.time);
         (self.extent.to, self.kept) = (reach, span.end());
     }
 

@@ -109,6 +109,12 @@ impl Chores {
             return self.mender.take_resumption(now, *peer, end.as_deref());
         }
         if let DownloadInput::Reply { peer, bytes } = &input
+            && self.mender.awaited().contains(*peer)
+            && let Ok(Reply::Edge(point, height)) = borsh::from_slice(bytes)
+        {
+            return self.mender.take_edge(now, point, height);
+        }
+        if let DownloadInput::Reply { peer, bytes } = &input
             && self.repair.awaited().contains(*peer)
             && let Ok(Reply::Names { number, bytes }) = borsh::from_slice(bytes)
         {

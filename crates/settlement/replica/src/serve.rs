@@ -9,7 +9,7 @@ use switchyard_types::*;
 
 use crate::Reader;
 use crate::download::{Reply, newest_snapshot, snapshot_piece};
-use crate::mend::{Anchor, Page, PageAsk};
+use crate::mend::{Anchor, FOR_THE_EDGE, Page, PageAsk};
 use crate::snapshot::Catalog;
 
 /// The answer to a request, for `Input::Served`.
@@ -62,6 +62,10 @@ impl Reader {
             Request::History { epoch, after, offset } => {
                 let ask = PageAsk { after: Point { epoch, sequence: after }, offset };
                 stored(Reply::History(Page::read(&self.history, ask)))
+            }
+            Request::Resumption { epoch, after, since: FOR_THE_EDGE } => {
+                let edge = self.history.end_of_hole(Point { epoch, sequence: after }).ok().flatten();
+                stored(edge.map_or(Reply::Resumption(None), |(point, height)| Reply::Edge(point, height)))
             }
             Request::Resumption { epoch, after, since } => {
                 let end = self.history.resumption(Point { epoch, sequence: after }, since);

@@ -176,7 +176,9 @@ impl Chain {
     /// Why to stop, now that `rival` certifies a chain without the anchor. Only a decision may do that.
     pub fn halt_for(&self, rival: &Certificate) -> Halt {
         if rival.statement.slot.round.is_decided() {
-            return Halt::Stranded { height: self.tip.height };
+            let height = self.tip.height;
+            let is_kept = matches!(rival.statement.claim, Claim::Block { height: its, .. } if its > height);
+            return if is_kept { Halt::Overshot { height } } else { Halt::Stranded { height } };
         }
         let certificates = self.certificates.newest_committed().into_iter().chain([rival]).cloned().collect();
         Halt::Fork { epoch: self.position().epoch, certificates }

@@ -441,6 +441,62 @@ fn a_laggard_that_knows_later_keys_believes_no_recovery_by_the_replaced_ones() {
     assert!(!core.lineages.lacks_recovery());
 }
 
+/// It has proved that the founding keys are replaced, and that `version` is active. Its peers speak these `wires`, and the
+/// first has sent a forgery.
+fn shown_a_forgery(version: FormatVersion, wires: [u16; 3]) -> Core {
+    let mut core = new_machine();
+    let keys = KEYS.genesis(Committee::new(4), "pbft", FaultModel::Byzantine, Timestamp(0));
+    core.chain.epochs = EpochChain::new(&Genesis { version: version.0.into(), ..keys });
+    let next = new_keys(&core, 1).header.next_epoch.map(|next| *next);
+    core.on_proved(chain_of(&core, certify_with(&core, (Round(0), 2), Digest([2; 32]), 2, next)));
+    for (peer, wire) in PEERS.into_iter().zip(wires) {
+        core.on_link(peer, Some(wire));
+        let position = Position { sequence: Sequence(1), ..core.chain.position() };
+        hear(&mut core, peer, position, Lineage { attests: true, ..Lineage::default() });
+    }
+    takes_the_forgery(&mut core);
+    core
+}
+
+fn takes_the_forgery(core: &mut Core) -> bool {
+    push(core, Vec::new(), block(core, 1, 7));
+    wanted(core).contains(&Digest([7; 32]))
+}
+
+fn deny(core: &mut Core, peer: ValidatorId) {
+    let word = Message::Landmark { epoch: EpochNumber(1), sequence: Sequence(1), landmark: None };
+    core.on_frame(peer, &word.encode());
+}
+
+#[test]
+fn no_peer_of_the_last_release_bears_out_replaced_keys_once_version_4_is_active() {
+    assert!(!takes_the_forgery(&mut shown_a_forgery(FormatVersion::V4, [7; 3])));
+}
+
+#[test]
+fn a_liar_gains_nothing_by_posing_as_the_last_release() {
+    assert!(!takes_the_forgery(&mut shown_a_forgery(FormatVersion::V3, [7, 8, 8])));
+}
+
+/// A known issue. The second peer is honest, but its release has no answer to the question.
+#[test]
+#[should_panic(expected = "it was taken to agree")]
+fn known_bug_a_peer_of_the_last_release_bears_out_a_forgery_by_replaced_keys() {
+    assert!(!takes_the_forgery(&mut shown_a_forgery(FormatVersion::V3, [8, 7, 8])), "it was taken to agree");
+}
+
+/// A known issue. It hears the same if the first peer holds the last copy, and the second lies.
+#[test]
+#[should_panic(expected = "one denial did not stop it")]
+fn known_bug_a_machine_that_a_decision_names_copies_a_forgery_that_few_deny() {
+    let mut core = shown_a_forgery(FormatVersion::V4, [8; 3]);
+    core.on_summons(core.recovery.id, true);
+    deny(&mut core, PEERS[1]);
+    assert!(!takes_the_forgery(&mut core));
+    core.now = core.corroboration.questions.values().next().unwrap().until;
+    assert!(!takes_the_forgery(&mut core), "one denial did not stop it");
+}
+
 /// A known issue. The peers are thieves of the founding keys, and no honest validator is within reach.
 #[test]
 #[should_panic(expected = "the founding keys made it copy")]

@@ -1,7 +1,6 @@
 //! Links across changes of members.
 
 use std::sync::mpsc;
-use std::time::Duration;
 
 use switchyard_transport::{Notice, Noticer, Options};
 use switchyard_types::*;
@@ -98,15 +97,18 @@ fn a_machine_that_goes_by_forged_keys_is_shown_the_true_chain_without_a_link() {
     assert!(senders.any(|notice| notice.from == ValidatorId(1)));
 }
 
-/// A known issue. Neither dials the other, since each has retired the other's number.
+/// Each has retired the other's number.
 #[test]
-#[should_panic(expected = "it never hears of the recovery")]
-fn known_bug_a_validator_whose_chain_has_retired_every_standing_member_hears_of_no_recovery() {
+fn a_validator_whose_chain_has_retired_every_standing_member_hears_of_the_recovery() {
     let (network, (arrive, notices)) = (Network::new(2), mpsc::channel());
     let _nodes = [(0, Round(1 << 63)), (1, Round(0))].map(|(me, round)| {
         let mut epochs = network.epochs(1);
         network.end_epoch(&mut epochs, round, 1, retire(1 - me));
         start_noticing(Options { epochs, ..network.options(me) }, &arrive)
     });
-    notices.recv_timeout(Duration::from_secs(3)).expect("it never hears of the recovery");
+    let mut senders = std::iter::from_fn(|| notices.recv_timeout(PATIENCE).ok()).take(10);
+    assert!(
+        senders.any(|notice| notice.epochs.newest_recovery().is_some()),
+        "it never hears of the recovery"
+    );
 }

@@ -63,6 +63,7 @@ impl Survey {
                 | Reply::Names { .. }
                 | Reply::History(_)
                 | Reply::Anchor(_)
+                | Reply::Edge(..)
         ) {
             return;
         }

@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_engine::wire::Offer;
+use switchyard_store::Point;
 use switchyard_types::*;
 
 use crate::mend::{Anchor, Page};
@@ -32,4 +33,6 @@ pub(crate) enum Reply {
     },
     Resumption(Option<Box<(Certificate, Header)>>),
     Anchor(Anchor),
+    /// Where the sender's history goes on after a hole, and the height there.
+    Edge(Point, Height),
 }

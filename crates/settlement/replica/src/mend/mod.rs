@@ -27,6 +27,7 @@ use patience::Patience;
 use poll::Poll;
 use proof::{Flaw, Proof};
 pub(crate) use scrub::Scrub;
+pub(crate) use seek::FOR_THE_EDGE;
 use seek::Seek;
 use sources::Sources;
 use switchyard_engine::budget::serving_time;
@@ -324,8 +325,25 @@ impl Mender {
         if let Some(poll) = self.job.as_mut().and_then(|job| job.turn.poll.as_mut()) {
             poll.take(&self.epochs, peer, end);
         }
-        let Some(seek @ Seek { since, places_left, .. }) = self.seek.take() else { return Ok(()) };
-        if let Some(from) = end.and_then(|end| seek.check(&self.epochs, end)) {
+        let Some(seek) = self.seek.take() else { return Ok(()) };
+        let place = end.and_then(|end| seek.check(&self.epochs, end));
+        // The commit that it has named may still begin within the gap.
+        if place.is_none() && end.is_some() && seek.is_gap && !seek.is_for_edge {
+            self.seek = Some(Seek { is_for_edge: true, asked: None, ..seek });
+            return Ok(());
+        }
+        self.take_place(now, seek, place)
+    }
+
+    pub fn take_edge(&mut self, now: Time, point: Point, height: Height) -> Result<(), StoreError> {
+        let Some(seek) = self.seek.take_if(|seek| seek.is_for_edge) else { return Ok(()) };
+        let place = seek.check_edge(point, height);
+        self.take_place(now, seek, place)
+    }
+
+    fn take_place(&mut self, now: Time, seek: Seek, place: Option<Reach>) -> Result<(), StoreError> {
+        let Seek { peer, since, places_left, .. } = seek;
+        if let Some(from) = place {
             let seek = Seek { after: from.point, places_left: places_left - 1, asked: None, ..seek };
             return self.begin_patch(now, peer, from, since, Some(seek));
         }
@@ -578,6 +596,11 @@ impl Mender {
     }
 
     fn pass_turn(&mut self, now: Time, mut job: Job) -> Result<(), StoreError> {
+        // An edge may be false, and an honest helper would be blamed for that.
+        if job.seek.as_ref().is_some_and(|seek| seek.is_for_edge) && job.patch.reach().point == job.from.point
+        {
+            return self.finish(job);
+        }
         if self.leads.is_over(now) {
             job.spent.insert(job.turn.peer);
         }

@@ -10,6 +10,9 @@ use switchyard_types::*;
 /// In one lead a peer may name so many places in a row within a hole, and send nothing from them.
 pub(super) const PLACES_MAX: u32 = 8;
 
+/// A request with this time asks for an edge. Release 0.7.0 answers that it holds nothing so young.
+pub(crate) const FOR_THE_EDGE: Timestamp = Timestamp(u64::MAX);
+
 /// A question to one peer.
 #[derive(Clone)]
 pub(super) struct Seek {
@@ -21,6 +24,9 @@ pub(super) struct Seek {
     pub peer: ValidatorId,
     /// The hole's start, or the last place that the peer has named.
     pub after: Point,
+    /// The peer has no certified place to name, so it is asked for the *edge* at which its history goes on after a hole of
+    /// its own. Only the commit that follows can prove that.
+    pub is_for_edge: bool,
     /// How many more it may name. Damage may follow one.
     pub places_left: u32,
     pub asked: Option<Time>,
@@ -28,7 +34,16 @@ pub(super) struct Seek {
 
 impl Seek {
     pub fn in_gap(peer: ValidatorId, hole: Range<Point>, since: Timestamp) -> Self {
-        Self { after: hole.start, hole, since, peer, is_gap: true, places_left: PLACES_MAX, asked: None }
+        Self {
+            after: hole.start,
+            hole,
+            since,
+            peer,
+            is_gap: true,
+            is_for_edge: false,
+            places_left: PLACES_MAX,
+            asked: None,
+        }
     }
 
     pub fn in_damage(peer: ValidatorId, hole: Range<Point>) -> Self {
@@ -37,7 +52,14 @@ impl Seek {
 
     pub fn request(&self) -> Request {
         let Point { epoch, sequence: after } = self.after;
-        Request::Resumption { epoch, after, since: self.since }
+        Request::Resumption { epoch, after, since: if self.is_for_edge { FOR_THE_EDGE } else { self.since } }
+    }
+
+    /// A proof must be able to count on from it. Nobody may know its time.
+    pub fn check_edge(&self, point: Point, height: Height) -> Option<Reach> {
+        let is_within = self.after < point && point < self.hole.end;
+        let is_countable = point.sequence.0.max(height.0) < u64::MAX / 2;
+        (is_within && is_countable).then_some(Reach { point, height, time: Timestamp(u64::MAX) })
     }
 
     /// The end of the commit that the peer has named, if that is certified and lies within the hole.

@@ -15,6 +15,7 @@ mod mending;
 mod names;
 mod owners;
 mod restarts;
+mod rewinds;
 mod snapshots;
 mod turns;
 mod upgrade;

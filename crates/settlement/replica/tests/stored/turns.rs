@@ -391,10 +391,8 @@ fn assert_mends_what_follows_shared_damage(count: usize) {
     assert!(!lacks(&process, lost[count + 1]), "the rest of the damage is not mended");
 }
 
-/// A known issue. A place needs a certificate, and the first that the holder has is at that commit's end.
 #[test]
-#[should_panic(expected = "the holder's first commit is not fetched")]
-fn known_bug_the_first_commit_after_a_holders_hole_is_never_fetched() {
+fn the_first_commit_after_a_holders_hole_is_fetched() {
     let (sound, new) = (Machine::at_tip(&CHAIN, SETTINGS).0, new_disk(SETTINGS));
     for segment in &sound.files(".log")[1..20] {
         let holder = sound.backup();
@@ -406,5 +404,17 @@ fn known_bug_the_first_commit_after_a_holders_hole_is_never_fetched() {
         process.ask(&[&holder], 120).unwrap();
         process.history().commit(after_first_commit(&holder, first)).unwrap();
         assert!(process.history().commit(first).is_ok(), "the holder's first commit is not fetched");
+    }
+}
+
+#[test]
+fn a_search_by_time_never_passes_over_the_hole_before_such_a_commit() {
+    let (holder, new) = (Machine::at_tip(&CHAIN, SETTINGS).0, new_disk(SETTINGS));
+    holder.files(".log")[1..20].iter().step_by(4).for_each(|segment| holder.data.remove(segment).unwrap());
+    new.start().unwrap().ask(&[&holder.start().unwrap().replica.reader], 120).unwrap();
+    let (process, blocks) = (new.start().unwrap(), CHAIN.blocks());
+    for time in blocks.iter().flat_map(|block| [block.header.time, block.header.time.next()]) {
+        let first = blocks.iter().find(|block| block.header.time >= time).map(|block| block.header.height);
+        assert!(process.history().height_at(time).ok().is_none_or(|found| Some(found) == first));
     }
 }

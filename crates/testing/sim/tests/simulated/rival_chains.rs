@@ -35,10 +35,15 @@ fn halts_on(
     machine: MachineId,
     proof: (EpochChain, Option<Approved<Decision>>),
 ) -> bool {
+    let notice = Input::Notice { from: id(0), proof: proof.into() };
+    matches!(halt_on(cluster, machine, notice), Some(Halt::Stranded { .. }))
+}
+
+fn halt_on(cluster: &mut Cluster, machine: MachineId, input: Input) -> Option<Halt> {
     let (mut engine, mut outputs) = (cluster.take_engine(machine), Vec::new());
-    engine.handle(cluster.now(), Input::Notice { from: id(0), proof: proof.into() });
+    engine.handle(cluster.now(), input);
     engine.flush(cluster.now(), &mut outputs);
-    outputs.iter().any(|output| matches!(output, Output::Halt(Halt::Stranded { .. })))
+    outputs.into_iter().find_map(|output| if let Output::Halt(halt) = output { Some(halt) } else { None })
 }
 
 #[test]
@@ -87,10 +92,9 @@ fn a_recovery_on_a_sealed_block_rules_out_its_certified_rival() {
     });
 }
 
-/// A known issue. A change of leader commits proposals that make no block, and a log cannot take a commit back.
+/// A change of leader commits proposals that make no block.
 #[test]
-#[should_panic(expected = "certified a chain without")]
-fn known_bug_a_validator_that_holds_only_kept_blocks_halts_after_a_loss() {
+fn a_validator_that_holds_only_kept_blocks_asks_to_have_its_log_cut_back() {
     let [mut kept, mut idle] = [(); 2].map(|()| quiet(Setup::new("raft", 4)));
     let everyone = kept.everyone();
     lose_disks(&mut kept, &[0, 1, 2]);
@@ -111,7 +115,6 @@ fn known_bug_a_validator_that_holds_only_kept_blocks_halts_after_a_loss() {
     let frame =
         Message::Proposals { epoch: decision.epoch, proposals: vec![decision.proposal()], certificate }
             .encode();
-    idle.give(3, Input::Frame { from: id(0), frame });
-    idle.run_for(seconds(1));
-    idle.expect_voting(&everyone, SOON);
+    let halt = halt_on(&mut idle, 3, Input::Frame { from: id(0), frame });
+    assert!(matches!(halt, Some(Halt::Overshot { height }) if height == decision.base.height), "{halt:?}");
 }
