@@ -10,4 +10,6 @@
 
 **Test.** `a_lost_snapshot_stops_only_a_machine_that_has_not_pruned_past_it`. It failed with the fix taken out.
 
-**Cost.** If that snapshot is the first after a gap, the archive gives no balances or names until the next one, and pruning does not wait for that.
+**After a gap.** There is nothing further back then, yet pruning went on. A machine now passes over the damage only if it finds a sound earlier snapshot, or the genesis, with no gap on the way. `the_loss_of_the_first_snapshot_after_a_gap_stops_pruning` failed before that.
+
+**Cost.** After such a loss, pruning stops until an operator restores the snapshot or starts once without the archive.

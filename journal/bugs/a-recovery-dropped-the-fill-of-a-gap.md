@@ -10,4 +10,4 @@
 
 **Test.** `a_fill_outlasts_the_given_up_entry_that_left_its_gap`. It failed with the fix taken out.
 
-**What is left.** By reading, standing blocks in the same object as an undone one are listed again only by an archiver that holds them.
+**What is left.** See [the blocks that share an object with undone ones](a-loss-hid-standing-blocks-of-a-shared-object.md).

@@ -11,4 +11,9 @@ An archive that no archiver reaches after the recovery still cannot know of it, 
 
 **Test.** `what_a_recovery_gives_up_is_marked_and_never_overwritten` failed before the fix. It used to expect the undone payment, and now does so only with the proof moved away.
 
-**Cost.** Each command lists one more folder. Standing blocks in the same object as an undone one are out of reach until an archiver has written them again.
+**Cost.** Each command lists one more folder.
+
+**Observers and `recover`.** At first they did not read the notes. An observer now takes only what stands, and `recover` counts a noted recovery as a copy. `neither_a_new_observer_nor_a_second_recovery_passes_over_it` fails with the program from before that.
+
+**What is left.** Two cases have expected failures, and no reader can mend either. An archive that no archiver has reached is byte for byte what it would be without the loss.
+A note of a loss that undid the replacement of most keys is just what thieves of the old keys could write. Only a checkpoint tells them apart.

@@ -3,12 +3,13 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::mpsc::{RecvTimeoutError, TryRecvError, channel};
+use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant};
 
 use switchyard_archive::{Archive, ArchiveError, SnapshotChecker, Store};
 use switchyard_replica::{Disks, Point, Reader, Settings, StoreError};
 use switchyard_types::{Genesis, Height};
+use tokio::sync::oneshot;
 
 use crate::monitor::Monitor;
 
@@ -46,16 +47,28 @@ pub(crate) struct Archivist {
     pub write: Option<Write>,
 }
 
+pub(crate) struct Running(Arc<Sender<oneshot::Sender<()>>>);
+
+impl Running {
+    /// Has a round begin as soon as it can, and waits for its end.
+    pub async fn await_round(&self) {
+        let (done, is_done) = oneshot::channel();
+        _ = self.0.send(done);
+        _ = is_done.await;
+    }
+}
+
 impl Archivist {
     /// Works until the returned value is dropped.
-    pub fn start(mut self) -> io::Result<impl Sized> {
-        let (running, stopped) = channel::<()>();
+    pub fn start(mut self) -> io::Result<Running> {
+        let (calls, called) = channel();
+        let running = Running(Arc::new(calls));
+        let caller = Arc::downgrade(&running.0);
         let interval = if crate::is_miniature(&self.genesis) { INTERVAL_IN_MINIATURE } else { INTERVAL };
         let (mut seen, mut owed) = (None, None);
         std::thread::Builder::new().name("archive".into()).spawn(move || {
             crate::workers::give_way();
-            let (monitor, goes_on) =
-                (self.monitor.clone(), || stopped.try_recv() == Err(TryRecvError::Empty));
+            let (monitor, goes_on) = (self.monitor.clone(), || caller.strong_count() > 0);
             let (reader, checker) = (self.reader.clone(), SnapshotChecker::default());
             let mut round = || {
                 seen = Archive::reopen(&self.store, &self.genesis, seen.as_ref())?;
@@ -65,12 +78,12 @@ impl Archivist {
                     |archive: &Archive| archive.read_back(&reader, (&checker, &self.genesis), goes_on);
                 written.and(seen.as_ref().map_or(Ok(()), read_back))
             };
-            loop {
+            let mut call: Result<oneshot::Sender<()>, _> = Err(RecvTimeoutError::Timeout);
+            while !matches!(call, Err(RecvTimeoutError::Disconnected)) {
                 let trouble = round().inspect_err(|_| reader.custody().lock().read_back = Height(0)).err();
                 monitor.note_archive_trouble(trouble.map(|error| error.to_string()));
-                if stopped.recv_timeout(interval) != Err(RecvTimeoutError::Timeout) {
-                    break;
-                }
+                _ = call.map(|done| done.send(()));
+                call = called.recv_timeout(interval);
             }
         })?;
         Ok(running)

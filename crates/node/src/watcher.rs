@@ -55,7 +55,7 @@ impl Live {
     pub fn new(config: &Config) -> Result<Self, NodeError> {
         let sources = Sources {
             tls: config.api_tls.as_ref().map(TlsFiles::read).transpose()?,
-            withdrawals: Withdrawals::open(&config.mark_folder),
+            withdrawals: Withdrawals::open(&config.mark_folder)?,
             ..Sources::default()
         };
         let tls = sources.tls.as_ref().map(|files| files.parse(&sources.roster)).transpose()?;

@@ -7,8 +7,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use switchyard_client::{Placement, write_file};
-use switchyard_replica::History;
+use switchyard_replica::{History, is_medium_error};
 use switchyard_types::*;
+
+use crate::NodeError;
 
 /// It lies beside the mark, and so outlasts the data.
 const FILE: &str = "withdrawn.json";
@@ -91,6 +93,7 @@ pub(crate) struct Withdrawals {
     path: PathBuf,
     all: Vec<Withdrawal>,
     saved: Vec<Withdrawal>,
+    is_failing: bool,
     last_look: Option<(Arc<Roster>, Reach)>,
 }
 
@@ -99,14 +102,18 @@ fn clients_of(roster: &Roster, member: ValidatorId) -> &[Digest] {
 }
 
 impl Withdrawals {
-    /// A file that cannot be read counts as none.
-    pub fn open(mark_folder: &Path) -> Self {
+    /// A damaged file counts as none. Any other failure to read it may pass, so the file must not be written anew for that.
+    pub fn open(mark_folder: &Path) -> Result<Self, NodeError> {
         let path = mark_folder.join(FILE);
-        let all: Vec<_> = std::fs::read(&path)
-            .ok()
-            .and_then(|bytes| serde_json::from_slice(&bytes).ok())
-            .unwrap_or_default();
-        Self { path, saved: all.clone(), all, last_look: None }
+        let read = match std::fs::read(&path) {
+            Ok(bytes) => serde_json::from_slice(&bytes).map_err(Into::into),
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(Vec::new()),
+            Err(error) if is_medium_error(&error) => Err(error),
+            Err(error) => return Err(NodeError::file("read the withdrawn certificates", &path)(error)),
+        };
+        let warn = |error: &std::io::Error| tracing::error!(%error, "{FILE} is damaged, and counts as empty");
+        let all = read.inspect_err(warn).unwrap_or_default();
+        Ok(Self { path, saved: all.clone(), all, ..Self::default() })
     }
 
     /// Takes the chain's `roster`, and gives it without the certificates that missing blocks have withdrawn.
@@ -181,9 +188,15 @@ impl Withdrawals {
     fn save(&mut self) {
         if self.all != self.saved {
             let text = serde_json::to_string(&self.all).expect("they are plain data");
-            // A full disk is reported elsewhere, and the next look tries again.
-            if write_file(&self.path, text, Placement::Replace).is_ok() {
-                self.saved = self.all.clone();
+            // The next look tries again.
+            let failure = write_file(&self.path, text, Placement::Replace).err();
+            let has_failed = std::mem::replace(&mut self.is_failing, failure.is_some());
+            match failure {
+                None => self.saved = self.all.clone(),
+                Some(_) if has_failed => {}
+                Some(error) => {
+                    tracing::error!(%error, "cannot save which client certificates were withdrawn")
+                }
             }
         }
     }
@@ -203,9 +216,22 @@ mod tests {
     }
 
     #[test]
+    fn a_failed_write_is_noted_and_tried_again_and_a_failed_read_is_not_an_empty_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let (open, file) = (|| Withdrawals::open(folder.path()), folder.path().join(FILE));
+        let first = &mut open().unwrap();
+        std::fs::create_dir(&file).unwrap();
+        assert_eq!([admitted(first, 1, &[1, 2]), admitted(first, 5, &[2])], [vec![1, 2], vec![2]]);
+        assert!(first.is_failing && open().is_err());
+        std::fs::remove_dir(&file).unwrap();
+        admitted(first, 6, &[2]);
+        assert_eq!((first.is_failing, admitted(&mut open().unwrap(), 1, &[1, 2])), (false, vec![2]));
+    }
+
+    #[test]
     fn a_retirement_withdraws_nothing() {
         let (folder, member, height) = (tempfile::tempdir().unwrap(), ValidatorId(0), Height(5));
-        let first = &mut Withdrawals::open(folder.path());
+        let first = &mut Withdrawals::open(folder.path()).unwrap();
         admitted(first, 1, &[1]);
         let departures = vec![Departure { height, member, successor: None }];
         let left =
@@ -215,17 +241,17 @@ mod tests {
             Reach { network: Digest::ZERO, handoffs: Handoffs::default(), height },
             |_| None,
         );
-        assert_eq!(admitted(&mut Withdrawals::open(folder.path()), 1, &[1]), [1]);
+        assert_eq!(admitted(&mut Withdrawals::open(folder.path()).unwrap(), 1, &[1]), [1]);
     }
 
     #[test]
     fn a_withdrawal_outlasts_the_data_until_the_member_lists_the_certificate_again() {
         let folder = tempfile::tempdir().unwrap();
-        let first = &mut Withdrawals::open(folder.path());
+        let first = &mut Withdrawals::open(folder.path()).unwrap();
         assert_eq!([admitted(first, 1, &[1, 2]), admitted(first, 5, &[2])], [vec![1, 2], vec![2]]);
-        let wiped = &mut Withdrawals::open(folder.path());
+        let wiped = &mut Withdrawals::open(folder.path()).unwrap();
         assert_eq!([admitted(wiped, 0, &[]), admitted(wiped, 1, &[1, 2])], [vec![], vec![2]]);
         assert_eq!([admitted(wiped, 5, &[2]), admitted(wiped, 7, &[1, 2])], [vec![2], vec![1, 2]]);
-        assert_eq!(admitted(&mut Withdrawals::open(folder.path()), 1, &[1, 2]), [1, 2]);
+        assert_eq!(admitted(&mut Withdrawals::open(folder.path()).unwrap(), 1, &[1, 2]), [1, 2]);
     }
 }

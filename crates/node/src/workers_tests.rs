@@ -50,7 +50,8 @@ fn start_in_a_new_epoch(disk: &MemoryDisk) -> (Workers, impl FnMut() -> Letter +
     let Replica { executor, writer, reader, chores, recovered } =
         switchyard_replica::open(&disks, &genesis, accounts, &crate::start::protocols(), Settings::default())
             .unwrap();
-    let memory = Memory::open(&Disks { mark: Arc::new(Slow(disk.clone())), ..disks }, &genesis).into();
+    let memory =
+        Memory::open(&Disks { mark: Arc::new(Slow(disk.clone())), ..disks }, &genesis).unwrap().into();
     let (mut poll, address) = (mio::Poll::new().unwrap(), "127.0.0.1:0".parse().unwrap());
     let mailbox = Mailbox::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap().into());
     let listen = Listen { peer: address, api: address, http: address };
@@ -116,7 +117,8 @@ fn no_seal_leaves_before_the_accounts_of_its_block_are_noted_beside_the_mark() {
     assert!(matches!(answer(), Letter::Input(Input::Durable { ticket: 2 })));
     disk.crash(None);
     assert!(
-        Memory::open(&Disks::memory(&MemoryDisk::new(), &disk), &genesis()).accounts() > OPENED_AT_ONCE_MAX
+        Memory::open(&Disks::memory(&MemoryDisk::new(), &disk), &genesis()).unwrap().accounts()
+            > OPENED_AT_ONCE_MAX
     );
 }
 
@@ -125,7 +127,7 @@ fn no_vote_leaves_before_its_epoch_is_noted_beside_the_mark() {
     let disk = MemoryDisk::new();
     assert!(matches!(vote_in_a_new_epoch(&disk), Letter::Input(Input::Durable { ticket: 1 })));
     disk.crash(None);
-    assert!(Memory::open(&Disks::memory(&MemoryDisk::new(), &disk), &genesis()).epochs().is_some());
+    assert!(Memory::open(&Disks::memory(&MemoryDisk::new(), &disk), &genesis()).unwrap().epochs().is_some());
 }
 
 #[test]

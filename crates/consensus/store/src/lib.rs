@@ -31,7 +31,7 @@ mod state;
 mod stock;
 mod upkeep;
 
-pub use disk::{Disk, Disks, File, MemoryDisk, Meter, RealDisk};
+pub use disk::{Disk, Disks, File, MemoryDisk, Meter, RealDisk, is_medium_error};
 pub use error::{ReadError, StoreError};
 pub use format::{Point, Reach};
 pub use frame::{FORMAT_VERSION, Preamble};

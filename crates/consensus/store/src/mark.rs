@@ -51,13 +51,17 @@ pub(crate) struct MarkNote {
 }
 
 pub(crate) fn read(disk: &dyn Disk, network: &NetworkId) -> Result<Option<Found>, StoreError> {
-    let Some(file) = disk.open(MARK_FILE)? else { return Ok(None) };
+    let Some(file) = open_unless_damaged(disk)? else { return Ok(None) };
     let of = |slot| read_slot(&*file, network, slot).map(|found| found.map(|found| (found, slot)));
     let Some(((marked, owner), newest)) = of(0)?.max(of(1)?) else { return Ok(None) };
     // A note from before the last lapse, or from before the file was made anew, says nothing.
     let noted = read_slot(&*file, network, NOTE_SLOT)?.map(|(noted, _)| noted);
     let noted = noted.filter(|noted| (noted.lapses, noted.token) == (marked.lapses, marked.token));
     Ok(Some(Found { marked: noted.map_or(marked, |noted| noted.max(marked)), owner, newest }))
+}
+
+fn open_unless_damaged(disk: &dyn Disk) -> Result<Option<Box<dyn File>>, StoreError> {
+    disk.open(MARK_FILE).or_else(|error| if error.is_damage() { Ok(None) } else { Err(error) })
 }
 
 fn open_or_create(disk: &dyn Disk) -> Result<Box<dyn File>, StoreError> {
@@ -116,7 +120,8 @@ impl MarkFile {
         owner: Option<ValidatorId>,
     ) -> Result<Self, StoreError> {
         let spare = read(disk, network)?.map_or(0, |found| 1 - found.newest);
-        let file = open_or_create(disk)?;
+        let create = || disk.remove(MARK_FILE).and_then(|()| disk.create(MARK_FILE));
+        let file = open_unless_damaged(disk)?.map_or_else(create, Ok)?;
         // A killed process may have left the newest slot unsynced.
         file.sync()?;
         let mut this = Self { file, network: *network, owner, marked, spare };

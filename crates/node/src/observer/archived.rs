@@ -41,13 +41,17 @@ pub(super) async fn fetch_genesis(store: Option<&Store>, short: &Genesis) -> Opt
     look(store?, short, move |archive| whole_genesis(&archive, &own).map(Some)).await
 }
 
+fn standing(archive: Archive, known: &EpochChain) -> Result<Option<Archive>, ArchiveError> {
+    archive.under(known)?.map_or(Ok(None), Archive::after_noted_recoveries)
+}
+
 /// Gives a new observer the archive's newest snapshot that stands. If it has, the replica must be opened again.
 pub(super) async fn install_snapshot(observer: &Observer, store: &Store, reader: Reader) -> bool {
     observer.learn_of_recoveries().await;
     let (known, monitor) = (observer.client.epochs(), observer.monitor.clone());
     let install = move |archive: Archive| {
         monitor.archive.lock().height = archive.tip().height;
-        let Some(archive) = archive.under(&known)? else { return Ok(None) };
+        let Some(archive) = standing(archive, &known)? else { return Ok(None) };
         let [Some(newest), _] = archive.snapshots_around(archive.tip().height)? else { return Ok(None) };
         tracing::info!(height = %newest.height, "fetching a snapshot from the archive");
         reader.install(archive.epochs(), &mut archive.snapshot(&newest)?).map(Some)
@@ -89,24 +93,32 @@ impl Ranges {
     }
 }
 
-/// The commits from the block at `height` to the archive's end, with their clients' signatures checked.
-pub(super) fn commits_after(store: Store, genesis: Arc<Genesis>, height: Height) -> Ranges {
+/// The commits that stand from the block at `height` on, with their clients' signatures checked. An error follows them if
+/// the index reaches further, so that the follower does not wait for the rest.
+pub(super) fn commits_after(
+    store: Store,
+    genesis: Arc<Genesis>,
+    known: EpochChain,
+    height: Height,
+) -> Ranges {
     let ((sender, checked), received) = (mpsc::channel(1), Arc::<AtomicU64>::default());
     let store = store.counted_in(received.clone());
-    spawn_blocking(move || match Archive::open(&store, &genesis) {
-        Ok(None) => {}
-        Err(error) => _ = sender.blocking_send(Err(error)),
-        Ok(Some(archive)) => {
+    spawn_blocking(move || {
+        let send = |commits| sender.blocking_send(commits).map_err(drop);
+        let read = || {
+            let Some(archive) = Archive::open(&store, &genesis)? else { return Ok(()) };
+            let listed = archive.tip().height;
+            let archive = standing(archive, &known)?.ok_or(ArchiveError::Ends(Height(0)))?;
             let check = |range: Result<Range, ArchiveError>| {
                 let (range, network) = (range?, archive.epochs().network());
                 let verdicts = SignedCommit::check_all(range.commits()?, network).into_iter();
                 verdicts.map(|verdict| verdict.map_err(|flaw| range.flaw(flaw))).collect()
             };
-            let ranges = archive.ranges_after(height, archive.tip().height);
-            _ = in_order(ranges, RANGES_AT_ONCE, check, |commits| {
-                sender.blocking_send(commits).map_err(drop)
-            });
-        }
+            let last = archive.tip().height;
+            _ = in_order(archive.ranges_after(height, last), RANGES_AT_ONCE, check, send);
+            if last < listed { Err(ArchiveError::Ends(last)) } else { Ok(()) }
+        };
+        _ = read().map_err(|error| send(Err(error)));
     });
     Ranges { checked, received }
 }

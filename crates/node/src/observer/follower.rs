@@ -77,6 +77,8 @@ pub(super) struct Follower<'a> {
     /// The sources that have failed since the last commit, and those of them that have pruned what follows it.
     failed: ValidatorSet,
     pruned: ValidatorSet,
+    /// Its replay has met a hole. It then executes nothing, and only finds out whether it needs a snapshot to get past that.
+    stands_still: bool,
     is_unsynced: bool,
     upkeep_due: Instant,
     reminder_due: Instant,
@@ -90,6 +92,7 @@ impl<'a> Follower<'a> {
         gateway: &'a Gateway,
         reached: &'a watch::Sender<Reached>,
         executions: mpsc::UnboundedReceiver<Arc<Execution>>,
+        stands_still: bool,
     ) -> Self {
         let (known, [upkeep_due, reminder_due, archive_due]) =
             (observer.client.epochs(), [Instant::now(); 3]);
@@ -103,6 +106,7 @@ impl<'a> Follower<'a> {
             known,
             failed,
             pruned,
+            stands_still,
             is_unsynced,
             upkeep_due,
             reminder_due,
@@ -187,8 +191,8 @@ impl<'a> Follower<'a> {
         let (Observer { archive, genesis, progress, .. }, mut began) = (self.observer, Instant::now());
         let Some(store) = archive.clone().filter(|_| self.is_archive_ahead()) else { return Ok(()) };
         progress.note_source("the archive".into());
-        let mut ranges =
-            archived::commits_after(store, genesis.clone(), self.reached.borrow().tip.header.height);
+        let (known, height) = (self.observer.client.epochs(), self.reached.borrow().tip.header.height);
+        let mut ranges = archived::commits_after(store, genesis.clone(), known, height);
         let follow = async {
             while let Some(commits) = ranges.next().await {
                 self.known = self.observer.client.epochs();
@@ -214,7 +218,8 @@ impl<'a> Follower<'a> {
     }
 
     fn is_archive_ahead(&self) -> bool {
-        Instant::now() >= self.archive_due
+        !self.stands_still
+            && Instant::now() >= self.archive_due
             && self.observer.monitor.archive.lock().height > self.reached.borrow().tip.header.height
     }
 
@@ -251,6 +256,9 @@ impl<'a> Follower<'a> {
     async fn apply(&mut self, commit: SignedCommit) -> Result<(), Stop> {
         let certified = self.reached.borrow().certify(commit, &self.known)?;
         let Some((mut commit, sealed)) = certified else { return Ok(()) };
+        if self.stands_still {
+            return Err(Stop::Unserved("the observer must first mend its own history".into()));
+        }
         while self.workers.is_log_overwhelmed(0) {
             sleep(UPKEEP_INTERVAL).await;
         }

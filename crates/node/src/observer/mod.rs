@@ -50,6 +50,7 @@ use crate::{Config, NodeError, fork};
 
 /// A source that has not begun to answer by then is passed over.
 const SOURCE_WAIT_MAX: Duration = Duration::from_secs(3);
+const FIRST_LOOK_POLL: Duration = Duration::from_millis(20);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ObserverError {
@@ -197,21 +198,32 @@ impl Observer {
         self.progress.note_reached(tip.header.height, epochs.current().epoch);
         let reached = watch::Sender::new(Reached { epochs, tip });
         // No epochs are noted in it, so it is never saved, and a validator that inherits the folder vouches for nothing.
-        let memory = Arc::new(Memory::open(disks, &self.genesis));
+        let memory = Arc::new(Memory::open(disks, &self.genesis)?);
         let (gateway, questions) = self.start_gateway(reader.clone(), memory.clone())?;
         let (post, executions) = post::Post::new();
         let storage = Storage { executor, writer, reader: reader.clone(), chores, memory: memory.clone() };
         let workers = Workers::start(&self.genesis, 0, storage, post.mailbox.clone(), self.monitor.clone())?;
-        let _archivist = self.archivist(&reader, &memory).map(Archivist::start).transpose()?;
-        let follower = Follower::new(self, &workers, &gateway, &reached, executions);
-        let ending = tokio::select! {
+        let archivist = self.archivist(&reader, &memory).map(Archivist::start).transpose()?;
+        let follower = Follower::new(self, &workers, &gateway, &reached, executions, standstill.is_some());
+        let mut ending = tokio::select! {
             ending = post.run(self, &workers, signals.defer()) => ending,
-            halt = follower.run(), if standstill.is_none() => Err(halt.into()),
+            halt = follower.run() => Err(halt.into()),
             halt = lookout::run(self, &reached, &memory) => Err(halt.into()),
             never = decisions::run(self, &reached, &memory) => match never {},
             never = relay::run(self, &gateway, &reached, questions) => match never {},
         };
         drop(gateway);
+        // The next start can prune a full disk only as far as the archive reaches.
+        if let (Err(NodeError::Storage(error)), Some(archivist)) = (&ending, &archivist)
+            && self.writes_archive
+        {
+            tracing::error!(%error, "its storage has failed, so it archives what it holds and then stops");
+            signals.obey_at_once();
+            tokio::select! {
+                () = archivist.await_round() => {}
+                halt = lookout::run(self, &reached, &memory) => ending = Err(halt.into()),
+            }
+        }
         if let Err(NodeError::Halted(halt)) = &ending {
             fork::record(&self.config, halt, &reader);
             if matches!(halt, Halt::Stranded { .. }) {
@@ -237,6 +249,9 @@ impl Observer {
             let client = self.client.clone();
             Box::new(move |archive, goes_on| {
                 // The first look may show that a recovery has given up this chain.
+                while progress.has_fresh_proof().is_none() && goes_on() {
+                    std::thread::sleep(FIRST_LOOK_POLL);
+                }
                 let Some(is_proved) = progress.has_fresh_proof() else { return Ok(()) };
                 let known = client.epochs();
                 let [decision, known_decision] =

@@ -10,6 +10,7 @@ use switchyard_types::*;
 
 use crate::filler::Filler;
 use crate::format::*;
+use crate::loss::Remnant;
 use crate::upload::Run;
 use crate::{Archive, ArchiveError, Store, snapshot};
 
@@ -43,6 +44,15 @@ pub struct Standing {
     pub is_proved: bool,
     /// That of its newest recovery.
     pub decision: Option<Approved<Decision>>,
+}
+
+/// How the index stands to the replica's chain.
+#[derive(Default)]
+struct Settled {
+    /// The last entry that is wholly of that chain.
+    last: Option<IndexEntry>,
+    remnant: Option<Remnant>,
+    given_up: Vec<GivenUp>,
 }
 
 /// Why a round ends early.
@@ -122,13 +132,20 @@ impl Archiver {
         standing: Standing,
         goes_on: impl Fn() -> bool,
     ) -> Result<(), Stop> {
-        let (mut last, given_up) = match archive {
+        let Settled { mut last, remnant, given_up } = match archive {
             Some(archive) => self.settle_recoveries(archive, standing.is_proved)?,
-            None => (None, Vec::new()),
+            None => Settled::default(),
         };
         let mut snapshots = Ok(());
         let start = last.as_ref().map_or_else(|| Start::of_chain(&self.origin), |entry| entry.end.start());
-        if let Some(Run { commits, mut resumes_at }) = self.run_after(&start)? {
+        // Every machine may have pruned the remnant's blocks. The replica's own follow in the next round.
+        let (run, rescued) = match remnant {
+            Some(Remnant { entry: IndexEntry { resumes_at, snapshot, .. }, commits }) => {
+                (Some(Run { commits: Box::new(commits.into_iter()), resumes_at }), snapshot)
+            }
+            None => (self.run_after(&start)?, None),
+        };
+        if let Some(Run { commits, mut resumes_at }) = run {
             let lineage = Lineage { handoffs, decision: standing.decision };
             let handoffs =
                 self.store.write(&format!("handoffs/{:010}", lineage.handoffs.epoch().0), &lineage)?;
@@ -139,6 +156,7 @@ impl Archiver {
             self.store.clone().upload(commits.take_while(is_within), start.header, |object, end| {
                 let (snapshot, bytes) =
                     last.take().map(|its| (its.snapshot, its.bytes_since_snapshot)).unwrap_or_default();
+                let snapshot = rescued.clone().filter(|its| its.height <= end.header.height).or(snapshot);
                 let entry = self.append(IndexEntry {
                     network: *self.epochs.network(),
                     number: 0,
@@ -174,25 +192,22 @@ impl Archiver {
         Ok(entry)
     }
 
-    /// The last entry that is of the replica's chain, and all those that are not.
-    fn settle_recoveries(
-        &self,
-        archive: &Archive,
-        is_proved: bool,
-    ) -> Result<(Option<IndexEntry>, Vec<GivenUp>), Stop> {
+    fn settle_recoveries(&self, archive: &Archive, is_proved: bool) -> Result<Settled, Stop> {
         let (own, head) = (&self.epochs, &archive.head);
         let is_outdated = archive.epochs.has_missed_a_recovery_of(own);
         // Between unrelated recoveries, only a live quorum can choose.
         if own.has_missed_a_recovery_of(&archive.epochs) && !(is_outdated && is_proved) {
             return Err(Stop::Yield);
         }
-        let kept = if is_outdated { archive.last_kept_by(own)? } else { Some(head.clone()) };
-        let first_entry = kept.as_ref().map_or(0, |kept| kept.number + 1);
+        let (mut last, remnant) =
+            if is_outdated { archive.part_from(own)? } else { (Some(head.clone()), None) };
+        if let Some(last) = &mut last {
+            last.snapshot = archive.snapshot_as_of(last.clone(), last.end.header.height)?;
+        }
+        let first_entry = last.as_ref().map_or(0, |last| last.number + 1);
         let lost = GivenUp { first_entry, last_entry: head.number, height: archive.tip().height };
-        Ok((
-            kept,
-            head.given_up.iter().copied().chain((first_entry <= head.number).then_some(lost)).collect(),
-        ))
+        let given_up = head.given_up.iter().copied().chain((first_entry <= head.number).then_some(lost));
+        Ok(Settled { last, remnant, given_up: given_up.collect() })
     }
 
     fn run_after(&self, start: &Start) -> Result<Option<Run>, ArchiveError> {
@@ -205,14 +220,23 @@ impl Archiver {
         custody.lock().wanted_since = wanted_since;
         // Only an archiver can fill a gap, so every source must have said that it lacks those blocks.
         let has_all = wanted_since.is_some() && custody.lock().complete_since == wanted_since;
-        if !has_all {
-            history.commits_after(start.point()).next().transpose()?;
+        if let Some(Err(error)) = history.commits_after(start.point()).next() {
+            let is_lost = if error.is_damage() { self.is_past_mending(start.point())? } else { has_all };
+            is_lost.then_some(()).ok_or(error)?;
         }
         let run = Run::after(history, start)?;
         if let Some(resumes_at) = run.as_ref().and_then(|run| run.resumes_at) {
             tracing::warn!(%resumes_at, "the archive gets a gap, since no source holds the blocks before");
         }
         Ok(run)
+    }
+
+    /// Whether every source lacks the start of the damage that follows `point`, which may lie before that point.
+    fn is_past_mending(&self, point: Point) -> Result<bool, ArchiveError> {
+        let start = self.reader.custody().lock().past_mending.iter().copied().rfind(|its| *its <= point);
+        let Some(start) = start else { return Ok(false) };
+        let end = |point| Run::beyond_hole(self.reader.history(), point).map(|run| run?.resumes_at);
+        Ok(start == point || end(start)? == end(point)?)
     }
 
     fn add_snapshot(&mut self, last: &mut IndexEntry) -> Result<(), Stop> {

@@ -57,3 +57,11 @@ impl ArchiveError {
         }
     }
 }
+
+/// None in place of an object that is missing, altered or false.
+pub(crate) fn unless_damaged<T>(read: Result<T, ArchiveError>) -> Result<Option<T>, ArchiveError> {
+    match read {
+        Err(ArchiveError::Object { .. }) => Ok(None),
+        read => read.map(Some),
+    }
+}

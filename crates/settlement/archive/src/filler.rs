@@ -2,10 +2,10 @@
 
 use std::time::{Duration, Instant};
 
-use switchyard_store::{History, Point};
+use switchyard_store::History;
 use switchyard_types::*;
 
-use crate::format::{IndexEntry, Start, fill_folder};
+use crate::format::{IndexEntry, Start, fill_folder, point_of};
 use crate::upload::Run;
 use crate::{Archive, ArchiveError};
 
@@ -164,7 +164,7 @@ impl Gap {
         }
         let mut is_first = true;
         let is_wanted = |commit: &Commit| {
-            let end = Point { epoch: commit.epoch, sequence: commit.certificate.statement.slot.sequence };
+            let end = point_of(commit);
             let is_lacking = reached < self.resumes_at;
             reached = commit.headers().next_back().map_or(reached, |newest| newest.height);
             is_lacking && end <= archive.end() && (std::mem::take(&mut is_first) || Instant::now() < deadline)

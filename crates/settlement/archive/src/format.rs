@@ -31,6 +31,15 @@ pub(crate) struct Object {
     pub hash: Digest,
 }
 
+/// An object's length, time and tag in a list of the store's, unless it is missing. Any write changes it.
+pub(crate) type Stamp = Option<object_store::ObjectMeta>;
+
+impl Object {
+    pub fn fits(&self, stamp: &Stamp) -> bool {
+        stamp.as_ref().is_some_and(|its| its.size == self.bytes)
+    }
+}
+
 /// One step of the index. It describes the whole archive up to itself.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct IndexEntry {
@@ -147,6 +156,11 @@ pub(crate) fn begins_at((point, parent): (Point, ProposalId), commit: &Commit) -
     commit.epoch == point.epoch && commit.steps.first().is_some_and(|step| step.proposal.parent == parent)
 }
 
+/// Where it ends.
+pub(crate) fn point_of(commit: &Commit) -> Point {
+    Point { epoch: commit.epoch, sequence: commit.certificate.statement.slot.sequence }
+}
+
 pub(crate) fn entry_name(number: u64) -> String {
     name_in(INDEX, number)
 }
@@ -198,18 +212,31 @@ impl Store {
         unseal(&object.name, &self.read_sealed(object)?)
     }
 
+    /// An object that nothing refers to, and that anybody may have added. None unless it is such a value.
+    pub(crate) fn read_stray<T: BorshDeserialize>(&self, name: &str) -> Result<Option<T>, ArchiveError> {
+        Ok(self.get(name, OBJECT_BYTES_MAX)?.and_then(|bytes| unseal(name, &bytes).ok()))
+    }
+
     /// Those of the `objects` that are missing or have another length. It only lists their folders.
     pub(crate) fn lacking<'a>(
         &self,
         objects: impl Iterator<Item = &'a Object> + Clone,
     ) -> Result<Vec<&'a Object>, ArchiveError> {
-        let mut lengths = BTreeMap::new();
+        let listed = objects.clone().zip(self.stamps(objects)?);
+        Ok(listed.filter(|(object, stamp)| !object.fits(stamp)).map(|(object, _)| object).collect())
+    }
+
+    pub(crate) fn stamps<'a>(
+        &self,
+        objects: impl Iterator<Item = &'a Object> + Clone,
+    ) -> Result<Vec<Stamp>, ArchiveError> {
+        let mut listed = BTreeMap::new();
         for folder in
             BTreeSet::from_iter(objects.clone().filter_map(|its| Some(its.name.rsplit_once('/')?.0)))
         {
-            lengths.extend(self.lengths_in(folder)?);
+            listed.extend(self.objects_in(folder)?);
         }
-        Ok(objects.filter(|object| lengths.get(&object.name) != Some(&object.bytes)).collect())
+        Ok(objects.map(|object| listed.get(&object.name).cloned()).collect())
     }
 
     pub(crate) fn read_sealed(&self, object: &Object) -> Result<Bytes, ArchiveError> {

@@ -3,7 +3,8 @@
 use switchyard_store::Point;
 use switchyard_types::*;
 
-use crate::format::{GivenUp, IndexEntry, Lineage, Object, SnapshotRef, entry_name};
+use crate::format::{GivenUp, INDEX, IndexEntry, Lineage, Object, SnapshotRef, entry_name};
+use crate::hidden::Care;
 use crate::{ArchiveError, Store};
 
 /// A search that meets a damaged entry tries so many others on either side.
@@ -15,10 +16,12 @@ pub struct Archive {
     /// Block 0.
     pub(crate) origin: Header,
     pub(crate) epochs: EpochChain,
-    decision: Option<Approved<Decision>>,
+    pub(crate) decision: Option<Approved<Decision>>,
     /// A checkpoint has retired the keys of the epochs before.
     pub(crate) trusted_from: EpochNumber,
     pub(crate) head: IndexEntry,
+    /// The `head` ends earlier than it does in the store, since a recovery has undone the rest of its object.
+    pub(crate) is_cut: bool,
     /// On the index's word. A false mark can hide entries, but cannot make a reader believe any.
     pub(crate) given_up: Vec<GivenUp>,
 }
@@ -30,7 +33,7 @@ impl Archive {
     /// Checks the handoffs and the newest certificate. None if the archive is empty.
     pub fn open(store: &Store, genesis: &Genesis) -> Result<Option<Self>, ArchiveError> {
         let archive = Self::reopen(store, genesis, None)?;
-        archive.iter().try_for_each(Self::require_newest).map(|()| archive)
+        archive.iter().try_for_each(|its| its.require_newest(Care::Usual)).map(|()| archive)
     }
 
     /// The same, but it takes the handoffs from an `earlier` look if they have not changed. It also accepts an end that has
@@ -59,6 +62,7 @@ impl Archive {
             epochs,
             decision,
             head,
+            is_cut: false,
         }))
     }
 
@@ -70,12 +74,7 @@ impl Archive {
         let mut epochs = known.clone().unpinned();
         let later = self.epochs.handoffs().after(epochs.current().epoch);
         _ = later.iter().try_for_each(|handoff| epochs.extend(handoff));
-        let head = self.last_kept_by(&epochs)?;
-        Ok(head.map(|head| Self { head, epochs, trusted_from: known.trusted_from(), ..self }))
-    }
-
-    pub(crate) fn last_kept_by(&self, epochs: &EpochChain) -> Result<Option<IndexEntry>, ArchiveError> {
-        Ok(self.search(|entry| entry.end.check(epochs).is_err())?.0)
+        Ok(self.kept_by(&epochs)?.map(|kept| Self { epochs, trusted_from: known.trusted_from(), ..kept }))
     }
 
     pub fn epochs(&self) -> &EpochChain {
@@ -96,19 +95,6 @@ impl Archive {
         self.epochs.handoffs().generation_in(self.epochs.network(), self.end().epoch)
     }
 
-    /// Fails if the newest entry hides later blocks of the entry before it. Only an audit reads further back.
-    fn require_newest(&self) -> Result<(), ArchiveError> {
-        match self.head.number.checked_sub(1).map(|number| self.entry(number)) {
-            Some(Ok(before))
-                if before.end.place().0 > self.end() && before.end.check(&self.epochs).is_ok() =>
-            {
-                Err(ArchiveError::out_of_order(&entry_name(self.head.number)))
-            }
-            Some(Err(error @ ArchiveError::Unreachable(_))) => Err(error),
-            _ => Ok(()),
-        }
-    }
-
     /// The text of the `genesis.json` that lists the accounts. The caller must check it against the network's id.
     pub fn genesis_file<T>(&self, check: impl FnOnce(&str) -> Option<T>) -> Result<T, ArchiveError> {
         let mut text = Vec::new();
@@ -121,17 +107,35 @@ impl Archive {
 
     /// The newest snapshot up to `height`, and the oldest after it.
     pub fn snapshots_around(&self, height: Height) -> Result<[Option<SnapshotRef>; 2], ArchiveError> {
-        let (before, after) =
-            self.search(|entry| entry.snapshot.as_ref().is_some_and(|its| its.height > height))?;
-        Ok([before, after].map(|entry| entry?.snapshot))
+        let named = |entry: &IndexEntry| Some(entry.snapshot.as_ref()?.height.min(entry.end.header.height));
+        let (before, after) = self.search(|entry| named(entry) > Some(height))?;
+        let later =
+            after.and_then(|entry| entry.snapshot.filter(|its| its.height <= entry.end.header.height));
+        Ok([before.map_or(Ok(None), |entry| self.snapshot_as_of(entry, height))?, later])
+    }
+
+    /// The one that `entry` names. If that lies beyond its end, or beyond `height`, the entries before are asked.
+    pub(crate) fn snapshot_as_of(
+        &self,
+        mut entry: IndexEntry,
+        height: Height,
+    ) -> Result<Option<SnapshotRef>, ArchiveError> {
+        while entry.snapshot.as_ref().is_some_and(|its| its.height > height.min(entry.end.header.height)) {
+            let Some(before) = self.last_standing(0..entry.number) else { return Ok(None) };
+            entry = self.entry(before)?;
+        }
+        Ok(entry.snapshot)
     }
 
     pub(crate) fn entry(&self, number: u64) -> Result<IndexEntry, ArchiveError> {
-        self.store.entry(self.epochs.network(), number)
+        self.entry_in(INDEX, number)
     }
 
     pub(crate) fn entry_in(&self, folder: &str, number: u64) -> Result<IndexEntry, ArchiveError> {
-        self.store.entry_in(folder, self.epochs.network(), number)
+        match self.is_cut && (folder, number) == (INDEX, self.head.number) {
+            true => Ok(self.head.clone()),
+            false => self.store.entry_in(folder, self.epochs.network(), number),
+        }
     }
 
     fn mark_on(&self, number: u64) -> Option<&GivenUp> {
@@ -243,6 +247,7 @@ pub(crate) mod tests {
             trusted_from: epochs.trusted_from(),
             epochs,
             decision: None,
+            is_cut: false,
             given_up: given_up.into(),
         };
         let standing = Vec::from_iter((0..2).chain(8..23));

@@ -2,20 +2,32 @@
 
 use std::collections::{HashMap, HashSet};
 use std::ops::RangeInclusive;
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use switchyard_replica::{NamePage, check_pieces};
 use switchyard_types::*;
 
-use crate::format::{GivenUp, Lineage, NAME_PAGES_PER_OBJECT, Object, SnapshotRef, entry_name};
+use crate::format::{GivenUp, INDEX, Lineage, NAME_PAGES_PER_OBJECT, Object, SnapshotRef, Stamp, entry_name};
 use crate::walk::Listed;
 use crate::{Archive, ArchiveError};
 
-/// Reads each object of a snapshot once. When it meets the object again, it only checks that it is there at its full length.
+/// So much of the names is read again before each pruning. All of them would be ever more work.
+const REREAD_BYTES: u64 = 16 << 20;
+
+/// When it meets an object of a snapshot again, it reads it only if the store lists it differently.
 #[derive(Default)]
 pub struct SnapshotChecker {
-    snapshots: Mutex<HashSet<Object>>,
-    names: Mutex<HashMap<Object, Pages>>,
+    snapshots: Mutex<HashMap<Object, Pieces>>,
+    names: Mutex<HashMap<Object, (Instant, Stamp, Pages)>>,
+}
+
+/// What was found in the pieces with these stamps.
+#[derive(Clone)]
+struct Pieces {
+    stamps: Vec<Stamp>,
+    /// How many pages of names the state has, and the digest of the last.
+    names: (u64, Digest),
 }
 
 /// Pages of names that follow each other.
@@ -40,29 +52,45 @@ impl SnapshotChecker {
     ) -> Result<(), ArchiveError> {
         let mut source = archive.snapshot(snapshot)?;
         let (pieces, names) = (&source.snapshot.pieces, source.snapshot.names.clone());
-        for object in archive.store.lacking(pieces.iter().map(|(_, object)| object).chain(&names))? {
+        let objects = pieces.iter().map(|(_, object)| object).chain(&names);
+        let mut stamps = archive.store.stamps(objects.clone())?;
+        for (object, _) in objects.zip(&stamps).filter(|(object, stamp)| !object.fits(stamp)) {
             archive.store.read_sealed(object)?;
         }
-        if self.snapshots.lock().contains(&snapshot.object) {
-            return Ok(());
-        }
-        let (mut end, mut last) = check_pieces(genesis, archive.epochs(), &mut source)?;
+        let name_stamps = stamps.split_off(pieces.len());
+        let known = self.snapshots.lock().get(&snapshot.object).cloned();
+        let (mut end, mut last) = match known.filter(|known| known.stamps == stamps) {
+            Some(known) => known.names,
+            None => check_pieces(genesis, archive.epochs(), &mut source)?,
+        };
+        self.snapshots.lock().insert(snapshot.object.clone(), Pieces { stamps, names: (end, last) });
         // The certified state holds the digest of the last page, and each page that of the one before.
         while end > 0 {
             let nth = (end - 1) / NAME_PAGES_PER_OBJECT;
             let object = names.get(nth as usize).ok_or_else(|| uncertified(&snapshot.object))?;
-            let (pages, first) = (self.pages(archive, object)?, nth * NAME_PAGES_PER_OBJECT);
+            let (pages, first) =
+                (self.pages(archive, object, &name_stamps[nth as usize])?, nth * NAME_PAGES_PER_OBJECT);
             if (pages.count, pages.last) != (end - first, last) {
                 return Err(uncertified(object));
             }
             (end, last) = (first, pages.before);
         }
-        self.snapshots.lock().insert(snapshot.object.clone());
         Ok(())
     }
 
-    fn pages(&self, archive: &Archive, object: &Object) -> Result<Pages, ArchiveError> {
-        if let Some(pages) = self.names.lock().get(object) {
+    /// Has the names read again that were read longest ago, since a medium may decay without a trace in any list.
+    pub(crate) fn forget_oldest_names(&self) {
+        let (mut names, mut bytes) = (self.names.lock(), 0_u64);
+        let mut by_age = Vec::from_iter(names.iter().map(|(object, (read, ..))| (*read, object.clone())));
+        by_age.sort_by_key(|(read, _)| std::cmp::Reverse(*read));
+        while let Some((_, object)) = by_age.pop().filter(|_| bytes < REREAD_BYTES) {
+            bytes = bytes.saturating_add(object.bytes);
+            names.remove(&object);
+        }
+    }
+
+    fn pages(&self, archive: &Archive, object: &Object, stamp: &Stamp) -> Result<Pages, ArchiveError> {
+        if let Some((.., pages)) = self.names.lock().get(object).filter(|(_, then, _)| then == stamp) {
             return Ok(*pages);
         }
         let all: Vec<NamePage> = archive.store.read(object)?;
@@ -70,7 +98,7 @@ impl SnapshotChecker {
         let (first, last) =
             all.first().zip(all.last()).filter(|_| is_linked).ok_or_else(|| uncertified(object))?;
         let pages = Pages { count: all.len() as u64, before: first.before, last: last.digest() };
-        self.names.lock().insert(object.clone(), pages);
+        self.names.lock().insert(object.clone(), (Instant::now(), stamp.clone(), pages));
         Ok(pages)
     }
 }
@@ -82,7 +110,7 @@ impl Archive {
         let (first, last) = (*heights.start(), *heights.end());
         let (mut reached, mut walk) =
             self.walk_from(first, |entry| first <= Height(1) || entry.end.header.height >= first)?;
-        let (mut snapshots, mut lineages) = (Vec::new(), HashSet::new());
+        let (mut snapshots, mut lineages, mut newest) = (Vec::new(), HashSet::new(), None);
         while (reached.header.height < last || last == self.tip().height)
             && let Some(Listed { name, start, entry }) = walk.next()?
         {
@@ -96,6 +124,12 @@ impl Archive {
             };
             if !follows || entry.genesis != self.head.genesis {
                 return Err(ArchiveError::out_of_order(&name));
+            }
+            // The entries of a fill name no snapshot.
+            let named = entry.snapshot.as_ref().map(|its| its.height);
+            let goes_back = name.starts_with(INDEX) && named < std::mem::replace(&mut newest, named);
+            if goes_back || named > Some(end.header.height) {
+                return Err(ArchiveError::object(&name, "names a snapshot that cannot be the newest so far"));
             }
             if lineages.insert(entry.handoffs.clone()) {
                 self.epochs_in(&entry.handoffs)?;
@@ -143,7 +177,7 @@ impl Archive {
         Ok(proved)
     }
 
-    fn epochs_in(&self, lineage: &Object) -> Result<EpochChain, ArchiveError> {
+    pub(crate) fn epochs_in(&self, lineage: &Object) -> Result<EpochChain, ArchiveError> {
         let Lineage { handoffs, .. } = self.store.read(lineage)?;
         let epochs = self.epochs.before(EpochNumber(1)).branch(&handoffs);
         epochs.map_err(|error| ArchiveError::unproved(&lineage.name, error))

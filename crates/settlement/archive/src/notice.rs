@@ -26,9 +26,16 @@ impl Store {
 }
 
 impl Archive {
-    /// Less the entries that the noted recoveries have given up. None if that leaves nothing.
-    pub fn after_noted_recoveries(mut self) -> Result<Option<Self>, ArchiveError> {
-        for name in self.store.lengths_in(FOLDER)?.into_keys() {
+    /// Less the blocks that the noted recoveries have given up. None if that leaves nothing.
+    pub fn after_noted_recoveries(self) -> Result<Option<Self>, ArchiveError> {
+        let keep = |rest: Option<Self>, noted| rest.map_or(Ok(None), |rest| rest.kept_by(&noted));
+        self.noted_recoveries()?.into_iter().try_fold(Some(self), keep)
+    }
+
+    /// The chains that stand in place of the index's, by the notes.
+    pub fn noted_recoveries(&self) -> Result<Vec<EpochChain>, ArchiveError> {
+        let mut chains = Vec::new();
+        for name in self.store.objects_in(FOLDER)?.into_keys() {
             // The index has overtaken such a note, so damage to it must stop nobody.
             if self.epochs.handoffs().recoveries().any(|its| name.starts_with(&stem_of(its))) {
                 continue;
@@ -36,11 +43,8 @@ impl Archive {
             let Lineage { handoffs, decision } = unseal(&name, &self.store.require(&name)?)?;
             let noted =
                 self.epochs.branch(&handoffs).map_err(|error| ArchiveError::unproved(&name, error))?;
-            if self.epochs.gives_way_to(&noted, decision.as_ref()) {
-                let Some(kept) = self.last_kept_by(&noted)? else { return Ok(None) };
-                self.head = kept;
-            }
+            chains.extend(self.epochs.gives_way_to(&noted, decision.as_ref()).then_some(noted));
         }
-        Ok(Some(self))
+        Ok(chains)
     }
 }

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use switchyard_types::*;
 
-use crate::format::{End, IndexEntry, Object, Start, begins_at};
+use crate::format::{End, IndexEntry, Object, Start, begins_at, point_of};
 use crate::walk::{Listed, Walk};
 use crate::{Archive, ArchiveError, in_order};
 
@@ -44,6 +44,9 @@ impl Range<'_> {
                 !steps.is_empty()
             });
         }
+        if self.archive.is_cut {
+            commits.retain(|commit| point_of(commit) <= self.archive.end());
+        }
         for commit in &commits {
             let mut is_linked = commit.is_chained() && place.is_none_or(|place| begins_at(place, commit));
             for header in commit.headers() {
@@ -67,7 +70,10 @@ impl Range<'_> {
             let certified = self.archive.epochs.check_commit(commit.epoch, sealed, &commit.certificate);
             certified.map_err(|error| ArchiveError::unproved(&self.object.name, error))?;
             for step in &commit.steps {
-                let is_true = |block: &Block| block.tree().root() == block.header.entries_root;
+                let is_true = |block: &Block| {
+                    block.header.sequence == step.proposal.sequence
+                        && block.tree().root() == block.header.entries_root
+                };
                 let blocks = step.blocks_if_whole().filter(|blocks| blocks.iter().all(is_true));
                 let blocks = blocks.filter(|_| step.execution.proposal == step.proposal.id());
                 let blocks =

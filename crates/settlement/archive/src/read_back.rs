@@ -4,6 +4,7 @@
 use switchyard_replica::Reader;
 use switchyard_types::*;
 
+use crate::error::unless_damaged;
 use crate::{Archive, ArchiveError, Range, SnapshotChecker, in_order};
 
 /// One range is fetched while another is checked.
@@ -36,12 +37,17 @@ impl Archive {
         mut last: Height,
         (checker, genesis): (&SnapshotChecker, &Genesis),
     ) -> Result<(), ArchiveError> {
+        checker.forget_oldest_names();
         while last >= first.max(Height(1))
             && let [Some(snapshot), _] = self.snapshots_around(last)?
         {
             match checker.check(self, genesis, &snapshot) {
-                // The replica has pruned past it, so keeping more would never bring it back. Readers start from further back.
-                Err(error @ ArchiveError::Object { .. }) if snapshot.height.next() < first => {
+                // The replica has pruned past it, so keeping more would never bring it back.
+                Err(error @ ArchiveError::Object { .. })
+                    if snapshot.height.next() < first
+                        && !self.spoils_newest_names(&error)?
+                        && self.has_way_around(snapshot.height, first, (checker, genesis))? =>
+                {
                     tracing::warn!(%error, "an old snapshot in the archive is damaged");
                 }
                 checked => checked?,
@@ -49,6 +55,36 @@ impl Archive {
             last = Height(snapshot.height.0.saturating_sub(1));
         }
         Ok(())
+    }
+
+    /// Later snapshots would share that object, which an archiver can write again.
+    fn spoils_newest_names(&self, error: &ArchiveError) -> Result<bool, ArchiveError> {
+        let [newest, _] = self.snapshots_around(self.tip().height)?;
+        let (ArchiveError::Object { name, .. }, Some(newest)) = (error, newest) else { return Ok(false) };
+        let newest = unless_damaged(self.snapshot(&newest))?;
+        Ok(newest.is_some_and(|its| its.snapshot.names.iter().any(|object| object.name == *name)))
+    }
+
+    /// Whether readers can start before the `lost` snapshot and come to the block `first`, with no gap on the way.
+    fn has_way_around(
+        &self,
+        mut lost: Height,
+        mut first: Height,
+        (checker, genesis): (&SnapshotChecker, &Genesis),
+    ) -> Result<bool, ArchiveError> {
+        loop {
+            let [earlier, _] = self.snapshots_around(Height(lost.0.saturating_sub(1)))?;
+            let start = earlier.as_ref().map_or(Height(0), |its| its.height);
+            match self.ranges_after(start, first).find_map(Result::err) {
+                Some(ArchiveError::Gap { .. }) => return Ok(false),
+                error => error.map_or(Ok(()), Err)?,
+            }
+            let Some(earlier) = earlier.filter(|_| start > Height(0)) else { return Ok(true) };
+            if unless_damaged(checker.check(self, genesis, &earlier))?.is_some() {
+                return Ok(true);
+            }
+            (lost, first) = (start, start.next());
+        }
     }
 
     /// Lets the replica prune the blocks that its last snapshot has made due, as far as this archive holds them whole.

@@ -11,7 +11,10 @@ use futures_util::TryStreamExt;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{ClientConfigKey, Error, GetResult, GetResultPayload, ObjectStore, PutMode, RetryConfig};
+use object_store::{
+    ClientConfigKey, Error, GetResult, GetResultPayload, ListResult, ObjectMeta, ObjectStore, PutMode,
+    RetryConfig,
+};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::ArchiveError;
@@ -178,11 +181,27 @@ impl Store {
         is_created.ok_or_else(|| unreachable(format!("it has not taken {name} within {} s", limit.as_secs())))
     }
 
-    /// The names of the objects in `folder` itself, with their lengths.
-    pub(crate) fn lengths_in(&self, folder: &str) -> Result<BTreeMap<String, u64>, ArchiveError> {
-        let listed =
-            self.call(folder, async |objects, path| objects.list_with_delimiter(Some(&path)).await)?;
-        Ok(listed.objects.iter().map(|object| (name_of(folder, &object.location), object.size)).collect())
+    /// The objects in `folder` itself, by their names.
+    pub(crate) fn objects_in(&self, folder: &str) -> Result<BTreeMap<String, ObjectMeta>, ArchiveError> {
+        let listed = self.list(folder)?.objects.into_iter();
+        Ok(listed.map(|object| (name_of(folder, &object.location), object)).collect())
+    }
+
+    pub(crate) fn folders_in(&self, folder: &str) -> Result<Vec<String>, ArchiveError> {
+        Ok(self.list(folder)?.common_prefixes.iter().map(|path| name_of(folder, path)).collect())
+    }
+
+    /// The names of the objects in `folder` whose last part comes after `start` in the alphabet.
+    pub(crate) fn names_after(&self, folder: &str, start: String) -> Result<Vec<String>, ArchiveError> {
+        let listed: Vec<ObjectMeta> = self.call(folder, async move |objects, path| {
+            let start = path.parts().chain([start.into()]).collect();
+            objects.list_with_offset(Some(&path), &start).try_collect().await
+        })?;
+        Ok(listed.iter().map(|object| name_of(folder, &object.location)).collect())
+    }
+
+    fn list(&self, folder: &str) -> Result<ListResult, ArchiveError> {
+        self.call(folder, async |objects, path| objects.list_with_delimiter(Some(&path)).await)
     }
 
     /// The last name under `folder`, in the order of the alphabet, that `is_wanted`.
@@ -191,8 +210,7 @@ impl Store {
         folder: &str,
         is_wanted: &impl Fn(&str) -> bool,
     ) -> Result<Option<String>, ArchiveError> {
-        let listed =
-            self.call(folder, async |objects, path| objects.list_with_delimiter(Some(&path)).await)?;
+        let listed = self.list(folder)?;
         let name_of = |path: &Path| name_of(folder, path);
         let mut folders = Vec::from_iter(listed.common_prefixes.iter().map(name_of));
         folders.sort();

@@ -1,12 +1,14 @@
 //! Takes commits from a replica's history, and writes them as objects.
 
-use switchyard_store::{History, ReadError};
+use switchyard_store::{History, Point, ReadError};
 use switchyard_types::*;
 
 use crate::format::{End, OBJECT_BYTES_AMPLE, Object, Start, begins_at};
 use crate::{ArchiveError, Store, in_order};
 
 pub(crate) const UPLOADS_AT_ONCE: usize = 3;
+pub(crate) const COMMITS: &str = "commits";
+pub(crate) const BLOCKS_PER_FOLDER: u64 = 1_000_000;
 
 /// Commits that follow each other. They end where the history cannot be read, which the next round then reports.
 pub(crate) struct Run {
@@ -23,17 +25,28 @@ impl Run {
             Ok(None) => Ok(None),
             Ok(Some(first)) if begins_at(start.place, &first) => Ok(Some(Self::of(first, commits, None))),
             Ok(Some(_)) => Err(ArchiveError::OtherChain(start.header.height)),
-            Err(ReadError::Pruned { .. }) => {
-                let mut gaps = history.gaps().into_iter().rev().filter(|gap| gap.end.point > start.point());
-                Ok(gaps.find_map(|gap| {
-                    let mut commits = history.commits_from(gap.end.height.next());
-                    let first = commits.next()?.ok()?;
-                    let resumes_at = first.headers().next()?.height;
-                    Some(Self::of(first, commits, Some(resumes_at)))
-                }))
-            }
+            Err(error) if is_hole(&error) => Self::beyond_hole(history, start.point()),
             Err(error) => Err(error.into()),
         }
+    }
+
+    /// Begins with the first commit after `point` that has a block and can be read whole.
+    pub fn beyond_hole(history: &History, point: Point) -> Result<Option<Self>, ArchiveError> {
+        for passage in history.passages_after(point) {
+            let run = passage.and_then(|passage| {
+                let Some(header) = passage.step.execution.headers.first() else { return Ok(None) };
+                let mut commits = history.commits_from(header.height);
+                let Some(first) = commits.next().transpose()? else { return Ok(None) };
+                let resumes_at = first.headers().next().map(|its| its.height);
+                Ok(Some(Self::of(first, commits, resumes_at)))
+            });
+            match run {
+                Ok(None) => {}
+                Err(error) if is_hole(&error) => {}
+                run => return Ok(run?),
+            }
+        }
+        Ok(None)
     }
 
     fn of(
@@ -43,6 +56,10 @@ impl Run {
     ) -> Self {
         Self { commits: Box::new([first].into_iter().chain(rest.map_while(Result::ok))), resumes_at }
     }
+}
+
+fn is_hole(error: &ReadError) -> bool {
+    error.is_damage() || matches!(error, ReadError::Pruned { .. })
 }
 
 impl Store {
@@ -75,6 +92,6 @@ fn into_ranges(
         }
         let (first, last) =
             (range.iter().flat_map(Commit::headers).next().unwrap_or(&newest).height.0, newest.height.0);
-        Some((format!("commits/{:06}/{first:012}-{last:012}", first / 1_000_000), range, end?))
+        Some((format!("{COMMITS}/{:06}/{first:012}-{last:012}", first / BLOCKS_PER_FOLDER), range, end?))
     })
 }

@@ -57,7 +57,8 @@ impl Chores {
         self.mender.step(now, &mut self.download.requests)?;
         if self.settings.awaits_archive {
             let complete_since = wanted_since.filter(|_| self.blocks_owed() == 0);
-            self.catalog.custody.lock().complete_since = complete_since;
+            let mut custody = self.catalog.custody.lock();
+            (custody.complete_since, custody.past_mending) = (complete_since, self.mender.past_mending());
         }
         Ok(now + STEP_INTERVAL)
     }

@@ -1,6 +1,7 @@
 //! What the chores share with the threads that write an archive, or read it back.
 
 use parking_lot::Mutex;
+use switchyard_store::Point;
 use switchyard_types::{Height, Timestamp};
 
 use crate::Reader;
@@ -18,6 +19,8 @@ pub struct Custody {
     pub wanted_since: Option<Timestamp>,
     /// The wish for which it has fetched all that any peer holds.
     pub complete_since: Option<Timestamp>,
+    /// The places after which its history is damaged, and every peer has said that it lacks the next commit. They rise.
+    pub past_mending: Vec<Point>,
 }
 
 impl Reader {

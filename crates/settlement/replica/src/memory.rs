@@ -8,6 +8,8 @@ use parking_lot::Mutex;
 use switchyard_store::{Disk, Disks, Preamble, StoreError};
 use switchyard_types::*;
 
+use crate::slots::unless_damaged;
+
 const FILE: &str = "epochs";
 const DRAFT: &str = "epochs.draft";
 /// The number of accounts is rounded up to a multiple of this, so that few votes wait for the file to be written.
@@ -40,16 +42,18 @@ pub struct Memory {
 }
 
 impl Memory {
-    /// A file that cannot be read counts as none.
-    pub fn open(disks: &Disks, genesis: &Genesis) -> Self {
-        let kept = read(&*disks.mark, genesis).unwrap_or_default();
-        Self {
+    /// A damaged file counts as none. Any other failure to read it may pass, so the file must not be written anew for that.
+    pub fn open(disks: &Disks, genesis: &Genesis) -> Result<Self, StoreError> {
+        let read = || disks.mark.open(FILE)?.map(|file| file.read(0, file.size()? as usize)).transpose();
+        let kept =
+            unless_damaged(read())?.flatten().and_then(|bytes| parse(&bytes, genesis)).unwrap_or_default();
+        Ok(Self {
             disk: disks.mark.clone(),
             network: genesis.id(),
             checkpoint: None,
             kept: Mutex::new(kept),
             writing: Mutex::default(),
-        }
+        })
     }
 
     /// The operator's checkpoint stands in for what a new machine cannot remember.
@@ -176,11 +180,9 @@ impl Memory {
     }
 }
 
-fn read(disk: &dyn Disk, genesis: &Genesis) -> Option<Kept> {
-    let file = disk.open(FILE).ok()??;
-    let bytes = file.read(0, file.size().ok()? as usize).ok()?;
+fn parse(bytes: &[u8], genesis: &Genesis) -> Option<Kept> {
     let (checksum, stored) = bytes.get(Preamble::BYTES..)?.split_first_chunk()?;
-    let is_sound = Preamble::check(&bytes, &genesis.id(), FILE).ok()?
+    let is_sound = Preamble::check(bytes, &genesis.id(), FILE).ok()?
         && *checksum == crc32fast::hash(stored).to_le_bytes();
     let rest = &mut is_sound.then_some(stored)?;
     let (handoffs, accounts) = BorshDeserialize::deserialize(rest).ok()?;
@@ -197,14 +199,30 @@ mod tests {
     use super::*;
 
     #[test]
+    fn only_damage_lets_the_file_count_as_none() {
+        let genesis =
+            TestNetwork::new(1, 1, 0).genesis(Committee::new(4), "pbft", FaultModel::Byzantine, Timestamp(0));
+        let disk = MemoryDisk::new();
+        let open = || Memory::open(&Disks::memory(&MemoryDisk::new(), &disk), &genesis);
+        open().unwrap().write(&encode(&Stored { accounts: 5000, ..Stored::default() })).unwrap();
+        for reads in 0..4 {
+            disk.fail_reads_after(Some(reads));
+            assert!(open().ok().is_none_or(|memory| memory.accounts() == 5000));
+        }
+        disk.fail_reads_after(None);
+        disk.break_inode(FILE);
+        assert_eq!(open().unwrap().accounts(), 0);
+    }
+
+    #[test]
     fn a_decision_of_an_earlier_release_costs_the_file_nothing_else() {
         let keys = TestNetwork::new(1, 1, 0);
         let genesis = keys.genesis(Committee::new(4), "pbft", FaultModel::Byzantine, Timestamp(0));
         let disks = Disks::memory(&MemoryDisk::new(), &MemoryDisk::new());
         // Such a decision began with its rank.
         let stored = encode(&(Handoffs::default(), 5000_u32, vec![1_800_000_000_000_000_u64]));
-        Memory::open(&disks, &genesis).write(&stored).unwrap();
-        let memory = Memory::open(&disks, &genesis);
+        Memory::open(&disks, &genesis).unwrap().write(&stored).unwrap();
+        let memory = Memory::open(&disks, &genesis).unwrap();
         assert_eq!((memory.epochs().is_some(), memory.accounts()), (true, 5000));
     }
 }

@@ -52,14 +52,15 @@ impl Slots {
         Ok(())
     }
 
-    /// A damaged preamble does no harm, since each slot has its own checksum.
+    /// A damaged preamble does no harm, since each slot has its own checksum. A file that the medium cannot open counts as
+    /// missing, and the first write replaces it.
     pub fn open(
         disk: &Arc<dyn Disk>,
         name: &str,
         network: &NetworkId,
         slot_bytes: usize,
     ) -> Result<Self, StoreError> {
-        let file = disk.open(name)?.map_or_else(OnceLock::new, OnceLock::from);
+        let file = unless_damaged(disk.open(name))?.flatten().map_or_else(OnceLock::new, OnceLock::from);
         if let Some(Ok(preamble)) = file.get().map(|file| file.read(0, Preamble::BYTES)) {
             Preamble::check(&preamble, network, name)?;
         }

@@ -71,18 +71,29 @@ impl Outside {
         }
         for url in &self.archive {
             let (store, genesis) = (Store::at(url)?, client.network().genesis.clone());
-            let copy = match spawn_blocking(move || Archive::open(&store, &genesis))
-                .await
-                .expect("it does not panic")
-            {
-                Ok(Some(archive)) => Ok((archive.epochs().clone(), archive.tip().clone())),
-                Ok(None) => Err("it seems empty".into()),
-                Err(error) => Err(error.to_string()),
-            };
-            copies.push((format!("the archive {url}"), copy));
+            let name = format!("the archive {url}");
+            copies.extend(
+                spawn_blocking(move || of_archive(name, &store, &genesis)).await.expect("it does not panic"),
+            );
         }
         Ok(copies)
     }
+}
+
+/// Its end, and each recovery that it has only noted.
+fn of_archive(name: String, store: &Store, genesis: &Genesis) -> Vec<(String, Result<Copy, String>)> {
+    let mut copies = Vec::new();
+    let mut read = || -> Result<(), Box<dyn std::error::Error>> {
+        let archive = Archive::reopen(store, genesis, None)?.ok_or("it seems empty")?;
+        copies.push((name.clone(), Ok((archive.epochs().clone(), archive.tip().clone()))));
+        for noted in archive.noted_recoveries()? {
+            let newest = noted.handoffs().last().expect("it has a recovery").header.clone();
+            copies.push((format!("a recovery noted in {name}"), Ok((noted, newest))));
+        }
+        Ok(archive.require_nothing_hidden()?)
+    };
+    let failure = read().err().map(|error| (name, Err(error.to_string())));
+    copies.into_iter().chain(failure).collect()
 }
 
 async fn of_observer(asker @ (client, _): Asker<'_>, observer: ValidatorId) -> Option<Copy> {

@@ -6,7 +6,8 @@ use std::net::TcpListener;
 use std::time::Duration;
 
 use serde_json::json;
-use switchyard_types::ValidatorId;
+use switchyard_archive::{Archive, SnapshotChecker, Store};
+use switchyard_types::{Height, ValidatorId};
 
 use super::PAY;
 use super::archive::{AUDIT, await_archived, files_in, is_pruned, pay_round, pruning_net};
@@ -97,4 +98,36 @@ fn a_bucket_may_take_over_half_a_minute_for_an_answer_that_keeps_coming() {
     let output = audit.output().unwrap();
     let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     assert!(said.contains("holds no block"), "{said}");
+}
+
+#[test]
+fn names_that_are_altered_in_place_are_found_before_the_next_pruning() {
+    let net = &mut pruning_net();
+    write_archive(&net.folder);
+    net.processes.kill_all();
+    let genesis = switchyard_client::read_genesis(&net.folder.path("genesis.json")).unwrap();
+    let store = Store::at(net.folder.path("unseen").to_str().unwrap()).unwrap();
+    let (archive, checker) = (Archive::open(&store, &genesis).unwrap().unwrap(), SnapshotChecker::default());
+    let [Some(newest), _] = archive.snapshots_around(archive.tip().height).unwrap() else { panic!() };
+    let first = archive.block(Height(1)).unwrap().0.header;
+    let is_sound = || {
+        let pruning = archive.require_past(Height(1), &first, (&checker, &genesis));
+        pruning.and(checker.check(&archive, &genesis, &newest)).is_ok()
+    };
+    // A medium that decays leaves a file's time as it was.
+    for (kind, keeps_time) in [("names", true), ("snapshots", false)] {
+        let mut files = files_in(&net.folder.path(format!("unseen/{kind}")));
+        files.retain(|file| !file.to_str().unwrap().contains("/snapshot-"));
+        for was_sound in [true, false] {
+            assert_eq!(is_sound(), was_sound, "{kind}");
+            for file in &files {
+                let (mut bytes, time) =
+                    (fs::read(file).unwrap(), file.metadata().unwrap().modified().unwrap());
+                bytes[20] ^= 1;
+                fs::write(file, bytes).unwrap();
+                let time = time + Duration::from_secs((!keeps_time).into());
+                fs::File::open(file).unwrap().set_modified(time).unwrap();
+            }
+        }
+    }
 }

@@ -12,8 +12,8 @@ use crate::fixture::*;
 
 /// It is killed when dropped.
 pub struct Observer {
-    child: Option<Child>,
-    line: String,
+    pub child: Option<Child>,
+    pub line: String,
     pub api: SocketAddr,
     http: SocketAddr,
 }
@@ -56,7 +56,7 @@ impl Observer {
         Ran::of(self.child.take().unwrap())
     }
 
-    fn has_ended(&mut self) -> bool {
+    pub fn has_ended(&mut self) -> bool {
         self.child.as_mut().unwrap().try_wait().unwrap().is_some()
     }
 

@@ -14,7 +14,7 @@ use crate::given_up::ALL;
 use crate::recovery::approve;
 
 /// Makes a payment, and goes on until only the `observers` hold it. It adds the payee's balance `before`.
-fn pay_and_prune(net: &Net, name: &str, observers: &mut [&mut Observer]) -> Value {
+pub(super) fn pay_and_prune(net: &Net, name: &str, observers: &mut [&mut Observer]) -> Value {
     let before = net.folder.run("balance 1").done()["balance"].take();
     let (mut paid, mut round) = (net.folder.run(&format!("{PAY} --name {name}")).done(), 0);
     paid["before"] = before;

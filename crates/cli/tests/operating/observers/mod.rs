@@ -4,8 +4,10 @@ mod archive;
 mod carried;
 mod custody;
 mod damage;
+mod disks;
 mod fixture;
 mod gaps;
+mod notes;
 mod replaced_keys;
 
 use std::fs;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 pub use memory::MemoryDisk;
 pub use meter::Meter;
-pub use real::RealDisk;
+pub use real::{RealDisk, is_medium_error};
 use switchyard_types::NetworkId;
 
 use crate::{Preamble, StoreError};

@@ -23,9 +23,13 @@ fn failed(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> StoreE
 /// a missing permission, says nothing against the data, so nothing may be thrown away for it.
 const MEDIUM_ERRORS: [i32; 5] = [libc::EIO, libc::EBADMSG, libc::EUCLEAN, libc::ENODATA, libc::EILSEQ];
 
+pub fn is_medium_error(error: &io::Error) -> bool {
+    error.raw_os_error().is_some_and(|code| MEDIUM_ERRORS.contains(&code))
+}
+
 fn unreadable(action: &'static str, path: &Path, offset: u64) -> impl FnOnce(io::Error) -> StoreError {
     move |cause| {
-        if !cause.raw_os_error().is_some_and(|code| MEDIUM_ERRORS.contains(&code)) {
+        if !is_medium_error(&cause) {
             return failed(action, path)(cause);
         }
         tracing::warn!(file = %path.display(), offset, %cause, "the disk cannot read a file");

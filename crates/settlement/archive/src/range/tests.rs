@@ -10,6 +10,7 @@ use crate::Store;
 use crate::format::Lineage;
 
 mod lies;
+mod losses;
 
 const TEST: TestNetwork = TestNetwork::new(1, 4, 100);
 
@@ -126,4 +127,18 @@ fn blocks_of_retired_keys_count_only_if_hashes_lead_on_to_the_checkpoint() {
     for longer in [&[99, 2][..], &[99, 2, 3]] {
         assert!(archive_of(&chain(longer)).0.under(&checkpoint).unwrap().is_none());
     }
+}
+
+#[test]
+fn a_block_under_another_proposal_than_its_own_lets_nothing_be_pruned() {
+    let may_prune = |sequence| {
+        let mut commits = chain(&[1, 2]);
+        let header = &mut Arc::make_mut(&mut commits[1].steps[0].execution).headers[0];
+        header.sequence = Sequence(sequence);
+        let header = header.clone();
+        commits[1].certificate = seal(&header, commits[1].steps[0].proposal.id());
+        let own = commits[0].headers().next().unwrap();
+        archive_of(&commits).0.require_past(Height(1), own, (&Default::default(), &genesis())).is_ok()
+    };
+    assert_eq!([2, 3].map(may_prune), [true, false]);
 }

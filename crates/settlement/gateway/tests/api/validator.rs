@@ -83,6 +83,7 @@ impl Validator {
             },
             reader: chain.replica.reader.clone(),
             memory: Memory::open(&Disks::memory(&MemoryDisk::new(), &MemoryDisk::new()), &chain.genesis)
+                .unwrap()
                 .into(),
             engine: Box::new(move |input| match input {
                 Input::Read(question) if !question.wants_latest && !unconfirmed.load(Relaxed) => {

@@ -73,6 +73,8 @@ pub(crate) struct Mender {
     seek: Option<Seek>,
     /// For the start of each gap, the peers that have said that they hold nothing of it.
     lacking: BTreeMap<Point, ValidatorSet>,
+    /// For the start of each damaged stretch, the peers that have said that they lack its first commit.
+    lacking_damaged: BTreeMap<Point, ValidatorSet>,
     /// If the start's replay has met a hole: how far the history can be read from there. Nothing else is fetched then.
     readable: Option<Tip>,
 }
@@ -152,6 +154,7 @@ impl Mender {
             job: None,
             seek: None,
             lacking: BTreeMap::new(),
+            lacking_damaged: BTreeMap::new(),
             readable,
         }
     }
@@ -204,6 +207,14 @@ impl Mender {
         let is_open =
             |gap: &Range<Reach>| self.lacking.get(&gap.start.point).map_or(0, ValidatorSet::len) < peers;
         self.gaps().into_iter().filter(is_open).map(|gap| gap.end.height.0 - gap.start.height.0).sum()
+    }
+
+    /// Where the damaged stretches begin whose first commit every peer lacks.
+    pub fn past_mending(&self) -> Vec<Point> {
+        let are_all = |peers: &ValidatorSet| {
+            self.committee().validators().all(|its| its == self.me || peers.contains(its))
+        };
+        self.lacking_damaged.iter().filter(|(_, peers)| are_all(peers)).map(|(start, _)| *start).collect()
     }
 
     pub fn buffered_bytes(&self) -> usize {
@@ -350,6 +361,9 @@ impl Mender {
     fn take_lack(&mut self, now: Time, mut job: Job) -> Result<(), StoreError> {
         let (after, peer) = (job.patch.reach().point, job.turn.peer);
         let gap = self.gaps().into_iter().find(|gap| (gap.start.point..gap.end.point).contains(&after));
+        if gap.is_none() && job.seek.is_none() && after == job.from.point {
+            self.lacking_damaged.entry(after).or_default().insert(peer);
+        }
         if peer != job.leader || after != job.from.point {
             // One that may hold a later part of the hole is still a rival, or a long commit could cover that part.
             if self.stands_still() || gap.is_some_and(|gap| self.lengths.is_excused(gap.start.point, peer)) {

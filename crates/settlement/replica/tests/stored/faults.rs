@@ -134,3 +134,21 @@ fn an_unreadable_sector_in_any_file_stops_no_start_and_never_passes_for_a_torn_e
         assert_eq!(machine.run_to(usize::MAX).history().tip(), machine.chain.tip.header);
     });
 }
+
+#[test]
+fn a_file_that_the_medium_cannot_open_counts_as_lost() {
+    let chain = Chain::new(1, 50);
+    for name in ["tenure", "names", "scrubbed-history", "scrubbed-names", "mark"] {
+        let (machine, _) = Machine::at_tip(&chain, SETTINGS);
+        let disk = if name == "mark" { &machine.mark } else { &machine.data };
+        _ = disk.create(name);
+        let twin = machine.backup();
+        disk.break_inode(name);
+        twin.data.remove(name).and(twin.mark.remove(name)).unwrap();
+        for _ in 0..2 {
+            let recovered = machine.recover_with_help();
+            assert!(machine.is_whole(&recovered), "{name}");
+            assert_eq!(recovered.amnesia, twin.recover_with_help().amnesia, "{name}");
+        }
+    }
+}

@@ -40,7 +40,8 @@ impl Cluster {
         self.machines[machine].failure = None;
         self.machines[machine].life += 1;
         let Machine { data_disk, epochs_disk, .. } = &self.machines[machine];
-        let memory = Memory::open(&Disks::memory(data_disk, epochs_disk), &self.genesis);
+        let memory = Memory::open(&Disks::memory(data_disk, epochs_disk), &self.genesis)
+            .expect("its reads do not fail");
         let config = self.config(machine);
         let vouched = config.vouched;
         let mut engine = Engine::new(Time(0), config, recovered);

@@ -27,7 +27,9 @@ fn write_whole(store: &Store) -> Vec<(String, IndexEntry)> {
             let entry = IndexEntry {
                 network: genesis().id(),
                 handoffs: store.write("handoffs/1", &lineage).unwrap(),
-                commits: store.write("commits/some", &&commits[first - 1..last]).ok(),
+                commits: store
+                    .write(&format!("commits/000000/{first:012}-{last:012}"), &&commits[first - 1..last])
+                    .ok(),
                 resumes_at: Some(Height(first as u64)).filter(|first| *first != start.header.height.next()),
                 end: End::after(None, &commits[last - 1]).unwrap(),
                 ..crate::index::tests::entry(number, 0)
@@ -185,11 +187,72 @@ fn open_with_copies(copies: usize) -> Result<Height, ArchiveError> {
     Ok(Archive::open(&store, &genesis())?.unwrap().tip().height)
 }
 
-/// A known issue. A reader compares the newest entry only with the one before it.
 #[test]
-#[should_panic(expected = "the archive seems to end earlier")]
-fn known_bug_several_copies_of_an_earlier_entry_pass_for_the_end() {
+fn several_copies_of_an_earlier_entry_do_not_pass_for_the_end() {
     assert!(!open_with_copies(2).is_ok_and(|tip| tip.0 < BLOCKS), "the archive seems to end earlier");
+}
+
+/// A whole archive, with the entries of its index.
+fn whole() -> (Store, Vec<IndexEntry>, TempDir) {
+    let folder = TempDir::new().unwrap();
+    let store = Store::at(folder.path().to_str().unwrap()).unwrap();
+    let listed = write_whole(&store).into_iter().filter(|(folder, _)| folder == INDEX);
+    (store, listed.map(|(_, entry)| entry).collect(), folder)
+}
+
+fn add(store: &Store, entry: &IndexEntry) {
+    assert!(store.append(&IndexEntry { number: store.entries_in(INDEX).unwrap(), ..entry.clone() }).unwrap());
+}
+
+fn with_lost_snapshot(entry: &IndexEntry, height: u64) -> IndexEntry {
+    let object = format::Object { name: format!("snapshots/lost-{height}"), bytes: 1, hash: Digest::ZERO };
+    let snapshot = Some(format::SnapshotRef { height: Height(height), object });
+    IndexEntry { commits: None, snapshot, ..entry.clone() }
+}
+
+#[test]
+fn a_copy_of_the_start_of_the_index_does_not_pass_for_its_end() {
+    let (store, entries, _folder) = whole();
+    entries[..5].iter().for_each(|entry| add(&store, entry));
+    assert!(matches!(Archive::open(&store, &genesis()), Err(ArchiveError::Object { .. })));
+}
+
+#[test]
+fn an_object_that_a_killed_archiver_never_listed_stops_no_reader() {
+    let (store, _, folder) = whole();
+    fs::remove_file(folder.path().join(name_in(INDEX, 5))).unwrap();
+    assert_eq!(Archive::open(&store, &genesis()).unwrap().unwrap().tip().height, Height(11));
+}
+
+#[test]
+fn an_audit_refuses_a_snapshot_that_lies_beyond_its_entry_or_goes_back() {
+    let passes = |heights: [u64; 2]| {
+        let (store, entries, _folder) = whole();
+        heights.iter().for_each(|height| add(&store, &with_lost_snapshot(&entries[5], *height)));
+        Archive::open(&store, &genesis()).unwrap().unwrap().check_index(Height(1)..=Height(BLOCKS)).is_ok()
+    };
+    assert_eq!([[8, 9], [8, 1 << 60], [9, 8]].map(passes), [true, false, false]);
+}
+
+#[test]
+fn a_snapshot_that_lies_beyond_its_entry_hides_no_other() {
+    let (store, entries, _folder) = whole();
+    for height in [8].into_iter().chain([1 << 60; 9]).chain([10, 12]) {
+        add(&store, &with_lost_snapshot(&entries[5], height));
+        let archive = Archive::open(&store, &genesis()).unwrap().unwrap();
+        let [newest, later] = archive.snapshots_around(Height(BLOCKS)).unwrap();
+        assert_eq!((newest.unwrap().height.0, later), (if height > BLOCKS { 8 } else { height }, None));
+    }
+}
+
+#[test]
+fn the_loss_of_the_first_snapshot_after_a_gap_stops_pruning() {
+    let (store, entries, folder) = whole();
+    add(&store, &with_lost_snapshot(&entries[5], 8));
+    fs::remove_dir_all(folder.path().join("fills")).unwrap();
+    let (archive, own) = (Archive::open(&store, &genesis()).unwrap().unwrap(), &entries[4].end.header);
+    let refusal = archive.require_past(Height(10), own, (&Default::default(), &genesis())).unwrap_err();
+    assert!(refusal.to_string().contains("snapshots/lost-8"), "{refusal}");
 }
 
 /// A known issue. A reader refuses the false entry, and does not go back to the true end.
@@ -197,4 +260,34 @@ fn known_bug_several_copies_of_an_earlier_entry_pass_for_the_end() {
 #[should_panic(expected = "the archive is unreadable")]
 fn known_bug_one_added_entry_makes_an_archive_unreadable() {
     open_with_copies(1).expect("the archive is unreadable");
+}
+
+/// The blocks 3 to 7 are nowhere, and the index ends with two copies of the entry before them.
+fn ending_before_its_gap() -> (Store, TempDir) {
+    let (store, entries, folder) = whole();
+    fs::remove_dir_all(folder.path().join("fills")).unwrap();
+    let is_listed =
+        |file: &PathBuf| entries.iter().flat_map(|its| &its.commits).any(|its| file.ends_with(&its.name));
+    for file in files_in(&folder.path().join("commits")).into_iter().filter(|file| !is_listed(file)) {
+        fs::remove_file(file).unwrap();
+    }
+    (0..2).for_each(|_| add(&store, &entries[1]));
+    (store, folder)
+}
+
+#[test]
+fn the_check_before_a_recovery_finds_hidden_blocks_beyond_a_gap() {
+    let passes =
+        |store| Archive::reopen(store, &genesis(), None).unwrap().unwrap().require_nothing_hidden().is_ok();
+    let ((whole, _, _kept), (hiding, _folder)) = (whole(), ending_before_its_gap());
+    assert_eq!([&whole, &hiding].map(passes), [true, false]);
+}
+
+/// A known issue. Other readers look only for the very next block.
+#[test]
+#[should_panic(expected = "the archive seems to end earlier")]
+fn known_bug_copies_of_the_entry_before_a_gap_pass_for_the_end() {
+    let (store, _folder) = ending_before_its_gap();
+    let tip = Archive::open(&store, &genesis()).map(|its| its.unwrap().tip().height);
+    assert!(!tip.is_ok_and(|tip| tip.0 < BLOCKS), "the archive seems to end earlier");
 }

@@ -1,0 +1,46 @@
+//! Whoever reads an archive heeds its note of a recovery.
+
+use std::fs;
+
+use super::archive::lose_a_payment;
+use super::fixture::*;
+use crate::fixture::*;
+use crate::given_up::{ALL, Doomed};
+use crate::recovery::{approve, await_stall_from};
+
+/// The archive's index still lists the undone payment. It also gives the height of the last block that stands.
+fn note_a_loss() -> (Doomed, u64) {
+    let (doomed, mut archiver, lost) = lose_a_payment();
+    let folder = &doomed.net.folder;
+    for home in ALL.map(|validator| folder.path(format!("validator-{validator}"))) {
+        let mut copy = std::process::Command::new("cp");
+        assert!(copy.arg("-a").arg(&home).arg(home.with_extension("old")).status().unwrap().success());
+    }
+    folder.run("recover propose decision.json --accept-loss").done();
+    approve(folder, "recover approve decision.json");
+    folder.run("recover submit decision.json").done();
+    archiver.await_exit().fails(2, "a recovery has given up");
+    (doomed, number(&lost["height"]) - 1)
+}
+
+#[test]
+fn neither_a_new_observer_nor_a_second_recovery_passes_over_it() {
+    let (mut doomed, standing) = note_a_loss();
+    doomed.net.processes.kill_all();
+    let folder = &doomed.net.folder;
+    let observer = Observer::start(folder, "--dir new --from-archive vault");
+    let height = || observer.metric("observer_height").unwrap_or(0.0) as u64;
+    await_that("it reads the archive", || height() > 0);
+    let turns = observer.metric("observer_turns_total").unwrap();
+    await_that("it has left the archive", || observer.metric("observer_turns_total") > Some(turns));
+    let reached = height();
+    drop(observer);
+
+    for home in ALL.map(|validator| folder.path(format!("validator-{validator}"))) {
+        fs::remove_dir_all(&home).and_then(|()| fs::rename(home.with_extension("old"), &home)).unwrap();
+    }
+    doomed.net.processes.start_all().unwrap();
+    await_stall_from(folder, &ALL, &1.into());
+    let answer = folder.run("recover propose second.json --accept-loss --archive vault").json.to_string();
+    assert_eq!((reached <= standing, answer.contains("a recovery noted in")), (true, true), "{answer}");
+}
