@@ -1,0 +1,189 @@
+"""Calls the command or the Python client, by a route that is drawn for each try."""
+
+from __future__ import annotations
+
+import asyncio
+import json
+import os
+import subprocess
+from collections.abc import Awaitable, Callable
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from typing import Any
+
+import switchyard as S
+
+import formats as F
+from clients.bare.base import split_receipt
+from clients.worker import Worker
+from kinds import Json
+from layout import observer
+from record import Call
+
+EPOCH = datetime.fromtimestamp(0, UTC)
+ALL = "debit", "credit", "held", "released", "refused"
+
+
+def iso(us: int) -> str:
+    return (EPOCH + timedelta(microseconds=us)).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+
+
+def micros(text: str) -> int:
+    return (datetime.fromisoformat(text) - EPOCH) // timedelta(microseconds=1)
+
+
+class User(Worker):
+    COMMANDS = 0.3
+
+    def __init__(self, *args: Any) -> None:
+        super().__init__(*args)
+        # Names that only lists use, and names for which a single payment races a list
+        self.listed = set()
+        self.raced = set()
+        self.jobs = []
+        self.placed = []
+        self.deals = []
+        self.ids = []
+        self.top = 1
+        self.books = []
+        self.clients = {}
+        self.saved = []
+
+    def client(self) -> tuple[str, S.AsyncClient]:
+        """Some clients live for the whole run, and others are started anew now and then."""
+        kind = self.rng.choice(("old", "old", "quick", "new", "bound", "preferring", "through"))
+        if kind not in self.clients or (kind in ("new", "bound") and self.chance(0.05)):
+            network = S.Network.load(self.folder / ("preferring" if kind == "preferring" else "users"))
+            self.clients[kind] = S.AsyncClient(
+                network.through(f"{observer(1)}:7401") if kind == "through" else network,
+                self.rng.choice([v for v in self.board["honest"] if v < self.n]) if kind == "bound" else None,
+                {"quick": 0.7, "old": 15}.get(kind, 4),
+                cross_check=kind != "bound",
+            )
+        return kind, self.clients[kind]
+
+    async def python(
+        self, call: Call, method: str, *args: Any, refusable: bool = False, **more: Any
+    ) -> tuple[Any, S.Error | None]:
+        kind, client = self.client()
+        call.door, call.asked = "python", (kind, method, call.asked)
+        try:
+            call.reply = await getattr(client, method)(*args, **more)
+            return call.reply, None
+        except S.Error as error:
+            call.reply = repr(error), vars(error)
+            return None, error
+        except ValueError:
+            if not refusable:
+                raise
+            return None, None
+
+    def path(self, text: str | None = None) -> Path:
+        path = self.folder / "files" / self.ref()
+        if text is not None:
+            path.write_text(text)
+        return path
+
+    async def command(self, call: Call, *words: object, kills: bool = False, offline: bool = False) -> Json:
+        r = self.rng
+        route = r.choice(
+            (
+                [],
+                [],
+                [],
+                ["--validator", r.choice([v for v in self.board["honest"] if v < self.n])],
+                ["--observer", f"{observer(r.randrange(2))}:7401"],
+            )
+        )
+        words = [
+            *map(
+                str,
+                [
+                    *words,
+                    *(
+                        []
+                        if offline
+                        else [
+                            *route,
+                            "--timeout",
+                            r.choice((1, 4, 4, 15)),
+                            "--net",
+                            r.choice(("users", "users", "preferring")),
+                        ]
+                    ),
+                ],
+            ),
+            "--json",
+        ]
+        call.door, call.asked = "command", " ".join(words).replace(str(self.folder), ".")
+        child = await asyncio.create_subprocess_exec(
+            self.board["binary"],
+            *words,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            cwd=self.folder,
+            env={**os.environ, "TOKIO_WORKER_THREADS": "2"},
+        )
+        if killed := kills and self.chance(0.15):
+            asyncio.get_running_loop().call_later(
+                r.uniform(0.005, 0.15), lambda: child.returncode is None and child._transport._proc.kill()
+            )
+        out, err = await child.communicate()
+        try:
+            call.reply = reply = {"exit": child.returncode, **json.loads(out)}
+        except ValueError:
+            if not killed:
+                call.check("guides/paying", False, f"exit {child.returncode} with {out[:200]} {err[-400:]}")
+            return {"exit": 4}
+        if killed:
+            return {"exit": 4}
+        call.check(
+            "guides/paying reference/errors",
+            reply["exit"] in range(5) and (reply["exit"] != 0 or "error" not in reply),
+            "a wrong exit status",
+        )
+        return reply
+
+    def by_command(self) -> bool:
+        return self.chance(self.COMMANDS)
+
+    def key(self, a: int) -> S.SecretKey:
+        return S.SecretKey(self.genesis.seed(2, a))
+
+    def confirmed(self, call: Call, c: S.Confirmation | None) -> None:
+        if c is not None:
+            self.receipt(call, c.receipt, c.height)
+
+    def receipt(self, call: Call, data: bytes, height: int) -> None:
+        r = F.Reader(data)
+        r.list(r.handoff)
+        if not r.u32():  # A tie to a checkpoint
+            r.option(r.u64), r.list(r.hash)
+            data = bytes(4) + data[r.at :]
+        call.claim(
+            "receipt", "1 reference/promises guides/rust-client", height=height, **split_receipt(data)[1]
+        )
+
+    async def later(self, work: Callable[[], Awaitable[object]]) -> None:
+        if self.chance(0.3):
+            await asyncio.sleep(self.rng.uniform(5, 25))
+            await work()
+
+    def hold_reply(self, call: Call, x: Json) -> None:
+        if x["state"] == "unknown":
+            return call.claim(
+                "forgotten", "crates/settlement/ledger", what="hold", id=bytes.fromhex(x["hold"])
+            )
+        call.claim(
+            "hold",
+            "S2 S5 S6 crates/settlement/ledger",
+            id=bytes.fromhex(x["hold"]),
+            frm=x["from"],
+            to=x["to"],
+            amount=x["amount"],
+            state=x["state"],
+            accepted=x["accepted"] or 0,
+            placed=x["placed_height"],
+            ended=x["ended_height"],
+            until=micros(x["until"]),
+        )

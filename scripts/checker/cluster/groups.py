@@ -1,0 +1,20 @@
+"""The names of the faults. All stay within what docs/reference/promises.md assumes."""
+
+from __future__ import annotations
+
+GROUPS = {
+    "process": ["kill", "kill", "kill_all", "term", "pause", "pause_all", "stutter"],
+    "network": ["isolate", "one_way", "halves", "lossy", "mute_to_clients", "no_udp", "resets"],
+    "disk": ["wipe", "restore", "damage", "promote", "fail_writes"],
+    "edge": ["harm_observer", "harm_adapter", "harm_adapter"],
+    "clock": ["clocks"],
+    "release": ["other_release"] * 2,
+    "issuer": ["new_issuer"],
+    "switch": ["switch"] * 3 + ["cancel_switch"],
+    "keys": ["rekey_validator", "rekey_operator"],
+    "members": ["admit", "retire"],
+    "recover": ["lose_disks"],
+    "loss": ["lose_blocks"],
+}
+STEPS = {"new_issuer", *GROUPS["switch"], *GROUPS["keys"], *GROUPS["members"]}
+DISASTERS = {"lose_disks", "lose_blocks"}

@@ -1,0 +1,104 @@
+"""The operators' planned steps: switches, new keys and changes of members."""
+
+from __future__ import annotations
+
+import asyncio
+import os
+import signal
+from pathlib import Path
+
+import formats as F
+from cluster.operators import Operators
+from layout import host
+from record import append
+
+
+class Steps(Operators):
+    async def switch(self) -> None:
+        await self.carry(
+            "switch",
+            "--to",
+            self.rng.choice(
+                [
+                    p
+                    for p in ("panel", "pbft", "hotstuff", "raft")[: 4 - bool(self.liar)]
+                    if p != self.config.protocol
+                ]
+            ),
+            "--in-blocks",
+            self.rng.choice((60, 120)),
+        )
+
+    async def rekey_validator(self) -> None:
+        m = self.rng.choice(self.others([self.liar]))
+        reply = await self.command(
+            "validator",
+            "rekey",
+            *self.signer(m),
+            "--new-key",
+            self.file(self.rng.randbytes(32)),
+            "--name",
+            f"rekey-{self.files}",
+        )
+        self.say("rekey", (m, reply.get("status") or reply.get("error")))
+        await asyncio.sleep(3.5)
+
+    async def rekey_operator(self) -> None:
+        self.file(seed := self.rng.randbytes(32))
+        seed = (
+            self.genesis.seed(1, 2) if self.config.operators[2] != self.genesis.config.operators[2] else seed
+        )  # `member now` needs derived keys.
+        await self.carry("operator", "--member", 2, "--public-key", F.pair_of(seed)[0].hex())
+        await asyncio.sleep(3.5)
+
+    async def new_issuer(self) -> None:
+        reply = await self.command("currency", "now", "--code", "USD", "--issuer", self.rng.randrange(2))
+        self.say("new_issuer", reply.get("account") or reply.get("error"))
+        append(self.folder / "numbers", (reply.get("account") or 0) + 1)
+
+    async def cancel_switch(self) -> None:
+        """The model of the ledger sees that a cancelled switch does not happen."""
+        to = "pbft" if self.config.protocol == "panel" else "panel"
+        if (await self.carry("switch", "--to", to, "--in-blocks", 600))["exit"]:
+            return
+        if not (await self.command("switch", "cancel", path := self.file()))["exit"]:
+            for m in self.config.members:
+                await self.command("switch", "approve", path, *self.signer(m))
+            with self.log.call("operator", "switch cancel") as call:
+                call.reply = reply = await self.command("switch", "submit", path, *self.signer(0))
+                if not reply["exit"]:
+                    call.claim("no_switch", "operations/switching", height=reply["height"])
+
+    async def admit(self) -> None:
+        v = len(self.config.validators) - bool(set(self.config.members) - set(self.members()))
+        if len(self.config.members) > self.n + 1 or v > self.n + 5:
+            return
+        for _ in range(3):
+            reply = await self.command(
+                "member", "now", "--admit", f"new-{v}", "--address", f"{host(v)}:7400", timeout=12
+            )
+            self.say("admit", (v, reply))
+            if reply["exit"] != 4:
+                break
+        await self.learn()
+        if (
+            path := self.home(v) / "pid"
+        ).exists() and v not in self.processes:  # The command has started it. It is restarted as a child.
+            try:
+                if str(self.home(v)) in Path(f"/proc/{(pid := int(path.read_text()))}/cmdline").read_text():
+                    os.kill(pid, signal.SIGKILL)
+            except OSError:
+                pass
+            await asyncio.sleep(0.5)
+        self.start(*[v] * (v in self.members()))
+
+    async def retire(self) -> None:
+        if len(self.config.members) > max(4, self.n - 1):
+            v = self.rng.choice(self.others([0, 1]))
+            await self.carry(
+                "member",
+                "--retire",
+                v,
+                *["--successor", self.rng.choice(self.others([v]))] * (self.rng.random() < 0.7),
+            )
+            await asyncio.sleep(3.5)

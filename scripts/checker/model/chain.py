@@ -1,0 +1,177 @@
+"""One chain, checked and executed again by crates/settlement/ledger/README.md."""
+
+from __future__ import annotations
+
+from collections import Counter
+
+import formats as F
+from kinds import Parsed
+from model.lines import Lines
+from model.orders import Orders
+
+
+class Chain(Lines, Orders):
+    def certifies(self, finality: Parsed) -> str | None:
+        """None if the certificate makes these headers final, or else why not."""
+        last, cert = finality.headers[-1], finality.certificate
+        if any(
+            b.parent != a.hash or a.epoch != b.epoch
+            for a, b in zip(finality.headers, finality.headers[1:], strict=False)
+        ):
+            return "its headers are no chain"
+        if not (config := self.configs.get(last.epoch)) or config.generation != last.generation:
+            return "its epoch is unknown"
+        needs = int(config.model or bool(last.next and last.next.model))
+        if cert.kind or cert.claim != (last.height, last.hash, needs):
+            return "its certificate claims something else"
+        leaves = needs and (not config.model or (cert.round >= 7 << 61 and cert.round % 2))
+        signers = [s for s, _ in cert.signatures]
+        if signers != sorted(set(signers) & set(config.members)) or len(signers) < F.quorum(
+            len(config.members), "exit" if leaves else ("crash", "byzantine")[needs]
+        ):
+            return f"its signers {signers} are no quorum of {config.members}"
+        scope = F.H("epoch scope", config.era, F.u64(last.epoch))
+        if not all(
+            F.verify(config.validators[s], signature, 2, scope, cert.statement)
+            for s, signature in cert.signatures
+        ):
+            return "a signature of its certificate is false"
+
+    def apply(self, block: Parsed) -> None:
+        self.header = h = block.header
+        self.height += 1
+        self.time, e = h.time, self.expect
+        e(
+            "2 reference/promises P10",
+            (h.height, h.epoch, h.generation) == (self.height, self.config.number, self.config.generation),
+            "wrong height, epoch or generation",
+        )
+        e("crates/settlement/ledger", h.time >= self.times[-1], "time goes back")
+        e(
+            "crates/types",
+            h.entries == len(block.entries)
+            and (not h.entries or h.entries_root == F.root_of([F.leaf_of(x) for x in block.entries])),
+            "wrong root of entries",
+        )
+        self.headers.append(h)
+        self.times.append(h.time)
+        self.entries[self.height], index = block.entries, 0
+        self.mix["blocks under " + self.config.protocol] += 1
+        for entry in block.entries:
+            s = entry.sub
+            index += len(s.lines) or 1
+            if not (s.lines and s.lines[0].op == "release"):
+                self.admit(entry)
+            if s.lines:
+                self.run_lines(entry)
+            else:
+                wanted = self.order(entry)
+                e(
+                    "crates/settlement/ledger",
+                    wanted in (None, entry.outcomes[0]),
+                    f"an order is {entry.outcomes[0]}, not {wanted}",
+                )
+        self.commit()
+        e("reference/limits", index <= 2000, "over 2,000 lines")
+        due = [
+            0 if key[0] == "share" and self.state["deal", key[1]].state != "open" else until
+            for key, until in self.open.items()
+        ]
+        e(
+            "S3",
+            h.ext.get(4) in ([F.u64(min(due)), F.u64(min(self.open.values()))] if due else [None]),
+            "wrong earliest deadline",
+        )
+        for key, until in self.open.items():
+            if until < h.time and not h.part:
+                self.overdue[key] += 1
+                e("S3", self.overdue[key] != 12, f"{key} is still held 12 proposals after its deadline")
+        if self.switch:
+            e(
+                "O1 reference/promises",
+                self.height < self.switch[2] - 1 or h.next,
+                "a switch has not happened at its height",
+            )
+        if h.next:
+            self.hand_over(h)
+        if self.height % 20 == 0 or h.next:
+            sums = Counter()
+            for key, x in self.state.items():
+                if type(key) is int:
+                    sums[x.currency] += x.balance + x.held
+            e(
+                "S8",
+                all(self.state["currency", k].supply == total for k, total in sums.items()),
+                "money and supply differ",
+            )
+        marked = tuple(F.Reader(h.ext[8][32:]).data[4:][::2]) if 8 in h.ext else ()
+        e(
+            "operations/membership",
+            marked == self.state["frozen members"],
+            f"frozen members are {marked}, not {self.state['frozen members']}",
+        )
+        self.commit()
+
+    def hand_over(self, h: Parsed) -> None:
+        old, new, e = self.config, h.next, self.expect
+        recovery = 2 in new.ext
+        e("2 operations/switching", new.number == old.number + 1, "the epochs skip")
+        if new.era_first == new.number:
+            base = F.H("recovery", h.parent, new.ext[2]) if recovery else h.parent
+            e(
+                "crates/types",
+                new.era
+                == F.H(
+                    "era",
+                    base,
+                    F.u64(new.number),
+                    F.u8(new.model),
+                    F.many(new.validators),
+                    F.many(new.operators),
+                    new.ext.get(1, b""),
+                ),
+                "wrong era id",
+            )
+        same = (
+            all(getattr(old, k) == getattr(new, k) for k in ("model", "validators", "operators", "members"))
+            and not recovery
+        )
+        e("P10", same == (new.era == old.era), "an era begins without cause, or fails to begin")
+        e("O5", new.generation == (new.era if recovery else old.generation), "wrong generation")
+        due = self.switch and self.switch[2] == self.height + 1
+        e(
+            "O1 reference/promises operations/switching",
+            (new.protocol, new.model) == (self.switch[:2] if due else (old.protocol, old.model)),
+            f"the protocol is {new.protocol}, with {self.switch} pending",
+        )
+        self.switch = None if due else self.switch
+        for kind in "validators", "operators":
+            for m, (a, b) in enumerate(zip(getattr(old, kind), getattr(new, kind), strict=False)):
+                if a != b:
+                    e(
+                        "operations/runbooks",
+                        (kind, m, b) in self.new_keys,
+                        f"member {m} has a key that nobody ordered",
+                    )
+                    self.mix["new keys of " + kind] += 1
+        if new.members != old.members:
+            o = self.changes.pop() if self.changes else None
+            e(
+                "O14 operations/membership",
+                o and set(new.members) ^ set(old.members) == {o.member},
+                "the members change without a motion",
+            )
+            if o and o.retires:
+                self.retire(o)
+            elif o:
+                self.admitted[o.member] = h.hash
+            self.mix["retired" if o and o.retires else "admitted"] += 1
+        if recovery:
+            self.recoveries.append((self.height, new.loss))
+        if new.loss:
+            self.put("count", max(self.state["count"], new.loss.next_account))
+            for key in [key for key in self.state if type(key) is tuple and key[0] == "currency"]:
+                self.change(key, paused=True)
+        self.mix["switches"] += bool(due)
+        self.mix["rejoins"] += len(new.rejoined)
+        self.config = self.configs[new.number] = new

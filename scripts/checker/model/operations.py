@@ -1,0 +1,181 @@
+"""What each kind of line does. Each method returns the line's outcome."""
+
+from __future__ import annotations
+
+import formats as F
+from formats.writer import Line
+from kinds import Parsed
+from model.state import MEMORY, MONTH, DealState, Hold, State
+
+
+class Operations(State):
+    def payable(self, line: Line) -> str | None:
+        if not self.account(line.to):
+            return "unknown_account"
+        if not line.amount:
+            return "zero_amount"
+        if self.frozen(line.frm) or self.frozen(line.to):
+            return "frozen"
+        if self.account(line.frm).currency != self.account(line.to).currency:
+            return "wrong_currency"
+        if line.op == "issue":
+            return None
+        if self.currency(line.frm).paused:
+            return "paused"
+        if self.account(line.frm).balance < line.amount:
+            return "insufficient_funds"
+
+    def do_pay(self, line: Line, *_: object) -> str:
+        if cause := self.payable(line):
+            return cause
+        self.move(line.frm, -line.amount)
+        self.move(line.to, line.amount)
+        self.effects = [(line.frm, "debit", line.amount), (line.to, "credit", line.amount)]
+        return "settled"
+
+    def do_hold(self, line: Line, s: Parsed, j: int, _: object) -> str:
+        key = "hold", F.hold_id(s.generation, line.frm, s.id, j)
+        if cause := self.payable(line):
+            return cause
+        if self.state.get(key):
+            return "duplicate_hold"
+        if line.until < self.time:
+            return "deadline_passed"
+        if line.until > self.time + MONTH:
+            return "deadline_too_far"
+        self.move(line.frm, -line.amount, line.amount)
+        self.put(
+            key, Hold(line.frm, line.to, line.amount, line.until, "open", 0, self.height, None, bool(s.name))
+        )
+        self.effects = [(line.frm, "held", line.amount)]
+        return "held"
+
+    def end_hold(self, id: bytes, state: str, taken: int = 0) -> str:
+        x = self.state["hold", id]
+        self.move(x.frm, x.amount - taken, -x.amount)
+        self.move(x.to, taken)
+        self.change(("hold", id), state=state, accepted=taken, ended=self.height)
+        self.effects = (
+            [(x.frm, "debit", taken), (x.to, "credit", taken)] if taken else [(x.frm, "released", x.amount)]
+        )
+        return "settled" if taken else "released"
+
+    def do_reject(self, line: Line, s: Parsed, j: int, claimed: str) -> str:
+        x = self.state.get(("hold", line.hold))
+        if not x or x[:3] != (line.frm, line.to, line.amount if line.op == "reject" else line.held):
+            return "unknown_hold"
+        if claimed == "unknown_hold" and self.time > x.until + MEMORY:
+            return claimed
+        if x.state in ("accepted", "rejected"):
+            return "already_" + x.state
+        if x.until < self.time:
+            return "deadline_passed"
+        if line.op == "reject":
+            return self.end_hold(line.hold, "rejected")
+        if not line.amount:
+            return "zero_amount"
+        if self.frozen(line.frm) or self.frozen(line.to):
+            return "frozen"
+        if self.currency(line.frm).paused:
+            return "paused"
+        return (
+            self.end_hold(line.hold, "accepted", line.amount)
+            if line.amount <= x.amount
+            else "more than was held"
+        )
+
+    do_accept = do_reject
+
+    def do_release(self, line: Line, *_: object) -> str:
+        if x := self.state.get(("hold", line.hold)):
+            return (
+                self.end_hold(line.hold, "expired")
+                if x.state == "open" and x.until < self.time and x[:3] == line[1:4]
+                else "no cause for a release"
+            )
+        deal, share = self.state.get(("deal", line.hold)), self.state.get(("share", line.hold, line.frm))
+        if not share or share[0] != line.amount or not (deal.state == "cancelled" or deal.until < self.time):
+            return "no cause for a release"
+        if deal.state == "open":
+            self.change(("deal", line.hold), state="expired", ended=self.height)
+        self.put(("share", line.hold, line.frm), None)
+        self.move(line.frm, line.amount, -line.amount)
+        self.effects = [(line.frm, "released", line.amount)]
+        return "released"
+
+    def do_join(self, line: Line, s: Parsed, j: int, claimed: str) -> str:
+        id, parties, until = F.deal_id(line.deal), dict(line.deal.parties), line.deal.until
+        x = self.state.get(("deal", id)) or DealState("open", (), until, None, False)
+        if self.time > until + MEMORY and claimed in ("unknown_hold", "deadline_passed"):
+            return claimed
+        if x.state in ("settled", "cancelled"):
+            return "already_" + x.state
+        if until < self.time:
+            return "deadline_passed"
+        x = x._replace(named=x.named or bool(s.name))
+        if line.op == "cancel":
+            return (
+                "deadline_too_far"
+                if until > self.time + MONTH
+                else self.put(("deal", id), x._replace(state="cancelled", ended=self.height)) or "released"
+            )
+        if line.frm in x.joined:
+            return "already_joined"
+        if not all(map(self.account, parties)):
+            return "unknown_account"
+        if any(map(self.frozen, parties)):
+            return "frozen"
+        if any(
+            sum(net for b, net in parties.items() if self.account(b).currency == self.account(a).currency)
+            for a in parties
+        ):
+            return "unbalanced"
+        if any(self.currency(a).paused for a in parties):
+            return "paused"
+        if self.account(line.frm).balance < (debit := max(0, -parties[line.frm])):
+            return "insufficient_funds"
+        if until > self.time + MONTH:
+            return "deadline_too_far"
+        self.move(line.frm, -debit, debit)
+        self.put(("share", id, line.frm), (debit, until))
+        self.put(("deal", id), x := x._replace(joined=tuple(sorted((*x.joined, line.frm)))))
+        self.effects = [(line.frm, "held", debit)]
+        if len(x.joined) < len(parties):
+            return "held"
+        for a, net in parties.items():
+            self.move(a, max(net, 0), min(net, 0))
+            self.put(("share", id, a), None)
+            self.effects.append((a, "credit" if net > 0 else "debit", abs(net)))
+        return self.change(("deal", id), state="settled", ended=self.height) or "settled"
+
+    do_cancel = do_join
+
+    def do_issue(self, line: Line, *_: object) -> str:
+        if (x := self.currency(line.frm)).issuer != line.frm:
+            return "not_issuer"
+        if cause := self.payable(line):
+            return cause
+        if x.supply + line.amount >= 2**64:
+            return "supply_full"
+        self.move(line.to, line.amount)
+        self.effects = [(line.to, "credit", line.amount)]
+        return (
+            self.change(("currency", self.account(line.frm).currency), supply=x.supply + line.amount)
+            or "settled"
+        )
+
+    def do_redeem(self, line: Line, *_: object) -> str:
+        if (x := self.currency(line.frm)).issuer != line.frm:
+            return "not_issuer"
+        if not line.amount:
+            return "zero_amount"
+        if self.frozen(line.frm):
+            return "frozen"
+        if self.account(line.frm).balance < line.amount:
+            return "insufficient_funds"
+        self.move(line.frm, -line.amount)
+        self.effects = [(line.frm, "debit", line.amount)]
+        return (
+            self.change(("currency", self.account(line.frm).currency), supply=x.supply - line.amount)
+            or "settled"
+        )

@@ -1,0 +1,139 @@
+"""Which submissions a block may hold, and what orders do."""
+
+from __future__ import annotations
+
+from collections import Counter
+
+import formats as F
+from formats.basics import SECOND
+from formats.writer import GOOD
+from kinds import Parsed
+from model.state import Account, Currency, State
+
+
+class Orders(State):
+    def retire(self, o: Parsed) -> None:
+        self.successors[o.member] = o.change
+        self.put("frozen members", tuple(sorted(m for m in self.successors if self.carer(m) is None)))
+
+    def admit(self, entry: Parsed) -> None:
+        """The submission's fate must have been `Included`."""
+        s, e = entry.sub, self.expect
+        e("P5", F.verify(s.key, s.signature, 1, self.genesis.id, s.raw[96:]), "a false signature")
+        e("O5", s.generation == self.header.generation[:8], "a submission of another generation")
+        e(
+            "reference/limits",
+            -5 * SECOND <= self.time - F.id_time(s.id) <= 60 * SECOND,
+            "an id outside its window",
+        )
+        e("P1", (s.scope, s.id) not in self.ids, f"id {s.id.hex()} again")
+        if s.not_after is not None:
+            e("S10", self.time <= s.not_after, "included after its deadline")
+        if s.fence is not None:
+            e(
+                "S10 guides/settling",
+                s.fence == (self.state.get(("fence", s.key)) or 0),
+                "included under another fence",
+            )
+        if s.after:
+            e("P3", s.after in self.ids, "included before what it comes after")
+        self.ids[s.scope, s.id] = self.height, entry
+        actors = Counter(map(F.actor, s.lines)) or {s.scope: 1}
+        for a in actors:
+            key = (
+                self.account(a) and self.account(a).key
+                if type(a) is int
+                else a[1] in self.config.members
+                and (self.config.operators if a[0] == "member" else self.config.validators)[a[1]]
+            )
+            e("P5 S1" if type(a) is int else "O14", key == s.key, f"signed with another key than that of {a}")
+        if s.name:
+            label, job, offsets = s.name
+            e("P2", len(offsets) == len(actors), "wrong number of offsets")
+            for (a, count), (first, total) in zip(actors.items(), offsets, strict=False):
+                cuts = self.names[a, label]
+                e(
+                    "P2 P3 concepts/paying-once",
+                    (job, total, first) == (cuts[-1][1:4] if cuts else (job, total, 0))
+                    and first + count <= total,
+                    f"name {label!r} of {a} is used again or out of order",
+                )
+                cuts.append((self.height, job, total, first + count, entry))
+            for line in s.lines:
+                if line.op in ("pay", "hold", "accept", "join") and self.recoveries:
+                    e(
+                        "guides/settling S9",
+                        not self.currency(F.actor(line)).paused,
+                        "a name is used up in a pause",
+                    )
+
+    def order(self, entry: Parsed) -> str | None:
+        s, outcome = entry.sub, entry.outcomes[0]
+        self.mix[f"order {s.kind}.{s.order.kind if s.kind == 1 else ''} {outcome}"] += 1
+        if s.kind == 5 and s.raises is not None:
+            return (
+                "lapsed"
+                if s.raises <= (self.state.get(("fence", s.key)) or 0)
+                else self.put(("fence", s.key), s.raises) or "settled"
+            )
+        if s.kind == 5:
+            return (
+                "not_issuer"
+                if self.currency(s.scope).issuer != s.scope
+                else "frozen"
+                if self.frozen(s.scope)
+                else self.change(("currency", self.account(s.scope).currency), paused=False) or "settled"
+            )
+        if s.kind != 1:
+            return None
+        o, member = s.order, s.scope[1]
+        if o.approvals is not None and outcome in GOOD:
+            good = {
+                m
+                for m, signature in o.approvals
+                if m in self.config.members
+                and F.verify(self.config.operators[m], signature, o.purpose, self.config.generation, o.motion)
+            }
+            self.expect(
+                "O1 O5 O14 operations/switching",
+                len(good) >= F.quorum(len(self.config.members), "byzantine"),
+                "a motion is carried without a quorum",
+            )
+        if o.kind in (0, 7):
+            return (
+                "unknown_currency"
+                if ("currency", o.currency) not in self.state
+                else self.open_accounts(entry, member, o.count)
+            )
+        if o.kind in (1, 2):
+            if not (x := self.account(o.account)) or self.carer(x.member) != member:
+                return "not_held" if x else "unknown_account"
+            return (
+                self.change(o.account, **({"frozen": o.frozen} if o.kind == 1 else {"key": o.key}))
+                or "settled"
+            )
+        if outcome in GOOD:  # Why a motion or a validator's key is refused is not modelled.
+            match o.kind:
+                case 3 | 6:
+                    self.new_keys.add(("validators", member, o.key))
+                case 4:
+                    self.switch = None if o.cancel else o.switch
+                case 5:
+                    self.new_keys.add(("operators", o.member, o.key))
+                case 8:
+                    old = self.state.get(("currency", o.currency)) or Currency(o.code, None, 0, False)
+                    self.put(("currency", o.currency), old._replace(issuer=self.state["count"]))
+                    self.open_accounts(entry, o.issuer, 1)
+                case 11 if o.retires and o.member not in self.config.members:
+                    self.retire(o)
+                case 11:
+                    self.changes.append(o)
+
+    def open_accounts(self, entry: Parsed, member: int, count: int) -> str:
+        first, o = self.state["count"], entry.sub.order
+        self.expect("O7", entry.opened == first, f"opens account {entry.opened}, not {first}")
+        for a in range(first, first + count):
+            self.put(a, Account(member, o.currency, o.key, 0, 0, False))
+            self.opened[a] = self.header.hash
+        self.put("count", first + count)
+        return "opened"
