@@ -19,7 +19,7 @@ fn net_without_archive() -> Net {
     net
 }
 
-fn stop(observer: &mut Observer) {
+pub(super) fn stop(observer: &mut Observer) {
     signal(observer.process(), rustix::process::Signal::TERM);
     observer.await_exit().done();
 }

@@ -1,8 +1,9 @@
-//! Whoever reads an archive heeds its note of a recovery.
+//! Archives whose index still lists what a recovery has undone.
 
 use std::fs;
 
-use super::archive::lose_a_payment;
+use super::archive::{AUDIT, await_archived, files_in, lose_a_payment};
+use super::disks::stop;
 use super::fixture::*;
 use crate::fixture::*;
 use crate::given_up::{ALL, Doomed};
@@ -43,4 +44,28 @@ fn neither_a_new_observer_nor_a_second_recovery_passes_over_it() {
     await_stall_from(folder, &ALL, &1.into());
     let answer = folder.run("recover propose second.json --accept-loss --archive vault").json.to_string();
     assert_eq!((reached <= standing, answer.contains("a recovery noted in")), (true, true), "{answer}");
+}
+
+#[test]
+fn an_archiver_lists_the_standing_part_of_an_object_again() {
+    let mut doomed = Doomed::start();
+    let lost = doomed.pay(500);
+    doomed.net.folder.is_miniature = true;
+    // It has all the blocks before it writes any, so they share one object.
+    let mut archiver = Observer::start(&doomed.net.folder, "--dir archiver");
+    archiver.await_metric("observer_height", |height| height >= number(&lost["height"]) as f64);
+    stop(&mut archiver);
+    archiver.restart_with(&doomed.net.folder, " --archive vault");
+    await_archived(&mut archiver, &lost);
+    drop(archiver);
+    doomed.recover(&ALL);
+
+    let folder = &doomed.net.folder;
+    await_archived(&mut Observer::start(folder, "--dir second --archive vault"), &doomed.pay(3));
+    assert_eq!(folder.run(AUDIT).done()["given_up"][0]["first_entry"], 0);
+    let ends_before_the_loss = |file: &std::path::PathBuf| {
+        let last = file.file_name().unwrap().to_str().unwrap().split('-').nth(1).unwrap();
+        last.parse::<u64>().unwrap() < number(&lost["height"])
+    };
+    assert!(files_in(&folder.path("vault/commits")).iter().any(ends_before_the_loss));
 }
