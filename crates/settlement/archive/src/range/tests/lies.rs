@@ -14,7 +14,7 @@ use crate::format::{self, INDEX, fill_folder, name_in};
 const BLOCKS: u64 = 12;
 
 /// Its gap has a fill that reaches beyond the next entry, and that has a filled gap of its own.
-fn write_whole(store: &Store) -> Vec<(String, IndexEntry)> {
+pub(super) fn write_whole(store: &Store) -> Vec<(String, IndexEntry)> {
     let commits = timed_chain(&Vec::from_iter(1..=BLOCKS), 10);
     let lineage = Lineage { handoffs: Handoffs::default(), decision: None };
     let (mut folder, mut start, mut all) =

@@ -77,3 +77,24 @@ fn known_bug_a_block_that_shares_its_certificate_with_an_undone_one_is_out_of_re
     standing.block(Height(1)).unwrap();
     assert!(standing.block(Height(2)).is_ok(), "a block that stands is out of reach");
 }
+
+/// A known issue. Nothing in the archive shows where the two chains part.
+#[test]
+#[should_panic(expected = "a block that stands is out of reach")]
+fn known_bug_a_block_before_a_rival_of_the_base_in_its_object_is_out_of_reach() {
+    let (archive, _folder) = archive_of(&chain(&[1, 2, 3]));
+    let standing = archive.under(&ended_after(&chain(&[1, 9])[1], None)).unwrap();
+    assert!(standing.is_some_and(|its| its.block(Height(1)).is_ok()), "a block that stands is out of reach");
+}
+
+/// A known issue. Only an entry of the index itself is cut.
+#[test]
+#[should_panic(expected = "a block that stands is out of reach")]
+fn known_bug_a_block_that_shares_an_object_of_a_fill_with_an_undone_one_is_out_of_reach() {
+    let folder = TempDir::new().unwrap();
+    let store = Store::at(folder.path().to_str().unwrap()).unwrap();
+    lies::write_whole(&store);
+    let recovered = ended_after(&timed_chain(&[1, 2, 3, 4], 10)[3], None);
+    let standing = Archive::open(&store, &genesis()).unwrap().unwrap().under(&recovered).unwrap().unwrap();
+    assert!(standing.block(Height(4)).is_ok(), "a block that stands is out of reach");
+}
