@@ -289,7 +289,8 @@ impl Chain {
             let known = self.epoch();
             self.learn_more(source).await?;
             if self.epoch() == known {
-                return Err(ProofError::UnknownEpoch { epoch: wanted }.into());
+                // That is no lie, since a source that is catching up still carries the answers of others.
+                return Err(Setback::refused(Cause::Behind, ProofError::UnknownEpoch { epoch: wanted }));
             }
         }
         Ok(())

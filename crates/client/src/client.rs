@@ -15,6 +15,7 @@ use switchyard_types::*;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
+use crate::absent::Dispensable;
 use crate::backlog::Backlog;
 use crate::chain::Chain;
 use crate::channel::Channels;
@@ -70,6 +71,7 @@ pub struct Client {
     pub(crate) overtime_for_one: Duration,
     /// See [`Self::for_bulk`].
     pub(crate) is_bulk: bool,
+    pub(crate) dispensable: Dispensable,
     /// The caller has its own check of what it reads without proofs, so any one source will do.
     pub(crate) takes_any_word: bool,
     /// A payment waits for its reads of names, so they go where payments go, and share no request with other reads.
@@ -187,6 +189,7 @@ impl Client {
             timeout,
             overtime_for_one: TRANSFER_MAX,
             is_bulk: false,
+            dispensable: Dispensable::None,
             takes_any_word: false,
             is_paying: false,
         };

@@ -152,13 +152,8 @@ impl Client {
                     return self.require_payee(keys, to, &ended).await.map(|()| ended);
                 }
                 // A hold may outlive its block, and only its reference and its identity are lost with that.
-                match self.hasty().hold_placement(&hold).await {
-                    Ok(placement) => placement.line().to_line(),
-                    Err(Error::Pruned { .. } | Error::MaybePruned { .. }) => {
-                        Transfer { from, to, amount, reference: String::new() }.into()
-                    }
-                    Err(error) => return Err(error),
-                }
+                let bare = || Transfer { from, to, amount, reference: String::new() }.into();
+                Box::pin(self.placing_line(&hold)).await?.unwrap_or_else(bare)
             }
         };
         let Transfer { from, to, amount, .. } = placed.transfer;
@@ -173,6 +168,18 @@ impl Client {
             return Ok(sent);
         }
         Ok(self.answered_before(&hold, answer).await.unwrap_or(sent))
+    }
+
+    /// None if its block is pruned, or if a longer wait for a source that may hold it would risk the hold's deadline.
+    async fn placing_line(&self, hold: &Hold) -> Result<Option<Line>, Error> {
+        let read = |client: Self| async move { Ok(client.hold_placement(hold).await?.line().to_line()) };
+        if hold.until - self.id_time() > 2 * self.timeout + limits::ID_LATE_MAX {
+            return self.unless_pruned(self.timeout / 2, read).await;
+        }
+        match read(self.hasty()).await {
+            Err(Error::Pruned { .. } | Error::MaybePruned { .. }) => Ok(None),
+            line => line.map(Some),
+        }
     }
 
     /// Another payee's answer must not pass for a repeat of the caller's own. A key that has been replaced since it gave the

@@ -24,6 +24,7 @@
 //! For a hold that has a fence, or is linked to a fee, put a `Line` with `Operation::Hold` into a `Job`, and get its id from
 //! `hold_placed_by`.
 
+mod absent;
 mod accounts;
 mod backlog;
 mod bookmark;

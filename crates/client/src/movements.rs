@@ -157,12 +157,10 @@ impl Client {
         failed: &Mutex<ValidatorSet>,
     ) -> Result<Page, Error> {
         let (first, last) = heights.into_inner();
+        let draw = || Some(self.draw_validator(&failed.lock()));
         let mut source = match rest {
             Some(rest) => rest,
-            None => {
-                let drawn = self.draw_validator(&failed.lock());
-                self.for_bulk().read(Some(drawn), |link| open(link, holder, first, last)).await?
-            }
+            None => self.for_bulk().read(draw(), |link| open(link, holder, first, last)).await?,
         };
         let (began, mut next, mut entries, mut transfers) = (Instant::now(), first, Vec::new(), 0);
         let (line, last) = (source.link.line.clone(), source.last);
@@ -185,9 +183,7 @@ impl Client {
         }
         let validator = source.link.validator;
         if next == first {
-            let prove = |link| async move {
-                receive(&mut open(link, holder, first, last).await?, first..=last).await
-            };
+            let prove = |link| open_serving(link, holder, first, last);
             if is_unusable {
                 // A liar can show a proof from before the checkpoint, or in a newer format. So that counts only if nobody
                 // has a better one.
@@ -197,9 +193,14 @@ impl Client {
             // The witnesses tell a pruned block from one validator's failure.
             self.agreed_digest(request(holder, first, first)).await?;
             failed.lock().insert(validator);
-            if is_refused && let Err(error) = self.for_bulk().read(None, prove).await {
-                let detail = format!("no source within reach serves the movements of block {first}: {error}");
-                return Err(Error::MaybePruned { detail });
+            if is_refused {
+                let serving =
+                    self.for_bulk().read(draw(), prove).await.map_err(|error| Error::MaybePruned {
+                        detail: format!(
+                            "no source within reach serves the movements of block {first}: {error}"
+                        ),
+                    })?;
+                return Box::pin(self.fetch_page(holder, first..=last, Some(serving), failed)).await;
             }
             let source = if self.is_observer(validator) {
                 "an observer".into()
@@ -269,6 +270,8 @@ struct Source {
     stream: Streaming<Movements>,
     last: Height,
     opened: Instant,
+    /// What it has sent and no page has taken yet.
+    unread: Option<(Height, Vec<Confirmation>)>,
 }
 
 pub(crate) fn request(holder: Holder, first: Height, last: Height) -> MovementsRequest {
@@ -287,14 +290,32 @@ async fn open(link: Arc<Link>, holder: Holder, first: Height, last: Height) -> R
         .follow_movements(checked_by_client(request(holder, first, last)))
         .await?
         .into_inner();
-    Ok(Source { link, stream, last, opened: Instant::now() })
+    Ok(Source { link, stream, last, opened: Instant::now(), unread: None })
+}
+
+/// As `open`, but it waits until the source has shown that it holds the `first` block.
+async fn open_serving(
+    link: Arc<Link>,
+    holder: Holder,
+    first: Height,
+    last: Height,
+) -> Result<Source, Setback> {
+    let mut source = open(link, holder, first, last).await?;
+    let received = receive(&mut source, first..=last).await?;
+    match received.0 < first {
+        true => Err(Setback::lie("its movements begin too early")),
+        false => Ok(Source { unread: Some(received), ..source }),
+    }
 }
 
 /// The height that the stream has reached, and the entries that it shows in that block.
 async fn receive(
-    Source { link, stream, .. }: &mut Source,
+    Source { link, stream, unread, .. }: &mut Source,
     wanted: RangeInclusive<Height>,
 ) -> Result<(Height, Vec<Confirmation>), Setback> {
+    if let Some(unread) = unread.take() {
+        return Ok(unread);
+    }
     let reply = stream.message().await?.ok_or_else(|| Setback::unreachable("it ended the stream"))?;
     let height = Height(reply.height);
     if reply.inclusions.is_empty() {

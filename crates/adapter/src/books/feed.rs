@@ -108,7 +108,7 @@ impl Adapter {
             None => return Ok(height),
             _ if height == span.tip.height && bookmark == span.tip.bookmark => return Ok(height),
             _ if height >= span.tip.height => false,
-            Some(given) => match self.client.bookmark(height).await {
+            Some(given) => match self.client.without_silent_observers().bookmark(height).await {
                 Err(Error::Pruned { .. } | Error::MaybePruned { .. }) => true,
                 standing => standing? == *given,
             },

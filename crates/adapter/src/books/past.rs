@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use switchyard_client::{Bookmark, Error, FeedBlock, Holder, now};
+use switchyard_client::{Bookmark, Client, Error, FeedBlock, Holder, now};
 use switchyard_types::limits::HOLD_LIFE_MAX;
 use switchyard_types::{Header, Height, Timestamp};
 use tokio::task::block_in_place;
@@ -24,6 +24,8 @@ const STRETCH_ROWS_AMPLE: usize = 2_000;
 const STRETCH_BLOCKS_MAX: u64 = 1_024;
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 const REPORT_INTERVAL: Duration = Duration::from_secs(30);
+/// A validator that may hold old keys counts as faulty once it has given no answer for this long.
+const ABSENCE_GRACE: Duration = Duration::from_secs(60);
 const PRUNED_PAUSE: Duration = Duration::from_secs(60);
 
 pub(super) fn unless_pruned<T>(read: Result<T, Error>) -> Result<Option<T>> {
@@ -175,8 +177,13 @@ impl Adapter {
     /// Narrows the index's gap by one stretch, and gives the pause before the next.
     async fn read_keys(&self, writer: &Mutex<IndexWriter>, blocks: &mut u64) -> Result<Duration> {
         let generation = self.client.generation();
-        let Some(Gap { after, last, .. }) = self.index.gap()? else { return Ok(PRUNED_PAUSE) };
-        let stretch = self.stretch_up_to(last, after, blocks).await?;
+        let Some(Gap { after, last, is_given_up }) = self.index.gap()? else { return Ok(PRUNED_PAUSE) };
+        let mut stretch = self.stretch_up_to(last, after, blocks).await?;
+        if stretch.is_none() && !is_given_up {
+            // A key from a block that is given up can pay again, so it is not enough that those who answer lack it.
+            let read = |client| async move { self.stretch(&client, Height(last.0 - 1), last).await };
+            stretch = self.client.unless_pruned(ABSENCE_GRACE, read).await?;
+        }
         if self.client.generation() != generation || !self.progress.borrow().has(generation, last) {
             return Ok(LOOK_INTERVAL);
         }
@@ -194,7 +201,7 @@ impl Adapter {
     async fn stretch_up_to(&self, last: Height, floor: Height, count: &mut u64) -> Result<Option<Stretch>> {
         loop {
             let after = Height(last.0.saturating_sub(*count)).max(floor);
-            match unless_pruned(self.stretch(after, last).await)? {
+            match unless_pruned(self.stretch(&self.client, after, last).await)? {
                 None if *count > 1 => *count /= 2,
                 stretch => {
                     let rows: usize =
@@ -208,8 +215,8 @@ impl Adapter {
         }
     }
 
-    async fn stretch(&self, after: Height, last: Height) -> Result<Stretch, Error> {
-        let (client, member) = (&self.client, Holder::Member(self.options.member));
+    async fn stretch(&self, client: &Client, after: Height, last: Height) -> Result<Stretch, Error> {
+        let member = Holder::Member(self.options.member);
         let ((before, finality), bookmark) = (client.header(after).await?, client.bookmark(after).await?);
         let (mut feed, mut blocks) =
             (client.feed(member, after.next(), Some(last), Some(bookmark)).await?, Vec::new());

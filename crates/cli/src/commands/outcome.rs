@@ -26,9 +26,10 @@ pub struct Args {
 pub async fn run(Args { from, id, unproved, net }: Args) -> Result<Report, Failure> {
     let proofs = if unproved { Proofs::Skipped } else { Proofs::Checked };
     let status = match net.connect()?.payment_status(from, id, proofs).await {
-        // A script must take neither of these for a refusal of the payment.
+        // A script must take none of these for a refusal of the payment.
         Err(error) if error.is_refusal(Cause::Malformed) => return Err(Failure::input("malformed", error)),
         Err(error @ Error::Pruned { .. }) => return Err(Failure::new(Exit::Unknown, "pruned", error)),
+        Err(error @ Error::Wrong { .. }) => return Err(Failure::unknown("wrong", error)),
         status => status?,
     };
     let without_block = |meaning, exit| {

@@ -40,6 +40,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use self::attempt::{Attempt, Attempts, run_unwatched};
 use self::tally::{Tally, rests_on_chain};
 pub(crate) use self::tally::{is_final, is_for_now};
+use crate::absent::Dispensable;
 use crate::backlog::Place;
 use crate::health::{Health, OVERTAKING_MARGIN, Want};
 use crate::line::{self, Copies, TRICKLE_MAX};
@@ -287,7 +288,7 @@ where
             review_at: (kind == Kind::Read || client.is_bulk).then(|| began + first_review(client.timeout)),
             is_passed: false,
             has_stalled: false,
-            tally: Tally::new(client.committee(), client.observers().next(), client.only.is_some()),
+            tally: Tally::new(client),
             // One validator's outage must not hold up what can go to others.
             queues: plan.queues && client.only.is_none(),
             place: None,
@@ -551,7 +552,13 @@ where
         self.client.only.is_none()
             && self.tally.has_heard_honest_one()
             && match self.tally.has_heard_pruned() {
-                true => self.running.iter().all(|attempt| self.is_at_silent_observer(attempt, now)),
+                true => match self.client.dispensable {
+                    Dispensable::None => false,
+                    Dispensable::SilentObservers => {
+                        self.running.iter().all(|attempt| self.is_at_silent_observer(attempt, now))
+                    }
+                    Dispensable::FaultyValidators => self.tally.possible_holder().is_none(),
+                },
                 false => self.running.len() <= self.client.committee().liars_max(),
             }
             && self.arriving_until() <= now

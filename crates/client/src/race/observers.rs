@@ -4,8 +4,7 @@
 //! their word, or once all observers have failed, unless the client reads only through observers.
 //!
 //! An observer that says `busy` is asked again only after the other observers and one validator have had their turn. Any
-//! observer may hold what the validators have pruned, so all are asked before that verdict. If only silent ones are left,
-//! the read ends without a verdict.
+//! observer may hold what the validators have pruned, so all are asked before [that verdict](crate::absent).
 
 use std::time::Duration;
 

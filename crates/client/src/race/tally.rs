@@ -4,9 +4,10 @@ use switchyard_api::Cause;
 use switchyard_types::{Committee, ValidatorId, ValidatorSet};
 
 use super::Kind;
-use crate::Error;
+use crate::absent::Dispensable;
 use crate::members::witnesses_among;
 use crate::setback::Setback;
+use crate::{Client, Error};
 
 pub(super) struct Tally {
     /// One more than can lie.
@@ -15,6 +16,7 @@ pub(super) struct Tally {
     first_observer: Option<ValidatorId>,
     /// The user has chosen the one validator to ask.
     sole_source: bool,
+    dispensable: Dispensable,
     /// Each validator's latest, the newest last.
     setbacks: Vec<(ValidatorId, Setback)>,
     /// A copy may have left this process.
@@ -58,12 +60,14 @@ pub(crate) fn is_for_now(cause: Cause) -> bool {
 }
 
 impl Tally {
-    pub fn new(committee: Committee, first_observer: Option<ValidatorId>, sole_source: bool) -> Self {
+    pub fn new(client: &Client) -> Self {
+        let committee = client.committee();
         Self {
             witnesses: witnesses_among(committee),
             committee,
-            first_observer,
-            sole_source,
+            first_observer: client.observers().next(),
+            sole_source: client.only.is_some(),
+            dispensable: client.dispensable,
             setbacks: Vec::new(),
             sent: false,
             was_arriving: false,
@@ -188,11 +192,18 @@ impl Tally {
             && self.committee.validators().filter(|one| !spent.contains(*one)).count() < self.witnesses
     }
 
-    fn pruned(&self, detail: String) -> Error {
+    /// A source without whose word nothing is called pruned.
+    pub fn possible_holder(&self) -> Option<ValidatorId> {
         let pruners = self.saying(Cause::Pruned).map(|(validator, _)| *validator);
         let heard: ValidatorSet = pruners.chain(self.answered.iter()).collect();
-        let mut sources = self.committee.validators().chain(self.unheard_observers.iter());
-        match sources.find(|one| !self.sole_source && !heard.contains(*one)) {
+        let excused =
+            if self.dispensable == Dispensable::FaultyValidators { self.committee.liars_max() } else { 0 };
+        let validators = self.committee.validators().filter(|one| !heard.contains(*one)).skip(excused);
+        validators.chain(self.unheard_observers.iter()).find(|one| !self.sole_source && !heard.contains(*one))
+    }
+
+    fn pruned(&self, detail: String) -> Error {
+        match self.possible_holder() {
             None => Error::Pruned { detail: detail + &self.holders() },
             Some(other) => Error::MaybePruned {
                 detail: format!("{detail}. But {} may still hold it, and cannot say now", self.name(other)),

@@ -56,6 +56,8 @@ pub enum Conduct {
     Unsure,
     /// Takes a second over each read.
     Slow,
+    /// Takes eight seconds over each read.
+    Pauses,
     /// Takes three seconds to prove that its chain stands, and does all else at once.
     ProvesLate,
     /// Answers every request for a proof of freshness with the first that it has gathered.
@@ -70,6 +72,10 @@ pub enum Conduct {
     Lingers,
     /// Has pruned this block, and holds the others.
     Lacks(u64),
+    /// Ends each stream of movements at once, as `pruned`.
+    LacksMovements,
+    /// Testifies in an epoch whose handoff the client is not given, as when a laggard carries the testimony.
+    OutrunsItsCarrier,
     /// Answers a submission many times over.
     Floods,
     /// As `Replays`, but sends the certificate only with the first answer of a stream.
@@ -310,6 +316,7 @@ impl Fake {
             Conduct::Down | Conduct::Distant => Err(Status::unavailable("down")),
             Conduct::Refuses(cause) => Err(Refusal::new(cause, 0, "so I say").into()),
             Conduct::Slow => tokio::time::sleep(Duration::from_secs(1)).map(|()| Ok(conduct)).await,
+            Conduct::Pauses => tokio::time::sleep(Duration::from_secs(8)).map(|()| Ok(conduct)).await,
             _ => Ok(conduct),
         }
     }
@@ -553,7 +560,8 @@ impl Validator for Service {
             self.0.id
         }));
         let generation = self.0.generation().0;
-        let witness = Witness { network: &network, validator: self.0.id.0, epoch: 1, generation, key: &key };
+        let epoch = 1 + u64::from(conduct == Conduct::OutrunsItsCarrier);
+        let witness = Witness { network: &network, validator: self.0.id.0, epoch, generation, key: &key };
         let mut testimony = witness.testify(self, request).await?;
         if conduct == Conduct::Tampers {
             testimony.answer =
@@ -689,6 +697,10 @@ impl Validator for Service {
         let (request, conduct) = (request.into_inner(), self.0.admit_read().await?);
         if matches!(conduct, Conduct::Withholds | Conduct::FeignsIdleness) {
             return Ok(Response::new(stream::pending().boxed()));
+        }
+        if conduct == Conduct::LacksMovements {
+            let refusal = Refusal::new(Cause::Pruned, 1_000, "the block is pruned");
+            return Ok(Response::new(stream::iter([Err(refusal.into())]).boxed()));
         }
         let reply = |height| {
             let (finality, inclusion) = self.0.chain.lock().receipt(Height(height));

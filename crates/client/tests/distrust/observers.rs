@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use switchyard_client::{Cause, Client, Error, Holder, Network, Options, Proofs, now};
 use switchyard_types::*;
 
 use crate::clock::tick_while_idle;
 use crate::fake::Conduct::{self, *};
 use crate::fake::Fakes;
-use crate::ledger::VALIDATORS;
+use crate::ledger::{LIARS_MAX, VALIDATORS};
 use crate::reads::three_blocks;
 
 #[tokio::test]
@@ -104,10 +105,54 @@ async fn a_read_of_a_pruned_block_waits_for_a_slow_observer_but_not_for_a_silent
     tick_while_idle();
     let net = three_blocks(&[Lacks(2); VALIDATORS]);
     let [slow, frozen] = [Slow, Frozen]
-        .map(|second| observed(&net, &[Lacks(2), second], true).with_timeout(Duration::from_secs(600)));
+        .map(|second| observed(&net, &[Lacks(2), second], true).with_timeout(Duration::from_secs(600)))
+        .map(|client| client.without_silent_observers());
     for _ in 0..5 {
         slow.block(Height(2)).await.unwrap();
         let end = tokio::time::timeout(Duration::from_secs(15), frozen.block(Height(2))).await;
         assert!(matches!(end.expect("it waits for the silent one"), Err(Error::MaybePruned { .. })));
     }
+}
+
+#[tokio::test]
+async fn movements_that_an_observer_has_pruned_come_from_whoever_holds_them() {
+    let net = three_blocks(&[]);
+    let (client, mut heights) = (observed(&net, &[LacksMovements], false), Vec::new());
+    let holder = Holder::Account(AccountId(1));
+    client.movements(holder, Height(1)..=Height(3), |one| heights.push(one.header.height.0)).await.unwrap();
+    assert_eq!(heights, [1, 2, 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_outlasts_a_pause_of_the_only_holder() {
+    tick_while_idle();
+    let net = three_blocks(&[Lacks(2); VALIDATORS]);
+    let client = observed(&net, &[Lacks(2), Pauses], true).with_timeout(Duration::from_secs(600));
+    client.block(Height(2)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_block_is_given_up_only_without_validators_that_stay_away_and_may_all_be_faulty() {
+    tick_while_idle();
+    let is_held = async |absent: &[Conduct], observer, grace| {
+        let mut conducts = [Lacks(2); VALIDATORS];
+        conducts[1..=absent.len()].copy_from_slice(absent);
+        let net = three_blocks(&conducts);
+        net.let_all_attest();
+        let read = |client: Client| async move { client.block(Height(2)).await };
+        let client = observed(&net, &[observer], true).with_timeout(Duration::from_secs(8));
+        let end = client.unless_pruned(Duration::from_secs(grace), read).await;
+        end.ok().map(|block| block.is_some())
+    };
+    let cases: [(&[Conduct], _, _, _); 7] = [
+        (&[Pauses], Lacks(2), 600, Some(true)),
+        (&[Down; LIARS_MAX], Lacks(2), 2, Some(false)),
+        (&[Frozen; LIARS_MAX], Lacks(2), 2, Some(false)),
+        (&[Down; LIARS_MAX + 1], Lacks(2), 2, None),
+        (&[Frozen; LIARS_MAX + 1], Lacks(2), 2, None),
+        (&[], Down, 2, None),
+        (&[], Frozen, 2, None),
+    ];
+    let ends = join_all(cases.map(|(absent, observer, grace, _)| is_held(absent, observer, grace))).await;
+    assert_eq!(ends, cases.map(|case| case.3));
 }

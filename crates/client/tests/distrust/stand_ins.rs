@@ -230,3 +230,19 @@ async fn a_client_that_has_stalled_does_not_take_that_for_its_validators_fault()
     assert_eq!(tokio::join!(biased; tokio::task::unconstrained(receipts(&net, &client, 20)), stall).0[0], 20);
     assert_eq!(net.received()[1..], [0; VALIDATORS - 1]);
 }
+
+/// Most of these accounts do not exist, and a proof of that is an answer too.
+#[tokio::test(start_paused = true)]
+async fn a_refused_burst_of_long_reads_is_passed_on_only_at_the_clients_pace() {
+    tick_while_idle();
+    let (net, [client, _]) = busy_member().await;
+    net.set(0, Refuses(Cause::Busy));
+    let ids = Vec::from_iter((0..500).map(AccountId));
+    let served = async |count, seconds| {
+        let client = client.starting_at(ValidatorId(0)).unwrap().with_timeout(Duration::from_secs(seconds));
+        let reads = join_all((0..count).map(|_| client.latest_accounts(&ids))).await;
+        reads.into_iter().filter_map(Result::err).filter(|error| error.is_refusal(Cause::NotFound)).count()
+    };
+    assert!(served(200, 1).await < 60);
+    assert_eq!(served(20, 600).await, 20);
+}

@@ -1,12 +1,12 @@
 //! A payment's status by its id, and reads on the word of the member's own validator.
 
 use futures_util::future::join_all;
-use switchyard_client::{Cause, PaymentStatus, Proofs};
+use switchyard_client::{Cause, Error, PaymentStatus, Proofs};
 use switchyard_types::*;
 
 use crate::fake::Conduct::*;
 use crate::fake::Fakes;
-use crate::ledger::{LIARS_MAX, TEST};
+use crate::ledger::{LIARS_MAX, TEST, VALIDATORS};
 use crate::reads::three_blocks;
 
 const PAYER: AccountId = AccountId(0);
@@ -62,4 +62,11 @@ async fn concurrent_reads_share_a_request_to_each_members_validator_and_get_thei
         join_all(paid.iter().map(|(id, _)| net.client.payment_status(PAYER, *id, Proofs::Skipped))).await;
     assert!(statuses.into_iter().map(Result::unwrap).eq(paid.into_iter().map(|(_, truth)| truth)));
     assert!((0..2).all(|validator| (1..=3).contains(&(net.reads_of(validator) - before[validator]))));
+}
+
+#[tokio::test]
+async fn a_witness_is_no_liar_because_its_carrier_lacks_a_handoff() {
+    let net = three_blocks(&[OutrunsItsCarrier; VALIDATORS]);
+    let status = net.hasty().payment_status(PAYER, net.payment(1, None).content.id, Proofs::Checked).await;
+    assert!(matches!(status, Err(Error::Behind { .. })), "{status:?}");
 }

@@ -19,6 +19,8 @@ pub struct RecentIds {
     commits: VecDeque<CommitIds>,
     /// The last block that has been read.
     height: Height,
+    /// No block that was passed over, because it was not held, is dated later.
+    unread: Option<Timestamp>,
 }
 
 struct CommitIds {
@@ -40,8 +42,11 @@ impl RecentIds {
         self.commits.retain(|commit| is_recent(commit.time));
         let mut cursor = Cursor::seek(history, |reach: &Reach| reach.height > read && is_recent(reach.time))?;
         while self.height < tip.height
-            && let Some((entry, _)) = cursor.next_held()?
+            && let Some((entry, skipped)) = cursor.next_held()?
         {
+            if skipped {
+                self.unread = Some(cursor.start().time);
+            }
             let stored = cursor.stored(entry)?;
             let commit = cursor.read(|reader| reader.commit(stored))?;
             let mut ids = Vec::new();
@@ -57,13 +62,19 @@ impl RecentIds {
             }
             self.height = entry.reach.height;
         }
+        if self.height < tip.height {
+            self.unread = Some(tip.time);
+        }
         Ok(())
     }
 
-    /// False if no entry that has been read has this `id`, which must still be within its window.
+    /// False if no entry up to the last update has this `id`, which must still be within its window.
     pub fn may_hold(&self, id: SubmissionId) -> bool {
         let (time, wanted) = (id.time(), shared_fingerprint(id));
         let mut since = self.commits.iter().rev().take_while(|commit| commit.time + ID_EARLY_MAX >= time);
-        since.any(|commit| commit.earliest_id <= time && commit.fingerprints.binary_search(&wanted).is_ok())
+        self.unread.is_some_and(|unread| unread + ID_EARLY_MAX >= time)
+            || since.any(|commit| {
+                commit.earliest_id <= time && commit.fingerprints.binary_search(&wanted).is_ok()
+            })
     }
 }

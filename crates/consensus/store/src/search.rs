@@ -132,6 +132,20 @@ impl History {
         Ok((self.search(id, None, find)?, scope))
     }
 
+    /// Whether it holds every block so far that could include `id`, whose window must still be open.
+    pub fn holds_window_of(&self, id: SubmissionId) -> Result<bool, ReadError> {
+        let mut cursor = self.window_of(id)?;
+        match std::iter::from_fn(|| cursor.next().transpose()).find_map(Result::err) {
+            Some(ReadError::Pruned { .. }) => Ok(false),
+            Some(error) => Err(error),
+            None => Ok(true),
+        }
+    }
+
+    fn window_of(&self, id: SubmissionId) -> Result<Cursor, ReadError> {
+        Cursor::seek(self, |reach: &Reach| reach.height > Height(0) && reach.time + ID_EARLY_MAX >= id.time())
+    }
+
     fn search(
         &self,
         id: SubmissionId,
@@ -139,8 +153,7 @@ impl History {
         mut find: impl FnMut(&Step) -> Option<Height>,
     ) -> Result<Search, ReadError> {
         let time = id.time();
-        let has_opened = |reach: &Reach| reach.height > Height(0) && reach.time + ID_EARLY_MAX >= time;
-        let (mut cursor, mut incomplete, mut began) = (Cursor::seek(self, has_opened)?, false, Timestamp(0));
+        let (mut cursor, mut incomplete, mut began) = (self.window_of(id)?, false, Timestamp(0));
         while let Some((entry, skipped)) = cursor.next_held()? {
             incomplete |= skipped;
             // The id of a release has the time of its block.

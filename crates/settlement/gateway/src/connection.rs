@@ -27,6 +27,7 @@ use tonic::service::Routes;
 
 use crate::access::{Access, OpenCall, Outcome};
 use crate::limits::*;
+use crate::places::ClientId;
 use crate::room::Caller;
 use crate::{Tls, meter};
 
@@ -141,6 +142,7 @@ async fn serve_calls(
     flow: &Flow,
 ) {
     let (caller, visit) = (&home.caller, home.access.visit(home.address, certificate));
+    caller.client.get_or_init(|| ClientId::of(home.address, certificate));
     let service = hyper::service::service_fn(|mut request: hyper::Request<_>| {
         request.extensions_mut().insert(role);
         request.extensions_mut().insert(visit.clone());

@@ -146,3 +146,5 @@ pub const ERRAND_ANSWER_BYTES_MAX: usize = 2 << 20;
 pub const ERRAND_REPLIES_BYTES_MAX: usize = 4 << 20;
 pub const ERRAND_PIECE_WAIT_MAX: Duration = Duration::from_secs(3);
 pub const ERRAND_TIME_MAX: Duration = Duration::from_secs(60);
+/// How long a peer may have loans before others come first. The longest answer takes this over a round trip of 150 ms.
+pub const ERRAND_TURN: Duration = Duration::from_secs(10);

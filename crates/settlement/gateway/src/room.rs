@@ -18,6 +18,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::held::HeldFinalities;
 use crate::limits::*;
+use crate::places::ClientId;
 use crate::read::Lanes;
 
 pub struct Room {
@@ -84,6 +85,8 @@ pub struct Caller {
     pub lanes: Lanes,
     pub finalities: Arc<HeldFinalities>,
     _buffers: Charge,
+    /// Set after the handshake.
+    pub client: std::sync::OnceLock<ClientId>,
     /// Set by its first submission.
     pub visitor: std::sync::OnceLock<switchyard_door::Visitor>,
 }
@@ -193,6 +196,7 @@ impl Caller {
             lanes: Lanes::default(),
             finalities: HeldFinalities::new(&room.allowance, &all),
             _buffers: all.charge(CONNECTION_OVERHEAD_BYTES),
+            client: Default::default(),
             visitor: Default::default(),
         }
     }

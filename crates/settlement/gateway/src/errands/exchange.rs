@@ -42,7 +42,7 @@ enum Part {
 
 /// A ticket, and whether this validator has picked it.
 type Key = (u64, bool);
-type Inboxes = HashMap<Key, mpsc::UnboundedSender<(Part, Held)>>;
+type Inboxes = HashMap<Key, (mpsc::UnboundedSender<(Part, Held)>, Share)>;
 
 pub struct Peer {
     /// Its questions are served as those of one connection.
@@ -54,7 +54,7 @@ pub struct Peer {
     answering: Arc<Semaphore>,
     /// The bytes that may be on their way to it.
     window: Semaphore,
-    pub share: Share,
+    share: Share,
     /// None while the link is down.
     inboxes: Mutex<Option<Inboxes>>,
 }
@@ -80,6 +80,7 @@ impl Peer {
 
 pub struct Exchange {
     pub context: Arc<Context>,
+    pub share: Share,
     peer: ValidatorId,
     key: Key,
     inbox: mpsc::UnboundedReceiver<(Part, Held)>,
@@ -107,7 +108,7 @@ impl Exchange {
             new.insert(Self::open(context, from, key, inboxes))._place = Some(place);
         }
         let inbox = inboxes.get(&key).filter(|_| !matches!(part, Part::End));
-        if inbox.and_then(|inbox| inbox.send((part, peer.share.hold(bytes.len())?)).ok()).is_none() {
+        if inbox.and_then(|(inbox, share)| inbox.send((part, share.hold(bytes.len())?)).ok()).is_none() {
             inboxes.remove(&key);
         }
         new
@@ -115,8 +116,9 @@ impl Exchange {
 
     fn open(context: &Arc<Context>, peer: ValidatorId, key: Key, inboxes: &mut Inboxes) -> Self {
         let (sender, inbox) = mpsc::unbounded_channel();
-        inboxes.insert(key, sender);
-        Self { context: context.clone(), peer, key, inbox, held: Vec::new(), _place: None }
+        let share = context.errands.peer(peer).share.for_exchange();
+        inboxes.insert(key, (sender, share.clone()));
+        Self { context: context.clone(), share, peer, key, inbox, held: Vec::new(), _place: None }
     }
 
     pub fn peer(&self) -> &Peer {

@@ -7,6 +7,7 @@ mod directions;
 mod exchange;
 mod memory;
 mod ration;
+mod spare;
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -93,8 +94,12 @@ pub async fn ask(context: &Arc<Context>, number: u32, question: &[u8]) -> tonic:
     let errand = async {
         let _place = peer.asking.acquire().await;
         let mut exchange = Exchange::begin(context, asked)?;
-        exchange.send(question).await?;
-        Testimony::decode(exchange.receive().await?).ok()
+        let share = exchange.share.clone();
+        let hear = async {
+            exchange.send(question).await?;
+            Testimony::decode(exchange.receive().await?).ok()
+        };
+        share.unless_recalled(hear).await
     };
     let silent =
         || context.refusal(Cause::Busy, format!("validator {number} does not answer this one")).into();
@@ -105,10 +110,8 @@ pub async fn ask(context: &Arc<Context>, number: u32, question: &[u8]) -> tonic:
 pub fn take(context: &Arc<Context>, peer: ValidatorId, bytes: &[u8]) {
     if let Some(exchange) = Exchange::take(context, peer, bytes) {
         let ration = exchange.peer().ration.clone();
-        context
-            .threads
-            .payers
-            .spawn(ration.govern(async { timeout(ERRAND_TIME_MAX, answer(exchange)).await }));
+        let answer = exchange.share.clone().unless_recalled(answer(exchange));
+        context.threads.payers.spawn(ration.govern(async { timeout(ERRAND_TIME_MAX, answer).await }));
     }
 }
 
@@ -123,6 +126,6 @@ async fn answer(mut exchange: Exchange) -> Option<()> {
         read::witness(&Service(exchange.context.clone()), request).await.ok()?.get_ref().encode_to_vec();
     peer.ration.charge_bytes(testimony.len());
     exchange.forget_question();
-    let _held = exchange.peer().share.hold(testimony.len())?;
+    let _held = exchange.share.hold(testimony.len())?;
     exchange.send(&testimony).await
 }

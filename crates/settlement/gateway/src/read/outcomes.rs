@@ -149,7 +149,8 @@ pub async fn trace_fully(
                         Trace::Shared(height, owner)
                     }
                     (Search::Found(height), _) => Trace::Included(height),
-                    _ => Trace::Pending,
+                    _ if history.holds_window_of(id).map_err(stored::refusal)? => Trace::Pending,
+                    _ => Trace::Old,
                 };
             }
         }

@@ -80,6 +80,21 @@ async fn pruned_receipts_blocks_and_balances_are_pruned_and_not_missing() {
     assert_eq!(cause(api.get_accounts(accounts(&[1], Some(1))).await), Cause::Pruned);
 }
 
+/// The ledger knows only first actors, so the gap may hold an accept that the account has paid.
+#[tokio::test]
+async fn an_id_is_not_called_pending_if_its_open_window_has_a_gap() {
+    let (mut validator, ..) = pruned();
+    let (mut api, history) = (validator.api(), validator.chain.replica.reader.history().clone());
+    let (oldest, newest) = (history.header(history.oldest()).unwrap().time, history.tip().time);
+    assert!(newest <= oldest + ID_LATE_MAX);
+    for (time, is_pending) in [(oldest, false), (newest, true)] {
+        let ids = SubmissionId::new(time, &[7; 10]).0.to_vec().into();
+        let request = OutcomesRequest { accounts: vec![1], ids, ..OutcomesRequest::default() };
+        let reply = validator.run(api.get_outcomes(request)).await.unwrap().into_inner();
+        assert_eq!(reply.findings, [Finding { pending: is_pending, ..Finding::default() }]);
+    }
+}
+
 /// A release build aborts on a panic. Here one would break the call off, or be reported as a stop.
 #[tokio::test]
 async fn no_number_in_a_request_makes_a_validator_panic() {

@@ -82,12 +82,18 @@ async fn a_read_of_a_block_does_not_wait_out_another_connections_reads_of_names(
 }
 
 #[tokio::test]
-#[should_panic(expected = "one client holds every place")]
 async fn a_client_with_many_connections_leaves_a_new_follower_a_place() {
     let (validator, mut streams) = (Validator::new(), Vec::new());
     let span = || checked_by_client(Span { from_height: 1, ..Span::default() });
     for _ in 0..64 {
         streams.push(validator.api().follow_blocks(span()).await.unwrap());
     }
-    validator.api().follow_blocks(span()).await.expect("one client holds every place");
+    // Without TLS, only its address tells one client from another.
+    let endpoint = tonic::transport::Channel::from_shared(format!("http://{}", validator.address)).unwrap();
+    let mut other = ValidatorClient::new(endpoint.local_address(Some([127, 0, 0, 2].into())).connect_lazy());
+    for _ in 0..32 {
+        streams.push(other.follow_blocks(span()).await.expect("one client holds every place"));
+    }
+    assert_eq!(cause(other.follow_blocks(span()).await), Cause::Busy);
+    assert_eq!(cause(validator.api().follow_blocks(span()).await), Cause::Busy);
 }
