@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use serde::Deserialize;
+use switchyard_api::question::Call;
 use switchyard_api::{Cause, REQUEST_BYTES_MAX, RecoverRequest, Refusal, StatusReply, StatusRequest};
 use switchyard_types::limits::{ID_EARLY_MAX, ID_LATE_MAX};
 use switchyard_types::*;
@@ -77,6 +78,10 @@ impl Overview {
 async fn status(link: Arc<Link>, network: NetworkId) -> Result<StatusReply, Setback> {
     link.require_validator()?;
     let reply = link.api.clone().get_status(StatusRequest {}).await?.into_inner();
+    check_status(&link, network, reply)
+}
+
+fn check_status(link: &Link, network: NetworkId, reply: StatusReply) -> Result<StatusReply, Setback> {
     let ours = reply.network[..] == network.0;
     ours.then_some(()).ok_or_else(|| Setback::unreachable("it belongs to a network with another genesis"))?;
     link.check_identity(reply.validator).map(|()| reply)
@@ -84,6 +89,15 @@ async fn status(link: Arc<Link>, network: NetworkId) -> Result<StatusReply, Setb
 
 async fn overview(link: Arc<Link>, network: NetworkId) -> Result<Overview, Setback> {
     serde_json::from_str(&status(link, network).await?.engine_json).map_err(Setback::lie)
+}
+
+/// As `overview`, for a caller that need not reach the validator itself.
+async fn distant_overview(link: Arc<Link>, network: NetworkId) -> Result<Overview, Setback> {
+    link.require_validator()?;
+    let reply = link
+        .or_round_about(link.api.clone().get_status(StatusRequest {}), Call::GetStatus(StatusRequest {}))
+        .await?;
+    serde_json::from_str(&check_status(&link, network, reply)?.engine_json).map_err(Setback::lie)
 }
 
 impl Client {
@@ -153,14 +167,15 @@ impl Client {
     /// submission has left, no validator's word can show that it will not settle; asking first is what
     /// lets a caller report that nothing was sent.
     pub async fn ready(&self, prefer: Option<ValidatorId>) -> Result<ValidatorId, Error> {
-        self.ready_at(prefer).await.map(|(validator, _)| validator)
+        self.ready_at(prefer, overview).await.map(|(validator, _)| validator)
     }
 
     /// The network's time, from which to count a deadline. It fails if this machine's clock is far off.
     ///
     /// No single validator may decide a deadline. So if one says that this clock is slow, the network is asked for a block.
     pub async fn network_time(&self) -> Result<Timestamp, Error> {
-        let ((_, claimed), newest) = (self.ready_at(None).await?, self.latest_header().await?);
+        let ((_, claimed), newest) =
+            (self.ready_at(None, distant_overview).await?, self.latest_header().await?);
         if claimed - self.id_time() > CLOCK_ERROR_HARMLESS {
             self.with_timeout(CONNECT_WAIT_MAX).close_period(newest.time.next()).await.ok();
         }
@@ -191,7 +206,11 @@ impl Client {
     }
 
     /// Also gives the time that the validator says a block would have now.
-    async fn ready_at(&self, prefer: Option<ValidatorId>) -> Result<(ValidatorId, Timestamp), Error> {
+    async fn ready_at<F: Future<Output = Result<Overview, Setback>> + Send + 'static>(
+        &self,
+        prefer: Option<ValidatorId>,
+        overview: fn(Arc<Link>, NetworkId) -> F,
+    ) -> Result<(ValidatorId, Timestamp), Error> {
         prefer.map(|validator| self.checked_link(validator)).transpose()?;
         let (deadline, network) = (Instant::now() + self.timeout, *self.network_id());
         let ask = |link: Arc<Link>| async move {
