@@ -26,6 +26,7 @@
 
 mod absent;
 mod accounts;
+mod ancestry;
 mod backlog;
 mod bookmark;
 mod carriers;
