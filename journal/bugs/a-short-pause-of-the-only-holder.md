@@ -6,8 +6,15 @@
 
 **Cause.** Once validators have said `pruned`, a read waits only about 3 s for a silent observer. That limit mended [a worse wait](a-silent-observer-held-up-reads-of-pruned-blocks.md).
 
-**Fix.** None has been tried.
+The adapter also took the read's lack of a verdict for the end of history. So it could give up old keys that a silent source held, and pay them again.
 
-**Test.** `scripts/known-issues/open/short_pause_of_an_observer_fails_reads_of_old_blocks.py` shows it.
+**Fix.** A read waits for a silent observer until its timeout. Only the adapter's check of a feed's cursor, which can do without the block, keeps the short wait.
+`hold accept` and the adapter's reading of old keys need a verdict, and get it from `Client::unless_pruned`. That never gives one without every listed observer.
+It does without as many validators as may be faulty, but only after a grace, which is half the timeout for a hold and a minute for the adapter.
 
-**Cost.** None.
+**Rejected.** If the verdict took every validator's word, one dead or lying validator would stop every new index and every old hold on a network that prunes.
+
+**Tests.** `a_read_outlasts_a_pause_of_the_only_holder` was seen to fail without the fix. `a_block_is_given_up_only_without_validators_that_stay_away_and_may_all_be_faulty` tests the new call.
+The script is `scripts/known-issues/mended/short_pause_of_an_observer_fails_reads_of_old_blocks.py`.
+
+**Cost.** While a listed observer is away, a new index that lacks pruned blocks pays nothing, and a hold whose block is pruned cannot be answered. Shortly before its deadline it is answered without its reference, since an expiry would be worse.

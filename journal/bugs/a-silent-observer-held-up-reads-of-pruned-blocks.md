@@ -13,3 +13,5 @@
 **Rejected.** Ending after the usual patience, which can be 250 ms, would always shut out a distant observer that alone holds the block.
 
 **Cost.** A connection's first such read waits 3 s, and later ones wait out the patience. If an observer is the only holder and takes over 3 s to begin its answer, it must be named as the only source.
+
+**Since then.** That cost was [a bug of its own](a-short-pause-of-the-only-holder.md). Only the adapter's feed still reads in this way.

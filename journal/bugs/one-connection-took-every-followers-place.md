@@ -12,4 +12,5 @@
 
 **Cost.** A connection with more than its share must open an ended stream again, as the libraries do.
 
-**What is left.** Shares go by connection, so a client with 64 connections can still hold every place. `a_client_with_many_connections_leaves_a_new_follower_a_place` is expected to fail.
+**A second step.** Shares went by connection, so a client with 64 connections could still hold every place. They now go by certificate, or by address without TLS, and then by connection.
+`a_client_with_many_connections_leaves_a_new_follower_a_place` was seen to fail without that. Whoever has many admitted certificates counts as many clients.

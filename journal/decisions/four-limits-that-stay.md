@@ -5,7 +5,7 @@
 A validator that carries answers keeps about 300 KiB for each peer that liars cannot take. To keep 1 MiB for an honest peer beside 16 liars takes 17 MiB, which is more than the test's whole room. Taking room back from the largest borrower would let liars take it from the honest peer too.
 
 So we shrank the long answer that only witnesses can give. A page of a member's accounts listed the bounds of runs, at up to five bytes each, which came to 1.3 MB where accounts alternate. It now lists their lengths, and has at most 256 KiB.
-Blocks, receipts and large reads of accounts can still be longer. They carry proofs, so a client needs another validator for them only if its own does not serve them. The expected failure stays.
+Blocks, receipts and large reads of accounts can still be longer. They carry proofs, so a client needs another validator for them only if its own does not serve them. Peers have since come to [take turns at that room](../bugs/liars-kept-the-room-for-long-answers.md).
 
 ## Unfinished requests
 

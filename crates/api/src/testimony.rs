@@ -44,6 +44,7 @@ impl Witness<'_> {
             Call::GetCurrencies(call) => encoded(service.get_currencies(outer.map(|()| call)).await),
             Call::GetAncestry(call) => encoded(service.get_ancestry(outer.map(|()| call)).await),
             Call::GetRoster(call) => encoded(service.get_roster(outer.map(|()| call)).await),
+            Call::GetStatus(call) => encoded(service.get_status(outer.map(|()| call)).await),
             Call::GetHandoffs(call) => encoded(service.get_handoffs(outer.map(|()| call)).await),
             Call::GetHeightAt(call) => encoded(service.get_height_at(outer.map(|()| call)).await),
             Call::GetMovementsDigest(call) => {

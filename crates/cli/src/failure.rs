@@ -83,7 +83,7 @@ impl From<Exit> for ExitCode {
 /// - `usage` (2): The options are wrong.
 /// - `used_before_upgrade` (1): The name has paid under a release that let names be used again. Nothing was paid now.
 /// - `wastes_accounts` (2): The recovery would retire far more account numbers than were given out.
-/// - `wrong` (1): More validators have given false answers than can lie, or a check has failed.
+/// - `wrong` (1 or 4): More validators have given false answers than can lie, or a check has failed. Only `outcome` exits with 4.
 /// - `wrong_fingerprint` (1): The genesis has another fingerprint than the one that was given.
 #[derive(Debug, Serialize)]
 pub struct Failure {

@@ -78,10 +78,6 @@ impl Overview {
 async fn status(link: Arc<Link>, network: NetworkId) -> Result<StatusReply, Setback> {
     link.require_validator()?;
     let reply = link.api.clone().get_status(StatusRequest {}).await?.into_inner();
-    check_status(&link, network, reply)
-}
-
-fn check_status(link: &Link, network: NetworkId, reply: StatusReply) -> Result<StatusReply, Setback> {
     let ours = reply.network[..] == network.0;
     ours.then_some(()).ok_or_else(|| Setback::unreachable("it belongs to a network with another genesis"))?;
     link.check_identity(reply.validator).map(|()| reply)
@@ -91,13 +87,15 @@ async fn overview(link: Arc<Link>, network: NetworkId) -> Result<Overview, Setba
     serde_json::from_str(&status(link, network).await?.engine_json).map_err(Setback::lie)
 }
 
-/// As `overview`, for a caller that need not reach the validator itself.
+/// As `overview`, for a caller that need not reach the validator itself. Release 0.7.0 does not testify to its status.
 async fn distant_overview(link: Arc<Link>, network: NetworkId) -> Result<Overview, Setback> {
-    link.require_validator()?;
-    let reply = link
-        .or_round_about(link.api.clone().get_status(StatusRequest {}), Call::GetStatus(StatusRequest {}))
-        .await?;
-    serde_json::from_str(&check_status(&link, network, reply)?.engine_json).map_err(Setback::lie)
+    let reply = match status(link.clone(), network).await {
+        Err(failure @ Setback::Unreachable { .. }) => {
+            link.witness(Call::GetStatus(StatusRequest {})).await.or(Err(failure))
+        }
+        reply => reply,
+    };
+    serde_json::from_str(&reply?.engine_json).map_err(Setback::lie)
 }
 
 impl Client {

@@ -170,19 +170,6 @@ impl Link {
         }
     }
 
-    /// The `plain` reply to `call`, or the one that others carry if this validator is out of reach. Release 0.7.0 does not
-    /// testify to every call, so only a reply is taken from them.
-    pub async fn or_round_about<Reply: Message + Default>(
-        &self,
-        plain: impl Future<Output = tonic::Result<tonic::Response<Reply>>>,
-        call: Call,
-    ) -> Result<Reply, Setback> {
-        match plain.await.map_err(Setback::from) {
-            Err(failure @ Setback::Unreachable { .. }) => Box::pin(self.witness(call)).await.or(Err(failure)),
-            reply => reply.map(tonic::Response::into_inner),
-        }
-    }
-
     /// A validator's signed reply to `call`, or an observer's `plain` one. Unless the reply proves itself, the caller must
     /// [require a validator](Self::require_validator).
     pub async fn signed_if_possible<Reply: Message + Default>(
