@@ -128,8 +128,7 @@ impl Gateway {
         let access = context.access.clone();
         let server = thread::Builder::new().name("gateway".into()).spawn(move || {
             runtime.block_on(handler.run(received, asked));
-            runtime.shutdown_background();
-            drop(readers);
+            readers.stop_with(runtime);
             access.flush();
         })?;
         let gateway = Self { context: context.clone(), events, server: Some(server) };

@@ -3,7 +3,7 @@
 use std::{io, thread};
 
 use switchyard_replica::Deputy;
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::oneshot;
 
 use crate::limits::{DISK_READS_MAX, FOLLOWER_READS_MAX, LOOKUP_READS_MAX};
@@ -62,6 +62,14 @@ impl Threads {
     }
 }
 
+impl Running {
+    /// The readers stop first. A connection that has moved to them keeps timers of the `payers`, which panic once that has gone.
+    pub fn stop_with(self, payers: Runtime) {
+        drop(self);
+        payers.shutdown_background();
+    }
+}
+
 impl Drop for Running {
     fn drop(&mut self) {
         if let Some((stop, thread)) = self.0.take() {
@@ -83,4 +91,41 @@ fn way_giver() -> impl Fn() + Copy + Send + Sync {
 #[cfg(not(target_os = "linux"))]
 fn way_giver() -> impl Fn() + Copy + Send + Sync {
     || ()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::Pin;
+    use std::sync::mpsc;
+    use std::task::{Context, Poll, Waker};
+    use std::time::Duration;
+
+    use tokio::time::{Sleep, sleep};
+
+    use super::*;
+
+    /// Looks at its timer at the last moment at which its task could.
+    struct Connection(Pin<Box<Sleep>>, mpsc::Sender<Poll<()>>);
+
+    impl Drop for Connection {
+        fn drop(&mut self) {
+            self.1.send(self.0.as_mut().poll(&mut Context::from_waker(Waker::noop()))).unwrap();
+        }
+    }
+
+    #[test]
+    fn a_timer_that_has_moved_to_the_readers_works_until_they_have_stopped() {
+        let payers = Builder::new_current_thread().enable_all().build().unwrap();
+        let ((threads, running), (looked, looks)) =
+            (Threads::start(payers.handle().clone()).unwrap(), mpsc::channel());
+        let inside = payers.enter();
+        let connection = Connection(Box::pin(sleep(Duration::from_secs(3600))), looked);
+        drop(inside);
+        threads.readers.spawn(async move {
+            let _open = connection;
+            std::future::pending::<()>().await;
+        });
+        running.stop_with(payers);
+        assert_eq!(looks.recv(), Ok(Poll::Pending));
+    }
 }

@@ -114,3 +114,23 @@ fn a_new_index_under_fast_clocks_pays_no_key_again_whose_block_is_pruned() {
     start(&calendar, "new").pay("rent", &order);
     assert_eq!(calendar.balance(3), OPENING + 1, "the key has paid twice");
 }
+
+#[test]
+fn a_new_index_pays_no_old_key_again_while_an_observer_that_may_have_it_is_away() {
+    let mut calendar = Calendar::start(Some(1));
+    let start = |calendar: &Calendar, options: &str| {
+        Adapter::start(calendar.command(&format!("adapter --member 2 --listen 127.0.0.1:0 {options}")))
+    };
+    let order = json!({"from": 2, "to": 3, "amount": "1", "currency": "XXX"});
+    let height = start(&calendar, "--dir lost --timeout 100").pay("rent", &order).json(200)["height"].take();
+    prune(&mut calendar, &height);
+    calendar.pass(6 * DAY);
+    calendar.run("transfer --from 8 --to 9 --amount 1").done();
+    // Its port is taken, and refuses connections.
+    let (observer, folder) = (tokio::net::TcpSocket::new_v4().unwrap(), &calendar.net.folder);
+    observer.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = observer.local_addr().unwrap();
+    folder.write("network.toml", &format!("observers = [\"{address}\"]\n{}", folder.read("network.toml")));
+    let answer = start(&calendar, "--dir new --timeout 8").pay("rent", &order);
+    assert_eq!((answer.status, calendar.balance(3)), (503, OPENING + 1), "{}", answer.body);
+}
