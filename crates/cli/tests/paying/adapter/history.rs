@@ -131,6 +131,11 @@ fn a_new_index_pays_no_old_key_again_while_an_observer_that_may_have_it_is_away(
     observer.bind(([127, 0, 0, 1], 0).into()).unwrap();
     let address = observer.local_addr().unwrap();
     folder.write("network.toml", &format!("observers = [\"{address}\"]\n{}", folder.read("network.toml")));
-    let answer = start(&calendar, "--dir new --timeout 8").pay("rent", &order);
-    assert_eq!((answer.status, calendar.balance(3)), (503, OPENING + 1), "{}", answer.body);
+    // Each of its reads of old blocks can take a whole timeout.
+    let adapter = start(&calendar, "--dir new --timeout 1");
+    for _ in 0..15 {
+        let answer = adapter.pay("rent", &order);
+        assert!([503, 504].contains(&answer.status), "{}", answer.body);
+    }
+    assert_eq!(calendar.balance(3), OPENING + 1);
 }
