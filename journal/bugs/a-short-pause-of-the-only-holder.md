@@ -15,7 +15,7 @@ It does without as many validators as may be faulty, but only after a grace, whi
 **Rejected.** If the verdict took every validator's word, one dead or lying validator would stop every new index and every old hold on a network that prunes.
 
 **Tests.** `a_read_outlasts_a_pause_of_the_only_holder` was seen to fail without the fix. `a_block_is_given_up_only_without_validators_that_stay_away_and_may_all_be_faulty` tests the new call.
-`a_new_index_pays_no_old_key_again_while_an_observer_that_may_have_it_is_away` tests the adapter.
+`a_new_index_pays_no_old_key_again_while_an_observer_that_may_have_it_is_away` was seen to pay twice without the fix.
 The script is `scripts/known-issues/mended/short_pause_of_an_observer_fails_reads_of_old_blocks.py`.
 
 **Cost.** While a listed observer is away, a new index that lacks pruned blocks pays nothing, and a hold whose block is pruned cannot be answered. Shortly before its deadline it is answered without its reference, since an expiry would be worse.
