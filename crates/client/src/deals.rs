@@ -129,7 +129,7 @@ impl Client {
             return Ok(done);
         }
         if aim == DealState::Settled {
-            self.require_no_lost_cancellation(deal, &status).await?;
+            self.require_no_lost_cancellation(&status)?;
         }
         let (operation, amount) = match aim {
             DealState::Settled => (Operation::Join(deal.clone().into()), party.debit()),
@@ -176,30 +176,11 @@ impl Client {
     }
 
     /// A loss that keeps a party's join may have undone its cancellation, and the debts may have been settled in another way.
-    /// A pause gives that party time to cancel again, but only a currency that had an issuer at the loss is paused.
-    async fn require_no_lost_cancellation(&self, deal: &Deal, status: &DealStatus) -> Result<(), Error> {
-        let epochs = self.epochs();
-        let last_loss = epochs
-            .handoffs()
-            .iter()
-            .rev()
-            .find_map(|its| Some((its.header.height, its.loss()?.next_account)));
-        let Some((_, next_account)) =
-            last_loss.filter(|(height, _)| status.joined.iter().any(|(_, joined)| joined <= height))
-        else {
-            return Ok(());
-        };
-        let (own, all) = (self.deal_currencies(deal).await?, self.currencies().await?);
-        let founding = &self.network().genesis.currencies;
-        // A motion that names an issuer opens an account for it.
-        let was_paused = |number: usize| {
-            founding.get(number).is_some_and(|currency| currency.issuer.is_some())
-                || all
-                    .get(number)
-                    .and_then(|currency| currency.issuer)
-                    .is_some_and(|issuer| issuer.0 < next_account)
-        };
-        if own.iter().any(|id| was_paused(id.0.into())) {
+    /// The ledger refuses such a join too, but only after a loss in version 4 or later.
+    fn require_no_lost_cancellation(&self, status: &DealStatus) -> Result<(), Error> {
+        let last_loss =
+            self.epochs().handoffs().iter().rfind(|its| its.loss().is_some()).map(|its| its.header.height);
+        if status.joined.iter().all(|(_, joined)| Some(*joined) > last_loss) {
             return Ok(());
         }
         let detail = "the deal was open before an accepted loss, which may have undone its cancellation, so it was not joined. \

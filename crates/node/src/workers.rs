@@ -243,6 +243,7 @@ impl Worker {
             for (asked, write) in [first].into_iter().chain(waiting) {
                 match write {
                     Write::Records { records, ticket } => {
+                        memory.note_orders(&records);
                         writer.append(&records, ticket)?;
                         bytes += weigh(&records);
                         first_asked = first_asked.or(ticket.map(|_| asked));

@@ -12,13 +12,7 @@ impl EpochChain {
         recovery: &Handoff,
         decision: Option<&Approved<Decision>>,
     ) -> bool {
-        let present = self.current();
-        let is_sealed = |handoff: &Handoff| {
-            let keys = theirs.signers(handoff.header.epoch).expect("it was checked").keys;
-            let sealers = handoff.certificate.signatures.iter();
-            sealers.filter(|(sealer, _)| present.key_of(*sealer) == Ok(&keys[sealer.index()])).count()
-                > present.committee().liars_max()
-        };
+        let is_sealed = |its: &Handoff| self.has_honest_sealer(theirs, its.header.epoch, &its.certificate);
         // Present keys have also sealed the handoffs that this chain has given up, and those hand nothing on.
         let hands_on = |parting: &&Handoff| match parting.recovery() {
             Some(its) => !self.handoffs().has_passed(its),
@@ -31,6 +25,20 @@ impl EpochChain {
         is_sealed(recovery)
             || parting.filter(hands_on).is_some_and(is_sealed)
             || decision.is_some_and(is_approved)
+    }
+
+    /// Whether more members than can lie have sealed `certificate` with keys that are still theirs here. It must have been
+    /// checked for that `epoch` of `theirs`.
+    pub(crate) fn has_honest_sealer(
+        &self,
+        theirs: &Self,
+        epoch: EpochNumber,
+        certificate: &Certificate,
+    ) -> bool {
+        let (present, keys) = (self.current(), theirs.signers(epoch).expect("it was checked").keys);
+        let sealers = certificate.signatures.iter();
+        sealers.filter(|(sealer, _)| present.key_of(*sealer) == Ok(&keys[sealer.index()])).count()
+            > present.committee().liars_max()
     }
 
     /// Whether `decision` has made that `recovery` of `theirs`, and its approvers knew that they were leaving the keys and

@@ -4,10 +4,13 @@
 //! A decision stands for one empty proposal, which ends the epoch. Validators seal that proposal, whether or
 //! not they may vote, so the epoch ends in an ordinary handoff, and checkers of receipts need know no more.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use switchyard_crypto::{HashDomain, Purpose};
 
+use crate::optional::{read_if, write_if};
 use crate::*;
 
 const DECISION: HashDomain = HashDomain::new("switchyard 2 decision");
@@ -70,7 +73,7 @@ pub struct Decision {
 }
 
 /// What a loss takes back beside payments, as far as the validators know.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Undone {
     /// Lost blocks may have given out the account numbers below this, so those that are free are retired.
@@ -83,20 +86,64 @@ pub struct Undone {
     /// One of those chains has come to a crash epoch, in which a majority could go on. So it takes
     /// [an exit quorum](Committee::exit_quorum) to go back into a Byzantine epoch.
     pub crash_epoch: bool,
-    /// The members whose replaced keys come back into force.
+    /// The members whose keys lost blocks have replaced. The old keys seal and approve the decision.
     pub validator_keys: Vec<ValidatorId>,
     pub operator_keys: Vec<ValidatorId>,
     /// A switch has left it, and it runs again.
     pub protocol: Option<String>,
     /// It is pending again, though a lost block may have cancelled it.
     pub switch: Option<Switch>,
-    /// A lost block has activated it. That alone is not taken back: the new epoch has this version.
+    /// The new epoch has this version, since a lost block has activated it or the decision needs it.
     pub version: Option<FormatVersion>,
     /// Every other set of members that a lost block has brought in. A quorum of each must approve too, or that set could go
     /// on with its own chain.
     pub member_sets: Vec<ValidatorSet>,
     /// The operator keys of the members that lost blocks have admitted, in the order of their numbers.
     pub newcomers: Vec<PublicKey>,
+    /// What is not taken back. It counts, and has bytes, only with a `version` from 4 on.
+    #[serde(default, skip_serializing_if = "Salvage::is_empty")]
+    pub salvage: Salvage,
+}
+
+impl Undone {
+    /// The salvage, if approvals sign it.
+    pub fn signed_salvage(&self) -> Option<&Salvage> {
+        (self.version >= Some(FormatVersion::V4)).then_some(&self.salvage)
+    }
+}
+
+impl BorshSerialize for Undone {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let numbers = (self.next_account, self.next_member, &self.generations, self.crash_epoch);
+        let epoch = (&self.validator_keys, &self.operator_keys, &self.protocol, &self.switch, self.version);
+        BorshSerialize::serialize(&(numbers, epoch, &self.member_sets, &self.newcomers), writer)?;
+        write_if(&self.signed_salvage(), writer)
+    }
+}
+
+impl BorshDeserialize for Undone {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (next_account, next_member, generations, crash_epoch) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (validator_keys, operator_keys, protocol, switch, version) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (member_sets, newcomers) = BorshDeserialize::deserialize_reader(reader)?;
+        let salvage = read_if(version >= Some(FormatVersion::V4), reader)?.unwrap_or_default();
+        Ok(Self {
+            next_account,
+            next_member,
+            generations,
+            crash_epoch,
+            validator_keys,
+            operator_keys,
+            protocol,
+            switch,
+            version,
+            member_sets,
+            newcomers,
+            salvage,
+        })
+    }
 }
 
 /// Its base's hash fixes its generation. Validators on empty disks do not know that generation, and must check the
@@ -157,6 +204,7 @@ impl Decision {
             next_member: self.undone.next_member,
             supersedes: self.undone.generations.iter().copied().take(SUPERSEDED_MAX).collect(),
             version: self.undone.version,
+            salvage: self.undone.signed_salvage().cloned().unwrap_or_default(),
         })
     }
 
@@ -168,7 +216,7 @@ impl Decision {
             round: self.round(),
             proposer: ValidatorId(0),
             time: Timestamp(0),
-            memo: self.loss().map_or_else(|| encode(&DECISION.hash_value(self)), |loss| encode(&loss)),
+            memo: self.loss().map_or_else(|| encode(&DECISION.hash_value(self)), |loss| loss.memo()),
             batches: Vec::new(),
         })
     }

@@ -132,10 +132,14 @@ impl BorshDeserialize for Proposal {
             .find(is_named)
             .ok_or(NewerFormat)?;
         let memo_bytes = (length % (1 << RULES_SHIFT)) as usize;
-        require(memo_bytes <= MEMO_BYTES_MAX)?;
+        let has_salvage = memo_bytes > MEMO_BYTES_MAX;
+        require(
+            !has_salvage || Round::is_decided(round) && memo_bytes <= MEMO_BYTES_MAX + SALVAGE_BYTES_MAX,
+        )?;
         let mut memo = vec![0; memo_bytes];
         reader.read_exact(&mut memo)?;
         let batches = Vec::deserialize_reader(reader)?;
+        require(!has_salvage || batches.is_empty())?;
         let content = ProposalContent { parent, sequence, round, proposer, time, memo, batches };
         let proposal = Self::of(Body { content, rules });
         require(

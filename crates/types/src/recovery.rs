@@ -51,17 +51,34 @@ pub struct Loss {
     pub next_member: u16,
     /// The generations of other chains that it gives up.
     pub supersedes: Vec<GenerationMark>,
-    /// A lost block has activated this version, so the new epoch has it too.
+    /// The new epoch has at least this version.
     pub version: Option<FormatVersion>,
+    /// It follows the rest in the proposal's memo, unless it is empty. Headers lack it, since every later receipt holds them.
+    #[borsh(skip)]
+    pub salvage: Salvage,
 }
 
 impl Loss {
-    /// Whether it retires, supersedes and activates all that `other` does.
+    /// Whether it retires, supersedes and activates all that `other` does, and `other` keeps nothing unapproved.
     pub fn covers(&self, other: &Self) -> bool {
         self.next_account >= other.next_account
             && self.next_member >= other.next_member
             && self.version >= other.version
             && other.supersedes.iter().all(|its| self.supersedes.contains(its))
+            && self.salvage.covers(&other.salvage)
+    }
+
+    pub(crate) fn memo(&self) -> Vec<u8> {
+        if self.salvage.is_empty() { encode(self) } else { encode(&(self, &self.salvage)) }
+    }
+
+    fn in_memo(mut memo: &[u8]) -> Option<Self> {
+        let loss = Self::deserialize(&mut memo).ok()?;
+        match memo {
+            [] => Some(loss),
+            _ if loss.version < Some(FormatVersion::V4) => None,
+            rest => Some(Self { salvage: borsh::from_slice(rest).ok()?, ..loss }),
+        }
     }
 }
 
@@ -73,7 +90,7 @@ impl Proposal {
 
     /// Present if the members accept a loss by it. Releases up to 0.6.0 said so in another way.
     pub fn loss(&self) -> Option<Loss> {
-        self.round.attempt().and_then(|_| borsh::from_slice(&self.memo).ok())
+        self.round.attempt().and_then(|_| Loss::in_memo(&self.memo))
     }
 }
 

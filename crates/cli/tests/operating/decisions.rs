@@ -177,13 +177,45 @@ fn an_undone_newcomer_approves_a_second_loss() {
     }
 }
 
-/// A known issue. Only the lost blocks held the order.
 #[test]
-#[should_panic(expected = "the frozen account pays")]
-fn known_bug_a_loss_undoes_a_freeze() {
+fn a_loss_keeps_the_orders_that_one_validator_can_prove() {
     let mut doomed = Doomed::start();
+    let key = doomed.run("keygen --out new.key").done()["public_key"].take();
+    for order in ["freeze 4", "unfreeze 4", &format!("rekey 8 --public-key {}", key.as_str().unwrap())] {
+        doomed.run(&format!("account {order} --member 0")).done();
+    }
     doomed.await_height(&doomed.run("account freeze 0 --member 0").done()["height"]);
+    doomed.await_height(&doomed.run("transfer --from 1 --to 2 --amount 1").done()["height"]);
+    doomed.net.processes.kill_all();
+    (1..4)
+        .for_each(|its| fs::remove_file(doomed.net.folder.path(format!("validator-{its}/orders"))).unwrap());
     doomed.recover(&ALL);
-    let paid = doomed.run("transfer --from 0 --to 1 --amount 1");
-    assert_ne!(paid.json["status"], "settled", "the frozen account pays");
+    let pay = |payer| doomed.run(&format!("transfer --from {payer} --to 1 --amount 1"));
+    assert_eq!([0, 4].map(|payer| pay(payer).json["status"].take()), ["frozen", "settled"]);
+    assert_eq!(doomed.run("balance 8").done()["key"], key);
+}
+
+#[test]
+fn a_loss_keeps_a_new_validator_key() {
+    let mut doomed = Doomed::start();
+    rekey(&mut doomed, 0);
+    doomed.recover(&[1, 2, 3]);
+    doomed.restore(&[0]);
+    await_voters(&doomed);
+}
+
+/// A known issue. Checkers take only the keys of the base's epoch for the seals of a recovery.
+#[test]
+#[should_panic(expected = "a replaced key is in force again")]
+fn known_bug_a_loss_brings_back_the_validator_keys_that_its_quorum_needs() {
+    let mut doomed = Doomed::start();
+    [0, 1].into_iter().for_each(|member| rekey(&mut doomed, member));
+    doomed.net.processes.kill_all();
+    [0, 1].into_iter().for_each(|member| swap_keys(&doomed, member));
+    doomed.recover(&ALL);
+    doomed.net.folder.with_client(async |client, _| {
+        client.latest_header().await.unwrap();
+        let replaced = client.network().genesis.members[0].validator_key;
+        assert_ne!(client.epochs().current().keys[0], replaced, "a replaced key is in force again");
+    });
 }

@@ -1,5 +1,4 @@
-//! A loss that goes back to backups from before the upgrade to version 3. The old ledger then makes the recovery's block,
-//! and it applies only a part of the decision. Mending that changes the block, so it takes a new version.
+//! A loss that goes back to backups from before the upgrade to version 3. The old ledger then makes the recovery's block.
 
 use switchyard_types::*;
 
@@ -38,7 +37,6 @@ fn go_back(net: &mut Net, start: impl Fn(&mut Net, u16), members: u16) {
 }
 
 #[test]
-#[should_panic(expected = "the undone newcomer's number is free again")]
 fn it_retires_the_number_of_an_undone_newcomer() {
     let net = &mut upgraded();
     admit(net, 4);
@@ -57,7 +55,6 @@ fn it_retires_the_number_of_an_undone_newcomer() {
 }
 
 #[test]
-#[should_panic(expected = "the activation is undone")]
 fn it_stays_in_a_version_that_was_activated() {
     let (net, start) =
         (&mut upgraded(), |net: &mut Net, validator| start_new(&mut net.processes, &net.folder, validator));

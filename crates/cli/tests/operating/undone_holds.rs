@@ -33,10 +33,10 @@ fn a_loss_lists_the_open_holds_and_pauses_the_currency_until_its_issuer_has_mend
     for line in [&accept, &format!("transfer --from {issuer} --to 5 --amount 400")] {
         assert_eq!(doomed.run(line).json["status"], "paused");
     }
-    // No block takes what has a name, as a join does too, but a copy could settle once the pause ends.
+    // No block takes what has a name, but a copy could settle once the pause ends.
     // The file has got no further than its claim.
     undone.iter().zip([4, 3]).for_each(|(line, exit)| doomed.run(line).fails(exit, "has been paused"));
-    doomed.run("deal join deal --account 7").fails(4, "has been paused");
+    doomed.run("deal join deal --account 7").fails(1, "may have undone its cancellation");
     let kept = doomed.run("hold place --from 2 --to 3 --amount 70 --expires-in 900 --name goods").done();
     assert_eq!(kept["repeat"], true);
     assert_eq!(doomed.run(redeem).done()["repeat"], false);
@@ -120,9 +120,7 @@ fn reopened_deal(doomed: &mut Doomed) -> Deal {
     deal
 }
 
-/// A known issue: the ledger needs a new version to refuse this.
 #[test]
-#[should_panic(expected = "the cancelled deal has settled")]
 fn the_ledger_takes_no_join_of_a_deal_whose_cancellation_a_loss_has_undone() {
     let mut doomed = Doomed::start();
     let join = Operation::Join(reopened_deal(&mut doomed).into());
@@ -136,9 +134,7 @@ fn the_ledger_takes_no_join_of_a_deal_whose_cancellation_a_loss_has_undone() {
     assert_eq!(doomed.run("balance 7").done()["balance"], 1000, "the cancelled deal has settled");
 }
 
-/// A known issue: in a currency with an issuer, only the pause gives a party time to cancel again.
 #[test]
-#[should_panic(expected = "the cancelled deal has settled")]
 fn a_deal_whose_cancellation_a_loss_has_undone_takes_no_join_once_its_currency_is_resumed() {
     let mut doomed = Doomed::start();
     doomed.run("currency now --code EUR --issuer 0 --existing-money").done();

@@ -115,7 +115,7 @@ impl Notices {
         }
         // The peer is not known to hold more than it has shown.
         let epochs = if has_parted { epochs } else { epochs.before(reached) };
-        let decision = greeting.read(bytes_max).await?;
+        let decision = greeting.read(bytes_max + switchyard_types::limits::SALVAGE_BYTES_MAX).await?;
         check_key(&epochs, from, greeting.peer_key()).map_err(LinkError::Refused)?;
         let handoffs = epochs.handoffs().clone();
         if greeting.may_learn && epochs.newest_recovery().is_some() {

@@ -33,8 +33,12 @@ pub async fn recover(context: &Arc<Context>, request: RecoverRequest) -> Result<
         }
     };
     // A decision whose base has changed the members goes on to end the next epoch too, on the approvals that it had before.
+    // Those also serve a validator that has seen the recovery restore newer operator keys.
     let decision = verify(&handoffs).or_else(|error| match handoffs.last() {
-        Some(last) if last.header.hash() == base.block && last.header.epoch == *epoch => {
+        Some(last)
+            if [last.header.hash(), last.header.parent].contains(&base.block)
+                && last.header.epoch == *epoch =>
+        {
             let mut before = Handoffs::default();
             before.extend(handoffs.between(EpochNumber(1), *epoch).to_vec());
             verify(&before)

@@ -76,6 +76,7 @@ impl<'a> Cutter<'a> {
         if let Some(loss) = self.proposal.loss() {
             self.state.accounts.retire_below(loss.next_account);
             self.state.pause_currencies();
+            self.state.keep_orders(&loss.salvage);
         }
         // A recovery's block holds no entries.
         if self.proposal.round.is_decided() || self.release_overdue(since).is_some() {
@@ -187,8 +188,9 @@ impl<'a> Cutter<'a> {
                 state.freeze_account(member, account, frozen)?
             }
             MemberOrder::RekeyAccount { account, key } => state.rekey_account(member, account, key)?,
-            MemberOrder::RekeyValidator { key, .. } | MemberOrder::RekeyValidatorAlone { key, .. } => {
-                state.governance_mut().rekey(member, key, stamp.time)
+            MemberOrder::RekeyValidator { key, .. } => state.governance_mut().rekey(member, key, stamp.time),
+            MemberOrder::RekeyValidatorAlone { key, .. } => {
+                state.governance_mut().rekey_alone(member, key, stamp.time)
             }
             MemberOrder::Switch(ref approved) => {
                 let weighed = state.governance.weigh(&approved.motion, stamp.height);

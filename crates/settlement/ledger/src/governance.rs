@@ -81,6 +81,19 @@ impl Governance {
         self.seats[member.index()].key.make(key, now)
     }
 
+    /// Neither a newcomer nor a validator with a new key votes at first, and a leaver votes no more. A member that has
+    /// counted the voters for its new key has not reckoned with such a change.
+    pub fn rekey_alone(&mut self, member: ValidatorId, key: PublicKey, now: Timestamp) -> Outcome {
+        if self.epoch.version >= FormatVersion::V4 && self.is_changing_members() {
+            return Outcome::TooSoon;
+        }
+        self.rekey(member, key, now)
+    }
+
+    fn is_changing_members(&self) -> bool {
+        self.membership_waiting.is_some() || !self.epoch.leavers().is_empty()
+    }
+
     /// Whether another validator's new key waits, or still rests at `time`. A rest is as long as an id may be early,
     /// so once this holds for the time in an id, it does for good.
     pub fn is_rekeying_other_than(&self, member: ValidatorId, time: Timestamp) -> bool {
@@ -101,7 +114,7 @@ impl Governance {
             (true, _) => Outcome::NoSuchSwitch,
             (false, Some(_)) => Outcome::SwitchPending,
             _ if !known || switch.protocol == self.epoch.protocol => Outcome::UnsuitableProtocol,
-            _ if switch.model > self.epoch.model && self.membership_waiting.is_some() => Outcome::TooSoon,
+            _ if switch.model > self.epoch.model && self.is_changing_members() => Outcome::TooSoon,
             _ if switch.height <= height => Outcome::HeightPassed,
             _ => Outcome::Settled,
         }
@@ -169,9 +182,13 @@ impl Governance {
             .iter()
             .filter_map(|seat| seat.key.waiting.as_ref())
             .chain(self.operators_waiting.values());
+        let mut seats = self.seats.iter().enumerate();
+        let is_rekeying =
+            seats.any(|(other, seat)| other != motion.member.index() && seat.key.waiting.is_some());
         match motion.application() {
-            _ if self.membership_waiting.is_some() => Outcome::TooSoon,
+            _ if self.is_changing_members() => Outcome::TooSoon,
             Some(application) if waiting.any(|key| application.keys().contains(key)) => Outcome::WeakKey,
+            _ if is_rekeying && self.epoch.version >= FormatVersion::V4 => Outcome::TooSoon,
             _ => Outcome::Settled,
         }
     }
@@ -203,7 +220,7 @@ impl Governance {
     /// Whether a rejoin, a new key, a change of members or a version waits for the epoch to end.
     pub fn is_ending(&self) -> bool {
         !self.operators_waiting.is_empty()
-            || self.membership_waiting.is_some()
+            || self.is_changing_members()
             || self.rollout.is_due(self.committee())
             || self.seats.iter().any(|seat| seat.rejoin.waiting.is_some() || seat.key.waiting.is_some())
     }
@@ -264,16 +281,24 @@ impl Governance {
             self.rekeys.forgive(member);
             self.posts.forgive(member);
         }
+        if let Some(loss) = proposal.loss() {
+            self.take_loss(&loss, last_block.height);
+        }
         self.epoch.follow(ended, parent, proposal);
         change
     }
 
     /// A recovery readmits a quorum of the members that it finds, so a motion waits for the epoch after it.
     fn change_members(&mut self, proposal: &Proposal, now: Timestamp) -> Option<MembershipMotion> {
-        if let Some(loss) = proposal.loss() {
-            self.retire_numbers_below(usize::from(loss.next_member).min(limits::VALIDATORS_MAX));
+        if proposal.round.is_decided() {
+            return None;
         }
-        let motion = self.membership_waiting.take_if(|_| !proposal.round.is_decided())?;
+        let retirement = self.epoch.take_leaver().map(|Leaver { member, successor }| MembershipMotion {
+            number: self.motions,
+            member,
+            change: MembershipChange::Retire { successor },
+        });
+        let motion = retirement.or_else(|| self.membership_waiting.take())?;
         motion.apply_to(&mut self.epoch);
         self.seats.resize(self.epoch.validators.len(), Seat::IDLE);
         self.seats[motion.member.index()] = Seat::IDLE;
@@ -285,14 +310,14 @@ impl Governance {
         Some(motion)
     }
 
-    /// Lost blocks may have given these numbers out. An admission that waits for one of them lapses.
-    fn retire_numbers_below(&mut self, next: usize) {
-        while self.seats.len() < next {
-            let nobody = self.epoch.admit(Account::RETIRED.key, Account::RETIRED.key);
-            self.epoch.retire(nobody);
-            self.seats.push(Seat::IDLE);
-            self.membership_waiting.take_if(|motion| motion.member == nobody);
-        }
+    /// An admission lapses if lost blocks may have given its number out. Any motion lapses if members are to leave again,
+    /// since it was weighed without that.
+    fn take_loss(&mut self, loss: &Loss, height: Height) {
+        self.epoch.take_loss(loss, height);
+        let (retired, has_leavers) =
+            (self.seats.len()..self.epoch.validators.len(), !self.epoch.leavers().is_empty());
+        self.membership_waiting.take_if(|motion| has_leavers || retired.contains(&motion.member.index()));
+        self.seats.resize(retired.end, Seat::IDLE);
     }
 }
 

@@ -22,6 +22,8 @@ pub struct Inheritance<'a> {
     pub may_lack_names: bool,
     /// It may lack those of members' orders too.
     pub may_lack_names_of_orders: bool,
+    /// Empty unless the block is that of a loss.
+    pub salvage: Salvage,
 }
 
 impl Ledger {
@@ -40,7 +42,10 @@ impl Ledger {
         state.book = Book::inherit(first_page, pages);
         let import = Import::new(state.accounts.count, inheritance.may_lack_names_of_orders);
         state.added.import = inheritance.may_lack_names.then(|| import.into());
+        state.keep_orders(&inheritance.salvage);
         state.close_block(true);
+        header.set_roster(&state.added.members.mark);
+        header.epoch_ending = state.governance.is_ending();
         header.state_root = state.outline().summary().root();
         let origin = Epoch::after(&header).expect("the block ends its epoch").id;
         Self::at(state, header, origin)

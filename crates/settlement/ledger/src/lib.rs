@@ -31,6 +31,7 @@ mod reads;
 mod register;
 mod replay;
 mod restore;
+mod salvage;
 mod seats;
 mod shares;
 mod slots;

@@ -40,6 +40,10 @@ fn last_header(state: &State, parent: &Header, proposal: &Proposal) -> Header {
     let mut next = Governance::clone(&state.governance);
     (next.epoch.version, next.epoch.operators) = (FormatVersion::V3, state.operators().to_vec());
     next.begin_epoch(ended, stamp, &parent_hash, proposal);
+    // Release 0.7.0 applied none of this, and made no loss that names version 4.
+    if let Some(loss) = proposal.loss().filter(|loss| loss.version >= Some(FormatVersion::V4)) {
+        next.epoch.take_loss(&loss, stamp.height);
+    }
     next.epoch.follow(ended, &parent_hash, proposal);
     Header {
         height: stamp.height,

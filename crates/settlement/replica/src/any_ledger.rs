@@ -196,6 +196,7 @@ impl Old {
             ids: &mut estate.ids(),
             may_lack_names: estate.may_lack_names(),
             may_lack_names_of_orders: estate.may_lack_names_of_orders(),
+            salvage: proposal.loss().map(|loss| loss.salvage).unwrap_or_default(),
             name_pages: (first_page, pages.into_iter().map(|page| same_page(&page)).collect()),
         };
         let mut heir = Ledger::inherit(&self.genesis, inheritance);

@@ -18,6 +18,7 @@ mod memory;
 mod mend;
 mod names;
 mod open;
+mod orders;
 mod origin;
 mod past;
 mod portable;

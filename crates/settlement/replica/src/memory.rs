@@ -1,5 +1,5 @@
 //! What a validator keeps beside its mark, so that it outlasts the data. A lost or restored disk then takes no recovery,
-//! replaced key or account number with it into the next recovery.
+//! replaced key, standing order or account number with it into the next recovery.
 
 use std::sync::Arc;
 
@@ -8,8 +8,11 @@ use parking_lot::Mutex;
 use switchyard_store::{Disk, Disks, Preamble, StoreError};
 use switchyard_types::*;
 
+use crate::orders::Orders;
+
 const FILE: &str = "epochs";
-const DRAFT: &str = "epochs.draft";
+const ORDERS_FILE: &str = "orders";
+const ORDERS_PAGE_BYTES: usize = 64 << 10;
 /// The number of accounts is rounded up to a multiple of this, so that few votes wait for the file to be written.
 const ACCOUNTS_STEP: u32 = 1 << 10;
 /// Several may be under way at once, and any of them may be the one that is certified.
@@ -36,6 +39,7 @@ pub struct Memory {
     network: NetworkId,
     checkpoint: Option<EpochChain>,
     kept: Mutex<Kept>,
+    orders: Mutex<Orders>,
     writing: Mutex<()>,
 }
 
@@ -43,11 +47,17 @@ impl Memory {
     /// A file that cannot be read counts as none.
     pub fn open(disks: &Disks, genesis: &Genesis) -> Self {
         let kept = read(&*disks.mark, genesis).unwrap_or_default();
+        let proofs = contents(&*disks.mark, genesis, ORDERS_FILE)
+            .and_then(|its| borsh::from_slice::<Vec<_>>(&its).ok());
+        let mut orders = Orders::default();
+        proofs.into_iter().flatten().for_each(|proof| orders.note(proof));
+        orders.is_unsaved = false;
         Self {
             disk: disks.mark.clone(),
             network: genesis.id(),
             checkpoint: None,
             kept: Mutex::new(kept),
+            orders: orders.into(),
             writing: Mutex::default(),
         }
     }
@@ -119,6 +129,24 @@ impl Memory {
         }
     }
 
+    pub fn note_orders(&self, records: &[Record]) {
+        for record in records {
+            if let Record::Commit(commit) = record {
+                OrderProof::all_in(commit).into_iter().for_each(|proof| self.orders.lock().note(proof));
+            }
+        }
+    }
+
+    /// A page of encoded [`OrderProof`]s, after so many `skipped` ones.
+    pub fn orders(&self, skipped: usize) -> Vec<Vec<u8>> {
+        let mut bytes = 0;
+        let has_room = |proof: &Vec<u8>| {
+            bytes += proof.len();
+            bytes - proof.len() < ORDERS_PAGE_BYTES
+        };
+        self.orders.lock().proofs().skip(skipped).map(encode).take_while(has_room).collect()
+    }
+
     pub fn note_accounts(&self, count: u32) {
         let count = count.checked_next_multiple_of(ACCOUNTS_STEP).unwrap_or(count);
         let mut kept = self.kept.lock();
@@ -159,6 +187,7 @@ impl Memory {
     /// then vouch for a chain which the validator has helped to give up.
     pub fn save(&self) -> Result<(), StoreError> {
         let _turn = self.writing.lock();
+        self.save_orders()?;
         let stored = {
             let mut kept = self.kept.lock();
             if kept.epochs.is_none() || !std::mem::take(&mut kept.is_unsaved) {
@@ -166,23 +195,38 @@ impl Memory {
             }
             encode(&kept.stored)
         };
-        self.write(&stored).inspect_err(|_| self.kept.lock().is_unsaved = true)
+        self.write(FILE, &stored).inspect_err(|_| self.kept.lock().is_unsaved = true)
     }
 
-    fn write(&self, stored: &[u8]) -> Result<(), StoreError> {
-        let file = self.disk.draft(DRAFT, &self.network)?;
+    fn save_orders(&self) -> Result<(), StoreError> {
+        let mut orders = self.orders.lock();
+        if !std::mem::take(&mut orders.is_unsaved) {
+            return Ok(());
+        }
+        let proofs = encode(&Vec::from_iter(orders.proofs()));
+        drop(orders);
+        self.write(ORDERS_FILE, &proofs).inspect_err(|_| self.orders.lock().is_unsaved = true)
+    }
+
+    fn write(&self, name: &str, stored: &[u8]) -> Result<(), StoreError> {
+        let draft = format!("{name}.draft");
+        let file = self.disk.draft(&draft, &self.network)?;
         file.write(Preamble::BYTES as u64, &[&crc32fast::hash(stored).to_le_bytes()[..], stored].concat())?;
-        self.disk.publish(&*file, DRAFT, FILE)
+        self.disk.publish(&*file, &draft, name)
     }
 }
 
-fn read(disk: &dyn Disk, genesis: &Genesis) -> Option<Kept> {
-    let file = disk.open(FILE).ok()??;
+fn contents(disk: &dyn Disk, genesis: &Genesis, name: &str) -> Option<Vec<u8>> {
+    let file = disk.open(name).ok()??;
     let bytes = file.read(0, file.size().ok()? as usize).ok()?;
     let (checksum, stored) = bytes.get(Preamble::BYTES..)?.split_first_chunk()?;
-    let is_sound = Preamble::check(&bytes, &genesis.id(), FILE).ok()?
+    let is_sound = Preamble::check(&bytes, &genesis.id(), name).ok()?
         && *checksum == crc32fast::hash(stored).to_le_bytes();
-    let rest = &mut is_sound.then_some(stored)?;
+    is_sound.then(|| stored.to_vec())
+}
+
+fn read(disk: &dyn Disk, genesis: &Genesis) -> Option<Kept> {
+    let rest = &mut &contents(disk, genesis, FILE)?[..];
     let (handoffs, accounts) = BorshDeserialize::deserialize(rest).ok()?;
     // The decisions of releases up to 0.6.0 have another form, which nobody reads any more.
     let stored = Stored { handoffs, accounts, decisions: borsh::from_slice(rest).unwrap_or_default() };
@@ -203,7 +247,7 @@ mod tests {
         let disks = Disks::memory(&MemoryDisk::new(), &MemoryDisk::new());
         // Such a decision began with its rank.
         let stored = encode(&(Handoffs::default(), 5000_u32, vec![1_800_000_000_000_000_u64]));
-        Memory::open(&disks, &genesis).write(&stored).unwrap();
+        Memory::open(&disks, &genesis).write(FILE, &stored).unwrap();
         let memory = Memory::open(&disks, &genesis);
         assert_eq!((memory.epochs().is_some(), memory.accounts()), (true, 5000));
     }

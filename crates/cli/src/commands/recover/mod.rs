@@ -10,7 +10,9 @@
 
 mod chains;
 mod findings;
+mod kept;
 mod open_holds;
+mod orders;
 mod outside;
 mod standstill;
 mod summonses;
@@ -144,7 +146,7 @@ impl Asking {
             let findings = Findings::gather(asker, &self.without, &shown).await?;
             // The links of a validator that has just started may yet come up.
             if findings.cut_off().is_empty() || began.elapsed() > self.net.timeout {
-                return Ok(findings.with_receipts(asker, proofs).await);
+                return Ok(findings.with_receipts(asker, proofs).await.with_orders(asker).await);
             }
             sleep(DELIVERY_INTERVAL).await;
         }
@@ -223,8 +225,7 @@ fn undone_text(Decision { accepts_loss, undone, .. }: &Decision) -> String {
     let mut text = format!(
         "\naccounts    any that were opened later are gone, and their numbers pay nobody. The next is number {next_account}\n\
          room        {left} numbers are left for good, and those below take about {mib} MiB of each validator's memory\n\
-         orders      later orders and motions are undone too: replaced keys sign again, and frozen accounts pay\n\
-         records     so are later addresses and certificates: withdrawn ones count again, until their member posts anew\n\
+         orders      later orders and motions, such as freezes, new keys and posts, are undone unless listed as kept\n\
          currencies  each that has an issuer is paused until the issuer resumes it"
     );
     if !generations.is_empty() {
@@ -234,7 +235,15 @@ fn undone_text(Decision { accepts_loss, undone, .. }: &Decision) -> String {
             marks.join(", ")
         );
     }
-    for (kind, members) in [("validator", validator_keys), ("operator", operator_keys)] {
+    let salvage = &undone.signed_salvage().cloned().unwrap_or_default();
+    text += &kept::text(salvage);
+    for (kind, members, kept) in [
+        ("validator", validator_keys, &salvage.validator_keys),
+        ("operator", operator_keys, &salvage.operator_keys),
+    ] {
+        let members = &Vec::from_iter(
+            members.iter().copied().filter(|its| kept.iter().all(|(member, _)| member != its)),
+        );
         if !members.is_empty() {
             text += &format!(
                 "\nkeys        the replaced {kind} keys of these members are back in force: {}",
@@ -250,12 +259,14 @@ fn undone_text(Decision { accepts_loss, undone, .. }: &Decision) -> String {
     }
     if !undone.member_sets.is_empty() {
         text += &format!(
-            "\nmembers     leavers have their seats again, and newcomers lose theirs. The next member is number {}",
+            "\nmembers     newcomers lose their seats, and leavers have theirs again unless listed as retiring. The next member is number {}",
             undone.next_member
         );
     }
     if let Some(version) = undone.version {
-        text += &format!("\nversion     a lost block has activated version {version}, and it stays active");
+        text += &format!(
+            "\nversion     the network goes on in version {version}, and validators whose release lacks it stop"
+        );
     }
     if let Some(protocol) = protocol {
         text += &format!("\nprotocol    a switch is undone, and the network runs {protocol} again");
@@ -402,7 +413,7 @@ fn recovered(decision: &Decision, epoch: EpochNumber) -> Report {
     let mut text = format!("the network goes on in epoch {epoch}, with every block up to {height}");
     if decision.accepts_loss {
         text += &undone_text(decision);
-        text += "\nGive those orders and motions again before clients return: see \"After a loss\" in docs/operations/recovering.md";
+        text += "\nGive the undone orders and motions again before clients return: see \"After a loss\" in docs/operations/recovering.md";
     }
     Report::new(text, json!({"status": "recovered", "epoch": epoch, "height": height}))
 }

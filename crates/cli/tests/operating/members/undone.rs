@@ -74,7 +74,7 @@ fn undo_two_changes(before_start: impl FnOnce(&mut Net)) -> Net {
     (0..4).map(paths).for_each(|[data, backup]| copy(&net.folder, &data, &backup));
     net.start_all();
     admit(net, 4);
-    net.folder.run("member now --retire 0").done();
+    net.folder.run("member now --retire 0 --successor 1").done();
     eventually(|| !net.processes.reap().is_empty());
 
     net.processes.kill_all();
@@ -91,7 +91,9 @@ fn undo_two_changes(before_start: impl FnOnce(&mut Net)) -> Net {
     approve(&net.folder, "undo.json", &[4]);
     net.folder.run("recover submit undo.json").done();
     net.folder.run("transfer --from 0 --to 1 --amount 1").done();
-    net.folder.await_status(|status| voters(status) == [0, 1, 2, 3]);
+    eventually(|| !net.processes.reap().is_empty());
+    net.folder.await_status(|status| voters(status) == [1, 2, 3]);
+    assert_eq!(net.folder.run("balance 0").done()["frozen"], false);
     undone
 }
 
@@ -136,10 +138,10 @@ fn undoing_changes_takes_a_quorum_of_every_set_and_retires_the_newcomers_number(
 
     // A recovery that keeps the change counts the newcomer like any other member.
     net.processes.kill_all();
-    wipe(net, &[0, 1]);
-    start(net, &[0, 1, 2, 3, 5]);
-    assert_eq!(propose(&net.folder, "keep.json", 5)["approvals_needed"], 4);
-    approve(&net.folder, "keep.json", &[0, 1, 2, 5]);
+    wipe(net, &[1, 2]);
+    start(net, &[1, 2, 3, 5]);
+    assert_eq!(propose(&net.folder, "keep.json", 4)["approvals_needed"], 3);
+    approve(&net.folder, "keep.json", &[1, 2, 5]);
     net.folder.run("recover submit keep.json").done();
     assert_eq!(net.folder.run("balance 1").done()["balance"], 1002);
 }

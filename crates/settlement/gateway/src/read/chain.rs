@@ -99,7 +99,9 @@ pub async fn handoffs(
     let approved = recovery.and_then(|handoff| memory.decision(handoff.certificate.statement.slot.round));
     let (decision, approvals) =
         approved.map(|its| (encode(&its.motion), encode(&its.approvals))).unwrap_or_default();
+    let orders = request.orders_from.map(|first| memory.orders(first as usize)).unwrap_or_default();
     let bytes = borsh::object_length(page).expect("counting cannot fail")
+        + orders.iter().map(Vec::len).sum::<usize>()
         + decision.len()
         + approvals.len()
         + finality.len();
@@ -115,6 +117,7 @@ pub async fn handoffs(
         approvals: approvals.into(),
         finality,
         accounts,
+        orders: orders.into_iter().map(Into::into).collect(),
     })
 }
 

@@ -51,6 +51,9 @@ impl State {
         let &Transfer { from: account, amount, .. } = transfer;
         let found = self.open_deal(id, deal, occasion.stamp.time)?;
         require(self.holds.find(&share_id(*id, account)).is_none(), Outcome::AlreadyJoined)?;
+        // A loss may have undone the deal's cancellation, and its debts may have been settled in another way.
+        let last_loss = self.governance.epoch.last_loss();
+        require(found.is_none_or(|found| Some(found.record.placed) > last_loss), Outcome::Lapsed)?;
         self.check_deal(deal)?;
         self.check_funds(transfer)?;
         if let Some(found) = found

@@ -266,10 +266,8 @@ fn the_fullest_records_of_many_members_take_several_pieces_of_a_snapshot() {
     );
 }
 
-/// A known issue: neither the newcomer nor the rekeyed validator votes at first, so three of five are left. The ledger needs
-/// a new version to keep the two changes apart.
+/// Neither the newcomer nor the rekeyed validator would vote at first, so three of five would be left.
 #[test]
-#[should_panic(expected = "both changes begin with one epoch")]
 fn a_new_validator_key_waits_for_a_change_of_members() {
     let mut chain = Chain::new(4);
     assert_eq!(submit(&mut chain, |chain| admit(chain, 4, "elm")), Settled);
@@ -278,4 +276,33 @@ fn a_new_validator_key_waits_for_a_change_of_members() {
     let epoch = end_epoch(&mut chain);
     assert_eq!(members(&epoch), [0, 1, 2, 3, 4]);
     assert_ne!(epoch.validators[1], key(9), "both changes begin with one epoch");
+}
+
+#[test]
+fn a_change_of_members_waits_for_the_new_validator_key_of_any_member_but_the_leaver() {
+    let mut chain = Chain::new(4);
+    let rekey = chain.order(1, rekey_validator(key(9)).twin().unwrap());
+    chain.settle(&[rekey]);
+    assert_eq!(submit(&mut chain, |chain| admit(chain, 4, "elm")), TooSoon);
+    assert_eq!(submit(&mut chain, |chain| retire(chain, 1, None)), Settled);
+}
+
+#[test]
+fn the_leavers_of_lost_blocks_retire_again_one_in_each_epoch() {
+    let mut chain = Chain::new(4);
+    let leaver =
+        |(member, successor)| Leaver { member: ValidatorId(member), successor: Some(ValidatorId(successor)) };
+    let salvage = Salvage { leavers: [(3, 0), (2, 4)].map(leaver).into(), ..Salvage::default() };
+    // One decision may end two epochs.
+    for salvage in [salvage.clone(), salvage] {
+        chain.execute_undoing(Undone { version: Some(FormatVersion::V4), salvage, ..Undone::default() });
+        chain.commit(1);
+    }
+    assert_eq!(members(&end_epoch(&mut chain)), [0, 1, 2]);
+    assert_eq!(members(&end_epoch(&mut chain)), [0, 1]);
+    assert!(!chain.ledger.certified().epoch_ending);
+    assert_eq!(
+        [3, 2].map(|its| chain.ledger.roster().keeper(ValidatorId(its))),
+        [Some(ValidatorId(0)), None]
+    );
 }

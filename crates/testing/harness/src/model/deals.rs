@@ -17,6 +17,8 @@ pub struct DealProgress {
     pub joined: BTreeMap<AccountId, Height>,
     /// The debits that are held for it now. A party that only gains has one of zero.
     pub debits: BTreeMap<AccountId, u64>,
+    /// It is from before a loss, so nobody can join it any more.
+    pub has_lapsed: bool,
 }
 
 /// The deals among the `open` records. A deal that has only shares left has failed, so its deadline counts as past.
@@ -48,6 +50,7 @@ impl Model {
         let has_joined =
             self.deals.get(&step.id).is_some_and(|progress| progress.joined.contains_key(&party));
         refuse_if(has_joined, Outcome::AlreadyJoined)?;
+        refuse_if(self.deals.get(&step.id).is_some_and(|its| its.has_lapsed), Outcome::Lapsed)?;
         self.check_parties(deal)?;
         let debit = deal.party(party).ok_or(Outcome::UnknownAccount)?.net.min(0).unsigned_abs() as u64;
         refuse_if(self.account(party)?.balance < debit, Outcome::InsufficientFunds)?;

@@ -142,6 +142,9 @@ impl Model {
     pub fn end_block(&mut self, block: &Header) {
         self.accounts.frozen_members = block.roster().frozen;
         let Some(loss) = block.next_epoch.as_ref().and_then(|next| next.recovery()?.loss) else { return };
+        if block.next_epoch.as_ref().is_some_and(|next| next.version >= FormatVersion::V4) {
+            self.deals.values_mut().for_each(|deal| deal.has_lapsed = true);
+        }
         let retired = Holding { frozen: true, ..Holding::default() };
         self.accounts.extend_to(loss.next_account, retired);
         self.currencies.iter_mut().for_each(|currency| currency.paused |= currency.issuer.is_some());

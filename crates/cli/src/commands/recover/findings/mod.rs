@@ -2,6 +2,7 @@
 
 mod report;
 mod risk;
+mod salvage;
 mod soundness;
 #[cfg(test)]
 mod tests;
@@ -49,6 +50,8 @@ pub struct Findings {
     past_remembered_under: Vec<FaultModel>,
     /// The blocks of the user's receipts that are not known to lie at or before `certified`.
     receipted: Vec<Header>,
+    /// The standing orders that validators remember, oldest first.
+    orders: Vec<OrderProof>,
 }
 
 impl Findings {
@@ -112,6 +115,7 @@ impl Findings {
                 accounts,
                 past_remembered_under,
                 receipted: Vec::new(),
+                orders: Vec::new(),
             });
         }
         let hint =

@@ -14,6 +14,7 @@
 use serde_json::json;
 use switchyard_types::*;
 
+use super::super::kept::order_text;
 use super::risk::Risk;
 use super::{Findings, list};
 use crate::report::Report;
@@ -30,7 +31,12 @@ impl Findings {
         let check = |doubt| {
             format!("\nnumbers     {doubt}. Approve only if all that you were ever given are below {next}")
         };
-        Report::new(self.describe(base) + &doubt.map(check).unwrap_or_default(), json)
+        let mut text = self.describe(base) + &doubt.map(check).unwrap_or_default();
+        for order in self.lost_orders(base).iter().filter(|its| !decision.undone.salvage.orders.contains(its))
+        {
+            text += &format!("\nnot kept    {}", order_text(order));
+        }
+        Report::new(text, json)
     }
 
     /// What is known, and what cannot be.

@@ -32,6 +32,7 @@ fn findings(validators: usize, model: FaultModel, views: Vec<View>) -> Findings 
         accounts: vec![1],
         past_remembered_under: vec![FaultModel::Crash, FaultModel::Byzantine],
         receipted: Vec::new(),
+        orders: Vec::new(),
     }
 }
 
@@ -268,6 +269,7 @@ fn a_draft_covers_a_half_sealed_loss_unless_liars_alone_may_have_sealed_it() {
     let next_member_with = |sealers| {
         let mut findings = findings(4, FaultModel::Byzantine, (0..4).map(|its| view(its, 9, 0, 9)).collect());
         let loss = Loss {
+            salvage: Salvage::default(),
             decision: Digest::ZERO,
             next_account: 0,
             next_member: 5,

@@ -7,10 +7,10 @@
 //! | `accounts` | Accounts that were opened later are gone. Their numbers are retired, up to 65,536 beyond the highest that a validator remembers. |
 //! | `room` | This many numbers are left for good, and those below them take this much memory, retired or not. |
 //! | `numbers` | Each member must check that it has never been given the next account number or a higher one. |
-//! | `orders` | Freezes and accounts' new keys are undone. No validator remembers which, so each member needs its own list. |
-//! | `records` | Posted addresses and certificates are undone, so withdrawn ones count again. |
+//! | `orders` | Later orders and motions are undone, but for those that are `kept`. |
+//! | `kept` | The recovery's block restores this key, record or freeze, or has this member retire again. |
 //! | `supersedes` | Earlier recoveries began these generations, and their chains are given up whole. |
-//! | `keys` | These members' replaced validator or operator keys are in force again. They approve with the old operator key. |
+//! | `keys` | These members' replaced validator or operator keys are in force again. |
 //! | `members` | A change of members is undone, so a quorum of each listed set must approve. |
 //! | `protocol` | A switch is undone, and this protocol runs again. |
 //! | `switch` | This switch is pending, even if it was cancelled later. |
@@ -61,7 +61,7 @@ impl Findings {
                 .filter_map(|lost| Some((lost.operators().len(), *lost.operators().get(number)?)));
             keys.max_by_key(|(members, key)| (*key != Account::RETIRED.key, *members)).map(|(_, key)| key)
         };
-        Undone {
+        let undone = Undone {
             next_account: handoffs()
                 .map(Handoff::next_account)
                 .chain(sealed.iter().map(|loss| loss.next_account))
@@ -86,20 +86,24 @@ impl Findings {
                 .max(),
             member_sets,
             newcomers: (committee.numbers()..).map_while(key_of).collect(),
-        }
+            salvage: Salvage::default(),
+        };
+        self.with_salvage(undone, base)
+    }
+
+    pub(super) fn liars(&self) -> usize {
+        if self.signers.model == FaultModel::Crash { 0 } else { self.signers.committee().liars_max() }
     }
 
     /// The half-sealed losses that an honest validator is among the sealers of, so that the members have approved them.
     /// Validators build on one only for a decision that takes back as much.
-    fn sealed_losses(&self) -> Vec<Loss> {
+    pub(super) fn sealed_losses(&self) -> Vec<Loss> {
         let sealers = self.views.iter().filter(|view| self.frontier_of(view).is_some());
         let loss_of = |view| sealed_headers(view).next()?.next_epoch?.recovery()?.loss;
         let losses: Vec<_> = sealers.filter_map(loss_of).collect();
-        let liars =
-            if self.signers.model == FaultModel::Crash { 0 } else { self.signers.committee().liars_max() };
         losses
             .iter()
-            .filter(|loss| losses.iter().filter(|its| its == loss).count() > liars)
+            .filter(|loss| losses.iter().filter(|its| its == loss).count() > self.liars())
             .cloned()
             .collect()
     }

@@ -24,6 +24,7 @@ fn start(seed: u64) -> Draw {
             accounts: &mut chain.genesis.accounts.iter().copied(),
             ids: &mut std::iter::empty(),
             name_pages: (0, vec![NamePage::default()]),
+            salvage: Salvage::default(),
             may_lack_names: true,
             may_lack_names_of_orders: seed % 4 == 1,
         };

@@ -17,6 +17,8 @@ pub struct Bank {
     pub records: BTreeMap<Digest, HoldRecord>,
     /// The ended ones that have left `records`, named or not.
     pub forgotten: BTreeMap<Digest, HoldRecord>,
+    /// The deals that had a record at the last loss.
+    pub stale: Vec<HoldRecord>,
     capacity: Capacity,
     height: Height,
     now: u64,
@@ -39,6 +41,7 @@ impl Bank {
         genesis.accounts.iter().for_each(|its| currencies[usize::from(its.currency.0)].supply += its.balance);
         let (fences, records, forgotten, height, now) = Default::default();
         Self {
+            stale: Vec::new(),
             accounts: genesis.accounts.clone(),
             currencies,
             fences,
@@ -285,6 +288,7 @@ impl Bank {
         let (id, mut new) = (deal.id(), Vec::from_iter(self.unrecorded(deal)?));
         let has_joined = |party| self.records.contains_key(&share_id(id, party));
         unless(has_joined(account), AlreadyJoined)?;
+        unless(self.stale.iter().any(|its| its.id == id), Lapsed)?;
         let is_last = deal.parties.iter().all(|party| party.account == account || has_joined(party.account));
         let state = |party: &Party| Some((*self.accounts.get(party.account.0 as usize)?, party.net));
         let parties: Vec<_> = deal.parties.iter().map(state).collect::<Option<_>>().ok_or(UnknownAccount)?;

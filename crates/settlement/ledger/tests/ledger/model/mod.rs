@@ -209,6 +209,10 @@ impl Model {
         }
         match proposal.loss() {
             Some(loss) => {
+                if self.epoch.version >= FormatVersion::V4 {
+                    self.bank.stale = self.bank.records.values().copied().collect();
+                    self.epoch.extensions.set(4, encode(&self.header.height));
+                }
                 self.bank
                     .accounts
                     .resize(self.bank.accounts.len().max(loss.next_account as usize), Account::RETIRED);

@@ -1,0 +1,60 @@
+//! The standing orders whose proofs the validators have kept beside their marks.
+
+use std::collections::BTreeMap;
+
+use futures_util::future::join_all;
+use switchyard_api::HandoffsRequest;
+use switchyard_types::*;
+use tokio::time::timeout;
+
+use super::chains::{ANSWER_WAIT_MIN, Asker, ask};
+
+/// A liar could send pages for ever.
+const PAGES_MAX: usize = 256;
+
+/// The orders that the `known` chain proves, oldest first. An order whose sealers have since replaced their keys, or
+/// whose chain is forgotten, counts on the word of more `members` than can lie.
+pub async fn gather(
+    asker: Asker<'_>,
+    (members, asked): (Committee, &[ValidatorId]),
+    known: &EpochChain,
+) -> Vec<OrderProof> {
+    let mut shown = BTreeMap::<_, (ValidatorSet, Vec<_>)>::new();
+    for (validator, proofs) in asked.iter().zip(join_all(asked.iter().map(|its| of(asker, *its))).await) {
+        for proof in proofs {
+            let Some(block) = proof.header().map(Header::hash) else { continue };
+            let (holders, copies) = shown.entry((proof.rank(), block, encode(&proof.inclusion))).or_default();
+            if members.has(*validator) {
+                holders.insert(*validator);
+            }
+            copies.push(proof);
+        }
+    }
+    let believed = |(holders, copies): (ValidatorSet, Vec<OrderProof>)| {
+        let is_attested = holders.len() > members.liars_max();
+        copies.into_iter().find(|proof| is_attested || proof.holds_on(known))
+    };
+    shown.into_values().filter_map(believed).collect()
+}
+
+async fn of(asker @ (_, patience): Asker<'_>, validator: ValidatorId) -> Vec<OrderProof> {
+    let mut proofs = Vec::new();
+    let read = async {
+        for _ in 0..PAGES_MAX {
+            let orders_from = Some(proofs.len() as u32);
+            let request = HandoffsRequest { known_epoch: u64::MAX, orders_from, ..Default::default() };
+            let page = ask(asker, validator, request).await?.orders;
+            if page.is_empty() {
+                return Some(());
+            }
+            for proof in page {
+                proofs.push(borsh::from_slice(&proof).ok()?);
+            }
+        }
+        None
+    };
+    if timeout(patience.max(ANSWER_WAIT_MIN), read).await != Ok(Some(())) {
+        note!("warning: validator {validator} has not shown all the orders that it remembers");
+    }
+    proofs
+}

@@ -1,0 +1,87 @@
+//! The proof of an order that a loss should [keep](Salvage). Validators store these apart from their data.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::*;
+
+/// A later order on the same subject takes the place of an earlier one. The most urgent subjects come first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum OrderSubject {
+    Seat(ValidatorId),
+    /// With the parts of the record that the order gives.
+    Record(ValidatorId, [bool; 4]),
+    Freeze(AccountId),
+    Key(AccountId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OrderProof {
+    pub finality: Finality,
+    pub inclusion: Inclusion,
+}
+
+impl OrderProof {
+    /// Those of all the orders in `commit` that have a subject.
+    pub fn all_in(commit: &Commit) -> Vec<Self> {
+        let has_order = |step: &&Step| step.included().any(|its| matches!(its.scope, Scope::Member(_)));
+        let mut proofs = Vec::new();
+        for Block { header, entries } in
+            commit.steps.iter().filter(has_order).filter_map(Step::blocks_if_whole).flatten()
+        {
+            let tree =
+                std::cell::LazyCell::new(|| MerkleTree::new(entries.iter().map(Entry::hash).collect()));
+            for (position, entry) in (0..).zip(&entries).filter(|(_, entry)| subject_of(entry).is_some()) {
+                let (height, path) = (header.height, tree.path(position));
+                proofs.push(Self {
+                    finality: commit.finality(height).expect("the block is of this commit"),
+                    inclusion: Inclusion { height, position, entry: entry.clone(), path },
+                });
+            }
+        }
+        proofs
+    }
+
+    /// None unless the order has settled, and is of a kind that a loss keeps.
+    pub fn subject(&self) -> Option<OrderSubject> {
+        subject_of(&self.inclusion.entry)
+    }
+
+    /// That of the order's block. Only a false proof lacks it.
+    pub fn header(&self) -> Option<&Header> {
+        self.finality.header(self.inclusion.height)
+    }
+
+    /// It is greater for a later order. Heights repeat after a loss, so block time comes first.
+    pub fn rank(&self) -> Option<(Timestamp, Height, u32)> {
+        self.header().map(|header| (header.time, header.height, self.inclusion.position))
+    }
+
+    /// Whether the order is in a block of `chain`, by the seals of more members than can lie whose keys are still in force.
+    pub fn holds_on(&self, chain: &EpochChain) -> bool {
+        self.finality.clone().check(chain).and_then(|finality| self.inclusion.check(&finality)).is_ok()
+            && self
+                .header()
+                .is_some_and(|its| chain.has_honest_sealer(chain, its.epoch, &self.finality.certificate))
+    }
+}
+
+fn subject_of(entry: &Entry) -> Option<OrderSubject> {
+    let (Action::Member { member, order }, [Outcome::Settled]) =
+        (&entry.submission.content.action, &entry.outcomes[..])
+    else {
+        return None;
+    };
+    match order {
+        MemberOrder::FreezeAccount { account, .. } => Some(OrderSubject::Freeze(*account)),
+        MemberOrder::RekeyAccount { account, .. } => Some(OrderSubject::Key(*account)),
+        MemberOrder::ChangeMembers(its) if its.motion.application().is_none() => {
+            Some(OrderSubject::Seat(its.motion.member))
+        }
+        MemberOrder::PostContact(its) => {
+            let Contact { peer, api, api_certificates: servers, client_certificates: clients } = &**its;
+            let parts = [peer.is_some(), api.is_some(), servers.is_some(), clients.is_some()];
+            Some(OrderSubject::Record(*member, parts))
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,108 @@
+//! What a loss keeps of the blocks that it gives up: all that took authority away from somebody.
+//!
+//! The decision lists it, so every approver signs it, and the recovery's block applies it. That takes version 4.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::*;
+
+/// The epoch's extension that holds the height of the last loss.
+const LAST_LOSS: u16 = 4;
+/// The epoch's extension that holds the [`Leaver`]s who have yet to lose their seats again.
+const LEAVERS: u16 = 6;
+
+/// An order whose effect lasts until its member gives another on the same subject.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum StandingOrder {
+    Post(Contact),
+    Freeze { account: AccountId, frozen: bool },
+    Rekey { account: AccountId, key: PublicKey },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Leaver {
+    pub member: ValidatorId,
+    pub successor: Option<ValidatorId>,
+}
+
+/// Applying it twice does no more than applying it once, since one decision may end two epochs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Salvage {
+    pub validator_keys: Vec<(ValidatorId, PublicKey)>,
+    pub operator_keys: Vec<(ValidatorId, PublicKey)>,
+    /// One handoff takes only one seat, so each of the epochs after the recovery retires the next of these.
+    pub leavers: Vec<Leaver>,
+    pub orders: Vec<(ValidatorId, StandingOrder)>,
+    /// The base is the block of an earlier decision, and an honest validator has sealed it. So the members have approved
+    /// whatever that one keeps.
+    pub adopts_base: bool,
+}
+
+impl Salvage {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// Whether its approvers have also approved the `earlier` one, on which their decision builds.
+    pub(crate) fn covers(&self, earlier: &Self) -> bool {
+        let earlier = Self { adopts_base: false, ..earlier.clone() };
+        self.adopts_base || earlier.is_empty() || earlier == *self
+    }
+}
+
+impl EpochConfig {
+    /// Makes this the first epoch after a `loss`, whose block has this `height`.
+    pub fn take_loss(&mut self, loss: &Loss, height: Height) {
+        while self.validators.len() < usize::from(loss.next_member).min(limits::VALIDATORS_MAX) {
+            let nobody = self.admit(Account::RETIRED.key, Account::RETIRED.key);
+            self.retire(nobody);
+        }
+        self.version = self.version.max(loss.version.unwrap_or(self.version));
+        if self.version < FormatVersion::V4 {
+            return;
+        }
+        self.extensions.set(LAST_LOSS, encode(&height));
+        let (members, Salvage { validator_keys, operator_keys, leavers, .. }) =
+            (self.committee(), &loss.salvage);
+        for (keys, newer) in [(&mut self.validators, validator_keys), (&mut self.operators, operator_keys)] {
+            for (member, key) in newer.iter().filter(|(member, _)| members.has(*member)) {
+                keys[member.index()] = *key;
+            }
+        }
+        self.set_leavers([self.leavers(), leavers.clone()].concat());
+    }
+
+    /// The block of the last loss that has led into version 4 or a later one.
+    pub fn last_loss(&self) -> Option<Height> {
+        borsh::from_slice(self.extensions.get(LAST_LOSS)?).ok()
+    }
+
+    /// The members whose retirement a loss has undone, and who still have their seats.
+    pub fn leavers(&self) -> Vec<Leaver> {
+        self.extensions.get(LEAVERS).and_then(|bytes| borsh::from_slice(bytes).ok()).unwrap_or_default()
+    }
+
+    /// The caller retires it.
+    pub fn take_leaver(&mut self) -> Option<Leaver> {
+        let mut leavers = self.leavers().into_iter();
+        let next = leavers.next()?;
+        self.set_leavers(leavers.collect());
+        Some(next)
+    }
+
+    /// Keeps only retirements that can be carried out, and successors that stay.
+    fn set_leavers(&mut self, mut leavers: Vec<Leaver>) {
+        let mut staying = Vec::from_iter(self.committee().validators());
+        leavers
+            .retain(|its| staying.len() > 1 && staying.extract_if(.., |one| *one == its.member).count() > 0);
+        leavers.iter_mut().for_each(|its| _ = its.successor.take_if(|one| !staying.contains(one)));
+        match leavers.is_empty() {
+            true => self.extensions.remove(LEAVERS),
+            false => self.extensions.set(LEAVERS, encode(&leavers)),
+        }
+    }
+}
