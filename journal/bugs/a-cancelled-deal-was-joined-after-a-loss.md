@@ -12,4 +12,5 @@
 
 **Cost.** Such a deal must be cancelled and made anew, even if nobody had cancelled it.
 
-**What is left.** Raw lines and clients of 0.7.0 can still join, and so can anyone once an issuer has resumed too early. That needs [version 4](../decisions/what-version-4-must-change.md).
+**The second fix.** Raw lines and clients of 0.7.0 could still join, and so could anyone once an issuer had resumed. In version 4 each epoch records the height of the last loss, and the ledger refuses a join of an older deal as `lapsed`. The client's rule lost its exception for paused currencies, so it also covers version 3, where raw lines can still join.
+`the_ledger_takes_no_join_of_a_deal_whose_cancellation_a_loss_has_undone` and `a_deal_whose_cancellation_a_loss_has_undone_takes_no_join_once_its_currency_is_resumed` were expected failures until then. A deal whose settlement was undone must now be made anew too.

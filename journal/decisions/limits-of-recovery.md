@@ -9,4 +9,5 @@ A model read the code behind each of these, and built no fix for them.
 | Under `raft` among three, one wiped disk and one restart need an operator's word. | The restarted disk may be an image, and the only witness of its later vote the wiped one. Going on would then undo a receipt. |
 | A decision that too few have sealed stops reads, and its sealers refuse a rival. | Liars may hold the missing seals, so its sealers cannot know that it has no certificate. A further decision on top of it still ends the stall. |
 | After a loss that undoes most validator and operator keys, a running client needs the checkpoint. | No key that it knows vouches for the loss. The later keys' approvals now exist, so this could be fixed by storing and serving them. |
-| A loss revives replaced keys and undoes freezes. | Keeping keys changes the recovery's block, which takes a new ledger version. Freezes were only in the lost blocks. |
+| A validator that lies, or stops just after its announcement, counts towards an activation. | A validator that stops right after the activation has sent the same messages as one that goes on, so no rule that reads them can tell the two apart. A second roll call only moves the moment. To be safe against f such validators, an activation would need a quorum and f more, which is everybody among 3f + 1, so one liar could block it for good. The default of 41 of 49 lies between the two. |
+| A short forgery by replaced keys passes for a newer backup. | The checkpoint's handoff commits to its ancestors, but the path to an earlier block needs the lost headers in between. Without those, a true backup and a forgery have the same evidence. |

@@ -66,6 +66,7 @@ fn replaced_operator_keys_approve_a_loss_only_beside_enough_later_ones() {
     doomed.run("recover submit decision.json").fails(1, "must also approve it with the key");
     doomed.run("recover approve decision.json --accept-risk --key 2.key").done();
     doomed.run("recover submit decision.json").done();
+    doomed.run("account freeze 6 --member 2 --key 2.key").done();
     assert_eq!(doomed.run("balance 1").done()["balance"], 1001);
 }
 
@@ -151,7 +152,7 @@ fn a_late_validator_remembers_that_its_checkpoint_was_given_up() {
     ALL.into_iter().for_each(|member| rekey(&mut doomed, member));
     doomed.run("checkpoint --out checkpoint.json").done();
     doomed.net.processes.kill_all();
-    ALL.into_iter().for_each(|member| swap_keys(&doomed, member));
+    (0..3).for_each(|member| swap_keys(&doomed, member));
     doomed.recover(&[0, 1, 2]);
     doomed.restore(&[late.0]);
     await_voters(&doomed);
@@ -218,4 +219,17 @@ fn known_bug_a_loss_brings_back_the_validator_keys_that_its_quorum_needs() {
         let replaced = client.network().genesis.members[0].validator_key;
         assert_ne!(client.epochs().current().keys[0], replaced, "a replaced key is in force again");
     });
+}
+
+/// A known issue. Nothing that survives holds the order.
+#[test]
+#[should_panic(expected = "the frozen account pays")]
+fn known_bug_a_loss_undoes_a_freeze_that_no_validator_remembers() {
+    let mut doomed = Doomed::start();
+    doomed.await_height(&doomed.run("account freeze 0 --member 0").done()["height"]);
+    doomed.net.processes.kill_all();
+    ALL.iter().for_each(|its| _ = fs::remove_file(doomed.net.folder.path(format!("validator-{its}/orders"))));
+    doomed.recover(&ALL);
+    let paid = doomed.run("transfer --from 0 --to 1 --amount 1");
+    assert_ne!(paid.json["status"], "settled", "the frozen account pays");
 }

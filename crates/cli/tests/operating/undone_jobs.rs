@@ -337,6 +337,7 @@ fn a_copy_of_refused_lines_from_before_a_recovery_does_not_settle_after_their_jo
     let key = client.network().genesis.test.unwrap().key(TestKey::Account(from));
     let copy = client.sign(&key, Some(Name::of_job("wages+refused", &action)), action);
     doomed.recover(&ALL);
+    doomed.run("account unfreeze 20").done();
     doomed.run("submit wages.csv --name wages").done();
     let answer = runtime.block_on(client.submit(&copy, None));
     assert_eq!(gained(&doomed, 20), 500, "the line was paid twice");

@@ -120,3 +120,26 @@ fn known_bug_a_checkpoint_does_not_discredit_a_forgery_that_ends_below_its_hando
     let forged = founded().paid(2);
     assert!(checkpoint.discredits(&forged.epochs, forged.tip().height, None), "the forgery passes");
 }
+
+#[test]
+fn a_loss_covers_only_a_salvage_that_the_members_have_approved() {
+    let loss = |key: u8, adopts_base| {
+        let mut decision = founded().loss_of(&founded());
+        let operator_keys = vec![(ValidatorId(0), PublicKey([key; 32])); 49];
+        decision.undone.salvage = Salvage { operator_keys, adopts_base, ..Salvage::default() };
+        decision.undone.version = Some(FormatVersion::V4);
+        let sent: Decision = borsh::from_slice(&encode(&decision)).unwrap();
+        borsh::from_slice::<Proposal>(&encode(&sent.proposal())).unwrap().loss().unwrap()
+    };
+    let later = [loss(1, false), loss(2, false), loss(2, true)];
+    assert_eq!(later.map(|its| its.covers(&loss(1, true))), [true, false, true]);
+}
+
+/// A known issue. Nothing on the chain that went on shows that the members dropped their decision.
+#[test]
+#[should_panic(expected = "the old keys undo later payments")]
+fn known_bug_an_unused_decision_vouches_for_the_keys_that_it_would_have_brought_back() {
+    let (unused, went_on) =
+        (loss_of_keys(&founded(), 3), founded().with_new_keys(0..3).paid(1).changed(|_| ()));
+    assert!(!gives_way(&went_on, &founded().recovered(&unused), &unused), "the old keys undo later payments");
+}

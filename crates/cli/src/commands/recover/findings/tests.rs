@@ -286,3 +286,33 @@ fn a_draft_covers_a_half_sealed_loss_unless_liars_alone_may_have_sealed_it() {
     };
     assert_eq!([1, 2].map(next_member_with), [4, 5]);
 }
+
+/// Validator 2 names block 11, and shows no headers for it.
+fn beside_a_bare_seal() -> Findings {
+    let mut views = vec![view(0, 9, 0, 9), view(1, 9, 0, 9), view(2, 9, 2, 11), view(3, 9, 0, 9)];
+    views.iter_mut().for_each(|view| view.engine.phase = Phase::Following { reason: String::new() });
+    (views[2].engine.frontier.proposal, views[2].engine.sealed_headers) = (Digest([11; 32]), None);
+    findings(4, FaultModel::Byzantine, views)
+}
+
+/// A known issue. Release 0.7.0 does not show that its block extends the lower one, and a liar could pose as that release.
+#[test]
+#[should_panic(expected = "it says higher_seal")]
+fn known_bug_a_lower_seal_counts_as_displaced_by_one_of_release_0_7_0() {
+    let mut findings = beside_a_bare_seal();
+    findings.views[0].engine.frontier = view(0, 9, 2, 10).engine.frontier;
+    findings.views[0].engine.sealed_headers = Some(Vec::new());
+    assert!(findings.require_sound(&findings.draft(false, 0)).is_ok(), "it says higher_seal");
+}
+
+/// A known issue. The only honest holder of a block with receipts could give the same answer.
+#[test]
+#[should_panic(expected = "the decision builds on it")]
+fn known_bug_one_liar_has_a_decision_build_on_a_block_that_nobody_can_fetch() {
+    let findings = beside_a_bare_seal();
+    let decision = findings.draft(false, 0);
+    assert!(
+        decision.base.height == Height(9) || findings.require_sound(&decision).is_err(),
+        "the decision builds on it"
+    );
+}

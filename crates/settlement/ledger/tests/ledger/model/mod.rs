@@ -211,7 +211,6 @@ impl Model {
             Some(loss) => {
                 if self.epoch.version >= FormatVersion::V4 {
                     self.bank.stale = self.bank.records.values().copied().collect();
-                    self.epoch.extensions.set(4, encode(&self.header.height));
                 }
                 self.bank
                     .accounts
