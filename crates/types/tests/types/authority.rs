@@ -143,3 +143,26 @@ fn known_bug_an_unused_decision_vouches_for_the_keys_that_it_would_have_brought_
         (loss_of_keys(&founded(), 3), founded().with_new_keys(0..3).paid(1).changed(|_| ()));
     assert!(!gives_way(&went_on, &founded().recovered(&unused), &unused), "the old keys undo later payments");
 }
+
+/// A known issue. Founders 0 to 2 have gone back to before the admission, and 2 lies. Founder 3 was away, and newcomer 4 runs on.
+#[test]
+#[should_panic(expected = "the given-up chain passes for fresh")]
+fn known_bug_an_undone_newcomer_and_an_absent_founder_attest_a_given_up_chain_with_one_liar() {
+    let (undone, nonce) = (founded().with_newcomer().epochs, Nonce([1; 16]));
+    let (root, generation) = (nonce.leaf(), Generation::first(undone.network()));
+    let attest = |member| {
+        (
+            member,
+            Attestation::sign(
+                undone.network(),
+                &KEYS.key(TestKey::Validator(member)),
+                root,
+                generation,
+                None,
+            ),
+        )
+    };
+    let signed = members(2..5).into_iter().map(attest).collect();
+    let proof = FreshnessProof { path: Vec::new(), attestations: Attestations { root, generation, signed } };
+    assert!(proof.check_standing(&nonce, &undone).is_err(), "the given-up chain passes for fresh");
+}
