@@ -292,6 +292,7 @@ fn beside_a_bare_seal() -> Findings {
     let mut views = vec![view(0, 9, 0, 9), view(1, 9, 0, 9), view(2, 9, 2, 11), view(3, 9, 0, 9)];
     views.iter_mut().for_each(|view| view.engine.phase = Phase::Following { reason: String::new() });
     (views[2].engine.frontier.proposal, views[2].engine.sealed_headers) = (Digest([11; 32]), None);
+    views[2].engine.frontier.block = Digest([11; 32]);
     findings(4, FaultModel::Byzantine, views)
 }
 
