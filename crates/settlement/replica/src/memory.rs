@@ -9,6 +9,7 @@ use switchyard_store::{Disk, Disks, Preamble, StoreError};
 use switchyard_types::*;
 
 use crate::orders::Orders;
+use crate::slots::unless_damaged;
 
 const FILE: &str = "epochs";
 const ORDERS_FILE: &str = "orders";
@@ -44,22 +45,25 @@ pub struct Memory {
 }
 
 impl Memory {
-    /// A file that cannot be read counts as none.
-    pub fn open(disks: &Disks, genesis: &Genesis) -> Self {
-        let kept = read(&*disks.mark, genesis).unwrap_or_default();
-        let proofs = contents(&*disks.mark, genesis, ORDERS_FILE)
-            .and_then(|its| borsh::from_slice::<Vec<_>>(&its).ok());
+    /// A damaged file counts as none. Any other failure to read it may pass, so the file must not be written anew for that.
+    pub fn open(disks: &Disks, genesis: &Genesis) -> Result<Self, StoreError> {
+        let read = |name| {
+            let whole = || disks.mark.open(name)?.map(|file| file.read(0, file.size()? as usize)).transpose();
+            unless_damaged(whole()).map(|bytes| contents(&bytes??, genesis, name))
+        };
+        let kept = read(FILE)?.and_then(|bytes| parse(&bytes, genesis)).unwrap_or_default();
+        let proofs = read(ORDERS_FILE)?.and_then(|bytes| borsh::from_slice::<Vec<_>>(&bytes).ok());
         let mut orders = Orders::default();
         proofs.into_iter().flatten().for_each(|proof| orders.note(proof));
         orders.is_unsaved = false;
-        Self {
+        Ok(Self {
             disk: disks.mark.clone(),
             network: genesis.id(),
             checkpoint: None,
             kept: Mutex::new(kept),
             orders: orders.into(),
             writing: Mutex::default(),
-        }
+        })
     }
 
     /// The operator's checkpoint stands in for what a new machine cannot remember.
@@ -216,17 +220,15 @@ impl Memory {
     }
 }
 
-fn contents(disk: &dyn Disk, genesis: &Genesis, name: &str) -> Option<Vec<u8>> {
-    let file = disk.open(name).ok()??;
-    let bytes = file.read(0, file.size().ok()? as usize).ok()?;
+fn contents(bytes: &[u8], genesis: &Genesis, name: &str) -> Option<Vec<u8>> {
     let (checksum, stored) = bytes.get(Preamble::BYTES..)?.split_first_chunk()?;
-    let is_sound = Preamble::check(&bytes, &genesis.id(), name).ok()?
+    let is_sound = Preamble::check(bytes, &genesis.id(), name).ok()?
         && *checksum == crc32fast::hash(stored).to_le_bytes();
     is_sound.then(|| stored.to_vec())
 }
 
-fn read(disk: &dyn Disk, genesis: &Genesis) -> Option<Kept> {
-    let rest = &mut &contents(disk, genesis, FILE)?[..];
+fn parse(mut stored: &[u8], genesis: &Genesis) -> Option<Kept> {
+    let rest = &mut stored;
     let (handoffs, accounts) = BorshDeserialize::deserialize(rest).ok()?;
     // The decisions of releases up to 0.6.0 have another form, which nobody reads any more.
     let stored = Stored { handoffs, accounts, decisions: borsh::from_slice(rest).unwrap_or_default() };
@@ -241,14 +243,30 @@ mod tests {
     use super::*;
 
     #[test]
+    fn only_damage_lets_the_file_count_as_none() {
+        let genesis =
+            TestNetwork::new(1, 1, 0).genesis(Committee::new(4), "pbft", FaultModel::Byzantine, Timestamp(0));
+        let disk = MemoryDisk::new();
+        let open = || Memory::open(&Disks::memory(&MemoryDisk::new(), &disk), &genesis);
+        open().unwrap().write(&encode(&Stored { accounts: 5000, ..Stored::default() })).unwrap();
+        for reads in 0..4 {
+            disk.fail_reads_after(Some(reads));
+            assert!(open().ok().is_none_or(|memory| memory.accounts() == 5000));
+        }
+        disk.fail_reads_after(None);
+        disk.break_inode(FILE);
+        assert_eq!(open().unwrap().accounts(), 0);
+    }
+
+    #[test]
     fn a_decision_of_an_earlier_release_costs_the_file_nothing_else() {
         let keys = TestNetwork::new(1, 1, 0);
         let genesis = keys.genesis(Committee::new(4), "pbft", FaultModel::Byzantine, Timestamp(0));
         let disks = Disks::memory(&MemoryDisk::new(), &MemoryDisk::new());
         // Such a decision began with its rank.
         let stored = encode(&(Handoffs::default(), 5000_u32, vec![1_800_000_000_000_000_u64]));
-        Memory::open(&disks, &genesis).write(FILE, &stored).unwrap();
-        let memory = Memory::open(&disks, &genesis);
+        Memory::open(&disks, &genesis).unwrap().write(FILE, &stored).unwrap();
+        let memory = Memory::open(&disks, &genesis).unwrap();
         assert_eq!((memory.epochs().is_some(), memory.accounts()), (true, 5000));
     }
 }
