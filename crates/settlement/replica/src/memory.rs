@@ -248,7 +248,7 @@ mod tests {
             TestNetwork::new(1, 1, 0).genesis(Committee::new(4), "pbft", FaultModel::Byzantine, Timestamp(0));
         let disk = MemoryDisk::new();
         let open = || Memory::open(&Disks::memory(&MemoryDisk::new(), &disk), &genesis);
-        open().unwrap().write(&encode(&Stored { accounts: 5000, ..Stored::default() })).unwrap();
+        open().unwrap().write(FILE, &encode(&Stored { accounts: 5000, ..Stored::default() })).unwrap();
         for reads in 0..4 {
             disk.fail_reads_after(Some(reads));
             assert!(open().ok().is_none_or(|memory| memory.accounts() == 5000));
