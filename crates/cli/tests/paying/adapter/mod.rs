@@ -10,6 +10,7 @@ mod iso_delivery;
 mod iso_former;
 mod iso_mentions;
 mod iso_model;
+mod iso_owners;
 mod json;
 mod keys;
 mod messages;

@@ -1,0 +1,129 @@
+//! Whose payment a line is, where its accounts or its BIC alone would mislead.
+
+use super::iso_banks::*;
+use super::messages::{expect, rejected, send};
+use super::{eventually, start_net};
+use crate::calendar::{self, Calendar, DAY};
+use crate::{OPENING, balance};
+
+const PAID: &str = "<TxSts>ACSC<";
+const PENDING: &str = "<TxSts>PDNG<";
+const NEW: &str = "NNNNDEFF";
+
+fn pay_and_deliver(bank: &super::service::Http, message: &str) {
+    eventually(|| Some(send(bank, message)).filter(|it| it.contains(PAID) && !it.contains("undelivered")));
+}
+
+#[test]
+fn a_return_counts_only_against_the_payment_between_its_own_banks() {
+    let (net, mut banks) = (start_net(), Banks::new());
+    let back = |from, to, id| {
+        pacs_004(from, to, &(element("RtrId", id) + &original(&uetr(1)))).replace("1.00", "5.00")
+    };
+    banks.directory = banks.entry_with(A, 0) + &banks.entry_with(B, 1) + &banks.entry_with(C, 9);
+    let [a, shared] = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+    pay_and_deliver(&a, &pacs_009(A, B, &uetr(1)));
+    pay_and_deliver(&shared, &pacs_009(B, C, &uetr(1)));
+    drop(shared);
+    banks.directory = banks.directory.replace("EUR = 9", "EUR = 17");
+    let shared = banks.start(&net.folder, 1, "b");
+    expect(&send(&shared, &back(C, B, "C-1")), PAID);
+    expect(&send(&shared, &back(B, A, "B-1")), PAID);
+    expect(&send(&shared, &back(C, B, "C-2")), &rejected("AM09"));
+    expect(&send(&shared, &back(B, A, "B-2")), &rejected("AM09"));
+}
+
+#[test]
+fn a_customers_line_uses_no_key_of_a_bank() {
+    let (net, banks, token) = (start_net(), Banks::new(), "t".repeat(32));
+    let with_caller = |line: &str| {
+        net.folder.write("a/token", &token);
+        net.folder.write("a/adapter.toml", "[[callers]]\ntoken_file = 'token'\naccounts = '0'");
+        net.folder.command(line)
+    };
+    let (adapter, _b) = (banks.launch(with_caller, &net.folder, 0, "a"), banks.start(&net.folder, 1, "b"));
+    let a = adapter.with("authorization", &format!("Bearer {token}"));
+    await_status(&a, 200);
+    let tag = |number| uetr(number).replace("<UETR>", "").replace("</UETR>", "");
+    pay_and_deliver(&a, &pacs_009(A, B, &uetr(1)));
+    let copied = a.get(&format!("/v1/tags/{}", tag(1))).json(200)["entries"][0]["digest"].take();
+    for (number, digest) in [(2, &*"ab".repeat(32)), (3, copied.as_str().unwrap())] {
+        let line = format!("transfer --from 8 --to 3 --amount 1 --tag {} --digest {digest}", tag(number));
+        net.folder.run(&line).done();
+        // This read brings the index up to that line.
+        a.get("/v1/feed?after=now").json(200);
+        expect(&send(&a, &pacs_009(A, B, &uetr(number))), PAID);
+    }
+}
+
+#[test]
+fn payments_without_a_uetr_follow_their_bank_through_new_bics() {
+    let (net, mut banks, ids) = (start_net(), Banks::new(), element("TxId", "1"));
+    for bic in [A, NEW, "OOOODEFF"] {
+        banks.directory = banks.entry(bic, 0) + &banks.entry(B, 1);
+        let [a, b] = [(0, "a"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+        pay_and_deliver(&a, &pacs_009(A, B, &ids));
+        if bic != A {
+            expect(&send(&a, &pacs_009(bic, B, &ids)), &rejected("AM05"));
+            expect(&send(&a, &pacs_028(&[&original(&ids), &agents(bic, B)])), PAID);
+            expect(&send(&b, &pacs_004(B, bic, &(element("RtrId", bic) + &original(&ids)))), PAID);
+        }
+    }
+    assert_eq!(balance(&net.folder, 1), OPENING + 300);
+}
+
+/// A known issue: the key has the old BIC, of which only `directory.db` tells.
+#[test]
+#[should_panic(expected = "the TxId has paid again")]
+fn a_transaction_id_pays_nothing_under_a_new_bic_at_a_new_adapter() {
+    let (net, mut banks) = (start_net(), Banks::new());
+    for bic in [A, NEW] {
+        banks.directory = banks.entry(bic, 0) + &banks.entry(B, 1);
+        let [a, _b] = [(0, bic), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+        send(&a, &pacs_009(bic, B, &element("TxId", "1")));
+    }
+    assert!(balance(&net.folder, 1) <= OPENING + 500, "the TxId has paid again");
+}
+
+#[test]
+fn a_standby_does_not_take_the_payees_silence_for_agreement() {
+    let (net, banks) = (start_net(), Banks::new());
+    let dated = |day| {
+        pacs_009(A, B, &element("TxId", "1"))
+            .replace("</GrpHdr>", &(element("IntrBkSttlmDt", day) + "</GrpHdr>"))
+    };
+    let both = [(0, "first"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+    pay_and_deliver(&both[0], &dated("2025-01-06"));
+    drop(both);
+    let standby = banks.start(&net.folder, 0, "standby");
+    expect(&send(&standby, &dated("2025-01-07")), PENDING);
+    let _b = banks.start(&net.folder, 1, "b");
+    pay_and_deliver(&standby, &dated("2025-01-06"));
+    assert_eq!(balance(&net.folder, 1), OPENING + 500);
+}
+
+#[test]
+fn an_old_uetr_pays_nothing_from_a_new_account() {
+    let (mut calendar, mut banks, token) = (Calendar::start(None), Banks::new(), "t".repeat(32));
+    for (account, amount, status) in [(0, "5", PAID), (4, "6", PENDING)] {
+        banks.directory = (banks.entry_with(A, account) + &banks.entry_with(B, 1)).replace("EUR", "XXX");
+        let (folder, dir) = (&calendar.net.folder, format!("a-{account}"));
+        let with_caller = |line: &str| {
+            folder.write(&format!("{dir}/token"), &token);
+            let callers = format!("[[callers]]\ntoken_file = 'token'\naccounts = '{account}'");
+            folder.write(&format!("{dir}/adapter.toml"), &callers);
+            calendar.command(line)
+        };
+        let b = banks.start_by(|line| calendar.command(line), folder, 1, &format!("b-{account}"));
+        let adapter = banks.launch(with_caller, folder, 0, &dir);
+        let a = adapter.with("authorization", &format!("Bearer {token}"));
+        await_status(&a, 200);
+        expect(&send(&a, &pacs_009(A, B, &uetr(1)).replace("EUR", "XXX").replace("5.00", amount)), status);
+        drop((adapter, b));
+        for _ in 0..2 {
+            calendar.pass(40 * DAY);
+            calendar.run("transfer --from 8 --to 9 --amount 1").done();
+        }
+    }
+    assert_eq!(calendar.balance(1), calendar::OPENING + 5);
+}
