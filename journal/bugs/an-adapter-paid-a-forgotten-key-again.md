@@ -37,4 +37,7 @@ The index grows by about 50 bytes for each key, for good, and each payment makes
 An index that lacks a block which every source has pruned cannot know its keys. Nothing that the adapter can read then differs between a history in which the key has paid and one in which it is new, and the second is owed its payment.
 For the same reason, it cannot tell fast clocks from five days of outage. `a_new_index_under_fast_clocks_pays_no_key_again_whose_block_is_pruned` is expected to fail.
 
-A source that is silent counts as one that has pruned, or one dead validator would stop the bank. The adapter asks again each minute, but pays meanwhile. An archive helps only through an observer.
+A validator that is silent for a minute counts as one that has pruned, or one dead validator would stop the bank. The adapter asks again each minute, and pays until [a source has the blocks](given-up-keys-stayed-given-up.md). An archive helps only through an observer.
+
+The first reading has no bound. It already asks only for the member's lines, so no narrower read is left, and to pay meanwhile would let an old key pay again. An adapter raises its fences only after that reading, so a bank can upgrade beside its running adapter, as the guide
+describes. `an_adapter_that_is_upgraded_in_place_pays_while_it_reads_old_keys` is expected to fail.

@@ -8,7 +8,7 @@ had the old directory. So each fix left a case, or made one. This page replaces 
 **A payment is a bank's UETR, or else its `TxId`.** A return adds its `RtrId`. A line's digest says which message it has paid, and that
 message says which banks it is between. Only without the message does the directory speak for the line's accounts.
 
-So all of the member's lines under a message's keys count, from whatever account:
+So all of the member's lines under a message's keys count, from whatever account, and under a UETR however old they are:
 
 | The line | Means |
 |---|---|
@@ -16,18 +16,23 @@ So all of the member's lines under a message's keys count, from whatever account
 | It has today's key, and is from one of the caller's accounts. | The key is used, as on the JSON route. |
 | It moves money, and its message names the same bank. | The key is used. |
 | Its message names another listed bank, or it came to this bank from another's account. | It does not count. |
-| It moves money under some message, is at most five days old, and nothing shows whose it is. | Nothing is paid, and nothing is denied. |
+| It is a customer's. No adapter has its message, no directory has had its account, and it lacks a fence or one of the adapter's keys. | It does not count. |
+| It moves money under some message, and nothing shows whose it is. Under a `TxId`, it is at most five days old. | Nothing is paid, and nothing is denied. |
+
+**A bank outlasts its BIC.** A BIC that enters the directory as another leaves it, and takes over an account or a clearing id of that one, is the same bank.
+
+**A return counts against the payment that its message names.** If only a return whose message cannot be had stands in the way, nothing is paid or denied.
 
 **A caller may ask** about a line if it has the line's account, or the present account of the bank that the message names on that side.
 
 **An adapter that lacks a message asks the other end for it,** and checks the copy against the digest. It also asks which BICs a clearing id
-has had. Failing that, it tries the digest on the member's lines with the same amount and reference.
+has had. Failing that, it tries the digest on the member's lines with the same amount and reference. Only an answer shows that the other end lacks a message. Silence shows nothing.
 
 ## What each answer needs
 
 | Answer | Evidence |
 |---|---|
-| `ACSC` to a payment | A settled line has its digest. Without a UETR, neither a copy nor the block's time speaks for another date. |
+| `ACSC` to a payment | A settled line has its digest. Without a UETR, neither a copy nor the block's time speaks for another date, and the payee's adapter has answered if it was asked for the date. |
 | `ACSC` to an enquiry | One settled line agrees with all that is named. The payer's adapter needs the message for any id that the line lacks. |
 | `RJCT` | Its line was refused or its hold has ended unpaid. Or else the message is at fault, no other adapter can pay, the index covers its date, and no line has its digest. |
 | `AM05` | As `RJCT`, and the key is used. For another date, that takes a copy which is known to have paid, or a block from before that date. |
@@ -51,4 +56,4 @@ A bank that moves to another member leaves its payments behind, since an index h
 `adapter::iso_model` in the `paying` tests draws ids, dates, banks, accounts, directories and adapters from tiny pools, on real processes.
 Its oracle knows only which message has paid at which place. It found that an enquiry missed a clearing id's payment under a former BIC,
 which is why adapters ask each other for BICs. Its first version wrongly demanded `AM05` where the rule gives `PDNG`. It sends only
-pacs.009 and the payer's pacs.028, and its payee keeps its database.
+pacs.009 and the payer's pacs.028, and its payee keeps its database. `adapter::iso_owners` has the cases that a tester found outside those pools.

@@ -108,6 +108,9 @@ impl Service {
             config,
             client,
         };
+        writer
+            .note_observers(&adapter.client.network().observers)
+            .map_err(database::damaged(&data.join("index.db")))?;
         if adapter.iso.needs_likenesses() {
             writer.keep_likenesses().map_err(database::damaged(&data.join("index.db")))?;
         }

@@ -279,7 +279,8 @@ mod tests {
 
     #[test]
     fn no_fence_comes_back_after_a_recovery_even_if_the_time_stands_still() {
-        assert!((0..12).all(|earlier| numbers(0).is_disjoint(&numbers(1 + (earlier << 12)))));
+        let mut seen = numbers(0);
+        assert!((0..12).flat_map(|earlier| numbers(1 + (earlier << 12))).all(|number| seen.insert(number)));
         assert!(numbers(0).iter().all(|number| *number > 1 << 50));
     }
 

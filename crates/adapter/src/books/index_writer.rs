@@ -74,12 +74,14 @@ impl IndexWriter {
         })?)
     }
 
-    /// Adds the keys of the `blocks`, which are all that have any `after` one block and up to the `last`.
+    /// Adds the keys of the `blocks`, which are all that have any `after` one block and up to the `last`. Their source may
+    /// have earlier ones too, so those no longer count as given up.
     pub fn add_keys(&mut self, after: Height, last: Height, blocks: &[FeedBlock]) -> Result<()> {
         Ok(self.database.write(|transaction| {
             for (booked, [key, ..]) in lines(blocks) {
                 retired::retire(transaction, &booked, key)?;
             }
+            transaction.execute("DELETE FROM given_up WHERE last >= ?", [last.0 as i64])?;
             retired::cover(transaction, after, last)
         })?)
     }
@@ -88,6 +90,19 @@ impl IndexWriter {
     pub fn give_up(&mut self, last: Height) -> Result<()> {
         let sql = "INSERT OR IGNORE INTO given_up VALUES (?)";
         Ok(self.database.write(|transaction| transaction.execute(sql, [last.0 as i64]).map(drop))?)
+    }
+
+    /// Blocks stay given up only if each of the present `observers` has been asked for them.
+    pub fn note_observers(&mut self, observers: &[String]) -> rusqlite::Result<()> {
+        self.database.write(|transaction| {
+            let mut take = transaction.prepare("DELETE FROM asked RETURNING observer")?;
+            let asked: Vec<String> = take.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
+            for observer in observers {
+                transaction.execute("DELETE FROM given_up WHERE ?", [!asked.contains(observer)])?;
+                transaction.execute("INSERT INTO asked VALUES (?)", [observer])?;
+            }
+            Ok(())
+        })
     }
 
     pub fn note_unread(&mut self, unread: Timestamp) -> Result<()> {

@@ -89,8 +89,14 @@ impl Index {
     /// A return counts only against what was paid before it, since its own original may be older than the index.
     ///
     /// A pacs.004 goes between the banks' present accounts. So one that the member has sent, and that has no original between
-    /// its own two accounts, counts against any.
-    pub fn returnable(&self, tag: Tag, payer: AccountId, payee: AccountId) -> Result<Option<u64>> {
+    /// its own two accounts, counts against any, unless it is among those known to return `others`.
+    pub fn returnable(
+        &self,
+        tag: Tag,
+        payer: AccountId,
+        payee: AccountId,
+        others: &[Booked],
+    ) -> Result<Option<u64>> {
         let (mut left, mut paid) = (None::<u64>, HashSet::new());
         self.scan(Among::Tagged(tag), |booked| {
             let (&Transfer { from, to, amount, .. }, is_return) =
@@ -103,7 +109,8 @@ impl Index {
             if !is_return && !paid.contains(&accounts) && !self.complete(booked.clone())?.is_rejected() {
                 paid.insert(accounts);
             }
-            let is_stray = is_return && booked.has_message() && !paid.contains(&accounts);
+            let is_stray =
+                is_return && booked.has_message() && !paid.contains(&accounts) && !others.contains(&booked);
             if accounts == (payer, payee) || is_stray && self.with_key(key)?.contains(&booked) {
                 left = match (self.complete(booked)?.state(), is_return) {
                     (State::Settled { amount }, false) => Some(left.unwrap_or(0).saturating_add(amount)),

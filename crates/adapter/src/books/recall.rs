@@ -1,5 +1,7 @@
 //! Finds a key's payment, however old it is. For a [retired](super::retired) line, it asks the chain.
 
+use std::collections::BTreeSet;
+
 use switchyard_client::Movement;
 use switchyard_types::{AccountId, Height};
 
@@ -33,6 +35,11 @@ pub enum Traces {
 }
 
 impl Index {
+    /// The accounts that may have a retired line with this `key`.
+    pub fn retired_payers(&self, key: Tag) -> Result<BTreeSet<AccountId>> {
+        Ok(self.retired(&key.0)?.into_iter().map(|(_, payer)| payer).collect())
+    }
+
     /// Among the lines of `payers` that `fit`.
     pub fn traces(
         &self,
@@ -128,7 +135,7 @@ impl Adapter {
     }
 
     /// Every adapter signs a fence.
-    async fn is_by_hand(&self, booked: &Booked) -> Result<bool> {
+    pub async fn is_by_hand(&self, booked: &Booked) -> Result<bool> {
         let standing = self.read_line((booked.height, booked.index)).await?;
         Ok(standing.is_some_and(|(line, is_fenced)| line == *booked && !is_fenced))
     }

@@ -9,11 +9,13 @@ use super::index::{Index, mark, place, split};
 use crate::database::decode;
 
 /// `retired` is complete for the blocks of each span, and no two spans touch. Release 0.7.0 moves the base without them, which
-/// leaves a gap like any other. `given_up` has the last block of a gap that the network could not give.
+/// leaves a gap like any other. `given_up` has the last block of a gap that the network could not give, and `asked` has the
+/// observers that the adapter had then.
 pub(super) const TABLES: &str = "
     CREATE TABLE IF NOT EXISTS retired (place INTEGER PRIMARY KEY, mark INTEGER NOT NULL, payer INTEGER NOT NULL);
     CREATE INDEX IF NOT EXISTS retired_by_mark ON retired (mark);
     CREATE TABLE IF NOT EXISTS retired_spans (after INTEGER NOT NULL, last INTEGER NOT NULL);
+    CREATE TABLE IF NOT EXISTS asked (observer TEXT NOT NULL);
     CREATE TABLE IF NOT EXISTS given_up (last INTEGER PRIMARY KEY)";
 
 /// The newest blocks whose keys the index lacks.

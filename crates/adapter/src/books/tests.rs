@@ -141,7 +141,7 @@ fn a_return_counts_only_against_what_was_paid_before_it() {
     let back = Line { detail: OTHER.stamp(Some(KEY), None, Operation::Pay), ..line(KEY, 1, 0) };
     for (line, left) in [(back.clone(), None), (line(KEY, 0, 1), Some(100)), (back, Some(0))] {
         books.add(0, line, Outcome::Settled);
-        assert_eq!(books.index.returnable(KEY, AccountId(0), AccountId(1)), Ok(left));
+        assert_eq!(books.index.returnable(KEY, AccountId(0), AccountId(1), &[]), Ok(left));
     }
 }
 
@@ -203,9 +203,15 @@ fn blocks_that_release_0_7_0_has_dropped_leave_a_gap_among_the_keys() {
     books.writer.database.write(|transaction| transaction.execute_batch(prune)).unwrap();
     let gap = |last, is_given_up| Some(Gap { after: Height(1), last: Height(last), is_given_up });
     assert_eq!(books.index.gap().unwrap(), gap(4, false));
-    books.writer.give_up(Height(4)).unwrap();
+    for (observers, is_given_up) in
+        [(&["a"][..], false), (&["a"], true), (&["a", "b"], false), (&["b"], true)]
+    {
+        books.writer.give_up(Height(4)).unwrap();
+        books.writer.note_observers(&Vec::from_iter(observers.iter().map(ToString::to_string))).unwrap();
+        assert_eq!(books.index.gap().unwrap(), gap(4, is_given_up));
+    }
     books.writer.add_keys(Height(3), Height(4), &[]).unwrap();
-    assert_eq!(books.index.gap().unwrap(), gap(3, true));
+    assert_eq!(books.index.gap().unwrap(), gap(3, false));
     books.writer.add_keys(Height(1), Height(3), &[]).unwrap();
     assert_eq!(books.index.gap().unwrap(), None);
 }

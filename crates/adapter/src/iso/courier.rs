@@ -2,6 +2,9 @@
 
 use std::error::Error;
 use std::path::PathBuf;
+use std::pin::pin;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -37,6 +40,9 @@ const SILENCE_MAX: Duration = Duration::from_secs(2);
 type Link = SendRequest<Full<Bytes>>;
 type Dialled = Result<Link, Box<dyn Error + Send + Sync>>;
 
+/// The other adapter has not answered, which says nothing of what it has.
+pub struct Silence;
+
 pub struct Courier {
     uri: Uri,
     /// What comes before each path.
@@ -47,6 +53,7 @@ pub struct Courier {
     failure: parking_lot::Mutex<Option<String>>,
     /// Its lock is held while dialling, so an adapter that is down gets one call at a time however many messages wait.
     link: Mutex<Option<(Link, Instant)>>,
+    answered_recalls: AtomicU64,
 }
 
 impl Courier {
@@ -62,7 +69,15 @@ impl Courier {
                     .into(),
             ),
         };
-        Ok(Self { uri, base, tls, log, failure: Default::default(), link: Mutex::default() })
+        Ok(Self {
+            uri,
+            base,
+            tls,
+            log,
+            failure: Default::default(),
+            link: Mutex::default(),
+            answered_recalls: 0.into(),
+        })
     }
 
     /// Tries until the other adapter has stored the delivery or has refused it, and says which.
@@ -81,9 +96,20 @@ impl Courier {
         self.post(REMINDER_PATH, key.0.to_vec().into()).await;
     }
 
-    /// Tries until the other adapter has answered a [recall](super::recall).
-    pub async fn recall(&self, recall: Bytes) {
-        self.post(RECALL_PATH, recall).await;
+    /// Tries until the other adapter has answered a [recall](super::recall). That serves them in turn, so it counts as silent only
+    /// if it answers none at all within the `patience`.
+    pub async fn recall(&self, recall: Bytes, patience: Duration) -> Result<(), Silence> {
+        let mut answer = pin!(self.post(RECALL_PATH, recall));
+        loop {
+            let before = self.answered_recalls.load(Relaxed);
+            if timeout(patience, &mut answer).await.is_ok() {
+                self.answered_recalls.fetch_add(1, Relaxed);
+                return Ok(());
+            }
+            if self.answered_recalls.load(Relaxed) == before {
+                return Err(Silence);
+            }
+        }
     }
 
     pub async fn hand_back(&self, recalled: Bytes) {

@@ -46,6 +46,8 @@ pub struct Directory {
     bics_by_clearing_id: HashMap<String, BTreeSet<String>>,
     /// The same, as each other bank's adapter has told it.
     hearsay: Mutex<HashMap<String, HashMap<String, Vec<String>>>>,
+    /// For a listed BIC, those that it has replaced and that are not listed.
+    former_bics: HashMap<String, Vec<String>>,
     former_accounts: Vec<FormerAccount>,
     /// The way to the adapter of each account that a listed bank has or has had.
     pub couriers: HashMap<AccountId, Arc<Courier>>,
@@ -89,10 +91,21 @@ impl Directory {
                 .map(|(_, bic)| (id.clone(), bic.clone()))
         }));
         let addresses = Vec::from_iter(banks.values().map(|bank| [&*bank.bic, &*bank.address]));
-        let (former, (bics_by_clearing_id, hearsay, couriers)) =
+        let (former, (bics_by_clearing_id, hearsay, former_bics, couriers)) =
             (Former::update(data, &clearing_ids, &accounts, &addresses)?, Default::default());
-        let mut directory =
-            Self { banks, bics_by_clearing_id, hearsay, former_accounts: former.accounts, couriers };
+        let mut directory = Self {
+            banks,
+            bics_by_clearing_id,
+            hearsay,
+            former_bics,
+            former_accounts: former.accounts,
+            couriers,
+        };
+        for (bic, replaced) in former.bics {
+            if directory.bank(&replaced).is_err() {
+                directory.former_bics.entry(bic).or_default().push(replaced);
+            }
+        }
         for (id, bic) in former.clearing_ids {
             directory.bics_by_clearing_id.entry(id).or_default().insert(bic);
         }
@@ -121,12 +134,14 @@ impl Directory {
     pub fn bics_of(&self, name: &str) -> Vec<String> {
         let mut others = self.bics_by_clearing_id.get(name).cloned().unwrap_or_default();
         others.extend(self.hearsay.lock().get(name).into_iter().flat_map(HashMap::values).flatten().cloned());
-        if [8, 11].contains(&name.len()) {
-            others.extend([format!("{name:X<11}"), format!("{name:.8}XXX")]);
-        }
+        others.extend(entries_for(name).chain(self.replaced_by(name).iter().cloned()));
         let present = self.bank(name).ok().map(|bank| bank.bic.clone());
         others.retain(|other| Some(other) != present.as_ref());
         present.into_iter().chain(others).collect()
+    }
+
+    fn replaced_by(&self, name: &str) -> &[String] {
+        self.bank(name).ok().and_then(|bank| self.former_bics.get(&bank.bic)).map_or(&[], Vec::as_slice)
     }
 
     pub fn has_heard(&self, clearing_id: &str, from: &Bank) -> bool {
@@ -170,7 +185,11 @@ impl Directory {
     }
 
     pub fn is_one_bank(&self, first: &str, second: &str) -> bool {
+        let has_replaced =
+            |name, former| entries_for(former).any(|bic| self.replaced_by(name).contains(&bic));
         first == second
+            || has_replaced(first, second) && self.bank(second).is_err()
+            || has_replaced(second, first) && self.bank(first).is_err()
             || matches!([first, second].map(|name| self.bank(name)), [Ok(a), Ok(b)] if a.bic == b.bic)
     }
 
@@ -181,6 +200,15 @@ impl Directory {
         let bank = self.banks.get(name).or_else(head_office);
         Ok(bank.ok_or_else(|| Kind::UnknownBank.because(format!("{name:.40} is not in the directory")))?)
     }
+}
+
+/// The entries that may stand for a name if it is a BIC: its own and its head office's.
+fn entries_for(name: &str) -> impl Iterator<Item = String> {
+    [8, 11]
+        .contains(&name.len())
+        .then(|| [format!("{name:X<11}"), format!("{name:.8}XXX")])
+        .into_iter()
+        .flatten()
 }
 
 impl Bank {

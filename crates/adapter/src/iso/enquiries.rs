@@ -137,7 +137,7 @@ impl Adapter {
         let is_sent = |booked: &Booked, identity| {
             (may_be_sent || mention.sender.is_none()) && is_near(booked, identity)
         };
-        let Lines { sent, came, has_unclaimed } =
+        let Lines { sent, came, mut has_unclaimed } =
             self.lines_of(caller, mention, identities, is_sent, is_near).await?;
         let has_key = |its: &Evidence| identities.iter().any(|identity| identity.is_of(&its.booked.line));
         if sent.iter().any(has_key) {
@@ -159,6 +159,12 @@ impl Adapter {
                 let advice =
                     "the payment has a return under other ids. Give its RtrId, or send your pacs.004 again";
                 return Ok(Some(Kind::Incomplete.because(advice)));
+            }
+        }
+        for identity in identities.iter().filter(|_| may_be_sent && ids.uetr.is_some()) {
+            for old in self.retired_payments(identity.key).await? {
+                has_unclaimed |=
+                    !old.is_rejected() && !self.is_no_banks(&self.evidence(old.first).await?).await?;
             }
         }
         let advice = "a payment has this UETR or TxId, and the adapter cannot tell whether it is your bank's. See your statements";
@@ -205,7 +211,7 @@ impl Adapter {
                 if !self.is_members(Party::of(&booked.line.transfer)[side].account).await? {
                     continue;
                 }
-                let counts = booked.outcome.is_success() && self.is_recent(&booked);
+                let counts = booked.outcome.is_success() && self.still_counts(&mention.ids, &booked);
                 let (evidence, own) = match side {
                     0 => (self.evidence_of_sent(booked, payee).await?, &mut lines.sent),
                     _ => (self.evidence(booked).await?, &mut lines.came),
@@ -213,8 +219,8 @@ impl Adapter {
                 let party = evidence.parties(&self.iso.directory)[side];
                 if self.acts_for(caller, party).await? {
                     own.push(evidence);
-                } else {
-                    lines.has_unclaimed |= counts && party.present.is_none();
+                } else if counts && party.present.is_none() {
+                    lines.has_unclaimed |= side == 1 || !self.is_no_banks(&evidence).await?;
                 }
             }
         }

@@ -8,13 +8,15 @@ use super::directory::Directory;
 use super::message::Instruction;
 use crate::books::booked::Booked;
 use crate::caller::Caller;
-use crate::problem::Result;
+use crate::problem::{Kind, Result};
 use crate::service::Adapter;
 
 pub struct Evidence {
     pub booked: Booked,
     /// It has the line's digest.
     pub message: Option<Instruction>,
+    /// The payee's adapter may have the message, but has not answered.
+    is_awaited: bool,
 }
 
 /// The payer or the payee of a line.
@@ -68,15 +70,18 @@ impl Adapter {
 
     /// From the adapter's own databases. An earlier release may have kept a text that no adapter can read, which counts as none.
     pub(super) async fn evidence(&self, booked: Booked) -> Result<Evidence> {
-        let Some(text) = self.text_of(&booked)? else { return Ok(Evidence { booked, message: None }) };
-        Ok(Evidence { booked, message: self.iso.for_callers.instruction(text).await.ok() })
+        let Some(text) = self.text_of(&booked)? else {
+            return Ok(Evidence { booked, message: None, is_awaited: false });
+        };
+        Ok(Evidence { booked, message: self.iso.for_callers.instruction(text).await.ok(), is_awaited: false })
     }
 
     /// Of a line that the member has sent, perhaps to the bank `payee`. An adapter without the copy asks for the payee's.
     pub(super) async fn evidence_of_sent(&self, booked: Booked, payee: Option<&str>) -> Result<Evidence> {
         let mut evidence = self.evidence(booked).await?;
         if evidence.message.is_none() {
-            evidence.message = self.payees_copy(&evidence.booked, payee).await;
+            let copy = self.payees_copy(&evidence.booked, payee).await;
+            (evidence.is_awaited, evidence.message) = (copy.is_err(), copy.ok().flatten());
         }
         Ok(evidence)
     }
@@ -89,6 +94,28 @@ impl Adapter {
 
     pub(super) async fn is_members(&self, account: AccountId) -> Result<bool> {
         Ok(self.find_own(&Caller::of_all_accounts(), account).await?.is_some())
+    }
+
+    /// Whether a line that the member has sent counts as a customer's, who can give any tag and digest. A bank's line has a message
+    /// under the adapter's salt, or an account from a directory, or else one of the adapter's keys and a fence.
+    pub(super) async fn is_no_banks(
+        &self,
+        Evidence { booked, message, is_awaited }: &Evidence,
+    ) -> Result<bool> {
+        let from = booked.line.transfer.from;
+        if *is_awaited
+            || message.as_ref().is_some_and(|its| self.is_line_of(its, booked))
+            || self.iso.directory.couriers.contains_key(&from)
+        {
+            return Ok(false);
+        }
+        if !self.sends_messages(from).await? {
+            return Ok(true);
+        }
+        match Box::pin(self.is_by_hand(booked)).await {
+            Err(problem) if problem.kind == Kind::HistoryMissing => Ok(false),
+            verdict => verdict,
+        }
     }
 
     /// Whether a line from this account of the member is a bank's or an adapter's. Anybody else may have copied its digest.

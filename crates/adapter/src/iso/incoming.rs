@@ -114,7 +114,7 @@ impl Adapter {
             && (directory.gave(&instruction.payer, from, booked.time)
                 // The bank's own adapter may vouch for an account that this one has never had in its directory.
                 || booked.outcome == Outcome::Settled
-                    && self.copy_from(&directory.bank(&instruction.payer)?.courier, booked, salt).await.is_some());
+                    && self.is_vouched_for(&instruction.payer, booked, salt).await?);
         let accounts = if were_theirs { [from, to] } else { instruction.accounts(directory)? };
         let identity =
             *identities.iter().find(|identity| identity.is_of(&booked.line)).unwrap_or(&identities[0]);

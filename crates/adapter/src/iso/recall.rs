@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use switchyard_types::encode;
 use tokio::time::timeout;
 
-use super::courier::Courier;
+use super::courier::{Courier, Silence};
 use super::message::{Ids, Instruction};
 use super::outgoing::DELIVERY_WAIT;
 use crate::books::booked::Booked;
@@ -56,38 +56,51 @@ impl Recalls {
 }
 
 impl Adapter {
-    /// None unless the adapter behind `courier` soon sends the line's message.
+    /// None if the adapter behind `courier` answers without sending the line's message.
     pub(super) async fn copy_from(
         &self,
         courier: &Courier,
         booked: &Booked,
         salt: &[u8; 32],
-    ) -> Option<Instruction> {
+    ) -> Result<Option<Instruction>, Silence> {
         let (recalls, ticket) = (&self.iso.recalls, rand::random());
         recalls.0.lock().insert(ticket, None);
         let _open = Open(recalls, ticket);
         let request = encode(&Recall { ticket, booked: booked.clone() });
-        timeout(DELIVERY_WAIT, courier.recall(request.into())).await.ok();
-        let text = recalls.0.lock().remove(&ticket)??;
-        let message = self.iso.for_peers.instruction(text).await.ok()?;
-        Tag::has_digest(&booked.line.detail, message.digest(salt)).then_some(message)
+        courier.recall(request.into(), DELIVERY_WAIT).await?;
+        let Some(text) = recalls.0.lock().remove(&ticket).flatten() else { return Ok(None) };
+        let message = self.iso.for_peers.instruction(text).await.ok();
+        Ok(message.filter(|its| Tag::has_digest(&booked.line.detail, its.digest(salt))))
+    }
+
+    /// Whether the adapter of the bank `payer` soon sends the message of a line that has come.
+    pub(super) async fn is_vouched_for(&self, payer: &str, booked: &Booked, salt: &[u8; 32]) -> Result<bool> {
+        let copy = self.copy_from(&self.iso.directory.bank(payer)?.courier, booked, salt);
+        Ok(matches!(timeout(DELIVERY_WAIT, copy).await, Ok(Ok(Some(_)))))
     }
 
     /// Of a line that the member has sent. It asks the bank `payee` too, since the line's account may no longer be that bank's.
-    pub(super) async fn payees_copy(&self, booked: &Booked, payee: Option<&str>) -> Option<Instruction> {
+    pub(super) async fn payees_copy(
+        &self,
+        booked: &Booked,
+        payee: Option<&str>,
+    ) -> Result<Option<Instruction>, Silence> {
         let key =
             Tag::key_of(&booked.line.detail).filter(|_| booked.has_message() && booked.outcome.is_success());
-        let (directory, salt) = (&self.iso.directory, self.iso.salt(key?));
+        let Some(key) = key else { return Ok(None) };
+        let (directory, salt, mut lack) = (&self.iso.directory, self.iso.salt(key), Ok(None));
         let named = payee.and_then(|name| directory.bank(name).ok()).map(|bank| &bank.courier);
         let mut couriers =
             Vec::from_iter(directory.couriers.get(&booked.line.transfer.to).into_iter().chain(named));
         couriers.dedup_by(|first, second| Arc::ptr_eq(first, second));
         for courier in couriers {
-            if let Some(message) = self.copy_from(courier, booked, &salt).await {
-                return Some(message);
+            match self.copy_from(courier, booked, &salt).await {
+                Ok(None) => {}
+                Err(silence) => lack = Err(silence),
+                copy => return copy,
             }
         }
-        None
+        lack
     }
 
     /// Asks the adapter of the bank `peer` which BICs a `payer` with a clearing id has had, until it has once answered. They
@@ -125,7 +138,9 @@ impl Adapter {
             false if self.has_sent(&booked).await? => directory.courier(&payee, booked.line.transfer.to)?,
             false => return Ok(()),
         };
-        timeout(DELIVERY_WAIT, courier.hand_back(encode(&Recalled { ticket, message }).into())).await.ok();
-        Ok(())
+        // A success without a copy says that there is none.
+        timeout(DELIVERY_WAIT, courier.hand_back(encode(&Recalled { ticket, message }).into()))
+            .await
+            .map_err(|_| Kind::Unavailable.because("your adapter has not taken the copy"))
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use switchyard_types::limits::HOLD_LIFE_MAX;
 use switchyard_types::{Height, Operation};
 
-use super::message::{Form, Instruction};
+use super::message::{Form, Ids, Instruction};
 use crate::books::booked::Booked;
 use crate::books::index::Index;
 use crate::books::payment::Payment;
@@ -44,7 +44,7 @@ impl Precedents {
 }
 
 impl Adapter {
-    fn is_line_of(&self, instruction: &Instruction, Booked { line, .. }: &Booked) -> bool {
+    pub(super) fn is_line_of(&self, instruction: &Instruction, Booked { line, .. }: &Booked) -> bool {
         (line.detail.operation == Operation::Pay) != (instruction.form == Form::Instant)
             && Tag::key_of(&line.detail)
                 .is_some_and(|key| Tag::has_digest(&line.detail, instruction.digest(&self.iso.salt(key))))
@@ -59,6 +59,16 @@ impl Adapter {
             Traces::Plain(Found::None) => Ok(None),
             _ => Ok(Box::pin(self.find_sent(key, KeyLife::ForGood, |_| true, is_same)).await?.any()),
         }
+    }
+
+    /// What each of the member's accounts has paid under `key` for any message, among the lines that the index has retired.
+    pub(super) async fn retired_payments(&self, key: Tag) -> Result<Vec<Payment>> {
+        let mut payments = Vec::new();
+        for payer in self.index.retired_payers(key)? {
+            let found = self.find_sent(key, KeyLife::ForGood, |it| it == payer, Booked::has_message);
+            payments.extend(Box::pin(found).await?.any());
+        }
+        Ok(payments)
     }
 
     /// With the message's `amount`, it also finds a clearing id's payment under a BIC that the adapter has never heard of.
@@ -129,8 +139,11 @@ impl Adapter {
         let mut copy = self.evidence(first.clone()).await?.message;
         let is_sure = copy.is_some()
             && !self.iso.outbox.may_be_stale(first.line.detail.digest.unwrap_or_default(), first.time)?;
+        let mut is_silent = false;
         if !is_sure {
-            copy = self.payees_copy(first, Some(&instruction.payee)).await.or(copy);
+            let payees = self.payees_copy(first, Some(&instruction.payee)).await;
+            is_silent = payees.is_err();
+            copy = payees.ok().flatten().or(copy);
         }
         if copy.as_ref().is_some_and(|copy| copy.frame.terms == instruction.frame.terms) {
             return Ok(());
@@ -142,6 +155,11 @@ impl Adapter {
             payment.is_rejected() || copy.is_none() && date.is_none_or(|date| date.start <= first.time),
             Unknown,
             "this transaction has been paid once, but the adapter cannot tell under which of its dates or terms. See your statement"
+        );
+        require!(
+            payment.is_rejected() || !instruction.frame.has_date() || !is_silent,
+            Unknown,
+            "an equal transaction has been paid, and the payee's adapter has not said yet under which date. Send the message again"
         );
         Ok(())
     }
@@ -156,6 +174,11 @@ impl Adapter {
         const TAKEN: &str = "another payment has this key or UETR, so this one was not made";
         let (directory, bank) = (&self.iso.directory, &instruction.payer);
         let todays = instruction.identities(directory)[0];
+        let mut others = others.clone();
+        if instruction.ids.uetr.is_some() {
+            others.extend(self.retired_payments(todays.key).await?);
+            others.retain(|other| !self.is_line_of(instruction, &other.first));
+        }
         let is_callers = |Payment { first, .. }: &Payment| {
             todays.is_of(&first.line) && caller.lists(first.line.transfer.from)
         };
@@ -165,13 +188,16 @@ impl Adapter {
                 continue;
             }
             let evidence = self.evidence_of_sent(other.first.clone(), Some(&instruction.payee)).await?;
+            if self.is_no_banks(&evidence).await? {
+                continue;
+            }
             let [payer, payee] = evidence.parties(directory);
             let is_own = evidence.message.as_ref().is_some_and(|its| directory.is_one_bank(bank, &its.payer));
             require!(!is_own, Conflict, "{TAKEN}");
             let has_come =
                 payee.is(directory, bank) && !payer.is(directory, bank) && directory.lists(payer.account);
             require!(
-                payer.present.is_some() || has_come || !self.is_recent(other.last()),
+                payer.present.is_some() || has_come || !self.still_counts(&instruction.ids, other.last()),
                 Unknown,
                 "another message has been paid under this UETR or TxId, and the adapter cannot tell whether it was your bank's. \
                  If your statements lack it, take another id"
@@ -180,9 +206,9 @@ impl Adapter {
         Ok(())
     }
 
-    /// Whether a key that this line has used still counts.
-    pub(super) fn is_recent(&self, booked: &Booked) -> bool {
-        booked.time >= time::ago(HISTORY, self.client.id_time())
+    /// Whether a line of unknown origin may still have used up these `ids`. A bank may use a `TxId` again, but never a UETR.
+    pub(super) fn still_counts(&self, ids: &Ids, booked: &Booked) -> bool {
+        ids.uetr.is_some() || booked.time >= time::ago(HISTORY, self.client.id_time())
     }
 
     /// Makes sure that the index has any payment that a message with this date can have made. It is not paid otherwise, since

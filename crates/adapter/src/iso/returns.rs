@@ -2,15 +2,48 @@
 
 use switchyard_types::AccountId;
 
-use super::evidence::Party;
+use super::evidence::{Evidence, Party};
 use super::keys::Identity;
 use super::message::Instruction;
 use crate::books::booked::Booked;
 use crate::books::payment::State;
 use crate::problem::{Kind, Result, require};
 use crate::service::Adapter;
+use crate::tag::Tag;
 
 impl Adapter {
+    /// The member's pacs.004 under `tag` whose messages show that they return no payment between either pair of `accounts`, and
+    /// then those of which nothing shows that.
+    pub async fn returns_of_others(
+        &self,
+        tag: Tag,
+        accounts: [[AccountId; 2]; 2],
+    ) -> Result<[Vec<Booked>; 2]> {
+        let is_elsewhere = |[from, to]: [AccountId; 2]| !accounts.contains(&[to, from]);
+        let is_return = |it: &Booked| {
+            it.line.detail.is_return
+                && it.has_message()
+                && it.outcome.is_success()
+                && is_elsewhere([it.line.transfer.from, it.line.transfer.to])
+        };
+        let (mut others, mut unknown) = (Vec::new(), Vec::new());
+        for booked in self.index.candidates(tag, is_return)? {
+            if !self.is_members(booked.line.transfer.from).await? {
+                continue;
+            }
+            let Evidence { booked, message, .. } = self.evidence_of_sent(booked, None).await?;
+            match message {
+                None => unknown.push(booked),
+                Some(its) if its.accounts(&self.iso.directory).is_ok_and(|now| !is_elsewhere(now)) => {}
+                Some(its) => match self.original_of(&its).await {
+                    Ok((_, original)) => others.extend((!accounts.contains(&original)).then_some(booked)),
+                    Err(_) => unknown.push(booked),
+                },
+            }
+        }
+        Ok([others, unknown])
+    }
+
     /// The identity of a new return, which has the tag under which its original has come, and that original's two accounts.
     pub(super) async fn original_of(&self, instruction: &Instruction) -> Result<(Identity, [AccountId; 2])> {
         let (directory, Instruction { ids, payer, payee, .. }) = (&self.iso.directory, instruction);

@@ -157,16 +157,30 @@ impl Adapter {
     ) -> Result<()> {
         let &Transfer { from, to, amount, .. } = transfer;
         // If the return's own two accounts have a payment with this tag, the return counts against that.
-        let least = |index: &Index| {
+        let least = |index: &Index, others: &[Booked]| {
             let former = between
                 .filter(|its| *its != [to, from])
-                .map(|[payer, payee]| index.returnable(original, payer, payee));
-            Ok(index.returnable(original, to, from)?.into_iter().chain(former.transpose()?.flatten()).min())
+                .map(|[payer, payee]| index.returnable(original, payer, payee, others));
+            Ok(index
+                .returnable(original, to, from, others)?
+                .into_iter()
+                .chain(former.transpose()?.flatten())
+                .min())
         };
-        let left = self.read_fresh(least).await?.ok_or_else(|| {
+        let mut left = self.read_fresh(|index| least(index, &[])).await?.ok_or_else(|| {
             Kind::NotFound
                 .because(format!("the adapter knows no settled payment {original} from {to} to {from}"))
         })?;
+        if amount > left {
+            let accounts = [[to, from], between.unwrap_or([to, from])];
+            let [others, unknown] = Box::pin(self.returns_of_others(original, accounts)).await?;
+            left = least(&self.index, &others)?.unwrap_or(0);
+            require!(
+                amount <= left || least(&self.index, &[others, unknown].concat())? < Some(amount),
+                Unknown,
+                "a return has this tag, and the adapter cannot tell of which payment it is. See your statements"
+            );
+        }
         require!(
             amount <= left,
             ExceedsOriginal,

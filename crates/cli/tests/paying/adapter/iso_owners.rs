@@ -46,8 +46,10 @@ fn a_customers_line_uses_no_key_of_a_bank() {
     await_status(&a, 200);
     let tag = |number| uetr(number).replace("<UETR>", "").replace("</UETR>", "");
     pay_and_deliver(&a, &pacs_009(A, B, &uetr(1)));
-    let copied = a.get(&format!("/v1/tags/{}", tag(1))).json(200)["entries"][0]["digest"].take();
-    for (number, digest) in [(2, &*"ab".repeat(32)), (3, copied.as_str().unwrap())] {
+    let outbox = rusqlite::Connection::open(net.folder.path("a/data/outbox.db")).unwrap();
+    let copied: String =
+        outbox.query_row("SELECT lower(hex(digest)) FROM sent", [], |row| row.get(0)).unwrap();
+    for (number, digest) in [(2, "ab".repeat(32)), (3, copied)] {
         let line = format!("transfer --from 8 --to 3 --amount 1 --tag {} --digest {digest}", tag(number));
         net.folder.run(&line).done();
         // This read brings the index up to that line.
@@ -126,4 +128,31 @@ fn an_old_uetr_pays_nothing_from_a_new_account() {
         }
     }
     assert_eq!(calendar.balance(1), calendar::OPENING + 5);
+}
+
+/// A known issue: all that the adapter can learn of the first line would be true of a customer's too.
+#[test]
+#[should_panic(expected = "the amended message has paid again")]
+fn an_amended_message_pays_nothing_although_the_old_account_has_gone_to_a_customer() {
+    let (net, mut banks, token) = (start_net(), Banks::new(), "t".repeat(32));
+    let both = [(0, "first"), (1, "lost")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+    pay_and_deliver(&both[0], &pacs_009(A, B, &uetr(1)));
+    drop(both);
+    let key = crate::new_key(&net.folder, "customer.key");
+    net.folder.run(&format!("account rekey 0 --member 0 --public-key {key}")).done();
+    banks.directory = banks.directory.replace("EUR = 0", "EUR = 8");
+    let with_caller = |line: &str| {
+        net.folder.write("a/token", &token);
+        net.folder.write("a/adapter.toml", "[[callers]]\ntoken_file = 'token'\naccounts = '8'");
+        net.folder.command(line)
+    };
+    let adapter = banks.launch(with_caller, &net.folder, 0, "a");
+    let (a, amended) = (
+        adapter.with("authorization", &format!("Bearer {token}")),
+        pacs_009(A, B, &uetr(1)).replace("5.00", "6.00"),
+    );
+    await_status(&a, 200);
+    expect(&send(&a, &amended), PENDING);
+    let _b = banks.start(&net.folder, 1, "b");
+    assert!(!send(&a, &amended).contains(PAID), "the amended message has paid again");
 }

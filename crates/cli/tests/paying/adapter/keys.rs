@@ -217,3 +217,28 @@ fn an_old_uetr_pays_nothing_more_but_an_old_transaction_id_can_be_used_again() {
     }
     assert_eq!(calendar.balance(1), OPENING + 3 * 5);
 }
+
+/// A known issue: only the keys of all older blocks show that a key is new, however long it takes to read them.
+#[test]
+#[should_panic(expected = "the adapter has stopped paying")]
+fn an_adapter_that_is_upgraded_in_place_pays_while_it_reads_old_keys() {
+    let mut calendar = Calendar::start(None);
+    for _ in 0..3 {
+        calendar.pass(40 * DAY);
+        calendar.run("transfer --from 8 --to 9 --amount 1").done();
+    }
+    let start = |seconds: u32| {
+        Adapter::start(
+            calendar.command(&format!("adapter --member 2 --dir a --listen 127.0.0.1:0 --timeout {seconds}")),
+        )
+    };
+    let order = json!({"from": 2, "to": 3, "amount": "1", "currency": "XXX"});
+    start(100).pay("first", &order).json(200);
+    // Release 0.7.0 leaves no spans. The trigger keeps the reading from ending, as a long chain would.
+    let unread = "DELETE FROM retired_spans;
+        CREATE TRIGGER endless BEFORE INSERT ON retired_spans BEGIN SELECT RAISE(ABORT, 'not yet'); END";
+    let index = calendar.net.folder.path("a/data/index.db");
+    rusqlite::Connection::open(index).unwrap().execute_batch(unread).unwrap();
+    let adapter = start(2);
+    assert!((0..3).any(|_| adapter.pay("second", &order).status == 200), "the adapter has stopped paying");
+}
