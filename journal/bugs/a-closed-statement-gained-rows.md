@@ -12,4 +12,4 @@
 
 **Cost.** A member's feed can have rows that its statement lacks. None of them moves money.
 
-**What is left.** A member's statement lacks the payee's notice of a hold within that member. Only the blocks of a new ledger version may gain it. `a_members_statement_has_the_notice_of_a_hold_between_its_accounts` is expected to fail.
+**The rest.** A member's statement lacked the payee's notice of a hold within that member. The blocks of [version 4](../decisions/what-version-4-must-change.md) have it, and the test above now crosses an activation. `a_members_statement_has_the_notice_of_a_hold_between_its_accounts` was the expected failure.

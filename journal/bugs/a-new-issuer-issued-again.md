@@ -12,4 +12,6 @@
 
 **Cost.** One read of names for each 2,048 of those accounts, which is slow if there are millions. A founding issuer pays nothing.
 
-**What is left.** Once its receipts are pruned, an issuer that a motion named is recognised only by the same lines, so a rerun with changed lines passes. So do raw submissions and clients of 0.7.0. [Version 4](../decisions/what-version-4-must-change.md) must keep the former issuers.
+**The rest.** From [version 4](../decisions/what-version-4-must-change.md) on, the book records the name and the currency of each change of supply, and the ledger leaves out a later issuer's rerun, whatever its lines. A network that began in version 4 makes no search, which once took 108 s. `the_ledger_heeds_a_former_issuers_names` was the expected failure. A model that tested the first fix found that `submit` skipped the search, and it now makes it.
+
+**What is left.** Issues from before the activation are known only to the search, with its cost and its gaps: pruned receipts with changed lines, raw submissions, and clients of 0.7.0. `a_name_that_has_issued_before_the_activation_binds_later_issuers` is expected to fail.

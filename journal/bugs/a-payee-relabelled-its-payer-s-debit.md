@@ -19,5 +19,8 @@ statement reads back before its period for holds that the index lacks. A payer's
 
 ## What it costs, and what is left
 
-Each answer costs a look-up. The command and the libraries show lines as the chain has them, so their users must match an accept by its
-hold's id.
+Each answer costs a look-up.
+
+The command and the libraries show lines as the chain has them. So from [version 4](../decisions/what-version-4-must-change.md) on, an open hold keeps 64-bit hashes of its reference and tag, and the ledger refuses
+an answer with other ones. Blank ones pass, since a hold can outlive its block. Looking up the placing line instead would have made a statement depend on pruning.
+`an_answer_has_its_holds_reference_and_tag_or_none` shows both versions. It costs up to two hashes for each hold and each answer, and a payee can no longer write a note of its own there.

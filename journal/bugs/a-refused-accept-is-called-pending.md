@@ -6,6 +6,8 @@
 
 **Cause.** Anybody can name any payer in a refused line, so the search finds such a line only by its signer.
 
-**It is open.** No fix has been tried. Matching every refused line would let a stranger spoil any payer's look-ups.
+**Fix.** A refused answer counts as its payer's too, unless it is `unknown_hold` or `linked_failed`. Every other refusal proves that the signer is the hold's true payee, who could spoil a look-up by a valid accept anyway. Matching every refused line would let a stranger do so.
 
-**Test.** The expected failure `a_refused_accept_is_not_called_pending_to_its_payer`.
+**Test.** `a_refused_accept_is_not_called_pending_to_its_payer`, which was an expected failure. The fix costs nothing.
+
+**The same mistake elsewhere.** A validator that lacked blocks of the last minute took the ids in them for absent, and called a paid accept `pending`. It now says that it cannot tell, for up to a minute. `recent_ids_know_of_a_gap_in_the_last_minute` tests that the gap is noticed. No test has shown the wrong answer itself.

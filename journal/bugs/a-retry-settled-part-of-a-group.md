@@ -12,4 +12,8 @@
 
 **Cost.** One read for each submission with refused groups.
 
-**What is left.** Once that receipt is pruned, only the older check applies.
+**The same mistake elsewhere.** A model that tested this fix settled one leg of a swap with `transfer --retry`, since only the command for files had the check. It now stands in the client, before any retry begins, at the cost of one read of a receipt. `a_single_retry_settles_no_line_of_a_group_with_several_payers` shows it. That test also covers the advice, which told users of `--all-or-nothing` to give that option.
+
+**After pruning,** the outcomes under the name must show that no `linked_failed` neighbour is left out, and that each such line is still grouped with a cause. `outcomes_alone_show_that_a_group_lacks_a_line` tests that.
+
+**What is left.** A name shows only its own payer's lines, and not a submission's length. So a further payer whose lines are all left out cannot be seen once the block is pruned. `outcomes_alone_show_that_a_group_lacks_another_payers_line` is expected to fail.

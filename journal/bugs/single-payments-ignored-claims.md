@@ -14,4 +14,6 @@
 
 **Cost.** Each `pay` waits for one read by the witnesses before it signs. Concurrent calls share those reads. In a stall that outlasts its timeout, `pay` now sends nothing and fails with `Unavailable`.
 
-**What is left.** A payment that reads no claim, and is then included after the list's second reading, still pays beside that list. So do raw submissions and clients of 0.7.0. Only the ledger can close that, in [version 4](../decisions/what-version-4-must-change.md).
+**The rest.** A payment that read no claim, and was included after the list's second reading, still paid beside that list. So did raw submissions and clients of 0.7.0. From [version 4](../decisions/what-version-4-must-change.md) on, the ledger holds every first cut against the claims, and `pay` reads them only after a refusal. `the_ledger_heeds_a_lists_claims` was the expected failure.
+
+**A wrong guess.** The design let in any job with a claim of its own. A list that had lost holds second claims, so its lines would have paid through `pay`. A whole job must therefore be ahead by the clients' own rule, which `a_job_in_one_submission_is_included_only_if_its_claims_have_won` shows. The ledger pays two more look-ups for each payer of a first cut.

@@ -91,6 +91,16 @@ impl Chain {
         self.epochs.read().clone()
     }
 
+    pub fn version_at(&self, genesis: &Genesis, height: Height) -> FormatVersion {
+        self.epochs.read().handoffs().version_at(genesis, height)
+    }
+
+    /// Whether every further block of this `generation` has that `version` or a later one.
+    pub fn has_reached(&self, version: FormatVersion, generation: Generation) -> bool {
+        let epochs = self.epochs.read();
+        epochs.current().version >= version && epochs.generation() == generation
+    }
+
     pub fn generation(&self) -> Generation {
         self.epochs.read().generation()
     }

@@ -2,8 +2,6 @@
 
 use switchyard_types::*;
 
-use crate::is_claim;
-
 /// One line in a final block. Not every line that succeeds is a payment, so take what it moved from [`Self::rows`].
 #[derive(Clone, Copy, Debug)]
 pub struct Movement<'a> {
@@ -52,17 +50,19 @@ impl Row {
         of_order.into_iter().chain(naming.flat_map(move |movement| movement.rows(is_own)))
     }
 
-    /// Those that a statement shows, which has a notice or a refusal only as a line's sole row. A feed also has them for
-    /// the holder's other account in that line, but the statements of past periods must not change.
+    /// Those that a statement shows for a block of this `version`. The statements of past periods must not change, so before
+    /// version 4 a notice or a refusal is shown only as the sole row of its line.
     pub fn stated_in<'a>(
         entry: &'a Entry,
         header: &'a Header,
+        version: FormatVersion,
         is_own: impl Fn(AccountId) -> bool + Copy,
     ) -> impl Iterator<Item = Self> {
         let mut last_index = None;
         // A line's postings come first.
         Self::all_in(entry, header, is_own).filter(move |row| {
-            last_index.replace(row.index) != Some(row.index)
+            version >= FormatVersion::V4
+                || last_index.replace(row.index) != Some(row.index)
                 || !matches!(row.effect.kind, EffectKind::Notice | EffectKind::Refused)
         })
     }

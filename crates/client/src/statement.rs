@@ -197,12 +197,17 @@ impl HolderStatement {
             return self.require_balanced().map(|()| None);
         };
         let is_own = |account| self.books.contains_key(&account);
+        let version_of =
+            |header: &Header| client.shared.chain.version_at(&client.network().genesis, header.height);
         let rows: Option<Vec<_>> = loop {
             if self.whole_blocks_left > 0 {
                 let block = pages.next_whole().await?;
                 self.whole_blocks_left -= 1;
                 break block.map(|Block { header, entries }| {
-                    entries.iter().flat_map(|entry| Row::stated_in(entry, &header, is_own)).collect()
+                    entries
+                        .iter()
+                        .flat_map(|entry| Row::stated_in(entry, &header, version_of(&header), is_own))
+                        .collect()
                 });
             }
             match pages.next().await {
@@ -213,7 +218,9 @@ impl HolderStatement {
                     break page?.map(|(_, entries)| {
                         entries
                             .iter()
-                            .flat_map(|one| Row::stated_in(one.entry(), one.header(), is_own))
+                            .flat_map(|one| {
+                                Row::stated_in(one.entry(), one.header(), version_of(one.header()), is_own)
+                            })
                             .collect()
                     });
                 }

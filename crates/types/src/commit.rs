@@ -21,6 +21,7 @@ pub enum Fate {
         first: Height,
     },
     /// Block time is past its window, or an accepted loss or the end of its era has closed that. It may have been included within the window.
+    /// The refusal of a later try closes the window of a join or an accept.
     Late,
     /// Block time has not reached its window.
     Early,
@@ -30,7 +31,7 @@ pub enum Fate {
     Unauthorised,
     /// The part before it has not been included.
     OutOfOrder,
-    /// There is no room for its id or its name now, but there may be within its window.
+    /// There is no room for its id or its name now, but there may be within its window. Or it needs money that this proposal releases.
     Full,
     /// One of its payers, or its member, may use no further name on the day on which its window ends.
     OutOfNames,

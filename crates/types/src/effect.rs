@@ -92,6 +92,10 @@ impl OrderNotice {
 }
 
 impl LineRef<'_> {
+    pub fn changes_supply(&self) -> bool {
+        matches!(self.detail.operation, Operation::Issue | Operation::Redeem)
+    }
+
     /// The effects on the accounts that are the holder's `own`: one for each posting, and a notice or a refusal for each
     /// other account that the line names. So an account has the same effects whoever else is the holder's. `is_own` is asked
     /// only about accounts that existed in the line's block.

@@ -6,6 +6,7 @@ use std::{fmt, io};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::link::{WIRE_VERSION, WireVersions};
+use crate::{Genesis, Handoffs, Height};
 
 /// No validator of a version-1 epoch knows these.
 const PROTOCOLS_SINCE_2: [&str; 1] = ["panel"];
@@ -122,5 +123,14 @@ impl FormatVersion {
     /// Decodes a field that version 2 added. In version 1 it has its default value.
     pub fn read_added<T: BorshDeserialize + Default>(self, reader: &mut impl io::Read) -> io::Result<T> {
         if self >= Self::V2 { T::deserialize_reader(reader) } else { Ok(T::default()) }
+    }
+}
+
+impl Handoffs {
+    /// The version of the block at `height`, whose era they must reach. Each version begins an era.
+    pub fn version_at(&self, genesis: &Genesis, height: Height) -> FormatVersion {
+        let before = &self[..self.partition_point(|handoff| handoff.header.height < height)];
+        let begun = before.last().and_then(|handoff| handoff.header.next_epoch.as_ref());
+        begun.map_or(genesis.format_version(), |epoch| epoch.version)
     }
 }

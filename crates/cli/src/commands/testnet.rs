@@ -185,6 +185,7 @@ impl Args {
             protocol: self.protocol.clone(),
             model: protocols::model_of(&self.protocol)?,
             time,
+            version: FormatVersion::NEWEST,
             wan: self.wan.clone(),
             prune_after_seconds: self.prune_after_seconds,
             buffer_cap_mib: self.buffer_cap_mib,

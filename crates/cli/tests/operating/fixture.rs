@@ -140,8 +140,12 @@ impl Net {
     }
 
     pub fn of(validators: usize, opening_balance: u64) -> Self {
+        Self::in_version(FormatVersion::NEWEST, validators, opening_balance)
+    }
+
+    pub fn in_version(version: FormatVersion, validators: usize, opening_balance: u64) -> Self {
         let mut spec = Spec::local(validators, 100, "pbft", FaultModel::Byzantine).unwrap();
-        spec.test.opening_balance = opening_balance;
+        (spec.version, spec.test.opening_balance) = (version, opening_balance);
         let mut net = Self::write(&spec);
         net.start_all();
         // These are written in the background, and a recovery asks for them.

@@ -185,6 +185,34 @@ fn a_pruned_network_refuses_new_names_until_its_members_import_the_names_that_on
 /// Account 3 has paid under the name `wages`, and no block or copy is left that says so.
 #[test]
 fn a_name_that_every_validator_has_lost_is_free_only_once_the_members_have_accepted_the_gap() {
+    assert_eq!(rerun_a_lost_name()["repeat"], false);
+}
+
+/// A known issue: no disk holds the name, so it cannot be told from a new one.
+#[test]
+#[should_panic(expected = "the lost name has paid again")]
+fn a_name_that_every_validator_has_lost_does_not_pay_again() {
+    assert_eq!(rerun_a_lost_name()["repeat"], true, "the lost name has paid again");
+}
+
+/// A known issue: nothing tells the ledger that two names stand for one invoice.
+#[test]
+#[should_panic(expected = "both names have paid")]
+fn a_second_name_does_not_pay_beside_a_first_whose_refusal_a_loss_has_undone() {
+    let mut doomed = Doomed::start();
+    let [first, second] =
+        ["invoice", "again"].map(|name| format!("transfer --from 2 --to 3 --amount 100 --name {name}"));
+    doomed.run("transfer --from 2 --to 4 --amount 1000").done();
+    doomed.run(&first).fails(1, "");
+    doomed.run("transfer --from 4 --to 2 --amount 1000").done();
+    doomed.await_height(&doomed.run(&second).done()["height"]);
+    doomed.recover(&ALL);
+    doomed.run(&first).done();
+    doomed.run(&second);
+    assert_eq!(doomed.run("balance 3").done()["balance"], 1100, "both names have paid");
+}
+
+fn rerun_a_lost_name() -> serde_json::Value {
     let mut net = unpack("0.6.0", "pruned");
     let data = |member: u16, file: &str| format!("validator-{member}/data/{file}");
     (0..4).for_each(|member| std::fs::remove_file(net.folder.path(data(member, "further-payers"))).unwrap());
@@ -209,7 +237,7 @@ fn a_name_that_every_validator_has_lost_is_free_only_once_the_members_have_accep
 
     (0..3).for_each(|member| _ = approve(member, "--accept-gap").done());
     folder.run("old-names submit gap.json --list gap.list").done();
-    assert_eq!(folder.run(FURTHER_PAYERS_NAME).done()["repeat"], false);
+    folder.run(FURTHER_PAYERS_NAME).done()
 }
 
 #[test]
@@ -262,10 +290,9 @@ fn a_refused_name_that_settled_once_it_was_free_again_is_not_called_refused() {
     assert_eq!(folder.run("balance 30").done()["balance"], 1_000_000_190);
 }
 
-/// A known issue. Release 0.4.0 refused account 3's payment, and then paid it under the same name, as the second line of
+/// Release 0.4.0 refused account 3's payment, and then paid it under the same name, as the second line of
 /// account 1's submission.
 #[test]
-#[should_panic(expected = "the paid name is called refused")]
 fn a_refused_name_that_settled_in_another_payers_submission_is_not_called_refused() {
     let mut net = unpack("0.4.0", "further");
     net.start_all();

@@ -41,8 +41,8 @@ fn a_deadline_that_passes_in_a_stall_leaves_the_outcome_unknown_until_the_chain_
         let (hasty, (name, action)) = (client.with_timeout(2 * wait), job.cut(0..1).unwrap());
         let sent =
             client.sign_under(Terms { not_after: Some(deadline), ..client.terms() }, key, Some(name), action);
-        let (stalled, unsent) = tokio::join!(hasty.submit(&sent, None), hasty.pay(key, &job));
-        assert!(matches!(unsent, Err(Error::Unavailable { .. })), "it cannot read the claims: {unsent:?}");
+        let (stalled, paid) = tokio::join!(hasty.submit(&sent, None), hasty.pay(key, &job));
+        assert!(matches!(paid, Err(Error::Unknown { .. })), "{paid:?}");
         assert!(matches!(stalled, Err(Error::Unknown { .. })), "{stalled:?}");
         stalling.iter().for_each(|validator| net.processes.resume(*validator));
         match client.pay(key, &job).await {

@@ -40,9 +40,7 @@ fn an_accept_a_release_and_a_later_line_are_never_called_pending_or_expired() {
     }
 }
 
-/// A known issue: anybody can name any payer in a refused line, so such a line is found only by its signer.
 #[test]
-#[should_panic(expected = "a block holds it")]
 fn a_refused_accept_is_not_called_pending_to_its_payer() {
     let net = crate::fixture::Net::start(crate::OPENING);
     let run = |line: &str| net.folder.run(line);

@@ -23,6 +23,7 @@ mod repeats;
 mod settling;
 mod slow_signers;
 mod statements;
+mod strangers;
 mod switching;
 mod transfers;
 mod witnesses;

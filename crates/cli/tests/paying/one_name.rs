@@ -89,6 +89,27 @@ fn a_retry_may_be_given_its_jobs_name_and_a_receipt_by_name_takes_no_index() {
 }
 
 #[test]
+fn a_single_retry_settles_no_line_of_a_group_with_several_payers() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    let key = crate::new_key(folder, "firm.key");
+    [1, 3]
+        .iter()
+        .for_each(|payer| _ = folder.run(&format!("account rekey {payer} --public-key {key}")).done());
+    folder.write("swap.csv", "from,to,amount,linked_group\n1,20,5,a\n3,99999,5,a\n");
+    assert_eq!(
+        folder.run("submit swap.csv --name swap --key firm.key --results results.csv").json["refused"],
+        2
+    );
+    for payer in [1, 3] {
+        let retry = format!("transfer --from {payer} --to 20 --amount 5 --name swap --retry --key firm.key");
+        folder.run(&retry).fails(2, "only together with other lines");
+    }
+    folder.write("short.csv", &folder.read("results.csv").split_inclusive('\n').take(2).collect::<String>());
+    let short = folder.run("submit short.csv --only-refused --all-or-nothing --key firm.key");
+    short.fails(2, "Put back all the rows of its group. Nothing");
+}
+
+#[test]
 fn a_retry_settles_no_part_of_a_linked_group() {
     let net = Net::start(OPENING);
     let folder = &net.folder;

@@ -3,44 +3,33 @@
 //! Such a name is safe only because its sender has just read what it rests on. Written by hand it rests on nothing, and
 //! after a loss it would pay beside the job itself. So a caller can continue what has begun under it, and begin nothing.
 
-use switchyard_crypto::HashDomain;
-use switchyard_types::limits::NAME_BYTES_MAX;
 use switchyard_types::*;
 
+use super::Job;
 use crate::names::history_unknown;
-use crate::{Client, Error};
-
-const AGAIN: HashDomain = HashDomain::new("switchyard 1 again");
-const REFUSED: &str = "+refused";
-const REST: &str = "+rest";
-
-/// The name under which the refused lines of the job `label` are paid.
-pub fn refused_label(label: &str) -> String {
-    derived_label(label, REFUSED)
-}
-
-pub(super) fn rest_label(label: &str) -> String {
-    derived_label(label, REST)
-}
-
-fn derived_label(label: &str, ending: &str) -> String {
-    let longer = Some(format!("{label}{ending}")).filter(|label| label.len() <= NAME_BYTES_MAX);
-    longer.unwrap_or_else(|| format!("{:.32}{ending}", hex::encode(AGAIN.hash(label.as_bytes()).0)))
-}
+use crate::{Cause, Client, Error};
 
 /// Why a caller cannot begin a job under `label`, if it cannot.
 pub(super) fn reservation_of(label: &str) -> Option<Error> {
     let reason = "a new name of your own cannot end in +refused or +rest, so nothing was sent. Run the payment again under \
                   its first name, and retry it if it is still refused. For that, add --retry or --only-refused to a command";
-    (label.ends_with(REFUSED) || label.ends_with(REST))
-        .then(|| SubmissionError::Inconsistent { reason }.into())
+    is_derived_label(label).then(|| SubmissionError::Inconsistent { reason }.into())
 }
 
 impl Client {
-    /// Fails if a submission that the caller has signed would begin a job under a derived name.
+    /// Fails if a submission that the caller has signed would begin a job under a derived name, or one that a former
+    /// issuer has used.
     pub(crate) async fn require_own_name(&self, content: &Content) -> Result<(), Error> {
         let Some(Name { label, job, .. }) = &content.name else { return Ok(()) };
-        let Some(reserved) = reservation_of(label) else { return Ok(()) };
+        let mut reserved = reservation_of(label);
+        if reserved.is_none() && content.lines().any(|line| line.changes_supply()) {
+            let job = Job::of(label, content.action.clone());
+            reserved = match Box::pin(job.require_no_unrecorded_issue(self)).await {
+                Err(error) if !error.is_refusal(Cause::Used) => return Err(error),
+                free => free.err(),
+            };
+        }
+        let Some(reserved) = reserved else { return Ok(()) };
         let states = Box::pin(self.name_states(label, Some(job), &[content.scope()])).await?;
         match states[0] {
             // No block can include it any more, and only the validators can say whether one has.

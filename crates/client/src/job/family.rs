@@ -4,8 +4,6 @@ use futures_util::future::try_join;
 use switchyard_types::limits::SUBMISSION_TRANSFERS_MAX;
 use switchyard_types::*;
 
-use super::claim_label;
-use super::derived::{refused_label, rest_label};
 use crate::names::history_unknown;
 use crate::{Client, Error};
 

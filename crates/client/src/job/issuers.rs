@@ -1,17 +1,14 @@
 //! Keeps a new issuer from issuing or redeeming again what a former one has.
 //!
-//! A name counts in one account, and each motion that names an issuer opens a new one. The ledger keeps no list of former
-//! issuers. But each is a founding issuer, or an account that was opened after the genesis and before the present issuer's.
+//! A name counts in one account, and each motion that names an issuer opens a new one. From version 4 on, the ledger
+//! records such names by currency too. Earlier ones must be sought. Each former issuer is a founding one, or an account that was
+//! opened after the genesis and before the present issuer's.
 
 use switchyard_api::Cause;
 use switchyard_types::*;
 
 use super::{Job, LineResult, refused_label};
 use crate::{Client, Error};
-
-fn changes_supply(line: &LineRef) -> bool {
-    matches!(line.detail.operation, Operation::Issue | Operation::Redeem)
-}
 
 impl Job {
     /// The mark that it would have with `former` in the place of `issuer`.
@@ -27,12 +24,37 @@ impl Job {
         job_mark(&Self::new("", self.action().lines().map(moved)).digest)
     }
 
+    /// The error for a job that the ledger calls overtaken although its own name has not got on.
+    pub(super) async fn former_issue(&self, client: &Client) -> Option<Error> {
+        self.action().lines().find(LineRef::changes_supply)?;
+        // The search only adds the former issuer's account, and can be long.
+        match tokio::time::timeout(client.hasty().timeout, self.require_no_former_issue(client)).await {
+            Ok(Err(error)) if error.is_refusal(Cause::Used) => Some(error),
+            _ => client.only.is_none().then(|| Error::Refused {
+                cause: Cause::Used,
+                detail: format!(
+                    "the name {:?} has taken effect under a former issuer, so nothing was done now. Do not run it again under a \
+                     new name",
+                    self.label
+                ),
+            }),
+        }
+    }
+
+    /// As [`Self::require_no_former_issue`], unless the ledger has recorded every issue.
+    pub(super) async fn require_no_unrecorded_issue(&self, client: &Client) -> Result<(), Error> {
+        match client.network().genesis.format_version() < FormatVersion::V4 {
+            true => self.require_no_former_issue(client).await,
+            false => Ok(()),
+        }
+    }
+
     /// Fails if a former issuer has issued or redeemed under the job's name.
     pub(super) async fn require_no_former_issue(&self, client: &Client) -> Result<(), Error> {
         let genesis = &client.network().genesis;
         let founding = Vec::from_iter(genesis.currencies.iter().filter_map(|currency| currency.issuer));
         let mut issuers =
-            Vec::from_iter(self.action().lines().filter(changes_supply).map(|line| line.actor()));
+            Vec::from_iter(self.action().lines().filter(LineRef::changes_supply).map(|line| line.actor()));
         issuers.retain(|issuer| !founding.contains(issuer));
         if issuers.is_empty() {
             return Ok(());
@@ -90,7 +112,7 @@ impl Client {
                     receipt => receipt?,
                 };
                 let mut lines = receipt.entry().submission.content.lines().zip(receipt.outcomes());
-                if lines.any(|(line, outcome)| changes_supply(&line) && outcome.is_success()) {
+                if lines.any(|(line, outcome)| line.changes_supply() && outcome.is_success()) {
                     return Ok(Some(height));
                 }
             }

@@ -7,7 +7,7 @@
 //! 2. A line's result comes from a receipt, or from the state of the name. A refusal is never a result. It only makes the
 //!    run read that state, and cut what is left.
 //! 3. A list first [claims](claim) its name, so that two different lists do not share its payers out between them.
-//!    A single submission cannot be shared out, so it only reads the claims.
+//!    A single submission cannot be shared out, so it makes no claims. The ledger holds it against those of others.
 //! 4. A refused line is [retried](retry) under a name that follows from the first, and only in a generation that holds
 //!    its refusal. The same goes for the [rest] of a job that an earlier version began.
 
@@ -16,6 +16,7 @@ mod claim;
 mod closed;
 mod derived;
 mod family;
+mod groups;
 mod issuers;
 mod lane;
 mod old_receipts;
@@ -31,9 +32,8 @@ use std::sync::Arc;
 
 use switchyard_types::limits::{BATCH_BYTES_MAX, SUBMISSION_TRANSFERS_MAX};
 use switchyard_types::*;
+pub use switchyard_types::{claim_label, is_claim, refused_label};
 
-pub use self::claim::{claim_label, is_claim};
-pub use self::derived::refused_label;
 pub use self::family::{NameFamily, NamePart};
 pub use self::results::{LineResult, Payment, Results, Verdict};
 use self::retry::Basis;

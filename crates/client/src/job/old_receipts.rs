@@ -46,7 +46,29 @@ impl Client {
             (found, _) => found?,
         };
         let height = first.height();
-        self.binding_use(scope, first, None).await?.ok_or_else(|| used(height))
+        let binding = self.binding_use(scope, first, None).await?.ok_or_else(|| used(height))?;
+        Ok(Box::pin(self.use_as_further_payer(scope, &binding)).await?.unwrap_or(binding))
+    }
+
+    /// Release 0.4.0 checked only the name of a submission's first payer. So one that was `refused` may have settled later
+    /// within another payer's submission.
+    async fn use_as_further_payer(
+        &self,
+        scope: Scope,
+        refused: &Confirmation,
+    ) -> Result<Option<Confirmation>, Error> {
+        let has_paid = |one: &Confirmation| {
+            let mut lines = one.entry().submission.content.lines().zip(one.outcomes());
+            lines.any(|(line, outcome)| Scope::Account(line.actor()) == scope && outcome.is_success())
+        };
+        match (scope, name_of(refused)) {
+            (Scope::Account(_), Some(name @ Name { cut: Cut::Part(_), .. })) if !has_paid(refused) => {
+                let is_alike = |other: &Name| (&other.label, &other.cut) == (&name.label, &name.cut);
+                let counts = |one: &Confirmation| name_of(one).is_some_and(is_alike) && has_paid(one);
+                self.search_old_blocks(scope, refused.height(), self.latest_header().await?, counts).await
+            }
+            _ => Ok(None),
+        }
     }
 
     /// The receipt of an old `part`, of this `job` or of any. None if no validator that answers can find it.
@@ -111,12 +133,23 @@ impl Client {
         if counts(&first) && !self.was_freed(first.header().time) {
             return Ok(Some(first));
         }
+        self.search_old_blocks(scope, first.height(), newest, counts).await
+    }
+
+    /// Among the entries from the height `first` on that `counts` takes, the earliest that has succeeded, or else the newest.
+    async fn search_old_blocks(
+        &self,
+        scope: Scope,
+        first: Height,
+        newest: Header,
+        counts: impl Fn(&Confirmation) -> bool + Copy,
+    ) -> Result<Option<Confirmation>, Error> {
         let holder = match scope {
             Scope::Account(account) => Holder::Account(account),
             Scope::Member(member) => Holder::Member(member),
         };
         let last = self.last_block_of(FormatVersion::V2).unwrap_or(newest).height;
-        let (mut pages, mut binding) = (Pages::new(self, holder, first.height()..=last), None);
+        let (mut pages, mut binding) = (Pages::new(self, holder, first..=last), None);
         let read = Box::pin(async {
             while let Some((_, page)) = pages.next().await? {
                 for one in page.into_iter().filter(counts) {

@@ -47,9 +47,11 @@ impl Client {
             Box::pin(run.read()).await?;
             run.conflict().map_or_else(|| run.check_beginning(), Err)?;
         }
-        Box::pin(run.require_free_name()).await?;
+        Box::pin(run.require_what_the_ledger_cannot()).await?;
         let mut lane = Lane::new(run.actors.drain(..).enumerate().collect(), signed);
-        lane.pay((self, job, generation), keys, |one| receipt = Some(one)).await?;
+        if let Err(error) = lane.pay((self, job, generation), keys, |one| receipt = Some(one)).await {
+            return Err(Box::pin(run.explain_conflict(error)).await);
+        }
         run.actors.extend(lane.actors.into_iter().map(|(_, progress)| progress));
         run.conflict().or_else(|| run.unfinished_at_upgrade()).map_or(Ok(()), Err)?;
         // Lines are left only if an earlier version has begun the job.

@@ -7,7 +7,6 @@
 use switchyard_types::*;
 
 use super::Job;
-use super::derived::rest_label;
 use super::lane::{Bar, Progress};
 use crate::{Client, Error};
 

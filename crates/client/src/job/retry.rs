@@ -15,7 +15,6 @@ use switchyard_api::Cause;
 use switchyard_types::*;
 
 use super::call::Signed;
-use super::derived::refused_label;
 use super::{Job, LineResult, NameFamily, Payment, Results, Verdict};
 use crate::{Client, Error, Keys};
 
@@ -171,21 +170,31 @@ impl Client {
     /// The refusal that each line of a [job of refused lines](Job::of_refused) stands for, as the chain has it now. It fails
     /// with [`Error::NotRefused`] if the chain lacks one. Any other job has none.
     pub async fn refusals(&self, job: &Job) -> Result<Vec<LineResult>, Error> {
-        let Some(basis) = &job.basis else { return Ok(Vec::new()) };
+        Ok(self.refusals_among(job).await?.0)
+    }
+
+    /// Also gives all the results that the job's payers have had under the first name since version 3.
+    pub(super) async fn refusals_among(
+        &self,
+        job: &Job,
+    ) -> Result<(Vec<LineResult>, Vec<LineResult>), Error> {
+        let Some(basis) = &job.basis else { return Ok(Default::default()) };
         let (mut held, all) = (HashMap::new(), self.results_under(&basis.label, job).await?);
         let any = |test: fn(&NameFamily) -> bool| all.iter().any(|(family, _)| test(family));
         if any(NameFamily::may_be_retried_elsewhere) && !any(NameFamily::is_retried) && !job.is_checked_unpaid
         {
             return Err(SubmissionError::Inconsistent { reason: UNCHECKED }.into());
         }
-        for (actor, (_, results)) in job.list.actors.iter().zip(all) {
+        let mut known = Vec::new();
+        for (actor, (family, results)) in job.list.actors.iter().zip(all) {
+            known.extend(results.iter().filter(|_| matches!(family.own, NameState::Job(_))));
             held.extend(results.into_iter().map(|result| ((actor.scope, RefusedLine::from(result)), result)));
         }
         let first = basis.refusals.first().and_then(|refusal| held.get(&(job.actor_at(0), *refusal)));
         if let Some(first) = first
             && self.is_expired_hold(job, first).await?
         {
-            return Ok(vec![*first]);
+            return Ok((vec![*first], Vec::new()));
         }
         // Each is taken out, so that two lines cannot rest on one refusal.
         let take = |(line, refusal): (usize, &RefusedLine)| match held.remove(&(job.actor_at(line), *refusal))
@@ -193,7 +202,7 @@ impl Client {
             Some(result) if !result.outcome.is_success() => Ok(result),
             found => Err(Error::NotRefused { line: Some(line), has_succeeded: found.is_some() }),
         };
-        basis.refusals.iter().enumerate().map(take).collect()
+        Ok((basis.refusals.iter().enumerate().map(take).collect::<Result<_, _>>()?, known))
     }
 
     /// For each actor of `job`, the family of the name `label` and its results, whichever job has that name.

@@ -19,6 +19,8 @@ pub struct RecentIds {
     commits: VecDeque<CommitIds>,
     /// The last block that has been read.
     height: Height,
+    /// The blocks that were missing are no later than this.
+    gap_until: Option<Timestamp>,
 }
 
 struct CommitIds {
@@ -40,8 +42,9 @@ impl RecentIds {
         self.commits.retain(|commit| is_recent(commit.time));
         let mut cursor = Cursor::seek(history, |reach: &Reach| reach.height > read && is_recent(reach.time))?;
         while self.height < tip.height
-            && let Some((entry, _)) = cursor.next_held()?
+            && let Some((entry, skipped)) = cursor.next_held()?
         {
+            self.gap_until = skipped.then_some(entry.reach.time).or(self.gap_until);
             let stored = cursor.stored(entry)?;
             let commit = cursor.read(|reader| reader.commit(stored))?;
             let mut ids = Vec::new();
@@ -57,7 +60,13 @@ impl RecentIds {
             }
             self.height = entry.reach.height;
         }
+        self.gap_until = (self.height < tip.height).then_some(tip.time).or(self.gap_until);
         Ok(())
+    }
+
+    /// Whether a block that could hold this `id` was missing.
+    pub fn may_have_missed(&self, id: SubmissionId) -> bool {
+        self.gap_until.is_some_and(|time| id.time() <= time + ID_EARLY_MAX)
     }
 
     /// False if no entry that has been read has this `id`, which must still be within its window.

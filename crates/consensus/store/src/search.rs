@@ -47,11 +47,13 @@ pub(crate) fn releases(step: &Step) -> impl Iterator<Item = ((Scope, SubmissionI
     })
 }
 
-/// Whether `account` acts in some line of the entry, or pays in one. Anybody can name any payer in a line that is refused.
+/// Whether `account` acts in some line of the entry, or pays in one. Anybody can name any payer in an answer, so a refused one
+/// counts only if the ledger has found its hold.
 fn has_part_in(entry: &Entry, account: Scope) -> bool {
     entry.submission.content.lines().zip(&entry.outcomes).any(|(line, outcome)| {
         Scope::Account(line.actor()) == account
-            || outcome.is_success() && Scope::Account(line.transfer.from) == account
+            || !matches!(outcome, Outcome::UnknownHold | Outcome::LinkedFailed)
+                && Scope::Account(line.transfer.from) == account
     })
 }
 

@@ -58,6 +58,12 @@ impl State {
         if let Some(fate) = clash {
             return Err(fate);
         }
+        if self.follows(FormatVersion::V4) {
+            self.check_former_issuers(content)?;
+            self.check_first_try(content)?;
+            self.check_claims(content)?;
+            self.check_later_tries(content, now)?;
+        }
         if let Some(After { scope, id }) = &content.terms.after
             && self.ids.find(&id_key(*scope, id), &self.ids.extent()).is_none()
         {
@@ -147,6 +153,10 @@ impl State {
             self.take_turn(turn, stamp);
         }
         self.use_name(candidate, stamp, index, outcomes);
+        if self.follows(FormatVersion::V4) {
+            self.record_issues(&candidate.submission.content, outcomes);
+            self.record_refused_try(&candidate.submission.content, stamp, outcomes[0]);
+        }
     }
 
     /// Forgets the ids that can bear on no submission that is still in its window.

@@ -38,14 +38,21 @@ impl State {
         require(!self.currency(currency).paused, Outcome::Paused)
     }
 
-    /// Whether a line that a pause can stop names an account whose currency is paused.
+    /// Whether a line that a pause can stop names an account whose currency is paused. From version 4 on, a claim passes,
+    /// and so does a payee in another currency than its payer's, whose line is refused in any case.
     pub fn meets_a_pause(&self, content: &Content) -> bool {
         use Operation::*;
         let can_stop =
             |line: &LineRef| matches!(line.detail.operation, Pay | Hold { .. } | Accept { .. } | Join(_));
         let is_paused = |id| self.accounts.holder(id).is_some_and(|its| self.currency(its.currency).paused);
+        let is_lenient = self.follows(FormatVersion::V4);
+        let is_stopped = |line: LineRef| match line.detail.operation {
+            Pay | Hold { .. } if is_lenient => is_paused(line.transfer.from),
+            _ => line.accounts().any(is_paused),
+        };
         self.currencies.iter().any(|currency| currency.paused)
-            && content.lines().filter(can_stop).flat_map(LineRef::accounts).any(is_paused)
+            && !(is_lenient && content.is_claim())
+            && content.lines().filter(can_stop).any(is_stopped)
     }
 
     fn issued_by(&self, account: AccountId) -> Result<CurrencyId, Outcome> {

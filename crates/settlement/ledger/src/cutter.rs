@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use switchyard_types::limits::BLOCK_TRANSFERS_MAX;
 use switchyard_types::*;
 
@@ -35,6 +36,8 @@ pub struct Cutter<'a> {
     block: OpenBlock<'a>,
     /// The sender of each motion that lacked its approvals.
     unapproved: Vec<ValidatorId>,
+    /// What payers get back after the submissions. It is empty before version 4.
+    overdue_money: HashMap<AccountId, u64>,
     /// The headers whose roots are taken on trust.
     known: &'a [Header],
     execution: Execution,
@@ -53,12 +56,25 @@ impl<'a> Cutter<'a> {
     ) -> Self {
         let block = OpenBlock::after(newest(versions), proposal, state);
         let execution = Execution::without_blocks(proposal);
-        Self { state, versions, proposal, batches, block, unapproved: Vec::new(), known, execution }
+        Self {
+            state,
+            versions,
+            proposal,
+            batches,
+            block,
+            unapproved: Vec::new(),
+            overdue_money: HashMap::default(),
+            known,
+            execution,
+        }
     }
 
     /// Makes at least one block.
     pub fn run(mut self, windows: &'a [Window]) -> Execution {
         let since = newest(self.versions).time;
+        if self.state.follows(FormatVersion::V4) && !self.batches.is_empty() {
+            self.overdue_money = self.state.overdue_money(since, self.block.stamp.time);
+        }
         for window in windows {
             self.state.holds.warm_first(&window.records);
             self.state.accounts.warm(&window.actors, &window.others);
@@ -116,7 +132,11 @@ impl<'a> Cutter<'a> {
             Ok(admission) => admission,
             Err(fate) => return Some(fate),
         };
-        self.make_room(candidate.submission.content.weight())?;
+        let content = &candidate.submission.content;
+        if !self.overdue_money.is_empty() && self.state.needs_overdue_money(content, &self.overdue_money) {
+            return Some(Fate::Full);
+        }
+        self.make_room(content.weight())?;
         self.include(candidate, records, admission);
         Some(Fate::Included)
     }

@@ -67,12 +67,13 @@ impl State {
     }
 
     /// `id` is that of the line's hold or deal, if it has one.
-    fn execute_line(&mut self, Line { transfer, detail }: &Line, id: &Digest, occasion: Occasion) -> Verdict {
+    fn execute_line(&mut self, line: &Line, id: &Digest, occasion: Occasion) -> Verdict {
+        let Line { transfer, detail } = line;
         match &detail.operation {
             Operation::Pay => self.pay(transfer),
-            Operation::Hold { until } => self.place_hold(id, transfer, *until, occasion),
-            Operation::Accept { held, .. } => self.accept_hold(id, transfer, *held, occasion.stamp),
-            Operation::Reject { reason, .. } => self.reject_hold(id, transfer, *reason, occasion.stamp),
+            Operation::Hold { until } => self.place_hold(id, line, *until, occasion),
+            Operation::Accept { held, .. } => self.accept_hold(id, line, *held, occasion.stamp),
+            Operation::Reject { reason, .. } => self.reject_hold(id, line, *reason, occasion.stamp),
             Operation::Join(deal) => self.join_deal(id, deal, transfer, occasion),
             Operation::Cancel(deal) => self.cancel_deal(id, deal, transfer.from, occasion),
             Operation::Issue => self.issue(transfer),

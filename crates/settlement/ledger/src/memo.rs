@@ -10,6 +10,7 @@ use crate::register::Key;
 
 const ID: HashDomain = HashDomain::new("switchyard 1 id memo");
 const TURN: HashDomain = HashDomain::new("switchyard 1 turn memo");
+const TRY: HashDomain = HashDomain::new("switchyard 4 try memo");
 
 /// The key, and 6 bytes for the contents.
 pub const ID_MEMO_BYTES: usize = 20;
@@ -42,4 +43,9 @@ pub fn id_keys(ids: impl Iterator<Item = (Scope, SubmissionId)>) -> Vec<Key> {
 /// A member's orders and its validator's rejoins take turns apart, since different keys sign them.
 pub fn turn_key(scope: Scope, is_order: bool, second: u64) -> Key {
     prefix(TURN.hash_value(&(scope, is_order, second)))
+}
+
+/// That of an actor's refused tries on the hold or deal `record`, whose ids are of this `second`.
+pub fn try_key(actor: AccountId, record: Digest, second: u64) -> Key {
+    prefix(TRY.hash_value(&(actor, record, second)))
 }

@@ -120,6 +120,11 @@ impl State {
         self.governance.epoch.generation.expect("the epochs without one are the frozen ledger's")
     }
 
+    /// Whether the open block follows the rules that `version` has brought.
+    pub fn follows(&self, version: FormatVersion) -> bool {
+        self.governance.epoch.version >= version
+    }
+
     pub fn governance_mut(&mut self) -> &mut Governance {
         Arc::make_mut(&mut self.governance)
     }

@@ -27,6 +27,8 @@ pub struct Spec {
     pub protocol: String,
     pub model: FaultModel,
     pub time: Timestamp,
+    /// That of the first epoch.
+    pub version: FormatVersion,
     /// A file that describes a wide-area network to emulate.
     pub wan: Option<PathBuf>,
     pub prune_after_seconds: Option<NonZeroU64>,
@@ -55,6 +57,7 @@ impl Spec {
             protocol: protocol.into(),
             model,
             time: switchyard_client::now(),
+            version: FormatVersion::NEWEST,
             wan: None,
             prune_after_seconds: None,
             buffer_cap_mib: None,
@@ -65,7 +68,7 @@ impl Spec {
     pub fn genesis(&self) -> Genesis {
         let genesis =
             self.test.genesis(Committee::new(self.hosts.len()), &self.protocol, self.model, self.time);
-        genesis.with_test_currencies(&self.currencies)
+        Genesis { version: self.version.0.into(), ..genesis }.with_test_currencies(&self.currencies)
     }
 
     /// The genesis is written last, so a folder that has one is whole.

@@ -28,7 +28,7 @@ pub fn sealed_in(network: &Network, round: Round, header: Header, sealers: usize
 pub fn recovery(network: &Network, decision: &Decision, sealers: usize) -> Handoff {
     let mut header = network.first_header(Some(network.epoch.model));
     let next = header.next_epoch.as_mut().unwrap();
-    (next.version, next.operators) = (FormatVersion::NEWEST, network.genesis.operators());
+    (next.version, next.operators) = (next.version.max(FormatVersion::V3), network.genesis.operators());
     next.follow(&network.epoch.config, &header.parent, &decision.proposal());
     sealed_in(network, decision.round(), header, sealers)
 }

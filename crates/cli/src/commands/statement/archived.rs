@@ -49,10 +49,11 @@ pub fn run(
         if header.height == anchor.height && header != anchor {
             return Err(ArchiveError::OtherChain(anchor.height));
         }
+        let version = archive.epochs().handoffs().version_at(&offline.genesis, header.height);
         let rows = entries
             .iter()
             .filter(|_| header.height <= last)
-            .flat_map(|entry| Row::stated_in(entry, &header, |account| own.contains(&account)));
+            .flat_map(|entry| Row::stated_in(entry, &header, version, |account| own.contains(&account)));
         Ok(Vec::from_iter(rows))
     };
     if first < anchor.height {

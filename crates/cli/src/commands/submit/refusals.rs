@@ -48,19 +48,20 @@ pub async fn check(
         }
         error => error.into(),
     })?;
-    let is_alone =
-        |record: usize| !records[record.saturating_sub(1)..=record].iter().any(|line| line.detail.linked);
-    let has_lost_link =
-        |record: &usize| refusals[*record].outcome == Outcome::LinkedFailed && is_alone(*record);
-    if let Some(record) = (0..refusals.len()).find(has_lost_link).filter(|_| !is_one_group) {
-        return Err(bad_line(lines[record], LOST_LINK));
+    if let Some(record) = client.line_without_its_group(retry).await? {
+        let remedy = if is_one_group {
+            ""
+        } else {
+            ", and keep them in its linked_group or give --all-or-nothing again"
+        };
+        return Ok(Some(bad_line(lines[record], &format!("{LOST_LINK}{remedy}"))));
     }
     let mut by_submission = BTreeMap::<_, Vec<_>>::new();
     for (record, &LineResult { scope, id, position, .. }) in refusals.iter().enumerate() {
-        by_submission.entry((scope, id)).or_default().push((position as usize, record));
+        if is_number_or_date(&records[record].transfer.reference) {
+            by_submission.entry((scope, id)).or_default().push((position as usize, record));
+        }
     }
-    let ends = records.iter().map(|line| usize::from(!line.detail.linked));
-    let groups = Vec::from_iter(ends.scan(0, |group, ends| Some(std::mem::replace(group, *group + ends))));
     let compare = async |((scope, id), rows): (_, Vec<(usize, usize)>)| {
         let receipt = match client.receipt(scope, &Lookup::Id(id)).await {
             Err(Error::Pruned { .. } | Error::MaybePruned { .. }) => {
@@ -72,15 +73,7 @@ pub async fn check(
             receipt => receipt?,
         };
         let sent: Vec<_> = receipt.entry().submission.content.lines().collect();
-        let kept = BTreeMap::from_iter(rows.iter().map(|&(position, record)| (position, groups[record])));
-        let is_cut_after = |position: usize| {
-            sent.get(position).is_some_and(|line| line.detail.linked)
-                && kept.get(&position) != kept.get(&(position + 1))
-        };
         Ok::<_, Failure>(rows.into_iter().find_map(|(position, record)| {
-            if (position.saturating_sub(1)..=position).any(is_cut_after) {
-                return Some(bad_line(lines[record], LOST_LINK));
-            }
             let (before, now) =
                 (&sent.get(position)?.transfer.reference, &records[record].transfer.reference);
             Some(bad_line(lines[record], &check_reference(before, now).err()?))
@@ -90,8 +83,7 @@ pub async fn check(
     compared.try_fold(None, async |first, next| Ok(first.or(next))).await
 }
 
-const LOST_LINK: &str = "it was to settle only together with other lines, so keep them in its linked_group, or give \
-                         --all-or-nothing again";
+const LOST_LINK: &str = "it was to settle only together with other lines. Put back all the rows of its group";
 
 const UNCOMPARED: &str = "its reference looks like a number or a date, which a spreadsheet may have rewritten, and the block \
                           that could show it is pruned. Compare the references with your first file, and add \

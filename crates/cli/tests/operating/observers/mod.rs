@@ -382,6 +382,15 @@ fn a_client_that_reaches_only_an_observer_gets_a_statement_on_an_idle_network() 
 }
 
 #[test]
+fn a_client_that_reaches_only_an_observer_makes_a_deal() {
+    let Net { folder, processes: _running } = &Net::start(1000);
+    folder.run(PAY).done();
+    folder.write("nets.csv", "account,net\n1,-5\n2,5\n");
+    let observer = Observer::ready(folder, "--dir observer");
+    observer.read(folder, "deal make deal.json --from nets.csv --expires-in 600 --timeout 10").done();
+}
+
+#[test]
 fn a_named_payment_needs_no_observer() {
     let Net { folder, processes: _running } = &Net::start(1000);
     let (mut observer, network) =

@@ -128,7 +128,8 @@ fn an_answer_ends_only_the_hold_that_it_names() {
 
 #[test]
 fn a_payee_cannot_relabel_its_payers_debit() {
-    let (net, banks) = (start_net(), Banks::new());
+    // Later versions refuse such an accept.
+    let (net, banks) = (super::start_net_in(switchyard_types::FormatVersion::V3), Banks::new());
     let [a, b] = [0, 1].map(|member| banks.start(&net.folder, member, &member.to_string()));
     let ids = element("EndToEndId", "ORDER-1") + &uetr(1);
     let paying = hold(&a, &b, pacs_008(A, B, &ids));

@@ -28,7 +28,11 @@ use crate::fixture::{Folder, Net, PATIENCE};
 
 /// Accounts 0 to 3 have euros, 4 to 7 dollars, 8 to 11 euros again, and so on. Account `a` is held at member `a % 4`.
 fn start_net() -> Net {
-    let mut spec = Spec::local(4, 40, "pbft", FaultModel::Byzantine).unwrap();
+    start_net_in(switchyard_types::FormatVersion::NEWEST)
+}
+
+fn start_net_in(version: switchyard_types::FormatVersion) -> Net {
+    let mut spec = Spec { version, ..Spec::local(4, 40, "pbft", FaultModel::Byzantine).unwrap() };
     (spec.test.opening_balance, spec.currencies) = (OPENING, vec![("EUR".into(), 2), ("USD".into(), 2)]);
     let mut net = Net::write(&spec);
     net.start_all();

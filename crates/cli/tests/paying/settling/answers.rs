@@ -1,4 +1,4 @@
-//! Known issues with what a payee's answer to a hold, or a party's join, is reported as.
+//! What a payee's answer to a hold, or a party's join, is reported as.
 
 use std::time::Duration;
 
@@ -18,12 +18,13 @@ fn placing(reference: &str) -> Line {
 }
 
 #[test]
-#[should_panic(expected = "the payee has relabelled the debit")]
 fn a_payers_statement_has_its_own_reference_on_the_debit_of_a_hold() {
     let banks = Banks::start();
     let hold = place(&banks);
     banks.0.folder.with_client(async |client, keys| {
         let answered = client.answer_hold(&*keys, hold, Some(placing("ORDER-2")), HoldAnswer::Accept(None));
+        assert_eq!(answered.await.unwrap().outcome, Outcome::UnknownHold);
+        let answered = client.answer_hold(&*keys, hold, None, HoldAnswer::Accept(None));
         assert_eq!(answered.await.unwrap().outcome, Outcome::Settled);
     });
     let rows = banks.statement("--account 1")["rows"].take();
@@ -34,7 +35,6 @@ fn a_payers_statement_has_its_own_reference_on_the_debit_of_a_hold() {
 
 /// The first try is held up on its way, so its outcome is unknown when the second is refused.
 #[test]
-#[should_panic(expected = "the deal has settled after its join was refused")]
 fn a_refused_join_ends_an_earlier_try() {
     let banks = Banks::start();
     let (debtor, debit) = (AccountId(1), OPENING + 1);

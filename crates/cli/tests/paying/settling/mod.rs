@@ -22,7 +22,11 @@ struct Banks(Net);
 
 impl Banks {
     fn start() -> Self {
-        let mut spec = Spec::local(4, 200, "pbft", FaultModel::Byzantine).unwrap();
+        Self::in_version(switchyard_types::FormatVersion::NEWEST)
+    }
+
+    fn in_version(version: switchyard_types::FormatVersion) -> Self {
+        let mut spec = Spec { version, ..Spec::local(4, 200, "pbft", FaultModel::Byzantine).unwrap() };
         (spec.test.opening_balance, spec.currencies) = (OPENING, vec![("EUR".into(), 2), ("USD".into(), 2)]);
         let mut net = Net::write(&spec);
         net.start_all();

@@ -14,15 +14,14 @@ fn rows(banks: &Banks) -> [Vec<String>; 2] {
     [&statement["rows"], &feed["credits"]].map(brief)
 }
 
-fn after_a_hold() -> Banks {
-    let banks = Banks::start();
+fn after_a_hold(banks: Banks) -> Banks {
     banks.run("hold place --from 1 --to 9 --amount 100 --name a --expires-in 200").done();
     banks
 }
 
 #[test]
 fn a_feed_has_rows_for_both_accounts_and_a_statement_stays_as_in_0_7_0() {
-    let banks = after_a_hold();
+    let banks = after_a_hold(Banks::in_version(switchyard_types::FormatVersion::V3));
     assert_eq!(
         banks.run("transfer --from 1 --to 9 --amount 1000000000").json["status"],
         "insufficient_funds"
@@ -30,12 +29,14 @@ fn a_feed_has_rows_for_both_accounts_and_a_statement_stays_as_in_0_7_0() {
     let [statement, feed] = rows(&banks);
     assert_eq!(feed, ["held 1", "notice 9", "refused 1", "refused 9"]);
     assert_eq!(statement, ["held 1", "refused 1"]);
+    banks.run("upgrade now --to 4").done();
+    banks.run("hold place --from 1 --to 9 --amount 100 --name b --expires-in 200").done();
+    assert_eq!(rows(&banks)[0], ["held 1", "refused 1", "held 1", "notice 9"]);
 }
 
 #[test]
-#[should_panic(expected = "the statement lacks the payee's notice")]
 fn a_members_statement_has_the_notice_of_a_hold_between_its_accounts() {
-    let [statement, _] = rows(&after_a_hold());
+    let [statement, _] = rows(&after_a_hold(Banks::start()));
     assert!(statement.contains(&"notice 9".into()), "the statement lacks the payee's notice");
 }
 

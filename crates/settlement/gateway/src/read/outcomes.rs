@@ -152,6 +152,9 @@ pub async fn trace_fully(
                     _ => Trace::Pending,
                 };
             }
+            if *trace == Trace::Pending && recent.lock().may_have_missed(id) {
+                *trace = Trace::Old;
+            }
         }
         Ok(traces)
     };

@@ -94,7 +94,10 @@ pub(super) fn answer_excluded(
         Fate::Paused => {
             refusal(Cause::Paused, "its currency has been paused since a loss, until the issuer resumes it")
         }
-        Fate::Full => refusal(Cause::Full, "there is no room for its id or its name just now"),
+        Fate::Full => refusal(
+            Cause::Full,
+            "there is no room for its id or its name just now, or it needs the money of an overdue hold",
+        ),
         Fate::Crowded => refusal(Cause::Conflict, "another member's validator is getting a new key"),
         Fate::OutOfNames => {
             refusal(Cause::OutOfNames, "its payer or its member may use no further name before midnight UTC")

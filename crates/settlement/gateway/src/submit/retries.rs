@@ -151,6 +151,9 @@ impl Finder {
             }
             Some(Fate::OtherGeneration) => "it was signed before a recovery or an upgrade",
             Some(Fate::Fenced) => "the fence of its key has been raised",
+            None if submission.content.lines().any(|line| line.detail.operation.record_id().is_some()) => {
+                "a later try of the same join or accept has been refused"
+            }
             _ => "its window or its deadline has passed",
         }
     }

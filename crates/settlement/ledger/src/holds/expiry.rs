@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use foldhash::HashMap;
 use switchyard_types::limits::*;
 use switchyard_types::*;
 
@@ -44,6 +45,29 @@ impl State {
             found.into_iter().map(|found| Overdue { found, release: release(found.record) }).collect();
         overdue.sort_by_key(|overdue| overdue.release);
         overdue
+    }
+
+    /// What each payer gets back by those releases, unless the proposal's submissions change that.
+    pub fn overdue_money(&mut self, since: Timestamp, now: Timestamp) -> HashMap<AccountId, u64> {
+        let mut money = HashMap::default();
+        for release in self.overdue(since, now).into_iter().filter_map(|overdue| overdue.release) {
+            *money.entry(release.payer).or_default() += release.amount;
+        }
+        money
+    }
+
+    /// Whether a line would lack funds only because `overdue` money is released after the submissions.
+    pub fn needs_overdue_money(&self, content: &Content, overdue: &HashMap<AccountId, u64>) -> bool {
+        use Operation::*;
+        let spends = |line: &LineRef| matches!(line.detail.operation, Pay | Hold { .. } | Join(_) | Redeem);
+        let mut balances = HashMap::default();
+        content.lines().filter(spends).any(|LineRef { transfer: &Transfer { from, amount, .. }, .. }| {
+            let Some(&released) = overdue.get(&from) else { return false };
+            let left = balances.entry(from).or_insert_with(|| self.accounts.balance(from));
+            let lacking = amount.saturating_sub(*left);
+            *left = left.checked_sub(amount).unwrap_or(*left);
+            (1..=released).contains(&lacking)
+        })
     }
 
     /// The caller moves the money, by the release's line.

@@ -7,6 +7,7 @@ mod queue;
 mod room;
 mod rules;
 mod table;
+mod tries;
 
 pub use departures::Departures;
 pub use table::{HOLD_CELL_BYTES, Holds};

@@ -2,17 +2,27 @@
 
 use std::time::Duration;
 
+use switchyard_crypto::HashDomain;
 use switchyard_types::limits::HOLD_LIFE_MAX;
 use switchyard_types::*;
 
-use super::table::Found;
+use super::table::{Found, LabelMarks};
 use crate::lines::{Occasion, Verdict, require};
+use crate::memo::prefix;
 use crate::names::day_of;
 use crate::register::Stamp;
 use crate::state::State;
 
 /// Records that may live longer have shares of their own, so that they cannot take the room of instant payments.
 const SHORT_LIFE_MAX: Duration = Duration::from_secs(300);
+
+const LABEL: HashDomain = HashDomain::new("switchyard 4 hold label");
+const BLANK: [u8; 8] = [0xff; 8];
+
+fn label_marks(hold: &HoldId, Line { transfer, detail }: &Line) -> LabelMarks {
+    let labels = [transfer.reference.as_bytes(), detail.tag.as_ref().map_or(&[][..], |tag| tag)];
+    labels.map(|label| if label.is_empty() { BLANK } else { prefix(LABEL.hash_value(&(hold, label))) })
+}
 
 impl State {
     /// An open record for which the `signer`, an account and its member, has room. `needed` is how many its line adds in all.
@@ -33,7 +43,7 @@ impl State {
     pub fn place_hold(
         &mut self,
         id: &HoldId,
-        transfer: &Transfer,
+        line @ Line { transfer, .. }: &Line,
         until: Timestamp,
         occasion: Occasion,
     ) -> Verdict {
@@ -43,7 +53,10 @@ impl State {
         require(self.holds.find(id).is_none(), Outcome::DuplicateHold)?;
         let &Transfer { from: payer, to: payee, amount, .. } = transfer;
         let kind = HoldKind::Hold { payer, payee, amount, state: HoldState::Open };
-        self.holds.insert(self.new_record((id, until, kind), (payer, member), 1, occasion)?);
+        let open = self.holds.insert(self.new_record((id, until, kind), (payer, member), 1, occasion)?);
+        if self.follows(FormatVersion::V4) {
+            self.holds.set_label_marks(&open, label_marks(id, line));
+        }
         Ok(Outcome::Held)
     }
 
@@ -62,12 +75,13 @@ impl State {
         }
     }
 
-    /// The hold that a payee's line names, if it can still be answered.
+    /// The hold that a payee's line names, if it can still be answered. The payer's statement shows that line, so it may leave out
+    /// the hold's reference or tag, but have no other.
     #[inline(always)]
     fn open_hold(
         &self,
         id: &HoldId,
-        transfer: &Transfer,
+        line @ Line { transfer, .. }: &Line,
         held: u64,
         now: Timestamp,
     ) -> Result<Found, Outcome> {
@@ -77,28 +91,31 @@ impl State {
         };
         require((payer, payee, amount) == (transfer.from, transfer.to, held), Outcome::UnknownHold)?;
         match state {
-            HoldState::Open if now <= found.record.until => Ok(found),
+            HoldState::Open if now <= found.record.until => {
+                let agrees = |placed: LabelMarks| {
+                    label_marks(id, line)
+                        .into_iter()
+                        .zip(placed)
+                        .all(|(mark, placed)| mark == placed || mark == BLANK)
+                };
+                require(self.holds.label_marks(&found).is_none_or(agrees), Outcome::UnknownHold)
+                    .map(|()| found)
+            }
             HoldState::Open | HoldState::Expired => Err(Outcome::DeadlinePassed),
             HoldState::Accepted { .. } => Err(Outcome::AlreadyAccepted),
             HoldState::Rejected { .. } => Err(Outcome::AlreadyRejected),
         }
     }
 
-    pub fn accept_hold(&mut self, id: &HoldId, transfer: &Transfer, held: u64, stamp: Stamp) -> Verdict {
-        let found = self.open_hold(id, transfer, held, stamp.time)?;
+    pub fn accept_hold(&mut self, id: &HoldId, line: &Line, held: u64, stamp: Stamp) -> Verdict {
+        let (found, transfer) = (self.open_hold(id, line, held, stamp.time)?, &line.transfer);
         self.check_running(self.check_parties(transfer)?.currency)?;
         self.end_hold(&found, HoldState::Accepted { amount: transfer.amount }, stamp.height);
         Ok(Outcome::Settled)
     }
 
-    pub fn reject_hold(
-        &mut self,
-        id: &HoldId,
-        transfer: &Transfer,
-        reason: [u8; 4],
-        stamp: Stamp,
-    ) -> Verdict {
-        let found = self.open_hold(id, transfer, transfer.amount, stamp.time)?;
+    pub fn reject_hold(&mut self, id: &HoldId, line: &Line, reason: [u8; 4], stamp: Stamp) -> Verdict {
+        let found = self.open_hold(id, line, line.transfer.amount, stamp.time)?;
         self.end_hold(&found, HoldState::Rejected { reason }, stamp.height);
         Ok(Outcome::Released)
     }

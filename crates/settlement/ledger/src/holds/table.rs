@@ -23,6 +23,10 @@ const TOGETHER: usize = 24;
 /// Where a free cell has a bit for each spare in its group. An id of zeros comes before.
 const SPARES: Range<usize> = 32..40;
 
+/// Short hashes of an open hold's reference and tag. They fill the end of its cell, which only an ended record needs.
+pub type LabelMarks = [[u8; 8]; 2];
+const LABEL_MARKS: Range<usize> = HOLD_CELL_BYTES - size_of::<LabelMarks>()..HOLD_CELL_BYTES;
+
 /// What follows from the cells.
 #[derive(Default)]
 struct Derived {
@@ -170,6 +174,16 @@ impl Holds {
         self.derived.queue(old).flip(old.until, *cell);
         self.derived.queue(new).flip(new.until, *cell);
         new.write(self.slots.column.change(*cell));
+    }
+
+    pub fn set_label_marks(&mut self, open: &Found, marks: LabelMarks) {
+        self.slots.column.change(open.cell)[LABEL_MARKS].copy_from_slice(marks.as_flattened());
+    }
+
+    /// None for a hold that was placed before version 4.
+    pub fn label_marks(&self, open: &Found) -> Option<LabelMarks> {
+        let (marks, _) = self.slots.column.get(open.cell)[LABEL_MARKS].as_chunks();
+        Some([marks[0], marks[1]]).filter(|marks| *marks != LabelMarks::default())
     }
 
     pub fn remove(&mut self, Found { cell, record }: &Found) {

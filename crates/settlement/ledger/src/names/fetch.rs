@@ -5,8 +5,11 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use switchyard_types::*;
 
-use super::keys::{name_key, rival_key};
+use super::claims::claim_keys;
+use super::issues::issue_stems;
+use super::keys::{issue_key, name_key, rival_key};
 use super::reading::keys_near;
+use super::retries::first_try_keys;
 use super::{BookRecord, Shelf, Unreadable};
 use crate::prepare::{Window, windows};
 use crate::register::Key;
@@ -33,7 +36,7 @@ impl Shelved {
         if self.pages == 0 {
             return Ok(Fetched { windows, ..Fetched::default() });
         }
-        let (mut keys, mut names) = (Vec::new(), Vec::new());
+        let (mut keys, mut names, mut stems) = (Vec::new(), Vec::new(), Vec::new());
         for candidate in windows.iter().flat_map(|window| &window.candidates) {
             let content = &candidate.submission.content;
             if let Action::Import { step: ImportStep::Piece(piece), .. } = &content.action {
@@ -44,6 +47,8 @@ impl Shelved {
                 let actors: Vec<_> =
                     content.action.actors().into_iter().zip(offsets.iter().copied()).map(with_head).collect();
                 keys.extend(actors.iter().map(|(_, head, _)| *head));
+                keys.extend(claim_keys(content).chain(first_try_keys(content)));
+                stems.extend(issue_stems(content));
                 names.push((label, job, actors));
             }
         }
@@ -58,6 +63,12 @@ impl Shelved {
             }
         }
         records.extend(self.find(further)?);
+        let mut slot = 0;
+        while !stems.is_empty() {
+            records.extend(self.find(stems.iter().map(|stem| issue_key(stem, slot)).collect())?);
+            stems.retain(|stem| records.contains_key(&issue_key(stem, slot)));
+            slot += 1;
+        }
         Ok(Fetched { windows, pages: self.pages, records })
     }
 

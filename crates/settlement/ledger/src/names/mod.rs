@@ -1,13 +1,16 @@
 //! Names. Each included submission is written into the book with its results, for every actor, and binds for good.
 
 mod book;
+mod claims;
 mod fetch;
+mod issues;
 mod keys;
 mod orders;
 mod page;
 mod quota;
 mod reading;
 mod record;
+mod retries;
 mod rules;
 
 pub use book::{Book, BookEnd, Recall, Shelf, Unreadable};

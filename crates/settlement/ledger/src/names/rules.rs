@@ -76,17 +76,18 @@ impl State {
         let Some(Name { label, job, cut: Cut::Offsets(offsets) }) = name else { return };
         let (day, limits) = (day_of(time), self.charter.capacity.names);
         let (contents, job) = (candidate.contents, job_mark(job));
+        let is_claim = self.follows(FormatVersion::V4) && content.is_claim();
         for ((actor, results), &Offset { first, total }) in
             results_by_actor(action, index, outcomes).into_iter().zip(offsets)
         {
             match (actor, action) {
                 (Scope::Account(account), _) => {
-                    self.quota.charge(
-                        (account, self.member_of(account)),
-                        day,
-                        results.outcomes().all(is_idle),
-                        &limits,
-                    );
+                    // A frozen account's claims are wasted, so that its member can still stop it.
+                    let is_wasted = match is_claim {
+                        true => self.accounts.holder(account).is_some_and(|holder| self.is_frozen(holder)),
+                        false => results.outcomes().all(is_idle),
+                    };
+                    self.quota.charge((account, self.member_of(account)), day, is_wasted, &limits);
                 }
                 (Scope::Member(member), Action::Member { order, .. }) => {
                     self.added.orders.charge((member, order), day, outcomes[0], &limits);

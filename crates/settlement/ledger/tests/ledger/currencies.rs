@@ -11,7 +11,7 @@ fn run_named(chain: &mut Chain, operation: Operation, transfer: Transfer) -> Out
     chain.outcome(&submission)
 }
 
-fn set_currency(chain: &mut Chain, currency: u8, code: &str, exponent: u8) -> Outcome {
+pub fn set_currency(chain: &mut Chain, currency: u8, code: &str, exponent: u8) -> Outcome {
     let (number, key) = (chain.ledger.certified().motions, key(chain.ledger.accounts()));
     let motion = CurrencyMotion {
         number,

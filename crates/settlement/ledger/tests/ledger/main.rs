@@ -22,5 +22,6 @@ mod random_runs;
 mod receipts;
 mod shares;
 mod snapshots;
+mod version_4;
 mod versions;
 mod workload;

@@ -209,6 +209,19 @@ fn a_patch_is_written_as_it_always_was() {
 }
 
 #[test]
+fn recent_ids_know_of_a_gap_in_the_last_minute() {
+    let may_have_missed = |process: Process| {
+        let (mut recent, time) = (switchyard_store::RecentIds::default(), CHAIN.tip.header.time);
+        recent.update(process.history()).unwrap();
+        let oldest = Timestamp(time.0 - limits::ID_LATE_MAX.as_micros() as u64);
+        [oldest, time + 2 * limits::ID_EARLY_MAX]
+            .map(|its| recent.may_have_missed(SubmissionId::new(its, &[0; 10])))
+    };
+    assert_eq!(may_have_missed(Machine::at_tip(&CHAIN, SETTINGS).1), [false, false]);
+    assert_eq!(may_have_missed(jumper(0, SETTINGS).start().unwrap()), [true, false]);
+}
+
+#[test]
 fn a_lost_old_segment_is_fetched_again() {
     let (machine, _) = Machine::at_tip(&CHAIN, SETTINGS);
     machine.data.remove(&machine.files(".log")[4]).unwrap();

@@ -194,8 +194,7 @@ fn a_payer_can_spend_what_an_overdue_hold_reserved() {
 }
 
 #[test]
-#[should_panic(expected = "the payment was refused before the release")]
-fn known_bug_a_lying_leader_puts_a_payment_before_the_release_of_its_payers_overdue_hold() {
+fn a_lying_leader_cannot_have_a_payment_refused_before_the_release_of_its_payers_overdue_hold() {
     spend_what_an_overdue_hold_reserved(true);
 }
 

@@ -29,8 +29,8 @@ fn decode<T: BorshDeserialize>(text: &Value) -> T {
     borsh::from_slice(&bytes(text)).unwrap()
 }
 
-/// The newest version's vectors, and those that older releases published.
-const FOLDERS: [&str; 3] = [".", "2", "1"];
+/// The vectors of version 3, and those of the others.
+const FOLDERS: [&str; 4] = [".", "2", "1", "4"];
 
 fn genesis() -> Genesis {
     genesis_in(FOLDERS[0])

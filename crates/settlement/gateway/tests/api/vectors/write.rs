@@ -13,7 +13,17 @@ const GROUP_ORDER: &str = "edd3f55c1a631258d69cf7a2def9de14000000000000000000000
 #[test]
 #[ignore = "it overwrites the published vectors"]
 fn write_vectors() {
+    // Version 4 signs submissions as version 3 does.
+    let newer = vectors_of(4).into_iter().filter(|(name, _)| !["submissions", "signatures"].contains(name));
+    let older = vectors_of(3).map(|(name, value)| (name.to_owned(), value));
+    for (name, value) in newer.map(|(name, value)| (format!("4/{name}"), value)).chain(older) {
+        std::fs::write(path(&name), format!("{value:#}\n")).unwrap();
+    }
+}
+
+fn vectors_of(version: u32) -> [(&'static str, Value); 5] {
     let genesis = Genesis::clone(&Chain::new().genesis).with_test_currencies(&[("EUR".into(), 2)]);
+    let genesis = Genesis { version, ..genesis };
     let mut chain = Chain::founded(genesis, Settings::default());
     let opening =
         |account| Account { frozen: account == 1, ..chain.genesis.account(AccountId(account)).unwrap() };
@@ -25,16 +35,13 @@ fn write_vectors() {
     let short = Genesis { name: long_name, accounts: many.collect(), ..founded.clone() }.shortened().unwrap();
     let [test, founded, short] = [&*chain.genesis, &founded, &short].map(genesis_case);
     let lines = operations::settle_every_kind(&mut chain);
-    let files = [
+    [
         ("genesis", json!({"test": test, "founded": founded, "short": short})),
         ("submissions", submissions(&mut chain, &lines)),
         ("signatures", signatures(&chain.genesis)),
         ("receipts", receipts(&mut chain, lines)),
         ("accounts", accounts_at_tip(&chain)),
-    ];
-    for (name, value) in files {
-        std::fs::write(path(name), format!("{value:#}\n")).unwrap();
-    }
+    ]
 }
 
 pub fn hex_of(value: &impl borsh::BorshSerialize) -> String {

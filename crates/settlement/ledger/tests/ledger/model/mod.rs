@@ -46,6 +46,14 @@ type Job = Vec<Rc<Use>>;
 /// A use of the reserve of ids: the second, the member, the scope, and whether it was an order.
 type Turn = (u64, ValidatorId, Scope, bool);
 
+/// An actor, and the hold that it accepts or the deal that it joins.
+type Try = (AccountId, Digest);
+
+fn try_in(content: &Content) -> Option<Try> {
+    let line = content.lines().find(|line| ["accept", "join"].contains(&line.detail.operation.name()))?;
+    (content.weight() == 1).then_some((line.actor(), line.detail.operation.record_id()?))
+}
+
 #[derive(Clone)]
 pub struct Model {
     pub bank: Bank,
@@ -68,6 +76,12 @@ pub struct Model {
     rests_until: HashMap<(ValidatorId, &'static str), u64>,
     unapproved: Vec<ValidatorId>,
     turns: Vec<Turn>,
+    /// Joins and accepts that were refused for a passing cause, each with the time in its id.
+    refused_tries: Vec<(Try, u64)>,
+    /// Each name under which a supply has changed, and the issuer.
+    issues: Vec<(String, AccountId)>,
+    /// What the proposal is to release.
+    overdue: Vec<Release>,
     /// What is left of each ration, as the time that it took to earn, and when that was.
     credit: HashMap<(ValidatorId, &'static str), (u64, u64)>,
 }
@@ -148,6 +162,9 @@ impl Model {
             rests_until,
             unapproved,
             turns: Vec::new(),
+            refused_tries: Vec::new(),
+            issues: Vec::new(),
+            overdue: Vec::new(),
             credit: HashMap::new(),
         }
     }
@@ -180,6 +197,7 @@ impl Model {
         }
         self.unapproved.clear();
         self.open(proposal, 0);
+        self.overdue = self.bank.clone().expire();
         for batch in batches {
             let entries = expected.fates.iter().filter(|fate| **fate == Fate::Included).count() as u32;
             let (fates, outcomes) = (expected.fates.len() as u32, expected.outcomes.len() as u32);
@@ -339,6 +357,10 @@ impl Model {
             _ if fence.is_some_and(|signed| signed.is_lt()) => Err(Fate::Fenced),
             _ if fence.is_some_and(|signed| signed.is_gt()) => Err(Fate::Unauthorised),
             Some(fate) => Err(fate),
+            _ if content.lines().any(|line| self.was_issued_by_another(content, line)) => {
+                Err(Fate::Overtaken)
+            }
+            _ if self.refused_tries(content).any(|later| later > born) => Err(Fate::Late),
             _ if terms.after.is_some_and(|after| self.find(after.scope, after.id).is_none()) => {
                 Err(Fate::OutOfOrder)
             }
@@ -349,12 +371,46 @@ impl Model {
                 Err(Fate::Paused)
             }
             _ if self.is_crowded() && !self.has_turn(content, member) => Err(Fate::Full),
+            _ if self.overdue.iter().any(|release| self.awaits_release(content, release.payer)) => {
+                Err(Fate::Full)
+            }
             _ => Ok(member),
         }
     }
 
+    fn was_issued_by_another(&self, content: &Content, line: LineRef) -> bool {
+        let currency = |id: AccountId| self.bank.accounts[id.0 as usize].currency;
+        line.changes_supply()
+            && self.issues.iter().any(|(label, issuer)| {
+                *label == content.name.as_ref().unwrap().label
+                    && *issuer != line.actor()
+                    && currency(*issuer) == currency(line.actor())
+            })
+    }
+
+    fn refused_tries(&self, content: &Content) -> impl Iterator<Item = u64> {
+        let own = try_in(content);
+        self.refused_tries.iter().filter(move |(its, _)| Some(*its) == own).map(|(_, born)| *born)
+    }
+
+    fn awaits_release(&self, content: &Content, payer: AccountId) -> bool {
+        let due: u64 = self.overdue.iter().filter(|its| its.payer == payer).map(|its| its.amount).sum();
+        let mut left = self.bank.accounts[payer.0 as usize].balance;
+        for line in content.lines().filter(|line| line.transfer.from == payer) {
+            match line.transfer.amount {
+                _ if !["pay", "hold", "join", "redeem"].contains(&line.detail.operation.name()) => {}
+                amount if amount <= left => left -= amount,
+                amount if amount <= left + due => return true,
+                _ => {}
+            }
+        }
+        false
+    }
+
     fn is_paused(&self, line: LineRef) -> bool {
-        let mut named = line.accounts().filter_map(|id| self.account(Scope::Account(id)));
+        let counts =
+            |id: &_| *id == line.transfer.from || !["pay", "hold"].contains(&line.detail.operation.name());
+        let mut named = line.accounts().filter(counts).filter_map(|id| self.account(Scope::Account(id)));
         ["pay", "hold", "accept", "join"].contains(&line.detail.operation.name())
             && named.any(|account| self.bank.currencies[usize::from(account.currency.0)].paused)
     }
@@ -410,7 +466,25 @@ impl Model {
             (Rc::new(Use { content: content.clone(), height: self.header.height }), self.header.time.0);
         self.ids.order.push_back((now, Some((content.scope(), content.id))));
         self.ids.uses.insert((content.scope(), content.id), used.clone());
+        let born = content.id.time().0;
+        let passing = [
+            "insufficient_funds",
+            "frozen",
+            "paused",
+            "too_many_holds",
+            "unknown_account",
+            "deadline_too_far",
+        ];
+        if let Some(own) = try_in(content).filter(|_| passing.contains(&outcomes[0].name()))
+            && !self.refused_tries(content).any(|other| other == born)
+        {
+            self.refused_tries.push((own, born));
+            self.ids.order.push_back((now, None));
+        }
         let Some(name) = &content.name else { return };
+        let issues =
+            content.lines().zip(outcomes).filter(|(line, its)| line.changes_supply() && its.is_success());
+        self.issues.extend(issues.map(|(line, _)| (name.label.clone(), line.actor())));
         for (actor, _) in content.action.actors() {
             let own = content.lines().zip(outcomes).filter(|(line, _)| Scope::Account(line.actor()) == actor);
             self.names

@@ -1,0 +1,60 @@
+//! From version 4 on, a refused join or accept ends its sender's earlier tries, which may still be on their way.
+//!
+//! No name ties such tries together. So the refusal leaves a memo among the ids, with the time of its own id, and that memo
+//! outlives the window of every earlier id. Only submissions of one line count, so none leaves more than one such memo.
+
+use switchyard_types::limits::ID_EARLY_MAX;
+use switchyard_types::*;
+
+use crate::memo::{ID_MEMO_BYTES, try_key};
+use crate::register::{KEY_BYTES, Key, Stamp};
+use crate::state::State;
+
+/// The actor, and its hold or deal.
+fn try_in(content: &Content) -> Option<(AccountId, Digest)> {
+    let Action::Lines(lines) = &content.action else { return None };
+    let [line] = &lines[..] else { return None };
+    let operation @ (Operation::Join(_) | Operation::Accept { .. }) = &line.detail.operation else {
+        return None;
+    };
+    Some((line.as_ref().actor(), operation.record_id()?))
+}
+
+/// The second, and the millisecond in it. Each second has its own key, so that few memos can share one.
+fn split(time: Timestamp) -> (u64, u16) {
+    (time.0 / 1_000_000, (time.0 / 1000 % 1000) as u16)
+}
+
+impl State {
+    /// The millisecond of the latest refused try under `key`.
+    fn latest_try(&self, key: &Key) -> Option<u16> {
+        let (memo, _) = self.ids.find(key, &self.ids.extent())?;
+        Some(u16::from_le_bytes([memo[KEY_BYTES], memo[KEY_BYTES + 1]]))
+    }
+
+    /// For a submission that is within its window.
+    pub fn check_later_tries(&self, content: &Content, now: Timestamp) -> Result<(), Fate> {
+        let Some((actor, record)) = try_in(content) else { return Ok(()) };
+        let own = split(content.id.time());
+        let is_later =
+            |second| self.latest_try(&try_key(actor, record, second)).is_some_and(|ms| (second, ms) > own);
+        if (own.0..=split(now + ID_EARLY_MAX).0).any(is_later) { Err(Fate::Late) } else { Ok(()) }
+    }
+
+    /// After any other refusal, the same line could never succeed.
+    pub fn record_refused_try(&mut self, content: &Content, stamp: Stamp, outcome: Outcome) {
+        use Outcome::*;
+        if matches!(
+            outcome,
+            InsufficientFunds | Frozen | Paused | TooManyHolds | UnknownAccount | DeadlineTooFar
+        ) && let Some((actor, record)) = try_in(content)
+            && let (second, ms) = split(content.id.time())
+            && let key = try_key(actor, record, second)
+            && self.latest_try(&key) < Some(ms)
+        {
+            let mut memo = [0; ID_MEMO_BYTES];
+            borsh::to_writer(&mut memo[..], &(key, ms)).expect("they fit a memo");
+            self.ids.push(memo, stamp);
+        }
+    }
+}

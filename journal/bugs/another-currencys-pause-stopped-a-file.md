@@ -1,0 +1,13 @@
+# Another currency's pause stopped a file
+
+**Found by** a model that tested release 0.7.0 on real processes.
+
+**How it showed.** A file in euros with one mistyped payee in dollars could not be run again until the dollar was resumed.
+
+**Cause.** A named submission was left out if any account that it named was paused.
+
+**Fix.** From [version 4](../decisions/what-version-4-must-change.md) on, a payment or a hold counts only in its payer's currency. The mistyped line is `wrong_currency`, as it always was.
+
+**Test.** `a_pause_stops_neither_a_claim_nor_a_payer_in_another_currency`, which also shows the fault in version 3.
+
+**Cost.** None.
