@@ -10,4 +10,4 @@
 
 **Test.** `only_a_frozen_accounts_claims_are_wasted_names` and `a_pause_stops_neither_a_claim_nor_a_payer_in_another_currency`. Each also shows the fault in version 3.
 
-**Cost.** A list of payments that is run in a pause now claims its name, so it cannot be amended under that name afterwards.
+**Cost.** At first a list of payments then claimed its name in a pause, and ended in `unknown`, which an older test caught. So on a network that has had a recovery, a new list first reads the currencies.

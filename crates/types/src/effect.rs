@@ -92,6 +92,11 @@ impl OrderNotice {
 }
 
 impl LineRef<'_> {
+    pub fn waits_in_a_pause(&self) -> bool {
+        use Operation::*;
+        matches!(self.detail.operation, Pay | Hold { .. } | Accept { .. } | Join(_))
+    }
+
     pub fn changes_supply(&self) -> bool {
         matches!(self.detail.operation, Operation::Issue | Operation::Redeem)
     }

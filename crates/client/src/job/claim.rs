@@ -7,6 +7,7 @@
 //!
 //! Claims never change, so whatever they prove holds for every later run. A job says `conflict` only on such a proof.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures_util::future::try_join;
@@ -15,7 +16,7 @@ use switchyard_types::*;
 use tokio::time::{Duration, Instant};
 
 use super::{Job, Run, Verdict};
-use crate::{Error, Keys};
+use crate::{Error, Keys, Proofs};
 
 /// A job claims its payers in groups of these sizes, the last of which repeats, and goes on only while it is ahead. Most rivals
 /// meet in a small group. Thousands of conflicting claims would use up the validators' ration for junk, and stall both jobs.
@@ -40,6 +41,11 @@ impl Run {
             self.check(&**keys)?;
             self.job.require_whole_groups(&self.client).await?;
             self.job.require_no_unrecorded_issue(&self.client).await?;
+            // If this cannot be read, the ledger still stops the payments.
+            if self.meets_a_pause().await.unwrap_or(false) {
+                let detail = "its currency has been paused since a loss, until the issuer resumes it".into();
+                return Err(self.unclaimed(Error::Refused { cause: Cause::Paused, detail }));
+            }
             let claimed = self.claim_payers(keys).await;
             // A single submission makes no claims, and may have used the name meanwhile, for these lines or for others.
             if claimed.as_ref().err().is_none_or(is_about_rivals) {
@@ -52,6 +58,22 @@ impl Run {
             self.has_claimed = true;
         }
         Ok(())
+    }
+
+    /// Claims pass a pause, and would bind the name of a list that cannot be paid yet.
+    async fn meets_a_pause(&self) -> Result<bool, Error> {
+        if self.client.epochs().newest_recovery().is_none() {
+            return Ok(false);
+        }
+        let paused =
+            Vec::from_iter(self.client.currencies().await?.into_iter().map(|currency| currency.paused));
+        let stoppable = self.job.action().lines().filter(LineRef::waits_in_a_pause);
+        let actors = Vec::from_iter(BTreeSet::from_iter(stoppable.map(LineRef::actor)));
+        if actors.is_empty() || !paused.contains(&true) {
+            return Ok(false);
+        }
+        let accounts = Box::pin(self.client.accounts(&actors, None, Proofs::Checked)).await?.accounts;
+        Ok(accounts.iter().any(|account| paused.get(usize::from(account.currency.0)) == Some(&true)))
     }
 
     /// Fails if the job is new, and another list has claimed its name or a former issuer has used it. It sends nothing.

@@ -42,8 +42,6 @@ impl State {
     /// and so does a payee in another currency than its payer's, whose line is refused in any case.
     pub fn meets_a_pause(&self, content: &Content) -> bool {
         use Operation::*;
-        let can_stop =
-            |line: &LineRef| matches!(line.detail.operation, Pay | Hold { .. } | Accept { .. } | Join(_));
         let is_paused = |id| self.accounts.holder(id).is_some_and(|its| self.currency(its.currency).paused);
         let is_lenient = self.follows(FormatVersion::V4);
         let is_stopped = |line: LineRef| match line.detail.operation {
@@ -52,7 +50,7 @@ impl State {
         };
         self.currencies.iter().any(|currency| currency.paused)
             && !(is_lenient && content.is_claim())
-            && content.lines().filter(can_stop).any(is_stopped)
+            && content.lines().filter(LineRef::waits_in_a_pause).any(is_stopped)
     }
 
     fn issued_by(&self, account: AccountId) -> Result<CurrencyId, Outcome> {
