@@ -19,8 +19,8 @@ pub struct RecentIds {
     commits: VecDeque<CommitIds>,
     /// The last block that has been read.
     height: Height,
-    /// The blocks that were missing are no later than this.
-    gap_until: Option<Timestamp>,
+    /// No block that was passed over, because it was not held, is dated later.
+    unread: Option<Timestamp>,
 }
 
 struct CommitIds {
@@ -44,7 +44,9 @@ impl RecentIds {
         while self.height < tip.height
             && let Some((entry, skipped)) = cursor.next_held()?
         {
-            self.gap_until = skipped.then_some(entry.reach.time).or(self.gap_until);
+            if skipped {
+                self.unread = Some(cursor.start().time);
+            }
             let stored = cursor.stored(entry)?;
             let commit = cursor.read(|reader| reader.commit(stored))?;
             let mut ids = Vec::new();
@@ -60,19 +62,19 @@ impl RecentIds {
             }
             self.height = entry.reach.height;
         }
-        self.gap_until = (self.height < tip.height).then_some(tip.time).or(self.gap_until);
+        if self.height < tip.height {
+            self.unread = Some(tip.time);
+        }
         Ok(())
     }
 
-    /// Whether a block that could hold this `id` was missing.
-    pub fn may_have_missed(&self, id: SubmissionId) -> bool {
-        self.gap_until.is_some_and(|time| id.time() <= time + ID_EARLY_MAX)
-    }
-
-    /// False if no entry that has been read has this `id`, which must still be within its window.
+    /// False if no entry up to the last update has this `id`, which must still be within its window.
     pub fn may_hold(&self, id: SubmissionId) -> bool {
         let (time, wanted) = (id.time(), shared_fingerprint(id));
         let mut since = self.commits.iter().rev().take_while(|commit| commit.time + ID_EARLY_MAX >= time);
-        since.any(|commit| commit.earliest_id <= time && commit.fingerprints.binary_search(&wanted).is_ok())
+        self.unread.is_some_and(|unread| unread + ID_EARLY_MAX >= time)
+            || since.any(|commit| {
+                commit.earliest_id <= time && commit.fingerprints.binary_search(&wanted).is_ok()
+            })
     }
 }
