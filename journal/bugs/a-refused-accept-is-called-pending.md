@@ -10,4 +10,4 @@
 
 **Test.** `a_refused_accept_is_not_called_pending_to_its_payer`, which was an expected failure. The fix costs nothing.
 
-**The same mistake elsewhere.** A validator that lacked blocks of the last minute took the ids in them for absent, and called a paid accept `pending`. It now says that it cannot tell, for up to a minute. `recent_ids_know_of_a_gap_in_the_last_minute` tests that the gap is noticed. No test has shown the wrong answer itself.
+**The same mistake elsewhere.** A validator that lacked blocks of the last minute took the ids in them for absent, and called a paid accept `pending`. That has [its own fix](a-gap-passed-for-pending.md).
