@@ -295,6 +295,7 @@ fn a_rejection_stands_if_the_database_is_lost_with_the_blocks() {
     start(&doomed, "lost").pay("rejected", &order).json(422);
 
     doomed.recover(&ALL);
+    doomed.run("account unfreeze 9 --member 1").done();
     let adapter = start(&doomed, "new");
     adapter.pay("replacement", &order).json(200);
     adapter.pay("rejected", &order);
