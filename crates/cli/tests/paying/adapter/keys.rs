@@ -234,10 +234,14 @@ fn an_adapter_that_is_upgraded_in_place_pays_while_it_reads_old_keys() {
     let unread = "CREATE TRIGGER endless BEFORE INSERT ON retired_spans BEGIN SELECT RAISE(IGNORE); END";
     let index = calendar.net.folder.path("a/data/index.db");
     rusqlite::Connection::open(index).unwrap().execute_batch(unread).unwrap();
-    for _ in 0..3 {
+    for _ in 0..2 {
         calendar.pass(40 * DAY);
-        calendar.run("transfer --from 8 --to 9 --amount 1").done();
+        calendar.run("transfer --from 6 --to 9 --amount 1").done();
     }
+    hurry(&calendar, "a", 35);
+    let pruning = start(&calendar, 100);
+    eventually(|| (pruning.get("/v1/feed?after=0").status == 410).then_some(()));
+    drop(pruning);
     let adapter = start(&calendar, 2);
     eventually(|| (adapter.get("/v1/feed?after=now").status == 200).then_some(()));
     assert!((0..2).any(|_| adapter.pay("second", &order).status == 200), "the adapter has stopped paying");
