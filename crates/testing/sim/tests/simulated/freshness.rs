@@ -57,3 +57,14 @@ fn forged_attestations_spoil_no_proof() {
         assert_eq!(read_latest(&mut cluster, 6), Answer::At(cluster.newest().height));
     }
 }
+
+/// A known issue. Its sealers cannot know that the decision has no certificate.
+#[test]
+#[should_panic(expected = "reads have stopped")]
+fn known_bug_a_decision_that_too_few_have_sealed_stops_reads() {
+    let mut cluster = idle(4);
+    let decision = decide(&cluster, &cluster.everyone());
+    deliver(&mut cluster, &decision, &[2, 3]);
+    cluster.run_for(seconds(10));
+    assert!(cluster.proves_standing(0), "reads have stopped");
+}
