@@ -1,12 +1,17 @@
 # A validator that held only kept blocks halted after a loss
 
-**Found by** a model testing release 0.7.0 on real processes. **Only its message is fixed.**
+**Found by** a model testing release 0.7.0 on real processes.
 
 **How it shows.** An idle network changes its leader after the backups, and the members later go back to those. A validator that was off halts, and said that a block which stands was not on the chain.
 
 **Cause.** A change of leader commits proposals that make no block. The decision gives those up, and a log cannot take a commit back.
 
-**What was done.** The message now names those proposals too. The operator moves `data/` away, as for any validator that has missed a loss, and nothing is lost by that.
-Rewinding the log was not attempted, since [an earlier automatic deletion](a-copy-of-a-given-up-chain.md) lost the last copy of a block.
+**Fix.** If the recovery's block is above its own, the validator cuts its log after the commit of its newest block, and starts again. It removes its mark first, since votes are cut off too. What is left is like a backup, so no format changes.
 
-**Test.** `known_bug_a_validator_that_holds_only_kept_blocks_halts_after_a_loss` is expected to fail.
+**A wrong guess.** We thought that every index would have to learn that commits can fall. Cutting the closed files needs none of that.
+
+**Tests.** `a_validator_whose_blocks_all_stand_goes_on_after_a_loss_that_it_missed` on real processes, and `a_rewind_keeps_every_block_and_owns_up_to_forgotten_votes`.
+
+**Cost.** It must rejoin before it votes, and loses its uncertified proposals of the given-up chain.
+
+**Left.** An observer still halts. So does a validator whose newest block shares a commit with the undone proposals.

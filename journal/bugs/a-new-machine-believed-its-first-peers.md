@@ -13,6 +13,8 @@ A validator that it refuses proves its chain in a notice, which used to be given
 
 **What failed.** In the simulator the machine listened again after each snapshot, while its peers pruned the next blocks. A node tells its new engine that the process is the same, and the simulator did not. It does now.
 
+The wait between two chains first lapsed after 10 s. A model that tested it paused the honest peer, and the machine copied the forgery. It now lasts until a restart or a decision.
+
 **Cost.** An empty or restored disk starts up to 3 s later. Thieves of a quorum of old keys can hold a machine up until it gets a checkpoint. A validator whose dials fail over keys sends its handoffs every 2 s.
 
 **What cannot be fixed.** Suppose that no honest, current validator is heard. The machine has only the genesis, and gets exactly the messages of a true network in which the silent validators are down. There it must join, or a lost disk and one

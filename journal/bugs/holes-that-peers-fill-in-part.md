@@ -15,5 +15,8 @@ It may go on to the nearest end that they name, if it has not passed that, and a
 
 **Weighed and not built.** Such certificates could cut every commit, and replace the allowances altogether. But a distant end may only mean that its peer has pruned, so it vouches for nothing.
 
-**Left.** The first commit after the only holder's hole is not fetched. A patch begins at a proved place, which includes the time of the block before it, and nobody holds that block. A guessed time could give a wrong answer to a read by time.
+**The first commit after the only holder's hole** was not fetched, since nobody holds a certificate or a time of the place before it. The holder is now asked for that place last, and the commit proves it. The patch takes the time of its
+first block, which errs towards `Pruned`. A first try sent the place as a second reply, and a test of bounded replies refused that. Test: `the_first_commit_after_a_holders_hole_is_fetched`.
+
+**Left.** That works for gaps, and not for the asker's own damage.
 A holder with more than eight unreadable commits in a row at the start of the asker's *damage* is still excused there.

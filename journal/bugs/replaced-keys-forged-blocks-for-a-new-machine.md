@@ -18,3 +18,8 @@ and the download sees no handoff that the proved chain rules out.
 
 **Two exceptions** keep a liar from stopping a laggard. A peer of 0.7.0 cannot be asked, and counts as agreeing. A machine that an approved decision names goes on unless more members deny the certificate than can lie, since one survivor
 may hold the last copy. A false copy cannot seal that decision, which names its base.
+
+A liar gains nothing by posing as 0.7.0, since it could as well agree. The harm comes from honest peers of that release, so the first exception ends once the laggard knows that version 4 is active.
+
+**A gap.** A model that tested this forked a laggard that heard only the liar, which was thus "all who have come that far". That rule now needs a draft or a decision of a recovery. So a laggard with too few peers ahead waits.
+Both exceptions and the draft have expected failures in `standing_tests.rs`.

@@ -21,6 +21,3 @@ A switch out of `raft` must likewise wait for 41 of 49. With 40, the nine that m
 | Limit | What it would take |
 |---|---|
 | A running client misses a recovery, a retirement or a new key for 5 s. | Every answer would have to ask all 49 addresses, and wait for the most distant. Any cheaper rule leaves a window. |
-| A validator whose blocks all stand halts after a loss. | Its log would have to [take back commits without blocks](../bugs/a-halt-over-empty-proposals.md). Every index of the log assumes that commits only rise, and 0.7.0 must still read it. |
-| An undone newcomer whose chain has retired every standing member does not halt. | Validators would have to keep dialling retired members, whose addresses may belong to strangers by then. |
-| The first commit after the only holder's hole is not fetched. | A patch begins with the time of the block before it, which nobody holds. The store would need [a patch that lacks this time](../bugs/holes-that-peers-fill-in-part.md), and reads by time would have to refuse there. |

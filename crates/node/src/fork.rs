@@ -7,8 +7,7 @@ use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
 use switchyard_engine::Halt;
-use switchyard_replica::Reader;
-use switchyard_store::{Disks, rewind_to_block};
+use switchyard_replica::{Disks, Reader, rewind_to_block};
 use switchyard_types::*;
 
 use crate::{Config, NodeError};

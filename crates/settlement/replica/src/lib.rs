@@ -51,6 +51,6 @@ pub use settings::Settings;
 pub use switchyard_application::{Application, Unreadable};
 pub use switchyard_store::{
     Base, Disks, History, MemoryDisk, Point, ReadError, RecentIds, Search, StoreError, is_medium_error,
-    set_up,
+    rewind_to_block, set_up,
 };
 pub use writer::Writer;

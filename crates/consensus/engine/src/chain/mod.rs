@@ -178,7 +178,8 @@ impl Chain {
         if rival.statement.slot.round.is_decided() {
             let height = self.tip.height;
             let is_kept = matches!(rival.statement.claim, Claim::Block { height: its, .. } if its > height);
-            return if is_kept { Halt::Overshot { height } } else { Halt::Stranded { height } };
+            let has_passed = rival.statement.slot.sequence <= self.tree.anchor.sequence;
+            return if is_kept && has_passed { Halt::Overshot { height } } else { Halt::Stranded { height } };
         }
         let certificates = self.certificates.newest_committed().into_iter().chain([rival]).cloned().collect();
         Halt::Fork { epoch: self.position().epoch, certificates }

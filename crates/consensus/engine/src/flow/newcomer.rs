@@ -19,8 +19,8 @@ pub struct Newcomer {
     checkpoint: Option<EpochChain>,
     /// For each peer, the epoch up to which its handoffs are known, and when to ask for more.
     inquiries: Map<ValidatorId, (EpochNumber, Time)>,
-    /// Rule 4 holds until then, so it ends by itself once the other chain's validators have stopped.
-    torn_until: Time,
+    /// Rule 4 holds even after one chain's validators have fallen silent, since those may be the honest ones.
+    is_torn: bool,
 }
 
 impl Core {
@@ -53,7 +53,7 @@ impl Core {
 
     /// Rule 4.
     pub(super) fn is_between_chains(&self) -> bool {
-        self.now < self.newcomer.torn_until && self.is_new()
+        self.newcomer.is_torn && self.is_new()
     }
 
     /// Rule 2.
@@ -107,7 +107,7 @@ impl Core {
             if !self.is_between_chains() {
                 tracing::error!("{TWO_CHAINS_ADVICE}");
             }
-            self.newcomer.torn_until = self.now + INQUIRY_REPEAT * 2;
+            self.newcomer.is_torn = true;
         }
         false
     }

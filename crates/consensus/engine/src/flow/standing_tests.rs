@@ -427,7 +427,7 @@ fn a_new_machine_copies_neither_of_two_chains_that_old_keys_have_parted_unless_i
         }
         assert_eq!(core.is_guided_by(PEERS[0]), has_checkpoint);
         core.now = LATER + ms(10_000);
-        assert!(core.is_guided_by(PEERS[0]));
+        assert_eq!(core.is_guided_by(PEERS[0]), has_checkpoint);
     }
 }
 
@@ -476,6 +476,17 @@ fn no_peer_of_the_last_release_bears_out_replaced_keys_once_version_4_is_active(
 #[test]
 fn a_liar_gains_nothing_by_posing_as_the_last_release() {
     assert!(!takes_the_forgery(&mut shown_a_forgery(FormatVersion::V3, [7, 8, 8])));
+}
+
+/// A known issue. Anybody can send a draft, and the last copy of a chain must be fetched on one.
+#[test]
+#[should_panic(expected = "a draft was enough")]
+fn known_bug_a_lone_liar_bears_out_its_forgery_but_only_with_a_draft() {
+    let mut core = shown_a_forgery(FormatVersion::V4, [8; 3]);
+    PEERS[1..].iter().for_each(|peer| core.on_link(*peer, None));
+    assert!(!takes_the_forgery(&mut core));
+    core.on_summons(core.recovery.id, false);
+    assert!(!takes_the_forgery(&mut core), "a draft was enough");
 }
 
 /// A known issue. The second peer is honest, but its release has no answer to the question.
