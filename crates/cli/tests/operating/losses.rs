@@ -234,7 +234,16 @@ fn neither_approvals_nor_an_offline_order_outlive_their_generation() {
     let mut block = runtime.block_on(doomed.client(&runtime).block(carried)).unwrap().block;
     let sign_freeze = "account freeze 20 --name freeze --sign-to freeze.json --valid-hours 1";
     doomed.run(sign_freeze).done();
-    doomed.recover(&ALL);
+    // Otherwise the loss would keep the new key, and leave the motion nothing to change.
+    doomed.net.processes.kill_all();
+    for validator in ALL {
+        fs::remove_file(doomed.net.folder.path(format!("validator-{validator}/epochs"))).ok();
+    }
+    doomed.restore(&ALL);
+    await_stall_from(&doomed.net.folder, &ALL, &json!(1));
+    doomed.run("recover propose decision.json --accept-loss --next-account 2000").done();
+    approve(&doomed.net.folder, "recover approve decision.json");
+    doomed.run("recover submit decision.json").done();
 
     doomed.run("operator submit change.json --member 0").fails(1, "propose it again");
     let client = doomed.client(&runtime);
