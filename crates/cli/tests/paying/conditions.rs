@@ -104,7 +104,7 @@ fn a_named_payment_that_is_sent_into_a_stall_is_unknown_past_its_deadline() {
             gated.1.wait().await;
             std::future::pending().await
         };
-        let hasty = client.with_timeout(5 * wait);
+        let hasty = client.with_timeout(2 * wait);
         let stalled = tokio::select! { paid = hasty.pay(&gated, &job) => paid, never = stall => never };
         assert!(matches!(stalled, Err(Error::Unknown { .. })), "{stalled:?}");
         stalling.iter().for_each(|validator| net.processes.resume(*validator));

@@ -48,6 +48,20 @@ async fn only_the_members_own_validator_is_taken_at_its_word() {
 }
 
 #[tokio::test]
+async fn other_validators_that_alter_or_replay_change_no_read_without_proofs() {
+    for liar in [Alters, Replays] {
+        let net = three_blocks(&[Down, liar, liar, liar, liar, liar]);
+        net.let_all_attest();
+        let (id, truth) = paid_in(&net, 2);
+        assert_eq!(net.client.payment_status(PAYER, id, Proofs::Skipped).await.unwrap(), truth);
+        assert_eq!(
+            net.client.separate().unwrap().latest_account(PAYER, Proofs::Skipped).await.unwrap().1.balance,
+            TEST.opening_balance - 30
+        );
+    }
+}
+
+#[tokio::test]
 async fn concurrent_reads_share_a_request_to_each_members_validator_and_get_their_own_answers() {
     let net = three_blocks(&[]);
     net.client.latest_header().await.unwrap();

@@ -107,6 +107,49 @@ fn a_fast_minority_that_is_most_of_the_first_quorum_expires_no_hold() {
 }
 
 #[test]
+fn a_fast_minority_and_one_fast_payer_expire_no_hold() {
+    on_every_protocol(7, |cluster| {
+        place_hold(cluster, seconds(1800));
+        go_down_for_ten_minutes(cluster);
+        (0..3).for_each(|machine| cluster.skew_clock(machine, HOUR_US));
+        restart(cluster, &[0, 1, 2, 3, 4]);
+        cluster.run_for(seconds(5));
+        submit_dated(cluster, HOUR_US);
+        cluster.run_for(seconds(8));
+        restart(cluster, &[5, 6]);
+        cluster.run_for(seconds(3));
+        assert_eq!(cluster.witness.books.held(), 1, "the hold has expired early");
+        all_settle(cluster, &cluster.everyone());
+    });
+}
+
+#[test]
+fn nor_do_they_if_the_clocks_leap_while_the_others_are_down() {
+    on_every_protocol(7, |cluster| {
+        place_hold(cluster, seconds(1800));
+        cluster.run_for(seconds(16));
+        [5, 6].into_iter().for_each(|machine| cluster.kill(machine));
+        (0..3).for_each(|machine| cluster.skew_clock(machine, HOUR_US));
+        cluster.run_for(seconds(5));
+        submit_dated(cluster, HOUR_US);
+        cluster.run_for(seconds(8));
+        assert_eq!(cluster.witness.books.held(), 1, "the hold has expired early");
+        all_settle(cluster, &[0, 1, 2, 3, 4]);
+    });
+}
+
+#[test]
+fn one_slow_clock_and_one_dead_validator_keep_no_overdue_hold_open() {
+    on_every_protocol(4, |cluster| {
+        place_hold(cluster, seconds(120));
+        go_down_for_ten_minutes(cluster);
+        cluster.skew_clock(0, -600_000_000);
+        restart(cluster, &[0, 1, 2]);
+        cluster.expect("the hold expires", seconds(50), |cluster| cluster.witness.books.held() == 0);
+    });
+}
+
+#[test]
 fn holds_that_keep_falling_due_on_slow_disks_keep_no_payment_out() {
     run(lean("hotstuff", 4), |cluster| {
         let time = cluster.true_wall_clock();

@@ -238,3 +238,20 @@ fn dealt_batches_that_the_leader_has_missed_are_sent_again_once_later_ones_commi
         }
     });
 }
+
+#[test]
+fn dealt_batches_that_everybody_has_missed_are_sent_again_once_later_ones_commit() {
+    in_sites(&[FaultModel::Byzantine], |cluster| {
+        let (leader, [origin, _]) = (cluster.leader().unwrap(), far_origins(cluster));
+        if has_steady_leader(cluster) {
+            let deaf = cluster.impose(Rule::one_way(&[origin], &cluster.others(&[origin]), Effect::Lose));
+            let payments = offer(cluster, &[origin], 12);
+            // Its pieces are forgotten by then, so nobody can mend them.
+            cluster.run_for(millis(1100));
+            cluster.lift(deaf);
+            offer(cluster, &[origin], 20);
+            settle(cluster, &payments, PROMPTLY);
+            assert_eq!(cluster.leader(), Some(leader));
+        }
+    });
+}

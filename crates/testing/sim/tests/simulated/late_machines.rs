@@ -56,25 +56,28 @@ fn slow_members_that_cannot_keep_up_leave_the_panel() {
 }
 
 /// The member's validator is in Frankfurt.
-fn busy_member(rate: u64) -> (Cluster, CrowdId, MachineId) {
-    let (mut cluster, crowd) = paying(&[3], 300);
+fn busy_member(rate: u64, transfers: usize) -> (Cluster, CrowdId, MachineId) {
+    let (mut cluster, crowd) = paying(&[3], transfers);
     cluster.set_rate(crowd, rate);
     cluster.run_for(millis(1_500));
     (cluster, crowd, 3)
 }
 
 #[test]
-fn a_stand_in_takes_a_busy_members_whole_load_at_once() {
+fn a_stand_in_takes_a_busy_members_whole_load_at_once_and_deals_it() {
     // That is about 7 MB a second.
-    let (mut cluster, crowd, home) = busy_member(90_000);
+    let (mut cluster, crowd, home) = busy_member(90_000, 100);
+    let (dealt, carried) = (cluster.overheard.batches_dealt, cluster.overheard.batches_carried);
     cluster.pause(home);
     assert!(wait(&mut cluster, crowd, seconds(1), 100) < millis(600));
+    let (dealt, carried) = (cluster.overheard.batches_dealt - dealt, cluster.overheard.batches_carried - carried);
+    assert!(dealt > 3 * carried, "{dealt} batches were dealt, and {carried} carried");
 }
 
 /// Nobody can tell those from batches that it has withheld, and most validators must fetch them.
 #[test]
 fn a_busy_origin_goes_on_dealing_although_a_few_of_its_batches_have_been_late() {
-    let (mut cluster, _, home) = busy_member(30_000);
+    let (mut cluster, _, home) = busy_member(90_000, 100);
     let leader = cluster.leader().unwrap();
     let abroad = Vec::from_iter(cluster.others(&[leader]).into_iter().filter(|other| other % 5 != home));
     let rule = cluster.impose(Rule::one_way(&[3, 8, 13, 18], &abroad, Effect::Lose).only(&[Topic::Batch]));
@@ -86,9 +89,19 @@ fn a_busy_origin_goes_on_dealing_although_a_few_of_its_batches_have_been_late() 
     assert!(cluster.overheard.batches_dealt > dealt, "the origin is in quarantine");
 }
 
+#[test]
+fn machines_that_begin_to_lose_processor_time_add_little_to_a_busy_members_waits() {
+    let (mut cluster, crowd, home) = busy_member(30_000, 300);
+    let usual = wait(&mut cluster, crowd, millis(500), 99);
+    for machine in [home + 5, home + 10, 0, 12] {
+        cluster.rob(machine, Some(Theft::Tenants { share: 0.45 }));
+    }
+    assert!(wait(&mut cluster, crowd, seconds(1), 99) < usual * 6 / 5, "the waits grow");
+}
+
 /// The p99 of a busy member's waits, while a third of the validators begin to tell a new `lie`, as schemers often do.
 fn expect_prompt_among_liars(lie: Kind) {
-    let (mut cluster, crowd, _) = busy_member(30_000);
+    let (mut cluster, crowd, _) = busy_member(30_000, 300);
     let liars =
         Vec::from_iter(cluster.others(&[cluster.leader().unwrap()]).into_iter().rev().take(VALIDATORS / 3));
     cluster.conspire(&liars, &[lie]);

@@ -296,13 +296,8 @@ fn a_decision_keeps_a_change_whose_only_certificate_is_lost() {
     }
 }
 
-/// The variables `PROTOCOL`, `MEMBERS` and `RATE` make it a measurement, which takes a minute among 49.
-#[test]
-fn no_payment_waits_a_second_while_a_member_is_admitted_or_the_leader_retires() {
-    let setting = |name, usual: &'static str| std::env::var(name).map_or(usual, |given| given.leak());
-    let protocol = setting("PROTOCOL", "panel");
-    let (members, rate): (usize, u64) =
-        (setting("MEMBERS", "13").parse().unwrap(), setting("RATE", "200").parse().unwrap());
+/// While a member is admitted, and then the leader retires.
+fn expect_no_wait_of_a_second(protocol: &'static str, members: usize, rate: u64) {
     let hardware = Setup::on(Hardware::new(8.0, 1_000.0), protocol, members + 1);
     let setup = Setup { newcomers: 1, seed: seed(), map: Some(Map::new(wan5())), ..hardware };
     let mut cluster = Cluster::start(setup, None);
@@ -327,13 +322,42 @@ fn no_payment_waits_a_second_while_a_member_is_admitted_or_the_leader_retires() 
             change.is_none_or(|change| cluster.has_made(change))
                 && figures.committed_per_second() > rate * 8 / 10
         );
-        assert!(waits[2] < seconds(1));
+        assert!(waits[2] < seconds(1), "a payment waits a second for a change");
     }
 }
 
 #[test]
+fn no_payment_waits_a_second_while_a_member_is_admitted_or_the_leader_retires() {
+    expect_no_wait_of_a_second("panel", 16, 500);
+}
+
+#[test]
+#[ignore = "slow"]
+fn no_payment_waits_a_second_for_a_change_among_49_under_panel() {
+    expect_no_wait_of_a_second("panel", 49, 2_000);
+}
+
+#[test]
+#[ignore = "slow"]
+fn no_payment_waits_a_second_for_a_change_among_49_under_pbft() {
+    expect_no_wait_of_a_second("pbft", 49, 2_000);
+}
+
+#[test]
+#[ignore = "slow"]
+fn no_payment_waits_a_second_for_a_change_among_49_under_hotstuff() {
+    expect_no_wait_of_a_second("hotstuff", 49, 2_000);
+}
+
+#[test]
+#[ignore = "slow"]
+fn no_payment_waits_a_second_for_a_change_among_49_under_raft() {
+    expect_no_wait_of_a_second("raft", 49, 2_000);
+}
+
+#[test]
 fn the_first_seeds_with_changes_pass() {
-    for plan in (0..30).map(|seed| Plan::changing(seed, None)) {
+    for plan in (0..40).map(|seed| Plan::changing(seed, None)) {
         let passed = std::panic::catch_unwind(|| suite::run(&plan, None)).is_ok();
         assert!(passed, "replay: {}", plan.replay_command());
     }

@@ -215,8 +215,8 @@ fn a_leader_that_serves_a_manifest_at_the_last_moment_gains_little_at_49() {
 }
 
 /// The victim earns room beyond its share, and fills it. The leader then commits so much else that the victim has earned none.
-#[test]
-fn a_busy_origins_whole_queue_is_owed_although_the_leader_commits_others_batches() {
+/// In each of so many `steps`, it proposes so many `batches_each` of its own.
+fn expect_a_whole_queue_to_be_owed(steps: usize, batches_each: usize) {
     let mut cluster = start_gullible(Setup { is_cramped: true, ..lean("pbft", 7) });
     let (everyone, victim) = (cluster.everyone(), 6);
     for _ in 0..500 {
@@ -240,7 +240,7 @@ fn a_busy_origins_whole_queue_is_owed_although_the_leader_commits_others_batches
     cluster.lift(loss);
     for step in 0..280 {
         let mut batches = trickle.take_due(cluster.now());
-        if step < 100 {
+        for _ in 0..if step < steps { batches_each } else { 0 } {
             let batch = batch_of(&cluster.largest_payment());
             batches.push(BatchRef { id: batch.id(), source: id(LEADER) });
             let message = Message::Batch(batch, Default::default());
@@ -262,4 +262,14 @@ fn a_busy_origins_whole_queue_is_owed_although_the_leader_commits_others_batches
         assert!(pooled(&cluster, peer) >= queue_bytes, "validator {peer} has no room for the queue");
     }
     cluster.expect("the queue settles", seconds(18), |cluster| queue.iter().all(|its| cluster.is_final(its)));
+}
+
+#[test]
+fn a_busy_origins_whole_queue_is_owed_although_the_leader_commits_others_batches() {
+    expect_a_whole_queue_to_be_owed(100, 1);
+}
+
+#[test]
+fn a_busy_origins_whole_queue_is_owed_although_the_leader_commits_a_burst() {
+    expect_a_whole_queue_to_be_owed(30, 3);
 }
