@@ -10,4 +10,8 @@
 
 **Test.** `a_bare_quorum_waits_for_its_one_slow_disk` failed without the fix, by needless changes of view. Its first form, with syncs of 1.3 s and no count of those, passed without it.
 
-**What remains.** The allowance still ends at 3 s, so a quorum that needs a slower disk can stall. `known_bug_nothing_settles_while_every_sync_takes_five_seconds` shows that.
+**Slower disks.** The allowance still ended at 3 s, so nothing settled while every sync took 5 s. That limit keeps one hang from lengthening every wait.
+A validator now claims more, up to a minute, once two of its last four syncs have each taken over 3 s. `payments_settle_while_every_sync_takes_five_seconds` failed without that.
+A first form of the test of one disk with syncs of 10 s passed without it, and now also counts changes of view.
+
+**Cost.** While the honest voters are no quorum, liars can claim a minute in place of 3 s. The backstop then takes about 12 s longer to forget the claim. Validators of release 0.7.0 still allow only 3 s.

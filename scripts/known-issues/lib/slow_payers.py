@@ -27,7 +27,7 @@ def run_behind(line, payer, command):
     )
 
 
-def expect_receipts(validators, lines, command):
+def expect_receipts(validators, lines, command, *, may_time_out=True):
     """`command` is given the network's folder. It fetches the receipt of account 5's name `day`."""
     net, addresses = (
         Net(validators, port=0),
@@ -47,4 +47,7 @@ def expect_receipts(validators, lines, command):
     for line, call in zip(lines, calls, strict=True):
         error = call.communicate()[1]
         is_told = line != SLOWEST_SUPPORTED and call.returncode == 3 and "1 Mbit/s" in error
-        expect(call.returncode == 0 or is_told, f"on {line}, `receipt` gave {call.returncode}: {error}")
+        expect(
+            call.returncode == 0 or (may_time_out and is_told),
+            f"on {line}, `receipt` gave {call.returncode}: {error}",
+        )

@@ -49,8 +49,11 @@ async fn only_the_members_own_validator_is_taken_at_its_word() {
 
 #[tokio::test]
 async fn other_validators_that_alter_or_replay_change_no_read_without_proofs() {
-    for liar in [Alters, Replays] {
-        let net = three_blocks(&[Down, liar, liar, liar, liar, liar]);
+    let pairs = (1..7).flat_map(|one| (1..one).map(move |other| [one, other]));
+    for (liar, places) in pairs.flat_map(|pair: [usize; LIARS_MAX]| [(Alters, pair), (Replays, pair)]) {
+        let mut conducts = [Down, Honest, Honest, Honest, Honest, Honest, Honest];
+        places.into_iter().for_each(|place| conducts[place] = liar);
+        let net = three_blocks(&conducts);
         net.let_all_attest();
         let (id, truth) = paid_in(&net, 2);
         assert_eq!(net.client.payment_status(PAYER, id, Proofs::Skipped).await.unwrap(), truth);

@@ -260,3 +260,5 @@ pub const SWEEP: Duration = ms(250);
 pub const WRITE_PATIENCE: Duration = ms(1000);
 /// Every wait for a quorum allows for slow disks, up to this.
 pub const SYNC_TIME_MAX: Duration = ms(3000);
+/// Or up to this, if their syncs keep taking longer. No payment outlives one such sync.
+pub const STEADY_SYNC_TIME_MAX: Duration = ms(60_000);

@@ -51,7 +51,7 @@ pub(crate) struct MarkNote {
 }
 
 pub(crate) fn read(disk: &dyn Disk, network: &NetworkId) -> Result<Option<Found>, StoreError> {
-    let Some(file) = disk.open(MARK_FILE)? else { return Ok(None) };
+    let Some(file) = disk.open_unless_damaged(MARK_FILE)? else { return Ok(None) };
     let of = |slot| read_slot(&*file, network, slot).map(|found| found.map(|found| (found, slot)));
     let Some(((marked, owner), newest)) = of(0)?.max(of(1)?) else { return Ok(None) };
     // A note from before the last lapse, or from before the file was made anew, says nothing.
@@ -61,7 +61,8 @@ pub(crate) fn read(disk: &dyn Disk, network: &NetworkId) -> Result<Option<Found>
 }
 
 fn open_or_create(disk: &dyn Disk) -> Result<Box<dyn File>, StoreError> {
-    disk.open(MARK_FILE)?.map_or_else(|| disk.create(MARK_FILE), Ok)
+    let replace = || disk.remove(MARK_FILE).and_then(|()| disk.create(MARK_FILE));
+    disk.open_unless_damaged(MARK_FILE)?.map_or_else(replace, Ok)
 }
 
 /// A mark and its owner.

@@ -59,7 +59,7 @@ impl Slots {
         network: &NetworkId,
         slot_bytes: usize,
     ) -> Result<Self, StoreError> {
-        let file = disk.open(name)?.map_or_else(OnceLock::new, OnceLock::from);
+        let file = disk.open_unless_damaged(name)?.map_or_else(OnceLock::new, OnceLock::from);
         if let Some(Ok(preamble)) = file.get().map(|file| file.read(0, Preamble::BYTES)) {
             Preamble::check(&preamble, network, name)?;
         }

@@ -208,6 +208,11 @@ impl Network {
             .all(|(effect, _)| *effect != Effect::Disconnect)
     }
 
+    /// A link outlasts the loss of all frames, but no new one comes up meanwhile.
+    pub fn passes_handshakes(&self, one: MachineId, other: MachineId) -> bool {
+        !self.effects(one, other).chain(self.effects(other, one)).any(|its| *its == (Effect::Lose, None))
+    }
+
     fn effects(&self, from: MachineId, to: MachineId) -> impl Iterator<Item = &(Effect, Topics)> {
         self.effects[from * self.distances.len() + to].iter()
     }

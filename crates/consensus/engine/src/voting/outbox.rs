@@ -8,6 +8,7 @@ use switchyard_protocol::{Note, Recipient};
 use switchyard_types::*;
 
 use crate::Output;
+use crate::tuning::{STEADY_SYNC_TIME_MAX, SYNC_TIME_MAX};
 use crate::wire::{Lane, Message, SignedMark};
 
 /// A validator that signs nothing still syncs after so many bytes, so that it notices a hung disk.
@@ -43,6 +44,8 @@ pub struct Outbox {
     /// When the last synced write ended, and how long it took, with its wait for the one before.
     last_durable: Time,
     last_wait: Duration,
+    /// How long each of the last few syncs took by itself.
+    last_syncs: [Duration; 4],
     /// The newest mark that is on disk.
     pub mark: Option<SignedMark>,
 }
@@ -155,6 +158,10 @@ impl Outbox {
     pub fn pop_durable(&mut self, now: Time, ticket: u64) -> Option<Write> {
         let write = self.writes.pop_front_if(|write| write.ticket <= ticket)?;
         self.mark = write.mark.or(self.mark);
+        if now > self.last_durable {
+            self.last_syncs.rotate_right(1);
+            self.last_syncs[0] = now - write.started.max(self.last_durable);
+        }
         (self.last_durable, self.last_wait) = (now, now - write.started);
         Some(write)
     }
@@ -164,9 +171,14 @@ impl Outbox {
         self.writes.front().map_or(Duration::ZERO, |write| now - write.started)
     }
 
-    /// How long a write should be expected to take.
+    /// How long a write should be expected to take. One long sync may be a hang, but two show a slow disk.
     pub fn sync_time(&self, now: Time) -> Duration {
-        self.last_wait.max(self.disk_wait(now))
+        let mut syncs = self.last_syncs;
+        syncs.sort();
+        let [.., repeated, _] = syncs;
+        let most =
+            if repeated > SYNC_TIME_MAX { STEADY_SYNC_TIME_MAX.min(2 * repeated) } else { SYNC_TIME_MAX };
+        self.last_wait.max(self.disk_wait(now)).min(most)
     }
 
     /// How long writes have waited with none ending.

@@ -122,15 +122,15 @@ fn a_settled_leader_outlasts_a_slow_spell_but_not_a_lasting_one() {
 }
 
 #[test]
-fn a_settled_leader_stays_longer_if_only_its_panel_is_lost() {
+fn a_settled_leader_that_loses_a_member_and_its_distances_stays_with_a_new_panel() {
     let mut network = narrow();
     network.run(60_000);
     network.world.unmapped = Some(0);
     network.world.standings[3] = Standing::Unfit;
-    network.run(8000);
-    assert_eq!((network.leader(5), members(&network)), (Some(0), None));
-    network.run(25_000);
-    assert_ne!(network.leader(5), Some(0));
+    for span in [8000, 25_000] {
+        network.run(span);
+        assert_eq!((network.leader(5), members(&network)), (Some(0), Some(vec![0, 1, 2, 4, 5, 6, 7])));
+    }
 }
 
 #[test]

@@ -50,6 +50,7 @@ struct Contents {
     forsaken: BTreeSet<usize>,
     /// Reads of these sectors fail until they are written again.
     bad_sectors: BTreeSet<usize>,
+    has_bad_inode: bool,
     /// Each open file has a clone, and keeps the contents readable after their name has gone.
     handle: Arc<()>,
 }
@@ -128,6 +129,12 @@ impl MemoryDisk {
         let folder = &mut *self.0.lock();
         let contents = folder.files.get_mut(&folder.names[name]).expect("a named file exists");
         contents.bad_sectors.insert(offset as usize / SECTOR_BYTES);
+    }
+
+    /// Makes every opening of the file fail, until another takes its name.
+    pub fn break_inode(&self, name: &str) {
+        let folder = &mut *self.0.lock();
+        folder.files.get_mut(&folder.names[name]).expect("a named file exists").has_bad_inode = true;
     }
 
     /// The size of all files.
@@ -254,6 +261,9 @@ impl Disk for MemoryDisk {
     fn open(&self, name: &str) -> Result<Option<Box<dyn File>>, StoreError> {
         let mut folder = self.0.lock();
         folder.admit_read(name)?;
+        if folder.names.get(name).is_some_and(|inode| folder.files[inode].has_bad_inode) {
+            return Err(StoreError::Damaged { file: name.into(), offset: 0 });
+        }
         Ok(folder.names.get(name).map(|inode| self.file(&folder, name, *inode)))
     }
 

@@ -27,6 +27,14 @@ pub trait Disk: Send + Sync {
     /// Succeeds if there is no such file.
     fn remove(&self, name: &str) -> Result<(), StoreError>;
     fn sync(&self) -> Result<(), StoreError>;
+
+    /// A file that the medium cannot open counts as lost.
+    fn open_unless_damaged(&self, name: &str) -> Result<Option<Box<dyn File>>, StoreError> {
+        match self.open(name) {
+            Err(StoreError::Damaged { .. }) => Ok(None),
+            opened => opened,
+        }
+    }
 }
 
 impl dyn Disk {

@@ -105,6 +105,8 @@ impl Gathering {
             name.height < end
                 && (file == FURTHER_PAYERS_COPY || may_have_lapsed(name.time, self.version_1_ended))
         };
+        // A whole file of names must not pass for an empty one.
+        disk.open(file)?;
         let pages = Slots::open(disk, file, network, PAGE_SLOT_BYTES)?;
         for number in 0..pages.count()? {
             match unless_damaged(pages.read::<NamePage>(number))?.filter(NamePage::is_well_formed) {

@@ -174,6 +174,10 @@ impl Cluster {
         flip().expect("the disk works");
     }
 
+    pub fn break_mark_inode(&mut self, machine: MachineId) {
+        self.harm(machine, "mark cannot be opened").mark_disk.break_inode("mark");
+    }
+
     pub fn flip_mark_byte(&mut self, machine: MachineId) {
         let place = self.dice.number();
         self.harm(machine, "mark has a byte flipped").mark_disk.flip(place);

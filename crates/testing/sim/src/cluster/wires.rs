@@ -206,8 +206,14 @@ impl Cluster {
         for peer in Committee::new(self.setup.validators).validators().filter(|&peer| peer != me) {
             let reachable =
                 |&end: &MachineId| self.machines[end].is_running() && self.network.connects(machine, end);
-            let link = self.machines_of(peer).filter(reachable).map(|end| self.machines[end].life).sum();
-            let link = if link != 0 && self.shake_hands(machine, peer.index(), link) { link } else { 0 };
+            let link: u64 = self.machines_of(peer).filter(reachable).map(|end| self.machines[end].life).sum();
+            let is_possible = link == self.process(machine).links[peer.index()]
+                || self.machines_of(peer).any(|end| self.network.passes_handshakes(machine, end));
+            let link = if link != 0 && is_possible && self.shake_hands(machine, peer.index(), link) {
+                link
+            } else {
+                0
+            };
             let before = std::mem::replace(&mut self.process(machine).links[peer.index()], link);
             if link != before && before != 0 {
                 self.drop_queued_frames(machine, peer);

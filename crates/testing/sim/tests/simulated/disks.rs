@@ -375,3 +375,19 @@ fn a_validator_with_a_corrupt_state_stops_and_says_where() {
         all_settle(cluster, &[0, 1, 2]);
     });
 }
+
+#[test]
+fn no_file_that_the_disk_cannot_open_stops_a_start() {
+    run(Setup::new("panel", 4), |cluster| {
+        cluster.set_load(Some(millis(200)));
+        cluster.run_for(seconds(8));
+        cluster.kill(3);
+        cluster.machines[3].data_disk.break_inode("tenure");
+        cluster.restart(3);
+        cluster.expect_voting(&[3], SOON);
+        cluster.kill(3);
+        cluster.break_mark_inode(3);
+        cluster.restart(3);
+        expect_readmitted(cluster, 3);
+    });
+}

@@ -326,33 +326,13 @@ fn expect_no_wait_of_a_second(protocol: &'static str, members: usize, rate: u64)
     }
 }
 
+/// The variables `PROTOCOL`, `MEMBERS` and `RATE` make it a measurement, which is far too slow for CI among 49.
 #[test]
 fn no_payment_waits_a_second_while_a_member_is_admitted_or_the_leader_retires() {
-    expect_no_wait_of_a_second("panel", 16, 500);
-}
-
-#[test]
-#[ignore = "slow"]
-fn no_payment_waits_a_second_for_a_change_among_49_under_panel() {
-    expect_no_wait_of_a_second("panel", 49, 2_000);
-}
-
-#[test]
-#[ignore = "slow"]
-fn no_payment_waits_a_second_for_a_change_among_49_under_pbft() {
-    expect_no_wait_of_a_second("pbft", 49, 2_000);
-}
-
-#[test]
-#[ignore = "slow"]
-fn no_payment_waits_a_second_for_a_change_among_49_under_hotstuff() {
-    expect_no_wait_of_a_second("hotstuff", 49, 2_000);
-}
-
-#[test]
-#[ignore = "slow"]
-fn no_payment_waits_a_second_for_a_change_among_49_under_raft() {
-    expect_no_wait_of_a_second("raft", 49, 2_000);
+    let setting = |name, usual: &'static str| std::env::var(name).map_or(usual, |given| given.leak());
+    let (members, rate) =
+        (setting("MEMBERS", "16").parse().unwrap(), setting("RATE", "500").parse().unwrap());
+    expect_no_wait_of_a_second(setting("PROTOCOL", "panel"), members, rate);
 }
 
 #[test]

@@ -45,16 +45,34 @@ fn a_bare_quorum_waits_for_its_one_slow_disk() {
     }
 }
 
-/// A known issue. No wait allows more than 3 s for a sync, so each validator takes its disk for hung.
 #[test]
-#[should_panic(expected = "stalled: expected that 0's payment is committed")]
-fn known_bug_nothing_settles_while_every_sync_takes_five_seconds() {
+fn payments_settle_while_every_sync_takes_five_seconds() {
     for protocol in switchyard_modules::all() {
         run(Setup { seed: seed(), ..lean(protocol.name, 4) }, |cluster| {
             (0..4).for_each(|machine| cluster.machines[machine].sync_time = seconds(5));
             for _ in 0..3 {
                 cluster.settle(0, &[0, 1], seconds(55));
             }
+        });
+    }
+}
+
+#[test]
+fn a_bare_quorum_waits_for_a_disk_whose_syncs_take_ten_seconds_and_is_quick_once_it_is() {
+    for protocol in switchyard_modules::all() {
+        run(Setup { seed: seed(), ..lean(protocol.name, 4) }, |cluster| {
+            cluster.kill(3);
+            cluster.machines[2].sync_time = seconds(10);
+            cluster.set_load(Some(seconds(2)));
+            cluster.run_for(seconds(60));
+            cluster.set_load(None);
+            cluster.settle(0, &[0, 1], seconds(150));
+            let before = cluster.status(0).unwrap().counters.view_changes;
+            cluster.settle(0, &[0, 1], seconds(150));
+            assert_eq!(cluster.status(0).unwrap().counters.view_changes, before);
+            cluster.machines[2].sync_time = seconds(0);
+            cluster.settle(0, &[0, 1], seconds(20));
+            cluster.settle(0, &[0, 1], seconds(1));
         });
     }
 }

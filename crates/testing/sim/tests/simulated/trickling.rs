@@ -215,8 +215,8 @@ fn a_leader_that_serves_a_manifest_at_the_last_moment_gains_little_at_49() {
 }
 
 /// The victim earns room beyond its share, and fills it. The leader then commits so much else that the victim has earned none.
-/// In each of so many `steps`, it proposes so many `batches_each` of its own.
-fn expect_a_whole_queue_to_be_owed(steps: usize, batches_each: usize) {
+/// In each of so many `steps`, it proposes so many `batches_each` of its own. Returns whether it got away with that.
+fn expect_a_whole_queue_to_be_owed(steps: usize, batches_each: usize) -> bool {
     let mut cluster = start_gullible(Setup { is_cramped: true, ..lean("pbft", 7) });
     let (everyone, victim) = (cluster.everyone(), 6);
     for _ in 0..500 {
@@ -257,16 +257,21 @@ fn expect_a_whole_queue_to_be_owed(steps: usize, batches_each: usize) {
     };
     let queue_bytes = pooled(&cluster, victim);
     assert!(cluster.is_honest(victim));
+    if queue.iter().all(|its| cluster.is_final(its)) {
+        assert_ne!(cluster.leader(), Some(LEADER));
+        return false;
+    }
     assert!(queue_bytes > 2 * cluster.setup.budget().pool_bytes_per_peer, "only {queue_bytes} bytes wait");
     for peer in cluster.honest() {
         assert!(pooled(&cluster, peer) >= queue_bytes, "validator {peer} has no room for the queue");
     }
     cluster.expect("the queue settles", seconds(18), |cluster| queue.iter().all(|its| cluster.is_final(its)));
+    true
 }
 
 #[test]
 fn a_busy_origins_whole_queue_is_owed_although_the_leader_commits_others_batches() {
-    expect_a_whole_queue_to_be_owed(100, 1);
+    assert!(expect_a_whole_queue_to_be_owed(100, 1), "the censor has lost its place");
 }
 
 #[test]
