@@ -51,7 +51,7 @@ pub(crate) struct MarkNote {
 }
 
 pub(crate) fn read(disk: &dyn Disk, network: &NetworkId) -> Result<Option<Found>, StoreError> {
-    let Some(file) = disk.open_unless_damaged(MARK_FILE)? else { return Ok(None) };
+    let Some(file) = open_unless_damaged(disk)? else { return Ok(None) };
     let of = |slot| read_slot(&*file, network, slot).map(|found| found.map(|found| (found, slot)));
     let Some(((marked, owner), newest)) = of(0)?.max(of(1)?) else { return Ok(None) };
     // A note from before the last lapse, or from before the file was made anew, says nothing.
@@ -60,9 +60,12 @@ pub(crate) fn read(disk: &dyn Disk, network: &NetworkId) -> Result<Option<Found>
     Ok(Some(Found { marked: noted.map_or(marked, |noted| noted.max(marked)), owner, newest }))
 }
 
+fn open_unless_damaged(disk: &dyn Disk) -> Result<Option<Box<dyn File>>, StoreError> {
+    disk.open(MARK_FILE).or_else(|error| if error.is_damage() { Ok(None) } else { Err(error) })
+}
+
 fn open_or_create(disk: &dyn Disk) -> Result<Box<dyn File>, StoreError> {
-    let replace = || disk.remove(MARK_FILE).and_then(|()| disk.create(MARK_FILE));
-    disk.open_unless_damaged(MARK_FILE)?.map_or_else(replace, Ok)
+    disk.open(MARK_FILE)?.map_or_else(|| disk.create(MARK_FILE), Ok)
 }
 
 /// A mark and its owner.
@@ -117,7 +120,8 @@ impl MarkFile {
         owner: Option<ValidatorId>,
     ) -> Result<Self, StoreError> {
         let spare = read(disk, network)?.map_or(0, |found| 1 - found.newest);
-        let file = open_or_create(disk)?;
+        let create = || disk.remove(MARK_FILE).and_then(|()| disk.create(MARK_FILE));
+        let file = open_unless_damaged(disk)?.map_or_else(create, Ok)?;
         // A killed process may have left the newest slot unsynced.
         file.sync()?;
         let mut this = Self { file, network: *network, owner, marked, spare };

@@ -1,5 +1,5 @@
 //! What a validator keeps beside its mark, so that it outlasts the data. A lost or restored disk then takes no recovery,
-//! replaced key or account number with it into the next recovery.
+//! replaced key, standing order or account number with it into the next recovery.
 
 use std::sync::Arc;
 
@@ -8,8 +8,12 @@ use parking_lot::Mutex;
 use switchyard_store::{Disk, Disks, Preamble, StoreError};
 use switchyard_types::*;
 
+use crate::orders::Orders;
+use crate::slots::unless_damaged;
+
 const FILE: &str = "epochs";
-const DRAFT: &str = "epochs.draft";
+const ORDERS_FILE: &str = "orders";
+const ORDERS_PAGE_BYTES: usize = 64 << 10;
 /// The number of accounts is rounded up to a multiple of this, so that few votes wait for the file to be written.
 const ACCOUNTS_STEP: u32 = 1 << 10;
 /// Several may be under way at once, and any of them may be the one that is certified.
@@ -36,20 +40,30 @@ pub struct Memory {
     network: NetworkId,
     checkpoint: Option<EpochChain>,
     kept: Mutex<Kept>,
+    orders: Mutex<Orders>,
     writing: Mutex<()>,
 }
 
 impl Memory {
-    /// A file that cannot be read counts as none.
-    pub fn open(disks: &Disks, genesis: &Genesis) -> Self {
-        let kept = read(&*disks.mark, genesis).unwrap_or_default();
-        Self {
+    /// A damaged file counts as none. Any other failure to read it may pass, so the file must not be written anew for that.
+    pub fn open(disks: &Disks, genesis: &Genesis) -> Result<Self, StoreError> {
+        let read = |name| {
+            let whole = || disks.mark.open(name)?.map(|file| file.read(0, file.size()? as usize)).transpose();
+            unless_damaged(whole()).map(|bytes| contents(&bytes??, genesis, name))
+        };
+        let kept = read(FILE)?.and_then(|bytes| parse(&bytes, genesis)).unwrap_or_default();
+        let proofs = read(ORDERS_FILE)?.and_then(|bytes| borsh::from_slice::<Vec<_>>(&bytes).ok());
+        let mut orders = Orders::default();
+        proofs.into_iter().flatten().for_each(|proof| orders.note(proof));
+        orders.is_unsaved = false;
+        Ok(Self {
             disk: disks.mark.clone(),
             network: genesis.id(),
             checkpoint: None,
             kept: Mutex::new(kept),
+            orders: orders.into(),
             writing: Mutex::default(),
-        }
+        })
     }
 
     /// The operator's checkpoint stands in for what a new machine cannot remember.
@@ -119,6 +133,24 @@ impl Memory {
         }
     }
 
+    pub fn note_orders(&self, records: &[Record]) {
+        for record in records {
+            if let Record::Commit(commit) = record {
+                OrderProof::all_in(commit).into_iter().for_each(|proof| self.orders.lock().note(proof));
+            }
+        }
+    }
+
+    /// A page of encoded [`OrderProof`]s, after so many `skipped` ones.
+    pub fn orders(&self, skipped: usize) -> Vec<Vec<u8>> {
+        let mut bytes = 0;
+        let has_room = |proof: &Vec<u8>| {
+            bytes += proof.len();
+            bytes - proof.len() < ORDERS_PAGE_BYTES
+        };
+        self.orders.lock().proofs().skip(skipped).map(encode).take_while(has_room).collect()
+    }
+
     pub fn note_accounts(&self, count: u32) {
         let count = count.checked_next_multiple_of(ACCOUNTS_STEP).unwrap_or(count);
         let mut kept = self.kept.lock();
@@ -159,6 +191,7 @@ impl Memory {
     /// then vouch for a chain which the validator has helped to give up.
     pub fn save(&self) -> Result<(), StoreError> {
         let _turn = self.writing.lock();
+        self.save_orders()?;
         let stored = {
             let mut kept = self.kept.lock();
             if kept.epochs.is_none() || !std::mem::take(&mut kept.is_unsaved) {
@@ -166,23 +199,36 @@ impl Memory {
             }
             encode(&kept.stored)
         };
-        self.write(&stored).inspect_err(|_| self.kept.lock().is_unsaved = true)
+        self.write(FILE, &stored).inspect_err(|_| self.kept.lock().is_unsaved = true)
     }
 
-    fn write(&self, stored: &[u8]) -> Result<(), StoreError> {
-        let file = self.disk.draft(DRAFT, &self.network)?;
+    fn save_orders(&self) -> Result<(), StoreError> {
+        let mut orders = self.orders.lock();
+        if !std::mem::take(&mut orders.is_unsaved) {
+            return Ok(());
+        }
+        let proofs = encode(&Vec::from_iter(orders.proofs()));
+        drop(orders);
+        self.write(ORDERS_FILE, &proofs).inspect_err(|_| self.orders.lock().is_unsaved = true)
+    }
+
+    fn write(&self, name: &str, stored: &[u8]) -> Result<(), StoreError> {
+        let draft = format!("{name}.draft");
+        let file = self.disk.draft(&draft, &self.network)?;
         file.write(Preamble::BYTES as u64, &[&crc32fast::hash(stored).to_le_bytes()[..], stored].concat())?;
-        self.disk.publish(&*file, DRAFT, FILE)
+        self.disk.publish(&*file, &draft, name)
     }
 }
 
-fn read(disk: &dyn Disk, genesis: &Genesis) -> Option<Kept> {
-    let file = disk.open(FILE).ok()??;
-    let bytes = file.read(0, file.size().ok()? as usize).ok()?;
+fn contents(bytes: &[u8], genesis: &Genesis, name: &str) -> Option<Vec<u8>> {
     let (checksum, stored) = bytes.get(Preamble::BYTES..)?.split_first_chunk()?;
-    let is_sound = Preamble::check(&bytes, &genesis.id(), FILE).ok()?
+    let is_sound = Preamble::check(bytes, &genesis.id(), name).ok()?
         && *checksum == crc32fast::hash(stored).to_le_bytes();
-    let rest = &mut is_sound.then_some(stored)?;
+    is_sound.then(|| stored.to_vec())
+}
+
+fn parse(mut stored: &[u8], genesis: &Genesis) -> Option<Kept> {
+    let rest = &mut stored;
     let (handoffs, accounts) = BorshDeserialize::deserialize(rest).ok()?;
     // The decisions of releases up to 0.6.0 have another form, which nobody reads any more.
     let stored = Stored { handoffs, accounts, decisions: borsh::from_slice(rest).unwrap_or_default() };
@@ -197,14 +243,30 @@ mod tests {
     use super::*;
 
     #[test]
+    fn only_damage_lets_the_file_count_as_none() {
+        let genesis =
+            TestNetwork::new(1, 1, 0).genesis(Committee::new(4), "pbft", FaultModel::Byzantine, Timestamp(0));
+        let disk = MemoryDisk::new();
+        let open = || Memory::open(&Disks::memory(&MemoryDisk::new(), &disk), &genesis);
+        open().unwrap().write(FILE, &encode(&Stored { accounts: 5000, ..Stored::default() })).unwrap();
+        for reads in 0..4 {
+            disk.fail_reads_after(Some(reads));
+            assert!(open().ok().is_none_or(|memory| memory.accounts() == 5000));
+        }
+        disk.fail_reads_after(None);
+        disk.break_inode(FILE);
+        assert_eq!(open().unwrap().accounts(), 0);
+    }
+
+    #[test]
     fn a_decision_of_an_earlier_release_costs_the_file_nothing_else() {
         let keys = TestNetwork::new(1, 1, 0);
         let genesis = keys.genesis(Committee::new(4), "pbft", FaultModel::Byzantine, Timestamp(0));
         let disks = Disks::memory(&MemoryDisk::new(), &MemoryDisk::new());
         // Such a decision began with its rank.
         let stored = encode(&(Handoffs::default(), 5000_u32, vec![1_800_000_000_000_000_u64]));
-        Memory::open(&disks, &genesis).write(&stored).unwrap();
-        let memory = Memory::open(&disks, &genesis);
+        Memory::open(&disks, &genesis).unwrap().write(FILE, &stored).unwrap();
+        let memory = Memory::open(&disks, &genesis).unwrap();
         assert_eq!((memory.epochs().is_some(), memory.accounts()), (true, 5000));
     }
 }

@@ -4,8 +4,10 @@ mod archive;
 mod carried;
 mod custody;
 mod damage;
+mod disks;
 mod fixture;
 mod gaps;
+mod notes;
 mod replaced_keys;
 
 use std::fs;
@@ -379,6 +381,14 @@ fn a_client_that_reaches_only_an_observer_gets_a_statement_on_an_idle_network() 
     folder.run(PAY).done();
     let observer = Observer::ready(folder, "--dir observer");
     observer.read(folder, "statement --account 1 --since 2020-01-01 --until now --timeout 10").done();
+}
+
+#[test]
+fn a_client_that_reaches_only_an_observer_makes_a_deal() {
+    let Net { folder, processes: _running } = &Net::start(1000);
+    folder.write("nets.csv", "account,net\n1,-5\n2,5\n");
+    let observer = Observer::ready(folder, "--dir observer");
+    observer.read(folder, "deal make deal.json --from nets.csv --expires-in 600").done();
 }
 
 #[test]

@@ -131,7 +131,7 @@ impl MemoryDisk {
         contents.bad_sectors.insert(offset as usize / SECTOR_BYTES);
     }
 
-    /// Makes every opening of the file fail, until another takes its name.
+    /// Makes every opening of the file fail, as damage.
     pub fn break_inode(&self, name: &str) {
         let folder = &mut *self.0.lock();
         folder.files.get_mut(&folder.names[name]).expect("a named file exists").has_bad_inode = true;

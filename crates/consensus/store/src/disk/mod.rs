@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 pub use memory::MemoryDisk;
 pub use meter::Meter;
-pub use real::RealDisk;
+pub use real::{RealDisk, is_medium_error};
 use switchyard_types::NetworkId;
 
 use crate::{Preamble, StoreError};
@@ -27,14 +27,6 @@ pub trait Disk: Send + Sync {
     /// Succeeds if there is no such file.
     fn remove(&self, name: &str) -> Result<(), StoreError>;
     fn sync(&self) -> Result<(), StoreError>;
-
-    /// A file that the medium cannot open counts as lost.
-    fn open_unless_damaged(&self, name: &str) -> Result<Option<Box<dyn File>>, StoreError> {
-        match self.open(name) {
-            Err(StoreError::Damaged { .. }) => Ok(None),
-            opened => opened,
-        }
-    }
 }
 
 impl dyn Disk {
