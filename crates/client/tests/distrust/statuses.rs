@@ -48,6 +48,23 @@ async fn only_the_members_own_validator_is_taken_at_its_word() {
 }
 
 #[tokio::test]
+async fn other_validators_that_alter_or_replay_change_no_read_without_proofs() {
+    let pairs = (1..7).flat_map(|one| (1..one).map(move |other| [one, other]));
+    for (liar, places) in pairs.flat_map(|pair: [usize; LIARS_MAX]| [(Alters, pair), (Replays, pair)]) {
+        let mut conducts = [Down, Honest, Honest, Honest, Honest, Honest, Honest];
+        places.into_iter().for_each(|place| conducts[place] = liar);
+        let net = three_blocks(&conducts);
+        net.let_all_attest();
+        let (id, truth) = paid_in(&net, 2);
+        assert_eq!(net.client.payment_status(PAYER, id, Proofs::Skipped).await.unwrap(), truth);
+        assert_eq!(
+            net.client.separate().unwrap().latest_account(PAYER, Proofs::Skipped).await.unwrap().1.balance,
+            TEST.opening_balance - 30
+        );
+    }
+}
+
+#[tokio::test]
 async fn concurrent_reads_share_a_request_to_each_members_validator_and_get_their_own_answers() {
     let net = three_blocks(&[]);
     net.client.latest_header().await.unwrap();
