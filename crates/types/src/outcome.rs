@@ -29,7 +29,7 @@ pub enum Outcome {
     /// A Byzantine quorum has not approved the motion.
     NotApproved,
     /// The motion or the order no longer applies, as when another motion has been carried since, or a fence is already
-    /// that high.
+    /// that high. A join gets it if its deal is from before an accepted loss.
     Lapsed,
     /// The protocol is unknown or is running, or has another fault model.
     UnsuitableProtocol,
@@ -52,6 +52,7 @@ pub enum Outcome {
     /// The currency does not exist.
     UnknownCurrency,
     /// No hold with this id, payer, payee and amount is open or remembered. It may have ended in any way.
+    /// An answer with another reference or tag than its open hold's gets this too.
     UnknownHold,
     /// An earlier submission with the same id has placed a hold with this line's id.
     DuplicateHold,

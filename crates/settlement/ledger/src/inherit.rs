@@ -44,7 +44,7 @@ impl Ledger {
         state.added.import = inheritance.may_lack_names.then(|| import.into());
         state.keep_orders(&inheritance.salvage);
         state.close_block(true);
-        header.set_roster(&state.added.members.mark);
+        // A header of the earlier version has no room for the roster, so only the next block proves a kept post.
         header.epoch_ending = state.governance.is_ending();
         header.state_root = state.outline().summary().root();
         let origin = Epoch::after(&header).expect("the block ends its epoch").id;

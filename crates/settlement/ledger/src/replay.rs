@@ -42,6 +42,24 @@ impl Replay {
         }
     }
 
+    /// Applies the orders that a loss has kept, which its block does not list.
+    pub fn keep(&mut self, accounts: &mut FollowedAccounts, salvage: &Salvage) {
+        for &(member, ref kept) in &salvage.orders {
+            let (account, order) = match *kept {
+                StandingOrder::Freeze { account, frozen } => {
+                    (account, MemberOrder::FreezeAccount { account, frozen })
+                }
+                StandingOrder::Rekey { account, key } => {
+                    (account, MemberOrder::RekeyAccount { account, key })
+                }
+                StandingOrder::Post(_) => continue,
+            };
+            if accounts.get(&account) != Some(&Some(Account::RETIRED)) {
+                self.obey(accounts, member, &order, Outcome::Settled);
+            }
+        }
+    }
+
     fn obey(
         &mut self,
         accounts: &mut FollowedAccounts,

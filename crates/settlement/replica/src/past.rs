@@ -24,11 +24,14 @@ impl Reader {
         let base = self.starting_point(&mut accounts, height)?;
         let (mut reached, mut replay) = (base, Replay::default());
         let (span, mut commits) = (reached.next()..=height, self.history.commits_from(reached.next()));
+        let handoffs = self.history.handoffs();
+        let recoveries = || handoffs.recoveries().map(|its| its.header.height).filter(|at| span.contains(at));
         while reached < height {
             let start = reached;
             if let [id] = ids {
                 let [own, any] = [*id, ANY_ACCOUNT].map(|id| self.activity.quiet_until(id, start.next()));
-                reached = Height(own.min(any).0 - 1);
+                let next = recoveries().filter(|at| *at > start).fold(own.min(any), Height::min);
+                reached = Height(next.0 - 1);
             }
             if reached > start {
                 commits = self.history.commits_from(reached.next());
@@ -41,16 +44,20 @@ impl Reader {
                         other => other,
                     },
                 )?;
-            for block in commit.steps.iter().flat_map(Step::blocks) {
-                if (start.next()..=height).contains(&block.header.height) {
+            for step in &commit.steps {
+                for block in step.blocks().filter(|its| (start.next()..=height).contains(&its.header.height))
+                {
                     reached = block.header.height;
                     replay.follow(&mut accounts, &block);
+                    if let Some(loss) = step.proposal.loss() {
+                        replay.keep(&mut accounts, &loss.salvage);
+                    }
                 }
             }
         }
         replay.finish(&mut accounts, |keys| self.fences_at(base, &keys))?;
-        for recovery in self.history.handoffs().recoveries().filter(|its| span.contains(&its.header.height)) {
-            let next = AccountId(next_account(&self.history.step(recovery.header.height)?.0.proposal));
+        for recovery in recoveries() {
+            let next = AccountId(next_account(&self.history.step(recovery)?.0.proposal));
             accounts.range_mut(..next).for_each(|(_, account)| _ = account.get_or_insert(Account::RETIRED));
         }
         let frozen = self.with_ledger(move |ledger| {
