@@ -20,17 +20,20 @@ with Net(4, "--accounts", 100, "--verifiers", 1, port=7400) as net:
         back_up(net)
     lose(net)
     height = net.settle()["height"]
-    read = lambda: [
-        brief(
-            net.ask("balance", a, "--height", height, "--timeout", 5),
-            "frozen",
-            "key",
-            "height",
-            "error",
-            "message",
-        )
-        for a in (0, 4)
-    ]
+
+    def read():
+        return [
+            brief(
+                net.ask("balance", a, "--height", height, "--timeout", 5),
+                "frozen",
+                "key",
+                "height",
+                "error",
+                "message",
+            )
+            for a in (0, 4)
+        ]
+
     print(first := read())
     network = Network.load(net.dir)
     with Client(network) as client:

@@ -68,3 +68,15 @@ fn it_stays_in_a_version_that_was_activated() {
     let paid = net.folder.run("transfer --from 8 --to 9 --amount 1 --reference trial");
     assert_eq!(paid.json["status"], "frozen", "the activation is undone");
 }
+
+#[test]
+fn validators_start_again_after_it_has_kept_a_post() {
+    let net = &mut upgraded();
+    let network = switchyard_client::Network::load(&net.folder.path("")).unwrap();
+    net.folder.run(&format!("member post --address {} --member 0", network.validators[0].peer)).done();
+    net.folder.run("transfer --from 0 --to 1 --amount 1").done();
+    go_back(net, |net, validator| net.processes.start(ValidatorId(validator)).unwrap(), 4);
+    net.processes.kill_all();
+    net.start_all();
+    net.folder.run("transfer --from 0 --to 1 --amount 1").done();
+}
