@@ -45,7 +45,10 @@ impl Reader {
                     },
                 )?;
             for step in &commit.steps {
-                for block in step.blocks().filter(|its| (start.next()..=height).contains(&its.header.height))
+                for block in step
+                    .blocks()
+                    .into_iter()
+                    .filter(|its| (start.next()..=height).contains(&its.header.height))
                 {
                     reached = block.header.height;
                     replay.follow(&mut accounts, &block);
