@@ -8,6 +8,6 @@
 
 **Fix.** After `out_of_names`, the client sends the line without a name.
 
-**Test.** `an_account_that_is_out_of_names_is_told_so_and_stops_only_the_files_that_it_is_in`. It was seen to fail without the fix.
+**Test.** `an_account_that_is_out_of_names_is_told_so_and_stops_nobody_else`. It was seen to fail without the fix.
 
 **Cost.** If every line of a deal was sent so, its end is forgotten 65 s after its deadline, and only a statement shows it.

@@ -8,8 +8,8 @@
 
 **Fix.** A list pays nothing until it has claimed every payer. The claims by id, and the withdrawal that followed them, are deleted.
 
-**Test.** `an_account_that_is_out_of_names_is_told_so_and_stops_only_the_files_that_it_is_in`. It replaces a test which demanded that the other payers go on. It was seen to fail with the program of 0.7.0.
+**Test.** `an_account_that_is_out_of_names_is_told_so_and_stops_nobody_else`, in which a third file comes an hour later.
 
-**Cost.** A new file with such a payer is refused with `out_of_names` until midnight.
+**Cost.** A new file with such a payer was refused with `out_of_names` until midnight, which was [a bug of its own](one-payer-out-of-names-held-up-a-file.md).
 
 **What is left.** Two files with no payer in common both pay. Nothing tells them from two strangers who chose the same name, and a name that counted for all payers could be squatted.

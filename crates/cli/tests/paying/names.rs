@@ -172,7 +172,7 @@ fn names_refused(calendar: &Calendar) -> u64 {
 
 /// Accounts 0 and 4 are at one member.
 #[test]
-fn an_account_that_is_out_of_names_is_told_so_and_stops_only_the_files_that_it_is_in() {
+fn an_account_that_is_out_of_names_is_told_so_and_stops_nobody_else() {
     let mut calendar = Calendar::start(Some(600));
     let client =
         || Client::new(Network::load(&calendar.net.folder.path("")).unwrap(), Options::default()).unwrap();
@@ -210,7 +210,7 @@ fn an_account_that_is_out_of_names_is_told_so_and_stops_only_the_files_that_it_i
     refused.fails(1, "no further name before midnight UTC");
     assert_eq!(refused.json["error"], "out_of_names");
     calendar.write_file("pay.csv", [(4, 6, 1), (0, 6, 10)]);
-    calendar.run("submit pay.csv --name wages").fails(1, "no further name before midnight UTC");
+    calendar.run("submit pay.csv --name wages").fails(1, "1 not sent");
     calendar.run("transfer --from 0 --to 5 --amount 1 --name rent").done();
     // Two files at once share only that payer.
     let rival = |payer| {
@@ -218,8 +218,12 @@ fn an_account_that_is_out_of_names_is_told_so_and_stops_only_the_files_that_it_i
         calendar.spawn(&format!("submit {payer}.csv --name bonus"))
     };
     let errors = [1, 2].map(rival).map(|job| Ran::of(job).json["error"].clone());
-    assert_eq!(errors, ["out_of_names"; 2]);
-    assert_eq!([6, 7].map(|payee| calendar.balance(payee)), [OPENING; 2]);
+    let loser = 1 + errors.iter().position(|error| error == "conflict").expect("neither has lost");
+    // A third comes when every id of theirs is forgotten.
+    calendar.pass(DAY / 24);
+    calendar.write_file("3.csv", [(4, 6, 1), (3, 7, 700)]);
+    assert_eq!(calendar.run("submit 3.csv --name bonus").json["error"], "conflict");
+    assert_eq!([6, 7].map(|payee| calendar.balance(payee) - OPENING), [10, 700]);
     calendar.net.folder.write("net.csv", "account,net\n4,-10\n8,10\n");
     calendar.run("deal make deal --from net.csv --expires-in 900").done();
     calendar.run("deal join deal --account 4").done();
@@ -231,8 +235,8 @@ fn an_account_that_is_out_of_names_is_told_so_and_stops_only_the_files_that_it_i
     calendar.pass(DAY);
     calendar.run(transfer).done();
     calendar.run("submit pay.csv --name wages").done();
-    calendar.run("submit 1.csv --name bonus").done();
-    calendar.run("submit 2.csv --name bonus").fails(1, "other contents");
+    calendar.run(&format!("submit {}.csv --name bonus", 3 - loser)).done();
+    calendar.run(&format!("submit {loser}.csv --name bonus")).fails(1, "other contents");
     assert_eq!([6, 7].map(|payee| calendar.balance(payee) - OPENING), [12, 700]);
 }
 

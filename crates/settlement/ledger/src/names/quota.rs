@@ -3,6 +3,8 @@
 //!
 //! An account's first names are its own. Further ones come from its member's share, and then from a pool.
 //! Every count only rises within a day, so a refusal holds for the rest of that day.
+//!
+//! An account that is out of names has some spare ones for claims, so that it holds up no other payer of a list.
 
 use std::sync::Arc;
 
@@ -24,6 +26,8 @@ pub struct NameLimits {
     pub account_max: u32,
     pub member_share: u32,
     pub pool: u32,
+    /// The claims that an account may still make once it is out of names.
+    pub spare: u16,
     /// What a member's orders may use for each purpose.
     pub orders: u32,
 }
@@ -35,6 +39,7 @@ impl Default for NameLimits {
             account_max: 1_000_000,
             member_share: 2_000_000,
             pool: 50_000_000,
+            spare: 1_000,
             orders: 1_000_000,
         }
     }
@@ -50,6 +55,7 @@ struct Count {
     day: u16,
     /// The names of submissions whose every transfer was of zero or met a frozen account. An account that has
     /// spent as many like this as are its own gets no more, so its member can stop it by freezing it.
+    /// Beyond that number, it counts the spare names that were used.
     idle: u16,
     used: u32,
 }
@@ -111,6 +117,16 @@ impl Quota {
         used < limits.own.into() || may_draw && (share < limits.member_share || pool < limits.pool)
     }
 
+    pub fn has_spare(&self, account: AccountId, day: u16, limits: &NameLimits) -> bool {
+        self.count(account, day).idle.saturating_sub(limits.own) < limits.spare
+    }
+
+    /// Counts a claim of an account that has no room. It takes nothing from what others share.
+    pub fn charge_spare(&mut self, account: AccountId, day: u16, limits: &NameLimits) {
+        let count = self.count(account, day);
+        self.set_count(account, Count { idle: count.idle.max(limits.own) + 1, ..count });
+    }
+
     /// Counts one name. It `is_idle` if each of the account's transfers was of zero or met a frozen account.
     pub fn charge(
         &mut self,
@@ -123,11 +139,15 @@ impl Quota {
         if used >= limits.own.into() {
             self.draw(member, day, limits);
         }
+        self.set_count(account, Count { day, idle: idle + u16::from(is_idle), used: used + 1 });
+    }
+
+    fn set_count(&mut self, account: AccountId, count: Count) {
         if self.cells <= account.0 {
             self.cells = (account.0 + 1).next_multiple_of(Words::PAGE_CELLS as u32);
             self.counts.extend_to(self.cells);
         }
-        let (count, mut cell) = (Count { day, idle: idle + u16::from(is_idle), used: used + 1 }, [0; 8]);
+        let mut cell = [0; 8];
         borsh::to_writer(&mut cell[..], &count).expect("a count fills its cell");
         self.counts.set(account.0, cell);
     }

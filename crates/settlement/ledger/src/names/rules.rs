@@ -45,6 +45,7 @@ impl State {
         let has_room = |(actor, _)| match (actor, &content.action) {
             (Scope::Account(account), _) => {
                 self.quota.has_room(account, self.member_of(account), day, limits)
+                    || self.counts_as_claim(content) && self.quota.has_spare(account, day, limits)
             }
             (Scope::Member(member), Action::Member { order, .. }) => {
                 self.added.orders.has_room(member, order, day, limits)
@@ -58,6 +59,10 @@ impl State {
             false if day_of(content.last_time()) != day => Err(Fate::Full),
             false => Err(Fate::OutOfNames),
         }
+    }
+
+    fn counts_as_claim(&self, content: &Content) -> bool {
+        self.follows(FormatVersion::V4) && content.is_claim()
     }
 
     fn member_of(&self, actor: AccountId) -> ValidatorId {
@@ -76,11 +81,16 @@ impl State {
         let Some(Name { label, job, cut: Cut::Offsets(offsets) }) = name else { return };
         let (day, limits) = (day_of(time), self.charter.capacity.names);
         let (contents, job) = (candidate.contents, job_mark(job));
-        let is_claim = self.follows(FormatVersion::V4) && content.is_claim();
+        let is_claim = self.counts_as_claim(content);
         for ((actor, results), &Offset { first, total }) in
             results_by_actor(action, index, outcomes).into_iter().zip(offsets)
         {
             match (actor, action) {
+                (Scope::Account(account), _)
+                    if is_claim && !self.quota.has_room(account, self.member_of(account), day, &limits) =>
+                {
+                    self.quota.charge_spare(account, day, &limits);
+                }
                 (Scope::Account(account), _) => {
                     // A frozen account's claims are wasted, so that its member can still stop it.
                     let is_wasted = match is_claim {

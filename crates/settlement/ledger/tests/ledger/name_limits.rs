@@ -10,7 +10,8 @@ use crate::chain::*;
 use crate::names::{DAY, wages};
 
 const SECOND: Duration = Duration::from_secs(1);
-const SMALL: NameLimits = NameLimits { own: 2, account_max: 5, member_share: 4, pool: 3, orders: 30 };
+const SMALL: NameLimits =
+    NameLimits { own: 2, account_max: 5, member_share: 4, pool: 3, spare: 1, orders: 30 };
 
 fn with_small_limits(accounts: u32) -> Chain {
     let mut chain = Chain::new(accounts);

@@ -22,7 +22,7 @@ const SMALL: Capacity = Capacity {
     long_holds: Allowance { own: 4, pool: 2 },
     ids: 300,
     ids_reserved_per_second: 8,
-    names: NameLimits { own: 1, account_max: 4, member_share: 5, pool: 3, orders: 1 },
+    names: NameLimits { own: 1, account_max: 4, member_share: 5, pool: 3, spare: 1, orders: 1 },
 };
 
 struct Run {

@@ -70,12 +70,53 @@ fn a_job_in_one_submission_is_included_only_if_its_claims_have_won() {
     assert_eq!(are_included, [[true, false], [false, true]]);
 }
 
+fn limit_names(chain: &mut Chain, names: NameLimits) {
+    chain.ledger = switchyard_ledger::Ledger::new(&chain.genesis, chain.genesis.accounts.iter().copied())
+        .with_capacity(Capacity { names, ..Capacity::default() });
+}
+
+/// Has `payer` send `amount` under nine names, and returns how many it got.
+fn use_up_names(chain: &mut Chain, payer: u32, amount: u64) -> usize {
+    let is_included = |job: &u8| {
+        let payment = whole(chain, &format!("rent {job}"), &[transfer(payer, 9, amount).into()]);
+        chain.fate(&payment) == Fate::Included
+    };
+    (0..9).filter(is_included).count()
+}
+
+/// The first account wastes its names, the second reaches the most for one account, and the third empties the pool.
+#[test]
+fn an_account_that_is_out_of_names_has_spare_ones_for_claims_alone() {
+    let [old, new] = in_both(|chain| {
+        limit_names(
+            chain,
+            NameLimits { own: 3, account_max: 6, member_share: 0, pool: 4, spare: 2, orders: 1 },
+        );
+        [(1, 0), (2, 1), (3, 1)].map(|(payer, amount)| {
+            let names = use_up_names(chain, payer, amount);
+            let is_included = |job: &u8| claim(chain, &job.to_string(), 0, payer, [1; 16]) == Fate::Included;
+            (names, (0..9).filter(is_included).count())
+        })
+    });
+    assert_eq!(old, [(3, 0), (6, 0), (4, 0)]);
+    assert_eq!(new, [(3, 2), (6, 2), (4, 2)]);
+}
+
+/// A known issue. A list pays nothing until it has claimed every payer.
+#[test]
+#[should_panic(expected = "the list is held up")]
+fn an_account_without_spare_names_holds_up_no_list() {
+    let chain = &mut Chain::of(Genesis { version: 4, ..genesis_with_currencies(48) });
+    limit_names(chain, NameLimits { own: 3, spare: 1, ..NameLimits::default() });
+    assert_eq!(use_up_names(chain, 1, 0), 3);
+    assert_eq!(claim(chain, "wages", 0, 1, [1; 16]), Fate::Included);
+    assert_eq!(claim(chain, "bonus", 0, 1, [1; 16]), Fate::Included, "the list is held up");
+}
+
 #[test]
 fn only_a_frozen_accounts_claims_are_wasted_names() {
     let counts = in_both(|chain| {
-        let names = NameLimits { own: 3, account_max: 6, ..NameLimits::default() };
-        chain.ledger = switchyard_ledger::Ledger::new(&chain.genesis, chain.genesis.accounts.iter().copied())
-            .with_capacity(Capacity { names, ..Capacity::default() });
+        limit_names(chain, NameLimits { own: 3, account_max: 6, spare: 0, ..NameLimits::default() });
         chain.freeze(2, true);
         [1, 2].map(|payer| {
             (0..9).filter(|job| claim(chain, &job.to_string(), 0, payer, [1; 16]) == Fate::Included).count()
