@@ -56,6 +56,13 @@ impl OrderProof {
         self.header().map(|header| (header.time, header.height, self.inclusion.position))
     }
 
+    /// A loss can take block time back too. So the orders of generations that these `handoffs` have ended rank below all others.
+    pub fn rank_on(&self, network: &NetworkId, handoffs: &Handoffs) -> impl Ord + use<> {
+        let generation = self.header().and_then(|its| its.generation).unwrap_or(Generation::first(network));
+        let place = handoffs.place_of(network, generation.mark());
+        (matches!(place, GenerationPlace::Current | GenerationPlace::Unknown), self.rank())
+    }
+
     /// Whether the order is in a block of `chain`, by the seals of more members than can lie whose keys are still in force.
     pub fn holds_on(&self, chain: &EpochChain) -> bool {
         self.finality.clone().check(chain).and_then(|finality| self.inclusion.check(&finality)).is_ok()

@@ -17,7 +17,7 @@ const LEAVERS: u16 = 6;
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum StandingOrder {
     Post(Contact),
-    Freeze { account: AccountId, frozen: bool },
+    Freeze { account: AccountId },
     Rekey { account: AccountId, key: PublicKey },
 }
 
@@ -49,8 +49,15 @@ impl Salvage {
 
     /// Whether its approvers have also approved the `earlier` one, on which their decision builds.
     pub(crate) fn covers(&self, earlier: &Self) -> bool {
-        let earlier = Self { adopts_base: false, ..earlier.clone() };
-        self.adopts_base || earlier.is_empty() || earlier == *self
+        fn has_all<T: PartialEq>(own: &[T], earlier: &[T]) -> bool {
+            earlier.iter().all(|its| own.contains(its))
+        }
+        let Self { validator_keys, operator_keys, leavers, orders, adopts_base: _ } = earlier;
+        self.adopts_base
+            || has_all(&self.validator_keys, validator_keys)
+                && has_all(&self.operator_keys, operator_keys)
+                && self.leavers.starts_with(leavers)
+                && has_all(&self.orders, orders)
     }
 }
 
@@ -94,12 +101,17 @@ impl EpochConfig {
         Some(next)
     }
 
-    /// Keeps only retirements that can be carried out, and successors that stay.
+    /// Keeps only retirements that can be carried out. A successor that leaves too hands the accounts on to its own.
     fn set_leavers(&mut self, mut leavers: Vec<Leaver>) {
         let mut staying = Vec::from_iter(self.committee().validators());
         leavers
             .retain(|its| staying.len() > 1 && staying.extract_if(.., |one| *one == its.member).count() > 0);
-        leavers.iter_mut().for_each(|its| _ = its.successor.take_if(|one| !staying.contains(one)));
+        let named = leavers.clone();
+        let next = |one: &ValidatorId| named.iter().find(|its| its.member == *one)?.successor;
+        for Leaver { successor, .. } in &mut leavers {
+            *successor =
+                std::iter::successors(*successor, next).take(named.len()).find(|one| staying.contains(one));
+        }
         match leavers.is_empty() {
             true => self.extensions.remove(LEAVERS),
             false => self.extensions.set(LEAVERS, encode(&leavers)),

@@ -218,11 +218,14 @@ fn an_account_that_is_out_of_names_is_told_so_and_stops_nobody_else() {
         calendar.spawn(&format!("submit {payer}.csv --name bonus"))
     };
     let errors = [1, 2].map(rival).map(|job| Ran::of(job).json["error"].clone());
-    let loser = 1 + errors.iter().position(|error| error == "conflict").expect("neither has lost");
+    // The loser may have no proof of its loss until the winner has paid at the payer that they share.
+    let has_lost = |error: &serde_json::Value| error == "conflict" || error == "undecided";
+    let loser = 1 + errors.iter().position(has_lost).expect("neither has lost");
+    assert_eq!(errors[2 - loser], "out_of_names");
     // A third comes when every id of theirs is forgotten.
     calendar.pass(DAY / 24);
     calendar.write_file("3.csv", [(4, 6, 1), (3, 7, 700)]);
-    assert_eq!(calendar.run("submit 3.csv --name bonus").json["error"], "conflict");
+    assert!(has_lost(&calendar.run("submit 3.csv --name bonus").json["error"]));
     assert_eq!([6, 7].map(|payee| calendar.balance(payee) - OPENING), [10, 700]);
     calendar.net.folder.write("net.csv", "account,net\n4,-10\n8,10\n");
     calendar.run("deal make deal --from net.csv --expires-in 900").done();

@@ -14,8 +14,8 @@ impl State {
                 (keeper == member || leavers.iter().any(|its| its.member == keeper)).then_some(keeper)
             };
             match *order {
-                StandingOrder::Freeze { account, frozen } => {
-                    _ = keeper(account).map(|keeper| self.freeze_account(keeper, account, frozen));
+                StandingOrder::Freeze { account } => {
+                    _ = keeper(account).map(|keeper| self.freeze_account(keeper, account, true));
                 }
                 StandingOrder::Rekey { account, key } => {
                     // If there is no room for the new key, the old one must still not pay.

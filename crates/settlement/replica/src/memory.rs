@@ -53,12 +53,12 @@ impl Memory {
         };
         let kept = read(FILE)?.and_then(|bytes| parse(&bytes, genesis)).unwrap_or_default();
         let proofs = read(ORDERS_FILE)?.and_then(|bytes| borsh::from_slice::<Vec<_>>(&bytes).ok());
-        let mut orders = Orders::default();
-        proofs.into_iter().flatten().for_each(|proof| orders.note(proof));
+        let (mut orders, network) = (Orders::default(), genesis.id());
+        proofs.into_iter().flatten().for_each(|proof| orders.note(proof, &network, &kept.stored.handoffs));
         orders.is_unsaved = false;
         Ok(Self {
             disk: disks.mark.clone(),
-            network: genesis.id(),
+            network,
             checkpoint: None,
             kept: Mutex::new(kept),
             orders: orders.into(),
@@ -136,7 +136,10 @@ impl Memory {
     pub fn note_orders(&self, records: &[Record]) {
         for record in records {
             if let Record::Commit(commit) = record {
-                OrderProof::all_in(commit).into_iter().for_each(|proof| self.orders.lock().note(proof));
+                for proof in OrderProof::all_in(commit) {
+                    let kept = self.kept.lock();
+                    self.orders.lock().note(proof, &self.network, &kept.stored.handoffs);
+                }
             }
         }
     }

@@ -18,9 +18,10 @@ impl Orders {
         self.proofs.values()
     }
 
-    pub fn note(&mut self, proof: OrderProof) {
+    pub fn note(&mut self, proof: OrderProof, network: &NetworkId, handoffs: &Handoffs) {
+        let rank = |its: &OrderProof| its.rank_on(network, handoffs);
         let Some(subject) = proof.subject() else { return };
-        if self.proofs.get(&subject).is_none_or(|old| old.rank() < proof.rank()) {
+        if self.proofs.get(&subject).is_none_or(|old| rank(old) < rank(&proof)) {
             self.proofs.insert(subject, proof);
             self.is_unsaved = true;
             self.make_room();

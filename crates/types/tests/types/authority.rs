@@ -133,6 +133,9 @@ fn a_loss_covers_only_a_salvage_that_the_members_have_approved() {
     };
     let later = [loss(1, false), loss(2, false), loss(2, true)];
     assert_eq!(later.map(|its| its.covers(&loss(1, true))), [true, false, true]);
+    let mut more = loss(1, false);
+    more.salvage.orders.push((ValidatorId(0), StandingOrder::Freeze { account: AccountId(4) }));
+    assert!(more.covers(&loss(1, false)) && !loss(1, false).covers(&more));
 }
 
 /// A known issue. Nothing on the chain that went on shows that the members dropped their decision.

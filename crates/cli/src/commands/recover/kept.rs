@@ -10,7 +10,7 @@ pub fn text(Salvage { validator_keys, operator_keys, leavers, orders, .. }: &Sal
         });
     let leavers = leavers.iter().map(|Leaver { member, successor }| match successor {
         Some(successor) => {
-            format!("member {member} retires, and member {successor} takes its accounts if it has a seat")
+            format!("member {member} retires, and member {successor} or its successor takes its accounts if it has a seat")
         }
         None => format!("member {member} retires, and its accounts are frozen"),
     });
@@ -23,8 +23,7 @@ pub fn text(Salvage { validator_keys, operator_keys, leavers, orders, .. }: &Sal
 pub fn order_text((member, order): &(ValidatorId, StandingOrder)) -> String {
     match order {
         StandingOrder::Post(record) => format!("member {member} has posted {}", serde_json::json!(record)),
-        StandingOrder::Freeze { account, frozen: true } => format!("account {account} is frozen"),
-        StandingOrder::Freeze { account, frozen: false } => format!("account {account} is no longer frozen"),
+        StandingOrder::Freeze { account } => format!("account {account} is frozen"),
         StandingOrder::Rekey { account, key } => format!("account {account} has the key {key}"),
     }
 }

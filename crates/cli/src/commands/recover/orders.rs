@@ -34,7 +34,9 @@ pub async fn gather(
         let is_attested = holders.len() > members.liars_max();
         copies.into_iter().find(|proof| is_attested || proof.holds_on(known))
     };
-    shown.into_values().filter_map(believed).collect()
+    let mut proofs = Vec::from_iter(shown.into_values().filter_map(believed));
+    proofs.sort_by_cached_key(|proof| proof.rank_on(known.network(), known.handoffs()));
+    proofs
 }
 
 async fn of(asker @ (_, patience): Asker<'_>, validator: ValidatorId) -> Vec<OrderProof> {

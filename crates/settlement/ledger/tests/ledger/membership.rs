@@ -306,3 +306,16 @@ fn the_leavers_of_lost_blocks_retire_again_one_in_each_epoch() {
         [Some(ValidatorId(0)), None]
     );
 }
+
+#[test]
+fn a_successor_that_retires_again_too_hands_the_accounts_on() {
+    let mut chain = Chain::new(4);
+    let leaver =
+        |(member, successor)| Leaver { member: ValidatorId(member), successor: Some(ValidatorId(successor)) };
+    let salvage = Salvage { leavers: [(2, 1), (3, 2)].map(leaver).into(), ..Salvage::default() };
+    chain.execute_undoing(Undone { version: Some(FormatVersion::V4), salvage, ..Undone::default() });
+    chain.commit(1);
+    end_epoch(&mut chain);
+    assert_eq!(members(&end_epoch(&mut chain)), [0, 1]);
+    assert_eq!(chain.ledger.roster().keeper(ValidatorId(3)), Some(ValidatorId(1)));
+}

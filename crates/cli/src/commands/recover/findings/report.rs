@@ -32,8 +32,7 @@ impl Findings {
             format!("\nnumbers     {doubt}. Approve only if all that you were ever given are below {next}")
         };
         let mut text = self.describe(base) + &doubt.map(check).unwrap_or_default();
-        for order in self.lost_orders(base).iter().filter(|its| !decision.undone.salvage.orders.contains(its))
-        {
+        for order in self.lost_orders().iter().filter(|its| !decision.undone.salvage.orders.contains(its)) {
             text += &format!("\nnot kept    {}", order_text(order));
         }
         Report::new(text, json)

@@ -48,7 +48,7 @@ impl Findings {
             bytes += encode(order).len();
             bytes <= SALVAGE_BYTES_MAX
         };
-        Salvage { orders: self.lost_orders(base).into_iter().take_while(fits).collect(), ..salvage }
+        Salvage { orders: self.lost_orders().into_iter().take_while(fits).collect(), ..salvage }
     }
 
     /// The lost chain whose keys were in force last. Keys that a chain has replaced can forge a rival of it, but that does
@@ -91,13 +91,25 @@ impl Findings {
                 (members.size() - salvage.leavers.len() - 1, voters.iter().filter(|its| **its != member));
             if size > 0 && others.count() >= Committee::new(size).quorum(model) {
                 voters.retain(|its| *its != member);
-                salvage.leavers.push(Leaver { member, successor: self.successor_of(member, base) });
+                salvage.leavers.push(Leaver { member, successor: self.successor_of(member) });
             }
         }
     }
 
-    fn successor_of(&self, leaver: ValidatorId, base: Frontier) -> Option<ValidatorId> {
-        self.given_after(base).rev().find_map(|(_, order)| match order {
+    /// Whether the `voters` stay a quorum while the decision's new keys and retirements take effect.
+    pub(super) fn outlast_salvage(&self, mut voters: Vec<ValidatorId>, decision: &Decision) -> bool {
+        let Salvage { validator_keys, leavers, .. } = &decision.undone.salvage;
+        let (size, model) = (self.signers.committee().size(), self.model_after(decision.base));
+        let rekeyed = validator_keys.iter().map(|(member, _)| (*member, size));
+        let retired = leavers.iter().map(|its| its.member).zip((1..size).rev());
+        rekeyed.chain(retired).all(|(member, size)| {
+            voters.retain(|its| *its != member);
+            voters.len() >= Committee::new(size).quorum(model)
+        })
+    }
+
+    fn successor_of(&self, leaver: ValidatorId) -> Option<ValidatorId> {
+        self.later_orders().rev().find_map(|(_, order)| match order {
             MemberOrder::ChangeMembers(its) => match its.motion.change {
                 MembershipChange::Retire { successor } if its.motion.member == leaver => Some(successor),
                 _ => None,
@@ -106,13 +118,14 @@ impl Findings {
         })?
     }
 
-    /// The settled orders that a decision on `base` gives up, oldest first. An earlier loss has dealt with its own.
-    fn given_after(&self, base: Frontier) -> impl DoubleEndedIterator<Item = (ValidatorId, &MemberOrder)> {
+    /// The settled orders beyond the certified chain, oldest first. A base that is only sealed may lack any of them.
+    /// An earlier loss has dealt with its own.
+    fn later_orders(&self) -> impl DoubleEndedIterator<Item = (ValidatorId, &MemberOrder)> {
         self.orders.iter().filter(|proof| proof.subject().is_some()).filter_map(move |proof| {
             let header = proof.header()?;
             let generation = header.generation.unwrap_or(Generation::first(self.epochs.network()));
             let is_lost = match self.epochs.handoffs().place_of(self.epochs.network(), generation.mark()) {
-                GenerationPlace::Current => header.height > base.height,
+                GenerationPlace::Current => header.height > self.certified.height,
                 GenerationPlace::Unknown => true,
                 GenerationPlace::Earlier { .. } | GenerationPlace::Superseded => false,
             };
@@ -124,18 +137,19 @@ impl Findings {
     }
 
     /// The last word on each subject, the most urgent first.
-    pub(super) fn lost_orders(&self, base: Frontier) -> Vec<(ValidatorId, StandingOrder)> {
+    pub(super) fn lost_orders(&self) -> Vec<(ValidatorId, StandingOrder)> {
         let (mut records, mut orders) = (BTreeMap::<_, Contact>::new(), BTreeMap::new());
-        for (member, order) in self.given_after(base) {
+        for (member, order) in self.later_orders() {
             match *order {
                 MemberOrder::PostContact(ref its) => {
                     records.entry(member).or_default().update(Contact::clone(its))
                 }
-                MemberOrder::FreezeAccount { account, frozen } => {
-                    orders.insert(
-                        OrderSubject::Freeze(account),
-                        (member, StandingOrder::Freeze { account, frozen }),
-                    );
+                MemberOrder::FreezeAccount { account, frozen: true } => {
+                    orders.insert(OrderSubject::Freeze(account), (member, StandingOrder::Freeze { account }));
+                }
+                // An unfreeze is never kept, since it may rest on a new key that is not.
+                MemberOrder::FreezeAccount { account, frozen: false } => {
+                    orders.remove(&OrderSubject::Freeze(account));
                 }
                 MemberOrder::RekeyAccount { account, key } => {
                     orders

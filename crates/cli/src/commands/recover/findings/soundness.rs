@@ -102,7 +102,7 @@ impl Findings {
         })
     }
 
-    fn require_enough_validators(&self, decision: &Decision) -> Result<(), Failure> {
+    pub(super) fn require_enough_validators(&self, decision: &Decision) -> Result<(), Failure> {
         let (height, quorum) = (self.certified.height, self.sealers_needed(decision.base));
         let (unlisted, standing_still) = (self.unlisted(), self.those(|view| view.engine.stands_still));
         let readmitted = self.readmitted_by(decision).len();
@@ -138,6 +138,10 @@ impl Findings {
                     list(&self.strays)
                 );
             }
+            Err(Failure::not_now("not_enough_validators", message).with("other_key", unlisted))
+        } else if !self.outlast_salvage(self.readmitted_by(decision), decision) {
+            let message = "too few validators would vote after the new keys and retirements that it keeps, since some have \
+                           stopped or restarted, or need an upgrade: propose another decision";
             Err(Failure::not_now("not_enough_validators", message).with("other_key", unlisted))
         } else if !self.cut_off().is_empty() {
             let message = format!(

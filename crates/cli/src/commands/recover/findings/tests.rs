@@ -317,3 +317,18 @@ fn known_bug_one_liar_has_a_decision_build_on_a_block_that_nobody_can_fetch() {
         "the decision builds on it"
     );
 }
+
+#[test]
+fn a_restart_after_the_draft_stops_a_decision_whose_salvage_would_leave_no_quorum() {
+    let rekey = Salvage { validator_keys: vec![(ValidatorId(3), PublicKey([7; 32]))], ..Salvage::default() };
+    let views = (0..4).map(|validator| view(validator, 9, 0, 9)).collect();
+    let findings = findings(4, FaultModel::Byzantine, views);
+    let is_enough = |salvage: &Salvage, has_restarted: bool| {
+        let mut decision = findings.draft(true, 0);
+        decision.undone.salvage = salvage.clone();
+        decision.starts.retain(|(validator, _)| !has_restarted || *validator != ValidatorId(2));
+        findings.require_enough_validators(&decision).is_ok()
+    };
+    assert!(is_enough(&rekey, false) && is_enough(&Salvage::default(), true));
+    assert!(!is_enough(&rekey, true));
+}
