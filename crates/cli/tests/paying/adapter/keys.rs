@@ -217,3 +217,32 @@ fn an_old_uetr_pays_nothing_more_but_an_old_transaction_id_can_be_used_again() {
     }
     assert_eq!(calendar.balance(1), OPENING + 3 * 5);
 }
+
+/// A known issue: only the keys of all older blocks show that a key is new, however long it takes to read them.
+#[test]
+#[should_panic(expected = "the adapter has stopped paying")]
+fn an_adapter_that_is_upgraded_in_place_pays_while_it_reads_old_keys() {
+    let mut calendar = Calendar::start(None);
+    let start = |calendar: &Calendar, seconds: u32| {
+        Adapter::start(
+            calendar.command(&format!("adapter --member 2 --dir a --listen 127.0.0.1:0 --timeout {seconds}")),
+        )
+    };
+    let order = json!({"from": 2, "to": 3, "amount": "1", "currency": "XXX"});
+    start(&calendar, 100).pay("first", &order).json(200);
+    // Release 0.7.0 notes no spans either. The trigger also keeps the reading from ending, as a long chain would.
+    let unread = "CREATE TRIGGER endless BEFORE INSERT ON retired_spans BEGIN SELECT RAISE(IGNORE); END";
+    let index = calendar.net.folder.path("a/data/index.db");
+    rusqlite::Connection::open(index).unwrap().execute_batch(unread).unwrap();
+    for _ in 0..2 {
+        calendar.pass(40 * DAY);
+        calendar.run("transfer --from 6 --to 9 --amount 1").done();
+    }
+    hurry(&calendar, "a", 35);
+    let pruning = start(&calendar, 100);
+    eventually(|| (pruning.get("/v1/feed?after=0").status == 410).then_some(()));
+    drop(pruning);
+    let adapter = start(&calendar, 2);
+    eventually(|| (adapter.get("/v1/feed?after=now").status == 200).then_some(()));
+    assert!((0..2).any(|_| adapter.pay("second", &order).status == 200), "the adapter has stopped paying");
+}
