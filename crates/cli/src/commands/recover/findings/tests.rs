@@ -332,3 +332,28 @@ fn a_restart_after_the_draft_stops_a_decision_whose_salvage_would_leave_no_quoru
     assert!(is_enough(&rekey, false) && is_enough(&Salvage::default(), true));
     assert!(!is_enough(&rekey, true));
 }
+
+#[test]
+fn a_freeze_is_kept_although_a_block_of_its_height_is_sealed() {
+    let mut findings = findings(4, FaultModel::Byzantine, vec![view(0, 9, 2, 10)]);
+    findings.signers.version = FormatVersion::V4;
+    let (member, account, height) = (ValidatorId(0), AccountId(0), Height(10));
+    let content = Content {
+        id: SubmissionId::new(Timestamp(0), &[0; 10]),
+        terms: Terms::of(Generation::first(findings.epochs.network())),
+        name: None,
+        action: Action::Member { member, order: MemberOrder::FreezeAccount { account, frozen: true } },
+    };
+    let submission = Submission { key: PublicKey([7; 32]), signature: Signature([0; 64]), content };
+    let entry = Entry { submission, index: 0, outcomes: vec![Outcome::Settled] };
+    // Proofs are checked as they are gathered, so any certificate will do.
+    let certificate = borsh::BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap();
+    let headers = vec![Header { height, ..findings.certified.clone() }];
+    findings.orders.push(OrderProof {
+        finality: Finality { headers, certificate, tie: CheckpointTie::default() },
+        inclusion: Inclusion { height, position: 0, entry, path: Vec::new() },
+    });
+    let decision = findings.draft(true, 0);
+    assert_eq!(decision.base.height, height);
+    assert_eq!(decision.undone.salvage.orders, [(member, StandingOrder::Freeze { account })]);
+}
