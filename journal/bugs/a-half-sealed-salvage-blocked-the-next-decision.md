@@ -11,3 +11,5 @@
 **Test.** `a_freeze_is_kept_although_a_block_of_its_height_is_sealed` and `a_loss_covers_only_a_salvage_that_the_members_have_approved`.
 
 **What is left.** If very few have sealed the first decision, one that keeps less is still refused, since a liar may have made the first up.
+
+The same comparison of heights dropped a freeze in the certified rival of a base that was only sealed. The first test shows that case too.

@@ -44,7 +44,6 @@ impl Ledger {
         state.added.import = inheritance.may_lack_names.then(|| import.into());
         state.keep_orders(&inheritance.salvage);
         state.close_block(true);
-        header.set_roster(&state.added.members.mark);
         header.epoch_ending = state.governance.is_ending();
         header.state_root = state.outline().summary().root();
         let origin = Epoch::after(&header).expect("the block ends its epoch").id;

@@ -282,3 +282,24 @@ fn a_payment_waits_for_a_release_that_stands_in_a_backlog() {
     let payment = chain.pay(1, 2, OPENING_BALANCE);
     assert_eq!(chain.fate(&payment), Fate::Full, "it was refused before the release");
 }
+
+#[test]
+fn the_header_that_ends_an_old_version_is_stored_whole_if_it_keeps_a_post() {
+    let mut chain = Chain::new(4);
+    chain.accept_loss(0);
+    let header =
+        Header { generation: None, extensions: Extensions::default(), ..chain.ledger.certified().clone() };
+    let post =
+        StandingOrder::Post(Contact { client_certificates: Some(Default::default()), ..Contact::default() });
+    let inheritance = switchyard_ledger::Inheritance {
+        header,
+        accounts: &mut chain.genesis.accounts.iter().copied(),
+        ids: &mut std::iter::empty(),
+        name_pages: (0, Vec::new()),
+        may_lack_names: false,
+        may_lack_names_of_orders: false,
+        salvage: Salvage { orders: vec![(ValidatorId(0), post)], ..Salvage::default() },
+    };
+    let ledger = switchyard_ledger::Ledger::inherit(&chain.genesis, inheritance);
+    assert_eq!(&borsh::from_slice::<Header>(&encode(ledger.certified())).unwrap(), ledger.certified());
+}
