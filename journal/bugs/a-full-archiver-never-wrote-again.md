@@ -11,3 +11,5 @@
 **Test.** `an_archiver_whose_disk_is_full_writes_what_it_holds_before_it_stops` fails with the program from before the fix.
 
 **Cost.** Such an archiver takes as long to stop as that round does, and serves no reads meanwhile. A signal still ends it at once.
+
+**A case that remains.** Another model found that an archiver with miniature history on a disk of 1,100 KiB still fails every start once the archive is back. Its cause is not proved. `scripts/known-issues/open/full_archiver_fails_every_start.py` shows it.

@@ -16,7 +16,8 @@ pub(super) struct Tally {
     first_observer: Option<ValidatorId>,
     /// The user has chosen the one validator to ask.
     sole_source: bool,
-    dispensable: Dispensable,
+    /// How many validators may stay unheard while a block is still called pruned.
+    excused: usize,
     /// Each validator's latest, the newest last.
     setbacks: Vec<(ValidatorId, Setback)>,
     /// A copy may have left this process.
@@ -67,7 +68,10 @@ impl Tally {
             committee,
             first_observer: client.observers().next(),
             sole_source: client.only.is_some(),
-            dispensable: client.dispensable,
+            excused: match client.dispensable == Dispensable::FaultyValidators {
+                true => committee.size().saturating_sub(client.epochs().current().quorum()),
+                false => 0,
+            },
             setbacks: Vec::new(),
             sent: false,
             was_arriving: false,
@@ -196,9 +200,7 @@ impl Tally {
     pub fn possible_holder(&self) -> Option<ValidatorId> {
         let pruners = self.saying(Cause::Pruned).map(|(validator, _)| *validator);
         let heard: ValidatorSet = pruners.chain(self.answered.iter()).collect();
-        let excused =
-            if self.dispensable == Dispensable::FaultyValidators { self.committee.liars_max() } else { 0 };
-        let validators = self.committee.validators().filter(|one| !heard.contains(*one)).skip(excused);
+        let validators = self.committee.validators().filter(|one| !heard.contains(*one)).skip(self.excused);
         validators.chain(self.unheard_observers.iter()).find(|one| !self.sole_source && !heard.contains(*one))
     }
 
