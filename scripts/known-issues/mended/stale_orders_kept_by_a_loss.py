@@ -5,8 +5,10 @@ The clocks are set right, and all go back to the backups. Account 4 is frozen ag
 Expected: both accounts are frozen.
 """
 
+import time
+
 from lost_blocks import back_up, lose
-from net import *
+from net import Net, expect
 from wall_clocks import HOUR, own_clock
 
 clock = own_clock()

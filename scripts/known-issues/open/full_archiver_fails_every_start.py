@@ -27,7 +27,10 @@ with Net(4, "--accounts", 100, port=7400) as net:
     await_archived(archiver, height)
     vault.rename(away)
     for _ in range(0 if CONTROL else 60):
-        need(within(100, lambda: archiver.poll() is not None, lambda: fill(net)), "the disk never fills")
+        need(
+            within(100, lambda archiver=archiver: archiver.poll() is not None, lambda: fill(net)),
+            "the disk never fills",
+        )
         archiver = start()
     fill(net)
     away.rename(vault)
@@ -40,7 +43,9 @@ with Net(4, "--accounts", 100, port=7400) as net:
         time.sleep(1)
     print(*[line[:300] for line in archiver.log().splitlines()][-5:], sep="\n")
     subprocess.run(f"df {folder}; ls -ls {folder}/data", shell=True)
-    print(*[l[40:260] for l in archiver.log().splitlines() if "starting an" not in l][-200:], sep="\n")
+    print(
+        *[line[40:260] for line in archiver.log().splitlines() if "starting an" not in line][-200:], sep="\n"
+    )
     figure = f"the network is at {height}, the archive at {metric(http_of(net, 0), 'archive_height')}; the archiver's exit is {archiver.poll()}"
     expect(done, figure)
     print(figure)

@@ -46,8 +46,8 @@ impl Replay {
     pub fn keep(&mut self, accounts: &mut FollowedAccounts, salvage: &Salvage) {
         for &(member, ref kept) in &salvage.orders {
             let (account, order) = match *kept {
-                StandingOrder::Freeze { account, frozen } => {
-                    (account, MemberOrder::FreezeAccount { account, frozen })
+                StandingOrder::Freeze { account } => {
+                    (account, MemberOrder::FreezeAccount { account, frozen: true })
                 }
                 StandingOrder::Rekey { account, key } => {
                     (account, MemberOrder::RekeyAccount { account, key })
