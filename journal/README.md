@@ -64,6 +64,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Leaders that look healthy until their turn](decisions/leaders-that-turn.md)
 - [Leasing room](decisions/leasing-room.md)
 - [Liars that cost one timeout each](decisions/doubting-leaders.md)
+- [Limits of epochs that stay](decisions/limits-of-epochs.md)
 - [Limits of recovery that were weighed again](decisions/limits-of-recovery.md)
 - [Lines and processors for the simulator](decisions/simulated-hardware.md)
 - [Making a sync cheap with 49 validators on one disk](decisions/syncing-the-log.md)
@@ -91,6 +92,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Paths that drop large packets](decisions/paths-that-drop-large-packets.md)
 - [Paying exactly once, in one place](decisions/paying-exactly-once-in-one-place.md)
 - [Payment files that can be read in two ways](decisions/doubtful-payment-files.md). *Superseded in part by [Judging each row of a file alone](decisions/judging-each-row-alone.md).*
+- [Payments that no rule can tie together](decisions/payments-that-no-rule-can-tie.md)
 - [PBFT leaves a view on signed complaints, and skips to a good leader](decisions/pbft-view-change.md)
 - [PBFT's commit vote is the seal](decisions/sealing-with-the-last-vote.md)
 - [Proving old heights and taking snapshots without copying the accounts](decisions/account-tables.md)
@@ -136,7 +138,8 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [What a client can make a validator hold or do](decisions/answering-clients.md)
 - [What a few late machines cost everybody](decisions/a-few-late-machines.md)
 - [What a proposal costs in the log](decisions/bytes-for-each-proposal.md)
-- [What version 4 must change](decisions/what-version-4-must-change.md)
+- [What identifies an ISO 20022 payment](decisions/what-identifies-an-iso-payment.md)
+- [What version 4 has changed](decisions/what-version-4-must-change.md)
 - [When to take snapshots, and how to fetch one](decisions/snapshots.md)
 - [Who is a witness](decisions/who-is-a-witness.md)
 - [Whom the client API trusts](decisions/whom-the-api-trusts.md)
@@ -149,6 +152,8 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [`--only-refused` with the job's own name retried nothing](bugs/only-refused-under-the-jobs-own-name.md)
 - [`account open` gave a second account to a key of release 0.3.0](bugs/a-second-account-after-the-upgrade.md)
 - [`bench` called its retries unsent](bugs/bench-called-its-retries-unsent.md)
+- [`deal make` failed behind an observer](bugs/a-status-was-not-carried.md)
+- [`deal make` needed a validator](bugs/deal-make-needed-a-validator.md)
 - [`given_up` skipped credits that were never printed](bugs/given-up-skipped-unprinted-credits.md)
 - [`init` and `genesis add` could not be run again after a full disk](bugs/founding-steps-after-a-full-disk.md)
 - [`not_found` named a height whose block held the payment](bugs/not-found-at-a-height-that-held-it.md)
@@ -169,6 +174,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A backup that passed for a current disk](bugs/a-backup-that-passed-for-a-current-disk.md)
 - [A bank in the middle heard of the other leg](bugs/a-middle-bank-heard-of-the-other-leg.md)
 - [A bank was told `NOOR` of a payment that it had passed on](bugs/a-forwarding-bank-was-told-noor.md)
+- [A bank whose branch BIC is replaced by its head office's pays a `TxId` twice](bugs/a-branch-that-becomes-head-office-pays-twice.md)
 - [A block skipped on a liar's word](bugs/a-block-skipped-on-a-liars-word.md)
 - [A busy processor is no queue](bugs/a-busy-processor-is-no-queue.md)
 - [A cancelled deal settled once its money had got an issuer](bugs/an-issuer-that-came-after-the-loss.md)
@@ -178,14 +184,18 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A checkpoint retired every block of version 1](bugs/a-checkpoint-retired-version-1.md)
 - [A checkpoint that was newer than the backups stalled a recovery](bugs/a-checkpoint-newer-than-the-backups.md)
 - [A client paid on a given-up chain if the new machines paused for two seconds](bugs/slow-new-machines-lost-to-old-ones.md)
+- [A client paid on a given-up chain, although it could reach a new machine](bugs/an-old-quorum-ended-the-look.md)
 - [A client that was bound to one validator never finished an unnamed payment](bugs/a-bound-client-never-signed-anew.md)
 - [A client's own parts outlived a loss](bugs/own-parts-outlived-a-loss.md). *Superseded by [Names that count lines](decisions/names-that-count-lines.md).*
 - [A closed statement gained rows](bugs/a-closed-statement-gained-rows.md)
 - [A commit that no laggard could fetch](bugs/a-commit-longer-than-a-link.md)
 - [A credit waited through a recovery](bugs/a-credit-that-waited-through-a-recovery.md). *Superseded by [A feed needs no lease](decisions/a-feed-needs-no-lease.md).*
+- [A customer's line blocked a bank's payment](bugs/a-customers-line-blocked-a-banks-payment.md)
 - [A cut-off inbox handed out undone letters](bugs/a-cut-off-inbox-handed-out-undone-letters.md)
 - [A cut-off validator passed for an idle network](bugs/a-cut-off-validator-passed-for-idle.md)
+- [A damaged observer never caught up](bugs/a-damaged-observer-never-caught-up.md)
 - [A damaged oldest snapshot was never fetched again](bugs/a-damaged-oldest-snapshot.md)
+- [A decision on a half-sealed loss counts a validator whose key that loss takes away](bugs/an-adopted-loss-takes-a-needed-key.md)
 - [A decision that came a moment late](bugs/a-decision-that-came-a-moment-late.md)
 - [A decision that was never needed stayed valid for ever](bugs/an-unused-decision-never-lapsed.md)
 - [A declared encoding was ignored](bugs/a-declared-encoding-was-ignored.md)
@@ -201,6 +211,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A feed with nothing to read hid a loss](bugs/an-empty-feed-hid-a-loss.md)
 - [A fence could be given out again after a loss](bugs/a-fence-came-back-after-a-loss.md)
 - [A file of results was taken at its word](bugs/results-were-taken-at-their-word.md)
+- [A file that the disk could not open stopped every start](bugs/an-unopenable-file-stopped-every-start.md)
 - [A file that was cut in its last number paid another amount, or another account](bugs/a-file-cut-in-its-last-number.md)
 - [A firewall forgot its connections](bugs/a-firewall-forgot-its-connections.md)
 - [A flood had its connection's other calls refused](bugs/a-flood-refused-its-connections-other-calls.md)
@@ -231,16 +242,25 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A liar still had thousands of blocks stored as one commit](bugs/a-long-commit-from-a-place-too-old.md)
 - [A liar that hides its seal in a recovery](bugs/a-hidden-seal-in-a-recovery.md)
 - [A liar that trickled or flooded held a client](bugs/a-liar-that-trickled-or-flooded.md)
+- [A liar with replaced keys had a new machine copy false blocks](bugs/replaced-keys-forged-blocks-for-a-new-machine.md)
 - [A liar's rival displaced a block that honest validators had sealed](bugs/a-liars-rival-displaced-a-sealed-block.md)
 - [A list of accounts without proofs believed anybody](bugs/a-list-of-accounts-believed-anybody.md)
 - [A list that 0.3.0 began in other parts](bugs/a-list-that-0-3-began-in-other-parts.md). *Superseded in part by [Names that count lines](decisions/names-that-count-lines.md).*
 - [A list that 0.3.0 paid payer by payer](bugs/a-list-that-0-3-paid-payer-by-payer.md). *Superseded in part by [Names that count lines](decisions/names-that-count-lines.md).*
 - [A list that had been paid was called a conflict](bugs/a-paid-list-called-a-conflict.md). *Superseded by [Names that count lines](decisions/names-that-count-lines.md).*
 - [A listed certificate was distrusted in silence](bugs/a-listed-certificate-was-distrusted.md)
+- [A listed observer that prunes carries no old block](bugs/a-listed-pruning-observer-carries-nothing.md)
 - [A lone source did not carry the blocks that it had pruned](bugs/a-lone-source-did-not-carry-old-blocks.md)
 - [A lone survivor after a pilot](bugs/a-lone-survivor-after-a-pilot.md)
+- [A long timeout makes an accept drop its hold's reference](bugs/a-long-timeout-drops-a-holds-reference.md)
 - [A longer retention lost the snapshot that history rested on](bugs/a-longer-retention-lost-its-snapshot.md)
+- [A loss back to before version 3 reused a member's number, and undid an activation](bugs/a-loss-back-to-before-version-3.md)
+- [A loss brought back replaced keys, withdrawn certificates and leavers, and undid freezes](bugs/a-loss-gave-authority-back.md)
+- [A loss froze the accounts of a leaver whose successor had left too](bugs/a-successor-that-left-froze-accounts.md)
+- [A loss hid standing blocks that shared an object with undone ones](bugs/a-loss-hid-standing-blocks-of-a-shared-object.md)
+- [A loss kept an unfreeze without the new key before it](bugs/a-kept-unfreeze-let-a-leaked-key-pay.md)
 - [A loss let withdrawn clients back in](bugs/a-loss-let-withdrawn-clients-back-in.md)
+- [A loss that kept a validator key left no quorum](bugs/a-kept-key-left-no-quorum.md)
 - [A loss that went back to version 1 outdated no id](bugs/a-loss-back-to-version-1.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
 - [A loss while block time is ahead](bugs/a-loss-while-block-time-is-ahead.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
 - [A lost old snapshot stopped pruning for good](bugs/a-lost-old-snapshot-stopped-pruning.md)
@@ -251,6 +271,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A member's feed lacked its accounts' notices](bugs/a-members-feed-lacked-its-accounts-notices.md)
 - [A member's named orders had no daily limit](bugs/named-orders-without-a-limit.md)
 - [A member's new keys used up honest validators' rations](bugs/new-keys-used-up-the-ration.md)
+- [A message from an account that the payee had never listed did not come](bugs/a-message-from-an-unknown-account-never-came.md)
 - [A message needed its pruned block](bugs/a-message-needed-its-pruned-block.md)
 - [A message never came once its payer had a new BIC and a new account](bugs/a-new-bic-stranded-a-message.md)
 - [A message that release 0.7.0 has paid can get `RJCT` after the upgrade](bugs/a-paid-message-in-a-refused-form.md)
@@ -258,14 +279,18 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A message was paid that no payee could read](bugs/a-message-was-paid-that-no-payee-could-read.md)
 - [A message whose copies are both gone](bugs/a-message-whose-copies-are-gone.md)
 - [A minority of slow clocks stopped `raft`](bugs/few-slow-clocks-stopped-raft.md)
+- [A name that 0.4.0 had paid showed its refusal](bugs/a-paid-old-name-showed-its-refusal.md)
 - [A needless, damaged note shut the whole archive](bugs/a-damaged-note-shut-the-archive.md)
 - [A new account stranded a bank's messages](bugs/a-new-account-stranded-a-bank-s-messages.md)
 - [A new bank's messages were never asked for](bugs/a-new-bank-s-messages-were-never-asked-for.md)
+- [A new BIC lost the payments without a UETR](bugs/a-new-bic-lost-payments-without-a-uetr.md)
 - [A new directory paid a message again](bugs/a-new-directory-paid-a-message-again.md)
 - [A new disk had old blocks and no old state](bugs/no-state-before-a-new-disks-blocks.md)
 - [A new disk that had copied a given-up chain needed its operator](bugs/a-copy-of-a-given-up-chain.md)
 - [A new key for an account stalled its payments for a minute](bugs/a-new-account-key-stalled-an-adapter.md)
 - [A new key for the account in adapter.toml stopped all payments](bugs/a-new-key-for-the-named-account-stopped-an-adapter.md)
+- [A new machine believed the first peers that it heard](bugs/a-new-machine-believed-its-first-peers.md)
+- [A new validator key beside a change of members stalled the network](bugs/a-new-key-beside-a-change-of-members.md)
 - [A new validator key, and links that knew more than the engine](bugs/links-that-knew-more-than-the-engine.md)
 - [A newcomer could not be set up in a stall](bugs/a-newcomer-could-not-join-in-a-stall.md)
 - [A newer checkpoint hid a named receipt in an archive](bugs/a-newer-checkpoint-hid-a-named-receipt.md)
@@ -275,6 +300,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A panel of strangers](bugs/a-panel-of-strangers.md)
 - [A parcel of crumbs](bugs/a-parcel-of-crumbs.md)
 - [A party that was out of names could neither join nor cancel a deal](bugs/a-party-out-of-names-could-not-cancel.md)
+- [A passing error could erase `epochs` or `withdrawn.json`](bugs/passing-errors-erased-what-outlasts-the-data.md)
 - [A paused survivor vouched for its chain](bugs/a-paused-survivor-vouched-for-its-chain.md). *Superseded by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
 - [A payee relabelled its payer's debit](bugs/a-payee-relabelled-its-payer-s-debit.md)
 - [A payer forged a letter's currency](bugs/a-payer-forged-a-letter-s-currency.md)
@@ -288,6 +314,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A prepared proposal from the future stalled the chain](bugs/a-prepared-proposal-from-the-future.md)
 - [A pruned validator threw its ledger away for a page of names](bugs/a-pruned-log-threw-its-ledger-away.md)
 - [A read took another network's word](bugs/the-word-of-another-network.md)
+- [A reader gets no statement up to now on an idle network](bugs/no-statement-for-a-reader-on-an-idle-network.md)
 - [A readmission under wrong clocks stalled the next restart](bugs/a-readmission-under-slow-clocks.md)
 - [A receipt that was out of reach was called pruned](bugs/a-receipt-out-of-reach-was-called-pruned.md)
 - [A recent account could be of any age](bugs/a-recent-account-from-the-genesis.md)
@@ -295,6 +322,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A recovery dropped the fill of a gap](bugs/a-recovery-dropped-the-fill-of-a-gap.md)
 - [A recovery passed over a survivor that heard no peer](bugs/a-recovery-passed-over-a-cut-off-survivor.md)
 - [A refused accept is called pending to the hold's payer](bugs/a-refused-accept-is-called-pending.md)
+- [A refused burst of short reads is passed on whole](bugs/a-refused-burst-is-passed-on.md)
 - [A refused payment settled](bugs/a-refused-payment-that-settled.md)
 - [A refused return aborted an adapter](bugs/a-refused-return-aborted-an-adapter.md)
 - [A rejected key paid after a loss](bugs/a-rejected-key-paid-after-a-loss.md)
@@ -323,6 +351,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A stale balance from one liar](bugs/a-stale-balance-from-one-liar.md). *Superseded by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
 - [A stall after a recovery of release 0.4.0](bugs/a-stall-after-a-recovery-of-0-4.md)
 - [A stall used up an honest validator's ration of junk](bugs/a-stall-used-up-the-ration.md)
+- [A standby took the payee's silence for agreement](bugs/a-standby-took-silence-for-agreement.md)
 - [A standstill hid what a loss undoes](bugs/a-standstill-hid-what-a-loss-undoes.md)
 - [A start that repaired by deleting](bugs/a-start-that-repaired-by-deleting.md)
 - [A statement under a checkpoint blamed validators](bugs/a-statement-under-a-checkpoint-blamed-validators.md)
@@ -339,17 +368,23 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A switch expires the payments of a client with a slow clock](bugs/a-slow-payer-at-a-switch.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
 - [A third bank made instant payments expire](bugs/a-third-bank-made-instant-payments-expire.md)
 - [A timeout of `Duration::MAX` panicked the caller](bugs/an-endless-timeout-panicked.md)
+- [A validator or an observer aborted while it stopped](bugs/an-abort-while-stopping.md)
 - [A validator rejoined although the decision named it](bugs/a-rejoin-beside-a-late-decision.md)
 - [A validator that held only kept blocks halted after a loss](bugs/a-halt-over-empty-proposals.md)
 - [A validator that moved to another port stayed without UDP](bugs/a-new-port-kept-udp-off.md)
+- [A validator voted on restored files without syncing them](bugs/restored-files-were-never-synced.md)
+- [A validator with a gap called a paid accept pending](bugs/a-gap-passed-for-pending.md)
 - [A withdrawal reordered a stream](bugs/a-withdrawal-reordered-a-stream.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [A wrong PIN was offered again and again](bugs/a-wrong-pin-was-offered-again.md)
 - [Accepting somebody else's accepted hold was reported as settled](bugs/another-payees-accept-passed-for-a-repeat.md)
 - [Account numbers were given out twice](bugs/account-numbers-given-out-twice.md). *Superseded in part by [Recoveries without dates](decisions/recoveries-without-dates.md).*
 - [After a failure, the log ended in plain text](bugs/a-log-that-ended-in-plain-text.md)
+- [After a half-sealed loss that kept an order, validators refused every next decision](bugs/a-half-sealed-salvage-blocked-the-next-decision.md)
+- [After a loss to backups of 0.6.0 that kept a post, no validator started again](bugs/no-validator-started-after-a-kept-post.md)
 - [After a loss, a cancelled deal settled beside the one that replaced it](bugs/a-cancelled-deal-was-joined-after-a-loss.md)
 - [After an admission, one liar had a running client pay twice](bugs/a-hidden-admission-made-one-witness-enough.md)
 - [After an undone admission, kept receipts were invalid](bugs/an-undone-admission-retired-every-key.md)
+- [After fast clocks, a second loss kept an old order in place of a newer one](bugs/fast-clocks-made-an-old-order-the-newest.md)
 - [After pruning, `--only-refused` paid a reference that a spreadsheet had rewritten](bugs/a-rewritten-reference-after-pruning.md)
 - [After pruning, a repeated `hold accept --receipt` exited with 4 for good](bugs/a-pruned-accept-exited-as-unknown.md)
 - [An absent token crashed a program that used another](bugs/one-library-under-two-paths.md)
@@ -364,6 +399,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [An adapter could not tell how a long hold had ended](bugs/an-adapter-could-not-tell-how-a-long-hold-ended.md)
 - [An adapter denied what it could not know](bugs/an-adapter-s-false-no.md)
 - [An adapter forgot the keys of long holds](bugs/an-adapter-forgot-the-keys-of-long-holds.md)
+- [An adapter paid a forgotten key again](bugs/an-adapter-paid-a-forgotten-key-again.md)
 - [An adapter paid after it had answered 404](bugs/an-adapter-paid-after-its-404.md)
 - [An adapter refused a due return after pruning](bugs/a-due-return-was-refused-after-pruning.md)
 - [An adapter refused a repeat once the money had a name](bugs/a-repeat-was-refused-once-money-had-a-name.md)
@@ -383,11 +419,14 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [An archiver did not halt after a loss that undid most keys](bugs/an-archiver-missed-a-loss-of-most-keys.md)
 - [An archiver that prunes left out blocks that validators held](bugs/a-pruning-archiver-left-a-gap.md)
 - [An archiver took three sources of four for all](bugs/an-archiver-did-not-wait-for-the-last-source.md)
+- [An archiver whose disk had filled never wrote again](bugs/a-full-archiver-never-wrote-again.md)
 - [An audit called a sound chain not valid, beside a stale validator](bugs/an-audit-beside-a-stale-validator.md)
 - [An audit called an archive valid that had lost objects](bugs/an-audit-passed-over-lost-objects.md)
 - [An audit counted the money after its last block](bugs/an-audit-counted-money-too-late.md)
+- [An earlier try of a join took effect after a refusal](bugs/an-earlier-try-outlived-a-refusal.md)
 - [An enquiry called a rejected payment pending after a loss](bugs/an-enquiry-called-an-undone-rejection-pending.md)
 - [An enquiry confirmed another payment](bugs/an-enquiry-confirmed-another-payment.md)
+- [An entry with a far snapshot ended all snapshots](bugs/a-far-snapshot-passed-the-audit.md)
 - [An expired spare certificate made a validator unready](bugs/a-spare-certificate-made-a-validator-unready.md)
 - [An honest draft after a start within the process](bugs/an-honest-draft-after-a-start-within-the-process.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
 - [An interrupted `testnet` left a folder that it could not use](bugs/an-interrupted-testnet.md)
@@ -396,9 +435,11 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [An issue that was run again under a new issuer issued twice](bugs/a-new-issuer-issued-again.md)
 - [An observer began an archive with a chain that had been given up](bugs/a-new-archive-of-a-given-up-chain.md)
 - [An observer stayed ready on a given-up chain](bugs/an-observer-in-a-later-era-did-not-halt.md)
+- [An observer that prunes stopped an account's feed and statement](bugs/a-pruning-observer-stopped-an-accounts-reads.md)
 - [An offline order was called expired after a loss](bugs/an-offline-order-after-a-loss.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
 - [An old balance from a chain that was given up](bugs/an-old-balance-from-a-given-up-chain.md). *Superseded in part by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
 - [An old message was paid again](bugs/an-old-message-was-paid-again.md)
+- [An old UETR paid again from a new account](bugs/an-old-uetr-paid-from-a-new-account.md)
 - [An older adapter still stopped its standby](bugs/older-adapters-still-stopped-their-standbys.md)
 - [An outage blamed the client's line](bugs/an-outage-blamed-the-clients-line.md)
 - [An outage lengthened the locked chain](bugs/an-outage-lengthened-the-locked-chain.md)
@@ -411,6 +452,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [An undone retirement shut the member's clients out](bugs/an-undone-retirement-shut-clients-out.md)
 - [An unnamed payment that was first tried under a fast clock hung for as long](bugs/a-signing-from-a-fast-clock-was-stored.md)
 - [An unused decision vouched for keys that were replaced later](bugs/a-decision-vouched-for-replaced-keys.md)
+- [Another currency's pause stopped a file](bugs/another-currencys-pause-stopped-a-file.md)
 - [Another day's payment passed for a repeat](bugs/another-day-s-payment-passed-for-a-repeat.md)
 - [Approvers did not see the `numbers` line](bugs/approvers-did-not-see-the-numbers-line.md)
 - [Audits judged wrongly](bugs/audits-that-judged-wrongly.md)
@@ -418,6 +460,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Behind a slow line, nothing was archived or read](bugs/a-slow-line-to-the-bucket.md)
 - [Block time stood still while it was ahead](bugs/block-time-stood-while-ahead.md)
 - [Blocks below a recovery were taken to be kept](bugs/a-recovery-on-a-sealed-rival.md)
+- [Claims wasted names, and a pause stopped them](bugs/claims-were-treated-as-payments.md)
 - [Clocks vouched for undone payments](bugs/clocks-vouched-for-undone-payments.md). *Superseded in part by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
 - [Commands counted deadlines from the caller's wrong clock](bugs/deadlines-by-the-callers-clock.md)
 - [Commits were too large to serve](bugs/commits-too-large-to-serve.md)
@@ -437,10 +480,12 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Holes that peers can fill only in part](bugs/holes-that-peers-fill-in-part.md)
 - [Junk parity](bugs/junk-parity.md)
 - [Junk passed for a slow line](bugs/junk-passed-for-a-slow-line.md)
+- [Keys that were given up stayed so beside a source that had them](bugs/given-up-keys-stayed-given-up.md)
 - [Laggards that called themselves ready](bugs/laggards-that-called-themselves-ready.md)
 - [Laggards waited for the busiest validators](bugs/laggards-waited-for-the-busiest.md)
 - [Large steps were never mended](bugs/large-steps-were-never-mended.md)
 - [Last month's payment hid a rejection under the same key](bugs/last-months-payment-hid-a-rejection.md)
+- [Liars kept the room for long carried answers](bugs/liars-kept-the-room-for-long-answers.md)
 - [Liars that chose the leader](bugs/liars-that-chose-the-leader.md)
 - [Liars that hold turn after turn (not mended)](bugs/liars-that-hold-turn-after-turn.md)
 - [Links kept the keys of a chain that was given up](bugs/links-kept-the-keys-of-a-given-up-chain.md)
@@ -460,7 +505,9 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [No alert for a switch without a spare voter](bugs/no-alert-for-a-switch-without-a-spare-voter.md)
 - [Notices of expiry hid a failed revocation](bugs/notices-of-expiry-hid-a-failed-revocation.md)
 - [Offers outside the cap](bugs/offers-outside-the-cap.md)
+- [One bad byte in an archiver stopped the archive](bugs/one-bad-byte-stopped-the-archive.md)
 - [One bad setting stopped every change to the TLS files](bugs/one-bad-setting-stopped-revocations.md)
+- [One bank's return used up another's](bugs/one-banks-return-used-up-anothers.md)
 - [One client's calls held gigabytes that the cap did not count](bugs/calls-that-were-not-counted.md)
 - [One connection took every follower's place](bugs/one-connection-took-every-followers-place.md)
 - [One cut link](bugs/one-cut-link.md)
@@ -476,6 +523,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [One lost object of names spoiled all later snapshots](bugs/one-lost-object-of-names.md)
 - [One member's mistyped address spoiled other members' new folders](bugs/a-posted-typo-spoiled-new-folders.md)
 - [One observer kept reads from the other sources](bugs/one-observer-kept-reads-from-the-others.md)
+- [One payer that was out of names held up a whole file](bugs/one-payer-out-of-names-held-up-a-file.md)
 - [One slow clock and one dead validator keep overdue holds open](bugs/one-slow-clock-and-one-dead-validator.md)
 - [One slow clock dated a decision](bugs/one-slow-clock-dates-a-decision.md). *Superseded by [Recoveries without dates](decisions/recoveries-without-dates.md).*
 - [One slow clock revived a hold after an outage](bugs/one-slow-clock-revived-a-hold.md)
@@ -489,6 +537,8 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Python's client hung in a second event loop](bugs/python-in-a-second-event-loop.md). *Superseded by [Python as a binding of the Rust client](decisions/python-as-a-binding.md).*
 - [Reads of names held the disk threads for minutes](bugs/reads-of-names-held-the-disk-threads.md)
 - [Reads of old balances hung every other read](bugs/old-reads-hung-the-others.md)
+- [Reads of past heights lacked the freezes and keys that a loss had kept](bugs/past-reads-lacked-kept-orders.md)
+- [Receipts swelled after a catch-up](bugs/receipts-swelled-after-a-catch-up.md)
 - [Refused lines were paid by the commands of two releases](bugs/refused-lines-and-an-old-command.md)
 - [Refused lines were paid twice when a recovery undid their job](bugs/refused-lines-that-outlived-their-job.md). *Superseded by [Paying exactly once, in one place](decisions/paying-exactly-once-in-one-place.md).*
 - [Removing the only client left it admitted](bugs/the-last-client-stayed-admitted.md)
@@ -538,18 +588,24 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Two rival files both paid if their only shared payer was out of names](bugs/rivals-that-share-a-payer-out-of-names.md)
 - [Two stalls at a pilot's end](bugs/two-stalls-at-a-pilots-end.md)
 - [Two tests of the clients that were eased](bugs/two-client-tests-that-were-eased.md)
+- [Under `raft`, an outage that it tolerates made old holds unanswerable](bugs/a-raft-minority-made-old-holds-unanswerable.md)
 - [Under `raft`, the witnesses could all have missed a recovery](bugs/too-few-witnesses-under-raft.md). *Superseded by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
 - [Under a checkpoint from a given-up chain, payments got no receipts](bugs/a-checkpoint-from-a-given-up-chain.md)
 - [Undone blocks were shown on one liar's word](bugs/undone-blocks-shown-by-one-liar.md). *Superseded by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
 - [Undone newcomers never halted](bugs/undone-newcomers-never-halted.md)
+- [Undone newcomers never heard of the recovery](bugs/nobody-dialled-the-leavers.md)
+- [Unfinished requests take twice their room](bugs/unfinished-requests-take-twice-their-room.md)
 - [Unread answers to retries took gigabytes](bugs/unread-retries-took-gigabytes.md)
+- [Validators pruned behind a false object](bugs/validators-pruned-behind-a-false-object.md)
 - [Waits outlast an outage](bugs/waits-outlast-an-outage.md)
 - [What the withheld votes left](bugs/what-the-withheld-votes-left.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [Whole copies at a restart](bugs/whole-copies-at-a-restart.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
 - [With a device, a file of many payers was never paid](bugs/ids-aged-in-a-devices-queue.md)
 - [With a slow device, `submit` signed a long file again and again](bugs/a-slow-device-signed-a-file-for-ever.md)
 - [Withdrawals deposed honest leaders](bugs/withdrawals-deposed-honest-leaders.md). *Superseded by [The upgrade to version 3, and the import of old names](decisions/upgrade-to-version-3.md).*
+- [Without the message, a statement shows a tag as a UETR](bugs/a-statement-shows-a-tag-as-a-uetr.md)
 - [Without UDP, 1% loss let a quarter of the load through](bugs/tcp-on-a-lossy-line.md)
+- [Witnesses were called liars while their carrier caught up](bugs/a-laggards-witnesses-were-called-liars.md)
 - [Wrong clocks stopped payments after they were right again](bugs/clocks-that-stopped-payments.md)
 - [Zeroed bytes swallowed the lines of a file](bugs/zero-bytes-swallowed-lines.md)
 
@@ -592,12 +648,14 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Checking the mends of version 3](checks/checking-the-mends-of-version-3.md)
 - [Checking the promises from outside](checks/checking-the-promises.md)
 - [Drilling version 3](checks/drilling-version-3.md)
+- [Random certificates beside OpenSSL](checks/certificates-beside-openssl.md)
 - [Refereeing manifests](checks/refereeing-manifests.md)
 - [Refereeing version 0.4](checks/refereeing-version-0-4.md)
 - [Replaced fault tests, and a reading of the heirs](checks/replaced-fault-tests.md)
 - [Settling, tried as a user](checks/settling-as-a-user.md)
 - [Six reports on long service](checks/six-reports-on-long-service.md)
 - [Testing overload and dealing](checks/testing-overload-and-dealing.md)
+- [Tests that were weakened before release 0.7.0](checks/tests-weakened-before-0-7.md)
 - [The check of the promises on 052d5ac and e8c0a90](checks/the-ninth-check.md)
 - [The check of the promises on the final code of 0.5.0](checks/the-eighth-check.md)
 - [The check of the promises on the first version](checks/the-last-check.md)
@@ -623,6 +681,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [Trying the read path](checks/trying-the-read-path.md)
 - [Trying to make the adapter pay twice](checks/adapter-trial.md)
 - [Trying to pay twice](checks/trying-to-pay-twice.md)
+- [Trying version 4 and the fixes beside it](checks/trying-version-4.md)
 - [Upgrading a network of 0.6.0](checks/upgrading-a-network-of-0.6.0.md)
 - [Ways left to pay twice](checks/ways-left-to-pay-twice.md)
 - [What the first liars broke](checks/facing-liars.md)
