@@ -295,7 +295,7 @@ fn the_header_that_ends_an_old_version_is_stored_whole_if_it_keeps_a_post() {
         header,
         accounts: &mut chain.genesis.accounts.iter().copied(),
         ids: &mut std::iter::empty(),
-        name_pages: (0, Vec::new()),
+        name_pages: (0, vec![Default::default()]),
         may_lack_names: false,
         may_lack_names_of_orders: false,
         salvage: Salvage { orders: vec![(ValidatorId(0), post)], ..Salvage::default() },
