@@ -5,17 +5,22 @@ The clocks are set right, and all go back to the backups. Account 4 is frozen ag
 Expected: both accounts are frozen.
 """
 
+import time
+
 from lost_blocks import back_up, lose
-from net import *
+from net import Net, expect
 from wall_clocks import HOUR, own_clock
 
 clock = own_clock()
 with Net(4, "--accounts", 100, "--verifiers", 1, port=7400) as net:
-    order = lambda what, account: (
-        net.until(60, what, "account", what, account, "--member", 0),
-        net.settle(),
-        time.sleep(1),
-    )
+
+    def order(what, account):
+        return (
+            net.until(60, what, "account", what, account, "--member", 0),
+            net.settle(),
+            time.sleep(1),
+        )
+
     order("freeze", 0), back_up(net), order("freeze", 4)
     clock.set(HOUR), time.sleep(3)
     order("unfreeze", 0), order("unfreeze", 4)

@@ -4,8 +4,10 @@ Steps: a loss keeps a freeze and an account's new key. The accounts are read at 
 Expected: the same state. CONTROL=1 gives both orders before the backups.
 """
 
+import time
+
 from lost_blocks import back_up, lose
-from net import *
+from net import CONTROL, Net, brief, expect
 from switchyard import Client, Network, Transfer
 
 with Net(4, "--accounts", 100, "--verifiers", 1, port=7400) as net:
@@ -18,17 +20,20 @@ with Net(4, "--accounts", 100, "--verifiers", 1, port=7400) as net:
         back_up(net)
     lose(net)
     height = net.settle()["height"]
-    read = lambda: [
-        brief(
-            net.ask("balance", a, "--height", height, "--timeout", 5),
-            "frozen",
-            "key",
-            "height",
-            "error",
-            "message",
-        )
-        for a in (0, 4)
-    ]
+
+    def read():
+        return [
+            brief(
+                net.ask("balance", a, "--height", height, "--timeout", 5),
+                "frozen",
+                "key",
+                "height",
+                "error",
+                "message",
+            )
+            for a in (0, 4)
+        ]
+
     print(first := read())
     network = Network.load(net.dir)
     with Client(network) as client:
