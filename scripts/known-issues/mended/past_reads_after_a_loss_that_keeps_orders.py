@@ -1,4 +1,4 @@
-"""Reads of past heights lack the freezes and keys that a loss has kept.
+"""Reads of past heights show the freezes and keys that a loss has kept.
 
 Steps: a loss keeps a freeze and an account's new key. The accounts are read at a height just after it, and at the same height again 1,500 blocks later.
 Expected: the same state. CONTROL=1 gives both orders before the backups.
