@@ -248,6 +248,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A list that 0.3.0 began in other parts](bugs/a-list-that-0-3-began-in-other-parts.md). *Superseded in part by [Names that count lines](decisions/names-that-count-lines.md).*
 - [A list that 0.3.0 paid payer by payer](bugs/a-list-that-0-3-paid-payer-by-payer.md). *Superseded in part by [Names that count lines](decisions/names-that-count-lines.md).*
 - [A list that had been paid was called a conflict](bugs/a-paid-list-called-a-conflict.md). *Superseded by [Names that count lines](decisions/names-that-count-lines.md).*
+- [A list that was run again under a new issuer paid its transfers twice](bugs/a-new-issuers-list-paid-again.md)
 - [A listed certificate was distrusted in silence](bugs/a-listed-certificate-was-distrusted.md)
 - [A listed observer that prunes carries no old block](bugs/a-listed-pruning-observer-carries-nothing.md)
 - [A lone source did not carry the blocks that it had pruned](bugs/a-lone-source-did-not-carry-old-blocks.md)
@@ -302,6 +303,7 @@ Where a mechanism has been removed or rebuilt, the line under the entry's title 
 - [A party that was out of names could neither join nor cancel a deal](bugs/a-party-out-of-names-could-not-cancel.md)
 - [A passing error could erase `epochs` or `withdrawn.json`](bugs/passing-errors-erased-what-outlasts-the-data.md)
 - [A paused survivor vouched for its chain](bugs/a-paused-survivor-vouched-for-its-chain.md). *Superseded by [Freshness is a proof](decisions/freshness-is-a-proof.md).*
+- [A payee can mark its payer's debit as a return](bugs/a-payee-marks-its-payers-debit-as-a-return.md)
 - [A payee relabelled its payer's debit](bugs/a-payee-relabelled-its-payer-s-debit.md)
 - [A payer forged a letter's currency](bugs/a-payer-forged-a-letter-s-currency.md)
 - [A payer's enquiry about a pacs.008 was compared with too little](bugs/no-copy-of-an-instant-payment.md)

@@ -20,8 +20,9 @@ No record showed a fork, a double payment, a wrong balance or a lost receipt. On
 | Catching up and wire version 8 | 3 |
 | What a loss keeps | 9, of which the fix had caused 8 |
 | Reads and the archive | 4 |
+| Version 4's rules for paying | 2 |
 
-Nobody has yet tried the mends of the second and third rows, or the one mend of the last.
+Nobody has yet tried the mends of any row but the first.
 
 ## The scripts of older releases' bugs
 

@@ -40,7 +40,8 @@ impl Run {
         if self.is_new() && !self.has_claimed && self.job.action().lines().next().is_some() {
             self.check(&**keys)?;
             self.job.require_whole_groups(&self.client).await?;
-            self.job.require_no_unrecorded_issue(&self.client).await?;
+            // The ledger would stop only those of its submissions that issue or redeem.
+            self.job.require_no_former_issue(&self.client).await?;
             // If this cannot be read, the ledger still stops the payments.
             if self.meets_a_pause().await.unwrap_or(false) {
                 let detail = "its currency has been paused since a loss, until the issuer resumes it".into();
