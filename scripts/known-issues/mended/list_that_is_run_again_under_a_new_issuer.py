@@ -7,7 +7,10 @@ with Net(4, "--accounts", 100, "--currencies", "EUR", port=7400) as net:
     network = Network.load(net.dir)
     key = network.genesis.test_account_key
     c = Client(network)
-    job = lambda i: [Transfer(i, 19, 1)] * (1999 if CONTROL else 2000) + [Redeem(i, i, 5)]
+
+    def job(i):
+        return [Transfer(i, 19, 1)] * (1999 if CONTROL else 2000) + [Redeem(i, i, 5)]
+
     need(c.pay_list(key(0), job(0), "day"), "unpaid")
     once = net.gained(19)
     new = net.ask("currency", "now", "--code", "EUR", "--issuer", 1)["account"]

@@ -23,7 +23,12 @@ with Net(4, "--accounts", 100, "--currencies", "EUR", port=7400) as net:
         "a",
     )
     rows = subprocess.check_output(
-        [BINARY, *["statement", "--account", "1", "--since", "2020-01-01", "--until", "now", "--net"], net.dir], text=True
+        [
+            BINARY,
+            *["statement", "--account", "1", "--since", "2020-01-01", "--until", "now", "--net"],
+            net.dir,
+        ],
+        text=True,
     )
     expect(
         not any(r.startswith("debit") and ("62" * 32 in r or ",true," in r) for r in rows.splitlines()),

@@ -83,10 +83,7 @@ impl Core {
         let is_last_copy =
             self.recovery.is_summoned && self.now >= question.until && question.denied.len() <= liars_max;
         agreeing > liars_max
-            || (self.recovery.is_drafted || self.recovery.is_summoned)
-                && agreeing > 0
-                && agreeing == witnesses().count()
-                && !self.recovery.is_hearing(self.now)
+            || agreeing > 0 && agreeing == witnesses().count() && !self.recovery.is_hearing(self.now)
             || is_last_copy
     }
 

@@ -9,9 +9,6 @@
 //! earlier time that nothing refutes, they may be right, or the network may have been down for that long. Such a
 //! [`Dissent`] can cost time, but decides no deadline.
 //!
-//! Where some validators are down, the median may be that of a minority. It is *decided* once half of all members' clocks
-//! agree with it. Until then it decides no deadline either, whatever a payer's clock says.
-//!
 //! If block time gets ahead all the same, it runs slowly until the clocks have caught up. It must not stand, since ids
 //! expire and epochs end by it.
 
@@ -74,7 +71,6 @@ impl Creep {
 
 pub struct Clock {
     median: i64,
-    is_decided: bool,
     trusted: i64,
     stage: Stage,
     newest_block: Timestamp,
@@ -109,7 +105,6 @@ impl Clock {
             [&CREEP_PROPOSED, &CREEP_ALLOWED].map(|pace| Creep { pace, time: newest_block, at: now });
         Self {
             median: own,
-            is_decided: false,
             trusted: own,
             stage,
             newest_block,
@@ -177,28 +172,17 @@ impl Clock {
             .then(|| time_at(now, self.trusted.min(self.median)))
     }
 
-    /// Whether the clocks that have not been heard could change what becomes of a hold or deal.
-    fn awaits_clocks(&self) -> bool {
-        self.has_deadline && !self.is_decided
-    }
-
-    /// Whether too few clocks speak for this `time` at a start, so that no submission may get a block by it.
+    /// Whether only a doubted dissent speaks for so early a `time`.
     pub fn doubts(&self, now: Time, time: Timestamp) -> bool {
         let believed = if self.has_leapt() { self.trusted } else { self.median };
-        match self.stage {
-            Stage::Starting { .. } if self.awaits_clocks() => true,
-            Stage::Starting { dissent: Some(Dissent::Doubted(_)), .. } => {
-                time_at(now, believed) - time > TIME_BEHIND_MAX
-            }
-            _ => false,
-        }
+        matches!(self.stage, Stage::Starting { dissent: Some(Dissent::Doubted(_)), .. })
+            && time_at(now, believed) - time > TIME_BEHIND_MAX
     }
 
-    /// Voters allow a leap that a payer could bear out, since only the leader may have seen that payer.
+    /// Voters allow a leap that they would not make themselves, since only the leader may have seen what bears it out.
     pub fn is_ahead(&self, now: Time, time: Timestamp) -> bool {
         let crept = self.allowed.time(now, self.newest_block) + TIME_STEP_MAX;
-        let latest = if self.awaits_clocks() { self.time(now) } else { self.wall_time(now) };
-        time > crept.max(latest + TIME_AHEAD_MAX)
+        time > crept.max(self.wall_time(now) + TIME_AHEAD_MAX)
     }
 
     /// Whether to keep a proposal of this `time` that is not certified. Under the crash model, half of the logs may
@@ -216,7 +200,7 @@ impl Clock {
                 && wall - id.time() < ID_LATE_MAX
                 && id.time() - wall < ID_EARLY_MAX
         };
-        if self.is_holding() && !self.awaits_clocks() && ids.any(sides_with_median) {
+        if self.is_holding() && ids.any(sides_with_median) {
             tracing::warn!("a payer's clock agrees with the wall clocks, so block time follows them");
             (self.trusted, self.stage) = (self.median, Stage::Running);
         }
@@ -272,12 +256,8 @@ impl Clock {
         let vouched = ranked(trusted(), trusted().count().saturating_sub(liars_max));
         let vouched = vouched.map_or(i64::MIN, |vouched| vouched.min(self.median));
 
-        // The median can be wrong only if each of these is, and a clock that the newest block refutes is wrong too.
-        let is_near = |given: i64| given.abs_diff(self.median) <= CLOCK_DISSENT_MIN.as_micros() as u64;
-        let is_refuted = |given| is_past(given, offset_us(self.newest_block, now), CLOCK_LEAP_MAX);
-        let agrees =
-            |its: &&Reading| is_near(its.wall) || its.trusted.is_some_and(is_near) || is_refuted(its.wall);
-        self.is_decided = 2 * readings.iter().filter(agrees).count() >= committee.size();
+        let agrees = |its: &&Reading| its.wall.abs_diff(self.median) <= CLOCK_DISSENT_MIN.as_micros() as u64;
+        let is_decided = readings.iter().filter(agrees).count() >= committee.quorum(FaultModel::Crash);
 
         match &mut self.stage {
             // Among fewer than a quorum, a minority of slow clocks may have set the median, so the start begins again.
@@ -290,7 +270,7 @@ impl Clock {
                 (*heard, self.trusted) = (readings.len(), self.median);
             }
             // The clocks that have not been heard could still turn the median.
-            Stage::Starting { dissent: None | Some(Dissent::Doubted(_)), end, .. } if !self.is_decided => {
+            Stage::Starting { dissent: None | Some(Dissent::Doubted(_)), end, .. } if !is_decided => {
                 *end = now + CLOCK_DISSENT_SPAN;
             }
             Stage::Starting { dissent, end, .. } if now >= *end => {

@@ -96,21 +96,6 @@ fn a_slow_minority_that_is_most_of_the_first_quorum_revives_no_hold() {
 }
 
 #[test]
-fn a_slow_minority_revives_no_hold_before_the_others_start() {
-    on_every_protocol(7, |cluster| {
-        let accept = place_hold(cluster, seconds(120));
-        go_down_for_ten_minutes(cluster);
-        (0..3).for_each(|machine| cluster.skew_clock(machine, -600_000_000));
-        restart(cluster, &[0, 1, 2, 3, 4]);
-        send(cluster, Timestamp(cluster.true_wall_clock().0 - 600_000_000), accept);
-        cluster.run_for(seconds(5));
-        restart(cluster, &[5, 6]);
-        cluster.expect("the hold ends", seconds(30), |cluster| cluster.witness.books.held() == 0);
-        assert!(cluster.witness.books.has_seen(Outcome::Released), "the hold was accepted");
-    });
-}
-
-#[test]
 fn a_fast_minority_that_is_most_of_the_first_quorum_expires_no_hold() {
     run(Setup::new("panel", 7), |cluster| {
         place_hold(cluster, seconds(1800));
@@ -161,41 +146,6 @@ fn one_slow_clock_and_one_dead_validator_keep_no_overdue_hold_open() {
         cluster.skew_clock(0, -600_000_000);
         restart(cluster, &[0, 1, 2]);
         cluster.expect("the hold expires", seconds(50), |cluster| cluster.witness.books.held() == 0);
-    });
-}
-
-/// After an outage two of seven stay down, and two have clocks that are wrong by so much.
-fn pay_beside_a_hold_and_two_wrong_clocks(skew_us: i64) {
-    run(Setup::new("panel", 7), |cluster| {
-        place_hold(cluster, seconds(120));
-        go_down_for_ten_minutes(cluster);
-        [3, 4].into_iter().for_each(|machine| cluster.skew_clock(machine, skew_us));
-        restart(cluster, &[0, 1, 2, 3, 4]);
-        cluster.settle(0, &[0], seconds(30));
-    });
-}
-
-#[test]
-fn clocks_that_the_newest_block_refutes_stop_no_payment() {
-    pay_beside_a_hold_and_two_wrong_clocks(-HOUR_US);
-}
-
-/// No validator can tell this from a fast minority with a fast payer.
-#[test]
-#[should_panic(expected = "stalled: expected that 0's payment is committed")]
-fn known_bug_payments_wait_while_no_time_has_half_of_the_members_clocks() {
-    pay_beside_a_hold_and_two_wrong_clocks(-600_000_000);
-}
-
-#[test]
-fn a_restart_among_wrong_clocks_in_a_bare_quorum_stops_no_payment() {
-    on_every_protocol(7, |cluster| {
-        place_hold(cluster, seconds(1800));
-        cluster.run_for(seconds(16));
-        [5, 6].into_iter().for_each(|machine| cluster.kill(machine));
-        [3, 4].into_iter().for_each(|machine| cluster.skew_clock(machine, HOUR_US));
-        restart(cluster, &[0]);
-        all_settle(cluster, &[0, 1, 2, 3, 4]);
     });
 }
 
