@@ -21,6 +21,7 @@ No record showed a fork, a double payment, a wrong balance or a lost receipt. On
 | What a loss keeps | 9, of which the fix had caused 8 |
 | Reads and the archive | 4 |
 | Version 4's rules for paying | 2 |
+| Clocks and slow disks | 2, for which the fix for clocks was undone |
 
 Nobody has yet tried the mends of any row but the first.
 

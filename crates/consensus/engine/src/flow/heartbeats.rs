@@ -8,7 +8,6 @@ use crate::pace::Slowdown;
 use crate::peers::debt::Debt;
 use crate::peers::{crowd, heartbeat_interval};
 use crate::stagger::{TURN_INTERVAL, TURN_PEERS};
-use crate::tuning::SYNC_TIME_MAX;
 use crate::wire::{Heartbeat, Holdings, Lane, Overdue};
 
 const HEARTBEATS_AT_ONCE: usize = 16;
@@ -70,7 +69,7 @@ impl Core {
     pub(super) fn beat(&mut self) {
         let now = self.now;
         let voting = self.may_sign() && !self.is_disk_hung();
-        let (me, sync_time) = (self.me(), self.outbox.sync_time(now).min(SYNC_TIME_MAX));
+        let (me, sync_time) = (self.me(), self.outbox.sync_time(now));
         self.peers[me].sync_time = sync_time;
         self.peers.liars_max = self.outlook().liars_max;
         self.peers.refresh(now, voting);

@@ -478,15 +478,13 @@ fn a_liar_gains_nothing_by_posing_as_the_last_release() {
     assert!(!takes_the_forgery(&mut shown_a_forgery(FormatVersion::V3, [7, 8, 8])));
 }
 
-/// A known issue. Anybody can send a draft, and the last copy of a chain must be fetched on one.
+/// A known issue. The last copy of a chain must be fetched on the word of its one holder.
 #[test]
-#[should_panic(expected = "a draft was enough")]
-fn known_bug_a_lone_liar_bears_out_its_forgery_but_only_with_a_draft() {
+#[should_panic(expected = "its own word was enough")]
+fn known_bug_a_lone_liar_bears_out_its_forgery() {
     let mut core = shown_a_forgery(FormatVersion::V4, [8; 3]);
     PEERS[1..].iter().for_each(|peer| core.on_link(*peer, None));
-    assert!(!takes_the_forgery(&mut core));
-    core.on_summons(core.recovery.id, false);
-    assert!(!takes_the_forgery(&mut core), "a draft was enough");
+    assert!(!takes_the_forgery(&mut core), "its own word was enough");
 }
 
 /// A known issue. The second peer is honest, but its release has no answer to the question.
