@@ -110,7 +110,10 @@ impl Validator {
     fn embed(&self, mut interposer: impl Interposer + 'static) -> JoinHandle<Result<(), NodeError>> {
         let config =
             Config { log_level: LogLevel::Warn, ..Config::load(&self.home.join("config.toml")).unwrap() };
-        std::thread::spawn(move || switchyard_node::run_with(config, false, &mut interposer))
+        std::thread::spawn(move || {
+            switchyard_node::run_with(config, false, &mut interposer)
+                .inspect_err(|error| println!("the embedded validator has ended: {error}"))
+        })
     }
 
     #[track_caller]

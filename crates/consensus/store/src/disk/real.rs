@@ -56,6 +56,13 @@ impl RealDisk {
     }
 }
 
+/// A child that another thread is starting has a copy of the handle for a moment, so closing it would not end the lock.
+impl Drop for RealDisk {
+    fn drop(&mut self) {
+        self.0.handle.unlock().ok();
+    }
+}
+
 impl Disk for RealDisk {
     fn list(&self) -> Result<Vec<String>, StoreError> {
         let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
@@ -133,5 +140,21 @@ impl File for RealFile {
 
     fn sync(&self) -> Result<(), StoreError> {
         self.handle.sync_data().map_err(failed("sync", &self.path))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lock_ends_with_its_disk_although_a_child_still_has_the_handle() {
+        let folder = tempfile::tempdir().unwrap();
+        let [first, second] = [(); 2].map(|()| RealDisk::new(folder.path()).unwrap());
+        first.lock().unwrap();
+        let _inherited = first.0.handle.try_clone().unwrap();
+        assert!(second.lock().is_err());
+        drop(first);
+        second.lock().unwrap();
     }
 }
