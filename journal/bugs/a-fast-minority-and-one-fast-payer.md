@@ -1,16 +1,25 @@
-# A fast minority and one fast payer expire holds early
-
-This bug is open. One fix was tried and undone.
+# A fast minority and one fast payer expired holds early
 
 **Found by** a model that tried to break [the fix for wrong clocks after an outage](one-slow-clock-revived-a-hold.md) on real validators. Release 0.7.0 has the bug too.
 
 **How it showed.** Seven validators lost power while a hold of an hour was open. Three came back a day fast, and started with two whose clocks were right. Before the last two started, somebody paid from a fast machine.
-Block time leapt by a day, and the hold expired before its deadline. That happened in both runs, and not in a third whose payer had the right time.
+Block time leapt by a day, and the hold expired before its deadline.
 
-**Cause**, by reading alone. `Clock::hear_payers` lets a payer carry block time to the median of the clocks heard so far, even while most members' clocks do not agree with that median. The three fast clocks were most of the first five.
+**Cause.** Block time followed the median of the clocks that had been heard, which can be a minority's. A payer could carry it there. So could a start by itself, if the other clocks were under 45 s earlier, or were earlier than the newest block.
 
-**Test.** `scripts/known-issues/open/fast_minority_and_one_fast_payer_expire_holds.py` shows it.
+**Fix.** Each validator keeps the time that half of all members' clocks have reached. Only the clocks at or past a time count for it, so fast ones never hold it back. It runs on by the monotonic clock when validators go down,
+and peers pass it on as their trusted time. While no deadline is open, it follows the blocks.
 
-**What failed.** Commit d80ff5ed counted a median only once half of all members agreed with it, while a hold or deal was open. That passed the script, but a model that tested it found two worse faults. Payments stalled with two of seven validators down and two a minute fast, against promise 4. And a hold expired early with no payer at all, since a slow clock counted as agreeing with a fast median.
+If the median is over 10 s past that time, and the first deadline is near, the validator holds to that time as leader and as voter. A deadline is near if block time could creep past it after a leap, before the real time had caught up.
+Such a wait makes 20 empty proposals a second at most, and `status` and `/readyz` name it.
 
-**What a fix must weigh.** Three clocks and a payer say Tuesday, two say Monday, and two are silent. The payment can settle only in a block of Tuesday, which ends the hold. No rule can both pay and keep the hold there. The next attempt should wait only where some clock that was heard is past an open deadline.
+**Test.** `a_fast_minority_and_one_fast_payer_expire_no_hold` and the tests after it in the simulator's `deadlines.rs`. On real processes, `scripts/known-issues/mended/fast_minority_and_one_fast_payer_expire_holds.py`.
+
+**What failed.** Commit d80ff5ed counted the clocks that agreed with the median, and waited while any hold was open. Two fast clocks then stalled a quorum of five, and a slow clock counted for a fast median. It was undone.
+The first form of this fix stalled when two slow validators and then a right one restarted, since a starting validator told nobody the time that its peers had vouched for. It now does.
+
+**Cost, and why no rule avoids it.** After an outage of seven, three clocks and a payer say Tuesday, two say Monday, and two are silent. A hold ends on Monday night. The payment can settle only in a block of Tuesday, which ends the hold.
+The validators hear the same whichever day it is. So either promise 4 is broken on Tuesday, or S3 on Monday. We chose the wait, which one more right clock ends. Release 0.7.0 paid.
+`known_bug_payments_wait_while_only_a_minority_of_clocks_is_past_a_deadline` shows it. Among four validators it cannot happen while most of a quorum's clocks are right. Among 49 it takes over 24 validators that are down or slow.
+
+**What a minority can still do.** It can move block time by the 10 s within which clocks count as agreeing. And if slow clocks are most of those that run, block time is as late as they are. A hold can then be accepted in a block that is dated before its deadline, but made after it.

@@ -17,7 +17,7 @@ And a pause was any gap of a second, so on slow disks holds that kept falling du
 
 **Test.** The first four tests of outages in `deadlines.rs` of the simulator. All failed without the fix.
 
-**Cost.** If most validators start together with fast clocks, payments can wait for 15 s, and block time can then leap. While neither time has most members' clocks, no hold expires until a payer sides with the median.
+**Cost.** If most validators start together with fast clocks, payments can wait for 15 s, and block time can then leap. While neither time has most members' clocks, no hold expires until a payer sides with the median. [A later fix](a-fast-minority-and-one-fast-payer.md) limits what that payer can do.
 
 **What remains.** A payment can be refused while its payer's hold waits in a backlog of releases. `a_payment_waits_for_a_release_that_stands_in_a_backlog` is expected to fail.
 

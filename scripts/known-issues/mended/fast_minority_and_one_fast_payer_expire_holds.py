@@ -5,7 +5,7 @@ Steps: a hold of an hour is placed, and all seven validators lose power. Three b
 with two right ones. Before the last two start, somebody pays from one of the fast machines. The payee then
 accepts the hold.
 
-Expected: the accept settles. Got: block time is a day ahead, and the hold has expired.
+Expected: the accept settles. In release 0.7.0, block time is a day ahead, and the hold has expired.
 CONTROL=1 pays from a machine with the right time.
 """
 

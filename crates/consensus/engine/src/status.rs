@@ -25,6 +25,9 @@ pub enum Phase {
 pub const VOUCH_ADVICE: &str = "If no other validator can start on its own disk, and this one's was never restored \
      or copied, its operator may start it once with --vouch";
 
+pub const CLOCKS_ADVICE: &str = "too few validators' clocks agree on when a hold or deal ends, so payments wait: set \
+                                 the wrong clocks, or start the missing validators";
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerStatus {
     pub validator: ValidatorId,
@@ -92,6 +95,9 @@ pub struct EngineStatus {
     pub network_time: Timestamp,
     /// The median of the validators' clocks, which is the same unless they have been wrong.
     pub wall_time: Timestamp,
+    /// No submission gets a block, since too few members' clocks agree on whether a deadline has passed.
+    #[serde(default)]
+    pub awaits_clocks: bool,
     /// The engine's terms of the buffer cap, by owner.
     pub buffered_bytes: Vec<(String, usize)>,
     /// Every validator, this one included.

@@ -12,7 +12,7 @@
 
 use std::time::Duration;
 
-use switchyard_engine::{Phase, VOUCH_ADVICE};
+use switchyard_engine::{CLOCKS_ADVICE, Phase, VOUCH_ADVICE};
 use switchyard_gateway::Health;
 use switchyard_types::{Switch, ValidatorId};
 
@@ -142,7 +142,7 @@ impl Snapshot {
         });
         let (blocks, clocks) = (self.engine.network_time, self.engine.wall_time);
         let held = (clocks - blocks > TIME_GAP_MAX).then(|| {
-            "the validators' clocks have leapt ahead, and block time waits for a payer to agree with them"
+            "the validators' clocks have leapt ahead or differ, and block time waits for a payer or more clocks to agree"
                 .into()
         });
         let ahead = (blocks - clocks > TIME_GAP_MAX).then(|| {
@@ -189,6 +189,9 @@ fn reasons(me: ValidatorId, snapshot: Option<&Snapshot>) -> Vec<String> {
             "behind: at height {}, and the network at {}",
             engine.height, engine.network_height
         ));
+    }
+    if engine.awaits_clocks {
+        reasons.push(format!("stalled: {CLOCKS_ADVICE}"));
     }
     let waiting = Duration::from_micros(engine.waiting_us);
     if waiting > WAITING_MAX {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::Serialize;
-use switchyard_engine::{EngineStatus, Phase};
+use switchyard_engine::{CLOCKS_ADVICE, EngineStatus, Phase};
 use switchyard_types::*;
 
 /// Longer than replacing a leader takes.
@@ -90,6 +90,7 @@ fn explain(viewer: ValidatorId, committee: Committee, view: &EngineStatus) -> (S
             format!("validator {viewer} is catching up, at block {height} of {network_height}"),
         ),
         _ if is_at_impasse => (State::Stalled, cause_of_stall(committee, view)),
+        _ if view.awaits_clocks => (State::Stalled, CLOCKS_ADVICE.into()),
         _ if waited >= STALL_MIN => (
             State::Stalled,
             format!("nothing has been certified for {waited:.1?}: {}", cause_of_stall(committee, view)),
@@ -193,6 +194,7 @@ pub fn sample_status() -> EngineStatus {
         waiting_us: 0,
         network_time: Timestamp(0),
         wall_time: Timestamp(0),
+        awaits_clocks: false,
         buffered_bytes: Vec::new(),
         peers: Vec::new(),
         evidence: Vec::new(),
@@ -215,6 +217,7 @@ mod tests {
         let idle = diagnose(|_| {});
         assert_eq!((idle.state, idle.may_fail), (State::Idle, 5));
         assert_eq!(diagnose(|view| view.voters = 24).state, State::Stalled);
+        assert_eq!(diagnose(|view| view.awaits_clocks = true).state, State::Stalled);
     }
 
     #[test]

@@ -59,6 +59,7 @@ impl Core {
             waiting_us: work.map_or(0, |since| (now - since.max(self.chain.last_commit)).as_micros() as u64),
             network_time: self.peers.network_time(now),
             wall_time: self.peers.clock.wall_time(now),
+            awaits_clocks: self.peers.clock.awaits_clocks(now),
             buffered_bytes: buffers.into_iter().map(|(owner, bytes)| (owner.into(), bytes)).collect(),
             peers,
             evidence: self.evidence.clone(),

@@ -9,6 +9,9 @@
 //! earlier time that nothing refutes, they may be right, or the network may have been down for that long. Such a
 //! [`Dissent`] can cost time, but decides no deadline.
 //!
+//! While some validators are down, the median may be a minority's. So each validator also keeps the time that half of all
+//! members' clocks have *reached*. It holds to that, whatever a payer says, if the median could end a hold or deal sooner.
+//!
 //! If block time gets ahead all the same, it runs slowly until the clocks have caught up. It must not stand, since ids
 //! expire and epochs end by it.
 
@@ -72,10 +75,14 @@ impl Creep {
 pub struct Clock {
     median: i64,
     trusted: i64,
+    /// It runs on when those clocks fall silent, and follows the blocks while no deadline is at stake.
+    reached: i64,
+    /// More peers than can lie have trusted about the median since this start.
+    is_vouched: bool,
     stage: Stage,
     newest_block: Timestamp,
-    /// A hold or deal is open after that block.
-    has_deadline: bool,
+    /// The first deadline of the holds and deals that are open after that block.
+    due: Option<Timestamp>,
     /// When the last block came that followed a pause.
     resumed: Time,
     /// What this validator proposes while block time is ahead, and the most that it votes for.
@@ -106,9 +113,11 @@ impl Clock {
         Self {
             median: own,
             trusted: own,
+            reached: i64::MIN,
+            is_vouched: false,
             stage,
             newest_block,
-            has_deadline: false,
+            due: None,
             resumed: now,
             proposed,
             allowed,
@@ -121,13 +130,29 @@ impl Clock {
         !matches!(self.stage, Stage::Alone)
     }
 
+    /// Whether only a minority speaks for the median, and a block of that time could bring a deadline forward. It would
+    /// also do so if block time then crept past the deadline before the real time had caught up.
+    fn lacks_clocks(&self) -> bool {
+        let lead = self.median.saturating_sub(self.reached) as f64;
+        let caught_up = self.reached.saturating_add((lead / (1.0 - CREEP_ALLOWED.speed)) as i64);
+        self.is_known()
+            && is_past(self.reached, self.median, CLOCK_LEAP_MAX)
+            && self.due.is_some_and(|due| offset_us(due, self.updated) < caught_up)
+    }
+
+    /// Whether submissions wait until more members' clocks agree.
+    pub fn awaits_clocks(&self, now: Time) -> bool {
+        self.lacks_clocks() && self.doubts(now, self.block_time(now))
+    }
+
     fn held(&self) -> i64 {
-        match self.stage {
+        let held = match self.stage {
             Stage::Starting {
                 dissent: Some(Dissent::Heeded(dissent) | Dissent::Doubted(dissent)), ..
             } => dissent.min(self.trusted),
             _ => self.trusted,
-        }
+        };
+        if self.lacks_clocks() { held.min(self.reached) } else { held }
     }
 
     fn is_holding(&self) -> bool {
@@ -166,23 +191,25 @@ impl Clock {
         is_past(self.trusted, self.median, CLOCK_LEAP_MAX)
     }
 
-    /// For peers that start. One that is starting itself has something to tell only if the clocks have left its time.
+    /// For peers that start. One that is starting itself has something to tell only if peers have vouched for its time, or
+    /// the clocks have left it.
     pub fn trusted_time(&self, now: Time) -> Option<Timestamp> {
-        (matches!(self.stage, Stage::Running) || self.has_leapt())
-            .then(|| time_at(now, self.trusted.min(self.median)))
+        (matches!(self.stage, Stage::Running) || self.is_vouched || self.has_leapt())
+            .then(|| time_at(now, self.trusted.min(self.median).min(self.reached)))
     }
 
-    /// Whether only a doubted dissent speaks for so early a `time`.
+    /// Whether so early a `time` is kept only because too few clocks agree on a later one.
     pub fn doubts(&self, now: Time, time: Timestamp) -> bool {
         let believed = if self.has_leapt() { self.trusted } else { self.median };
-        matches!(self.stage, Stage::Starting { dissent: Some(Dissent::Doubted(_)), .. })
-            && time_at(now, believed) - time > TIME_BEHIND_MAX
+        let is_doubted = matches!(self.stage, Stage::Starting { dissent: Some(Dissent::Doubted(_)), .. });
+        (is_doubted || self.lacks_clocks()) && time_at(now, believed) - time > TIME_BEHIND_MAX
     }
 
     /// Voters allow a leap that they would not make themselves, since only the leader may have seen what bears it out.
     pub fn is_ahead(&self, now: Time, time: Timestamp) -> bool {
         let crept = self.allowed.time(now, self.newest_block) + TIME_STEP_MAX;
-        time > crept.max(self.wall_time(now) + TIME_AHEAD_MAX)
+        let latest = time_at(now, if self.lacks_clocks() { self.reached } else { self.median });
+        time > crept.max(latest + TIME_AHEAD_MAX)
     }
 
     /// Whether to keep a proposal of this `time` that is not certified. Under the crash model, half of the logs may
@@ -200,7 +227,7 @@ impl Clock {
                 && wall - id.time() < ID_LATE_MAX
                 && id.time() - wall < ID_EARLY_MAX
         };
-        if self.is_holding() && ids.any(sides_with_median) {
+        if self.is_holding() && !self.lacks_clocks() && ids.any(sides_with_median) {
             tracing::warn!("a payer's clock agrees with the wall clocks, so block time follows them");
             (self.trusted, self.stage) = (self.median, Stage::Running);
         }
@@ -287,6 +314,11 @@ impl Clock {
             self.trusted = self.median.clamp(self.trusted, self.trusted + slew);
         }
         (self.trusted, self.updated) = (self.trusted.max(vouched), now);
+        let latest = readings.iter().map(|reading| reading.wall.max(reading.trusted.unwrap_or(i64::MIN)));
+        let by_half =
+            ranked(latest, readings.len() + 1 - committee.size().div_ceil(2)).expect("there is a majority");
+        self.reached = self.reached.min(self.trusted).max(by_half).max(vouched);
+        self.is_vouched |= !is_past(vouched, self.median, CLOCK_LEAP_MAX);
 
         if !was_holding && self.is_holding() {
             let seconds = (self.median - self.held()) / 1_000_000;
@@ -314,7 +346,7 @@ impl Clock {
         let dissents = |given: &i64| is_past(*given, self.median.min(self.trusted), CLOCK_DISSENT_MIN);
         let starting = readings.iter().filter(|reading| reading.trusted.is_none());
         *dissent = match trusted().filter(dissents).min() {
-            Some(earlier) if !self.has_deadline => Some(Dissent::Heeded(earlier)),
+            Some(earlier) if self.due.is_none() => Some(Dissent::Heeded(earlier)),
             Some(earlier) => Some(Dissent::Doubted(earlier)),
             None => starting
                 .map(|reading| reading.wall)
@@ -327,7 +359,10 @@ impl Clock {
 
     pub fn note_block(&mut self, now: Time, newest: &Header) {
         let time = newest.time;
-        (self.refusing_since, self.has_deadline) = (None, newest.due().is_some());
+        if self.is_known() && self.due.is_none() {
+            self.reached = self.reached.max(offset_us(time, now));
+        }
+        (self.refusing_since, self.due) = (None, newest.due());
         if time - self.newest_block > PAUSE_MIN {
             self.resumed = now;
         }

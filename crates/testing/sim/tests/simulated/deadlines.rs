@@ -107,8 +107,7 @@ fn a_fast_minority_that_is_most_of_the_first_quorum_expires_no_hold() {
 }
 
 #[test]
-#[should_panic(expected = "the hold has expired early")]
-fn known_bug_a_fast_minority_and_one_fast_payer_expire_a_hold() {
+fn a_fast_minority_and_one_fast_payer_expire_no_hold() {
     on_every_protocol(7, |cluster| {
         place_hold(cluster, seconds(1800));
         go_down_for_ten_minutes(cluster);
@@ -125,8 +124,7 @@ fn known_bug_a_fast_minority_and_one_fast_payer_expire_a_hold() {
 }
 
 #[test]
-#[should_panic(expected = "the hold has expired early")]
-fn known_bug_so_do_they_if_the_clocks_leap_while_the_others_are_down() {
+fn nor_do_they_if_the_clocks_leap_while_the_others_are_down() {
     on_every_protocol(7, |cluster| {
         place_hold(cluster, seconds(1800));
         cluster.run_for(seconds(16));
@@ -137,6 +135,135 @@ fn known_bug_so_do_they_if_the_clocks_leap_while_the_others_are_down() {
         cluster.run_for(seconds(8));
         assert_eq!(cluster.witness.books.held(), 1, "the hold has expired early");
         all_settle(cluster, &[0, 1, 2, 3, 4]);
+    });
+}
+
+/// All seven go down. Those that have an entry come back at once, with their clocks so many seconds fast.
+fn come_back_with(cluster: &mut Cluster, skews: &[i64]) -> Vec<MachineId> {
+    cluster.everyone().into_iter().for_each(|machine| cluster.kill(machine));
+    let running = Vec::from_iter(0..skews.len());
+    running.iter().for_each(|&machine| cluster.skew_clock(machine, skews[machine] * 1_000_000));
+    restart(cluster, &running);
+    running
+}
+
+#[test]
+fn a_fast_minority_expires_no_hold_whatever_the_other_clocks_show() {
+    for (protocol, skews) in [
+        ("panel", [3600, 3600, 3600, -3600, 0]),
+        ("raft", [3600, 3600, 3600, -3600, -3600]),
+        ("hotstuff", [40, 40, 40, 0, 0]),
+        ("pbft", [25, 25, 25, 0, 0]),
+    ] {
+        run(Setup::new(protocol, 7), |cluster| {
+            place_hold(cluster, seconds(38));
+            come_back_with(cluster, &skews);
+            submit_dated(cluster, skews[0] * 1_000_000);
+            cluster.run_for(seconds(25));
+            assert_eq!(cluster.witness.books.held(), 1, "with {skews:?}");
+            restart(cluster, &[5, 6]);
+            cluster.expect("it expires", seconds(35), |cluster| cluster.witness.books.held() == 0);
+        });
+    }
+}
+
+/// Block time would creep past the deadline before the real time had caught up.
+#[test]
+fn a_fast_minority_brings_block_time_nowhere_near_a_deadline() {
+    on_every_protocol(7, |cluster| {
+        place_hold(cluster, seconds(80));
+        come_back_with(cluster, &[60, 60, 60, 0, 0]);
+        submit_dated(cluster, 60_000_000);
+        cluster.run_for(seconds(5));
+        restart(cluster, &[5, 6]);
+        cluster.run_for(seconds(65));
+        assert_eq!(cluster.witness.books.held(), 1);
+    });
+}
+
+#[test]
+fn wrong_clocks_in_a_bare_quorum_stop_no_payment_while_every_deadline_is_far_off() {
+    for skew in [60, -30, -60] {
+        on_every_protocol(7, |cluster| {
+            place_hold(cluster, seconds(3600));
+            let running = come_back_with(cluster, &[0, 0, 0, skew, skew]);
+            all_settle(cluster, &running);
+        });
+    }
+}
+
+#[test]
+fn nor_do_they_at_a_deadline_if_the_others_have_kept_the_time() {
+    for skew_us in [HOUR_US, -HOUR_US] {
+        on_every_protocol(7, |cluster| {
+            place_hold(cluster, seconds(25));
+            cluster.run_for(seconds(16));
+            [5, 6].into_iter().for_each(|machine| cluster.kill(machine));
+            [3, 4].into_iter().for_each(|machine| cluster.skew_clock(machine, skew_us));
+            restart(cluster, &[3, 4]);
+            restart(cluster, &[0]);
+            cluster.expect("it expires", seconds(11), |cluster| cluster.witness.books.held() == 0);
+            all_settle(cluster, &[0, 1, 2, 3, 4]);
+        });
+    }
+}
+
+#[test]
+fn nor_does_a_hold_that_is_placed_after_such_a_start() {
+    on_every_protocol(7, |cluster| {
+        let running = come_back_with(cluster, &[0, 0, 0, -3600, -3600]);
+        place_hold(cluster, seconds(5));
+        cluster.expect("it expires", seconds(6), |cluster| cluster.witness.books.held() == 0);
+        all_settle(cluster, &running);
+    });
+}
+
+/// The validators hear just what they hear in `a_fast_minority_and_one_fast_payer_expire_no_hold`.
+#[test]
+#[should_panic(expected = "expected that it is paid")]
+fn known_bug_payments_wait_while_only_a_minority_of_clocks_is_past_a_deadline() {
+    run(Setup::new("panel", 7), |cluster| {
+        place_hold(cluster, seconds(120));
+        go_down_for_ten_minutes(cluster);
+        come_back_with(cluster, &[0, 0, 0, -600, -600]);
+        let payment = cluster.pay(0);
+        cluster.expect("it is paid", seconds(30), |cluster| cluster.is_final(&payment));
+    });
+}
+
+#[test]
+fn such_a_wait_is_shown_and_ends_when_one_more_clock_is_right() {
+    for is_set in [true, false] {
+        on_every_protocol(7, |cluster| {
+            place_hold(cluster, seconds(120));
+            go_down_for_ten_minutes(cluster);
+            let running = come_back_with(cluster, &[0, 0, 0, -600, -600]);
+            cluster.pay(0);
+            let before = last_seal(cluster).slot.sequence;
+            cluster.run_for(seconds(20));
+            assert!(cluster.status(0).unwrap().awaits_clocks);
+            assert!(last_seal(cluster).slot.sequence.0 - before.0 < 1000, "empty proposals fill the log");
+            if is_set {
+                cluster.skew_clock(4, 0)
+            } else {
+                restart(cluster, &[5])
+            }
+            cluster.run_for(seconds(2));
+            assert!(!cluster.status(0).unwrap().awaits_clocks);
+            all_settle(cluster, &running);
+            assert_eq!(cluster.witness.books.held(), 0);
+        });
+    }
+}
+
+#[test]
+fn an_overdue_hold_expires_at_the_latest_when_the_slow_clock_passes_its_deadline() {
+    on_every_protocol(4, |cluster| {
+        place_hold(cluster, seconds(60));
+        go_down_for_ten_minutes(cluster);
+        cluster.skew_clock(0, -600_000_000);
+        restart(cluster, &[0, 1, 2]);
+        cluster.expect("the hold expires", seconds(62), |cluster| cluster.witness.books.held() == 0);
     });
 }
 
