@@ -50,6 +50,8 @@ pub(crate) struct Link {
     pub introduction: Introduction,
     /// For submissions that ask for a signed answer, each in a call of its own.
     pub disputes: Semaphore,
+    /// Each call that can turn to no other validator holds a clone while it waits.
+    pub bound_calls: Arc<()>,
     outbox: Mutex<Outbox>,
     debt_began: Notify,
 }
@@ -86,6 +88,7 @@ impl Link {
             route,
             introduction: Introduction::default(),
             disputes: Semaphore::new(DISPUTES_MAX),
+            bound_calls: Arc::default(),
             outbox: Mutex::default(),
             debt_began: Notify::new(),
         }

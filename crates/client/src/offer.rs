@@ -14,7 +14,8 @@ impl Client {
         submission: &Submission,
         validator: ValidatorId,
     ) -> Result<Confirmation, Error> {
-        let ticket = self.checked_link(validator)?.send(encode(submission).into());
+        let link = self.checked_link(validator)?;
+        let (_bound, ticket) = (link.bound_calls.clone(), link.send(encode(submission).into()));
         let setback = match tokio::time::timeout(self.timeout, ticket.answer()).await {
             Ok(Ok(receipt)) if receipt.is_for(&submission.content) => return Ok(receipt),
             Ok(Ok(_)) => Setback::lie("the receipt is that of another submission"),

@@ -88,7 +88,11 @@ impl Lookout {
                 // They are suspects only if all others are.
                 living.iter().for_each(|&other| self.health.pardon(other));
                 self.reads.replace(link.validator, silent_by, &living);
-                return self.health.replace(link.validator, silent_by, &living);
+                self.health.replace(link.validator, silent_by, &living);
+                // Ending the stream would lose the answers of calls that can get no other.
+                if Arc::strong_count(&link.bound_calls) == 1 {
+                    return;
+                }
             }
         }
     }

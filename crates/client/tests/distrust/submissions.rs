@@ -160,6 +160,15 @@ async fn a_frozen_validator_is_left_without_waiting_for_a_payment_to_be_late() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_offer_gets_the_answer_of_a_validator_that_was_silent_for_a_while() {
+    tick_while_idle();
+    let net = Fakes::start(&[Stalled; VALIDATORS]);
+    net.set(0, HoldsBack);
+    let client = net.client.with_timeout(Duration::from_secs(15));
+    client.offer(&net.payment(1, None), ValidatorId(0)).await.unwrap();
+}
+
 /// All are honest again, but the client still suspects all but validator 0.
 async fn after_an_outage() -> Fakes {
     let net = Fakes::start(&[Down; VALIDATORS]);
