@@ -27,7 +27,8 @@ A manifest's batches used to be sent whole to everybody. Four MiB would overflow
 
 - Among 49, each peer's share of the pool and of the links is about 70 KB smaller, and the least buffer cap is 8 MiB higher.
 - If more than four origins are very busy within 65 s, the next is held to its share until a lease ends. A lying leader can bring that about. It cannot take the leases of an origin that was busy already.
-- Leases are not stored. A validator that restarts works them out from the commits that follow, so until then it may have less room for an origin than that origin assumes.
+- Before version 4, leases are not stored. A validator that restarts works them out from the commits that follow, so until then it may have less room for an origin than that origin assumes.
+  From version 4 on, [its checkpoint lists them](../bugs/leases-were-lost-at-a-restart.md).
 
 ## In the simulator
 

@@ -13,6 +13,10 @@ const BACKLOG: usize = 100;
 
 /// One of four, at the genesis, whose peers are at `height`.
 pub(super) fn laggard(height: Height) -> Core {
+    laggard_from(height, |genesis| genesis, None)
+}
+
+fn laggard_from(height: Height, edit: impl Fn(Genesis) -> Genesis, checkpoint: Option<Checkpoint>) -> Core {
     let committee = Committee::new(4);
     let (name, model) = ("raft", FaultModel::Crash);
     let start = |_| unreachable!("it does not vote");
@@ -31,10 +35,10 @@ pub(super) fn laggard(height: Height) -> Core {
         vouched: false,
         wall_clock: Timestamp(0),
     };
-    let genesis = KEYS.genesis(committee, name, model, Timestamp(0));
+    let genesis = edit(KEYS.genesis(committee, name, model, Timestamp(0)));
     let epochs = EpochChain::new(&genesis);
     let tip = Tip { header: genesis.header(), anchor: epochs.current().origin() };
-    let (checkpoint, uncertified, evidence, amnesia) = Default::default();
+    let (uncertified, evidence, amnesia) = Default::default();
     let mut core = Core::new(
         NOW,
         config,
@@ -133,4 +137,36 @@ fn a_validator_whose_quorum_needs_a_peer_that_is_far_ahead_says_how_far() {
     assert_eq!(core.status(NOW, None).network_height, Height(0));
     core.peers.set_link(NOW, ValidatorId(3), false);
     assert_eq!(core.status(NOW, None).network_height, Height(17_000));
+}
+
+/// A leader owes only what a quorum holds, so a peer that forgot the lease would let a censor serve the queue in shares.
+#[test]
+fn a_busy_origin_keeps_its_room_through_a_peers_restart_once_nobody_can_step_back() {
+    for (version, is_kept) in [(FormatVersion::V3, false), (FormatVersion::V4, true)] {
+        let found = |genesis| Genesis { version: version.0.into(), ..genesis };
+        let mut core = laggard_from(Height(0), found, None);
+        let id = Batch::new(vec![1; 100_000].into()).unwrap().id();
+        (0..100).for_each(|_| core.mempool.pool.credit.note_commit(BatchRef { id, source: LEADER }));
+        let leased = core.mempool.pool.credit.leased_bytes(LEADER);
+        assert!(leased > 0);
+
+        let mut outputs = Vec::new();
+        core.outbox.want_checkpoint();
+        core.save(|| None);
+        core.outbox.drain_into(&mut outputs);
+        let checkpoint = outputs.into_iter().find_map(|output| match output {
+            Output::Write { mut records, .. } => match records.pop()? {
+                Record::Checkpoint(checkpoint) => Some(checkpoint),
+                _ => None,
+            },
+            _ => None,
+        });
+        let mut restarted = laggard_from(Height(0), found, Some(checkpoint.unwrap()));
+        assert_eq!(restarted.recovery.amnesia(), None);
+        let credit = &mut restarted.mempool.pool.credit;
+        credit.pass_time(Timestamp(0) + limits::ID_LATE_MAX);
+        assert_eq!(credit.leased_bytes(LEADER), if is_kept { leased } else { 0 });
+        credit.pass_time(Timestamp(0) + 2 * limits::ID_LATE_MAX);
+        assert_eq!(credit.leased_bytes(LEADER), 0);
+    }
 }

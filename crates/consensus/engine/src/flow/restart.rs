@@ -1,5 +1,7 @@
 //! Starting from a disk and saving to it, and starting the epoch's module.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_protocol::{Note, Place, Reported, Reputation, Start};
 
@@ -25,8 +27,21 @@ struct Saved {
     amnesia: Amnesia,
     high_water: HighWater,
     sealed: Sealed,
-    /// Comes last, since the log does not write again an ending that has not changed.
+    /// These two come last, since the log does not write again an ending that has not changed.
     module: Option<WireNote>,
+    /// They outlive the epoch. There are none before version 4, since release 0.7.0 could not read them.
+    #[borsh(serialize_with = "write_ending", deserialize_with = "read_ending")]
+    lessees: Vec<ValidatorId>,
+}
+
+fn write_ending(lessees: &[ValidatorId], writer: &mut impl io::Write) -> io::Result<()> {
+    lessees.iter().try_for_each(|lessee| lessee.serialize(writer))
+}
+
+fn read_ending(reader: &mut impl io::Read) -> io::Result<Vec<ValidatorId>> {
+    let mut bytes = Vec::new();
+    reader.read_to_end(&mut bytes)?;
+    bytes.chunks(size_of::<ValidatorId>()).map(borsh::from_slice).collect()
 }
 
 /// What still holds of `checkpoint` in the epoch that the disk ends in.
@@ -36,7 +51,9 @@ fn restore(checkpoint: Option<&Checkpoint>, epoch: EpochNumber) -> Saved {
     match borsh::from_slice::<Saved>(state) {
         Err(_) => lost("its last checkpoint cannot be read"),
         Ok(_) if mark.epoch > epoch => lost("its chain ends before its last checkpoint"),
-        Ok(saved) if mark.epoch < epoch => Saved { amnesia: saved.amnesia, ..Saved::default() },
+        Ok(saved) if mark.epoch < epoch => {
+            Saved { amnesia: saved.amnesia, lessees: saved.lessees, ..Saved::default() }
+        }
         Ok(saved) => saved,
     }
 }
@@ -98,6 +115,7 @@ impl Core {
             config,
         };
         core.recovery.marked = marked;
+        core.mempool.pool.credit.restore(saved.lessees, core.chain.tip.time);
         if let Some(reason) = standstill {
             tracing::warn!(reason, "standing still until its peers have supplied what its disk has lost");
             core.recovery.stand_still(reason);
@@ -128,6 +146,10 @@ impl Core {
                 high_water: self.guard.high_water(),
                 sealed: self.chain.sealed().clone(),
                 module: module().map(votes::to_wire).or_else(|| self.epoch.saved_module.take()),
+                lessees: match self.chain.epochs.current().version >= FormatVersion::V4 {
+                    true => self.mempool.pool.credit.lessees(self.me()),
+                    false => Vec::new(),
+                },
             };
             self.mark = Mark { epoch, serial: self.mark.serial + 1 };
             self.outbox.write_synced(

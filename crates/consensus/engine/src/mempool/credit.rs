@@ -10,6 +10,7 @@
 //!    cannot take the room of what it has admitted.
 //!
 //! Every validator works this out from the same chain and its times, so the origin knows what its peers will take.
+//! A restart does not read those commits again, so the checkpoint lists the peers' leases.
 
 use std::collections::VecDeque;
 
@@ -83,6 +84,18 @@ impl Credit {
         let wanted = self.leases_of(source)..leases_for(self.earned_bytes[source.index()]);
         let granted = wanted.take(LENT_BYTES_MAX / LEASE_BYTES - self.leases.len());
         self.leases.extend(granted.map(|rank| Lease { origin: source, rank, earned: self.time }));
+    }
+
+    /// The origin of each lease but for those of `me`, who admits nothing before it has earned them again.
+    pub fn lessees(&self, me: ValidatorId) -> Vec<ValidatorId> {
+        self.leases.iter().map(|lease| lease.origin).filter(|origin| *origin != me).collect()
+    }
+
+    /// Takes the [`Self::lessees`] from before a restart, as if they had last earned their leases at that `time`.
+    pub fn restore(&mut self, lessees: Vec<ValidatorId>, time: Timestamp) {
+        for origin in lessees.into_iter().filter(|origin| origin.index() < self.earned_bytes.len()) {
+            self.leases.push(Lease { origin, rank: self.leases_of(origin), earned: time });
+        }
     }
 
     fn leases_of(&self, origin: ValidatorId) -> usize {
