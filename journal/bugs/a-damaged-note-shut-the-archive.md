@@ -10,4 +10,4 @@
 
 **Test.** `what_a_recovery_gives_up_is_marked_and_never_overwritten` now damages the note. It failed without the fix.
 
-**What is left.** Any other damaged note still stops readers, who name it, and pruning does not wait for that.
+**Since then.** Any other damaged note still stopped readers, and anybody could add one. Readers now pass over it with a warning, and archivers write each note twice. `one_damaged_note_brings_no_undone_block_back` tests that.

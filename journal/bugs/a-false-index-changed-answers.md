@@ -14,8 +14,16 @@ Other readers, `recover` among them, refuse a newest entry that ends before the 
 
 **Cost.** An audit reads the index twice, and checks one more certificate for each entry. Under a checkpoint, a statement for blocks of version 1 or 2 reads on to the checkpoint three times instead of once.
 
-**Several added entries** still made the archive seem to end earlier, and could hide a later copy from `recover`. A reader now lists the objects of commits around the end. If one holds the certified next block, it reads the whole index, and refuses it if an entry reaches further.
-`several_copies_of_an_earlier_entry_do_not_pass_for_the_end` and `a_copy_of_the_start_of_the_index_does_not_pass_for_its_end` failed before that. It costs each command two more lists, and a reading of the whole index while a killed archiver's last object is unlisted.
+**Added entries** could still make the archive seem to end earlier, or make it unreadable. A second fix read the whole index if an object held the next block, and refused it if an entry reached further. That missed blocks beyond a gap, and it turned each such lie into a refusal.
+Going back to the true end was rejected, since it helps only until an archiver writes on after the false entries.
 
-**What is left.** Only `recover` looks beyond a gap, or for an object that begins over 900 blocks back. For other readers that would mean downloading all that a loss has undone, or up to a hundred lists, for each command.
-Added entries can also still make the archive unreadable. Going back to the true end would help only until an archiver wrote on after them, since bisection needs the entries in order. The cure is a reader that needs no index, which was not built. Both have expected failures.
+**The fix that holds.** Readers no longer need the index. They check every list of handoffs, find objects by the heights in their names, prove each one, and join them by hashes. The index only gives the first guess for a time, and the name of a missing object.
+Archivers now store their objects in order and end each after 500 blocks, so that one list of a bucket finds the object for any block.
+
+**Tests.** `nothing_that_is_only_added_changes_an_answer` adds false entries, notes and objects at random, and demands every true answer. `copies_of_an_earlier_entry_do_not_pass_for_the_end` and `copies_of_the_entry_before_a_gap_do_not_pass_for_the_end` were expected failures before.
+
+**Its cost.** Each command reads every list of handoffs, and lists names for each stretch of blocks. Every block that is read is proved, even if it is only replayed. Until the standing chain has passed the undone one, each command downloads what a loss has undone.
+An object that claims a later format is passed over with a warning, unless a quorum has signed that claim.
+
+**What is left.** Archivers still go on from the newest entry, so a false one stops them, and `known_bug_one_added_entry_stops_the_archivers` shows that. Passing over it would not end the matter, since whoever may add objects can also take the name of the next one.
+In a bucket, only `recover` looks for a last object of release 0.7.0 that begins over 900 blocks before the end which the index claims. For other commands that would take up to a hundred lists.

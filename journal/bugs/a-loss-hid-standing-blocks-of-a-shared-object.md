@@ -10,4 +10,9 @@
 
 **Test.** `blocks_that_stand_are_read_although_they_share_an_object_with_an_undone_one` and `an_archiver_lists_the_standing_part_of_an_object_again` failed before the fix.
 
-**What is left.** An entry must end with a certificate that stands. So blocks in the very commit of an undone one cannot be listed without a new format, and an expected failure shows that. An object that lacks the recovery's base is not cut, and nor is one in a fill.
+**Three more cases** stayed at first, since an entry had to end with a certificate that stands. Readers now [find objects without the index](a-false-index-changed-answers.md), and take the standing part of any object, in a fill too.
+A block in the very commit of an undone one is joined to the next standing commit, or is proved by the recovery's header if the archive has no such commit. A block before a rival of the base is proved by its ancestry, which the rival's headers give as well as the true ones.
+The three expected failures in `losses.rs` became tests. That also removed the code by which an archiver listed a fill again after a loss.
+
+**What is left.** A block may share its only certificate with a rival of the base, while the archive lacks the recovery's commit. A proof of finality needs every header from that block to a standing certificate, and the base's header is then nowhere in the archive. So no reader could give its receipts.
+`known_bug_a_block_that_shares_its_certificate_with_a_rival_of_a_missing_base_is_out_of_reach` shows it. Validators that prune behind the archive keep such a block until the archive can give it.

@@ -10,4 +10,4 @@
 
 **Test.** `a_fill_outlasts_the_given_up_entry_that_left_its_gap`. It failed with the fix taken out.
 
-**What is left.** See [the blocks that share an object with undone ones](a-loss-hid-standing-blocks-of-a-shared-object.md).
+**Since then.** Readers [find objects without the index](a-false-index-changed-answers.md), so nothing needs to be listed again, and that code is gone. The test now demands the blocks at once.

@@ -15,5 +15,7 @@ An archive that no archiver reaches after the recovery still cannot know of it, 
 
 **Observers and `recover`.** At first they did not read the notes. An observer now takes only what stands, and `recover` counts a noted recovery as a copy. `neither_a_new_observer_nor_a_second_recovery_passes_over_it` fails with the program from before that.
 
-**What is left.** Two cases have expected failures, and no reader can mend either. An archive that no archiver has reached is byte for byte what it would be without the loss.
-A note of a loss that undid the replacement of most keys is just what thieves of the old keys could write. Only a checkpoint tells them apart.
+**A loss that undid the replacement of most keys** leaves a note that thieves of the old keys could write too, so readers at first ignored it. A reader without a checkpoint now ends before the blocks that such a note disputes, and says why.
+That gives thieves nothing, since they could already show such a reader a whole false chain. `a_note_of_a_loss_that_undid_the_replacement_of_most_keys_puts_the_later_blocks_in_doubt` was an expected failure before.
+
+**What is left.** An archive that no archiver has reached is byte for byte what it would be without the loss, so no reader can mend that. It has an expected failure.

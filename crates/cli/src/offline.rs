@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use serde_json::json;
-use switchyard_archive::{Archive, ArchiveError, Range, SnapshotRef, Store, in_order};
+use switchyard_archive::{Archive, ArchiveError, Range, SnapshotRef, Store};
 use switchyard_client::{Network, read_checkpoint, read_genesis};
 use switchyard_node::commits::SignedCommit;
 use switchyard_replica::AnyLedger;
@@ -15,9 +15,6 @@ use crate::commands::audit::scratch::Scratch;
 use crate::failure::Failure;
 use crate::report::Report;
 use crate::user::values::show_time;
-
-/// A replay that checks no signatures reads so many ranges ahead.
-const RANGES_AHEAD: usize = 3;
 
 #[derive(clap::Args)]
 pub struct ArchiveOption {
@@ -40,15 +37,18 @@ impl Offline {
         let genesis = read_genesis(&net.join(Network::GENESIS_FILE))?;
         let genesis = genesis.shortened().unwrap_or(genesis);
         crate::protocols::check_genesis(&genesis)?;
-        let mut archive = Archive::open(&Store::at(url)?, &genesis)?;
         let path = Some(net.join(Network::CHECKPOINT_FILE)).filter(|path| path.exists());
         let checkpoint = path.map(|path| read_checkpoint(&path, &genesis)).transpose()?;
-        if let Some(checkpoint) = &checkpoint {
-            archive = archive.map_or(Ok(None), |archive| archive.under(checkpoint))?;
-        }
-        let archive = archive.map_or(Ok(None), Archive::after_noted_recoveries)?;
+        let known = checkpoint.clone().unwrap_or_else(|| EpochChain::new(&genesis));
+        let archive = Archive::open_under(&Store::at(url)?, &genesis, &known)?;
         let archive =
             archive.ok_or_else(|| Failure::not_now("behind", format!("{url} holds no block that stands")))?;
+        archive.flaws().iter().for_each(|flaw| note!("warning: {flaw}, so this does without it"));
+        if !archive.rivals().is_empty() {
+            note!(
+                "warning: a recovery may have undone the archive's later blocks, and it takes a recent checkpoint to tell"
+            );
+        }
         switchyard_node::release()
             .require(archive.epochs().current().version)
             .map_err(Failure::newer_format)?;
@@ -74,6 +74,12 @@ impl Offline {
 
     /// Without a snapshot it starts from the genesis.
     pub fn auditor(&self, snapshot: Option<&SnapshotRef>) -> Result<Auditor, ArchiveError> {
+        let mut auditor = self.restore(snapshot)?;
+        auditor.bases = self.archive.epochs().handoffs().recoveries().map(|its| its.header.parent).collect();
+        Ok(auditor)
+    }
+
+    fn restore(&self, snapshot: Option<&SnapshotRef>) -> Result<Auditor, ArchiveError> {
         let (Self { archive, genesis, .. }, scratch) = (self, self.scratch().clone());
         let pins = archive.epochs().handoffs().iter().map(|handoff| &handoff.header);
         let Some(snapshot) = snapshot else {
@@ -91,31 +97,28 @@ impl Offline {
     }
 
     /// From the newest snapshot up to `height` that is whole. It comes with the damage that it has passed over.
-    fn auditor_before(&self, mut height: Height) -> Result<(Auditor, Option<ArchiveError>), Failure> {
-        let mut damage = None;
-        loop {
-            let [snapshot, _] = self.archive.snapshots_around(height)?;
-            match (self.auditor(snapshot.as_ref()), snapshot.and_then(|its| its.height.0.checked_sub(1))) {
-                (Ok(auditor), _) => return Ok((auditor, damage)),
-                (Err(error @ ArchiveError::Object { .. }), Some(earlier)) => {
-                    note!("warning: {error}, so this starts from further back");
-                    // That snapshot may have left false names there.
-                    *self.scratch() = Scratch::new(self.genesis.id())?;
-                    (height, damage) = (Height(earlier), damage.or(Some(error)));
-                }
-                (Err(error), _) => return Err(error.into()),
-            }
-        }
+    fn auditor_before(&self, height: Height) -> Result<(Auditor, Option<ArchiveError>), Failure> {
+        let (mut flaws, mut scratch) = (Vec::new(), Ok(()));
+        let restored = self.archive.restore(height, &mut flaws, |snapshot| {
+            // A snapshot that fails may have left false names there.
+            self.auditor(Some(snapshot)).inspect_err(|_| {
+                _ = Scratch::new(self.genesis.id())
+                    .map(|new| *self.scratch() = new)
+                    .map_err(|error| scratch = Err(error));
+            })
+        });
+        scratch?;
+        flaws.iter().for_each(|flaw| note!("warning: {flaw}, so this does without it"));
+        Ok((restored?.map_or_else(|| self.auditor(None), Ok)?, flaws.into_iter().next()))
     }
 
     /// The ledger at the end of the commit that holds the block at `height`, and the blocks that follow it there. Certificates
     /// stand in for the clients' signatures.
     pub fn ledger_at(&self, height: Height) -> Result<(AnyLedger, Vec<Block>), Failure> {
         let ((mut auditor, damage), mut beyond) = (self.auditor_before(height)?, Vec::new());
-        let ranges = self.archive.ranges_after(auditor.newest().height, height);
-        in_order(ranges, RANGES_AHEAD, read, |read| {
-            let (range, commits) = read?;
-            for commit in commits {
+        let mut ranges = self.archive.ranges_after(auditor.newest().height, height);
+        let mut replay = |range: Range| {
+            for commit in range.commits.iter().cloned() {
                 if auditor.newest().height >= height {
                     break;
                 }
@@ -130,15 +133,13 @@ impl Offline {
                 );
             }
             Ok::<_, ArchiveError>(())
-        })
-        .map_err(|error| damage.unwrap_or(error))?;
+        };
+        ranges.try_for_each(|range| replay(range?)).map_err(|error| match error {
+            ArchiveError::Gap { .. } => damage.unwrap_or(error),
+            error => error,
+        })?;
         Ok((auditor.into_ledger(), beyond))
     }
-}
-
-fn read(range: Result<Range<'_>, ArchiveError>) -> Result<(Range<'_>, Vec<Commit>), ArchiveError> {
-    let range = range?;
-    range.commits().map(|commits| (range, commits))
 }
 
 /// What an archive lacks says nothing about the chain, so none of these reads as a refusal.

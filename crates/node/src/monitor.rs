@@ -110,11 +110,20 @@ pub struct DiskSpace {
 
 #[derive(Clone, Default)]
 pub struct ArchiveState {
+    /// As far as its index says.
     pub height: Height,
+    /// Where an observer last found it to end, without heeding the index.
+    pub found: Height,
     /// The archive has all that this machine held then. None without an archive.
     pub current_at: Option<Instant>,
     /// Why the last round failed, if it did.
     trouble: Option<String>,
+}
+
+impl ArchiveState {
+    pub fn furthest(&self) -> Height {
+        self.height.max(self.found)
+    }
 }
 
 /// Since the engine started.

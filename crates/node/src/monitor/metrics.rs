@@ -111,7 +111,7 @@ impl Page<'_> {
         );
     }
 
-    fn archive(&mut self, ArchiveState { height, current_at, trouble }: &ArchiveState) {
+    fn archive(&mut self, ArchiveState { height, current_at, trouble, .. }: &ArchiveState) {
         let lag = current_at.map_or(0.0, |at| at.elapsed().as_secs_f64());
         self.gauge("archive_height", "The newest block in the archive", height.0 as f64);
         self.gauge(

@@ -1,5 +1,6 @@
 //! The archive as a source: of the genesis, of a first snapshot, and of commits.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -20,14 +21,16 @@ const RANGES_AT_ONCE: usize = 4;
 
 async fn look<T: Send + 'static>(
     store: &Store,
-    genesis: &Genesis,
+    (genesis, known): (&Genesis, EpochChain),
     read: impl FnOnce(Archive) -> Result<Option<T>, ArchiveError> + Send + 'static,
 ) -> Option<T> {
     let (store, genesis) = (store.clone(), genesis.clone());
-    let opened = timeout(ARCHIVE_WAIT_MAX, spawn_blocking(move || Archive::open(&store, &genesis))).await;
+    let opened =
+        timeout(ARCHIVE_WAIT_MAX, spawn_blocking(move || Archive::open_under(&store, &genesis, &known)))
+            .await;
     let opened = opened.ok()?.expect("a look does not panic");
     let found = spawn_blocking(move || opened?.map_or(Ok(None), read)).await.expect("a read does not panic");
-    found.inspect_err(|error| tracing::warn!(%error, "starting without the archive")).ok()?
+    found.inspect_err(|error| tracing::warn!(%error, "going on without the archive")).ok()?
 }
 
 /// The genesis that lists the accounts which the `short` one omits.
@@ -38,11 +41,8 @@ pub fn whole_genesis(archive: &Archive, short: &Genesis) -> Result<Genesis, Arch
 
 pub(super) async fn fetch_genesis(store: Option<&Store>, short: &Genesis) -> Option<Genesis> {
     let own = short.clone();
-    look(store?, short, move |archive| whole_genesis(&archive, &own).map(Some)).await
-}
-
-fn standing(archive: Archive, known: &EpochChain) -> Result<Option<Archive>, ArchiveError> {
-    archive.under(known)?.map_or(Ok(None), Archive::after_noted_recoveries)
+    look(store?, (short, EpochChain::new(short)), move |archive| whole_genesis(&archive, &own).map(Some))
+        .await
 }
 
 /// Gives a new observer the archive's newest snapshot that stands. If it has, the replica must be opened again.
@@ -50,13 +50,26 @@ pub(super) async fn install_snapshot(observer: &Observer, store: &Store, reader:
     observer.learn_of_recoveries().await;
     let (known, monitor) = (observer.client.epochs(), observer.monitor.clone());
     let install = move |archive: Archive| {
-        monitor.archive.lock().height = archive.tip().height;
-        let Some(archive) = standing(archive, &known)? else { return Ok(None) };
-        let [Some(newest), _] = archive.snapshots_around(archive.tip().height)? else { return Ok(None) };
-        tracing::info!(height = %newest.height, "fetching a snapshot from the archive");
-        reader.install(archive.epochs(), &mut archive.snapshot(&newest)?).map(Some)
+        monitor.archive.lock().found = archive.tip().height;
+        let mut flaws = Vec::new();
+        let installed = archive.restore(archive.tip().height, &mut flaws, |snapshot| {
+            tracing::info!(height = %snapshot.height, "fetching a snapshot from the archive");
+            reader.install(archive.epochs(), &mut archive.snapshot(snapshot)?)
+        });
+        archive.flaws().iter().chain(&flaws).for_each(|flaw| tracing::warn!(%flaw, "passing over an object"));
+        installed
     };
-    look(store, &observer.genesis, install).await.is_some()
+    look(store, (&observer.genesis, known), install).await.is_some()
+}
+
+/// Finds out how far the archive reaches, since its index may say less. It never ends.
+pub(super) async fn measure(observer: &Observer) -> Infallible {
+    if let Some(store) = &observer.archive {
+        let known = (&*observer.genesis, observer.client.epochs());
+        let found = look(store, known, |archive| Ok(Some(archive.tip().height))).await;
+        observer.monitor.archive.lock().found = found.unwrap_or_default();
+    }
+    std::future::pending().await
 }
 
 /// Tells the archive's readers of the recovery that has given up this archiver's chain.
@@ -93,8 +106,7 @@ impl Ranges {
     }
 }
 
-/// The commits that stand from the block at `height` on, with their clients' signatures checked. An error follows them if
-/// the index reaches further, so that the follower does not wait for the rest.
+/// The commits that stand from the block at `height` on, with their clients' signatures checked.
 pub(super) fn commits_after(
     store: Store,
     genesis: Arc<Genesis>,
@@ -106,17 +118,18 @@ pub(super) fn commits_after(
     spawn_blocking(move || {
         let send = |commits| sender.blocking_send(commits).map_err(drop);
         let read = || {
-            let Some(archive) = Archive::open(&store, &genesis)? else { return Ok(()) };
-            let listed = archive.tip().height;
-            let archive = standing(archive, &known)?.ok_or(ArchiveError::Ends(Height(0)))?;
+            let archive =
+                Archive::open_under(&store, &genesis, &known)?.ok_or(ArchiveError::Ends(Height(0)))?;
             let check = |range: Result<Range, ArchiveError>| {
                 let (range, network) = (range?, archive.epochs().network());
-                let verdicts = SignedCommit::check_all(range.commits()?, network).into_iter();
+                let certified =
+                    range.commits.iter().filter(|commit| !commit.certificate.signatures.is_empty());
+                let verdicts = SignedCommit::check_all(certified.cloned().collect(), network).into_iter();
                 verdicts.map(|verdict| verdict.map_err(|flaw| range.flaw(flaw))).collect()
             };
             let last = archive.tip().height;
             _ = in_order(archive.ranges_after(height, last), RANGES_AT_ONCE, check, send);
-            if last < listed { Err(ArchiveError::Ends(last)) } else { Ok(()) }
+            Ok::<_, ArchiveError>(())
         };
         _ = read().map_err(|error| send(Err(error)));
     });

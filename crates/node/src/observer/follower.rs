@@ -193,6 +193,7 @@ impl<'a> Follower<'a> {
         progress.note_source("the archive".into());
         let (known, height) = (self.observer.client.epochs(), self.reached.borrow().tip.header.height);
         let mut ranges = archived::commits_after(store, genesis.clone(), known, height);
+        let promised = self.observer.monitor.archive.lock().furthest();
         let follow = async {
             while let Some(commits) = ranges.next().await {
                 self.known = self.observer.client.epochs();
@@ -203,7 +204,13 @@ impl<'a> Follower<'a> {
                 }
                 began = Instant::now();
             }
-            Ok(())
+            // The index may list what a recovery has undone, and the follower must not wait for that.
+            let reached = self.reached.borrow().tip.header.height;
+            if reached < promised {
+                Err(Stop::Unserved(format!("it ends at block {reached}")))
+            } else {
+                Ok(())
+            }
         };
         match follow.await {
             Ok(()) => {}
@@ -220,7 +227,7 @@ impl<'a> Follower<'a> {
     fn is_archive_ahead(&self) -> bool {
         !self.stands_still
             && Instant::now() >= self.archive_due
-            && self.observer.monitor.archive.lock().height > self.reached.borrow().tip.header.height
+            && self.observer.monitor.archive.lock().furthest() > self.reached.borrow().tip.header.height
     }
 
     fn require_rules(&self) -> Result<(), Stop> {

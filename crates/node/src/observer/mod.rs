@@ -210,6 +210,7 @@ impl Observer {
             halt = follower.run() => Err(halt.into()),
             halt = lookout::run(self, &reached, &memory) => Err(halt.into()),
             never = decisions::run(self, &reached, &memory) => match never {},
+            never = archived::measure(self) => match never {},
             never = relay::run(self, &gateway, &reached, questions) => match never {},
         };
         drop(gateway);

@@ -91,7 +91,7 @@ impl Archiver {
         if self.entries.is_none() {
             self.store.require_conditional_writes()?;
         }
-        let entries = archive.map_or(0, |archive| archive.head.number + 1);
+        let entries = archive.map_or(Ok(0), |archive| archive.index().map(|its| its.head.number + 1))?;
         let has_rival = self.entries.replace(entries).is_some_and(|before| before < entries);
         let is_near =
             |archive: &Archive| self.reader.history().tip().time - archive.tip().time < RIVAL_LAG_MAX;
@@ -140,16 +140,19 @@ impl Archiver {
         let start = last.as_ref().map_or_else(|| Start::of_chain(&self.origin), |entry| entry.end.start());
         // Every machine may have pruned the remnant's blocks. The replica's own follow in the next round.
         let (run, rescued) = match remnant {
-            Some(Remnant { entry: IndexEntry { resumes_at, snapshot, .. }, commits }) => {
-                (Some(Run { commits: Box::new(commits.into_iter()), resumes_at }), snapshot)
-            }
+            Some(Remnant { run, snapshot }) => (Some(run), snapshot),
             None => (self.run_after(&start)?, None),
         };
         if let Some(Run { commits, mut resumes_at }) = run {
             let lineage = Lineage { handoffs, decision: standing.decision };
             let handoffs =
-                self.store.write(&format!("handoffs/{:010}", lineage.handoffs.epoch().0), &lineage)?;
-            let genesis = archive.map_or_else(|| self.write_genesis(), |its| Ok(its.head.genesis.clone()))?;
+                self.store.write(&format!("{HANDOFFS}/{:010}", lineage.handoffs.epoch().0), &lineage)?;
+            // Without a whole proof of the recovery, readers would believe the objects of the undone chain.
+            if last.as_ref().is_none_or(|last| last.handoffs != handoffs) {
+                self.store.note_recoveries(&self.epochs, lineage.decision)?;
+            }
+            let genesis =
+                archive.map_or_else(|| self.write_genesis(), |its| Ok(its.index()?.head.genesis))?;
             let is_within = move |commit: &Commit| {
                 (commit.epoch, commit.steps[0].proposal.sequence) <= (end.epoch, end.sequence)
             };
@@ -193,7 +196,8 @@ impl Archiver {
     }
 
     fn settle_recoveries(&self, archive: &Archive, is_proved: bool) -> Result<Settled, Stop> {
-        let (own, head) = (&self.epochs, &archive.head);
+        let (own, index) = (&self.epochs, archive.index()?);
+        let head = &index.head;
         let is_outdated = archive.epochs.has_missed_a_recovery_of(own);
         // Between unrelated recoveries, only a live quorum can choose.
         if own.has_missed_a_recovery_of(&archive.epochs) && !(is_outdated && is_proved) {
@@ -202,7 +206,7 @@ impl Archiver {
         let (mut last, remnant) =
             if is_outdated { archive.part_from(own)? } else { (Some(head.clone()), None) };
         if let Some(last) = &mut last {
-            last.snapshot = archive.snapshot_as_of(last.clone(), last.end.header.height)?;
+            last.snapshot = index.snapshot_as_of(last.clone(), last.end.header.height)?;
         }
         let first_entry = last.as_ref().map_or(0, |last| last.number + 1);
         let lost = GivenUp { first_entry, last_entry: head.number, height: archive.tip().height };
@@ -267,6 +271,6 @@ impl Archiver {
         let text = std::fs::read(&self.genesis_file).map_err(failed)?;
         let write = |(number, part)| self.store.write(&format!("genesis/part-{number:04}"), &part);
         let parts: Result<Vec<_>, _> = text.chunks(OBJECT_BYTES_AMPLE).enumerate().map(write).collect();
-        self.store.write("genesis/parts", &parts?)
+        self.store.write(GENESIS_PARTS, &parts?)
     }
 }

@@ -46,6 +46,11 @@ impl ArchiveError {
         Self::Object { name: name.into(), fault: fault.to_string() }
     }
 
+    /// Whether an object that anybody could add may be the cause.
+    pub(crate) fn is_about_an_object(&self) -> bool {
+        matches!(self, Self::Object { .. } | Self::Newer { .. } | Self::OtherNetwork(_))
+    }
+
     pub(crate) fn out_of_order(name: &str) -> Self {
         Self::object(name, "does not follow the entry before")
     }
@@ -62,6 +67,14 @@ impl ArchiveError {
 pub(crate) fn unless_damaged<T>(read: Result<T, ArchiveError>) -> Result<Option<T>, ArchiveError> {
     match read {
         Err(ArchiveError::Object { .. }) => Ok(None),
+        read => read.map(Some),
+    }
+}
+
+/// The same, and also in place of one that claims to be of a later release or of another network.
+pub(crate) fn unless_flawed<T>(read: Result<T, ArchiveError>) -> Result<Option<T>, ArchiveError> {
+    match read {
+        Err(error) if error.is_about_an_object() => Ok(None),
         read => read.map(Some),
     }
 }

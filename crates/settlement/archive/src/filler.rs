@@ -6,6 +6,7 @@ use switchyard_store::History;
 use switchyard_types::*;
 
 use crate::format::{IndexEntry, Start, fill_folder, point_of};
+use crate::index::Index;
 use crate::upload::Run;
 use crate::{Archive, ArchiveError};
 
@@ -37,7 +38,7 @@ impl Filler {
     pub fn round(&mut self, archive: &Archive, history: &History) -> Result<(), ArchiveError> {
         let pruned = history.gaps().into_iter().rfind(|gap| gap.start.height == Height(0));
         let pruned = pruned.map_or(Height(0), |gap| gap.end.height);
-        let mut outcome = self.survey(archive, pruned);
+        let mut outcome = self.survey(&archive.index()?, pruned);
         let (deadline, mut next) = (Instant::now() + TURN, 0);
         while let Some(gap) = self.gaps.get_mut(next) {
             next += 1;
@@ -58,12 +59,12 @@ impl Filler {
     }
 
     /// Reads the index backwards, as far as the blocks that the replica has not `pruned`.
-    pub fn survey(&mut self, archive: &Archive, pruned: Height) -> Result<(), ArchiveError> {
-        let head = &archive.head;
+    fn survey(&mut self, index: &Index, pruned: Height) -> Result<(), ArchiveError> {
+        let head = &index.head;
         if let Some(old) = &self.head
             && (old.number > head.number
                 || old.given_up != head.given_up
-                || encode(&archive.entry(old.number)?) != encode(old))
+                || encode(&index.entry(old.number)?) != encode(old))
         {
             *self = Self::default();
         }
@@ -74,25 +75,14 @@ impl Filler {
             && *height > pruned
             && Instant::now() < deadline
         {
-            let Some(number) = archive.last_standing(numbers.clone()) else {
+            let Some(number) = index.last_standing(numbers.clone()) else {
                 self.unread.pop();
                 continue;
             };
-            let look = archive.entry(number).and_then(|entry| {
+            let look = index.entry(number).and_then(|entry| {
                 if entry.resumes_at.is_some() {
-                    let before = archive.last_standing(0..number);
-                    let start =
-                        archive.start_after(before.map(|its| archive.entry(its)).transpose()?.as_ref());
-                    let mut given_up = archive
-                        .given_up
-                        .iter()
-                        .map(|its| its.first_entry)
-                        .filter(|its| before < Some(*its) && *its < number);
-                    let inherited =
-                        given_up.try_for_each(|old| inherit(archive, &start, &archive.entry(old)?, &entry));
-                    if !matches!(inherited, Err(ArchiveError::Object { .. })) {
-                        inherited?;
-                    }
+                    let before = index.last_standing(0..number);
+                    let start = index.start_after(before.map(|its| index.entry(its)).transpose()?.as_ref());
                     self.gaps.extend(Gap::between(start, &entry));
                 }
                 Ok(entry.end.header.height)
@@ -109,30 +99,6 @@ impl Filler {
     }
 }
 
-/// A recovery has given up the `old` entry that left a gap after `start`. This lists what stands of its fill again, for the
-/// `new` entry. The fills within that fill keep their folders.
-fn inherit(archive: &Archive, start: &Start, old: &IndexEntry, new: &IndexEntry) -> Result<(), ArchiveError> {
-    let [Some(old), Some(mut new)] = [old, new].map(|entry| Gap::between(start.clone(), entry)) else {
-        return Ok(());
-    };
-    for number in 0..archive.store.entries_in(&old.folder)? {
-        let entry =
-            IndexEntry { handoffs: archive.head.handoffs.clone(), ..archive.entry_in(&old.folder, number)? };
-        let is_lacking = entry.resumes_at.unwrap_or(new.start.header.height) < new.resumes_at;
-        if !is_lacking || entry.end.place().0 > archive.end() || entry.end.check(&archive.epochs).is_err() {
-            break;
-        }
-        // Another archiver may have filled this place with other objects.
-        if !archive.store.append_in(&new.folder, &entry)?
-            && archive.entry_in(&new.folder, number)?.end.place() != entry.end.place()
-        {
-            break;
-        }
-        new.start = entry.end.start();
-    }
-    Ok(())
-}
-
 impl Gap {
     fn between(start: Start, entry: &IndexEntry) -> Option<Self> {
         let resumes_at = entry.resumes_at?;
@@ -143,7 +109,7 @@ impl Gap {
     /// Reads on until it has seen so many `entries`, and notes the `inner` gaps that they leave.
     fn follow(&mut self, archive: &Archive, entries: u64, inner: &mut Vec<Self>) -> Result<(), ArchiveError> {
         while self.entries < entries {
-            let entry = archive.entry_in(&self.folder, self.entries)?;
+            let entry = archive.store.entry_in(&self.folder, archive.epochs.network(), self.entries)?;
             inner.extend(Self::between(std::mem::replace(&mut self.start, entry.end.start()), &entry));
             self.entries += 1;
         }
@@ -180,7 +146,7 @@ impl Gap {
                     snapshot: None,
                     bytes_since_snapshot: 0,
                     given_up: Vec::new(),
-                    ..archive.head.clone()
+                    ..archive.index()?.head
                 };
                 number += 1;
                 // If another archiver has taken the number, it stops without an error.

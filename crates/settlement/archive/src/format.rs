@@ -17,6 +17,11 @@ const VERSION: u32 = 1;
 const OBJECT: HashDomain = HashDomain::new("switchyard 1 archive object");
 const GAP: HashDomain = HashDomain::new("switchyard 1 archive gap");
 pub(crate) const INDEX: &str = "index";
+pub(crate) const COMMITS: &str = "commits";
+pub(crate) const SNAPSHOTS: &str = "snapshots";
+pub(crate) const HANDOFFS: &str = "handoffs";
+pub(crate) const GENESIS_PARTS: &str = "genesis/parts";
+pub(crate) const BLOCKS_PER_FOLDER: u64 = 1_000_000;
 const ZSTD_LEVEL: i32 = 1;
 /// An object of commits or of a snapshot's pieces takes no more once it has this many bytes, before compression.
 pub(crate) const OBJECT_BYTES_AMPLE: usize = 8 << 20;
@@ -217,6 +222,22 @@ impl Store {
         Ok(self.get(name, OBJECT_BYTES_MAX)?.and_then(|bytes| unseal(name, &bytes).ok()))
     }
 
+    /// A reference to such an object as it is now.
+    pub(crate) fn describe(&self, name: String) -> Result<Object, ArchiveError> {
+        let bytes = self.require(&name)?;
+        Ok(Object {
+            hash: Digest(bytes.last_chunk().copied().unwrap_or_default()),
+            bytes: bytes.len() as u64,
+            name,
+        })
+    }
+
+    /// The chain that a [`Lineage`] makes of the `root`.
+    pub(crate) fn epochs_in(&self, lineage: &Object, root: &EpochChain) -> Result<EpochChain, ArchiveError> {
+        let Lineage { handoffs, .. } = self.read(lineage)?;
+        root.branch(&handoffs).map_err(|error| ArchiveError::unproved(&lineage.name, error))
+    }
+
     /// Those of the `objects` that are missing or have another length. It only lists their folders.
     pub(crate) fn lacking<'a>(
         &self,
@@ -252,7 +273,14 @@ impl Store {
 
     /// Its name is the `stem` and the start of its hash.
     pub(crate) fn write(&self, stem: &str, value: &impl BorshSerialize) -> Result<Object, ArchiveError> {
-        let (bytes, hash) = seal(value);
+        self.write_sealed(stem, seal(value))
+    }
+
+    pub(crate) fn write_sealed(
+        &self,
+        stem: &str,
+        (bytes, hash): (Bytes, Digest),
+    ) -> Result<Object, ArchiveError> {
         let name = format!("{stem}-{:.32}", hash.to_string());
         if !self.create(&name, bytes.clone())? && self.require(&name)? != bytes {
             return Err(ArchiveError::object(&name, "has been altered or cut"));
@@ -316,7 +344,7 @@ impl Store {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use rand::{RngExt, SeedableRng};
     use rand_chacha::ChaCha8Rng;
 
@@ -336,10 +364,14 @@ mod tests {
         }
     }
 
+    pub fn of_a_later_version() -> Vec<u8> {
+        let body = [MAGIC, &(VERSION + 1).to_le_bytes()[..], b"anything"].concat();
+        [&body[..], &OBJECT.hash(&body).0].concat()
+    }
+
     #[test]
     fn a_later_version_asks_for_an_upgrade() {
-        let body = [MAGIC, &(VERSION + 1).to_le_bytes()[..], b"anything"].concat();
-        let later = [&body[..], &OBJECT.hash(&body).0].concat();
+        let later = of_a_later_version();
         assert!(matches!(unseal::<IndexEntry>("it", &later), Err(ArchiveError::Newer { .. })));
     }
 

@@ -1,108 +1,39 @@
-//! An archive as it was at one moment, and searches in its index.
+//! Searches in an archive's index. Nobody signs it, so no answer may rest on it.
 
-use switchyard_store::Point;
 use switchyard_types::*;
 
-use crate::format::{GivenUp, INDEX, IndexEntry, Lineage, Object, SnapshotRef, entry_name};
-use crate::hidden::Care;
+use crate::format::{GivenUp, INDEX, IndexEntry, Object, SnapshotRef};
 use crate::{ArchiveError, Store};
 
 /// A search that meets a damaged entry tries so many others on either side.
 const DETOURS_MAX: usize = 4;
 
-#[derive(Clone)]
-pub struct Archive {
-    pub(crate) store: Store,
+pub(crate) struct Index<'a> {
+    pub store: &'a Store,
     /// Block 0.
-    pub(crate) origin: Header,
-    pub(crate) epochs: EpochChain,
-    pub(crate) decision: Option<Approved<Decision>>,
-    /// A checkpoint has retired the keys of the epochs before.
-    pub(crate) trusted_from: EpochNumber,
-    pub(crate) head: IndexEntry,
-    /// The `head` ends earlier than it does in the store, since a recovery has undone the rest of its object.
-    pub(crate) is_cut: bool,
-    /// On the index's word. A false mark can hide entries, but cannot make a reader believe any.
-    pub(crate) given_up: Vec<GivenUp>,
+    pub origin: &'a Header,
+    pub head: IndexEntry,
+    pub given_up: Vec<GivenUp>,
 }
 
 /// The last entry that falls short of something, and the first that reaches it.
 pub(crate) type Boundary = (Option<IndexEntry>, Option<IndexEntry>);
 
-impl Archive {
-    /// Checks the handoffs and the newest certificate. None if the archive is empty.
-    pub fn open(store: &Store, genesis: &Genesis) -> Result<Option<Self>, ArchiveError> {
-        let archive = Self::reopen(store, genesis, None)?;
-        archive.iter().try_for_each(|its| its.require_newest(Care::Usual)).map(|()| archive)
+impl Index<'_> {
+    /// Where it leaves the chain with these `epochs`.
+    pub fn parting_from(&self, epochs: &EpochChain) -> Result<Boundary, ArchiveError> {
+        self.search(|entry| entry.end.check(epochs).is_err())
     }
 
-    /// The same, but it takes the handoffs from an `earlier` look if they have not changed. It also accepts an end that has
-    /// gone back, so that an archiver can write the hidden blocks again.
-    pub fn reopen(
-        store: &Store,
-        genesis: &Genesis,
-        earlier: Option<&Self>,
-    ) -> Result<Option<Self>, ArchiveError> {
-        let root = EpochChain::new(genesis);
-        let Some(head) = store.newest_entry(root.network())? else { return Ok(None) };
-        let (epochs, decision) = match earlier.filter(|earlier| earlier.head.handoffs == head.handoffs) {
-            Some(earlier) => (earlier.epochs.clone(), earlier.decision.clone()),
-            None => {
-                let Lineage { handoffs, decision } = store.read(&head.handoffs)?;
-                let epochs = root.branch(&handoffs);
-                (epochs.map_err(|error| ArchiveError::unproved(&head.handoffs.name, error))?, decision)
-            }
-        };
-        head.end.check(&epochs).map_err(|error| ArchiveError::unproved(&entry_name(head.number), error))?;
-        Ok(Some(Self {
-            store: store.clone(),
-            origin: genesis.header(),
-            trusted_from: epochs.trusted_from(),
-            given_up: head.given_up.clone(),
-            epochs,
-            decision,
-            head,
-            is_cut: false,
-        }))
+    /// As much of it as is wholly of that chain.
+    pub fn up_to_loss(self, epochs: &EpochChain) -> Result<Option<Self>, ArchiveError> {
+        Ok(self.parting_from(epochs)?.0.map(|head| Self { head, ..self }))
     }
 
-    /// What stands of the archive for one who knows these epochs, as from a checkpoint. None if nothing does.
-    pub fn under(self, known: &EpochChain) -> Result<Option<Self>, ArchiveError> {
-        if known.gives_way_to(&self.epochs, self.decision.as_ref()) && !known.has_twin_in(&self.epochs) {
-            return Ok(Some(Self { trusted_from: self.epochs.clone().pinned().trusted_from(), ..self }));
-        }
-        let mut epochs = known.clone().unpinned();
-        let later = self.epochs.handoffs().after(epochs.current().epoch);
-        _ = later.iter().try_for_each(|handoff| epochs.extend(handoff));
-        Ok(self.kept_by(&epochs)?.map(|kept| Self { epochs, trusted_from: known.trusted_from(), ..kept }))
-    }
-
-    pub fn epochs(&self) -> &EpochChain {
-        &self.epochs
-    }
-
-    /// The newest block's header.
-    pub fn tip(&self) -> &Header {
-        &self.head.end.header
-    }
-
-    pub fn end(&self) -> Point {
-        self.head.end.place().0
-    }
-
-    /// The generation in which the archive ends. It cannot know of a later recovery.
-    pub fn generation(&self) -> Generation {
-        self.epochs.handoffs().generation_in(self.epochs.network(), self.end().epoch)
-    }
-
-    /// The text of the `genesis.json` that lists the accounts. The caller must check it against the network's id.
-    pub fn genesis_file<T>(&self, check: impl FnOnce(&str) -> Option<T>) -> Result<T, ArchiveError> {
-        let mut text = Vec::new();
-        for part in self.store.read::<Vec<Object>>(&self.head.genesis)? {
-            text.extend(self.store.read::<Vec<u8>>(&part)?);
-        }
-        let genesis = str::from_utf8(&text).ok().and_then(check);
-        genesis.ok_or_else(|| ArchiveError::object(&self.head.genesis.name, "is not this network's genesis"))
+    /// The object that it lists for the block at `height`.
+    pub fn object_with(&self, height: Height) -> Result<Option<Object>, ArchiveError> {
+        let listed = self.walk_from(height, |entry| entry.end.header.height >= height)?.1.next()?;
+        Ok(listed.filter(|its| its.entry.resumes_at <= Some(height)).and_then(|its| its.entry.commits))
     }
 
     /// The newest snapshot up to `height`, and the oldest after it.
@@ -115,7 +46,7 @@ impl Archive {
     }
 
     /// The one that `entry` names. If that lies beyond its end, or beyond `height`, the entries before are asked.
-    pub(crate) fn snapshot_as_of(
+    pub fn snapshot_as_of(
         &self,
         mut entry: IndexEntry,
         height: Height,
@@ -127,22 +58,24 @@ impl Archive {
         Ok(entry.snapshot)
     }
 
-    pub(crate) fn entry(&self, number: u64) -> Result<IndexEntry, ArchiveError> {
+    pub fn entry(&self, number: u64) -> Result<IndexEntry, ArchiveError> {
         self.entry_in(INDEX, number)
     }
 
-    pub(crate) fn entry_in(&self, folder: &str, number: u64) -> Result<IndexEntry, ArchiveError> {
-        match self.is_cut && (folder, number) == (INDEX, self.head.number) {
-            true => Ok(self.head.clone()),
-            false => self.store.entry_in(folder, self.epochs.network(), number),
-        }
+    pub fn entry_in(&self, folder: &str, number: u64) -> Result<IndexEntry, ArchiveError> {
+        self.store.entry_in(folder, self.network(), number)
+    }
+
+    /// Block 0 names it as its parent.
+    fn network(&self) -> &NetworkId {
+        &self.origin.parent
     }
 
     fn mark_on(&self, number: u64) -> Option<&GivenUp> {
         self.given_up.iter().find(|its| (its.first_entry..=its.last_entry).contains(&number))
     }
 
-    pub(crate) fn last_standing(&self, numbers: std::ops::Range<u64>) -> Option<u64> {
+    pub fn last_standing(&self, numbers: std::ops::Range<u64>) -> Option<u64> {
         let mut number = numbers.end.checked_sub(1)?;
         while let Some(span) = self.mark_on(number) {
             number = span.first_entry.checked_sub(1)?;
@@ -151,7 +84,7 @@ impl Archive {
     }
 
     /// Those of the `numbers` whose entries have not been given up.
-    pub(crate) fn standing(&self, numbers: std::ops::Range<u64>) -> impl Iterator<Item = u64> {
+    pub fn standing(&self, numbers: std::ops::Range<u64>) -> impl Iterator<Item = u64> {
         let from = |mut number: u64| {
             while let Some(span) = self.mark_on(number) {
                 number = span.last_entry.checked_add(1)?;
@@ -163,7 +96,7 @@ impl Archive {
     }
 
     /// Once an entry `reaches` what is sought, so must all later ones that stand.
-    pub(crate) fn search(&self, reaches: impl Fn(&IndexEntry) -> bool) -> Result<Boundary, ArchiveError> {
+    pub fn search(&self, reaches: impl Fn(&IndexEntry) -> bool) -> Result<Boundary, ArchiveError> {
         if !reaches(&self.head) {
             return Ok((Some(self.head.clone()), None));
         }
@@ -240,19 +173,11 @@ pub(crate) mod tests {
         assert!(!store.append(&entry(0, 99)).unwrap());
         std::fs::create_dir_all(folder.path().join("index/000/001/000")).unwrap();
         let epochs = EpochChain::new(&genesis());
-        let archive = Archive {
-            head: store.newest_entry(epochs.network()).unwrap().unwrap(),
-            store,
-            origin: genesis().header(),
-            trusted_from: epochs.trusted_from(),
-            epochs,
-            decision: None,
-            is_cut: false,
-            given_up: given_up.into(),
-        };
+        let (head, origin) = (store.newest_entry(epochs.network()).unwrap().unwrap(), &genesis().header());
+        let index = Index { head, store: &store, origin, given_up: given_up.into() };
         let standing = Vec::from_iter((0..2).chain(8..23));
         for height in 1..=18 {
-            let found = archive.search(|entry| entry.end.header.height.0 >= height as u64);
+            let found = index.search(|entry| entry.end.header.height.0 >= height as u64);
             match found.map(|(before, after)| [before, after].map(|entry| Some(entry?.number))) {
                 Err(error) => {
                     assert!([6, 7].contains(&height) && error.to_string().contains("000000000011 is missing"))

@@ -8,7 +8,9 @@ use parking_lot::Mutex;
 use switchyard_replica::{NamePage, check_pieces};
 use switchyard_types::*;
 
-use crate::format::{GivenUp, INDEX, Lineage, NAME_PAGES_PER_OBJECT, Object, SnapshotRef, Stamp, entry_name};
+use crate::format::{GivenUp, INDEX, NAME_PAGES_PER_OBJECT, Object, SnapshotRef, Stamp, entry_name};
+use crate::index::Index;
+use crate::shelf::Label;
 use crate::walk::Listed;
 use crate::{Archive, ArchiveError};
 
@@ -108,8 +110,9 @@ impl Archive {
     /// If the heights reach the tip, that includes every later entry. Returns the snapshots at those heights.
     pub fn check_index(&self, heights: RangeInclusive<Height>) -> Result<Vec<SnapshotRef>, ArchiveError> {
         let (first, last) = (*heights.start(), *heights.end());
+        let Some(index) = self.standing_index()? else { return Ok(Vec::new()) };
         let (mut reached, mut walk) =
-            self.walk_from(first, |entry| first <= Height(1) || entry.end.header.height >= first)?;
+            index.walk_from(first, |entry| first <= Height(1) || entry.end.header.height >= first)?;
         let (mut snapshots, mut lineages, mut newest) = (Vec::new(), HashSet::new(), None);
         while (reached.header.height < last || last == self.tip().height)
             && let Some(Listed { name, start, entry }) = walk.next()?
@@ -122,7 +125,7 @@ impl Archive {
                     end.point() >= start.point() && resumes_at.is_none_or(|its| its > start.header.height)
                 }
             };
-            if !follows || entry.genesis != self.head.genesis {
+            if !follows || entry.genesis != index.head.genesis {
                 return Err(ArchiveError::out_of_order(&name));
             }
             // The entries of a fill name no snapshot.
@@ -138,30 +141,47 @@ impl Archive {
             snapshots.extend(snapshot.filter(|its| snapshots.last() != Some(its)));
             // An execution passes over what overlaps a fill, and over what comes after the last block.
             let is_executed = start == reached && entry.resumes_at.is_none() && end.header != start.header;
-            if let Some(range) = self.range_of(entry, &start).filter(|_| !is_executed) {
-                range.prove(|_, _| {})?;
+            if let Some(object) = &entry.commits {
+                let label = Label::of(object.name.clone()).filter(|label| label.last == end.header.height);
+                let label =
+                    label.ok_or_else(|| ArchiveError::object(&name, "lists an object of other blocks"))?;
+                if !is_executed {
+                    self.store.read_sealed(object).and_then(|_| self.load(label))?;
+                }
             }
             reached = std::cmp::max_by_key(reached, end, |its| its.point());
         }
         // A snapshot is listed some time after its block.
-        let [newest, _] = self.snapshots_around(last)?;
+        let [newest, _] = index.snapshots_around(last)?;
         snapshots.extend(newest.filter(|its| its.height >= first && snapshots.last() != Some(its)));
         Ok(snapshots)
     }
 
+    /// The index without the entries at its end that a recovery has undone, if no archiver has marked those yet.
+    fn standing_index(&self) -> Result<Option<Index<'_>>, ArchiveError> {
+        let index = self.index()?;
+        let is_certified = index.head.end.check(&self.epochs_in(&index.head.handoffs)?);
+        is_certified.map_err(|error| ArchiveError::unproved(&entry_name(index.head.number), error))?;
+        index.up_to_loss(&self.epochs)
+    }
+
     /// The chains in it that recoveries have given up. Fails if the index claims that of others.
     pub fn given_up(&self) -> Result<Vec<GivenUp>, ArchiveError> {
+        let Some(index) = self.standing_index()? else { return Ok(Vec::new()) };
         let false_mark = || {
-            ArchiveError::object(&entry_name(self.head.number), "marks entries that no recovery has given up")
+            ArchiveError::object(
+                &entry_name(index.head.number),
+                "marks entries that no recovery has given up",
+            )
         };
         let mut proved = Vec::new();
-        for mark in &self.given_up {
+        for mark in &index.given_up {
             let mut last = None;
             for number in mark.first_entry..=mark.last_entry {
-                let entry = self.entry(number)?;
+                let entry = index.entry(number)?;
                 // A later recovery may have returned to that chain, which has then been listed again.
                 let stands = entry.end.check(&self.epochs).is_ok();
-                if stands && entry.end.place().0 > self.end() && number < self.head.number {
+                if stands && entry.end.place().0 > index.head.end.place().0 && number < index.head.number {
                     return Err(false_mark());
                 }
                 last = (!stands).then_some(entry);
@@ -177,9 +197,7 @@ impl Archive {
         Ok(proved)
     }
 
-    pub(crate) fn epochs_in(&self, lineage: &Object) -> Result<EpochChain, ArchiveError> {
-        let Lineage { handoffs, .. } = self.store.read(lineage)?;
-        let epochs = self.epochs.before(EpochNumber(1)).branch(&handoffs);
-        epochs.map_err(|error| ArchiveError::unproved(&lineage.name, error))
+    fn epochs_in(&self, lineage: &Object) -> Result<EpochChain, ArchiveError> {
+        self.store.epochs_in(lineage, &self.epochs.before(EpochNumber(1)))
     }
 }

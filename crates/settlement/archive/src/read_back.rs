@@ -5,9 +5,9 @@ use switchyard_replica::Reader;
 use switchyard_types::*;
 
 use crate::error::unless_damaged;
-use crate::{Archive, ArchiveError, Range, SnapshotChecker, in_order};
+use crate::{Archive, ArchiveError, SnapshotChecker};
 
-/// One range is fetched while another is checked.
+/// So many objects are fetched and checked side by side.
 const AT_ONCE: usize = 2;
 
 impl Archive {
@@ -19,14 +19,10 @@ impl Archive {
         snapshots: (&SnapshotChecker, &Genesis),
     ) -> Result<(), ArchiveError> {
         self.require_snapshots(first, own.height, snapshots)?;
-        let read = |range: Result<Range, ArchiveError>| {
-            let mut has_own = false;
-            range?.prove(|_, block| has_own |= block.header == *own).map(|()| has_own)
-        };
         let mut has_own = false;
-        in_order(self.ranges(first..=own.height.next()), AT_ONCE, read, |read| {
-            read.map(|its| has_own |= its)
-        })?;
+        for range in self.stitch(first, first..=own.height.next(), AT_ONCE) {
+            has_own |= range?.headers().any(|header| header == own);
+        }
         has_own.then_some(()).ok_or(ArchiveError::OtherChain(own.height))
     }
 
@@ -115,22 +111,18 @@ impl Archive {
         let first = pruned.map_or(Height(0), |gap| gap.end.height).next();
         self.require_snapshots(first, last, snapshots)?;
         let tip = history.tip().height;
-        let read = |range: Result<Range, ArchiveError>| {
-            let mut newest = None;
-            range?.prove(|_, Block { header, .. }| {
-                newest = (header.height <= tip).then_some(header).or(newest.take())
-            })?;
-            Ok::<_, ArchiveError>(newest)
-        };
-        in_order(self.ranges(first..=last.next()).take_while(|_| goes_on()), AT_ONCE, read, |newest| {
-            let Some(theirs) = newest?.filter(|theirs| theirs.height >= first) else { return Ok(()) };
+        for range in self.stitch(first, first..=last.next(), AT_ONCE).take_while(|_| goes_on()) {
+            let range = range?;
+            let Some(theirs) = range.headers().rfind(|its| (first..=tip).contains(&its.height)) else {
+                continue;
+            };
             // The ranges are linked by hashes, so one header stands for all before it.
             match history.header(theirs.height) {
-                Ok(own) if own == theirs => custody.lock().read_back = own.height,
+                Ok(own) if own == *theirs => custody.lock().read_back = own.height,
                 Ok(own) if own.height == theirs.height => return Err(ArchiveError::OtherChain(own.height)),
                 _ => {}
             }
-            Ok(())
-        })
+        }
+        Ok(())
     }
 }

@@ -3,7 +3,9 @@
 use switchyard_replica::{Export, NamePage, Offer, Reader, SnapshotPart, SnapshotSource};
 use switchyard_store::StoreError;
 
-use crate::format::{NAME_PAGES_PER_OBJECT, OBJECT_BYTES_AMPLE, Object, Snapshot, SnapshotRef};
+use crate::format::{
+    BLOCKS_PER_FOLDER, NAME_PAGES_PER_OBJECT, OBJECT_BYTES_AMPLE, Object, SNAPSHOTS, Snapshot, SnapshotRef,
+};
 use crate::{Archive, ArchiveError, Store};
 
 /// Names that the `earlier` snapshot has brought are not written again, unless the archive has lost them.
@@ -14,7 +16,7 @@ pub(crate) fn write(
     earlier: Option<&SnapshotRef>,
 ) -> Result<SnapshotRef, ArchiveError> {
     let height = export.offer.header.height;
-    let folder = format!("snapshots/{:06}/{:012}", height.0 / 1_000_000, height.0);
+    let folder = format!("{SNAPSHOTS}/{:06}/{:012}", height.0 / BLOCKS_PER_FOLDER, height.0);
     let (mut pieces, mut count) = (Vec::new(), 0);
     let name_pages = loop {
         if let Some(pages) = export.name_pages() {

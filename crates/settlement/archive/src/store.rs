@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::TryStreamExt;
+use futures_util::{StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -19,13 +19,16 @@ use tokio::runtime::{Builder, Runtime};
 
 use crate::ArchiveError;
 use crate::landmark::Landmark;
-use crate::upload::UPLOADS_AT_ONCE;
 
 const RETRIES_MAX: usize = 4;
 const RETRYING_MAX: Duration = Duration::from_secs(30);
 const SILENCE_MAX: Duration = Duration::from_secs(30);
 /// The slowest line to a bucket that an archiver can use, which is 1 Mbit/s.
 const BYTES_A_SECOND_MIN: usize = 125_000;
+/// An upload may get only its share of the line, beside the blocks that are read back.
+const LINE_SHARERS: usize = 3;
+/// A bucket lists so many names at once.
+const NAMES_PER_PAGE: usize = 1_000;
 const THREADS: usize = 4;
 
 /// It is apart from any runtime of the caller's, so that a store which hangs holds up nothing else.
@@ -132,6 +135,10 @@ impl Store {
         self.folder.iter().filter(|_| is_new).for_each(|folder| _ = std::fs::create_dir(folder));
     }
 
+    pub(crate) fn is_folder(&self) -> bool {
+        self.folder.is_some()
+    }
+
     fn call<T: Send + 'static, Call: Future<Output = Result<T, Error>> + Send + 'static>(
         &self,
         name: &str,
@@ -167,7 +174,7 @@ impl Store {
 
     /// The object appears whole and durable, or not at all. False if the name is taken.
     pub(crate) fn create(&self, name: &str, bytes: Bytes) -> Result<bool, ArchiveError> {
-        let sending = Duration::from_secs((UPLOADS_AT_ONCE * bytes.len() / BYTES_A_SECOND_MIN) as u64);
+        let sending = Duration::from_secs((LINE_SHARERS * bytes.len() / BYTES_A_SECOND_MIN) as u64);
         let (uploads, limit) = (self.uploads.clone(), SILENCE_MAX + sending);
         let is_created = self.call(name, async move |_, path| {
             match tokio::time::timeout(limit, uploads.put_opts(&path, bytes.into(), PutMode::Create.into()))
@@ -191,13 +198,39 @@ impl Store {
         Ok(self.list(folder)?.common_prefixes.iter().map(|path| name_of(folder, path)).collect())
     }
 
-    /// The names of the objects in `folder` whose last part comes after `start` in the alphabet.
-    pub(crate) fn names_after(&self, folder: &str, start: String) -> Result<Vec<String>, ArchiveError> {
-        let listed: Vec<ObjectMeta> = self.call(folder, async move |objects, path| {
-            let start = path.parts().chain([start.into()]).collect();
-            objects.list_with_offset(Some(&path), &start).try_collect().await
+    /// The first few names within `folder` that come after `start` in the alphabet, in that order. If there may be more,
+    /// it also gives the `start` for those.
+    pub(crate) fn names_after(
+        &self,
+        folder: &str,
+        start: String,
+    ) -> Result<(Vec<String>, Option<String>), ArchiveError> {
+        // The library would list a folder in no order, and ask for the size of each file.
+        if let Some(root) = &self.folder {
+            let files =
+                std::fs::read_dir(root.join(folder)).and_then(Iterator::collect::<std::io::Result<Vec<_>>>);
+            let names =
+                files.map_err(unreachable)?.into_iter().filter_map(|its| its.file_name().into_string().ok());
+            let is_plain =
+                |name: &String| name.chars().all(|letter| letter.is_ascii_hexdigit() || letter == '-');
+            let mut names = Vec::from_iter(names.filter(|name| *name > start && is_plain(name)));
+            names.sort();
+            return Ok((names, None));
+        }
+        let names: Vec<String> = self.call(folder, async move |objects, path| {
+            let start = Path::parse(format!("{path}/{start}"))?;
+            let within = |object: ObjectMeta| {
+                object.location.as_ref().get(path.as_ref().len() + 1..).unwrap_or("").into()
+            };
+            objects
+                .list_with_offset(Some(&path), &start)
+                .take(NAMES_PER_PAGE)
+                .map_ok(within)
+                .try_collect()
+                .await
         })?;
-        Ok(listed.iter().map(|object| name_of(folder, &object.location)).collect())
+        let rest = names.get(NAMES_PER_PAGE - 1).cloned();
+        Ok((names, rest))
     }
 
     fn list(&self, folder: &str) -> Result<ListResult, ArchiveError> {

@@ -3,12 +3,11 @@
 use switchyard_store::{History, Point, ReadError};
 use switchyard_types::*;
 
-use crate::format::{End, OBJECT_BYTES_AMPLE, Object, Start, begins_at};
+use crate::format::{End, OBJECT_BYTES_AMPLE, Object, Start, begins_at, seal};
+use crate::shelf::{Label, OBJECT_BLOCKS_AMPLE};
 use crate::{ArchiveError, Store, in_order};
 
-pub(crate) const UPLOADS_AT_ONCE: usize = 3;
-pub(crate) const COMMITS: &str = "commits";
-pub(crate) const BLOCKS_PER_FOLDER: u64 = 1_000_000;
+const PACKED_AT_ONCE: usize = 3;
 
 /// Commits that follow each other. They end where the history cannot be read, which the next round then reports.
 pub(crate) struct Run {
@@ -70,8 +69,11 @@ impl Store {
         newest: Header,
         mut list: impl FnMut(Object, End) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let write = |(stem, commits, end): (String, _, _)| (self.write(&stem, &commits), end);
-        in_order(into_ranges(commits, newest), UPLOADS_AT_ONCE, write, |(object, end)| list(object?, end))
+        let pack = |(stem, commits, end): (String, _, _)| (stem, seal(&commits), end);
+        // Readers find objects that are not listed yet, so none may appear before the one that it follows.
+        in_order(into_ranges(commits, newest), PACKED_AT_ONCE, pack, |(stem, sealed, end)| {
+            list(self.write_sealed(&stem, sealed)?, end)
+        })
     }
 }
 
@@ -83,15 +85,17 @@ fn into_ranges(
     let mut commits = commits.fuse();
     std::iter::from_fn(move || {
         let (mut range, mut bytes, mut end) = (Vec::new(), 0, None);
+        let mut blocks = 0;
         while bytes < OBJECT_BYTES_AMPLE
+            && blocks < OBJECT_BLOCKS_AMPLE
             && let Some(commit) = commits.next()
         {
             bytes += borsh::object_length(&commit).expect("counting cannot fail");
             newest = end.insert(End::after(Some(&newest), &commit)?).header.clone();
+            blocks += commit.headers().count() as u64;
             range.push(commit);
         }
-        let (first, last) =
-            (range.iter().flat_map(Commit::headers).next().unwrap_or(&newest).height.0, newest.height.0);
-        Some((format!("{COMMITS}/{:06}/{first:012}-{last:012}", first / BLOCKS_PER_FOLDER), range, end?))
+        let first = range.iter().flat_map(Commit::headers).next().unwrap_or(&newest).height;
+        Some((Label::stem(first, newest.height), range, end?))
     })
 }

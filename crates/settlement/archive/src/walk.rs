@@ -3,8 +3,9 @@
 
 use switchyard_types::*;
 
+use crate::ArchiveError;
 use crate::format::{INDEX, IndexEntry, Start, fill_folder, name_in};
-use crate::{Archive, ArchiveError};
+use crate::index::Index;
 
 /// How far a walk has come in the index, or in one fill.
 struct Level {
@@ -23,17 +24,17 @@ pub(crate) struct Listed {
 }
 
 pub(crate) struct Walk<'a> {
-    archive: &'a Archive,
+    index: &'a Index<'a>,
     /// Gaps that end before this block are passed over.
     from: Height,
     /// The index comes first.
     levels: Vec<Level>,
 }
 
-impl Archive {
+impl Index<'_> {
     /// Begins with the first entry that `reaches` what is sought, and says where the entry before that ends. All of it is
     /// the index's word.
-    pub(crate) fn walk_from(
+    pub fn walk_from(
         &self,
         from: Height,
         reaches: impl Fn(&IndexEntry) -> bool,
@@ -42,7 +43,7 @@ impl Archive {
         let numbers = before.as_ref().map_or(0, |entry| entry.number + 1)..self.head.number + 1;
         let mut level =
             Level { folder: INDEX.into(), numbers, start: self.start_after(before.as_ref()), waiting: None };
-        let mut walk = Walk { archive: self, from, levels: Vec::new() };
+        let mut walk = Walk { index: self, from, levels: Vec::new() };
         while let Some(entry) = reaching.take()
             && let Some(mut fill) = walk.fill_before(&level, &entry)?
         {
@@ -63,8 +64,8 @@ impl Archive {
         Ok((start, walk))
     }
 
-    pub(crate) fn start_after(&self, entry: Option<&IndexEntry>) -> Start {
-        entry.map_or_else(|| Start::of_chain(&self.origin), |entry| entry.end.start())
+    pub fn start_after(&self, entry: Option<&IndexEntry>) -> Start {
+        entry.map_or_else(|| Start::of_chain(self.origin), |entry| entry.end.start())
     }
 }
 
@@ -77,7 +78,7 @@ impl Walk<'_> {
             return Err(ArchiveError::object(&name_in(&level.folder, entry.number), "lies outside its gap"));
         }
         let folder = fill_folder(&level.start, resumed, &entry.end);
-        let numbers = 0..self.archive.store.entries_in(&folder)?;
+        let numbers = 0..self.index.store.entries_in(&folder)?;
         Ok(Some(Level { folder, numbers, start: level.start.clone(), waiting: None }))
     }
 
@@ -88,10 +89,10 @@ impl Walk<'_> {
                 None => {
                     let mut numbers = level.numbers.clone();
                     let is_fill = !self.levels.is_empty();
-                    let number = if is_fill { numbers.next() } else { self.archive.standing(numbers).next() };
+                    let number = if is_fill { numbers.next() } else { self.index.standing(numbers).next() };
                     let Some(number) = number else { continue };
                     level.numbers.start = number + 1;
-                    let entry = self.archive.entry_in(&level.folder, number)?;
+                    let entry = self.index.entry_in(&level.folder, number)?;
                     if let Some(fill) = self.fill_before(&level, &entry)? {
                         self.levels.extend([Level { waiting: Some(entry), ..level }, fill]);
                         continue;

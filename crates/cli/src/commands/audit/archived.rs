@@ -164,14 +164,10 @@ fn audit(
     })
 }
 
-fn check<'a>(range: Range<'a>, network: &NetworkId) -> Result<(Range<'a>, Vec<Counted>), Setback> {
-    let verdicts = SignedCommit::check_all(range.commits()?, network);
-    match verdicts.into_iter().map(|verdict| verdict.map(Counted::from)).collect() {
-        Ok(commits) => Ok((range, commits)),
-        Err(unsound) => {
-            Err(range.prove(|_, _| {}).map_or_else(Setback::Unread, |()| Setback::Flaw(unsound.into())))
-        }
-    }
+fn check(range: Range, network: &NetworkId) -> Result<(Range, Vec<Counted>), Setback> {
+    let verdicts = SignedCommit::check_all(range.commits.clone(), network).into_iter();
+    let commits: Result<_, _> = verdicts.map(|verdict| verdict.map(Counted::from)).collect();
+    Ok((range, commits.map_err(|unsound| Setback::Flaw(unsound.into()))?))
 }
 
 fn execute(

@@ -103,6 +103,8 @@ pub struct Auditor {
     /// The hashes of blocks that are known to stand. A chain that was given up, or that retired keys have made, passes
     /// every other check.
     pins: BTreeMap<Height, Digest>,
+    /// The hashes of blocks that recoveries have built on, and that therefore need no certificate.
+    pub bases: Vec<Digest>,
 }
 
 impl Auditor {
@@ -138,6 +140,7 @@ impl Auditor {
             totals: Totals::default(),
             operations: Operations::default(),
             pins: standing.map(|header| (header.height, header.hash())).collect(),
+            bases: Vec::new(),
         }
     }
 
@@ -184,7 +187,9 @@ impl Auditor {
             return Err(Flaw::OtherChain(other.height));
         }
         let sealed = commit.headers().next_back().unwrap_or(self.ledger.certified()).clone();
-        self.epochs.current().check_certificate(&sealed, &commit.certificate)?;
+        if commit.headers().next().is_none() || !self.bases.contains(&sealed.hash()) {
+            self.epochs.current().check_certificate(&sealed, &commit.certificate)?;
+        }
         let executed = self.execute(&commit, &sealed).and_then(|()| {
             commit.handoff().map_or(Ok(()), |handoff| self.epochs.extend(&handoff).map_err(Flaw::from))
         });

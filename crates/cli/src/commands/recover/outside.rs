@@ -82,18 +82,20 @@ impl Outside {
 
 /// Its end, and each recovery that it has only noted.
 fn of_archive(name: String, store: &Store, genesis: &Genesis) -> Vec<(String, Result<Copy, String>)> {
-    let mut copies = Vec::new();
-    let mut read = || -> Result<(), Box<dyn std::error::Error>> {
-        let archive = Archive::reopen(store, genesis, None)?.ok_or("it seems empty")?;
-        copies.push((name.clone(), Ok((archive.epochs().clone(), archive.tip().clone()))));
-        for noted in archive.noted_recoveries()? {
-            let newest = noted.handoffs().last().expect("it has a recovery").header.clone();
-            copies.push((format!("a recovery noted in {name}"), Ok((noted, newest))));
-        }
-        Ok(archive.require_nothing_hidden()?)
+    let archive = match Archive::open_thoroughly(store, genesis) {
+        Ok(Some(archive)) => archive,
+        Ok(None) => return vec![(name, Err("it seems to hold no block that stands".into()))],
+        Err(error) => return vec![(name, Err(error.to_string()))],
     };
-    let failure = read().err().map(|error| (name, Err(error.to_string())));
-    copies.into_iter().chain(failure).collect()
+    let noted = [archive.epochs()].into_iter().chain(archive.rivals()).filter_map(|chain| {
+        chain.handoffs().recoveries().next_back().filter(|its| its.header.height > archive.tip().height)?;
+        Some((
+            format!("a recovery noted in {name}"),
+            Ok((chain.clone(), chain.handoffs().last()?.header.clone())),
+        ))
+    });
+    let end = (name.clone(), Ok((archive.epochs().clone(), archive.tip().clone())));
+    [end].into_iter().chain(noted).collect()
 }
 
 async fn of_observer(asker @ (client, _): Asker<'_>, observer: ValidatorId) -> Option<Copy> {

@@ -7,7 +7,8 @@ use tempfile::TempDir;
 
 use super::*;
 use crate::Store;
-use crate::format::Lineage;
+use crate::format::{End, IndexEntry, Lineage, Object, Start};
+use crate::shelf::Label;
 
 mod lies;
 mod losses;
@@ -69,6 +70,12 @@ fn timed_chain(amounts: &[u64], micros: u64) -> Vec<Commit> {
     amounts.iter().map(commit).collect()
 }
 
+/// Under the name that an archiver would give it.
+fn put(store: &Store, commits: &[Commit]) -> Object {
+    let heights = Vec::from_iter(commits.iter().flat_map(Commit::headers).map(|header| header.height));
+    store.write(&Label::stem(heights[0], heights[heights.len() - 1]), &commits).unwrap()
+}
+
 fn archive_of(commits: &[Commit]) -> (Archive, TempDir) {
     let folder = TempDir::new().unwrap();
     let store = Store::at(folder.path().to_str().unwrap()).unwrap();
@@ -77,12 +84,18 @@ fn archive_of(commits: &[Commit]) -> (Archive, TempDir) {
         handoffs: store
             .write("handoffs/1", &Lineage { handoffs: Handoffs::default(), decision: None })
             .unwrap(),
-        commits: store.write("commits/all", &commits).ok(),
+        commits: Some(put(&store, commits)),
         end: End::after(None, commits.last().unwrap()).unwrap(),
         ..crate::index::tests::entry(0, 0)
     };
     assert!(store.append(&entry).unwrap());
     (Archive::open(&store, &genesis()).unwrap().unwrap(), folder)
+}
+
+impl Archive {
+    fn under(&self, known: &EpochChain) -> Result<Option<Self>, ArchiveError> {
+        Self::open_under(&self.store, &genesis(), known)
+    }
 }
 
 fn scan(archive: &Archive) -> Result<(), ArchiveError> {
@@ -104,8 +117,9 @@ fn a_forged_range_is_named() {
     for forge in forgeries {
         let mut commits = chain(&[1, 2, 3]);
         forge(&mut commits);
-        let error = scan(&archive_of(&commits).0).unwrap_err();
-        assert!(error.to_string().contains("commits/all"), "{error}");
+        let (archive, _folder) = archive_of(&commits);
+        let error = scan(&archive).unwrap_err();
+        assert!(error.to_string().contains(&archive.index().unwrap().head.commits.unwrap().name), "{error}");
     }
 }
 

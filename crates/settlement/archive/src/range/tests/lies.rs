@@ -46,7 +46,7 @@ pub(super) fn write_whole(store: &Store) -> Vec<(String, IndexEntry)> {
     all
 }
 
-fn files_in(folder: &Path) -> Vec<PathBuf> {
+pub(super) fn files_in(folder: &Path) -> Vec<PathBuf> {
     let mut paths = Vec::from_iter(fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()));
     paths.sort();
     paths.into_iter().flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
@@ -138,12 +138,54 @@ fn every_answer_is_true_or_unknown_and_an_archive_that_passes_an_audit_has_them_
 }
 
 #[test]
-fn a_copy_of_an_earlier_entry_does_not_pass_for_the_end() {
-    let folder = TempDir::new().unwrap();
-    let store = Store::at(folder.path().to_str().unwrap()).unwrap();
-    let (_, earlier) = write_whole(&store).remove(1);
-    assert!(store.append(&IndexEntry { number: store.entries_in(INDEX).unwrap(), ..earlier }).unwrap());
-    assert!(matches!(Archive::open(&store, &genesis()), Err(ArchiveError::Object { .. })));
+fn nothing_that_is_only_added_changes_an_answer() {
+    let commits = timed_chain(&Vec::from_iter(1..=BLOCKS), 10);
+    let truth = Vec::from_iter(commits.iter().flat_map(Commit::headers).cloned());
+    let mut random = ChaCha8Rng::seed_from_u64(2);
+    for case in 0..40 {
+        let folder = TempDir::new().unwrap();
+        let store = Store::at(folder.path().to_str().unwrap()).unwrap();
+        let entries = write_whole(&store);
+        for _ in 0..random.random_range(1..10) {
+            let [(index, other), (_, entry)] = [(); 2].map(|()| entries.choose(&mut random).unwrap());
+            let number = store.entries_in(index).unwrap() + [0, 0, 0, 1 << 30].choose(&mut random).unwrap();
+            let first = random.random_range(0..commits.len());
+            let mut part = commits[first..=random.random_range(first..commits.len())].to_vec();
+            let stem = Label::stem(truth[first].height, Height(first as u64 + random.random_range(1..20)));
+            match random.random_range(0..10) {
+                0 => _ = store.write(&stem, &part),
+                1 => _ = put(&store, &part),
+                2 => {
+                    Arc::make_mut(&mut part[0].steps[0].execution).outcomes[0] = Outcome::InsufficientFunds;
+                    put(&store, &part);
+                }
+                3 => {
+                    part[0].certificate.signatures.clear();
+                    put(&store, &part);
+                }
+                4 | 5 => {
+                    let names = [
+                        name_in(index, number),
+                        format!("{stem}-0"),
+                        "handoffs/9".into(),
+                        "recoveries/0".into(),
+                    ];
+                    let later = format::tests::of_a_later_version();
+                    let bytes = if random.random() { later } else { b"junk".to_vec() };
+                    store.create(names.choose(&mut random).unwrap(), bytes.into()).unwrap();
+                }
+                _ => {
+                    let mut entry = IndexEntry { number, ..entry.clone() };
+                    falsify(&mut entry, other, &mut random);
+                    store.append_in(index, &entry).unwrap();
+                }
+            }
+        }
+        let archive = Archive::open(&store, &genesis()).unwrap().unwrap();
+        assert!(archive.tip().height.0 == BLOCKS && answers_all(&archive, &truth), "case {case}");
+        let heights = archive.heights_around(truth[4].time..=truth[6].time).unwrap();
+        assert!(heights.contains(&Height(5)) && heights.contains(&Height(7)), "case {case}");
+    }
 }
 
 #[test]
@@ -154,8 +196,6 @@ fn a_fill_outlasts_the_given_up_entry_that_left_its_gap() {
     let given_up = vec![GivenUp { first_entry: 2, last_entry: 5, height: Height(BLOCKS) }];
     assert!(store.append(&IndexEntry { number: 6, resumes_at: Some(Height(9)), given_up, ..later }).unwrap());
     let archive = Archive::reopen(&store, &genesis(), None).unwrap().unwrap();
-    assert!(scan(&archive).is_err());
-    crate::filler::Filler::default().survey(&archive, Height(0)).unwrap();
     scan(&archive).unwrap();
 }
 
@@ -188,8 +228,8 @@ fn open_with_copies(copies: usize) -> Result<Height, ArchiveError> {
 }
 
 #[test]
-fn several_copies_of_an_earlier_entry_do_not_pass_for_the_end() {
-    assert!(!open_with_copies(2).is_ok_and(|tip| tip.0 < BLOCKS), "the archive seems to end earlier");
+fn copies_of_an_earlier_entry_do_not_pass_for_the_end() {
+    assert_eq!([1, 2].map(|copies| open_with_copies(copies).unwrap().0), [BLOCKS; 2]);
 }
 
 /// A whole archive, with the entries of its index.
@@ -214,14 +254,18 @@ fn with_lost_snapshot(entry: &IndexEntry, height: u64) -> IndexEntry {
 fn a_copy_of_the_start_of_the_index_does_not_pass_for_its_end() {
     let (store, entries, _folder) = whole();
     entries[..5].iter().for_each(|entry| add(&store, entry));
-    assert!(matches!(Archive::open(&store, &genesis()), Err(ArchiveError::Object { .. })));
+    let archive = Archive::open(&store, &genesis()).unwrap().unwrap();
+    assert_eq!(archive.tip().height.0, BLOCKS);
+    assert!(matches!(archive.check_index(Height(1)..=Height(BLOCKS)), Err(ArchiveError::Object { .. })));
 }
 
 #[test]
 fn an_object_that_a_killed_archiver_never_listed_stops_no_reader() {
     let (store, _, folder) = whole();
     fs::remove_file(folder.path().join(name_in(INDEX, 5))).unwrap();
-    assert_eq!(Archive::open(&store, &genesis()).unwrap().unwrap().tip().height, Height(11));
+    let archive = Archive::open(&store, &genesis()).unwrap().unwrap();
+    assert_eq!(archive.tip().height.0, BLOCKS);
+    scan(&archive).and(archive.check_index(Height(1)..=Height(BLOCKS))).unwrap();
 }
 
 #[test]
@@ -249,45 +293,60 @@ fn a_snapshot_that_lies_beyond_its_entry_hides_no_other() {
 fn the_loss_of_the_first_snapshot_after_a_gap_stops_pruning() {
     let (store, entries, folder) = whole();
     add(&store, &with_lost_snapshot(&entries[5], 8));
-    fs::remove_dir_all(folder.path().join("fills")).unwrap();
+    remove_fills(&folder, &entries);
     let (archive, own) = (Archive::open(&store, &genesis()).unwrap().unwrap(), &entries[4].end.header);
     let refusal = archive.require_past(Height(10), own, (&Default::default(), &genesis())).unwrap_err();
     assert!(refusal.to_string().contains("snapshots/lost-8"), "{refusal}");
 }
 
-/// A known issue. A reader refuses the false entry, and does not go back to the true end.
+/// A known issue. An archiver goes on from the newest entry.
 #[test]
-#[should_panic(expected = "the archive is unreadable")]
-fn known_bug_one_added_entry_makes_an_archive_unreadable() {
-    open_with_copies(1).expect("the archive is unreadable");
+#[should_panic(expected = "no archiver can go on")]
+fn known_bug_one_added_entry_stops_the_archivers() {
+    let (store, _, _folder) = whole();
+    store.create(&name_in(INDEX, 6), "junk".into()).unwrap();
+    assert!(Archive::reopen(&store, &genesis(), None).is_ok(), "no archiver can go on");
 }
 
-/// The blocks 3 to 7 are nowhere, and the index ends with two copies of the entry before them.
-fn ending_before_its_gap() -> (Store, TempDir) {
-    let (store, entries, folder) = whole();
+/// The blocks 3 to 7 are then nowhere.
+fn remove_fills(folder: &TempDir, entries: &[IndexEntry]) {
     fs::remove_dir_all(folder.path().join("fills")).unwrap();
     let is_listed =
         |file: &PathBuf| entries.iter().flat_map(|its| &its.commits).any(|its| file.ends_with(&its.name));
     for file in files_in(&folder.path().join("commits")).into_iter().filter(|file| !is_listed(file)) {
         fs::remove_file(file).unwrap();
     }
+}
+
+/// The index ends with two copies of the entry before a gap.
+fn ending_before_its_gap() -> (Store, TempDir) {
+    let (store, entries, folder) = whole();
+    remove_fills(&folder, &entries);
     (0..2).for_each(|_| add(&store, &entries[1]));
     (store, folder)
 }
 
 #[test]
-fn the_check_before_a_recovery_finds_hidden_blocks_beyond_a_gap() {
-    let passes =
-        |store| Archive::reopen(store, &genesis(), None).unwrap().unwrap().require_nothing_hidden().is_ok();
-    let ((whole, _, _kept), (hiding, _folder)) = (whole(), ending_before_its_gap());
-    assert_eq!([&whole, &hiding].map(passes), [true, false]);
+fn copies_of_the_entry_before_a_gap_do_not_pass_for_the_end() {
+    let (store, _folder) = ending_before_its_gap();
+    for open in [Archive::open, Archive::open_thoroughly] {
+        assert_eq!(open(&store, &genesis()).unwrap().unwrap().tip().height.0, BLOCKS);
+    }
 }
 
-/// A known issue. Other readers look only for the very next block.
 #[test]
-#[should_panic(expected = "the archive seems to end earlier")]
-fn known_bug_copies_of_the_entry_before_a_gap_pass_for_the_end() {
-    let (store, _folder) = ending_before_its_gap();
-    let tip = Archive::open(&store, &genesis()).map(|its| its.unwrap().tip().height);
-    assert!(!tip.is_ok_and(|tip| tip.0 < BLOCKS), "the archive seems to end earlier");
+fn an_archiver_writes_no_object_that_begins_further_back_than_readers_of_a_bucket_look() {
+    let (folder, commit) = (TempDir::new().unwrap(), chain(&[1]).remove(0));
+    let commits = (1..=1_000).map(|height| {
+        let mut commit = commit.clone();
+        Arc::make_mut(&mut commit.steps[0].execution).headers[0].height = Height(height);
+        commit
+    });
+    let store = Store::at(folder.path().to_str().unwrap()).unwrap();
+    let check = |object: Object, _| {
+        let Label { first, last, .. } = Label::of(object.name).unwrap();
+        assert!(last.0 - first.0 < crate::shelf::Reach::Usual as u64);
+        Ok::<_, ArchiveError>(())
+    };
+    store.upload(commits, genesis().header(), check).unwrap();
 }

@@ -4,7 +4,13 @@ use super::*;
 
 /// The chain whose first epoch ends with the block after `base`. It is a recovery unless the `key` is replaced.
 fn ended_after(base: &Commit, key: Option<PublicKey>) -> EpochChain {
+    ended_by(base, base, key)
+}
+
+/// That block takes its other fields, and so its ancestry, from the `model`.
+fn ended_by(base: &Commit, model: &Commit, key: Option<PublicKey>) -> EpochChain {
     let (root, base) = (EpochChain::new(&genesis()), base.headers().next().unwrap());
+    let model = model.headers().next().unwrap();
     let (first, parent, sealer) = (root.current(), base.hash(), ValidatorId(0));
     let mut next = EpochConfig { number: EpochNumber(2), ..first.config.clone() };
     if let Some(key) = key {
@@ -12,7 +18,7 @@ fn ended_after(base: &Commit, key: Option<PublicKey>) -> EpochChain {
     }
     next.follow_by(&first.config, &parent, key.is_none().then(Recovery::default));
     let (height, sequence) = (base.height.next(), base.sequence.next());
-    let header = Header { height, sequence, parent, next_epoch: Some(next.into()), ..base.clone() };
+    let header = Header { height, sequence, parent, next_epoch: Some(next.into()), ..model.clone() };
     let slot = Slot { kind: SEAL, round: Round(u64::from(key.is_none()) << 63), sequence };
     let statement = Statement { slot, subject: parent, claim: first.claim_of(&header) };
     let seal = first.sign(sealer, &TEST.key(TestKey::Validator(sealer)), statement);
@@ -25,7 +31,7 @@ fn blocks_that_stand_are_read_although_they_share_an_object_with_an_undone_one()
     let commits = chain(&[1, 2, 3]);
     let ((archive, _folder), recovered) = (archive_of(&commits), ended_after(&commits[1], None));
     archive.store.note_recoveries(&recovered, None).unwrap();
-    for standing in [archive.clone().under(&recovered), archive.after_noted_recoveries()] {
+    for standing in [archive.under(&recovered), Archive::open(&archive.store, &genesis())] {
         let standing = standing.unwrap().expect("two blocks stand");
         assert_eq!([1, 2, 3].map(|height| standing.block(Height(height)).is_ok()), [true, true, false]);
         scan(&standing).and(standing.check_index(Height(1)..=Height(2))).unwrap();
@@ -35,23 +41,35 @@ fn blocks_that_stand_are_read_although_they_share_an_object_with_an_undone_one()
 #[test]
 fn a_rival_of_the_block_that_a_recovery_builds_on_is_not_taken_from_such_an_object() {
     let (archive, _folder) = archive_of(&chain(&[1, 2, 3]));
-    assert!(archive.under(&ended_after(&chain(&[8, 9])[1], None)).unwrap().is_none());
+    let other = chain(&[8, 9, 10]);
+    assert!(archive.under(&ended_by(&other[1], &other[2], None)).unwrap().is_none());
 }
 
-/// A known issue. The reader cannot tell this note from one that thieves of the replaced keys have made.
+/// The reader cannot tell this note from one that thieves of the replaced keys have made, unless it has a checkpoint.
 #[test]
-#[should_panic(expected = "the archive shows an undone block")]
-fn known_bug_a_note_of_a_loss_that_undid_the_replacement_of_most_keys_is_not_believed() {
+fn a_note_of_a_loss_that_undid_the_replacement_of_most_keys_puts_the_later_blocks_in_doubt() {
     let commits = chain(&[1, 2]);
-    let (Archive { store, head, .. }, _folder) = archive_of(&commits);
+    let (archive, _folder) = archive_of(&commits);
+    let (store, head) = (&archive.store, archive.index().unwrap().head);
     let rekeyed = ended_after(&commits[1], Some(SecretKey::from_seed(&[7; 32]).public_key()));
     let lineage = Lineage { handoffs: rekeyed.handoffs().clone(), decision: None };
     let handoffs = store.write("handoffs/2", &lineage).unwrap();
     assert!(store.append(&IndexEntry { number: 1, handoffs, commits: None, ..head }).unwrap());
     store.note_recoveries(&ended_after(&commits[0], None), None).unwrap();
-    let archive = Archive::open(&store, &genesis()).unwrap().unwrap().after_noted_recoveries();
-    let shows_it = archive.is_ok_and(|its| its.is_some_and(|its| its.block(Height(2)).is_ok()));
-    assert!(!shows_it, "the archive shows an undone block");
+    for (known, tip) in [(EpochChain::new(&genesis()), 1), (rekeyed.pinned(), 2)] {
+        assert_eq!(archive.under(&known).unwrap().unwrap().tip().height, Height(tip));
+    }
+    assert!(Archive::open(store, &genesis()).unwrap().unwrap().block(Height(2)).is_err());
+}
+
+#[test]
+fn one_damaged_note_brings_no_undone_block_back() {
+    let commits = chain(&[1, 2]);
+    let (archive, folder) = archive_of(&commits);
+    archive.store.note_recoveries(&ended_after(&commits[0], None), None).unwrap();
+    std::fs::write(lies::files_in(&folder.path().join("recoveries")).remove(0), "cut").unwrap();
+    let archive = Archive::open(&archive.store, &genesis()).unwrap().unwrap();
+    assert_eq!((archive.tip().height, archive.flaws().len()), (Height(1), 1));
 }
 
 /// A known issue. The archive is byte for byte what it would be without the loss.
@@ -60,41 +78,87 @@ fn known_bug_a_note_of_a_loss_that_undid_the_replacement_of_most_keys_is_not_bel
 fn known_bug_an_archive_that_no_archiver_has_reached_since_a_loss_shows_what_it_undid() {
     let commits = chain(&[1, 2]);
     let (archive, _folder) = archive_of(&commits);
-    assert!(archive.head.end.check(&ended_after(&commits[0], None)).is_err());
-    let archive = archive.after_noted_recoveries().unwrap().unwrap();
+    assert!(archive.index().unwrap().head.end.check(&ended_after(&commits[0], None)).is_err());
     assert!(archive.block(Height(2)).is_err(), "the archive shows an undone block");
 }
 
-/// A known issue. The only certificate that the archive has for block 2 is that of the undone block 3.
-#[test]
-#[should_panic(expected = "a block that stands is out of reach")]
-fn known_bug_a_block_that_shares_its_certificate_with_an_undone_one_is_out_of_reach() {
-    let mut commits = chain(&[1, 2, 3]);
-    let base = commits.remove(1);
-    commits[1].steps.insert(0, base.steps[0].clone());
-    let (archive, _folder) = archive_of(&commits);
-    let standing = archive.under(&ended_after(&base, None)).unwrap().unwrap();
-    standing.block(Height(1)).unwrap();
-    assert!(standing.block(Height(2)).is_ok(), "a block that stands is out of reach");
+/// One commit for the blocks of all these, with the last one's certificate.
+fn merged(commits: &[Commit]) -> Commit {
+    let steps = commits.iter().flat_map(|commit| commit.steps.clone()).collect();
+    Commit { steps, ..commits[commits.len() - 1].clone() }
 }
 
-/// A known issue. Nothing in the archive shows where the two chains part.
-#[test]
-#[should_panic(expected = "a block that stands is out of reach")]
-fn known_bug_a_block_before_a_rival_of_the_base_in_its_object_is_out_of_reach() {
-    let (archive, _folder) = archive_of(&chain(&[1, 2, 3]));
-    let standing = archive.under(&ended_after(&chain(&[1, 9])[1], None)).unwrap();
-    assert!(standing.is_some_and(|its| its.block(Height(1)).is_ok()), "a block that stands is out of reach");
+/// The commit of a recovery that builds on the last of these blocks but one, and the chain that it makes.
+fn recovery_of(commits: &[Commit]) -> (Commit, EpochChain) {
+    let [.., base, model] = commits else { panic!("it needs a base") };
+    let mut commit = model.clone();
+    let Handoff { header, mut certificate } = ended_by(base, model, None).handoffs()[0].clone();
+    let (root, sealer) = (EpochChain::new(&genesis()), ValidatorId(0));
+    certificate.statement.subject = commit.steps[0].proposal.id();
+    let seal = root.current().sign(sealer, &TEST.key(TestKey::Validator(sealer)), certificate.statement);
+    certificate.signatures = vec![(sealer, seal.signature)];
+    (Arc::make_mut(&mut commit.steps[0].execution).headers[0], commit.certificate) = (header, certificate);
+    let recovered = root.branch(&[commit.handoff().unwrap()]).unwrap();
+    (commit, recovered)
 }
 
-/// A known issue. Only an entry of the index itself is cut.
 #[test]
-#[should_panic(expected = "a block that stands is out of reach")]
-fn known_bug_a_block_that_shares_an_object_of_a_fill_with_an_undone_one_is_out_of_reach() {
+fn a_block_that_shares_its_certificate_with_an_undone_one_is_proved_by_the_recovery() {
+    let commits = chain(&[1, 2, 3]);
+    let (archive, _folder) = archive_of(&[commits[0].clone(), merged(&commits[1..])]);
+    let (recovery, recovered) = recovery_of(&chain(&[1, 2, 4]));
+    let standing = archive.under(&recovered).unwrap().unwrap();
+    assert_eq!([1, 2, 3].map(|height| standing.block(Height(height)).is_ok()), [true, true, false]);
+    scan(&standing).unwrap();
+
+    // Every machine has pruned block 2, so the next archiver begins after it.
+    put(&archive.store, &[recovery]);
+    let standing = archive.under(&recovered).unwrap().unwrap();
+    let ranges = standing.ranges_after(Height(0), Height(3)).map(|range| range.unwrap().commits);
+    let ends = ranges.flatten().map(|commit| End::after(None, &commit).unwrap());
+    let ends = ends.map(|end| end.check(&recovered).map(|()| end.header.height.0).unwrap());
+    assert_eq!(Vec::from_iter(ends), [1, 3]);
+}
+
+#[test]
+fn a_block_before_a_rival_of_the_base_in_its_object_is_proved_by_its_ancestry() {
+    let (archive, _folder) = archive_of(&chain(&[1, 2, 3, 4, 5, 6, 7, 8]));
+    for base in 2..=8 {
+        let amounts = Vec::from_iter((1..base).chain([20, 21]));
+        let standing = archive.under(&recovery_of(&chain(&amounts)).1).unwrap().unwrap();
+        assert_eq!(standing.tip().height, Height(base - 1));
+        scan(&standing).unwrap();
+    }
+}
+
+#[test]
+fn a_certified_rival_of_a_block_that_only_the_recovery_has_made_final_is_not_read() {
+    let (undone, standing) = (chain(&[1, 2]), chain(&[1, 7, 8, 9]));
+    let (archive, _folder) = archive_of(&undone);
+    let (recovery, recovered) = recovery_of(&standing);
+    put(&archive.store, &[merged(&[standing[1].clone(), standing[2].clone(), recovery])]);
+    let (block, _) = archive.under(&recovered).unwrap().unwrap().block(Height(2)).unwrap();
+    assert_eq!(Some(&block.header), standing[1].headers().next());
+}
+
+#[test]
+fn a_block_that_shares_an_object_of_a_fill_with_an_undone_one_is_read() {
     let folder = TempDir::new().unwrap();
     let store = Store::at(folder.path().to_str().unwrap()).unwrap();
     lies::write_whole(&store);
     let recovered = ended_after(&timed_chain(&[1, 2, 3, 4], 10)[3], None);
-    let standing = Archive::open(&store, &genesis()).unwrap().unwrap().under(&recovered).unwrap().unwrap();
-    assert!(standing.block(Height(4)).is_ok(), "a block that stands is out of reach");
+    let standing = Archive::open_under(&store, &genesis(), &recovered).unwrap().unwrap();
+    assert_eq!([4, 5].map(|height| standing.block(Height(height)).is_ok()), [true, false]);
+    scan(&standing).unwrap();
+}
+
+/// A known issue. Its only certificate here is a rival's, and the archive lacks the base, which would link it to the recovery's.
+#[test]
+#[should_panic(expected = "a block that stands is out of reach")]
+fn known_bug_a_block_that_shares_its_certificate_with_a_rival_of_a_missing_base_is_out_of_reach() {
+    let commits = chain(&[1, 2, 3]);
+    let (archive, _folder) = archive_of(&[commits[0].clone(), merged(&commits[1..])]);
+    let standing = archive.under(&recovery_of(&chain(&[1, 2, 8, 9])).1).unwrap().unwrap();
+    standing.block(Height(1)).unwrap();
+    assert!(standing.block(Height(2)).is_ok(), "a block that stands is out of reach");
 }
