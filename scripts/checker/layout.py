@@ -5,6 +5,7 @@ from __future__ import annotations
 BICS = "AAAADEFF", "BBBBFRPP"
 ROWS, KEY_ROWS = 32, 24  # Row 0 has the issuers. Rows 24 apart share their keys.
 COMMON, FENCED, FICKLE, BANK = [*range(1, 7), *range(25, 31)], range(12, 15), range(15, 17), range(17, 23)
+POOR = range(7, 8)  # These often have all their money held.
 
 
 def host(v: int) -> str:

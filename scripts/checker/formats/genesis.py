@@ -42,6 +42,8 @@ class Genesis:
         )
         self.config = Parsed(
             number=1,
+            version=j["version"],
+            leavers=[],
             protocol=j["protocol"],
             model=model,
             validators=validators,

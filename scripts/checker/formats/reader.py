@@ -125,6 +125,8 @@ class Reader:
                 o.exponent = self.u8()
                 o.issuer = self.u16()
                 o.key = self.hash()
+            case 10:
+                o.purpose, o.number, o.version, o.threshold = 11, self.u64(), self.u8(), self.option(self.u8)
             case 11:
                 o.purpose, o.number, o.member, o.retires = 12, self.u64(), self.u16(), self.u8()
                 o.change = (
@@ -213,6 +215,9 @@ class Reader:
         c.members, c.loss = [m for m in range(len(c.validators)) if not retired >> m & 1], None
         if 2 in c.ext and (x := Reader(c.ext[2])).u8():
             c.loss = Parsed(decision=x.hash(), next_account=x.u32(), next_member=x.u16())
+            c.loss.supersedes, c.loss.version = x.list(lambda: x.take(8)), x.option(x.u8)
+        x = Reader(c.ext.get(6, u32(0)))
+        c.leavers = x.list(lambda: Parsed(member=x.u16(), change=x.option(x.u16), retires=True))
         return c
 
     def header(self) -> Parsed:
@@ -264,6 +269,11 @@ class Reader:
 
     def leaf_proof(self) -> tuple[bytes, list[list[bytes]]]:
         return self.blob(), self.list(lambda: [self.hash(), self.hash(), self.hash()])
+
+    def currencies(self) -> list[tuple[str, int, int | None, int, bool]]:
+        return self.list(
+            lambda: (self.string(), self.u8(), self.option(self.u32), self.u64(), bool(self.u8()))
+        )
 
     def name_state(self) -> Parsed:
         if (kind := self.u8()) != 2:

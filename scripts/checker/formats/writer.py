@@ -134,6 +134,10 @@ def name_of(label: str, lines: list[Line], a: int = 0, b: int | None = None) -> 
     return label, job, [(actors[:a].count(x), actors.count(x)) for x in dict.fromkeys(actors[a:b])]
 
 
+def claim_labels(label: str) -> list[str]:
+    return [word + H("claim", string(label)).hex()[:32] for word in ("claim ", "second claim ")]
+
+
 def submission(
     network: bytes,
     pair: Pair,

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import copy
 import random
-from collections import Counter
 
 from judge.history import parse
 from judge.lies import false_answers, false_blocks
@@ -49,18 +48,20 @@ def missed(events: list[Json], judge: Judge) -> int:
         for height, k in [(b.header.height, k) for b in blocks for k, e in enumerate(b.entries) if suits(e)][
             :1
         ]:
-            block, found = copy.deepcopy(blocks[height - 1]), Counter()
+            block, found = copy.deepcopy(blocks[height - 1]), []
             change(block, block.entries[k])
             Chain(
                 judge.genesis,
                 [*blocks[: height - 1], block, *blocks[height : height + 300]],
-                lambda ids, holds, *_, found=found: holds or found.update(ids.split()),
+                lambda ids, holds, what, *_, found=found: holds or found.append((ids.split(), what)),
+                judge.decisions,
             )
-            results[lie].append(id in found)
+            results[lie].append(any(id in (what if " " in id else ids) for ids, what in found))
     rival = bytearray(data[c.headers[20].hash])
     rival[48] ^= 1
     forked = Judge(
-        [e for e in events if e["op"] in ("setup", "loss", "block")] + [{"op": "block", "data": bytes(rival)}]
+        [e for e in events if e["op"] in ("setup", "loss", "decision", "block")]
+        + [{"op": "block", "data": bytes(rival)}]
     ).build()
     results["a fork"] = [any("FORK" in what for _, what, _ in forked.broken)]
     failed = [lie for lie, caught in results.items() if not all(caught)]

@@ -141,6 +141,13 @@ def false_answers(c: Chain) -> dict[str, tuple[Any, ...]]:
             "rows",
             lambda x, j: (k := money(x)) is not None and {**x, "rows": x["rows"][:k] + x["rows"][k + 1 :]},
         ),
+        "a payee hears of no hold": (
+            "rows",
+            lambda x, j: (
+                any(row[3] == "notice" and c.lines.get(row[:2]) in c.notices[row[2]] for row in x["rows"])
+                and {**x, "rows": [row for row in x["rows"] if row[3] != "notice"]}
+            ),
+        ),
         "a credit comes twice": (
             "rows",
             lambda x, j: (k := money(x)) is not None and {**x, "rows": x["rows"][: k + 1] + x["rows"][k:]},
@@ -166,7 +173,7 @@ def false_answers(c: Chain) -> dict[str, tuple[Any, ...]]:
 
 
 def false_blocks() -> dict[str, tuple[Any, ...]]:
-    """For each lie: the promise that must catch it, which entries suit, and the change to such an entry in its block."""
+    """For each lie: the promise or the words that must catch it, which entries suit, and the change to such an entry in its block."""
 
     def first(op: str, outcome: str) -> Callable[..., Any]:
         return lambda e: e.sub.lines and e.sub.lines[0].op == op and e.outcomes[0] == outcome
@@ -184,8 +191,40 @@ def false_blocks() -> dict[str, tuple[Any, ...]]:
 
         return change
 
+    def before(result: str, line: Callable[..., F.Line], **fields: Any) -> Callable[..., Any]:
+        def change(b: Parsed, e: Parsed) -> None:
+            b.entries.insert(b.entries.index(e), other := copy.deepcopy(e))
+            other.outcomes, other.sub.lines = [result], [line(e.sub.lines[0])]
+            vars(other.sub).update({key: make(e.sub) for key, make in fields.items()})
+
+        return change
+
+    def relabel(b: Parsed, e: Parsed) -> None:
+        e.sub.lines[0] = e.sub.lines[0]._replace(ref="another")
+
     paid = first("pay", "settled")
     return {
+        "a payment beside a list's claim": (
+            "others' claims",
+            lambda e: paid(e) and e.sub.name and not e.sub.name[2][0][0],
+            before(
+                "zero_amount",
+                lambda x: F.Line("pay", x.frm, x.frm, 0),
+                name=lambda s: (F.claim_labels(s.name[0])[0], bytes(16), [(0, 1)]),
+            ),
+        ),
+        "a retry without a refusal": (
+            "follows no refusal",
+            lambda e: paid(e) and e.sub.name,
+            sub(name=("x+refused", bytes(16), [(0, 1)])),
+        ),
+        "a payee relabels a debit": ("not unknown_hold", first("accept", "settled"), relabel),
+        "a try outlives a later one's refusal": (
+            "a later try",
+            lambda e: first("join", "held")(e) and len(e.outcomes) == 1,
+            before("frozen", lambda x: x, id=lambda s: b"\xff" * 16),
+        ),
+        "a deal is joined after a loss": ("not lapsed", first("join", "lapsed"), outcome("held")),
         "an id twice": ("P1", paid, twice()),
         "a name twice": ("P2", lambda e: paid(e) and e.sub.name, twice(id=lambda s: flip(s.id))),
         "an adapter's key twice": (
@@ -204,7 +243,11 @@ def false_blocks() -> dict[str, tuple[Any, ...]]:
         "a hold is accepted twice": ("S2", first("accept", "already_accepted"), outcome("settled")),
         "a hold is accepted late": ("S2", first("accept", "deadline_passed"), outcome("settled")),
         "a deal settles early": ("S4", first("join", "held"), outcome("settled")),
-        "a hold is never freed": ("S3", first("release", "released"), lambda b, e: b.entries.remove(e)),
+        "a hold is never freed": (
+            "S3",
+            lambda e: first("release", "released")(e) and e.sub.lines[0].frm != e.sub.lines[0].to,
+            lambda b, e: b.entries.remove(e),
+        ),
         "money from no issuer": ("P5", first("issue", "not_issuer"), outcome("settled")),
         "another's key": ("P5", paid, sub(key=bytes(32))),
         "past its deadline": ("S10", paid, sub(not_after=1)),

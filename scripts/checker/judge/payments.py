@@ -85,10 +85,7 @@ class PaymentClaims(History):
             return f"block {cuts[0][0]} had used {label}"
 
     def is_conflict(self, c: Chain, actors: list[int], label: str, job: bytes) -> str | None:
-        labels = (
-            label,
-            "claim " + F.H("claim", F.string(label)).hex()[:32],
-        )  # A list reserves its name before it pays.
+        labels = label, *F.claim_labels(label)  # A list reserves its name before it pays.
         if not any(cuts[0][1] != job for a in actors for its in labels if (cuts := c.names.get((a, its)))):
             return f"nobody has used {label} for another job"
 

@@ -88,6 +88,13 @@ class Lines(Operations):
             "index": entry.index + j,
             "name": s.name and s.name[0],
         }
+        is_unmoved = line.op in ("pay", "hold") and outcome not in (
+            "settled",
+            "unknown_account",
+            "linked_failed",
+        )
+        if is_unmoved and line.amount and self.config.version >= 4:
+            self.notices[line.to].append(fact)
         self.mix[f"{line.op} {outcome}"] += 1
         if line.tag:
             self.tags[line.tag].append(fact)

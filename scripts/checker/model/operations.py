@@ -22,7 +22,11 @@ class Operations(State):
             return None
         if self.currency(line.frm).paused:
             return "paused"
-        if self.account(line.frm).balance < line.amount:
+        return self.lacks(line.frm, line.amount)
+
+    def lacks(self, a: int, amount: int) -> str | None:
+        if (lack := amount - self.account(a).balance) > 0:
+            self.lacking[a] = min(lack, self.lacking.get(a, lack))
             return "insufficient_funds"
 
     def do_pay(self, line: Line, *_: object) -> str:
@@ -44,9 +48,8 @@ class Operations(State):
         if line.until > self.time + MONTH:
             return "deadline_too_far"
         self.move(line.frm, -line.amount, line.amount)
-        self.put(
-            key, Hold(line.frm, line.to, line.amount, line.until, "open", 0, self.height, None, bool(s.name))
-        )
+        labels = (line.ref, line.tag) if self.config.version >= 4 else None
+        self.put(key, Hold(*line[1:4], line.until, "open", 0, self.height, None, bool(s.name), labels))
         self.effects = [(line.frm, "held", line.amount)]
         return "held"
 
@@ -66,6 +69,9 @@ class Operations(State):
             return "unknown_hold"
         if claimed == "unknown_hold" and self.time > x.until + MEMORY:
             return claimed
+        relabels = x.labels and (line.ref not in ("", x.labels[0]) or line.tag not in (None, x.labels[1]))
+        if relabels and x.state == "open":  # Only an open hold's cell has its labels.
+            return "unknown_hold"
         if x.state in ("accepted", "rejected"):
             return "already_" + x.state
         if x.until < self.time:
@@ -88,6 +94,13 @@ class Operations(State):
 
     def do_release(self, line: Line, *_: object) -> str:
         if x := self.state.get(("hold", line.hold)):
+            if self.config.version >= 4 and x.frm in self.lacking:
+                self.lacking[x.frm] -= x.amount
+                self.expect(
+                    "S3 operations/upgrading",
+                    self.lacking[x.frm] > 0,
+                    f"account {x.frm} was refused for want of an overdue hold's money",
+                )
             return (
                 self.end_hold(line.hold, "expired")
                 if x.state == "open" and x.until < self.time and x[:3] == line[1:4]
@@ -105,7 +118,7 @@ class Operations(State):
 
     def do_join(self, line: Line, s: Parsed, j: int, claimed: str) -> str:
         id, parties, until = F.deal_id(line.deal), dict(line.deal.parties), line.deal.until
-        x = self.state.get(("deal", id)) or DealState("open", (), until, None, False)
+        x = self.state.get(("deal", id)) or DealState("open", (), until, self.height, None, False)
         if self.time > until + MEMORY and claimed in ("unknown_hold", "deadline_passed"):
             return claimed
         if x.state in ("settled", "cancelled"):
@@ -119,6 +132,8 @@ class Operations(State):
                 if until > self.time + MONTH
                 else self.put(("deal", id), x._replace(state="cancelled", ended=self.height)) or "released"
             )
+        if x.placed < self.last_loss:
+            return "lapsed"
         if line.frm in x.joined:
             return "already_joined"
         if not all(map(self.account, parties)):
@@ -132,8 +147,8 @@ class Operations(State):
             return "unbalanced"
         if any(self.currency(a).paused for a in parties):
             return "paused"
-        if self.account(line.frm).balance < (debit := max(0, -parties[line.frm])):
-            return "insufficient_funds"
+        if cause := self.lacks(line.frm, debit := max(0, -parties[line.frm])):
+            return cause
         if until > self.time + MONTH:
             return "deadline_too_far"
         self.move(line.frm, -debit, debit)
@@ -171,8 +186,8 @@ class Operations(State):
             return "zero_amount"
         if self.frozen(line.frm):
             return "frozen"
-        if self.account(line.frm).balance < line.amount:
-            return "insufficient_funds"
+        if cause := self.lacks(line.frm, line.amount):
+            return cause
         self.move(line.frm, -line.amount)
         self.effects = [(line.frm, "debit", line.amount)]
         return (

@@ -8,10 +8,11 @@ import formats as F
 from formats.basics import SECOND
 from formats.writer import GOOD
 from kinds import Parsed
-from model.state import Account, Currency, State
+from model.names import Names, is_claim
+from model.state import Account, Currency
 
 
-class Orders(State):
+class Orders(Names):
     def retire(self, o: Parsed) -> None:
         self.successors[o.member] = o.change
         self.put("frozen members", tuple(sorted(m for m in self.successors if self.carer(m) is None)))
@@ -47,6 +48,8 @@ class Orders(State):
                 and (self.config.operators if a[0] == "member" else self.config.validators)[a[1]]
             )
             e("P5 S1" if type(a) is int else "O14", key == s.key, f"signed with another key than that of {a}")
+        if self.config.version >= 4:
+            self.admit_to_version_4(entry, actors)
         if s.name:
             label, job, offsets = s.name
             e("P2", len(offsets) == len(actors), "wrong number of offsets")
@@ -59,7 +62,7 @@ class Orders(State):
                     f"name {label!r} of {a} is used again or out of order",
                 )
                 cuts.append((self.height, job, total, first + count, entry))
-            for line in s.lines:
+            for line in s.lines * (self.config.version < 4 or not is_claim(s)):
                 if line.op in ("pay", "hold", "accept", "join") and self.recoveries:
                     e(
                         "guides/settling S9",
@@ -84,6 +87,8 @@ class Orders(State):
                 if self.frozen(s.scope)
                 else self.change(("currency", self.account(s.scope).currency), paused=False) or "settled"
             )
+        if s.kind == 3 and outcome in GOOD:
+            self.announced[s.scope[1]] = s.detail[0]
         if s.kind != 1:
             return None
         o, member = s.order, s.scope[1]
@@ -108,10 +113,9 @@ class Orders(State):
         if o.kind in (1, 2):
             if not (x := self.account(o.account)) or self.carer(x.member) != member:
                 return "not_held" if x else "unknown_account"
-            return (
-                self.change(o.account, **({"frozen": o.frozen} if o.kind == 1 else {"key": o.key}))
-                or "settled"
-            )
+            field, value = ("frozen", o.frozen) if o.kind == 1 else ("key", o.key)
+            self.standing.append((self.time, (o.account, field), value))
+            return self.change(o.account, **{field: value}) or "settled"
         if outcome in GOOD:  # Why a motion or a validator's key is refused is not modelled.
             match o.kind:
                 case 3 | 6:
@@ -124,6 +128,8 @@ class Orders(State):
                     old = self.state.get(("currency", o.currency)) or Currency(o.code, None, 0, False)
                     self.put(("currency", o.currency), old._replace(issuer=self.state["count"]))
                     self.open_accounts(entry, o.issuer, 1)
+                case 10:
+                    self.threshold = o.threshold
                 case 11 if o.retires and o.member not in self.config.members:
                     self.retire(o)
                 case 11:

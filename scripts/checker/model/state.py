@@ -12,15 +12,18 @@ from formats.genesis import Genesis
 from kinds import Json, Parsed
 
 Account = namedtuple("Account", "member currency key balance held frozen")
-Hold = namedtuple("Hold", "frm to amount until state accepted placed ended named")
-DealState = namedtuple("DealState", "state joined until ended named")
+Hold = namedtuple("Hold", "frm to amount until state accepted placed ended named labels")
+DealState = namedtuple("DealState", "state joined until placed ended named")
 Currency = namedtuple("Currency", "code issuer supply paused")
 RETIRED = Account(65535, 0, None, 0, 0, True)
 MONTH, MEMORY = 31 * 86400 * SECOND, 65 * SECOND
 
 
 class State:
-    def __init__(self, genesis: Genesis, blocks: list[Parsed], expect: Callable[..., None]) -> None:
+    def __init__(
+        self, genesis: Genesis, blocks: list[Parsed], expect: Callable[..., None], decisions: list[Json]
+    ) -> None:
+        self.decisions = decisions
         self.genesis = genesis
         self.report = expect
         self.state = {}
@@ -37,6 +40,7 @@ class State:
         self.refs = defaultdict(list)
         self.tags = defaultdict(list)
         self.rows = defaultdict(list)
+        self.notices = defaultdict(list)  # Lines of which their payee must hear
         self.entries = {}
         self.successors = {}
         self.changes = []
@@ -44,6 +48,13 @@ class State:
         self.recoveries = []
         self.opened = {}
         self.admitted = {}
+        self.salvages = {}
+        self.last_loss = 0  # The height of the last one that has led into version 4
+        self.standing = []  # Freezes, thaws and accounts' new keys
+        self.announced, self.threshold = {}, None
+        self.issued = {}  # For a currency and a name, who has changed the supply
+        self.refused = {}  # For a join or an accept, the time in the last id that was refused
+        self.lacking = {}  # For each payer, the least that a line of this proposal has lacked
         self.open, self.overdue, self.mix, self.new_keys = {}, Counter(), Counter(), set()
         n, test = genesis.n, genesis.test
         for a in range(test["accounts"]):

@@ -110,6 +110,7 @@ class Caller(Worker):
                     "unknown_payer",
                     "unauthorised",
                     "out_of_order",
+                    "full",
                     "outcome_unknown",
                     "used",
                     "overtaken",

@@ -123,10 +123,8 @@ class Reads(Caller):
     async def currencies(self) -> None:
         with self.log.call("grpc", ("GetCurrencies", name := self.reader())) as call:
             if got := (await self.ask(call, name, "GetCurrencies"))[0]:
-                r = F.Reader(got.bytes(2)[228:])
-                for k, (code, _, issuer, supply, paused) in enumerate(
-                    r.list(lambda: (r.string(), r.u8(), r.option(r.u32), r.u64(), bool(r.u8())))
-                ):
+                currencies = F.Reader(got.bytes(2)[228:]).currencies()
+                for k, (code, _, issuer, supply, paused) in enumerate(currencies):
                     call.claim("currency", "S8 S9", number=k, value=(code, issuer, supply, paused))
 
     async def blocks(self) -> None:

@@ -10,7 +10,6 @@ from uuid import UUID
 
 from clients.users.paying import Paying
 from clients.users.tries import file_of
-from excuses import RACED_LIST
 from formats.writer import Line
 
 
@@ -109,14 +108,14 @@ class Lists(Paying):
         name = self.ref()
         payers = [a := self.account(), self.rng.choice((self.twin(a), self.account())), self.account()]
         lists = [[self.line(a) for a in self.rng.sample(payers, self.rng.choice((2, 3)))] for _ in range(2)]
-        self.rng.choice((self.listed, self.raced)).add(name)
+        if self.board["version"] < 4 or self.chance(0.5):
+            self.listed.add(name)
         await asyncio.gather(*(self.job(name, lines) for lines in lists))
         with self.log.call("python", ("rival lists", name)) as call:
             call.claim(
                 "exclusive",
                 "guides/payment-files",
                 groups=[[x.ref for x in lines] for lines in lists],
-                excuse=RACED_LIST if name in self.raced else None,
             )
 
     async def bad_file(self) -> None:

@@ -9,7 +9,6 @@ from uuid import UUID
 
 import formats as F
 from clients.users.base import User, iso
-from excuses import SWOLLEN_RECEIPT
 from formats.basics import SECOND
 from layout import FICKLE
 from record import wall
@@ -208,13 +207,12 @@ class Reading(User):
                     )
                 if file != path:
                     call.check("operations/switching", y.get("valid"), "a renewed receipt does not verify")
-        if (net / "new").exists():
+        if (net / "new").exists() and not self.board["has_old_release"]:
             with self.log.call("command", "the size of a renewed receipt") as call:
                 call.check(
                     "P15",
                     (size := (net / "new").stat().st_size) < 16384,
                     f"it has {size} bytes",
-                    SWOLLEN_RECEIPT,
                 )
 
     async def statement(self) -> None:

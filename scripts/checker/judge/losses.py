@@ -1,0 +1,73 @@
+"""Holds the chain after a loss against the one that was lost, by "What a loss keeps" in the manual."""
+
+from __future__ import annotations
+
+from collections import defaultdict
+
+from excuses import SLOW
+from formats.basics import SECOND
+from judge.history import History
+from kinds import Json
+from model.chain import Chain
+
+WRITING = 2 * SECOND  # A validator may not yet have written the proof of an order that is newer than this.
+
+
+class Losses(History):
+    def keeps(self, ids: str, holds: object, what: str) -> None:
+        self.checked.update(ids.split())
+        if not holds:
+            self.broken.append((ids, what, SLOW))
+
+    def judge_loss(self, k: int) -> None:
+        lost, c, loss = self.chains[k], self.chains[k + 1], self.losses[k]
+        heights = [h for h, x in c.recoveries if x and h > loss["base"]]
+        if not heights:
+            return
+        height = heights[-1]
+        new, settled = c.headers[height].next, lost.times[-1] - WRITING
+        old = next((h.next for h in lost.headers[:0:-1] if h.next and h.time < settled), self.genesis.config)
+        self.expect("O13", new.version >= old.version, f"loss {k} undoes version {old.version}")
+        if new.version < 4 or loss["has_old_release"]:
+            return
+        self.judge_orders(k, height, settled)
+        if not loss["has_epochs"]:
+            return
+        for m in set(new.members) & set(lost.config.members) & set(old.members):
+            self.keeps(
+                "operations/recovering",
+                new.operators[m] in (old.operators[m], lost.config.operators[m]),
+                f"loss {k} brings back an operator key of member {m}",
+            )
+
+    def judge_orders(self, k: int, height: int, settled: int) -> None:
+        """The last order on each subject counts, on whichever chain it was given."""
+        lost, c, given = self.chains[k], self.chains[k + 1], defaultdict(set)
+        for chain in self.chains[: k + 1]:
+            for time, subject, value in chain.standing:
+                given[subject].add((time, value))
+        for (a, field), orders in given.items():
+            before, after = c.at(a, height - 1), c.at(a, height)
+            if not before or before.member in c.successors | lost.successors:
+                continue
+            old, orders = getattr(before, field), sorted(orders, key=lambda order: order[0])
+            values = [old, *(value for _, value in orders)]
+            if field == "frozen":
+                values = [old or value for value in values]
+            what = f"after loss {k}, the {field} of account {a} is {getattr(after, field)}, despite {orders[-3:]}"
+            self.expect("P5 operations/recovering", getattr(after, field) in values, what)
+            certain = sum(time < settled for time, _ in orders) * self.losses[k]["has_epochs"]
+            self.keeps("operations/recovering", getattr(after, field) in values[certain:], what)
+
+    def is_open_at(self, c: Chain, height: int, holds: list[Json], deals: list[Json]) -> str | None:
+        if flaw := self.beyond(c, height):
+            return flaw
+        for kind, listed in ("hold", holds), ("deal", deals):
+            true = {
+                key[1].hex(): x
+                for key in c.past
+                if type(key) is tuple and key[0] == kind and (x := c.at(key, height)) and x.state == "open"
+            }
+            ids = {x[kind] for x in listed}
+            if ids - true.keys() or any(true[id].until >= c.times[height] for id in true.keys() - ids):
+                return f"the {kind}s that are open at {height} differ by {ids ^ true.keys()}"
