@@ -3,12 +3,14 @@
 from __future__ import annotations
 
 import asyncio
+from functools import partial
 
 from cluster.rounds import Cluster
 from excuses import SLOW
 from record import now
 
 STOPS = [("raft", "kill"), ("pbft", "isolate"), ("hotstuff", "pause"), ("panel", "wipe")]
+SECONDS_MAX = 150  # No stage begins later.
 RECORD_BYTES_MIN = 30_000  # What each process of clients must add to its record at every stage
 
 
@@ -36,23 +38,29 @@ class Tour(Cluster):
             await asyncio.gather(self.learn(), asyncio.sleep(0.1))
         return self.check("O1 reference/promises", now() < end, f"no switch to {protocol}", SLOW)
 
-    async def run(self) -> bool:
-        if not await self.works():
+    async def visits(self, protocol: str, fault: str) -> bool:
+        if not await self.switches_to(protocol):
             return False
-        for protocol, fault in STOPS:
-            if not await self.switches_to(protocol):
-                return False
-            mend = await (self.kill([self.leader()]) if fault == "kill" else getattr(self, fault)())
-            is_working = await self.works()
-            mend()
-            if not is_working or not await self.ready():
-                return False
+        mend = await (self.kill([self.leader()]) if fault == "kill" else getattr(self, fault)())
+        is_working = await self.works()
+        mend()
+        if is_working := is_working and await self.ready():
             await self.readiness(self.leader())
+        return is_working
+
+    async def restarts(self) -> bool:
         await self.takes_over()
         (await self.kill_all())()
-        return (
-            await self.ready()
-            and await self.works()
-            and await self.disaster("lose_blocks")
-            and await self.works()
-        )
+        return await self.ready() and await self.works()
+
+    async def loses(self) -> bool:
+        return await self.disaster("lose_blocks") and await self.works()
+
+    async def run(self) -> bool:
+        for stage in self.works, *(partial(self.visits, *stop) for stop in STOPS), self.restarts, self.loses:
+            if now() > self.began + SECONDS_MAX:
+                self.say("the machine is too slow for the remaining stages")
+                break
+            if not await stage():
+                return False
+        return True

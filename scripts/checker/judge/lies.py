@@ -156,6 +156,10 @@ def false_answers(c: Chain) -> dict[str, tuple[Any, ...]]:
             "rows",
             lambda x, j: len({row[:2] for row in x["rows"]}) > 1 and {**x, "rows": x["rows"][::-1]},
         ),
+        "a wrong running balance": (
+            "cells",
+            lambda x, j: x["rows"] and {**x, "rows": [*x["rows"][:-1], {**x["rows"][-1], "balance": -1}]},
+        ),
         "a period closes early": (
             "height_at",
             lambda x, j: x["closed"] and x["height"] and {**x, "height": x["height"] - 1},

@@ -51,7 +51,8 @@ class Books(User):
                 "guides/reading",
                 kept=kept,
                 height=b["height"],
-                hash=b["command"] and b["block"] and b["block"][:32],
+                # The command may have read the undone blocks within this very call.
+                hash=b["command"] and kept < b["height"] and b["block"][:32],
             )
             b.update(height=kept, block=block, rows=[row for row in b["rows"] if row[0] <= kept])
 

@@ -5,13 +5,19 @@ from __future__ import annotations
 import json
 import os
 import shutil
+from pathlib import Path
 from uuid import UUID
 
 import formats as F
-from clients.users.base import User, iso
+from clients.users.base import User, iso, parts_of
+from excuses import SLOW
 from formats.basics import SECOND
 from layout import FICKLE
 from record import wall
+
+
+def headers_in(receipt: Path) -> int:
+    return F.Reader(parts_of(bytes.fromhex(json.loads(receipt.read_text())["receipt"]))["finality"]).u32()
 
 
 class Reading(User):
@@ -213,6 +219,8 @@ class Reading(User):
                     "P15",
                     (size := (net / "new").stat().st_size) < 16384,
                     f"it has {size} bytes",
+                    # A laggard's commits stay long if no peer has given it certificates in time.
+                    SLOW if headers_in(net / "new") > 12 else None,
                 )
 
     async def statement(self) -> None:
@@ -244,6 +252,7 @@ class Reading(User):
                 rows = [
                     tuple(r[k] for k in ("height", "index", "account", "kind", "amount")) for r in x["rows"]
                 ]
+                call.claim("cells", "P9 guides/reading", holder=holder, rows=x["rows"])
                 totals = {("EUR", "USD").index(t["currency"]): t for t in x["currencies"]}
             elif x := (await self.python(call, "statement", since, until, **{holder[0]: holder[1]}))[0]:
                 first = x.opening_height
