@@ -6,7 +6,7 @@
 
 **Cause.** The old ledger makes that recovery's block, and applied only the decision's account numbers.
 
-**Fix.** Both ledgers call `EpochConfig::take_loss`. The old one does so only if the loss names version 4 or later, as no stored one does. The drafter names version 4 whenever such a loss has a number to retire and all answering validators run it.
+**Fix.** Both ledgers call `EpochConfig::take_loss`. The old one does so only if the loss names version 4 or later, as no stored one does. The drafter names version 4 if it was active, or [if the members ask for it](a-loss-activated-version-4-unasked.md).
 
 **Tests.** Both tests of `old_backups.rs` were expected failures until then.
 

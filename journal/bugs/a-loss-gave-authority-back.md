@@ -12,6 +12,6 @@
 
 **Wrong guesses.** The first design named the digest of the newest roster. No validator keeps a roster apart from its data, and a digest cannot be replayed. It also retired all leavers in one handoff, which every released checker refuses.
 
-**Cost.** A block with such an order rewrites the file, which has up to about 4 MB among 49 validators. A decision that keeps something activates version 4. What a thief did in the lost blocks is kept too, and is put right as it would have been without the loss.
+**Cost.** A block with such an order rewrites the file, which has up to about 4 MB among 49 validators. Keeping anything takes version 4. What a thief did in the lost blocks is kept too, and is put right as it would have been without the loss.
 
 **What is left.** Released checkers accept a recovery only by the keys of the base's epoch. If those processes then lost their keys or seats, no quorum would vote, and their successors would be processes that the decision does not name. So a key or a seat that the quorum needs stays. For the same reason, restoring keys does not help a client that knows only the newer ones. The file and the decision are both bounded. Archives are not searched for orders, since an archive that has the blocks avoids the loss.

@@ -21,5 +21,4 @@ may hold the last copy. A false copy cannot seal that decision, which names its 
 
 A liar gains nothing by posing as 0.7.0, since it could as well agree. The harm comes from honest peers of that release, so the first exception ends once the laggard knows that version 4 is active.
 
-**A gap.** A model that tested this forked a laggard that heard only the liar, which was thus "all who have come that far". Allowing that only after a draft of a recovery was tried and undone, since new machines then never copied from the only disk in `the_members_recover_from_a_standstill_that_lies_before_new_keys`.
-Both exceptions and this gap have expected failures in `standing_tests.rs`.
+Both exceptions have expected failures in `standing_tests.rs`. A [gap in this fix](a-lone-liar-bore-out-its-own-forgery.md) was closed later.

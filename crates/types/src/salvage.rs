@@ -34,7 +34,8 @@ pub struct Leaver {
 pub struct Salvage {
     pub validator_keys: Vec<(ValidatorId, PublicKey)>,
     pub operator_keys: Vec<(ValidatorId, PublicKey)>,
-    /// One handoff takes only one seat, so each of the epochs after the recovery retires the next of these.
+    /// One handoff takes only one seat, so each of the epochs after the recovery retires the next of these. They replace those
+    /// of an earlier loss, whom the quorum may need by now.
     pub leavers: Vec<Leaver>,
     pub orders: Vec<(ValidatorId, StandingOrder)>,
     /// The base is the block of an earlier decision, and an honest validator has sealed it. So the members have approved
@@ -80,7 +81,7 @@ impl EpochConfig {
                 keys[member.index()] = *key;
             }
         }
-        self.set_leavers([self.leavers(), leavers.clone()].concat());
+        self.set_leavers(leavers.clone());
     }
 
     /// The block of the last loss that has led into version 4 or a later one.

@@ -46,6 +46,15 @@ fn after_two_new_operator_keys() -> Doomed {
     doomed
 }
 
+fn approved(doomed: &Doomed, file: &str) -> Approved<Decision> {
+    let file: Value = serde_json::from_str(&doomed.net.folder.read(file)).unwrap();
+    let approval = |(member, its): (&String, &Value)| {
+        (member.parse().unwrap(), serde_json::from_value(its.clone()).unwrap())
+    };
+    let approvals = file["approvals"].as_object().unwrap().iter().map(approval).collect();
+    Approved { motion: serde_json::from_value(file["motion"].clone()).unwrap(), approvals }
+}
+
 #[test]
 fn replaced_operator_keys_approve_a_loss_only_beside_enough_later_ones() {
     let (mut doomed, runtime) = (after_two_new_operator_keys(), Runtime::new().unwrap());
@@ -54,12 +63,7 @@ fn replaced_operator_keys_approve_a_loss_only_beside_enough_later_ones() {
     doomed.run("recover propose decision.json --accept-loss").done();
     approve(&doomed.net.folder, "recover approve decision.json");
 
-    let file: Value = serde_json::from_str(&doomed.net.folder.read("decision.json")).unwrap();
-    let approval = |(member, its): (&String, &Value)| {
-        (member.parse().unwrap(), serde_json::from_value(its.clone()).unwrap())
-    };
-    let approvals = file["approvals"].as_object().unwrap().iter().map(approval).collect();
-    let by_old_keys = Approved { motion: serde_json::from_value(file["motion"].clone()).unwrap(), approvals };
+    let by_old_keys = approved(&doomed, "decision.json");
     let answer = runtime.block_on(doomed.client(&runtime).recover(ValidatorId(1), &by_old_keys));
     assert!(answer.is_err_and(|error| error.is_refusal(Cause::Unauthorised)));
 
@@ -196,6 +200,30 @@ fn a_loss_keeps_the_orders_that_one_validator_can_prove() {
     assert_eq!(doomed.run("balance 8").done()["key"], key);
 }
 
+/// Validators of release 0.7.0 could not run on after an activation.
+#[test]
+fn a_loss_activates_version_4_only_if_the_members_ask_for_it() {
+    for (flag, version, payment) in
+        [("", FormatVersion::V3, "settled"), ("--activate", FormatVersion::V4, "frozen")]
+    {
+        let mut doomed = Doomed::of(Net::in_version(FormatVersion::V3, 4, 1000));
+        doomed.await_height(&doomed.run("account freeze 0 --member 0").done()["height"]);
+        doomed.net.processes.kill_all();
+        doomed.restore(&ALL);
+        await_stall_from(&doomed.net.folder, &ALL, &json!(1));
+        let proposed = doomed.run(&format!("recover propose decision.json --accept-loss {flag}")).done();
+        approve(&doomed.net.folder, "recover approve decision.json");
+        doomed.run("recover submit decision.json").done();
+        let active = doomed.net.folder.with_client(async |client, _| {
+            client.latest_header().await.unwrap();
+            client.epochs().current().version
+        });
+        assert_eq!(active, version);
+        assert_eq!(proposed["activation_keeps_more"], flag.is_empty());
+        assert_eq!(doomed.run("transfer --from 0 --to 1 --amount 1").json["status"], payment);
+    }
+}
+
 #[test]
 fn a_loss_keeps_a_new_validator_key() {
     let mut doomed = Doomed::start();
@@ -203,6 +231,42 @@ fn a_loss_keeps_a_new_validator_key() {
     doomed.recover(&[1, 2, 3]);
     doomed.restore(&[0]);
     await_voters(&doomed);
+}
+
+/// Validators 0 and 1 seal a loss that keeps the new key of validator 3. The quorum needs that one once validator 2 has died.
+#[test]
+fn a_half_sealed_loss_is_finished_with_the_old_key_and_followed_up_with_the_new_one() {
+    let (mut doomed, runtime) = (Doomed::start(), Runtime::new().unwrap());
+    doomed.run("keygen --out 3.key").done();
+    doomed.run("validator rekey --member 3 --new-key 3.key --accept-stall").done();
+    crate::losses::await_noted(&doomed, &[0, 1, 2], |handoffs, _| !handoffs.is_empty());
+    doomed.net.processes.kill_all();
+    doomed.restore(&ALL);
+    await_stall_from(&doomed.net.folder, &ALL, &json!(1));
+    let decide = |doomed: &Doomed, file: &str| {
+        let propose = format!("recover propose {file} --accept-loss");
+        doomed.net.folder.await_status(|_| doomed.run(&propose).exit == 0);
+        approve(&doomed.net.folder, &format!("recover approve {file}"));
+    };
+    decide(&doomed, "first.json");
+    let (first, client) = (approved(&doomed, "first.json"), doomed.client(&runtime));
+    assert_eq!(first.motion.undone.salvage.validator_keys.len(), 1);
+    doomed.net.processes.kill(ValidatorId(2));
+    doomed.net.folder.await_status(|_| {
+        let sealers = [0, 1].map(ValidatorId);
+        sealers.iter().for_each(|its| runtime.block_on(client.recover(*its, &first)).unwrap());
+        let views = runtime.block_on(switchyard_node::survey::survey(&client, Duration::from_secs(2)));
+        views.into_iter().flatten().filter(|view| view.engine.frontier.round.is_decided()).count() == 2
+    });
+
+    decide(&doomed, "second.json");
+    doomed.run("recover submit second.json").fails(3, "validators that the quorum needs: 3");
+    doomed.net.processes.kill(ValidatorId(3));
+    swap_keys(&doomed, 3);
+    doomed.net.processes.start(ValidatorId(3)).unwrap();
+    decide(&doomed, "third.json");
+    doomed.run("recover submit third.json").done();
+    doomed.pay(2);
 }
 
 /// A known issue. Checkers take only the keys of the base's epoch for the seals of a recovery.

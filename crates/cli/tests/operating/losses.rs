@@ -224,7 +224,45 @@ fn a_new_machine_takes_the_proof_of_a_decisions_keys_in_pages_and_only_in_order(
 /// The motion's new key has leaked meanwhile, and the loss has put the motion's number back.
 #[test]
 fn neither_approvals_nor_an_offline_order_outlive_their_generation() {
-    let (mut doomed, runtime) = (Doomed::start(), Runtime::new().unwrap());
+    use_old_signatures_after(Doomed::start(), |doomed| {
+        // Otherwise the loss would keep the new key, and leave the motion nothing to change.
+        doomed.net.processes.kill_all();
+        for validator in ALL {
+            fs::remove_file(doomed.net.folder.path(format!("validator-{validator}/epochs"))).ok();
+        }
+        doomed.restore(&ALL);
+        await_stall_from(&doomed.net.folder, &ALL, &json!(1));
+        doomed.run("recover propose decision.json --accept-loss --next-account 2000").done();
+        approve(&doomed.net.folder, "recover approve decision.json");
+        doomed.run("recover submit decision.json").done();
+    });
+}
+
+#[test]
+fn neither_outlives_an_ordinary_loss_in_version_3() {
+    use_old_signatures_after(Doomed::of(Net::in_version(FormatVersion::V3, 4, 1000)), |doomed| {
+        doomed.recover(&ALL)
+    });
+}
+
+/// A loss keeps the member's last key. That is its first one again, so the motion would change it once more.
+#[test]
+fn neither_outlives_an_ordinary_loss_in_version_4() {
+    use_old_signatures_after(Doomed::start(), |doomed| {
+        await_noted(doomed, &ALL, |handoffs, _| !handoffs.is_empty());
+        let first = doomed.net.folder.with_client(async |client, _| client.network().genesis.operators()[1]);
+        doomed.run(&format!("operator propose back.json --member 1 --public-key {first}")).done();
+        [0, 2, 3]
+            .iter()
+            .for_each(|its| _ = doomed.run(&format!("operator approve back.json --member {its}")).done());
+        doomed.run("operator submit back.json --member 0").done();
+        await_noted(doomed, &ALL, |handoffs, _| handoffs.len() >= 2);
+        doomed.recover(&ALL);
+    });
+}
+
+fn use_old_signatures_after(mut doomed: Doomed, loss: impl FnOnce(&mut Doomed)) {
+    let runtime = Runtime::new().unwrap();
     let key = doomed.run("keygen --out leaked.key").done()["public_key"].clone();
     doomed
         .run(&format!("operator propose change.json --member 1 --public-key {}", key.as_str().unwrap()))
@@ -234,16 +272,7 @@ fn neither_approvals_nor_an_offline_order_outlive_their_generation() {
     let mut block = runtime.block_on(doomed.client(&runtime).block(carried)).unwrap().block;
     let sign_freeze = "account freeze 20 --name freeze --sign-to freeze.json --valid-hours 1";
     doomed.run(sign_freeze).done();
-    // Otherwise the loss would keep the new key, and leave the motion nothing to change.
-    doomed.net.processes.kill_all();
-    for validator in ALL {
-        fs::remove_file(doomed.net.folder.path(format!("validator-{validator}/epochs"))).ok();
-    }
-    doomed.restore(&ALL);
-    await_stall_from(&doomed.net.folder, &ALL, &json!(1));
-    doomed.run("recover propose decision.json --accept-loss --next-account 2000").done();
-    approve(&doomed.net.folder, "recover approve decision.json");
-    doomed.run("recover submit decision.json").done();
+    loss(&mut doomed);
 
     doomed.run("operator submit change.json --member 0").fails(1, "propose it again");
     let client = doomed.client(&runtime);

@@ -14,8 +14,8 @@ fn upgraded() -> Net {
     net
 }
 
-/// `start` starts one validator, and so many `members` approve.
-fn go_back(net: &mut Net, start: impl Fn(&mut Net, u16), members: u16) {
+/// `start` starts one validator, and so many `members` approve the decision that is proposed with these `flags`.
+fn go_back(net: &mut Net, start: impl Fn(&mut Net, u16), members: u16, flags: &str) {
     net.processes.kill_all();
     let backups = Net::unpack_of("0.6.0", "jobs");
     for validator in ALL {
@@ -27,7 +27,7 @@ fn go_back(net: &mut Net, start: impl Fn(&mut Net, u16), members: u16) {
     let folder = &net.folder;
     folder.await_status(|status| {
         ALL.iter().all(|its| status["validators"][usize::from(*its)]["answered"] == true)
-            && folder.run("recover propose decision.json --accept-loss").exit == 0
+            && folder.run(&format!("recover propose decision.json --accept-loss {flags}")).exit == 0
     });
     for member in 0..members {
         folder.run(&format!("recover approve decision.json --member {member} --accept-risk")).done();
@@ -41,7 +41,7 @@ fn it_retires_the_number_of_an_undone_newcomer() {
     let net = &mut upgraded();
     admit(net, 4);
     net.folder.await_status(|status| status["voters"] == 5);
-    go_back(net, |net, validator| net.processes.start(ValidatorId(validator)).unwrap(), 5);
+    go_back(net, |net, validator| net.processes.start(ValidatorId(validator)).unwrap(), 5, "--activate");
     let network = switchyard_client::Network::load(&net.folder.path("")).unwrap();
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client = switchyard_client::Client::new(network, Default::default()).unwrap();
@@ -64,7 +64,7 @@ fn it_stays_in_a_version_that_was_activated() {
         await_ready(&net.folder, &ALL);
         net.folder.run(&format!("upgrade now --to {version}")).done();
     }
-    go_back(net, start, 4);
+    go_back(net, start, 4, "");
     let paid = net.folder.run("transfer --from 8 --to 9 --amount 1 --reference trial");
     assert_eq!(paid.json["status"], "frozen", "the activation is undone");
 }
@@ -75,7 +75,7 @@ fn validators_start_again_after_it_has_kept_a_post() {
     let network = switchyard_client::Network::load(&net.folder.path("")).unwrap();
     net.folder.run(&format!("member post --address {} --member 0", network.validators[0].peer)).done();
     net.folder.run("transfer --from 0 --to 1 --amount 1").done();
-    go_back(net, |net, validator| net.processes.start(ValidatorId(validator)).unwrap(), 4);
+    go_back(net, |net, validator| net.processes.start(ValidatorId(validator)).unwrap(), 4, "--activate");
     net.processes.kill_all();
     net.start_all();
     net.folder.run("transfer --from 0 --to 1 --amount 1").done();

@@ -35,13 +35,18 @@ impl State {
     pub fn rekey_account(&mut self, member: ValidatorId, id: AccountId, key: PublicKey) -> Verdict {
         require(!key.is_weak(), Outcome::WeakKey)?;
         let holder = self.held_at(member, id)?;
-        let reserve = self.accounts.reserve(holder);
-        let replaced = self.accounts.keys.sponsor_if_last(reserve.key);
-        require(replaced.is_some() || self.has_room_for_key(member, &key), Outcome::LedgerFull)?;
-        self.accounts.keys.amend(reserve.key, |old| old.accounts -= 1);
-        let key = self.accounts.keys.adopt(key, 1, replaced.unwrap_or(member));
-        self.accounts.set_reserve(id, holder, ReserveCell { key, ..reserve });
+        let is_last = self.accounts.keys.sponsor_if_last(self.accounts.reserve(holder).key).is_some();
+        require(is_last || self.has_room_for_key(member, &key), Outcome::LedgerFull)?;
+        self.give_key(id, holder, key);
         Ok(Outcome::Settled)
+    }
+
+    pub fn give_key(&mut self, id: AccountId, holder: HolderCell, key: PublicKey) {
+        let reserve = self.accounts.reserve(holder);
+        let sponsor = self.accounts.keys.sponsor_if_last(reserve.key).unwrap_or(self.sponsor(holder.member));
+        self.accounts.keys.amend(reserve.key, |old| old.accounts -= 1);
+        let key = self.accounts.keys.adopt(key, 1, sponsor);
+        self.accounts.set_reserve(id, holder, ReserveCell { key, ..reserve });
     }
 
     /// Of two services that raise a fence to the same number, only the first succeeds.

@@ -5,24 +5,21 @@ use switchyard_types::*;
 use crate::state::State;
 
 impl State {
-    /// An order is passed over if the loss has undone its account, or the admission of the member that posted it.
-    pub fn keep_orders(&mut self, Salvage { orders, leavers, .. }: &Salvage) {
-        for &(member, ref order) in orders {
-            // The accounts of a leaver are in its own care again, until it has retired anew.
-            let keeper = |account| {
-                let keeper = self.sponsor(self.accounts.holder(account)?.member);
-                (keeper == member || leavers.iter().any(|its| its.member == keeper)).then_some(keeper)
-            };
+    /// An order is passed over only if the loss has undone its account, or the admission of the member that posted it. Lost
+    /// blocks may have changed an account's keeper, or made room for its key, so neither is asked about. A [`Replay`](crate::Replay)
+    /// could not ask either.
+    pub fn keep_orders(&mut self, salvage: &Salvage) {
+        for &(member, ref order) in &salvage.orders {
+            let holder_of = |account| self.accounts.holder(account).filter(|its| its.member != NO_MEMBER);
             match *order {
                 StandingOrder::Freeze { account } => {
-                    _ = keeper(account).map(|keeper| self.freeze_account(keeper, account, true));
+                    if let Some(holder) = holder_of(account) {
+                        self.accounts.holders.set(account.0, HolderCell { frozen: true, ..holder }.bytes());
+                    }
                 }
                 StandingOrder::Rekey { account, key } => {
-                    // If there is no room for the new key, the old one must still not pay.
-                    if let Some(keeper) = keeper(account)
-                        && self.rekey_account(keeper, account, key).is_err()
-                    {
-                        _ = self.freeze_account(keeper, account, true);
+                    if let Some(holder) = holder_of(account) {
+                        self.give_key(account, holder, key);
                     }
                 }
                 StandingOrder::Post(ref contact) if self.committee().has(member) => {

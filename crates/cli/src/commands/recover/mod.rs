@@ -66,6 +66,10 @@ enum Step {
         /// validators remember those. All below it are used up for good
         #[arg(long, value_name = "N", requires = "accept_loss", value_parser = clap::value_parser!(u32).range(..i64::from(ACCOUNTS_MAX)))]
         next_account: Option<u32>,
+        /// On an earlier version, also activate version 4, so that the loss keeps new keys, freezes, retirements and posts.
+        /// Validators of release 0.7.0 then stop, and none can go back to it
+        #[arg(long, requires = "accept_loss")]
+        activate: bool,
         #[command(flatten)]
         retiring: Retiring,
         #[command(flatten)]
@@ -281,7 +285,7 @@ fn undone_text(Decision { accepts_loss, undone, .. }: &Decision) -> String {
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
     match args.step {
-        Step::Propose { file, accept_loss, next_account, retiring, asking } => {
+        Step::Propose { file, accept_loss, next_account, activate, retiring, asking } => {
             let client = asking.net.connect()?;
             let mut findings = asking.findings(&client, &LostChains::default()).await?;
             if accept_loss
@@ -290,7 +294,10 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             {
                 findings = asking.findings(&client, &LostChains::default()).await?;
             }
-            let decision = findings.draft(accept_loss, next_account.unwrap_or_default());
+            let mut decision = findings.draft(accept_loss, next_account.unwrap_or_default());
+            if activate {
+                decision.undone = findings.activating(decision.undone, decision.base);
+            }
             findings.require_sound(&decision)?;
             asking.outside.require_kept((&client, asking.net.timeout), &findings.epochs, &decision).await?;
             findings.require_risk_taken(&decision)?;
@@ -383,6 +390,9 @@ async fn submit(
             {
                 return Ok(findings);
             }
+        }
+        if !is_recovered && findings.epoch() > decision.epoch {
+            findings.require_no_new_keys(decision)?;
         }
         let hasty = client.with_timeout(DELIVERY_INTERVAL);
         let answers = join_all(

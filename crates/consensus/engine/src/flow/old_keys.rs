@@ -83,8 +83,19 @@ impl Core {
         let is_last_copy =
             self.recovery.is_summoned && self.now >= question.until && question.denied.len() <= liars_max;
         agreeing > liars_max
-            || agreeing > 0 && agreeing == witnesses().count() && !self.recovery.is_hearing(self.now)
+            || agreeing > 0 && agreeing == witnesses().count() && self.hears_all_holders()
             || is_last_copy
+    }
+
+    /// Whether no member that is out of reach can be waited for. The drafter of a recovery has given up on the silent ones,
+    /// but a liar can send a draft too. So that counts only beside a quorum, which shows that the network is stalled.
+    fn hears_all_holders(&self) -> bool {
+        let has_spoken =
+            |peer: &ValidatorId| self.lineages.has_heard(*peer) && self.peers.is_live(self.now, *peer);
+        let silent = self.peers.others().filter(|peer| !has_spoken(peer)).count();
+        let present = self.furthest_epochs().current();
+        let spared = if self.recovery.is_drafted { present.committee().size() - present.quorum() } else { 0 };
+        silent <= spared && !self.recovery.is_hearing(self.now)
     }
 
     /// Asks again for each stretch that has been borne out. One that has not is as good as pruned, so if too few hold that

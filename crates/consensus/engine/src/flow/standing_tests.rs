@@ -478,13 +478,26 @@ fn a_liar_gains_nothing_by_posing_as_the_last_release() {
     assert!(!takes_the_forgery(&mut shown_a_forgery(FormatVersion::V3, [7, 8, 8])));
 }
 
-/// A known issue. The last copy of a chain must be fetched on the word of its one holder.
-#[test]
-#[should_panic(expected = "its own word was enough")]
-fn known_bug_a_lone_liar_bears_out_its_forgery() {
+/// Whether it copies from the first peer, which alone is ahead, if so many of the others are `silent`.
+fn copies_from_a_lone_holder(silent: usize, is_drafted: bool) -> bool {
     let mut core = shown_a_forgery(FormatVersion::V4, [8; 3]);
-    PEERS[1..].iter().for_each(|peer| core.on_link(*peer, None));
-    assert!(!takes_the_forgery(&mut core), "its own word was enough");
+    PEERS[1..].iter().for_each(|peer| hear_attestation(&mut core, *peer, true));
+    PEERS[1..1 + silent].iter().for_each(|peer| core.on_link(*peer, None));
+    if is_drafted {
+        core.on_summons(core.recovery.id, false);
+    }
+    takes_the_forgery(&mut core)
+}
+
+#[test]
+fn a_lone_holder_bears_out_replaced_keys_only_if_all_the_others_are_behind() {
+    let copies = |silent| copies_from_a_lone_holder(silent, false);
+    assert_eq!([0, 1, 2].map(copies), [true, false, false]);
+}
+
+#[test]
+fn a_draft_excuses_silent_members_only_beside_a_quorum() {
+    assert_eq!([1, 2].map(|silent| copies_from_a_lone_holder(silent, true)), [true, false]);
 }
 
 /// A known issue. The second peer is honest, but its release has no answer to the question.

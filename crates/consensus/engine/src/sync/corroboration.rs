@@ -1,7 +1,7 @@
 //! Asks the present members whether a certificate is of their chain, where keys that they have retired could have made it.
 //!
-//! It counts once more members than can lie say so. Fewer will do if they are all who have come that far, since after a
-//! loss of disks nobody else may hold the chain. So one honest validator that is ahead keeps a forgery out.
+//! It counts once more members than can lie say so. Fewer will do if all the others say that they are behind, since after
+//! a loss of disks nobody else may hold the chain. So one honest validator that is ahead, or silent, keeps a forgery out.
 
 use std::collections::BTreeMap;
 

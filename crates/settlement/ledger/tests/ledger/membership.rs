@@ -319,3 +319,34 @@ fn a_successor_that_retires_again_too_hands_the_accounts_on() {
     assert_eq!(members(&end_epoch(&mut chain)), [0, 1]);
     assert_eq!(chain.ledger.roster().keeper(ValidatorId(3)), Some(ValidatorId(1)));
 }
+
+/// In lost blocks, member 1 had taken over the accounts of a leaver, whom the quorum needs now.
+#[test]
+fn the_ledger_and_a_read_of_an_old_height_keep_an_order_although_the_account_has_another_keeper() {
+    let mut chain = Chain::new(4);
+    let (account, successor) = (AccountId(0), ValidatorId(1));
+    let before = chain.ledger.account(account).unwrap();
+    assert_ne!(before.member, successor);
+    let orders = [StandingOrder::Freeze { account }, StandingOrder::Rekey { account, key: key(9) }];
+    let salvage = Salvage { orders: orders.map(|its| (successor, its)).into(), ..Salvage::default() };
+    let mut replayed = [(account, Some(before))].into();
+    switchyard_ledger::Replay::default().keep(&mut replayed, &salvage);
+    chain.execute_undoing(Undone { version: Some(FormatVersion::V4), salvage, ..Undone::default() });
+    chain.commit(1);
+    let kept = Some(Account { frozen: true, key: key(9), ..before });
+    assert_eq!((chain.ledger.account(account), replayed[&account]), (kept, kept));
+}
+
+#[test]
+fn a_later_loss_leaves_a_leaver_its_seat_unless_it_names_it_too() {
+    let mut chain = Chain::new(4);
+    for leavers in [&[3, 2][..], &[2]] {
+        let leavers =
+            leavers.iter().map(|its| Leaver { member: ValidatorId(*its), successor: None }).collect();
+        let salvage = Salvage { leavers, ..Salvage::default() };
+        chain.execute_undoing(Undone { version: Some(FormatVersion::V4), salvage, ..Undone::default() });
+        chain.commit(1);
+    }
+    assert_eq!(members(&end_epoch(&mut chain)), [0, 1, 3]);
+    assert!(!chain.ledger.certified().epoch_ending);
+}

@@ -151,10 +151,18 @@ fn open_the_sample(version: u32, rules: FormatVersion, tip_hash: &str) {
     }
 }
 
+/// In the version of the last release, and in that of new networks.
+fn chains() -> [Chain; 2] {
+    [Chain::of_version_3(6, 24), Chain::new(6, 24)]
+}
+
 #[test]
 fn a_file_of_an_unknown_version_is_refused() {
-    let chain = Chain::of_version_3(6, 24);
-    let (original, _) = Machine::at_tip(&chain, SETTINGS);
+    chains().iter().for_each(raise_the_version_of_each_file);
+}
+
+fn raise_the_version_of_each_file(chain: &Chain) {
+    let (original, _) = Machine::at_tip(chain, SETTINGS);
     for name in
         [original.files(".log").pop().unwrap(), original.files(".snapshot").pop().unwrap(), "mark".into()]
     {
@@ -171,8 +179,12 @@ fn a_file_of_an_unknown_version_is_refused() {
 
 #[test]
 fn any_file_may_be_cut_short_or_overwritten_with_garbage() {
-    let (chain, mut random) = (Chain::of_version_3(6, 24), ChaCha8Rng::seed_from_u64(0));
-    let (original, _) = Machine::at_tip(&chain, SETTINGS);
+    chains().iter().for_each(spoil_files);
+}
+
+fn spoil_files(chain: &Chain) {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let (original, _) = Machine::at_tip(chain, SETTINGS);
     for _ in 0..1500 {
         let machine = original.backup();
         let disk = if random.random_ratio(1, 10) { &machine.mark } else { &machine.data };
@@ -188,8 +200,12 @@ fn any_file_may_be_cut_short_or_overwritten_with_garbage() {
 
 #[test]
 fn garbage_from_a_peer_gets_at_most_one_bounded_reply() {
-    let (chain, mut random) = (Chain::of_version_3(6, 24), ChaCha8Rng::seed_from_u64(0));
-    let (machine, process) = Machine::at_tip(&chain, SETTINGS);
+    chains().iter().for_each(request_garbage);
+}
+
+fn request_garbage(chain: &Chain) {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let (machine, process) = Machine::at_tip(chain, SETTINGS);
     let held: u64 = machine.files(".snapshot")[0].trim_end_matches(".snapshot").parse().unwrap();
     for _ in 0..20_000 {
         let number = [0, 1, held, u64::MAX, random.random()][random.random_range(..5usize)];

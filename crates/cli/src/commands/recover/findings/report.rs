@@ -22,10 +22,11 @@ use crate::report::Report;
 impl Findings {
     pub fn report(&self, decision: &Decision) -> Report {
         let (base, doubt) = (decision.base, self.doubt_of_numbers(decision));
+        let could_keep_more = decision.accepts_loss && self.is_held_back_by_version(decision);
         let json = json!({
             "certified_height": self.certified.height, "own_disks": self.own_disks(), "no_answer": self.silent(), "given_up": self.strays,
             "may_lose_receipts": self.risk(base) != Risk::RuledOut, "loss_takes_a_liar": self.risk(base) == Risk::Liars,
-            "may_reuse_accounts": doubt.is_some(),
+            "may_reuse_accounts": doubt.is_some(), "activation_keeps_more": could_keep_more,
         });
         let next = decision.undone.next_account;
         let check = |doubt| {
@@ -34,6 +35,17 @@ impl Findings {
         let mut text = self.describe(base) + &doubt.map(check).unwrap_or_default();
         for order in self.lost_orders().iter().filter(|its| !decision.undone.salvage.orders.contains(its)) {
             text += &format!("\nnot kept    {}", order_text(order));
+        }
+        if let rekeyed @ [_, ..] = &self.rekeyed_by_base(decision)[..] {
+            text += &format!(
+                "\ntwo steps   its last block gives new keys to validators that the quorum needs: {}. After `submit`, they \
+                 must start with those keys, and the members must decide once more",
+                list(rekeyed)
+            );
+        }
+        if could_keep_more {
+            text += "\nversion     only version 4 keeps later keys, freezes, retirements, posts and members' numbers. A decision \
+                     that is proposed with --activate does so, but no validator can run release 0.7.0 after it";
         }
         Report::new(text, json)
     }

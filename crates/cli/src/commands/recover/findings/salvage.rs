@@ -6,8 +6,8 @@ use switchyard_types::limits::SALVAGE_BYTES_MAX;
 use switchyard_types::*;
 
 use super::super::chains::Asker;
-use super::super::orders;
-use super::Findings;
+use super::super::{kept, orders};
+use super::{Findings, sealed_headers};
 
 impl Findings {
     /// Asks for the orders that lost blocks may have held.
@@ -18,19 +18,24 @@ impl Findings {
         self
     }
 
-    /// Only version 4 keeps anything, or retires a member's number in a block of the old ledger. So a decision that needs it
-    /// activates it, unless that would stop a validator.
+    /// Only version 4 keeps anything. Its activation is the members' choice, since it shuts release 0.7.0 out for good.
     pub(super) fn with_salvage(&self, undone: Undone, base: Frontier) -> Undone {
-        let (salvage, needed) = (self.salvage(base), FormatVersion::V4);
-        let active = self.signers.version.max(undone.version.unwrap_or(FormatVersion::V1));
-        let retires_numbers = self.signers.version < FormatVersion::V3
+        let is_active =
+            self.signers.version.max(undone.version.unwrap_or(FormatVersion::V1)) >= FormatVersion::V4;
+        if is_active && !self.salvage(base).is_empty() { self.activating(undone, base) } else { undone }
+    }
+
+    /// The same loss in version 4 or a later one, with all that it can keep.
+    pub fn activating(&self, undone: Undone, base: Frontier) -> Undone {
+        let version = undone.version.max(Some(self.signers.version.max(FormatVersion::V4)));
+        Undone { version, salvage: self.salvage(base), ..undone }
+    }
+
+    /// Whether `decision` would give less back in version 4. The old ledger retires no member's number without it.
+    pub(super) fn is_held_back_by_version(&self, Decision { undone, base, .. }: &Decision) -> bool {
+        let reuses_numbers = self.signers.version < FormatVersion::V3
             && usize::from(undone.next_member) > self.signers.committee().numbers();
-        let mut releases = self.views.iter().map(|view| view.engine.versions.as_ref());
-        let can_run = active >= needed || releases.all(|its| its.is_some_and(|its| its.runs >= needed));
-        match can_run && (retires_numbers || !salvage.is_empty()) {
-            true => Undone { version: Some(active.max(needed)), salvage, ..undone },
-            false => undone,
-        }
+        undone.signed_salvage().is_none() && (reuses_numbers || !self.salvage(*base).is_empty())
     }
 
     fn salvage(&self, base: Frontier) -> Salvage {
@@ -40,15 +45,9 @@ impl Findings {
         let adopts_base = sealers.len() > self.liars()
             && self.sealed_losses().iter().any(|loss| loss.version >= Some(FormatVersion::V4));
         let mut salvage = Salvage { adopts_base, ..Salvage::default() };
-        if let Some(lost) = self.newest_lost() {
-            self.keep_seats_of(lost, base, &mut salvage);
-        }
-        let mut bytes = encode(&salvage).len();
-        let fits = |order: &_| {
-            bytes += encode(order).len();
-            bytes <= SALVAGE_BYTES_MAX
-        };
-        Salvage { orders: self.lost_orders().into_iter().take_while(fits).collect(), ..salvage }
+        self.keep_seats_of(self.newest_lost().unwrap_or(&self.epochs), base, &mut salvage);
+        let room = SALVAGE_BYTES_MAX.saturating_sub(encode(&salvage).len());
+        Salvage { orders: kept::fit(&self.lost_orders(), room), ..salvage }
     }
 
     /// The lost chain whose keys were in force last. Keys that a chain has replaced can forge a rival of it, but that does
@@ -86,14 +85,44 @@ impl Findings {
         if self.certified.pending_switch.as_ref().is_some_and(|switch| switch.model > self.signers.model) {
             return;
         }
+        let sealed = self.epoch_begun_by(base).filter(|_| salvage.adopts_base);
+        let mut leavers = sealed.as_ref().unwrap_or(&self.epochs.current().config).leavers();
         for member in members.validators().filter(|its| lost.current().committee().retired().contains(*its)) {
+            if leavers.iter().all(|its| its.member != member) {
+                leavers.push(Leaver { member, successor: self.successor_of(member) });
+            }
+        }
+        for leaver @ Leaver { member, .. } in leavers {
             let (size, others) =
                 (members.size() - salvage.leavers.len() - 1, voters.iter().filter(|its| **its != member));
             if size > 0 && others.count() >= Committee::new(size).quorum(model) {
                 voters.retain(|its| *its != member);
-                salvage.leavers.push(Leaver { member, successor: self.successor_of(member) });
+                salvage.leavers.push(leaver);
             }
         }
+    }
+
+    /// Present if `base` is only sealed, and ends the epoch.
+    fn epoch_begun_by(&self, base: Frontier) -> Option<EpochConfig> {
+        let header = self.views.iter().flat_map(sealed_headers).find(|its| its.hash() == base.block)?;
+        header.next_epoch.map(|next| *next).filter(|next| next.number > self.signers.epoch)
+    }
+
+    /// The validators from which the base of `decision` takes their keys, if the rest are no quorum. Seals with those keys must
+    /// finish the base, and seals with the new keys must follow. One process has one key, so that takes a further decision.
+    pub fn rekeyed_by_base(&self, decision: &Decision) -> Vec<ValidatorId> {
+        let is_certified =
+            self.certified.hash() == decision.base.block && self.signers.epoch > decision.epoch;
+        let certified = is_certified.then(|| self.epochs.current().config.clone());
+        let Some(next) = certified.or_else(|| self.epoch_begun_by(decision.base)) else { return Vec::new() };
+        let named = decision.starts.iter().map(|(validator, _)| *validator);
+        let named = named.filter(|its| next.committee().has(*its) && self.signers.committee().has(*its));
+        let (rekeyed, rest): (Vec<_>, Vec<_>) = named.partition(|its| {
+            let running =
+                self.views.iter().find(|view| view.validator == *its).and_then(|view| view.engine.key);
+            running.is_some_and(|key| key != next.validators[its.index()])
+        });
+        if rest.len() < next.committee().quorum(next.model) { rekeyed } else { Vec::new() }
     }
 
     /// Whether the `voters` stay a quorum while the decision's new keys and retirements take effect.
@@ -136,7 +165,7 @@ impl Findings {
         })
     }
 
-    /// The last word on each subject, the most urgent first.
+    /// The last word on each subject.
     pub(super) fn lost_orders(&self) -> Vec<(ValidatorId, StandingOrder)> {
         let (mut records, mut orders) = (BTreeMap::<_, Contact>::new(), BTreeMap::new());
         for (member, order) in self.later_orders() {

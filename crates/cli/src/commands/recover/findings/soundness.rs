@@ -111,7 +111,15 @@ impl Findings {
                 "{readmitted} validators would vote, and it takes {quorum}. Start more, on empty disks if need be, and \
                  then propose a decision. One that restarts after that is not readmitted by it"
             );
-            if !unlisted.is_empty() {
+            let is_a_loss = |next: &EpochConfig| next.recovery().is_some_and(|its| its.loss.is_some());
+            if !unlisted.is_empty() && self.certified.next_epoch.as_deref().is_some_and(is_a_loss) {
+                message += &format!(
+                    "\nThese run with a key that epoch {} does not list: {}. Start each with the validator key that block \
+                     {height} gives it, which is its new one if a loss has kept that",
+                    self.signers.epoch,
+                    list(&unlisted)
+                );
+            } else if !unlisted.is_empty() {
                 message += &format!(
                     "\nThese run with a key that epoch {} does not list, as when the backups are older than their keys: \
                      {}. Start each with the validator key that it had at block {height}, and replace that again afterwards",
@@ -121,7 +129,7 @@ impl Findings {
             }
             if let outdated @ [_, ..] = &self.outdated(decision)[..] {
                 message += &format!(
-                    "\nThese run a release that lacks the version which the network had activated: {}. Upgrade them",
+                    "\nThese run a release that lacks the version which the decision names: {}. Upgrade them",
                     list(outdated)
                 );
             }
@@ -158,8 +166,26 @@ impl Findings {
         }
     }
 
+    /// For a `decision` that has got its base certified.
+    pub fn require_no_new_keys(&self, decision: &Decision) -> Result<(), Failure> {
+        let rekeyed = self.rekeyed_by_base(decision);
+        if rekeyed.is_empty() {
+            return Ok(());
+        }
+        let message = format!(
+            "block {} is final now, and gives new keys to validators that the quorum needs: {}. Start each with its new \
+             validator key, and then propose one more decision, with the same options",
+            decision.base.height,
+            list(&rekeyed)
+        );
+        Err(Failure::not_now("not_enough_validators", message).with("other_key", rekeyed))
+    }
+
     fn bears_out(&self, Decision { follows, validators, base, accepts_loss, undone, .. }: &Decision) -> bool {
-        let known = self.undone(*base);
+        let mut known = self.undone(*base);
+        if undone.signed_salvage().is_some() {
+            known = self.activating(known, *base);
+        }
         let expected = Undone { next_account: known.next_account.max(undone.next_account), ..known };
         validators[..] == self.signers.keys[..]
             && self.epochs.handoffs().generations_passed().eq(follows.iter().copied())

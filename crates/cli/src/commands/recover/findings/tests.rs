@@ -333,27 +333,59 @@ fn a_restart_after_the_draft_stops_a_decision_whose_salvage_would_leave_no_quoru
     assert!(!is_enough(&rekey, true));
 }
 
-#[test]
-fn a_freeze_is_kept_although_a_block_of_its_height_is_sealed() {
-    let mut findings = findings(4, FaultModel::Byzantine, vec![view(0, 9, 2, 10)]);
-    findings.signers.version = FormatVersion::V4;
-    let (member, account, height) = (ValidatorId(0), AccountId(0), Height(10));
+/// The proof of an order in block 10.
+fn proof_of(findings: &Findings, member: ValidatorId, order: MemberOrder) -> OrderProof {
+    let height = Height(10);
     let content = Content {
         id: SubmissionId::new(Timestamp(0), &[0; 10]),
         terms: Terms::of(Generation::first(findings.epochs.network())),
         name: None,
-        action: Action::Member { member, order: MemberOrder::FreezeAccount { account, frozen: true } },
+        action: Action::Member { member, order },
     };
     let submission = Submission { key: PublicKey([7; 32]), signature: Signature([0; 64]), content };
     let entry = Entry { submission, index: 0, outcomes: vec![Outcome::Settled] };
     // Proofs are checked as they are gathered, so any certificate will do.
     let certificate = borsh::BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap();
     let headers = vec![Header { height, ..findings.certified.clone() }];
-    findings.orders.push(OrderProof {
+    OrderProof {
         finality: Finality { headers, certificate, tie: CheckpointTie::default() },
         inclusion: Inclusion { height, position: 0, entry, path: Vec::new() },
-    });
+    }
+}
+
+#[test]
+fn a_freeze_is_kept_although_a_block_of_its_height_is_sealed() {
+    let mut findings = findings(4, FaultModel::Byzantine, vec![view(0, 9, 2, 10)]);
+    findings.signers.version = FormatVersion::V4;
+    let (member, account) = (ValidatorId(0), AccountId(0));
+    findings.orders.push(proof_of(&findings, member, MemberOrder::FreezeAccount { account, frozen: true }));
     let decision = findings.draft(true, 0);
-    assert_eq!(decision.base.height, height);
+    assert_eq!(decision.base.height, Height(10));
     assert_eq!(decision.undone.salvage.orders, [(member, StandingOrder::Freeze { account })]);
+}
+
+/// Every member has posted the longest lists. Member 0 has frozen account 0, and replaced 1,000 keys. The last replaces one.
+#[test]
+fn no_members_orders_crowd_out_a_freeze_or_let_a_replaced_key_pay() {
+    let mut findings = findings(49, FaultModel::Byzantine, vec![view(0, 9, 0, 9)]);
+    findings.signers.version = FormatVersion::V4;
+    let (list, key) = (Some(vec![Digest::ZERO; limits::CERTIFICATES_MAX]), PublicKey([7; 32]));
+    let record = Contact { api_certificates: list.clone(), client_certificates: list, ..Contact::default() };
+    let posts = (0..48).map(|member| (member, MemberOrder::PostContact(record.clone().into())));
+    let rekey =
+        |n| (if n == 1000 { 48 } else { 0 }, MemberOrder::RekeyAccount { account: AccountId(n), key });
+    let freeze = (0, MemberOrder::FreezeAccount { account: AccountId(0), frozen: true });
+    let orders = posts.chain((0..=1000).map(rekey)).chain([freeze]);
+    findings.orders = orders.map(|(member, order)| proof_of(&findings, ValidatorId(member), order)).collect();
+
+    let salvage = findings.draft(true, 0).undone.salvage;
+    assert!(encode(&salvage).len() <= limits::SALVAGE_BYTES_MAX);
+    let has = |order: StandingOrder| salvage.orders.iter().any(|(_, its)| *its == order);
+    let fate = |n| {
+        let account = AccountId(n);
+        (has(StandingOrder::Freeze { account }), has(StandingOrder::Rekey { account, key }))
+    };
+    assert!(fate(0).0 && fate(1000) == (false, true));
+    assert!((1..1000).map(fate).all(|(is_frozen, has_key)| is_frozen != has_key));
+    assert!(has(StandingOrder::Post(record)));
 }
