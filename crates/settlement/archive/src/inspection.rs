@@ -146,7 +146,11 @@ impl Archive {
                 let label =
                     label.ok_or_else(|| ArchiveError::object(&name, "lists an object of other blocks"))?;
                 if !is_executed {
-                    self.store.read_sealed(object).and_then(|_| self.load(label))?;
+                    self.store
+                        .read_sealed(object)
+                        .and_then(|_| self.load(label))?
+                        .flaw
+                        .map_or(Ok(()), Err)?;
                 }
             }
             reached = std::cmp::max_by_key(reached, end, |its| its.point());

@@ -73,7 +73,7 @@ pub(crate) struct Stitcher<'a> {
     reach: Reach,
     /// Those that are proved, and may yet be of use.
     stocks: Vec<Stock>,
-    /// Why the last object was refused that claimed the next block.
+    /// Why an object was refused, and the last block that it claimed.
     refusal: Option<(Height, ArchiveError)>,
 }
 
@@ -173,14 +173,17 @@ impl<'a> Stitcher<'a> {
         let (archive, has_any) = (self.archive, !labels.is_empty());
         let load = |label: Label| (label.last, archive.load(label));
         in_order(labels.into_iter(), self.at_once, load, |(last, loaded)| {
-            match loaded {
-                Ok(stock) => self.stocks.push(stock),
-                Err(error) if error.is_about_an_object() => {
-                    self.refusal =
-                        self.refusal.take().filter(|(its, _)| *its >= needed).or(Some((last, error)));
+            let flaw = match loaded {
+                Ok(mut stock) => {
+                    let flaw = stock.flaw.take();
+                    self.stocks.push(stock);
+                    flaw
                 }
+                Err(error) if error.is_about_an_object() => Some(error),
                 Err(error) => return Err(error),
-            }
+            };
+            self.refusal =
+                self.refusal.take().filter(|(its, _)| *its >= needed).or(flaw.map(|its| (last, its)));
             Ok(())
         })?;
         Ok(has_any)

@@ -17,6 +17,8 @@ pub(crate) struct Stock {
     /// The first commit whose certificate proves nothing any more, with the steps of the later ones that its epoch has
     /// signed. Its first steps may stand all the same, which only hashes can show.
     pub doubted: Option<Commit>,
+    /// Why it ends early, if the rest is not even signed.
+    pub flaw: Option<ArchiveError>,
 }
 
 /// The blocks that hashes lead to from a handoff's, by their heights. A lost chain may have certified their rivals.
@@ -56,7 +58,7 @@ impl Archive {
         {
             return Err(falsehood(name, "its commits do not follow each other"));
         }
-        let (standing, signed) = self.judge(name, &commits, &headers)?;
+        let (standing, signed, flaw) = self.judge(name, &commits, &headers)?;
         commits.truncate(signed);
         if !commits.iter().flat_map(|commit| &commit.steps).all(is_true) {
             return Err(falsehood(name, "a block is not as its certified header says"));
@@ -65,7 +67,7 @@ impl Archive {
             first.steps.extend(later.steps);
             first
         });
-        Ok(Stock { label, standing: commits, doubted })
+        Ok(Stock { label, standing: commits, doubted, flaw })
     }
 
     /// How many of the `commits` stand, and how many either stand or may hold blocks that do. All of those are signed.
@@ -74,7 +76,7 @@ impl Archive {
         name: &str,
         commits: &[Commit],
         headers: &[&Header],
-    ) -> Result<(usize, usize), ArchiveError> {
+    ) -> Result<(usize, usize, Option<ArchiveError>), ArchiveError> {
         let ends = Vec::from_iter(commits.iter().scan(None, |newest, commit| {
             *newest = commit.headers().next_back().or(*newest);
             Some((commit, *newest))
@@ -90,23 +92,23 @@ impl Archive {
                 _ => standing += 1,
             }
         }
-        let Some((first, _)) = ends.get(standing) else { return Ok((standing, standing)) };
+        let Some((first, _)) = ends.get(standing) else { return Ok((standing, standing, None)) };
         let signers =
             self.epochs.signers(first.epoch).map_err(|error| ArchiveError::unproved(name, error))?;
         let check = |(commit, newest): &(&Commit, Option<&Header>)| {
             let newest = newest.filter(|_| commit.epoch == first.epoch).ok_or(ProofError::BrokenChain)?;
             signers.check_certificate(newest, &commit.certificate)
         };
-        if standing == 0 {
-            check(&ends[0]).map_err(|error| ArchiveError::unproved(name, error))?;
+        if let Err(error) = check(&ends[standing]) {
+            return Ok((standing, standing, Some(ArchiveError::unproved(name, error))));
         }
         let is_early = |header: &Header| {
             self.recovery_after(header).is_some_and(|its| header.height < its.header.height)
         };
         if !first.headers().next().is_some_and(is_early) {
-            return Ok((standing, standing));
+            return Ok((standing, standing, None));
         }
-        Ok((standing, standing + ends[standing..].iter().take_while(|end| check(end).is_ok()).count()))
+        Ok((standing, standing + ends[standing..].iter().take_while(|end| check(end).is_ok()).count(), None))
     }
 
     /// Whether a certified `header` can be of the chain that stands. The `others` are linked with it by hashes.
