@@ -86,7 +86,10 @@ impl Custody {
         };
         match left.files.zip(see(&self.path)) {
             Some((old, new)) if old.iter().zip(&new).all(fits) => Ok(new),
-            _ => Err(replaced(&self.path)),
+            _ => {
+                super::lease::revoke(&self.path);
+                Err(replaced(&self.path))
+            }
         }
     }
 }

@@ -134,7 +134,8 @@ fn a_kill_during_a_checkpoint_costs_no_check() {
 }
 
 /// Whether a start reads all rows if the files that have these `endings` are from before the last commit and its checkpoint.
-fn reads_everything_with_older(endings: &[&str]) -> bool {
+/// What happens `then` may change its lease.
+fn reads_everything_with_older(endings: &[&str], then: impl FnOnce(&Path)) -> bool {
     let (folder, settings) = (tempfile::tempdir().unwrap(), "PRAGMA wal_autocheckpoint = 1");
     let path = folder.path().join("own.db");
     let mut database = open(&path, settings, TABLES).unwrap();
@@ -149,17 +150,69 @@ fn reads_everything_with_older(endings: &[&str]) -> bool {
     // A file's time of change moves only with the system's ticks.
     std::thread::sleep(std::time::Duration::from_millis(20));
     older.into_iter().for_each(|(bytes, file)| fs::write(file, bytes).unwrap());
+    then(&path);
     open(&path, settings, TABLES).is_err()
 }
 
 #[test]
 fn a_file_that_is_restored_after_a_kill_during_a_checkpoint_is_checked() {
-    assert!(reads_everything_with_older(&["db-custody", "db"]));
+    assert!(reads_everything_with_older(&["db-custody", "db"], |_| ()));
 }
 
-/// A known issue: the notes are not synced, and stale ones look like those of a restored copy.
+/// Leaves the lease as a new start of the machine does, if the files were last changed so many `seconds` after it was taken.
+fn restart_machine(path: &Path, seconds: i64) {
+    let mut lease = lease::Lease::read(path).unwrap();
+    lease.boot = lease.boot.replace('-', "+");
+    lease.taken = jiff::Timestamp::now().as_second() - seconds;
+    lease.files = lease.files.map(|(inode, _)| (inode, lease.taken));
+    lease.write(path).unwrap();
+}
+
+const NOTES: [&str; 2] = ["db-custody", "db-intent"];
+
+#[test]
+fn a_loss_of_power_costs_no_check() {
+    assert!(
+        !reads_everything_with_older(&NOTES, |path| restart_machine(path, -10)),
+        "it has read everything"
+    );
+}
+
+#[test]
+fn a_lease_covers_no_restore() {
+    assert!(reads_everything_with_older(&NOTES, |_| ()), "the machine has not started anew");
+    assert!(reads_everything_with_older(&NOTES, |path| restart_machine(path, 600)), "the files are later");
+    assert!(
+        reads_everything_with_older(&NOTES, |path| restart_machine(path, -600)),
+        "the clock has gone back"
+    );
+    let replace = |path: &Path| {
+        restart_machine(path, -10);
+        let copy = path.with_extension("copy");
+        fs::copy(path, &copy).and_then(|_| fs::rename(&copy, path)).unwrap();
+    };
+    assert!(reads_everything_with_older(&NOTES, replace), "it is another file");
+    let refuse = |path: &Path| {
+        assert!(open_small(path).is_err());
+        assert!(lease::Lease::read(path).is_none(), "the refused files would get by after a new start");
+    };
+    assert!(reads_everything_with_older(&NOTES, refuse));
+}
+
+/// A known issue: the checkpoint has left the header and its stamp out, so the file looks like a restored one.
 #[test]
 #[should_panic = "it has read everything"]
-fn a_loss_of_power_costs_no_check() {
-    assert!(!reads_everything_with_older(&["db-custody", "db-intent"]), "it has read everything");
+fn a_kill_during_a_checkpoint_that_a_reader_holds_back_costs_no_check() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("own.db");
+    let mut database = open(&path, "PRAGMA wal_autocheckpoint = 0", TABLES).unwrap();
+    let earlier = "UPDATE seal SET value = 1; INSERT INTO b VALUES (1)";
+    database.write(|transaction| transaction.execute_batch(earlier)).unwrap();
+    let reader = Connection::open_with_flags(&path, OpenFlags::SQLITE_OPEN_READ_ONLY).unwrap();
+    reader.execute_batch("BEGIN").and_then(|()| seal::value(&reader)).unwrap();
+    database.connection.execute_batch("PRAGMA wal_autocheckpoint = 1").unwrap();
+    database.write(|transaction| transaction.execute_batch("INSERT INTO a VALUES (1)")).unwrap();
+    drop((reader, database));
+    fs::remove_file(path.with_extension("db-custody")).unwrap();
+    assert!(open(&path, "", TABLES).is_ok(), "it has read everything");
 }
