@@ -9,7 +9,7 @@ The adapter took a key's absence from a few weeks of blocks for proof that the k
 ## The fix
 
 Dropping a block now keeps the place of each of its keys, and of each end of a hold, in the same commit. The index records for which blocks it has done so. Any other block below its base is a gap, whether the index is new, or 0.7.0 has
-pruned it after a step back. The adapter reads the keys of its gaps before it pays. It stops at the last block before version 3, which had no tags.
+pruned it after a step back. The adapter reads the keys of its gaps, and pays only afterwards [unless 0.7.0 has left them](an-upgraded-adapter-stopped-paying.md). It stops at the last block before version 3, which had no tags.
 
 A place only says where to look. The answer comes from the proved line in the chain, so a clash of two hashes does no harm. If that block is pruned, the answer is `history_missing`.
 A `TxId` without a UETR stays free after `keep_days`, since banks use those again, and its message has a date. An enquiry about an old UETR gets `history_missing` in place of `NOOR`.
@@ -39,5 +39,4 @@ For the same reason, it cannot tell fast clocks from five days of outage. `a_new
 
 A validator that is silent for a minute counts as one that has pruned, or one dead validator would stop the bank. The adapter asks again each minute, and pays until [a source has the blocks](given-up-keys-stayed-given-up.md). An archive helps only through an observer.
 
-The first reading has no bound. It already asks only for the member's lines, so no narrower read is left, and to pay meanwhile would let an old key pay again. An adapter raises its fences only after that reading, so a bank can upgrade beside its running adapter, as the guide
-describes. `an_adapter_that_is_upgraded_in_place_pays_while_it_reads_old_keys` is expected to fail.
+A new index's first reading [has no bound](an-upgraded-adapter-stopped-paying.md).

@@ -18,6 +18,8 @@ pub(crate) enum Dispensable {
     None,
     /// The read ends early, and without a verdict.
     SilentObservers,
+    /// The same, whoever is silent.
+    Silent,
     /// As many validators as may be faulty count as having pruned the block.
     FaultyValidators,
 }
@@ -28,6 +30,13 @@ impl Client {
     #[must_use]
     pub fn without_silent_observers(&self) -> Self {
         Self { dispensable: Dispensable::SilentObservers, ..self.clone() }
+    }
+
+    /// As [`Self::without_silent_observers`], and it does not wait for silent validators either. It is for a caller that only
+    /// probes how far back it can read, and then asks [`Self::unless_pruned`] for the verdict.
+    #[must_use]
+    pub fn without_the_silent(&self) -> Self {
+        Self { dispensable: Dispensable::Silent, ..self.clone() }
     }
 
     /// What `read` gives with a clone of this client, or None if it is pruned. That takes the word of every observer. It also

@@ -1,6 +1,6 @@
 //! Whether the index reaches back far enough to show that a key is unused.
 //!
-//! It must have the keys of all blocks that the network can give. However much has been pruned, it must also have each
+//! It must [have the keys](Coverage::has_keys) of the old blocks. However much has been pruned, it must also have each
 //! payment until five days after its end. The index lacks the lines up to some time, apart from those
 //! that it has [retired](super::pruner). A hold from such a block may have lasted into the five days. Then it shows as held
 //! money or as an end for which the index has no placing line.
@@ -31,7 +31,8 @@ pub struct Coverage {
     pub block_time: Timestamp,
     /// The network gives no earlier blocks.
     pub is_stuck: bool,
-    /// The index has the keys of every block, other than those that the network had pruned when it was asked.
+    /// The index has the keys of every block, other than those that the network had pruned when it was asked, and those that
+    /// release 0.7.0 has left out. That one took their keys for new ones, so an upgrade does not stop to read them.
     pub has_keys: bool,
 }
 

@@ -112,6 +112,7 @@ impl IndexWriter {
     /// Retires all blocks, to go on after `base`.
     pub fn begin_after(&mut self, base: &Header, bookmark: &Bookmark) -> Result<()> {
         Ok(self.database.write(|transaction| {
+            transaction.execute("INSERT INTO skipped SELECT tip, ? FROM span", [base.height.0 as i64])?;
             retired::move_base(transaction, base.height)?;
             set_unread(transaction, base.time)?;
             set_tip(transaction, base.height, bookmark)

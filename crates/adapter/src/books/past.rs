@@ -57,6 +57,7 @@ impl Adapter {
         let (mut base, first) = (client.header(base).await?.0, client.header(base.next()).await?.0);
         // The time between these two may be a leap of the clocks, so it does not count if there are earlier blocks to read.
         let earlier = async {
+            let client = client.without_the_silent();
             let height = client.height_before(time::ago(first.time - base.time, since), &newest).await?;
             client.header(height.next()).await?;
             client.header(height).await
@@ -100,7 +101,7 @@ impl Adapter {
         if base == Height(0) {
             return Ok(Timestamp(0));
         }
-        if let Some((header, _)) = unless_pruned(self.client.header(base).await)? {
+        if let Some((header, _)) = unless_pruned(self.client.without_the_silent().header(base).await)? {
             return Ok(header.time.min(now()));
         }
         let by_its_rule = Timestamp(time::ago(HISTORY, block_time).0.saturating_sub(1));
@@ -138,7 +139,10 @@ impl Adapter {
     /// Adds one stretch, and gives the time up to which blocks are then unread.
     async fn reach_back(&self, writer: &Mutex<IndexWriter>, blocks: &mut u64) -> Result<Option<Timestamp>> {
         let (base, generation) = (self.index.span()?.base, self.client.generation());
-        let Some(Stretch { before, blocks, .. }) = self.stretch_up_to(base, Height(0), blocks).await? else {
+        let client = self.client.without_the_silent();
+        let Some(Stretch { before, blocks, .. }) =
+            self.stretch_up_to(&client, base, Height(0), blocks).await?
+        else {
             return Ok(None);
         };
         if self.client.generation() == generation && self.progress.borrow().has(generation, base) {
@@ -178,7 +182,7 @@ impl Adapter {
     async fn read_keys(&self, writer: &Mutex<IndexWriter>, blocks: &mut u64) -> Result<Duration> {
         let generation = self.client.generation();
         let Some(Gap { after, last, is_given_up }) = self.index.gap()? else { return Ok(PRUNED_PAUSE) };
-        let mut stretch = self.stretch_up_to(last, after, blocks).await?;
+        let mut stretch = self.stretch_up_to(&self.client.without_the_silent(), last, after, blocks).await?;
         if stretch.is_none() && !is_given_up {
             // A key from a block that is given up can pay again, so it is not enough that those who answer lack it.
             let read = |client| async move { self.stretch(&client, Height(last.0 - 1), last).await };
@@ -198,10 +202,16 @@ impl Adapter {
     }
 
     /// The blocks up to `last` and after `floor`, of which it tries so many. None if even the last one has been pruned.
-    async fn stretch_up_to(&self, last: Height, floor: Height, count: &mut u64) -> Result<Option<Stretch>> {
+    async fn stretch_up_to(
+        &self,
+        client: &Client,
+        last: Height,
+        floor: Height,
+        count: &mut u64,
+    ) -> Result<Option<Stretch>> {
         loop {
             let after = Height(last.0.saturating_sub(*count)).max(floor);
-            match unless_pruned(self.stretch(&self.client, after, last).await)? {
+            match unless_pruned(self.stretch(client, after, last).await)? {
                 None if *count > 1 => *count /= 2,
                 stretch => {
                     let rows: usize =
@@ -237,7 +247,7 @@ impl Adapter {
         {
             let mut count = 1;
             while last > base
-                && let Some(stretch) = self.stretch_up_to(last, base, &mut count).await?
+                && let Some(stretch) = self.stretch_up_to(&self.client, last, base, &mut count).await?
                 && self.client.generation() == generation
             {
                 block_in_place(|| writer.lock().replace(stretch.before.height, &stretch.blocks))?;

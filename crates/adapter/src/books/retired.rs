@@ -9,12 +9,14 @@ use super::index::{Index, mark, place, split};
 use crate::database::decode;
 
 /// `retired` is complete for the blocks of each span, and no two spans touch. Release 0.7.0 moves the base without them, which
-/// leaves a gap like any other. `given_up` has the last block of a gap that the network could not give, and `asked` has the
+/// leaves a gap. `skipped` has the blocks that this release has passed over without reading them.
+/// `given_up` has the last block of a gap that the network could not give, and `asked` has the
 /// observers that the adapter had then.
 pub(super) const TABLES: &str = "
     CREATE TABLE IF NOT EXISTS retired (place INTEGER PRIMARY KEY, mark INTEGER NOT NULL, payer INTEGER NOT NULL);
     CREATE INDEX IF NOT EXISTS retired_by_mark ON retired (mark);
     CREATE TABLE IF NOT EXISTS retired_spans (after INTEGER NOT NULL, last INTEGER NOT NULL);
+    CREATE TABLE IF NOT EXISTS skipped (after INTEGER NOT NULL, last INTEGER NOT NULL);
     CREATE TABLE IF NOT EXISTS asked (observer TEXT NOT NULL);
     CREATE TABLE IF NOT EXISTS given_up (last INTEGER PRIMARY KEY)";
 
@@ -52,7 +54,9 @@ impl Index {
 
     /// See [`Coverage::has_keys`](super::coverage::Coverage::has_keys).
     pub(super) fn has_keys(&self) -> Result<bool> {
-        Ok(self.gap()?.is_none_or(|gap| gap.is_given_up))
+        let Some(Gap { after, last, is_given_up: false }) = self.gap()? else { return Ok(true) };
+        let sql = "SELECT 1 FROM skipped WHERE last > ? AND after < ?";
+        Ok(self.0.query(sql, [after.0 as i64, last.0 as i64], |_| Ok(()))?.is_empty())
     }
 }
 

@@ -557,6 +557,7 @@ where
                     Dispensable::SilentObservers => {
                         self.running.iter().all(|attempt| self.is_at_silent_observer(attempt, now))
                     }
+                    Dispensable::Silent => self.running.iter().all(|attempt| self.is_silent(attempt, now)),
                     Dispensable::FaultyValidators => self.tally.possible_holder().is_none(),
                 },
                 false => self.running.len() <= self.client.committee().liars_max(),

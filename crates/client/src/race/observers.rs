@@ -33,8 +33,11 @@ where
 
     /// Silence counts across reads, so only the first one waits it out.
     pub(super) fn is_at_silent_observer(&self, attempt: Attempt, now: Instant) -> bool {
-        self.client.is_observer(attempt.validator)
-            && now >= self.client.link(attempt.validator).line.awaited_since(attempt.started) + SILENCE_MAX
+        self.client.is_observer(attempt.validator) && self.is_silent(attempt, now)
+    }
+
+    pub(super) fn is_silent(&self, attempt: Attempt, now: Instant) -> bool {
+        now >= self.client.link(attempt.validator).line.awaited_since(attempt.started) + SILENCE_MAX
     }
 
     /// Begins another round of the busy observers, if `source` ends this one.

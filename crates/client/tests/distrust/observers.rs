@@ -114,6 +114,18 @@ async fn a_read_of_a_pruned_block_waits_for_a_slow_observer_but_not_for_a_silent
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_probe_of_a_pruned_block_does_not_wait_for_a_silent_validator() {
+    tick_while_idle();
+    let mut habits = [Lacks(2); VALIDATORS];
+    habits[0] = Frozen;
+    let net = three_blocks(&habits);
+    let client = observed(&net, &[Lacks(2)], true).with_timeout(Duration::from_secs(600));
+    let end =
+        tokio::time::timeout(Duration::from_secs(15), client.without_the_silent().block(Height(2))).await;
+    assert!(matches!(end.expect("it waits for the silent one"), Err(Error::MaybePruned { .. })));
+}
+
 #[tokio::test]
 async fn movements_that_an_observer_has_pruned_come_from_whoever_holds_them() {
     let net = three_blocks(&[]);

@@ -218,31 +218,64 @@ fn an_old_uetr_pays_nothing_more_but_an_old_transaction_id_can_be_used_again() {
     assert_eq!(calendar.balance(1), OPENING + 3 * 5);
 }
 
-/// A known issue: only the keys of all older blocks show that a key is new, however long it takes to read them.
 #[test]
-#[should_panic(expected = "the adapter has stopped paying")]
 fn an_adapter_that_is_upgraded_in_place_pays_while_it_reads_old_keys() {
+    assert_eq!(pay_while_reading("upgraded").0[1], 200, "the adapter has stopped paying");
+}
+
+/// Starts the adapter in `dir`, whose reading of old keys never ends, after a key has paid and 80 days have passed. Gives the
+/// statuses of that key and of a new one, and what has been paid.
+fn pay_while_reading(dir: &str) -> ([u16; 2], u64) {
     let mut calendar = Calendar::start(None);
-    let start = |calendar: &Calendar, seconds: u32| {
-        Adapter::start(
-            calendar.command(&format!("adapter --member 2 --dir a --listen 127.0.0.1:0 --timeout {seconds}")),
-        )
+    let start = |calendar: &Calendar, dir: &str, seconds: u32| {
+        let line = format!("adapter --member 2 --dir {dir} --listen 127.0.0.1:0 --timeout {seconds}");
+        Adapter::start(calendar.command(&line))
     };
     let order = json!({"from": 2, "to": 3, "amount": "1", "currency": "XXX"});
-    start(&calendar, 100).pay("first", &order).json(200);
-    // Release 0.7.0 notes no spans either. The trigger also keeps the reading from ending, as a long chain would.
-    let unread = "CREATE TRIGGER endless BEFORE INSERT ON retired_spans BEGIN SELECT RAISE(IGNORE); END";
-    let index = calendar.net.folder.path("a/data/index.db");
-    rusqlite::Connection::open(index).unwrap().execute_batch(unread).unwrap();
+    start(&calendar, "upgraded", 100).pay("old", &order).json(200);
+    let index = |calendar: &Calendar| {
+        rusqlite::Connection::open(calendar.net.folder.path(format!("{dir}/data/index.db"))).unwrap()
+    };
+    // Its tables are made while it can read no block.
+    if dir == "new" {
+        calendar.net.processes.kill_all();
+        drop(start(&calendar, dir, 100));
+    }
+    // Release 0.7.0 notes neither spans nor keys. The triggers also keep the reading from ending, as a long chain would.
+    for table in ["retired_spans", "retired"] {
+        let ignore =
+            format!("CREATE TRIGGER no_{table} BEFORE INSERT ON {table} BEGIN SELECT RAISE(IGNORE); END");
+        index(&calendar).execute_batch(&ignore).unwrap();
+    }
     for _ in 0..2 {
         calendar.pass(40 * DAY);
         calendar.run("transfer --from 6 --to 9 --amount 1").done();
     }
-    hurry(&calendar, "a", 35);
-    let pruning = start(&calendar, 100);
+    hurry(&calendar, dir, 35);
+    let pruning = start(&calendar, dir, 100);
     eventually(|| (pruning.get("/v1/feed?after=0").status == 410).then_some(()));
     drop(pruning);
-    let adapter = start(&calendar, 2);
+    // Only a new index is expected to give no result.
+    let adapter = start(&calendar, dir, if dir == "new" { 2 } else { 100 });
     eventually(|| (adapter.get("/v1/feed?after=now").status == 200).then_some(()));
-    assert!((0..2).any(|_| adapter.pay("second", &order).status == 200), "the adapter has stopped paying");
+    (["old", "new"].map(|key| adapter.pay(key, &order).status), calendar.balance(3) - OPENING)
+}
+
+/// A known issue: the key is in blocks that release 0.7.0 has dropped, and the adapter pays on as that one would.
+#[test]
+#[should_panic(expected = "the forgotten key has paid again")]
+fn a_key_that_0_7_0_has_forgotten_pays_nothing_while_old_keys_are_read() {
+    assert!(pay_while_reading("upgraded").1 <= 2, "the forgotten key has paid again");
+}
+
+#[test]
+fn a_new_index_pays_no_old_key_while_it_reads_them() {
+    assert_ne!(pay_while_reading("new").0[0], 200);
+}
+
+/// A known issue: only the keys of all older blocks show that a key is new, however long it takes to read them.
+#[test]
+#[should_panic(expected = "the new key waits")]
+fn a_new_index_pays_a_new_key_while_it_reads_old_ones() {
+    assert_eq!(pay_while_reading("new").0[1], 200, "the new key waits");
 }
