@@ -10,4 +10,4 @@
 
 **Test.** `a_customers_line_uses_no_key_of_a_bank`, which also copies the digest of one of the bank's messages.
 
-**Cost.** A bank's line passes for a customer's if the adapter never had its account in a directory, lacks that account's key, and gets no copy from the payee. An amended message then pays again, as under 0.7.0. `an_amended_message_pays_nothing_although_the_old_account_has_gone_to_a_customer` is expected to fail.
+**Cost.** A bank's line passes for a customer's if it has no [mark](a-line-did-not-show-its-group-header.md), and the adapter never had its account in a directory, lacks that account's key, and gets no copy from the payee. An amended message then pays again, as under 0.7.0. `an_amended_message_of_0_7_0_pays_nothing_although_the_old_account_has_gone_to_a_customer` is expected to fail.

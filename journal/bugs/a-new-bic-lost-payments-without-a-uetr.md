@@ -8,6 +8,6 @@
 
 **Fix.** `directory.db` notes which BIC has replaced which, by [the rule](../decisions/what-identifies-an-iso-payment.md). Look-ups try the former BICs, and a message that names one is the same bank's.
 
-**Test.** `payments_without_a_uetr_follow_their_bank_through_new_bics` failed before the fix. `a_transaction_id_pays_nothing_under_a_new_bic_at_a_new_adapter` is expected to fail. Such an adapter could ask the payee, as for a clearing id, but then every bank's payments without a UETR would wait for a payee that is down.
+**Test.** `payments_without_a_uetr_follow_their_bank_through_new_bics` failed before the fix. An adapter that never had the old directory [asks the others](a-new-adapter-did-not-know-the-old-bic.md).
 
 **Cost.** A new bank that gets a leaver's account in one change of the directory is taken for the leaver, and gets `AM05` for a `TxId` that the leaver has used.

@@ -23,8 +23,8 @@ the program of 0.7.0 in the place of the new one.
 
 ## What it costs, and what is left
 
-An adapter that never had the old directory asks the payee's for the former BICs of a clearing id, and waits up to five seconds until that
-has once answered. It also tries the message's digest on the member's lines with the same amount and reference. That takes one more index,
+An adapter that never had the old directory [asks the others](a-new-adapter-did-not-know-the-old-bic.md) for the former BICs.
+It also tries the message's digest on the member's lines with the same amount and reference. That takes one more index,
 and time for each such line. Neither was timed.
 
 If no adapter knows the BIC and the message is amended, then both the key and the digest differ, and nothing ties it to its line. The

@@ -12,6 +12,6 @@
 
 **Cost.** One more synced write for each message without a UETR.
 
-**What is left.** The repeat now gets `ACSC` by the payee's copy. If the payee has none, a reminder can deliver the unpaid try's copy. Holding such copies back would lose the message of every payment that was signed just before a crash. The expected failure `a_reminder_brings_the_try_that_has_paid` shows it.
+**What is left.** [A mark in the submission's id](a-line-did-not-show-its-group-header.md) now shows which try has paid. For a payment of 0.7.0, the repeat gets `ACSC` by the payee's copy. If the payee has none, a reminder can deliver the unpaid try's copy. Holding such copies back would lose the message of every payment that was signed just before a crash. The expected failure `a_reminder_brings_only_the_try_that_0_7_0_has_paid` shows it.
 
 **A second try.** A rejected payment was said to have been paid once, and gets `RJCT` again. A further tester found this, and no test in the repository shows it.

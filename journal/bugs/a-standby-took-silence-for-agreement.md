@@ -10,4 +10,4 @@
 
 **Test.** `a_standby_does_not_take_the_payees_silence_for_agreement` failed before the fix. On real processes, the file of 2,000 now gets only `PDNG`, in 7 s.
 
-**Cost.** At a standby, a true repeat of such a message gets `PDNG` until the two adapters can reach each other.
+**Cost.** At a standby, a true repeat of such a message gets `PDNG` until the two adapters can reach each other. [A mark in the submission's id](a-line-did-not-show-its-group-header.md) has since ended that, but for the payments of 0.7.0.

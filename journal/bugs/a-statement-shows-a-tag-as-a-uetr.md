@@ -4,6 +4,8 @@
 
 **Cause.** The tag that stands for a `TxId` is a UUID of version 4, like any UETR.
 
-**It is open.** A line does not show which of the two it has, and other tags would have release 0.7.0 pay messages again. Leaving the element out would take the true UETRs from every statement of a standby.
+**Fix.** [A mark in the submission's id](a-line-did-not-show-its-group-header.md) shows that the payment had no UETR, and the entry then gives none.
 
-**Test.** The expected failure `a_statement_without_the_message_gives_no_uetr_that_the_payment_never_had`.
+**What is left.** A line of release 0.7.0 does not show which of the two it has. Leaving the element out would take the true UETRs from every statement of a standby.
+
+**Test.** Its expected failure is beside `a_statement_without_the_message_gives_no_uetr_that_the_payment_never_had`.

@@ -22,6 +22,6 @@ the place of the new one.
 
 ## What it costs, and what is left
 
-A pacs.008 without a UETR now waits for a sync of the outbox. If the first was paid late, on the second one's date, a standby asks for the
+A pacs.008 without a UETR now waits for a sync of the outbox. [A mark in the submission's id](a-line-did-not-show-its-group-header.md) tells a standby the date. If 0.7.0 paid the first late, on the second one's date, a standby asks for the
 payee's copy. That gives only `PDNG`, for the reason in [one rule](../decisions/what-identifies-an-iso-payment.md). With no copy at all it takes the second
 for a repeat, since it cannot tell that from the usual repeat after a crash. An expected failure shows each case.

@@ -16,26 +16,28 @@ So all of the member's lines under a message's keys count, from whatever account
 | It has today's key, and is from one of the caller's accounts. | The key is used, as on the JSON route. |
 | It moves money, and its message names the same bank. | The key is used. |
 | Its message names another listed bank, or it came to this bank from another's account. | It does not count. |
-| It is a customer's. No adapter has its message, no directory has had its account, and it lacks a fence or one of the adapter's keys. | It does not count. |
-| It moves money under some message, and nothing shows whose it is. Under a `TxId`, it is at most five days old. | Nothing is paid, and nothing is denied. |
+| It is a customer's. No adapter has its message, no directory has had its account, and it has no mark. It also lacks a fence or one of the adapter's keys. | It does not count. |
+| It moves money under some message, and nothing shows whose it is. Under a `TxId`, it is at most five days old, or it is from the bank's account and its message is at hand. | Nothing is paid, and nothing is denied. |
 
-**A bank outlasts its BIC.** A BIC that enters the directory as another leaves it, and takes over an account or a clearing id of that one, is the same bank.
+**A bank outlasts its BIC.** A BIC that enters the directory as another leaves it, and takes over an account or a clearing id of that one, is the same bank. So is a listed head office that takes over its branch's account.
+
+**A submission's id marks its lines.** [The mark](../bugs/a-line-did-not-show-its-group-header.md) shows that an adapter with this salt has signed them, under which terms of the group header, and whether they had UETRs.
 
 **A return counts against the payment that its message names.** If only a return whose message cannot be had stands in the way, nothing is paid or denied.
 
 **A caller may ask** about a line if it has the line's account, or the present account of the bank that the message names on that side.
 
-**An adapter that lacks a message asks the other end for it,** and checks the copy against the digest. It also asks which BICs a clearing id
-has had. Failing that, it tries the digest on the member's lines with the same amount and reference. Only an answer shows that the other end lacks a message. Silence shows nothing.
+**An adapter that lacks a message asks the other end for it,** and checks the copy against the digest. It also asks all adapters which BICs a bank
+has had. Their answers only say where to look. For a clearing id, it also tries the digest on the member's lines with the same amount and reference. Only an answer shows that the other end lacks a message. Silence shows nothing.
 
 ## What each answer needs
 
 | Answer | Evidence |
 |---|---|
-| `ACSC` to a payment | A settled line has its digest. Without a UETR, neither a copy nor the block's time speaks for another date, and the payee's adapter has answered if it was asked for the date. |
+| `ACSC` to a payment | A settled line has its digest. Without a UETR, a copy that is known to have paid or the line's mark has its terms. If there is no such thing, neither a copy nor the block's time speaks for another date, and the payee's adapter has answered if it was asked for the date. |
 | `ACSC` to an enquiry | One settled line agrees with all that is named. The payer's adapter needs the message for any id that the line lacks. |
 | `RJCT` | Its line was refused or its hold has ended unpaid. Or else the message is at fault, no other adapter can pay, the index covers its date, and no line has its digest. |
-| `AM05` | As `RJCT`, and the key is used. For another date, that takes a copy which is known to have paid, or a block from before that date. |
+| `AM05` | As `RJCT`, and the key is used. For another date, that takes the line's mark, a copy which is known to have paid, or a block from before that date. |
 | `NOOR` | No line under the key is the bank's or is of unknown origin, and none of the caller's can be on its way. |
 | `PDNG`, or no status | Anything else. |
 

@@ -62,8 +62,21 @@ impl Client {
         action: Action,
     ) -> Result<Submission, Error> {
         self.block_on_generation();
-        let content =
-            self.content(Terms { generation: Some(self.generation().mark()), ..terms }, name, action);
+        self.try_sign_as(self.new_id(), terms, keys, name, action)
+    }
+
+    /// As [`Self::try_sign`], under an `id` that has the [present time](Self::id_time) and that the key has never used.
+    pub fn try_sign_as(
+        &self,
+        id: SubmissionId,
+        terms: Terms,
+        keys: &dyn Keys,
+        name: Option<Name>,
+        action: Action,
+    ) -> Result<Submission, Error> {
+        self.block_on_generation();
+        let terms = Terms { generation: Some(self.generation().mark()), ..terms };
+        let content = Content { id, terms, name, action };
         content.check_limits()?;
         keys.sign_content(self.network_id(), content).inspect(|signed| self.declare_unsent(signed.content.id))
     }
@@ -113,7 +126,11 @@ impl Client {
     }
 
     fn content(&self, terms: Terms, name: Option<Name>, action: Action) -> Content {
-        Content { id: SubmissionId::new(self.id_time(), &rand::random()), terms, name, action }
+        Content { id: self.new_id(), terms, name, action }
+    }
+
+    fn new_id(&self) -> SubmissionId {
+        SubmissionId::new(self.id_time(), &rand::random())
     }
 
     /// Has `action` included exactly once without a name, under the conditions of `terms` and the present generation.

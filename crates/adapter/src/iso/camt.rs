@@ -8,22 +8,27 @@ use super::xml::Writer;
 use crate::books::booked::Booked;
 use crate::books::statement::Statement;
 use crate::money::Unit;
+use crate::paying::mark;
 use crate::problem::Result;
 use crate::service::Adapter;
 use crate::tag::Tag;
 use crate::time;
 
 impl Adapter {
-    /// For each row, the ids in its message, if the adapter has that and the line may lack some of them.
+    /// For each row, the ids in its message, if the line may lack some of them and the adapter knows more.
     pub(super) async fn ids_of(&self, rows: &[Row]) -> Result<Vec<Option<Ids>>> {
         let mut all = Vec::new();
         for row in rows {
             let placed = row.hold.map(|hold| self.index.of_hold(hold)).transpose()?.unwrap_or_default();
             let placed = placed.into_iter().find(|booked| booked.placed_hold().is_some());
-            let text = self.text_of(&placed.unwrap_or_else(|| Booked::from(row.clone())))?;
+            let first = placed.unwrap_or_else(|| Booked::from(row.clone()));
+            let text = self.text_of(&first)?;
             let uetr = Tag(row.line.detail.tag.unwrap_or_default()).to_string();
             all.push(match text.filter(|text| may_be_cut(&row.line) || !text.contains(&uetr)) {
                 Some(text) => self.iso.for_callers.instruction(text).await.ok().map(|message| message.ids),
+                None if mark::lacks_uetr(first.id) && first.has_message() => {
+                    Some(Ids { end_to_end: whole_reference(&row.line).into(), ..Ids::default() })
+                }
                 None => None,
             });
             tokio::task::consume_budget().await;
@@ -34,6 +39,10 @@ impl Adapter {
 
 fn may_be_cut(Line { transfer, detail }: &Line) -> bool {
     detail.digest.is_some() && Ids::may_be_cut(&transfer.reference)
+}
+
+fn whole_reference(line: &Line) -> &str {
+    if may_be_cut(line) { "" } else { &line.transfer.reference }
 }
 
 /// `ids` is what [`Adapter::ids_of`] gives.
@@ -136,8 +145,7 @@ fn write_entry(
 }
 
 fn write_references(line: &Line, ids: Option<&Ids>, out: &mut Writer) {
-    let whole = if may_be_cut(line) { "" } else { &line.transfer.reference };
-    out.leaf("EndToEndId", ids.map_or(whole, |ids| &ids.end_to_end));
+    out.leaf("EndToEndId", ids.map_or(whole_reference(line), |ids| &ids.end_to_end));
     match (ids.filter(|ids| ids.uetr.is_none()), line.detail.tag.map(Tag)) {
         (Some(ids), _) => out.leaf("TxId", &ids.transaction),
         (None, Some(tag)) if tag.is_uetr() => out.leaf("UETR", &tag.to_string()),

@@ -14,7 +14,6 @@ use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper::{Request, Response, Uri};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use rustls::pki_types::ServerName;
-use switchyard_types::encode;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::Mutex;
@@ -117,8 +116,8 @@ impl Courier {
     }
 
     /// Those that the other adapter knows. One of release 0.7.0 gives none.
-    pub async fn bics_of(&self, clearing_id: &str) -> Vec<String> {
-        let response = self.exchange(BICS_PATH, encode(&clearing_id).into()).await;
+    pub async fn bics_of(&self, question: Bytes) -> Vec<String> {
+        let response = self.exchange(BICS_PATH, question).await;
         let body = Limited::new(response.into_body(), BICS_BYTES_MAX).collect().await;
         body.ok().and_then(|body| borsh::from_slice(&body.to_bytes()).ok()).unwrap_or_default()
     }

@@ -4,13 +4,13 @@ use std::collections::{BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use serde::Deserialize;
 use switchyard_client::FileError;
 use switchyard_types::{AccountId, Timestamp};
 
 use super::courier::Courier;
 use super::former::{Former, FormerAccount};
+use super::hearsay::Hearsay;
 use crate::config::{Config, DAY, HISTORY_DAYS, read_optional};
 use crate::problem::{Kind, Result};
 
@@ -37,15 +37,14 @@ pub struct Bank {
     pub bic: String,
     pub accounts: HashMap<String, AccountId>,
     pub courier: Arc<Courier>,
-    address: String,
+    pub address: String,
 }
 
 pub struct Directory {
     banks: HashMap<String, Arc<Bank>>,
     /// For each clearing id, the BICs whose entries have had it or may have.
     bics_by_clearing_id: HashMap<String, BTreeSet<String>>,
-    /// The same, as each other bank's adapter has told it.
-    hearsay: Mutex<HashMap<String, HashMap<String, Vec<String>>>>,
+    pub hearsay: Hearsay,
     /// For a listed BIC, those that it has replaced and that are not listed.
     former_bics: HashMap<String, Vec<String>>,
     former_accounts: Vec<FormerAccount>,
@@ -102,7 +101,7 @@ impl Directory {
             couriers,
         };
         for (bic, replaced) in former.bics {
-            if directory.bank(&replaced).is_err() {
+            if !directory.has_entry(&replaced) {
                 directory.former_bics.entry(bic).or_default().push(replaced);
             }
         }
@@ -125,15 +124,14 @@ impl Directory {
         let fits = |its: &FormerAccount| {
             its.account == account
                 && time <= its.dropped + DAY * HISTORY_DAYS
-                && self.bics_of(name).contains(&its.bic)
+                && self.known_bics(name).contains(&its.bic)
         };
         self.bank(name).is_ok_and(|bank| bank.has(account)) || self.former_accounts.iter().any(fits)
     }
 
-    /// The BIC of the entry for `name`, and then all the others that it may have had.
-    pub fn bics_of(&self, name: &str) -> Vec<String> {
+    /// The BIC of the entry for `name`, and then all the others that it may have had by this adapter's own directories.
+    pub fn known_bics(&self, name: &str) -> Vec<String> {
         let mut others = self.bics_by_clearing_id.get(name).cloned().unwrap_or_default();
-        others.extend(self.hearsay.lock().get(name).into_iter().flat_map(HashMap::values).flatten().cloned());
         others.extend(entries_for(name).chain(self.replaced_by(name).iter().cloned()));
         let present = self.bank(name).ok().map(|bank| bank.bic.clone());
         others.retain(|other| Some(other) != present.as_ref());
@@ -144,12 +142,13 @@ impl Directory {
         self.bank(name).ok().and_then(|bank| self.former_bics.get(&bank.bic)).map_or(&[], Vec::as_slice)
     }
 
-    pub fn has_heard(&self, clearing_id: &str, from: &Bank) -> bool {
-        self.hearsay.lock().get(clearing_id).is_some_and(|all| all.contains_key(&from.bic))
+    pub fn banks(&self) -> impl Iterator<Item = &Bank> {
+        self.banks.values().map(Arc::as_ref)
     }
 
-    pub fn hear(&self, clearing_id: &str, from: &Bank, bics: Vec<String>) {
-        self.hearsay.lock().entry(clearing_id.into()).or_default().insert(from.bic.clone(), bics);
+    /// Whether the name is listed itself, and not just as a branch of its head office.
+    pub fn has_entry(&self, name: &str) -> bool {
+        self.banks.contains_key(name) || name.len() == 8 && self.banks.contains_key(&format!("{name}XXX"))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -188,8 +187,8 @@ impl Directory {
         let has_replaced =
             |name, former| entries_for(former).any(|bic| self.replaced_by(name).contains(&bic));
         first == second
-            || has_replaced(first, second) && self.bank(second).is_err()
-            || has_replaced(second, first) && self.bank(first).is_err()
+            || has_replaced(first, second) && !self.has_entry(second)
+            || has_replaced(second, first) && !self.has_entry(first)
             || matches!([first, second].map(|name| self.bank(name)), [Ok(a), Ok(b)] if a.bic == b.bic)
     }
 

@@ -40,7 +40,7 @@ impl Adapter {
         if let Some(payer) = mention.sender.as_ref().or(mention.debtor_agent.as_ref())
             && let Some(payee) = mention.receiver.as_ref().or(mention.creditor_agent.as_ref())
         {
-            self.learn_bics(&mention.ids, payer, payee).await;
+            self.iso.directory.learn_bics(&mention.ids, payer, payee).await;
         }
         let identities = mention.identities(&self.iso.directory);
         require!(!identities.is_empty(), Incomplete, "without OrgnlUETR, give OrgnlTxRef/DbtrAgt");

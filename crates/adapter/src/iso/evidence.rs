@@ -96,14 +96,15 @@ impl Adapter {
         Ok(self.find_own(&Caller::of_all_accounts(), account).await?.is_some())
     }
 
-    /// Whether a line that the member has sent counts as a customer's, who can give any tag and digest. A bank's line has a message
-    /// under the adapter's salt, or an account from a directory, or else one of the adapter's keys and a fence.
+    /// Whether a line that the member has sent counts as a customer's, who can give any tag and digest. A bank's line has a mark or
+    /// a message under the adapter's salt, or an account from a directory, or else one of the adapter's keys and a fence.
     pub(super) async fn is_no_banks(
         &self,
         Evidence { booked, message, is_awaited }: &Evidence,
     ) -> Result<bool> {
         let from = booked.line.transfer.from;
         if *is_awaited
+            || self.iso.authors_mark(from).is_author_of(booked.id)
             || message.as_ref().is_some_and(|its| self.is_line_of(its, booked))
             || self.iso.directory.couriers.contains_key(&from)
         {

@@ -85,8 +85,8 @@ impl Former {
     }
 }
 
-/// A BIC that the last directory lacked replaces one that the present directory lacks, if it has taken over an account or a
-/// clearing id of that one. A branch that is no longer listed lives on in its head office.
+/// A BIC replaces one that the present directory lacks, if it has taken over an account or a clearing id of that one. It must
+/// be new, or be that branch's head office. Any other bank has `TxId`s of its own.
 fn note_new_bics(
     transaction: &Transaction,
     clearing_ids: &[(String, String)],
@@ -97,12 +97,16 @@ fn note_new_bics(
     let last: Vec<(String, u32, Option<String>)> =
         transaction.prepare(sql)?.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?;
     for (former, account, id) in &last {
-        if accounts.iter().any(|(_, bic)| bic == former || *bic == format!("{former:.8}XXX")) {
+        if accounts.iter().any(|(_, bic)| bic == former) {
             continue;
         }
         let by_account = accounts.iter().filter(|(its, _)| its.0 == *account).map(|(_, bic)| bic);
         let by_id = clearing_ids.iter().filter(|(its, _)| Some(its) == id.as_ref()).map(|(_, bic)| bic);
-        for bic in by_account.chain(by_id).filter(|bic| last.iter().all(|(known, ..)| known != *bic)) {
+        let is_heir = |bic: &&String| {
+            let mut its_accounts = last.iter().filter(|(known, ..)| known == *bic).map(|(_, its, _)| its);
+            its_accounts.all(|its| its != account && **bic == format!("{former:.8}XXX"))
+        };
+        for bic in by_account.chain(by_id).filter(is_heir) {
             let inherit =
                 "INSERT OR IGNORE INTO bics SELECT ?1, ?2 UNION SELECT ?1, former FROM bics WHERE bic = ?2";
             transaction.execute(inherit, [bic, former])?;

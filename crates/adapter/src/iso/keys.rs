@@ -31,8 +31,8 @@ impl Ids {
         let derive = |bic: String| {
             Tag::derive("switchyard adapter 1 transaction", &[bic.as_bytes(), self.transaction.as_bytes()])
         };
-        self.uetr
-            .map_or_else(|| directory.bics_of(payer).into_iter().map(derive).collect(), |uetr| vec![uetr])
+        let bics = || directory.known_bics(payer).into_iter().chain(directory.heard_bics(payer));
+        self.uetr.map_or_else(|| bics().map(derive).collect(), |uetr| vec![uetr])
     }
 }
 

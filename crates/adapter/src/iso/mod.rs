@@ -13,6 +13,7 @@ mod enquiries;
 mod evidence;
 mod former;
 mod frame;
+mod hearsay;
 mod inbox;
 mod incoming;
 mod keys;
@@ -37,10 +38,15 @@ mod xml;
 
 use std::path::Path;
 
+use borsh::BorshSerialize;
 use switchyard_client::{FileError, key_file};
+use switchyard_types::{AccountId, encode};
 
+use self::message::{Form, Instruction};
 pub use self::routes::routes;
+use crate::books::booked::Booked;
 use crate::config::Config;
+use crate::paying::mark::Mark;
 use crate::tag::Tag;
 
 pub struct Iso {
@@ -93,6 +99,30 @@ impl Iso {
     /// Whether it looks for payments by their amounts and references.
     pub fn needs_likenesses(&self) -> bool {
         self.directory.has_clearing_ids()
+    }
+
+    /// That of a message which `from` pays.
+    fn mark(&self, instruction: &Instruction, from: AccountId) -> Mark {
+        let lacks_uetr = instruction.ids.uetr.is_none();
+        // Nothing asks for the terms of such a hold, so any two may share a submission.
+        let terms =
+            if instruction.form == Form::Instant && !lacks_uetr { "" } else { &instruction.frame.terms };
+        Mark { terms: self.key(&("terms", terms)), lacks_uetr, ..self.authors_mark(from) }
+    }
+
+    /// It has the account, since anybody can copy an id into a submission of their own.
+    fn authors_mark(&self, from: AccountId) -> Mark {
+        Mark { author: self.key(&("author", from)), terms: [0; 32], lacks_uetr: false }
+    }
+
+    /// Whether the line with the digest of `instruction` was paid under that one's group header. None if its id does not say.
+    fn has_paid_terms(&self, instruction: &Instruction, booked: &Booked) -> Option<bool> {
+        self.mark(instruction, booked.line.transfer.from).has_terms_of(booked.id)
+    }
+
+    fn key(&self, purpose: &impl BorshSerialize) -> [u8; 32] {
+        blake3::keyed_hash(&blake3::derive_key("switchyard adapter 1 mark", &self.secret), &encode(purpose))
+            .into()
     }
 
     fn salt(&self, key: Tag) -> [u8; 32] {

@@ -28,7 +28,7 @@ pub struct Sent {
     /// The one in the payment's line.
     pub digest: Digest,
     pub message: String,
-    /// Nothing has been paid under this digest, so the copy of any earlier try gives way.
+    /// No earlier try with this digest has paid, so the copy of any gives way.
     pub is_new: bool,
 }
 

@@ -108,7 +108,7 @@ impl Adapter {
 
     /// Waits until the index has every payment that the message can have made, at this adapter or any other.
     async fn await_precedents(&self, instruction: &Instruction) -> Result<()> {
-        self.learn_bics(&instruction.ids, instruction.first_payer(), &instruction.payee).await;
+        self.iso.directory.learn_bics(&instruction.ids, instruction.first_payer(), &instruction.payee).await;
         self.tenure().await?;
         self.require_days_of(instruction).await?;
         for identity in instruction.identities(&self.iso.directory) {
@@ -167,8 +167,10 @@ impl Adapter {
         let line = instruction.line(accounts, identity, unit, &self.iso.salt(identity.key), until)?;
         self.keep_copy(instruction, &line, self.client.id_time(), true).await?;
         let life = instruction.ids.uetr.map_or(KeyLife::WhileIndexed, |_| KeyLife::ForGood);
-        let paid =
-            self.pay_if(caller, &line, unit, life, Conditions { original, is_unused: is_judged }).await?;
+        let mark = Some(self.iso.mark(instruction, line.transfer.from));
+        let paid = self
+            .pay_if(caller, &line, unit, life, Conditions { original, mark, is_unused: is_judged })
+            .await?;
         if instruction.ids.uetr.is_none() && !paid.is_repeat {
             // If this fails, the copy only counts for less.
             self.keep_copy(instruction, &line, paid.payment.first.time, true).await.ok();
@@ -187,6 +189,17 @@ impl Adapter {
         self.iso.outbox.add(Sent { time, digest, message: instruction.envelope(), is_new }).await
     }
 
+    /// Whether the outbox has a try that has not paid, and `instruction` is the one that has.
+    async fn has_stale_copy(&self, instruction: &Instruction, first: &Booked) -> Result<bool> {
+        let Some(text) = self.iso.outbox.message(first.line.detail.digest.unwrap_or_default())? else {
+            return Ok(false);
+        };
+        let has_paid = |message: &Instruction| self.iso.has_paid_terms(message, first) == Some(true);
+        Ok(text != instruction.envelope()
+            && has_paid(instruction)
+            && !self.iso.for_callers.instruction(text).await.is_ok_and(|copy| has_paid(&copy)))
+    }
+
     /// Has the message of a payment delivered, and waits for any hold to end.
     async fn see_through(&self, instruction: &Instruction, paid: Paid) -> Result<Status> {
         // Whatever fails from here on, it must not read as a rejection.
@@ -200,7 +213,8 @@ impl Adapter {
         let Paid { mut payment, is_repeat, receipt } = paid;
         let (first, mut is_undelivered) = (&payment.first, false);
         if is_repeat {
-            self.keep_copy(instruction, &first.line, self.client.id_time(), false).await?;
+            let is_stale = self.has_stale_copy(instruction, first).await?;
+            self.keep_copy(instruction, &first.line, self.client.id_time(), is_stale).await?;
         }
         let deliver = async {
             let courier = self.iso.directory.courier(&instruction.payee, first.line.transfer.to)?;

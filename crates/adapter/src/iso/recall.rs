@@ -1,4 +1,4 @@
-//! Asks the adapter at the other end of a line for what this one has never had: the line's message, or the BIC in its key.
+//! Asks the adapter at the other end of a line for the line's message, which this one has never had.
 //!
 //! A request for a copy needs no credential, since the copy goes only to the address that the directory gives for the other bank. The
 //! asker knows the copy by a random ticket, and checks it against the line's digest. That does not cover the group header.
@@ -12,7 +12,7 @@ use switchyard_types::encode;
 use tokio::time::timeout;
 
 use super::courier::{Courier, Silence};
-use super::message::{Ids, Instruction};
+use super::message::Instruction;
 use super::outgoing::DELIVERY_WAIT;
 use crate::books::booked::Booked;
 use crate::http::Holder;
@@ -103,20 +103,6 @@ impl Adapter {
         lack
     }
 
-    /// Asks the adapter of the bank `peer` which BICs a `payer` with a clearing id has had, until it has once answered. They
-    /// only say where to look, so they need no proof.
-    pub(super) async fn learn_bics(&self, ids: &Ids, payer: &str, peer: &str) {
-        let directory = &self.iso.directory;
-        if ids.uetr.is_none()
-            && directory.is_clearing_id(payer)
-            && let Ok(peer) = directory.bank(peer)
-            && !directory.has_heard(payer, peer)
-            && let Ok(bics) = timeout(DELIVERY_WAIT, peer.courier.bics_of(payer)).await
-        {
-            directory.hear(payer, peer, bics);
-        }
-    }
-
     async fn has_sent(&self, booked: &Booked) -> Result<bool> {
         let Some(key) = Tag::key_of(&booked.line.detail) else { return Ok(false) };
         Ok(self.index.with_key(key)?.contains(booked)
@@ -132,10 +118,13 @@ impl Adapter {
         self.iso.turns.wait(sender, Tag(ticket)).await?;
         let (directory, has_come) = (&self.iso.directory, self.iso.inbox.has(&booked)?);
         let Some(message) = self.text_of(&booked)? else { return Ok(()) };
-        let Instruction { payer, payee, .. } = self.iso.for_peers.instruction(message.clone()).await?;
+        let copy = self.iso.for_peers.instruction(message.clone()).await?;
+        let is_unpaid_try = self.iso.has_paid_terms(&copy, &booked) == Some(false);
         let courier = match has_come {
-            true => directory.courier(&payer, booked.line.transfer.from)?,
-            false if self.has_sent(&booked).await? => directory.courier(&payee, booked.line.transfer.to)?,
+            true => directory.courier(&copy.payer, booked.line.transfer.from)?,
+            false if !is_unpaid_try && self.has_sent(&booked).await? => {
+                directory.courier(&copy.payee, booked.line.transfer.to)?
+            }
             false => return Ok(()),
         };
         // A success without a copy says that there is none.

@@ -133,7 +133,8 @@ impl Adapter {
     }
 
     /// The digest leaves the group header out, and a bank that numbers each day's transactions from 1 may have the date only
-    /// there. Only a copy that is known to have paid shows that a message has not, since a payee would gain by a false one.
+    /// there. Only the line's mark or a copy that is known to have paid shows that a message has not, since a payee would
+    /// gain by a false copy. The lines of release 0.7.0 have no mark.
     async fn require_same_terms(&self, instruction: &Instruction, payment: &Payment) -> Result<()> {
         let (first, date) = (&payment.first, instruction.date);
         let mut copy = self.evidence(first.clone()).await?.message;
@@ -141,6 +142,10 @@ impl Adapter {
             && !self.iso.outbox.may_be_stale(first.line.detail.digest.unwrap_or_default(), first.time)?;
         let mut is_silent = false;
         if !is_sure {
+            if let Some(has_paid) = self.iso.has_paid_terms(instruction, first) {
+                require!(has_paid, Conflict, "{ANOTHER_DAYS}");
+                return Ok(());
+            }
             let payees = self.payees_copy(first, Some(&instruction.payee)).await;
             is_silent = payees.is_err();
             copy = payees.ok().flatten().or(copy);
@@ -196,8 +201,12 @@ impl Adapter {
             require!(!is_own, Conflict, "{TAKEN}");
             let has_come =
                 payee.is(directory, bank) && !payer.is(directory, bank) && directory.lists(payer.account);
+            // It is from the bank's account, under a BIC of which only other adapters tell.
+            let may_be_own = evidence.message.is_some() && payer.is(directory, bank);
             require!(
-                payer.present.is_some() || has_come || !self.still_counts(&instruction.ids, other.last()),
+                payer.present.is_some()
+                    || has_come
+                    || !may_be_own && !self.still_counts(&instruction.ids, other.last()),
                 Unknown,
                 "another message has been paid under this UETR or TxId, and the adapter cannot tell whether it was your bank's. \
                  If your statements lack it, take another id"

@@ -202,8 +202,7 @@ async fn take_recalled(State(adapter): Shared, request: Request) -> Result<Statu
 }
 
 async fn tell_bics(State(adapter): Shared, request: Request) -> Result<Vec<u8>> {
-    let clearing_id: String = from_peer(&RECALL, request).await?;
-    Ok(encode(&adapter.iso.directory.bics_of(&clearing_id)))
+    Ok(encode(&adapter.iso.directory.answer(&from_peer(&RECALL, request).await?)))
 }
 
 /// Read an account's statement as a camt.053.

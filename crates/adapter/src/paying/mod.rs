@@ -5,6 +5,7 @@ pub mod claims;
 pub mod contest;
 pub mod holds;
 pub mod keys;
+pub mod mark;
 pub mod payments;
 pub mod sender;
 pub mod tenure;

@@ -8,6 +8,7 @@ use switchyard_types::*;
 
 use super::claims::Subject;
 use super::keys::KeyNumber;
+use super::mark::Mark;
 use super::sender::Included;
 use super::tenure::Tenure;
 use crate::books::booked::Booked;
@@ -35,6 +36,7 @@ pub struct Paid {
 pub struct Conditions<'a> {
     /// The payer and the payee of the payment that it returns, which may be former accounts of the same banks.
     pub original: Option<[AccountId; 2]>,
+    pub mark: Option<Mark>,
     /// It is asked during the tenure that signs the line, when the index has all that other adapters have paid.
     pub is_unused: &'a (dyn Fn() -> Result<bool> + Sync),
 }
@@ -49,7 +51,14 @@ impl Adapter {
         unit: Unit,
         life: KeyLife,
     ) -> Result<Paid> {
-        self.pay_if(caller, line, unit, life, Conditions { original: None, is_unused: &|| Ok(true) }).await
+        self.pay_if(
+            caller,
+            line,
+            unit,
+            life,
+            Conditions { original: None, mark: None, is_unused: &|| Ok(true) },
+        )
+        .await
     }
 
     pub async fn pay_if(
@@ -109,7 +118,7 @@ impl Adapter {
                 "the request's connection was closed before it was signed"
             );
             if let Some(Included { booked, receipt }) =
-                self.send(tenure, signing_key, line.clone(), claims, &mut signings).await?
+                self.send(tenure, signing_key, line.clone(), conditions.mark, claims, &mut signings).await?
             {
                 let moves = booked.outcome != Outcome::Paused;
                 require!(

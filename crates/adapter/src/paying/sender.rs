@@ -1,5 +1,5 @@
 //! Signs the lines that are waiting, stores the signed bytes, and only then sends them. The lines that arrive during one
-//! sync share the next, and those of one key share a submission.
+//! sync share the next, and those of one key and [mark](super::mark) share a submission.
 
 use std::collections::VecDeque;
 use std::path::Path;
@@ -19,6 +19,7 @@ use tokio::time::sleep;
 
 use super::claims::Claim;
 use super::keys::KeyNumber;
+use super::mark::Mark;
 use super::tenure::{Ending, Tenure};
 use crate::books::booked::Booked;
 use crate::database::{self, decode};
@@ -48,6 +49,7 @@ struct Order {
     tenure: Arc<Tenure>,
     key: KeyNumber,
     line: Line,
+    mark: Option<Mark>,
     claims: Vec<Claim>,
     /// The submission that has the line, once it is signed.
     signed: Arc<OnceLock<SubmissionId>>,
@@ -78,9 +80,9 @@ impl Sender {
             unfinished.extend(submissions);
             finish.send(number).ok();
         }
-        let mut lines_max = HashMap::default();
+        let (mut lines_max, mut marked) = (HashMap::default(), rand::random());
         let queue = database::group_commit("signer", move |orders| {
-            let (submissions, groups) = sign_all(orders, &mut lines_max);
+            let (submissions, groups) = sign_all(orders, &mut lines_max, &mut marked);
             match database.write(|transaction| store(transaction, &submissions, finished.try_iter())) {
                 Ok(number) => {
                     let stored = Arc::new(Stored(number, finish.clone()));
@@ -115,12 +117,14 @@ impl Adapter {
         tenure: Arc<Tenure>,
         key: KeyNumber,
         line: Line,
+        mark: Option<Mark>,
         claims: Vec<Claim>,
         signings: &mut Vec<SubmissionId>,
     ) -> Result<Option<Included>> {
         let (reply, answer) = oneshot::channel();
         let signed = Arc::new(OnceLock::new());
-        let order = Order { adapter: self.clone(), tenure, key, line, claims, signed: signed.clone(), reply };
+        let order =
+            Order { adapter: self.clone(), tenure, key, line, mark, claims, signed: signed.clone(), reply };
         self.sender.queue.send(order).expect("the signer runs as long as the adapter");
         let answer = answer.await;
         signings.extend(signed.get());
@@ -129,19 +133,23 @@ impl Adapter {
 }
 
 /// A device may sign only a few kilobytes at once. `lines_max` has what each key's has signed after it refused more.
+/// `marked` counts the marked ids.
 fn sign_all(
     mut orders: Vec<Order>,
     lines_max: &mut HashMap<KeyNumber, usize>,
+    marked: &mut u32,
 ) -> (Vec<Submission>, Vec<Vec<Order>>) {
     orders.retain(|order| !order.tenure.has_ended());
-    // The sort is stable, so an account's lines keep the order of their requests.
-    orders.sort_by_key(|order| order.key);
+    // The sort is stable, so an account's lines with one mark keep the order of their requests.
+    orders.sort_by_key(|order| (order.key, order.mark));
     let (mut orders, mut signed) = (VecDeque::from(orders), (Vec::new(), Vec::new()));
-    while let Some((key, tenure)) = orders.front().map(|first| (first.key, first.tenure.clone())) {
-        let fits = |next: &&Order| next.key == key && Arc::ptr_eq(&next.tenure, &tenure);
+    while let Some((key, mark, tenure)) =
+        orders.front().map(|first| (first.key, first.mark, first.tenure.clone()))
+    {
+        let fits = |next: &&Order| (next.key, next.mark) == (key, mark) && Arc::ptr_eq(&next.tenure, &tenure);
         let most = lines_max.get(&key).copied().unwrap_or(SUBMISSION_LINES_MAX);
         let wanted = orders.iter().take(most).take_while(fits).count();
-        let (count, signing) = sign_most(wanted, |count| sign(&orders.make_contiguous()[..count]));
+        let (count, signing) = sign_most(wanted, |count| sign(&orders.make_contiguous()[..count], marked));
         lines_max.extend((count < wanted && signing.is_ok()).then_some((key, count)));
         let group = Vec::from_iter(orders.drain(..count));
         match signing {
@@ -176,11 +184,14 @@ fn sign_most<T>(
     }
 }
 
-fn sign(group: &[Order]) -> Result<Submission, Error> {
-    let Order { adapter, tenure, key, .. } = &group[0];
+fn sign(group: &[Order], marked: &mut u32) -> Result<Submission, Error> {
+    let Order { adapter, tenure, key, mark, .. } = &group[0];
     let terms = tenure.terms(*key).expect("a payment's tenure has the fence of its key");
     let action = Action::Lines(group.iter().map(|order| order.line.clone()).collect());
-    adapter.client.try_sign(terms, &*adapter.keys.get(*key).signer, None, action)
+    let (client, signer) = (&adapter.client, &*adapter.keys.get(*key).signer);
+    let Some(mark) = mark else { return client.try_sign(terms, signer, None, action) };
+    *marked = marked.wrapping_add(1);
+    client.try_sign_as(mark.id(client.id_time(), *marked), terms, signer, None, action)
 }
 
 fn fail(orders: impl IntoIterator<Item = Order>, problem: &Problem) {

@@ -242,20 +242,6 @@ fn a_message_from_before_all_that_the_adapter_remembers_is_not_paid_again() {
     deliver(&a, &dated(2, &calendar));
 }
 
-/// A known issue: only the copies have the first message's date, and here both are lost.
-#[test]
-#[should_panic(expected = "the second day's payment has passed for a repeat")]
-fn a_standby_tells_a_late_payment_from_the_next_days() {
-    let (net, banks) = (start_net(), Banks::new());
-    let dated = |day| {
-        pacs_009(A, A, &element("TxId", "1"))
-            .replace("</GrpHdr>", &(element("IntrBkSttlmDt", day) + "</GrpHdr>"))
-    };
-    deliver(&banks.start(&net.folder, 0, "first"), &dated("2025-01-06"));
-    let reply = send(&banks.start(&net.folder, 0, "standby"), &dated("2025-01-07"));
-    assert!(!reply.contains("This repeats"), "the second day's payment has passed for a repeat");
-}
-
 #[test]
 fn a_standby_without_the_old_entry_knows_a_clearing_ids_payment() {
     let (net, mut banks) = (start_net(), Banks::new());
@@ -288,28 +274,6 @@ fn a_message_pays_once_although_its_caller_lists_only_the_banks_new_account() {
         expect(&send(&caller, &pacs_009(A, B, &uetr(1))), reply);
     }
     assert_eq!(balance(folder, 1), OPENING + 500);
-}
-
-#[test]
-fn the_copy_of_a_try_that_has_not_paid_rejects_no_message_that_has() {
-    let (net, banks) = (start_net(), Banks::new());
-    let dated = |day| {
-        pacs_009(A, B, &element("TxId", "1"))
-            .replace("</GrpHdr>", &(element("IntrBkSttlmDt", day) + "</GrpHdr>"))
-    };
-    let [first, _b] = [(0, "first"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
-    let lock = rusqlite::Connection::open(net.folder.path("first/data/signed.db")).unwrap();
-    lock.execute_batch("BEGIN IMMEDIATE").unwrap();
-    expect(&send(&first, &dated("2025-01-06")), "<TxSts>PDNG<");
-    drop((first, lock));
-    deliver(&banks.start(&net.folder, 0, "standby"), &dated("2025-01-07"));
-    let first = banks.start(&net.folder, 0, "first");
-    let reply =
-        super::eventually(|| Some(send(&first, &dated("2025-01-07"))).filter(|it| !it.contains("PDNG")));
-    expect(&reply, REPEATED);
-    let reply = send(&first, &dated("2025-01-06"));
-    ["<TxSts>PDNG<", "has been paid once"].iter().for_each(|part| expect(&reply, part));
-    assert_eq!(balance(&net.folder, 1), OPENING + 500);
 }
 
 #[test]

@@ -135,50 +135,6 @@ fn a_message_that_both_adapters_have_lost_comes() {
     });
 }
 
-/// A known issue: the tag of a `TxId` has the form of a UETR.
-#[test]
-#[should_panic(expected = "the statement invents a UETR")]
-fn a_statement_without_the_message_gives_no_uetr_that_the_payment_never_had() {
-    without_any_copy(|standby| {
-        let statement = standby.get("/v1/iso20022/accounts/0/statement?since=2020-01-01").body;
-        assert!(!statement.contains("<UETR>"), "the statement invents a UETR");
-    });
-}
-
-/// A known issue: the first adapter cannot tell its copy from one whose payment it has signed just before it stopped.
-#[test]
-#[should_panic(expected = "the letter has the unpaid try's date")]
-fn a_reminder_brings_the_try_that_has_paid() {
-    let (net, banks) = (start_net(), Banks::new());
-    let dated = |day| {
-        pacs_009(A, A, &element("TxId", "1"))
-            .replace("</GrpHdr>", &(element("IntrBkSttlmDt", day) + "</GrpHdr>"))
-    };
-    let first = banks.start(&net.folder, 0, "first");
-    let lock = rusqlite::Connection::open(net.folder.path("first/data/signed.db")).unwrap();
-    lock.execute_batch("BEGIN IMMEDIATE").unwrap();
-    expect(&send(&first, &dated("2025-01-06")), "<TxSts>PDNG<");
-    drop((first, lock));
-    expect(&send(&banks.start(&net.folder, 0, "standby"), &dated("2025-01-07")), PAID);
-    let letter = await_letter(&banks.start(&net.folder, 0, "first"), &mut "0".into(), "IntrBkSttlmDt");
-    assert!(letter.to_string().contains("2025-01-07"), "the letter has the unpaid try's date");
-}
-
-/// A known issue: the payee's word for the first date is not enough for a rejection.
-#[test]
-#[should_panic(expected = "it gets no final answer")]
-fn a_standby_rejects_the_next_days_equal_transfer() {
-    let (net, banks) = (start_net(), Banks::new());
-    let _b = banks.start(&net.folder, 1, "b");
-    let [_, reply] = [("first", "2025-01-06"), ("standby", "2025-01-07")].map(|(dir, day)| {
-        let (a, date) = (banks.start(&net.folder, 0, dir), element("IntrBkSttlmDt", day) + "</GrpHdr>");
-        let message = pacs_009(A, B, &element("TxId", "1")).replace("</GrpHdr>", &date);
-        eventually(|| Some(send(&a, &message)).filter(|reply| !reply.contains("undelivered")))
-    });
-    assert!(!reply.contains(PAID), "it has passed for a repeat");
-    assert!(reply.contains(&rejected("AM05")), "it gets no final answer");
-}
-
 /// A known issue: no adapter in the payee's directory speaks for that name.
 #[test]
 #[should_panic(expected = "the payee refuses the message")]

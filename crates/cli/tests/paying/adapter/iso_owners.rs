@@ -74,9 +74,7 @@ fn payments_without_a_uetr_follow_their_bank_through_new_bics() {
     assert_eq!(balance(&net.folder, 1), OPENING + 300);
 }
 
-/// A known issue: the key has the old BIC, of which only `directory.db` tells.
 #[test]
-#[should_panic(expected = "the TxId has paid again")]
 fn a_transaction_id_pays_nothing_under_a_new_bic_at_a_new_adapter() {
     let (net, mut banks) = (start_net(), Banks::new());
     for bic in [A, NEW] {
@@ -88,20 +86,36 @@ fn a_transaction_id_pays_nothing_under_a_new_bic_at_a_new_adapter() {
 }
 
 #[test]
-fn a_standby_does_not_take_the_payees_silence_for_agreement() {
-    let (net, banks) = (start_net(), Banks::new());
-    let dated = |day| {
-        pacs_009(A, B, &element("TxId", "1"))
-            .replace("</GrpHdr>", &(element("IntrBkSttlmDt", day) + "</GrpHdr>"))
-    };
-    let both = [(0, "first"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
-    pay_and_deliver(&both[0], &dated("2025-01-06"));
-    drop(both);
-    let standby = banks.start(&net.folder, 0, "standby");
-    expect(&send(&standby, &dated("2025-01-07")), PENDING);
-    let _b = banks.start(&net.folder, 1, "b");
-    pay_and_deliver(&standby, &dated("2025-01-06"));
+fn a_bank_with_the_old_directory_tells_a_new_adapter_of_the_old_bic_while_the_payee_is_down() {
+    let (net, mut banks) = (start_net(), Banks::new());
+    let [a, b, _c] =
+        [(0, "a"), (1, "b"), (2, "c")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+    pay_and_deliver(&a, &pacs_009(A, B, &element("TxId", "1")));
+    drop((a, b));
+    banks.directory = banks.directory.replace(A, NEW);
+    expect(&send(&banks.start(&net.folder, 0, "new"), &pacs_009(NEW, B, &element("TxId", "1"))), PENDING);
     assert_eq!(balance(&net.folder, 1), OPENING + 500);
+}
+
+#[test]
+fn payments_without_a_uetr_follow_a_branch_to_its_head_office() {
+    const BRANCH: &str = "AAAADEFF123";
+    let (net, mut banks) = (start_net(), Banks::new());
+    // The head office is new in the first round, and has had an account of its own in the second.
+    for (id, beside) in [("1", String::new()), ("2", banks.entry_with(A, 8))] {
+        let (ids, payee) = (element("TxId", id), banks.entry_with(B, 1));
+        let [old, new] = [BRANCH, A].map(|bic| banks.entry_with(bic, 0));
+        let mut start = |directory: String| {
+            banks.directory = directory + &payee;
+            [0, 1].map(|member| banks.start(&net.folder, member, &format!("{id}-{member}")))
+        };
+        pay_and_deliver(&start(old + &beside)[0], &pacs_009(BRANCH, B, &ids));
+        let [a, b] = start(new);
+        expect(&send(&a, &pacs_009(A, B, &ids)), &rejected("AM05"));
+        expect(&send(&a, &pacs_028(&[&original(&ids), &agents(A, B)])), PAID);
+        expect(&send(&b, &pacs_004(B, A, &(element("RtrId", "R") + &original(&ids)))), PAID);
+    }
+    assert_eq!(balance(&net.folder, 1), OPENING + 800);
 }
 
 #[test]
@@ -128,31 +142,4 @@ fn an_old_uetr_pays_nothing_from_a_new_account() {
         }
     }
     assert_eq!(calendar.balance(1), calendar::OPENING + 5);
-}
-
-/// A known issue: all that the adapter can learn of the first line would be true of a customer's too.
-#[test]
-#[should_panic(expected = "the amended message has paid again")]
-fn an_amended_message_pays_nothing_although_the_old_account_has_gone_to_a_customer() {
-    let (net, mut banks, token) = (start_net(), Banks::new(), "t".repeat(32));
-    let both = [(0, "first"), (1, "lost")].map(|(member, dir)| banks.start(&net.folder, member, dir));
-    pay_and_deliver(&both[0], &pacs_009(A, B, &uetr(1)));
-    drop(both);
-    let key = crate::new_key(&net.folder, "customer.key");
-    net.folder.run(&format!("account rekey 0 --member 0 --public-key {key}")).done();
-    banks.directory = banks.directory.replace("EUR = 0", "EUR = 8");
-    let with_caller = |line: &str| {
-        net.folder.write("a/token", &token);
-        net.folder.write("a/adapter.toml", "[[callers]]\ntoken_file = 'token'\naccounts = '8'");
-        net.folder.command(line)
-    };
-    let adapter = banks.launch(with_caller, &net.folder, 0, "a");
-    let (a, amended) = (
-        adapter.with("authorization", &format!("Bearer {token}")),
-        pacs_009(A, B, &uetr(1)).replace("5.00", "6.00"),
-    );
-    await_status(&a, 200);
-    expect(&send(&a, &amended), PENDING);
-    let _b = banks.start(&net.folder, 1, "b");
-    assert!(!send(&a, &amended).contains(PAID), "the amended message has paid again");
 }

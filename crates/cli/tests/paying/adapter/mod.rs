@@ -8,6 +8,7 @@ mod iso;
 mod iso_banks;
 mod iso_delivery;
 mod iso_former;
+mod iso_marks;
 mod iso_mentions;
 mod iso_model;
 mod iso_owners;

@@ -1,0 +1,84 @@
+//! What the id of a submission says of its lines, beyond what they have room for. The lines keep the bytes that release 0.7.0
+//! gives them, since adapters of both releases must know each other's payments. The ledger reads only the time in an id.
+//!
+//! Any other id is a UUID of version 7. A marked one has version 8, and these fields after its time:
+//!
+//! | Bits | |
+//! |---|---|
+//! | 1 | The lines' messages have no UETR. |
+//! | 24 | A count, which keeps the ids of one millisecond apart. |
+//! | 24 | A hash of all that, under the `author`'s key. |
+//! | 24 | The same under the key of the `terms`. |
+
+use switchyard_types::{SubmissionId, Timestamp};
+
+const HEAD_BYTES: usize = 10;
+const HASH_BYTES: usize = 3;
+const VERSION: u8 = 0x80;
+const LACKS_UETR: u8 = 0x04;
+
+/// Only lines with the same mark share a submission.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Mark {
+    pub author: [u8; 32],
+    pub terms: [u8; 32],
+    pub lacks_uetr: bool,
+}
+
+impl Mark {
+    pub fn id(&self, time: Timestamp, count: u32) -> SubmissionId {
+        let (SubmissionId(mut id), [_, high, middle, low]) =
+            (SubmissionId::new(time, &[0; 10]), count.to_be_bytes());
+        let flag = if self.lacks_uetr { LACKS_UETR } else { 0 };
+        id[6..HEAD_BYTES].copy_from_slice(&[VERSION | flag | high >> 6, middle, 0x80 | high & 0x3f, low]);
+        let hashes = [self.author, self.terms].map(|key| hash(&key, &id));
+        id[HEAD_BYTES..].copy_from_slice(hashes.as_flattened());
+        SubmissionId(id)
+    }
+
+    /// Whether a mark with this author has given `id`.
+    pub fn is_author_of(&self, SubmissionId(id): SubmissionId) -> bool {
+        is_marked(&id) && id[HEAD_BYTES..][..HASH_BYTES] == hash(&self.author, &id)
+    }
+
+    /// Whether that mark had these terms too. None if the id is not the author's.
+    pub fn has_terms_of(&self, id: SubmissionId) -> Option<bool> {
+        self.is_author_of(id).then(|| id.0[HEAD_BYTES + HASH_BYTES..] == hash(&self.terms, &id.0))
+    }
+}
+
+/// Anybody can read that, on the word of the submission's signer.
+pub fn lacks_uetr(SubmissionId(id): SubmissionId) -> bool {
+    is_marked(&id) && id[6] & LACKS_UETR != 0
+}
+
+fn is_marked(id: &[u8; 16]) -> bool {
+    id[6] & 0xf8 == VERSION
+}
+
+fn hash(key: &[u8; 32], id: &[u8; 16]) -> [u8; HASH_BYTES] {
+    *blake3::keyed_hash(key, &id[..HEAD_BYTES]).as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    #[test]
+    fn an_id_keeps_its_time_and_shows_its_mark_to_its_author() {
+        let (mark, time) = (Mark { author: [1; 32], terms: [2; 32], lacks_uetr: true }, Timestamp(1 << 50));
+        let (id, plain) = (mark.id(time, u32::MAX), SubmissionId::new(time, &[0xff; 10]));
+        assert_eq!(id.time(), plain.time());
+        let others = [Mark { terms: [3; 32], ..mark }, Mark { author: [3; 32], ..mark }];
+        assert_eq!(
+            [mark, others[0], others[1]].map(|its| its.has_terms_of(id)),
+            [Some(true), Some(false), None]
+        );
+        assert_eq!(mark.has_terms_of(plain), None);
+        let with_uetr = Mark { lacks_uetr: false, ..mark }.id(time, u32::MAX);
+        assert_eq!([id, with_uetr, plain].map(lacks_uetr), [true, false, false]);
+        assert_eq!(HashSet::<_>::from_iter((0..25).map(|bit| mark.id(time, 1 << bit))).len(), 25);
+    }
+}

@@ -1,0 +1,253 @@
+//! What only the mark in a submission's id shows of a payment. Release 0.7.0 sets none, so each case stays open for its payments.
+
+use switchyard_types::*;
+
+use super::iso_banks::*;
+use super::messages::{expect, rejected, send};
+use super::service::Http;
+use super::{eventually, start_net};
+use crate::fixture::Folder;
+use crate::{OPENING, balance};
+
+const PAID: &str = "<TxSts>ACSC<";
+const PENDING: &str = "<TxSts>PDNG<";
+
+#[derive(Clone, Copy, PartialEq)]
+enum Payer {
+    Present,
+    Release070,
+}
+
+fn dated(payee: &str, day: &str) -> String {
+    pacs_009(A, payee, &element("TxId", "1"))
+        .replace("</GrpHdr>", &(element("IntrBkSttlmDt", day) + "</GrpHdr>"))
+}
+
+impl Payer {
+    /// For release 0.7.0, it makes the submission with which that pays A's `message` to A or B. An adapter then takes the message
+    /// for a repeat, and so keeps and delivers it.
+    fn prepare(self, folder: &Folder, message: &str) {
+        if self == Self::Present {
+            return;
+        }
+        let (payee, to) = if message.contains(B) { (B, 1) } else { (A, 0) };
+        let within = |name: &str| {
+            Some(message.split_once(&format!("<{name}>"))?.1.split_once(&format!("</{name}>"))?.0)
+        };
+        let tag =
+            within("UETR").map(|uetr| hex::decode(uetr.replace('-', "")).unwrap()).unwrap_or_else(|| {
+                let parts: &[&[u8]] = &[b"AAAADEFFXXX", within("TxId").unwrap().as_bytes()];
+                let mut tag = blake3::hash(&encode(&("switchyard adapter 1 transaction", parts))).as_bytes()
+                    [..16]
+                    .to_vec();
+                (tag[6], tag[8]) = (tag[6] & 0x0f | 0x40, tag[8] & 0x3f | 0x80);
+                tag
+            });
+        let essence = element("CdtTrfTxInf", &within("CdtTrfTxInf").unwrap().replace('\'', "\""));
+        let digest =
+            blake3::keyed_hash(blake3::keyed_hash(&[0; 32], &tag).as_bytes(), &encode(&(A, payee, essence)));
+        let line = Line {
+            transfer: Transfer {
+                from: AccountId(0),
+                to: AccountId(to),
+                amount: 500,
+                reference: String::new(),
+            },
+            detail: LineDetail {
+                tag: tag.try_into().ok(),
+                digest: Some(Digest(digest.into())),
+                ..Default::default()
+            },
+        };
+        folder.with_client(async |client, keys| {
+            let fence = Some(client.raise_fence(&*keys, AccountId(0)).await.unwrap().0);
+            let (terms, action) = (Terms { fence, ..client.terms() }, Action::Lines(vec![line]));
+            client.pay_unnamed(&*keys, terms, &action, &[], |_| Ok(())).await.unwrap();
+        });
+    }
+}
+
+fn pay_and_deliver(bank: &Http, message: &str) {
+    eventually(|| Some(send(bank, message)).filter(|it| it.contains(PAID) && !it.contains("undelivered")));
+}
+
+/// The standby's reply to the second of two equal transfers, which were both due when the first was paid.
+fn next_days_reply(payer: Payer, payee: &str) -> String {
+    let (net, banks) = (start_net(), Banks::new());
+    let _b = banks.start(&net.folder, 1, "b");
+    payer.prepare(&net.folder, &dated(payee, "2025-01-06"));
+    pay_and_deliver(&banks.start(&net.folder, 0, "first"), &dated(payee, "2025-01-06"));
+    let standby = banks.start(&net.folder, 0, "standby");
+    eventually(|| {
+        Some(send(&standby, &dated(payee, "2025-01-07"))).filter(|reply| !reply.contains("undelivered"))
+    })
+}
+
+#[test]
+fn a_standby_rejects_the_next_days_equal_transfer() {
+    expect(&next_days_reply(Payer::Present, B), &rejected("AM05"));
+}
+
+/// A known issue: the payee's word for the first date is not enough for a rejection.
+#[test]
+#[should_panic(expected = "it gets no final answer")]
+fn a_standby_rejects_the_next_days_equal_transfer_after_0_7_0() {
+    let reply = next_days_reply(Payer::Release070, B);
+    assert!(!reply.contains(PAID), "it has passed for a repeat");
+    assert!(reply.contains(&rejected("AM05")), "it gets no final answer");
+}
+
+#[test]
+fn a_standby_tells_a_late_payment_from_the_next_days() {
+    expect(&next_days_reply(Payer::Present, A), &rejected("AM05"));
+}
+
+/// A known issue: only the copies have the first message's date, and here both are lost.
+#[test]
+#[should_panic(expected = "the second day's payment has passed for a repeat")]
+fn a_standby_tells_a_late_payment_of_0_7_0_from_the_next_days() {
+    let reply = next_days_reply(Payer::Release070, A);
+    assert!(!reply.contains("This repeats"), "the second day's payment has passed for a repeat");
+}
+
+#[test]
+fn a_standby_does_not_take_the_payees_silence_for_agreement() {
+    for (payer, status) in [(Payer::Release070, PENDING), (Payer::Present, &rejected("AM05"))] {
+        let (net, banks) = (start_net(), Banks::new());
+        payer.prepare(&net.folder, &dated(B, "2025-01-06"));
+        let both = [(0, "first"), (1, "b")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+        pay_and_deliver(&both[0], &dated(B, "2025-01-06"));
+        drop(both);
+        let standby = banks.start(&net.folder, 0, "standby");
+        expect(&send(&standby, &dated(B, "2025-01-07")), status);
+        let _b = banks.start(&net.folder, 1, "b");
+        pay_and_deliver(&standby, &dated(B, "2025-01-06"));
+        assert_eq!(balance(&net.folder, 1), OPENING + 500);
+    }
+}
+
+fn expect_no_invented_uetr(payer: Payer) {
+    let (net, banks) = (start_net(), Banks::new());
+    payer.prepare(&net.folder, &dated(A, "2025-01-06"));
+    let first = banks.start(&net.folder, 0, "first");
+    [dated(A, "2025-01-06"), pacs_009(A, A, &uetr(1))].iter().for_each(|one| pay_and_deliver(&first, one));
+    drop(first);
+    let standby = banks.start(&net.folder, 0, "standby");
+    let statement = standby.get("/v1/iso20022/accounts/0/statement?since=2020-01-01").body;
+    expect(&statement, &uetr(1));
+    assert!(!statement.replace(&uetr(1), "").contains("<UETR>"), "the statement invents a UETR");
+}
+
+#[test]
+fn a_statement_without_the_message_gives_no_uetr_that_the_payment_never_had() {
+    expect_no_invented_uetr(Payer::Present);
+}
+
+/// A known issue: the tag of a `TxId` has the form of a UETR.
+#[test]
+#[should_panic(expected = "the statement invents a UETR")]
+fn a_statement_without_the_message_gives_no_uetr_that_a_payment_of_0_7_0_never_had() {
+    expect_no_invented_uetr(Payer::Release070);
+}
+
+/// The first adapter keeps the copy of this `message`, but cannot sign it.
+fn try_in_vain(banks: &Banks, folder: &Folder, message: &str) {
+    let first = banks.start(folder, 0, "first");
+    let lock = rusqlite::Connection::open(folder.path("first/data/signed.db")).unwrap();
+    lock.execute_batch("BEGIN IMMEDIATE").unwrap();
+    expect(&send(&first, message), PENDING);
+    drop((first, lock));
+}
+
+#[test]
+fn the_copy_of_a_try_that_has_not_paid_rejects_no_message_that_has() {
+    for (payer, parts) in [
+        (Payer::Release070, [PENDING, "has been paid once"]),
+        (Payer::Present, [&rejected("AM05"), "another date"]),
+    ] {
+        let (net, banks, paid) = (start_net(), Banks::new(), dated(B, "2025-01-07"));
+        let _b = banks.start(&net.folder, 1, "b");
+        try_in_vain(&banks, &net.folder, &dated(B, "2025-01-06"));
+        payer.prepare(&net.folder, &paid);
+        pay_and_deliver(&banks.start(&net.folder, 0, "standby"), &paid);
+        let first = banks.start(&net.folder, 0, "first");
+        let reply = eventually(|| Some(send(&first, &paid)).filter(|it| !it.contains("PDNG")));
+        [PAID, "This repeats"].iter().for_each(|part| expect(&reply, part));
+        let reply = send(&first, &dated(B, "2025-01-06"));
+        parts.iter().for_each(|part| expect(&reply, part));
+        assert_eq!(balance(&net.folder, 1), OPENING + 500);
+    }
+}
+
+fn expect_the_letter_that_has_paid(payer: Payer) {
+    let (net, banks, paid) = (start_net(), Banks::new(), dated(A, "2025-01-07"));
+    try_in_vain(&banks, &net.folder, &dated(A, "2025-01-06"));
+    payer.prepare(&net.folder, &paid);
+    expect(&send(&banks.start(&net.folder, 0, "standby"), &paid), PAID);
+
+    let first = banks.start(&net.folder, 0, "first");
+    let feed = first.get("/v1/feed").json(200);
+    let tag = feed["entries"].as_array().unwrap().iter().find_map(|entry| entry["tag"].as_str()).unwrap();
+    let peer = first.with("content-type", "application/octet-stream");
+    // A delivery is answered without a length, which this client calls an error.
+    peer.call("POST", "/v1/peer/reminders", &hex::decode(tag.replace('-', "")).unwrap()).ok();
+    assert!(
+        !inbox(&first, "after=0").to_string().contains("2025-01-06"),
+        "the letter has the unpaid try's date"
+    );
+    pay_and_deliver(&first, &paid);
+    drop(first);
+    for file in ["inbox.db", "inbox.db-wal"] {
+        std::fs::remove_file(net.folder.path(format!("first/data/{file}"))).unwrap();
+    }
+    await_letter(&banks.start(&net.folder, 0, "first"), &mut "0".into(), "2025-01-07");
+}
+
+#[test]
+fn a_reminder_brings_only_the_try_that_has_paid() {
+    expect_the_letter_that_has_paid(Payer::Present);
+}
+
+/// A known issue: the first adapter cannot tell its copy from one whose payment it has signed just before it stopped.
+#[test]
+#[should_panic(expected = "the letter has the unpaid try's date")]
+fn a_reminder_brings_only_the_try_that_0_7_0_has_paid() {
+    expect_the_letter_that_has_paid(Payer::Release070);
+}
+
+fn amend_after_the_old_account_has_gone_to_a_customer(payer: Payer) {
+    let (net, mut banks, token) = (start_net(), Banks::new(), "t".repeat(32));
+    payer.prepare(&net.folder, &pacs_009(A, B, &uetr(1)));
+    let both = [(0, "first"), (1, "lost")].map(|(member, dir)| banks.start(&net.folder, member, dir));
+    pay_and_deliver(&both[0], &pacs_009(A, B, &uetr(1)));
+    drop(both);
+    let key = crate::new_key(&net.folder, "customer.key");
+    net.folder.run(&format!("account rekey 0 --member 0 --public-key {key}")).done();
+    banks.directory = banks.directory.replace("EUR = 0", "EUR = 8");
+    let with_caller = |line: &str| {
+        net.folder.write("a/token", &token);
+        net.folder.write("a/adapter.toml", "[[callers]]\ntoken_file = 'token'\naccounts = '8'");
+        net.folder.command(line)
+    };
+    let adapter = banks.launch(with_caller, &net.folder, 0, "a");
+    let (a, amended) = (
+        adapter.with("authorization", &format!("Bearer {token}")),
+        pacs_009(A, B, &uetr(1)).replace("5.00", "6.00"),
+    );
+    await_status(&a, 200);
+    expect(&send(&a, &amended), PENDING);
+    let _b = banks.start(&net.folder, 1, "b");
+    assert!(!send(&a, &amended).contains(PAID), "the amended message has paid again");
+}
+
+#[test]
+fn an_amended_message_pays_nothing_although_the_old_account_has_gone_to_a_customer() {
+    amend_after_the_old_account_has_gone_to_a_customer(Payer::Present);
+}
+
+/// A known issue: all that the adapter can learn of the first line would be true of a customer's too.
+#[test]
+#[should_panic(expected = "the amended message has paid again")]
+fn an_amended_message_of_0_7_0_pays_nothing_although_the_old_account_has_gone_to_a_customer() {
+    amend_after_the_old_account_has_gone_to_a_customer(Payer::Release070);
+}
